@@ -8,7 +8,7 @@ use fatewire_pager::{Ending, Exit, Job};
 use std::ffi::OsString;
 use std::process::ExitCode;
 
-/// The status of a program that its fate ended.
+/// The exit status of `run` when the program was ended because its task failed.
 const ENDED_BY_FATE: u8 = 123;
 
 /// Run an unmodified program with most of its memory on memory blades
@@ -65,7 +65,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
     let job = Job { command: &args.command, cap, mapped_devices: &mapped_devices };
     let (ending, summary) =
         with_complaints(|say| job.run(&task, say)).inspect_err(|_| drop(task.close(cli::CANNOT_START.into())))?;
-    // The end is recorded first, since a full pipe behind standard error could delay the summary.
+    // The end is recorded before the summary is printed, because printing blocks if standard error is a full pipe.
     let ending = crate::tasks::ending::record(global, &task, ending)?;
     if args.summary {
         crate::tasks::summary::print(global, task.name(), &summary);
@@ -85,8 +85,8 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
     Ok(exit.status().into())
 }
 
-/// Runs `work` with a way to complain that never blocks. The program may have filled the pipe behind standard error,
-/// and the thread that traces it must still be able to freeze or kill it.
+/// Runs `work`, and gives it a function that prints a warning without ever blocking. The program may have filled the
+/// pipe behind standard error, and the thread that traces the program must still be able to freeze or kill it.
 fn with_complaints<T>(work: impl FnOnce(&dyn Fn(&str)) -> T) -> T {
     let (lines, queue) = std::sync::mpsc::channel::<String>();
     std::thread::scope(|scope| {

@@ -1,11 +1,11 @@
-//! Who may send which command. The operator may send any, a part speaks only for itself and its tasks, and a tenant
-//! only for its own regions.
+//! Decides who may send which command. The operator may send any command. A part may act only for itself and its tasks,
+//! and a tenant only on its own regions, volumes and services.
 
 use crate::{CommandResult, Rack, invalid};
 use fatewire_wire::command::{Command, NewRegion, Refusal};
 use fatewire_wire::*;
 
-/// Whether `asker` may see `tenant`'s things.
+/// Whether `asker` may see the tasks, regions and events of `tenant`.
 pub(crate) fn may_see(asker: &Identity, tenant: &str) -> bool {
     match asker {
         Identity::Operator | Identity::Part(_) => true,
@@ -14,7 +14,8 @@ pub(crate) fn may_see(asker: &Identity, tenant: &str) -> bool {
     }
 }
 
-/// Refuses what a tenant or a port may not send. That needs no rows, so the leader checks it before the log.
+/// Refuses commands that a tenant or a port may never send. This check needs no rows, so the leader makes it before the
+/// command enters the log.
 pub fn screen(sender: &Identity, command: &Command) -> Result<(), Refusal> {
     let owner = match command {
         Command::RemoveService { tenant, .. } => Some(tenant),
@@ -33,7 +34,8 @@ pub fn screen(sender: &Identity, command: &Command) -> Result<(), Refusal> {
     }
 }
 
-/// The tenant that asked for a command, itself or through a processor blade. A command of the rack's own has none.
+/// The tenant on whose behalf a command was sent, whether directly or through a processor blade. It is `None` for the
+/// rack's own commands.
 pub fn tenant_served(
     sender: &Identity,
     command: &Command,

@@ -1,7 +1,8 @@
-//! Carrying out the switch's wanted to move a region away from busy neighbours, unless that would overrule someone.
-//! A volume's copy leaves a slow disk in the same way.
+//! Carries out the switch's requests to move a region away from busy neighbours, or a volume's copy off a slow disk.
 //!
-//! The switch knows the load, and the controller knows names, classes and room. So the switch chooses, and this refuses.
+//! Only the switch knows the load, and only the controller knows classes, free room and what users asked for. So the
+//! switch proposes each move, and this module refuses it if it would override a user's choice or make the region less
+//! safe.
 
 use crate::place::{PlacementRequest, Ring};
 use crate::query::EventKind;
@@ -14,14 +15,15 @@ use fatewire_wire::*;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
-/// The most mirror groups that one shift moves. Each is a row that the switch must change.
+/// The most mirror groups that one request may move. Each is a row that the switch must update.
 const GROUPS_MAX: usize = 256;
 
-/// Regions that somebody placed by name.
+/// The regions whose blades or pipelines a user chose by name. Load balancing leaves those choices alone.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Pins {
-    /// Pins are kept for regions with a later id. The first release kept none, so any of its regions may have one.
-    /// It is set once the rack is follows_rules_of_shares, so that replicas agree whichever release wrote their snapshots.
+    /// Pins are recorded for regions whose id is greater than this. The first release recorded none, so any region that
+    /// it created is treated as having pinned blades. This is set by the command that completes the upgrade, so that
+    /// all replicas agree on it whichever release wrote their snapshots.
     since: Option<u64>,
     blades: BTreeSet<RegionId>,
     pipelines: BTreeSet<RegionId>,
@@ -47,7 +49,7 @@ impl Pins {
 }
 
 impl Rack {
-    /// Runs after every command.
+    /// Starts to record pins once the rules in force have them. This runs after every command.
     pub(crate) fn begin_pins(&mut self) {
         if self.state.pins.since.is_none() && self.follows_rules_of_shares() {
             self.state.pins.since = Some(self.state.view.last_id);
@@ -60,7 +62,8 @@ impl Rack {
         if let (MoveRoute::SlowDisk { from, to }, RegionKind::Volume) = (&route, info.kind) {
             return self.leave_slow_disk(region, *from, to);
         }
-        // A volume waits for its disks, and its pipeline remembers what a restarted disk must have.
+        // A volume is not balanced. Its speed depends on its disks, and its pipeline remembers which position a
+        // restarted disk must have reached.
         if info.kind == RegionKind::Volume
             || info.spread
             || self.state.class(&info.class).placement != Placement::Packed
@@ -82,8 +85,10 @@ impl Rack {
         Ok(())
     }
 
-    /// Moves the volume's copies off a slow disk, as far as `offered` blades have room. Like a death, this overrules a
-    /// placement by name. A group that lacks a copy is left alone, and the slow copy stays until the new one is whole.
+    /// Moves a volume's copies from the slow blade `from` to those of the `offered` blades that have room.
+    ///
+    /// Like a blade's death, this overrides a pin. A group that already lacks a copy is skipped, and the slow copy
+    /// stays until the new one is complete.
     fn leave_slow_disk(&mut self, region: RegionId, from: PartId, offered: &[PartId]) -> CommandResult {
         let there =
             self.groups_of(region).filter(|(_, row)| row.members.iter().any(|incarnation| incarnation.part == from));
@@ -115,13 +120,14 @@ impl Rack {
         self.view().regions[&region].extents.iter().map(|extent| (extent.group, &self.view().groups[&extent.group]))
     }
 
-    /// All of the region's groups that are `there`. They move together, so the region ends up on no more places.
+    /// The region's mirror groups for which `there` is true, if all of them can move now. They move together, so that
+    /// the region does not end up on more pipelines or blades than before.
     fn bundle(&self, region: RegionId, there: impl Fn(&GroupRow) -> bool) -> CommandResult<Vec<GroupId>> {
         let groups: Vec<_> = self.groups_of(region).filter(|(_, row)| there(row)).map(|(id, _)| id).collect();
         if groups.is_empty() || groups.len() > GROUPS_MAX {
             return invalid(format!("the region has {} mirror groups there", groups.len()));
         }
-        // Not `Busy`, which would be tried again at once.
+        // The refusal is turned from `Busy` into `Invalid`, because the switch would retry `Busy` at once.
         groups.iter().try_for_each(|id| self.check_movable(*id)).or_else(|refusal| invalid(refusal.to_string()))?;
         Ok(groups)
     }
@@ -135,7 +141,8 @@ impl Rack {
         let groups = self.bundle(region, |row| row.pipeline == from)?;
         let blades: Vec<_> = self.view().groups[&groups[0]].copies().map(|incarnation| incarnation.part).collect();
         let ring = Ring::of(self, RegionKind::Region.blade_kind());
-        // A task's stripes lie on different pipelines so that its faults need not wait behind its evictions.
+        // Only a pipeline that the region does not use will do. A task's stripes are on different pipelines so that its
+        // faults do not wait behind its evictions.
         let unused = |to: &PipelineId| self.groups_of(region).all(|(_, row)| row.pipeline != *to);
         let offered = to.iter().copied().filter(|to| to.0 < self.state.settings.pipelines).filter(unused);
         let Some(to) = offered.min_by_key(|to| ring.new_links(*to, &blades)) else {
@@ -146,7 +153,7 @@ impl Rack {
     }
 
     fn rebalance_blade(&mut self, region: RegionId, from: PartId, to: &[PartId]) -> CommandResult<PartId> {
-        // While it moves, the region lies on one more blade. Only a spare copy's death harms nobody.
+        // During the move the region has copies on one more blade. That is safe only if losing one copy fails no task.
         let class = self.state.class(&self.state.regions[&region].class);
         let maps = self.index.maps_of_region.list(region);
         let fragile = maps.iter().any(|id| self.view().mappings[id].rule.dies_when_hurt);

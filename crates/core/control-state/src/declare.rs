@@ -1,4 +1,5 @@
-//! Declarations: checking a proposed domain against the committed rows, and ending it in one step.
+//! Applies a declaration: checks the failure domain that the switch proposes against the committed rows, and then ends
+//! everything in that domain in one step.
 
 use crate::report::explanation::Explanation;
 use crate::report::history::follow_up::CopyOutcome;
@@ -14,22 +15,23 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
-/// Ticks after which a switch that was told to recompute is taken to have dropped the matter.
+/// A quarantine ends after this many ticks, on the assumption that the switch has dropped its proposal.
 const QUARANTINE_TICKS: u8 = 6;
 
-/// The tasks that a declaration fails, each with its cause, by processor blade.
+/// The tasks that a declaration fails, each with its cause, grouped by processor blade.
 pub type Notices = BTreeMap<PartId, Vec<(TaskId, String)>>;
 
-/// What a command makes certain before its rows have been worked out.
+/// The part of a command's result that is known before the rows have been updated, and can be sent at once.
 #[derive(Debug)]
 pub struct EarlyVerdict {
-    /// For the processor blades.
+    /// The failure notices for the processor blades.
     pub notices: Notices,
-    /// For the switch: the declaration that has been accepted, and the version that will show it.
+    /// For the switch, the request id of the accepted declaration and the version of the rows that will show it.
     pub declared: Option<(RequestId, Version)>,
 }
 
-/// A domain whose proposal was stale. Nothing new may enter it, so that the next proposal is not stale too.
+/// The members of a domain whose proposal was refused as stale. Commands that would add to the domain are refused for a
+/// while, so that the switch's next proposal is not stale as well.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Quarantine {
     parts: BTreeSet<PartId>,
@@ -52,7 +54,7 @@ impl Edges {
         Self(edges)
     }
 
-    /// What was done through a mapping of `region` since that region's edges were last dropped.
+    /// What a task has done through `mapping` in the present generation of `region`.
     pub fn of(&self, view: &View, mapping: MapId, region: RegionId) -> Edge {
         self.0.get(&(mapping, view.regions[&region].generation)).copied().unwrap_or_default()
     }
@@ -86,7 +88,8 @@ impl Rack {
         Ok(())
     }
 
-    /// A dead processor hears only that it has been fenced.
+    /// The notices for the tasks that fail. A processor blade that dies in this declaration gets none, because it is
+    /// told only that it has been fenced.
     fn notices(&self, seeds: &Seeds, explanation: &Explanation) -> Notices {
         let mut notices = Notices::new();
         for (id, _, cause) in explanation.causes() {
@@ -96,13 +99,14 @@ impl Rack {
         notices
     }
 
-    /// Declares a part that has no domain.
+    /// Declares the death of a part that has no failure domain, which is a switch or a controller replica.
     pub(crate) fn end_alone(&mut self, incarnation: Incarnation, verdict: Verdict) {
         let (seeds, domain) = (Seeds { parts: [(incarnation, verdict)].into(), ..Seeds::default() }, Domain::default());
         self.end_domain(&seeds, &domain, Explanation::of(&self.state, &seeds, &domain), None);
     }
 
-    /// Declares `seeds`, all of whose parts are alive, and their `domain`.
+    /// Ends the parts and tasks in `seeds`, and everything in their `domain`. Every part in `seeds` must still be
+    /// alive.
     fn end_domain(&mut self, seeds: &Seeds, domain: &Domain, explanation: Explanation, silent_for: Option<Duration>) {
         if seeds.parts.is_empty() && domain.failed.is_empty() {
             return;
@@ -162,7 +166,7 @@ impl Rack {
         }
     }
 
-    /// Takes a dead part out of its groups, and drops the tasks whose notices it never confirmed.
+    /// Removes a dead part from its mirror groups, and drops the failed tasks whose notices it never confirmed.
     fn remove_dead_part(&mut self, part: PartId) {
         for task in self.index.tasks_on.list(part) {
             self.state.history.settle_notice(task, false);

@@ -1,7 +1,8 @@
-//! Who may have been told of writes that a volume's disks do not have.
+//! Tracks which mappings may have seen writes that a volume's disks do not have yet.
 //!
-//! That is each task that maps it, and each that has left it since the switch last flushed it. The rows show only the
-//! first kind, and a switch's memory of the second dies with it, so they are kept here.
+//! These are the volume's present mappings, and those that have ended since the switch last flushed the volume. The
+//! rows show only the present ones, and a switch forgets the ended ones when it dies, so the controller records them
+//! here.
 
 use crate::migrate::RULES_OF_DEPARTURES;
 use crate::state::RegionKind;
@@ -11,14 +12,16 @@ use fatewire_wire::{Epoch, GroupId, Incarnation, MapId, Position, RegionId, Task
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// The ended mappings that are kept by name for one volume. Further ones count as [`OVERFLOW`].
+/// The most ended mappings that are recorded individually for one volume. Further ones share the id [`OVERFLOW`].
 const DEPARTURES_MAX: usize = 256;
 
-/// Nobody can vouch for it.
+/// The id that stands for all ended mappings beyond the limit. No mapping has it, so it is never reported as
+/// unaffected.
 const OVERFLOW: MapId = MapId(0);
 
-/// A group's last start from its disks. It settled the mappings that had ended by its version, and those that it
-/// condemned, whose watermarks may be of a history that it gave up.
+/// Records the last time that a mirror group restarted from its disks, so that the next restart can ignore two kinds of
+/// mapping. Those that had ended by `version` have been dealt with already. Those up to `condemned_through` were
+/// condemned, and their watermarks may refer to writes that the restart discarded.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Restart {
     version: Version,
@@ -31,10 +34,10 @@ impl Restart {
     }
 }
 
-/// A volume that has yet to be flushed for some who have left it, or are about to.
+/// One volume's ended mappings that no flush has covered yet, and the restarts that still affect some mapping.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Departures {
-    /// Each with the version that showed its end.
+    /// The ended mappings, each with the version of the rows that removed it.
     ended: BTreeMap<MapId, Version>,
     restarts: BTreeMap<GroupId, Restart>,
 }
@@ -54,9 +57,10 @@ impl Rack {
         self.put_mapping(id, None);
     }
 
-    /// Notes that a group of `volume` starts again from its disks, at the price of the `condemned`.
+    /// Records that `group` of `volume` restarts from its disks, and that the `condemned` tasks fail as a result.
     pub(crate) fn note_restart(&mut self, volume: RegionId, group: GroupId, condemned: &[TaskId]) {
-        // A task's later mapping of the volume may be younger than some that were spared.
+        // Use each task's first mapping of the volume, because a later one may have a greater id than a mapping whose
+        // task was not condemned.
         let first = |task: &TaskId| {
             self.index.maps_of_task.of(*task).filter(|id| self.view().mappings[id].region == volume).min()
         };
@@ -69,7 +73,8 @@ impl Rack {
         self.flushed(volume, Version(0));
     }
 
-    /// Forgets the mappings that had ended by a version, and the restarts that then bear on none.
+    /// Forgets the mappings of `volume` that had ended by version `through`, and any restart that no longer affects a
+    /// mapping.
     pub(crate) fn flushed(&mut self, volume: RegionId, through: Version) {
         let Some(Departures { ended, restarts }) = self.state.departures.get_mut(&volume) else { return };
         let oldest = self.index.maps_of_region.of(volume).min();
@@ -97,8 +102,10 @@ impl Rack {
         Ok(())
     }
 
-    /// The tasks that map a group's volume through `last` or an earlier mapping. None, if all that may have been told
-    /// anything through one of those are `unaffected` for.
+    /// The tasks that must fail when `group` restarts from its disks.
+    ///
+    /// If every present or ended mapping with an id up to `last` is in `unaffected`, there are none. Otherwise they are
+    /// all the tasks that map the volume through such an id.
     pub(crate) fn exposed(&self, group: GroupId, last: MapId, unaffected: Vec<MapId>) -> Vec<TaskId> {
         let Some(volume) = self.view().groups.get(&group).map(|row| row.region) else { return Vec::new() };
         let Departures { ended, mut restarts } = self.state.departures.get(&volume).cloned().unwrap_or_default();

@@ -1,8 +1,10 @@
-//! Derived output: making links when a task ends cleanly, and ending them once their sources are no longer open.
+//! Tracks derived output. It creates links between regions when a task ends cleanly, and removes a link once its source
+//! can no longer be tainted.
 //!
-//! A region is open while a running task has written it, or while it is derived from an open one. The controller does
-//! not know who has written what, so an end or an unmap that could change the links waits for the switch's survey.
-//! A failure needs none, since it taints all that it could have closed.
+//! A region is *open* (it can still be tainted) while a running task has written it, or while it is derived from an
+//! open region. The controller does not know who has written what, so a task's end or an unmap that could change the
+//! links waits for a survey from the switch. A failure needs no survey, because it taints every region that it could
+//! have closed.
 
 use crate::declare::Edges;
 use crate::migrate::RULES_OF_PROTOCOL_2;
@@ -15,18 +17,19 @@ use fatewire_wire::view::{Change, MappingRow, RegionState, Rule, TaskState};
 use fatewire_wire::{MapId, RegionId, TaskId, Version};
 use std::collections::BTreeSet;
 
-/// Whether a mapping with this rule can be an end of a link.
+/// Whether a mapping with this rule can make its region the source or the target of a link.
 pub(crate) fn can_link(rule: Rule) -> bool {
     rule.taints && rule.depends != Edge::NONE
 }
 
-/// The most links that the end of a task with so many such mappings can make.
+/// The most links that a task's end can create, if it has this many mappings for which [`can_link`] is true.
 pub(crate) fn links_max(mappings: u64) -> u64 {
     mappings * mappings.saturating_sub(1)
 }
 
 impl Rack {
-    /// Checks that there is room for the links that `more` new mappings add to those that a task may make.
+    /// Checks that the derivation table has room for the extra links that a task could create if it had `more` linkable
+    /// mappings in addition to the number that it `has`.
     pub(crate) fn check_link_room(&self, name: &str, tenant: &str, has: u64, more: usize) -> CommandResult {
         let needed = links_max(has + more as u64) - links_max(has);
         if needed == 0 || !self.follows(RULES_OF_PROTOCOL_2) {
@@ -41,7 +44,7 @@ impl Rack {
         self.index.maps_of_task.of(task).map(|id| (id, self.view().mappings[&id])).filter(|(_, row)| row.rule.taints)
     }
 
-    /// Whether a link, made already or about to be, rests on whether this region is open.
+    /// Whether an existing link, or one that a pending task's end may create, depends on whether `region` is open.
     fn openness_matters(&self, region: RegionId) -> bool {
         let maps_it = |step: &Pending| match step {
             Pending::End(task) => self.taintable_mappings(*task).any(|(_, row)| row.region == region),
@@ -50,8 +53,8 @@ impl Rack {
         self.view().derived_from(region).next().is_some() || self.view().pending.iter().any(maps_it)
     }
 
-    /// Makes a running task's clean end wait for a survey if it could make or end a link, or if it has an error
-    /// status and uses a mount. Says whether it waits.
+    /// Defers a running task's clean end until the next survey if that is needed, and returns whether it did. It is
+    /// needed if the end could create or remove a link, or if the task uses a mount and exited with an error.
     pub(crate) fn defer_end(&mut self, task: TaskId, end: &TaskEnd) -> bool {
         if self.state.pending_ends.contains_key(&task) {
             return true;
@@ -64,7 +67,8 @@ impl Rack {
         let bears_on_links = self.follows(RULES_OF_PROTOCOL_2)
             && (self.taintable_mappings(task))
                 .any(|(_, row)| (may_link && may_be_open(row.region)) || self.openness_matters(row.region));
-        // A program can exit of a dead mount's I/O errors before that death has been declared.
+        // A program can exit because of a dead mount's I/O errors before the mount has been declared dead. Waiting for
+        // the survey lets that death catch up with it.
         let waits = bears_on_links || (*end != TaskEnd::exited(0) && self.uses_mount(task));
         if waits {
             self.record(Change::Pending(Pending::End(task), true));
@@ -73,7 +77,7 @@ impl Rack {
         waits
     }
 
-    /// Makes the end of a mapping wait for a survey if it could end a link, and says whether it waits.
+    /// Defers the end of a mapping until the next survey if it could remove a link, and returns whether it is deferred.
     pub(crate) fn defer_unmap(&mut self, mapping: MapId) -> bool {
         let (row, step) = (self.view().mappings[&mapping], Pending::Unmap(mapping));
         if !self.view().pending.contains(&step) && row.rule.taints && self.openness_matters(row.region) {
@@ -82,7 +86,7 @@ impl Rack {
         self.view().pending.contains(&step)
     }
 
-    /// Drops a step if it is pending, and says whether it was.
+    /// Removes `step` from the pending steps, and returns whether it was among them.
     pub(crate) fn drop_pending(&mut self, step: Pending) -> bool {
         let was_pending = self.view().pending.contains(&step);
         if was_pending {
@@ -91,10 +95,10 @@ impl Rack {
         was_pending
     }
 
-    /// Completes the steps of a survey that are still pending.
+    /// Completes those steps of a survey that are still pending.
     ///
-    /// Each survey lists all that was pending when it was taken. So one that a later survey has missed_notices has no step
-    /// left, and must not judge the links by its old edges.
+    /// A survey lists every step that was pending when the switch took it. So if a later survey has already been
+    /// applied, this one has no step left, and its outdated edges must not be used to remove links.
     pub(crate) fn complete_pending(&mut self, Survey { mut steps, touches }: Survey) {
         steps.retain(|step| self.drop_pending(*step));
         if steps.is_empty() {
@@ -110,7 +114,7 @@ impl Rack {
             }
         }
         ends.iter().for_each(|(task, _)| self.condemn_with_mount(*task));
-        // A task that has been condemned meanwhile keeps its edges until it is declared.
+        // A task that was condemned in the meantime does not end cleanly. It keeps its edges until it is declared dead.
         ends.retain(|(task, _)| self.view().tasks[task].state == TaskState::Running);
         ends.iter().for_each(|(task, _)| self.link_output(*task, &edges));
         ends.into_iter().for_each(|(task, end)| self.exit(task, &end));
@@ -123,7 +127,8 @@ impl Rack {
         self.index.maps_of_region.of(region).filter(wrote).map(|id| self.view().mappings[&id].task)
     }
 
-    /// Links what a task wrote to what it depended on and is open. The task's own writes make nothing open.
+    /// Links each region that `task` wrote to each open region that it depended on. The task's own writes do not count
+    /// towards making a region open.
     fn link_output(&mut self, task: TaskId, edges: &Edges) {
         let view = self.view();
         let regions = |wanted: fn(Edge, Rule) -> bool| -> BTreeSet<_> {
@@ -148,7 +153,7 @@ impl Rack {
         self.index.sources.of(region).next().is_some()
     }
 
-    /// Ends the links whose sources are not open. Regions that are derived only from each other are not.
+    /// Removes the links whose sources are no longer open. A cycle of links does not keep its own regions open.
     fn unlink_closed(&mut self, edges: &Edges) {
         let view = self.view();
         let sources: BTreeSet<_> = view.links.keys().map(|link| link.source).collect();
@@ -169,12 +174,13 @@ impl Rack {
         inward.chain(self.view().derived_from(region).map(|derived| Link { source: region, derived })).collect()
     }
 
-    /// Ends every link of a region.
+    /// Removes every link to or from `region`.
     pub(crate) fn unlink(&mut self, region: RegionId) {
         self.links_of(region).into_iter().for_each(|link| self.put_link(link, None));
     }
 
-    /// Ends every link of a region whose contents are going, and has the links further down looked at again.
+    /// Removes every link of a region that is being emptied or deleted. If regions derived from it have links of their
+    /// own, it asks the switch for a survey, so that those links are checked again.
     pub(crate) fn unlink_emptied(&mut self, region: RegionId) {
         let view = self.view();
         if view.derived_from(region).any(|derived| view.derived_from(derived).next().is_some()) {
@@ -183,10 +189,11 @@ impl Rack {
         self.unlink(region);
     }
 
-    /// Holds back the outcome of a command that emptied a region until the links further down have been looked at.
+    /// Replaces the outcome of a command that emptied a region with `Busy`, until the survey that
+    /// [`Rack::unlink_emptied`] asked for has been applied.
     ///
-    /// Otherwise a write that follows the answer could keep one of those links alive. The command's outcome is stored
-    /// already, so the caller's next try only asks again, and does not empty the region twice.
+    /// Otherwise a write that follows the reply could keep one of the remaining links alive. The real outcome is
+    /// already cached, so the caller's retry only polls, and does not empty the region twice.
     pub(crate) fn after_recheck(&self, outcome: Outcome) -> Outcome {
         let waits = |done: Version| self.view().pending.contains(&Pending::Recheck(Version(done.0.saturating_sub(1))));
         match outcome {

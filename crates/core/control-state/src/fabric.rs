@@ -1,4 +1,5 @@
-//! The operator's settings for the emulated fabric. They are rows, so both switches have them and a restart keeps them.
+//! Applies the operator's settings for the emulated latency and bandwidth. They are stored in the rows, so both
+//! switches get them and they survive a restart.
 
 use crate::{CommandResult, Rack, invalid};
 use fatewire_wire::fabric::{BANDWIDTH_MIN, Fabric, FabricChange, LATENCY_MAX};

@@ -1,13 +1,15 @@
-//! The one counter behind the ids of tasks, services, regions, mappings and groups.
+//! The counter from which tasks, services, regions, mappings and mirror groups all get their ids.
 //!
-//! Tickets, and copies on blades' disks, go by id and can outlive every replica's log. So each log counts from an origin
-//! of its own, which its first entry draws at random.
+//! Tickets and the copies on blades' disks are identified by these ids, and can outlive the logs of all replicas. So
+//! that a new log does not repeat a lost log's ids, each log counts from its own origin, which its first entry picks at
+//! random.
 
 use crate::Rack;
 use fatewire_wire::view::{LEAP, ORIGIN_STEP};
 use std::ops::Range;
 
-/// Above the ids of any log that counts from zero, and low enough for whoever reads JSON numbers as doubles.
+/// The range of origins. It lies above the ids of any old log that counts from zero, and below 2^53, so that a program
+/// which reads JSON numbers as doubles gets exact ids.
 const ORIGINS: Range<u64> = 1 << 48..7 << 50;
 
 impl Rack {
@@ -16,7 +18,7 @@ impl Rack {
         self.state.view.last_id
     }
 
-    /// The last id without its origin, for names that people read.
+    /// The last id minus the log's origin. This is a small number, which suits generated names.
     pub(crate) fn ids_counted(&self) -> u64 {
         let last = self.view().last_id;
         if self.has_origin() { last % ORIGIN_STEP } else { last }
@@ -30,7 +32,7 @@ impl Rack {
         self.view().last_id == u64::from(self.state.leaps) * LEAP
     }
 
-    /// Moves the counter to this log's origin, unless it has been used.
+    /// Moves the counter to an origin chosen by `random`, unless the log has already handed out an id.
     pub(crate) fn draw_origin(&mut self, random: u64) {
         if self.has_no_ids() {
             let origins = (ORIGINS.end - ORIGINS.start) / ORIGIN_STEP;

@@ -1,7 +1,8 @@
-//! What can be derived from the state, kept so that a command costs only the rows that it changes.
+//! Indexes over the state, which let a command take time proportional to the rows that it changes.
 //!
-//! Every row changes through a method here, which takes the old row out of the index, puts the new one in, and
-//! records the [`Change`]. A snapshot holds no index: [`Index::of`] puts each row in again, by the same code.
+//! Every row changes through a method in this file. The method removes the old row from the indexes, adds the new one,
+//! and records the [`Change`]. Snapshots contain no indexes: [`Index::of`] rebuilds them by adding each row with the
+//! same code.
 
 use crate::Rack;
 use crate::derived::{can_link, links_max};
@@ -14,14 +15,14 @@ use fatewire_wire::*;
 use std::borrow::Borrow;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-/// Whether a row enters or leaves the index.
+/// Whether a row is being added to the indexes or removed from them.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Direction {
     In,
     Out,
 }
 
-/// Sums by key. A key whose sum is zero is absent.
+/// A sum for each key. A key whose sum is zero has no entry.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Tally<K>(BTreeMap<K, u64>);
 
@@ -32,7 +33,7 @@ impl<K> Default for Tally<K> {
 }
 
 impl<K: Ord> Tally<K> {
-    /// Returns whether the key appeared or went.
+    /// Adds `amount` to the sum for `key` or subtracts it, and returns whether that created or removed the key's entry.
     fn count<Q: Ord + ToOwned<Owned = K> + ?Sized>(&mut self, direction: Direction, key: &Q, amount: u64) -> bool
     where
         K: Borrow<Q>,
@@ -85,7 +86,8 @@ impl<K: Ord + Copy, V: Ord + Copy + Default> Relation<K, V> {
     }
 }
 
-/// Ids by tenant and name. It has no order, and so offers no iteration, which replicas would not agree on.
+/// Finds ids by tenant and name. It deliberately offers no iteration, because a hash map's order would differ between
+/// replicas.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Names<V>(HashMap<String, HashMap<String, V>>);
 
@@ -113,50 +115,53 @@ pub(crate) struct Index {
     pub region_names: Names<RegionId>,
     pub task_groups: Names<TaskGroupId>,
     task_group_sizes: Tally<TaskGroupId>,
-    /// Failed tasks included.
+    /// The tasks on each processor blade, including failed tasks that still have a row.
     pub tasks_on: Relation<PartId, TaskId>,
     pub maps_of_task: Relation<TaskId, MapId>,
     pub maps_of_region: Relation<RegionId, MapId>,
-    /// The regions that each is derived from.
+    /// For each region, the regions that it is derived from.
     pub sources: Relation<RegionId, RegionId>,
-    /// Each task's mappings that can be an end of a link.
+    /// For each task, the number of its mappings for which [`can_link`] is true.
     pub linkable: Tally<TaskId>,
-    /// Links, and the rows that are reserved for those that running tasks may make.
+    /// Each tenant's rows of the derivation table: its links, plus the rows reserved for links that its running tasks
+    /// may create.
     pub tenant_links: Tally<String>,
-    /// Members, rebuild targets and former members.
+    /// For each blade, the mirror groups of which it is a member, the rebuild target or a former member.
     pub groups_on: Relation<PartId, GroupId>,
     pub pages_on: Tally<PartId>,
-    /// Pages times the copies that their classes ask for.
+    /// For each kind of blade, the pages that it would hold if every mirror group had all the copies that its class
+    /// asks for.
     pub pages_wanted: Tally<PartKind>,
-    /// The groups behind each link from a pipeline to a blade.
+    /// For each pipeline and blade, the number of mirror groups that use the link between them.
     pub links: Tally<(PipelineId, PartId)>,
     pub tenant_tasks: Tally<String>,
-    /// Private ones included.
+    /// The number of each tenant's regions and volumes, including private regions.
     pub tenant_regions: Tally<String>,
     pub tenant_mappings: Tally<String>,
     pub tenant_groups: Tally<String>,
     pub tenant_memory: Tally<String>,
     pub tenant_storage: Tally<String>,
-    /// The caps of each tenant's tasks, and of the tasks on each processor blade, in bytes.
+    /// The sum of the caps of each tenant's tasks, in bytes. `local_on` is the same sum for each processor blade.
     pub tenant_local: Tally<String>,
     pub local_on: Tally<PartId>,
-    /// The classes of the tasks or groups on each part.
+    /// For each part, the fate classes of the tasks or mirror groups on it.
     pub classes_on: BTreeMap<PartId, Tally<String>>,
     /// Parts whose set of classes has changed during this command.
     pub reclassed: BTreeSet<PartId>,
-    /// Groups that need a rebuild target and may be able to get one, neediest first.
+    /// For each pipeline, the mirror groups that need a rebuild target and may be able to get one, the most urgent
+    /// first.
     pub needy: Relation<PipelineId, (Need, GroupId)>,
-    /// Groups that have a rebuild target.
+    /// For each pipeline, the number of mirror groups that have a rebuild target.
     pub rebuilding: Tally<PipelineId>,
     /// The hosts as they were at the end of the last command.
     pub hosts: Hosts,
     /// Groups whose copies are on fewer hosts than they could be.
     pub colocated: BTreeSet<GroupId>,
-    /// An event has said that there are such groups, and there have been some ever since.
+    /// Whether an event has reported that `colocated` is not empty, and it has not been empty since.
     pub colocation_announced: bool,
 }
 
-/// Each blade that keeps data for a group, once.
+/// Each blade that holds data for a mirror group, listed once.
 pub(crate) fn holders(row: &GroupRow) -> impl Iterator<Item = PartId> {
     let kept = || row.members.iter().map(|incarnation| incarnation.part).chain(row.former.iter().copied());
     kept().chain(row.rebuild_target.map(|incarnation| incarnation.part).filter(|new| kept().all(|part| part != *new)))
@@ -260,7 +265,8 @@ impl Rack {
         self.changes.push(change);
     }
 
-    /// Changes something outside these groups' rows on which their need of a rebuild target depends.
+    /// Runs `change`, which alters something outside the rows of `groups` that decides whether they need a rebuild
+    /// target, and keeps their entries in the index up to date.
     pub(crate) fn with_needs_reindexed(&mut self, groups: &[GroupId], change: impl FnOnce(&mut Self)) {
         groups.iter().for_each(|id| self.index.need(Direction::Out, &self.state, *id));
         change(self);
@@ -280,7 +286,8 @@ impl Rack {
         }
     }
 
-    /// Sets a task's row and, unless it has failed or gone, its info. Returns the info that it had.
+    /// Sets or removes a task's row and its info, and returns the info that it had before. A failed task has a row but
+    /// no info.
     pub(crate) fn put_task(&mut self, id: TaskId, row: Option<TaskRow>, info: Option<TaskInfo>) -> Option<TaskInfo> {
         let old = self.state.tasks.remove(&id);
         if let Some(row) = self.state.view.tasks.get(&id) {
@@ -296,7 +303,8 @@ impl Rack {
         old
     }
 
-    /// Changes the local memory that a running task is charged for. Its row stays as it is, so no part hears of it.
+    /// Changes the local memory that a running task is charged for. The task's row does not change, so no part gets an
+    /// update.
     pub(crate) fn set_local_bytes(&mut self, id: TaskId, bytes: u64) {
         let (row, info) = (&self.state.view.tasks[&id], self.state.tasks.get_mut(&id).expect("it is running"));
         self.index.task(Direction::Out, id, row, Some(info));
@@ -305,7 +313,7 @@ impl Rack {
         self.state.services.unsettled |= frees_some && self.has_waiting_service();
     }
 
-    /// A region's info must be there before its groups, and outlast them.
+    /// Sets or removes a region's row and info. The info must exist for as long as the region has any mirror group.
     pub(crate) fn put_region(&mut self, id: RegionId, region: Option<(RegionRow, RegionInfo)>) {
         if let Some(old) = self.state.regions.remove(&id) {
             self.index.region(Direction::Out, id, &old);
@@ -334,7 +342,7 @@ impl Rack {
         self.record(Change::Mapping(id, row));
     }
 
-    /// Adds a link that is not there, with the name of the task that made it, or takes away one that is.
+    /// Adds a new link if `maker` names the task that created it, and otherwise removes an existing link.
     pub(crate) fn put_link(&mut self, link: Link, maker: Option<String>) {
         self.index.link(if maker.is_some() { Direction::In } else { Direction::Out }, &self.state, link);
         self.record(Change::Link(link, maker));

@@ -1,9 +1,12 @@
-//! The replicated state machine of one rack: who is alive, where every extent lies, and who has died together.
+//! The replicated state machine of one rack. It records which parts and tasks are alive, where every extent is placed,
+//! and what has died together.
 //!
 //! Every controller replica applies the same commands to its own [`Rack`], and gets the same outcomes and the same
-//! [`Update`]s for the rack's switches. Nothing here reads a clock, a socket or a random number. A command either
-//! takes effect whole or changes no row, and none costs more than the rows that it changes, except a declaration and a
-//! new specification.
+//! [`Update`]s for the rack's switches. Nothing here reads a clock, a socket or a random number. A command either takes
+//! effect completely or changes no row. Its cost is proportional to the rows that it changes, except for a declaration
+//! and a new specification.
+//!
+//! The `report` module holds the history and the answers to queries. The other modules apply commands.
 
 mod authority;
 mod balance;
@@ -45,18 +48,18 @@ pub use migrate::RULES;
 pub use rebuild::REBUILDS_PER_PIPELINE_MAX;
 pub use report::{query, status};
 
-/// How often the leader proposes [`Command::Tick`] while [`Rack::wants_tick`]. Waits are counted in ticks and not in
-/// time stamps, so a jump of the wall clock changes none of them.
+/// How often the leader proposes [`Command::Tick`] while [`Rack::wants_tick`] is true. The state machine counts its
+/// waits in ticks instead of timestamps, so a jump of the wall clock does not affect them.
 pub const TICK: Duration = Duration::from_millis(500);
 
-/// What is fixed for a rack's lifetime.
+/// The settings that are fixed for a rack's lifetime.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Settings {
-    /// Its number.
+    /// The rack's number.
     pub rack: RackId,
-    /// Its switches' pipelines. At least one.
+    /// The number of pipelines in each switch, which is at least one.
     pub pipelines: u16,
-    /// Its switches' tables.
+    /// The sizes of each switch's tables.
     pub tables: TableSizes,
 }
 
@@ -69,7 +72,7 @@ pub struct Rack {
     changes: Vec<Change>,
 }
 
-/// What a command yields before it has a version.
+/// The result of carrying out a command, or a part of one.
 type CommandResult<T = ()> = Result<T, Refusal>;
 
 fn invalid<T>(text: impl Into<String>) -> CommandResult<T> {
@@ -91,26 +94,27 @@ impl Rack {
         Self { index: Index::of(&state), state, changes: Vec::new() }
     }
 
-    /// The rows that the rack's parts follow.
+    /// The rows that are streamed to the rack's parts.
     pub fn view(&self) -> &View {
         &self.state.view
     }
 
-    /// What the rack was made with.
+    /// The settings that the rack was created with.
     pub fn settings(&self) -> Settings {
         self.state.settings
     }
 
-    /// Applies one committed command, which the leader stamped with its wall clock and with who sent it.
+    /// Applies one committed command. `unix_ns` is the leader's wall clock, and `sender` is the authenticated sender.
     ///
-    /// The version rises by one if the update has changes, and otherwise stays. A request that comes again gets its
-    /// first outcome and changes nothing, unless that outcome said to try again.
+    /// The version rises by one if the update has changes, and otherwise stays the same. A repeated request gets its
+    /// first outcome and changes nothing, unless that outcome was `Busy` or `Stale`.
     pub fn apply(&mut self, unix_ns: u64, id: RequestId, sender: &Identity, command: Command) -> (Outcome, Update) {
         self.apply_notifying(unix_ns, id, sender, command, drop)
     }
 
-    /// The same, and a declaration's early verdict goes to `notify` as soon as it is certain. Taking thousands of tasks out of
-    /// the rows and the index takes several times longer than finding them, and no notice should wait for that.
+    /// Works like [`Rack::apply`], and calls `notify` as soon as a declaration's result is certain. Removing thousands
+    /// of tasks from the rows and indexes takes several times longer than finding them, and their notices should not
+    /// wait for it.
     pub fn apply_notifying(
         &mut self,
         unix_ns: u64,
@@ -142,7 +146,7 @@ impl Rack {
         (if empties_region { self.after_recheck(outcome) } else { outcome }, self.take_update())
     }
 
-    /// The name under which a request's outcome is kept, and the account that it is charged to.
+    /// The key under which a request's outcome is cached, and the tenant that the entry is charged to.
     fn identify(&self, id: RequestId, sender: &Identity, command: &Command) -> (Request, String) {
         if !self.follows(migrate::RULES_OF_PROTOCOL_2) {
             return (Request { id, sender: String::new() }, String::new());
@@ -223,7 +227,7 @@ impl Rack {
         Ok(None)
     }
 
-    /// Whether something is waiting for time to pass.
+    /// Whether a timer is running, so that the leader should propose [`Command::Tick`].
     pub fn wants_tick(&self) -> bool {
         self.state.quarantine.is_some() || self.state.repairs.wants_tick()
     }
@@ -233,8 +237,8 @@ impl Rack {
         self.age_repairs();
     }
 
-    /// Moves every counter far ahead, after a recovery that may have lost the end of the log. Nothing granted from now
-    /// on can be mistaken for something granted in the lost part.
+    /// Moves every counter far ahead, after a recovery that may have lost the end of the log. No id, version or epoch
+    /// that is granted afterwards can equal one that was granted in the lost entries.
     pub fn leap(&mut self) -> Update {
         self.state.leaps += 1;
         self.state.view.version.0 += LEAP;

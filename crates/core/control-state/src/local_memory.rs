@@ -1,6 +1,7 @@
-//! Local memory: the caps of tasks, against their processor blade's capacity and their tenant's quota.
+//! Checks tasks' caps on local memory against their processor blade's capacity and their tenant's quota.
 //!
-//! A task is charged for its whole cap, whatever it uses. Every new or larger cap is admitted here.
+//! A task is charged for its whole cap, however much of it the task uses. Every new or larger cap must pass these
+//! checks.
 
 use crate::state::bytes;
 use crate::{CommandResult, Rack};
@@ -9,7 +10,8 @@ use fatewire_wire::PartId;
 use fatewire_wire::command::Refusal;
 
 impl Rack {
-    /// A processor blade's capacity. One that joined under an earlier release has none.
+    /// A processor blade's local memory in bytes. A blade that joined under an earlier release reported none, and has
+    /// no limit.
     fn local_capacity(&self, part: PartId) -> u64 {
         Some(bytes(self.state.parts[&part].capacity_pages)).filter(|bytes| *bytes > 0).unwrap_or(u64::MAX)
     }
@@ -27,17 +29,18 @@ impl Rack {
         self.quota(tenant).local.unwrap_or(u64::MAX).saturating_sub(self.index.tenant_local.of(tenant))
     }
 
-    /// The most that a tenant's caps on a processor blade may grow by at once.
+    /// The most by which the caps of a tenant's tasks on one processor blade may grow now.
     pub(crate) fn local_room(&self, tenant: &str, part: PartId) -> u64 {
         self.room_on(part).min(self.room_in_quota(tenant))
     }
 
-    /// The largest cap that a tenant's task on a processor blade may have in place of `old`.
+    /// The largest cap that a tenant's task on blade `part` could have, if its present cap is `old`.
     pub(crate) fn largest_cap(&self, tenant: &str, part: PartId, old: u64) -> u64 {
         old.saturating_add(self.local_room(tenant, part)).min(self.local_capacity(part)).max(old)
     }
 
-    /// Checks that the cap of a tenant's task on a processor blade may go from `old` to `new`. It may always fall.
+    /// Checks that the cap of a tenant's task on blade `part` may change from `old` to `new`. A smaller cap is always
+    /// allowed.
     pub(crate) fn check_local(&self, tenant: &str, part: PartId, old: u64, new: u64) -> CommandResult {
         let (more, name, capacity) = (new.saturating_sub(old), self.state.part_name(part), self.local_capacity(part));
         let cap = ByteSize(new);

@@ -1,8 +1,9 @@
-//! What snapshots and Raft logs of earlier releases need.
+//! Opens the snapshots and replays the Raft logs of earlier releases.
 //!
-//! A snapshot names its format, and the readers of formats 1 to 4 are here. A log must replay as it first ran, because
-//! its later entries name the ids and places that its earlier ones produced. So code that changes what a command does
-//! asks [`Rack::follows`], and keeps the earlier behaviour for the entries before the one that raised the rules.
+//! A snapshot states its format, and this module reads formats 1 to 4. A log must replay exactly as it first ran,
+//! because its later entries refer to ids and placements that its earlier entries produced. So the behaviour of
+//! commands is versioned by a number, called the *rules*. Code that changes what a command does must check
+//! [`Rack::follows`], and keep the old behaviour for the entries before the one that raised that number.
 
 use crate::balance::Pins;
 use crate::departures::Departures;
@@ -13,18 +14,19 @@ use fatewire_wire::{Boot, PartId, RegionId, TenantId, stored};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::collections::BTreeMap;
 
-/// The first rules with pins, with tenants' shares of the tables, and under which a restarted blade asks twice to join.
+/// The rules that introduced pins and tenants' shares of the tables, and that make a restarted blade ask twice to join.
 const RULES_OF_SHARES: u64 = 1;
-/// The first rules under which the rack remembers who has left a volume.
+/// The rules that introduced the record of a volume's ended mappings.
 pub(crate) const RULES_OF_DEPARTURES: u64 = 3;
-/// The rules that came with protocol 2. They are the first that a log entry of their own puts in force.
+/// The rules that came with protocol 2. They are the first that are put in force by a dedicated log entry.
 pub(crate) const RULES_OF_PROTOCOL_2: u64 = 4;
 
-/// The rules of this release. A leader commits them before its first command.
+/// The rules of this release. A leader commits an entry that puts them in force before it commits its first command.
 pub const RULES: u64 = RULES_OF_PROTOCOL_2;
 
 impl Rack {
-    /// The rack before the first entry of a log, which an earlier release may have written.
+    /// The state to which a log's first entry is applied. It has the oldest rules, because an earlier release may have
+    /// written the log.
     pub fn before_log(settings: Settings) -> Self {
         let mut rack = Self::new(settings);
         rack.state.rules = 0;
@@ -36,12 +38,13 @@ impl Rack {
         if self.state.rules >= RULES_OF_PROTOCOL_2 {
             return self.state.rules;
         }
-        // Under protocol 1, each replica joined with the number of its rules as its capacity, and the least applied.
+        // Under protocol 1, each replica reported its rules in the `capacity` field of its `Join`, and the lowest
+        // applied.
         let replicas = self.view().parts.iter().filter(|(_, row)| row.kind == PartKind::Controller);
         replicas.map(|(id, _)| self.state.parts[id].capacity_pages).min().unwrap_or(0)
     }
 
-    /// Whether these rules, or later ones, apply to the present command.
+    /// Whether `rules` or later ones apply to the present command.
     pub(crate) fn follows(&self, rules: u64) -> bool {
         self.rules_in_force() >= rules
     }
@@ -50,7 +53,8 @@ impl Rack {
         self.follows(RULES_OF_SHARES)
     }
 
-    /// Applies the log entry that puts `rules` in force. A log that has no ids yet takes their origin from `random`.
+    /// Applies the log entry that puts `rules` in force. If the log has handed out no id yet, `random` picks its
+    /// origin.
     pub fn raise_rules(&mut self, rules: u64, random: u64) {
         self.state.rules = self.state.rules.max(rules);
         self.draw_origin(random);
@@ -58,14 +62,14 @@ impl Rack {
         self.follow_hosts();
     }
 
-    /// Applies the entry with which a log of protocol 1 drew the origin of its ids from the boots of its replicas.
+    /// Applies the entry with which a protocol 1 log picked the origin of its ids, from its replicas' random boot ids.
     pub fn replay_origin(&mut self) {
         let replicas = self.view().parts.values().filter(|row| row.kind == PartKind::Controller);
         self.draw_origin(replicas.fold(0, |random, row| random ^ row.boot.0));
     }
 }
 
-/// A value in the form that it had before format 5.
+/// Deserializes a value that was stored before format 5.
 struct Old<T>(T);
 
 impl<'de, T: Deserialize<'de>> Deserialize<'de> for Old<T> {
@@ -77,7 +81,7 @@ impl<'de, T: Deserialize<'de>> Deserialize<'de> for Old<T> {
 type JoinAttempts = BTreeMap<PartId, Boot>;
 type AllDepartures = BTreeMap<RegionId, Departures>;
 
-/// Every format of a snapshot. Formats 2 to 4 kept their newer fields after the state.
+/// A snapshot in any format. Formats 2 to 4 stored their new fields after the [`State`] of format 1.
 #[derive(Deserialize)]
 enum Stored {
     V1(Old<State>),

@@ -1,7 +1,7 @@
-//! Mounted volumes, and the programs that use them.
+//! Tracks mounted volumes and the programs that depend on them.
 //!
-//! A program depends on a mount from the first time that it opens a file there. Only the mount sees that, and it knows
-//! the program by the process that runs it.
+//! A program depends on a mount from the first time that it opens a file there. Only the mount task sees that happen,
+//! and it identifies the program by the pid of its `fatewire run` process.
 
 use crate::state::TaskInfo;
 use crate::{CommandResult, Rack, invalid};
@@ -11,7 +11,7 @@ use fatewire_wire::domain::Cause;
 use fatewire_wire::view::{Change, TaskState};
 use fatewire_wire::{PartId, TaskId};
 
-/// The mounts that one task may depend on.
+/// The most mounts that one task may depend on.
 const MOUNTS_PER_TASK_MAX: usize = 64;
 
 impl Rack {
@@ -25,7 +25,8 @@ impl Rack {
         self.mount(mount)?;
         self.state.tasks.get_mut(&mount).expect("it is running").mounted = mounted;
         self.state.services.unsettled = true;
-        // `stop` removes a service first. So this mount is stopping with its processor blade, and will start again.
+        // `stop` removes a service before it unmounts. A mount that is still a service's attempt is therefore stopping
+        // with its processor blade. It will start again, and its users must fail so that they can start again too.
         if !mounted && self.state.services.is_attempt(mount) {
             let users = self.view().tasks.iter().filter(|(_, row)| row.mounts.contains(&mount)).map(|(id, _)| *id);
             users.collect::<Vec<_>>().into_iter().for_each(|user| self.condemn(user, Cause::Mount(mount)));
@@ -33,9 +34,10 @@ impl Rack {
         Ok(())
     }
 
-    /// Records that the program which process `pid` runs has opened a file on a mount.
+    /// Records that the program run by process `pid` has opened a file on `mount`.
     ///
-    /// It does nothing if that is not a task of the mount's tenant, since no domain leaves a tenant.
+    /// It does nothing unless that process is a task of the mount's tenant, because a failure never spreads between
+    /// tenants.
     pub(crate) fn use_mount(&mut self, mount: TaskId, pid: u32) -> CommandResult {
         let (tenant, near) = (&self.mount(mount)?.tenant, self.view().tasks[&mount].processor);
         let is_user = |(id, info): &(&TaskId, &TaskInfo)| {
@@ -76,8 +78,8 @@ impl Rack {
         self.view().tasks[&task].mounts.iter().any(|mount| self.state.tasks.contains_key(mount))
     }
 
-    /// Condemns a closing task if one of its mounts is on its way to being declared dead. The program has probably
-    /// exited because of an I/O error, and must not count as having ended cleanly.
+    /// Condemns a closing task if one of its mounts is about to be declared dead. The program has probably exited
+    /// because of an I/O error, so its end must not count as clean.
     pub(crate) fn condemn_with_mount(&mut self, task: TaskId) {
         let is_condemned = |mount: &&TaskId| self.state.tasks.contains_key(mount) && self.running(**mount).is_err();
         if let Some(&mount) = self.view().tasks[&task].mounts.iter().find(is_condemned) {

@@ -1,4 +1,5 @@
-//! The outcomes of recent requests, which make a request that is sent again take effect only once.
+//! A cache of the outcomes of recent requests. A request that is sent again gets its cached outcome, and so takes
+//! effect only once.
 
 use fatewire_wire::command::Outcome;
 use fatewire_wire::controller::RequestId;
@@ -6,31 +7,32 @@ use fatewire_wire::stored;
 use serde::{Deserialize, Deserializer, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-/// Outcomes that are kept: eight seconds of 2,000 tasks starting and ending each second, where a client gives up after
-/// three.
+/// The most outcomes that are kept. This covers eight seconds in which 2,000 tasks start and end per second, and a
+/// client stops retrying after three seconds.
 const OUTCOMES_MAX: usize = 32_768;
 
-/// An outcome may list thousands of extents or quote a long name, and a snapshot must fit in one frame.
+/// The most bytes that are kept. One outcome may list thousands of extents or quote a long name, and the whole snapshot
+/// must fit in one frame.
 const OUTCOMES_BYTES_MAX: usize = 12 << 20;
 
-/// What an outcome weighs beside its bytes, so that one number ranks accounts under both limits.
+/// A fixed cost that is added to each outcome's size, so that a tenant's weight reflects both of the limits above.
 const OUTCOME_WEIGHT: usize = OUTCOMES_BYTES_MAX / OUTCOMES_MAX;
 
-/// Nobody still waits for an outcome of this age, so it makes room before any other does.
+/// No client still waits for an outcome that is this old, so such an outcome is evicted before any other.
 const EXPIRY_NS: u64 = 60_000_000_000;
 
-/// A request. Senders choose their own ids, so a tenant's ids are kept apart from everyone else's.
+/// The key of an outcome. Senders choose their own request ids, so each tenant's ids have a separate namespace.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Request {
     pub id: RequestId,
-    /// The tenant that sent it, or empty for a part or the operator.
+    /// The tenant that sent the request. It is empty for a part or the operator.
     pub sender: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Entry {
     request: Request,
-    /// The tenant that it was for, or empty for the rack itself.
+    /// The tenant that the entry is charged to. It is empty for the rack's own commands.
     account: String,
     bytes: usize,
     unix_ns: u64,
@@ -39,15 +41,16 @@ struct Entry {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct TenantShare {
     weight: usize,
-    /// The numbers of its entries, oldest first.
+    /// The tenant's keys in [`OutcomeCache::entries`], oldest first.
     entries: VecDeque<u64>,
 }
 
-/// When this is full, the account that holds the most loses its oldest outcome. So a tenant pushes out only its own.
+/// The cached outcomes. When the cache is full, the tenant with the greatest weight loses its oldest outcome, so a
+/// tenant that floods the cache evicts only its own entries.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct OutcomeCache {
     outcomes: BTreeMap<Request, Outcome>,
-    /// Numbered in order of arrival.
+    /// The entries, keyed by a number that rises in order of arrival.
     entries: BTreeMap<u64, Entry>,
     accounts: BTreeMap<String, TenantShare>,
     by_weight: BTreeSet<(usize, String)>,
@@ -99,7 +102,8 @@ impl OutcomeCache {
         }
     }
 
-    /// Reads any format. Before format 5 there was one queue for all senders, which becomes the rack's own account.
+    /// Deserializes the cache from any format. Before format 5 all senders shared one queue, whose entries are now
+    /// charged to the rack itself.
     pub fn read<'de, D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
         type Old = (BTreeMap<RequestId, Outcome>, Vec<(RequestId, usize)>, usize);
         stored::changed_in_5(from, |(mut outcomes, order, _): Old| {

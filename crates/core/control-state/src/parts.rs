@@ -1,4 +1,4 @@
-//! The lives of parts: joining, promotion, and the operator's orders about them.
+//! Applies the commands about parts: joining, promotion of a switch, and the operator's drain, remove and declare-dead.
 
 use crate::query::EventKind;
 use crate::state::{PartInfo, count, kind_noun, show};
@@ -11,7 +11,8 @@ use fatewire_wire::*;
 const SWITCHES_MAX: usize = 2;
 const PAST_BOOTS_MAX: usize = 8;
 
-/// A switch or a controller replica has no domain, so nothing need be held before its death is declared.
+/// Whether a part of this kind has a failure domain. A switch or a controller replica has none, so its death can be
+/// declared without holding anything first.
 fn has_domain(kind: PartKind) -> bool {
     !matches!(kind, PartKind::Switch | PartKind::Controller)
 }
@@ -25,7 +26,7 @@ impl Rack {
         })
     }
 
-    /// The parts of a kind that can take on something new.
+    /// The parts of one kind that are live and not drained, and so can take new work.
     pub(crate) fn available(&self, kind: PartKind) -> impl Iterator<Item = PartId> {
         let usable = move |row: &PartRow| row.kind == kind && row.state == PartState::Live && !row.drained;
         self.view().parts.iter().filter(move |(_, row)| usable(row)).map(|(id, _)| *id)
@@ -47,7 +48,9 @@ impl Rack {
         if row.boot == *boot || self.state.parts[&id].past_boots.contains(boot) {
             return Err(Refusal::Fenced(format!("this incarnation of {name} was declared dead; it must start afresh")));
         }
-        // A request can outlive its sender, and arrive after a later process has joined. Only a live one asks again.
+        // A delayed join from a dead process can arrive after its successor has joined, and must not condemn the
+        // successor. Only a live process retries, so a blade is condemned only when the same process asks a second
+        // time.
         let must_ask_again = has_domain(*kind) && row.state == PartState::Live && self.follows_rules_of_shares();
         if !must_ask_again || self.state.join_attempts.insert(id, *boot) == Some(*boot) {
             self.condemn_part(incarnation, Verdict::Restarted);
@@ -112,7 +115,7 @@ impl Rack {
         }
     }
 
-    /// Ends the incarnation of every switch, so that each starts afresh from the committed rows.
+    /// Declares every switch dead, so that each one restarts from the committed rows.
     pub(crate) fn end_switches(&mut self, why: &str) {
         let switches = self.view().parts.iter().filter(|(_, row)| row.kind == PartKind::Switch);
         for incarnation in switches.filter_map(|(id, _)| self.view().incarnation(*id)).collect::<Vec<_>>() {
@@ -120,7 +123,8 @@ impl Rack {
         }
     }
 
-    /// Starts a live part on the road to its declaration.
+    /// Marks a live part so that the switch holds its domain and proposes its death. A part without a domain is
+    /// declared dead at once.
     fn condemn_part(&mut self, incarnation: Incarnation, verdict: Verdict) {
         match self.view().alive(incarnation) {
             Some(row) if !has_domain(row.kind) => self.end_alone(incarnation, verdict),
@@ -144,7 +148,8 @@ impl Rack {
         if view.active.map_or(SwitchEpoch(0), |active| active.epoch) != replacing {
             return Err(Refusal::Stale(view.version));
         }
-        // The switch being replaced does not count: only this promotion can declare it dead.
+        // The switch that is being replaced is no alternative to a drained standby. It only looks live because nothing
+        // but this promotion can declare it dead.
         let replaced = view.active_switch().map(|(active, row)| (active.switch, row.drained));
         let other =
             self.available(PartKind::Switch).find(|id| replaced.is_none_or(|(incarnation, _)| incarnation.part != *id));
@@ -186,7 +191,7 @@ impl Rack {
 
     pub(crate) fn declare_dead(&mut self, name: &str, epoch: Epoch) -> CommandResult {
         let (part, row) = self.part(name)?;
-        // Raft would go on counting its vote, whatever a row said.
+        // Marking a replica dead in the rows would not fence it, because Raft would still count its vote.
         if row.kind == PartKind::Controller {
             return invalid(format!(
                 "{name} is a controller replica, which no verdict can fence; use `fatewire restart {name}`, or \

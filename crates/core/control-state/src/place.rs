@@ -1,9 +1,10 @@
-//! Where extents go.
+//! Chooses the pipeline and the blades for each new extent.
 //!
-//! The page path's cost follows its busy links, so each pipeline has *home* blades: neighbours on a ring of the rack's
-//! blades, in which neighbours are on different hosts. New regions take the pipelines in turn, and go to the home
-//! blades unless those are gone or much fuller than the rest. Dead blades keep their places on the ring, so a death
-//! moves no other pipeline's home.
+//! The cost of page traffic grows with the number of busy links between pipelines and blades. So each pipeline has
+//! *home* blades, which are neighbours on a ring of the rack's blades. The ring is ordered so that neighbours are on
+//! different hosts. New regions take the pipelines in turn, and go to that pipeline's home blades unless those are
+//! unavailable or much fuller than the rest. Dead blades keep their places on the ring, so a death does not change
+//! other pipelines' homes.
 
 pub(crate) mod hosts;
 mod stripes;
@@ -17,17 +18,18 @@ use fatewire_wire::*;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-/// No extent is cut shorter than this (1 MiB), except to use the last room in the rack.
+/// The shortest extent (1 MiB) into which a region is cut, except to use the last free room in the rack.
 const EXTENT_PAGES_MIN: u64 = 256;
 
-/// An extent is at most this fraction of a blade, so that a dead blade's extents fit the gaps left on the others.
+/// An extent is at most a blade's capacity divided by this, so that a dead blade's extents fit in the free room of the
+/// others.
 const EXTENTS_PER_BLADE: u64 = 32;
 
 fn longest_extent(blade_pages: u64) -> u64 {
     (blade_pages / EXTENTS_PER_BLADE).clamp(EXTENT_PAGES_MIN, EXTENT_PAGES_MAX.into())
 }
 
-/// An extent that has a place, and no id yet.
+/// An extent whose pipeline and blades have been chosen, but which has not been created yet.
 pub(crate) struct Planned {
     pages: u32,
     pipeline: PipelineId,
@@ -36,24 +38,24 @@ pub(crate) struct Planned {
 
 struct Blade {
     id: PartId,
-    /// Equal for the blades of one host.
+    /// A number that is the same for all blades of one host.
     host: usize,
     capacity: u64,
     free: u64,
     open: bool,
 }
 
-/// What one more copy is for.
+/// Describes one more copy of an extent, for which a blade is to be chosen.
 pub(crate) struct PlacementRequest<'a> {
     pub pipeline: PipelineId,
     pub pages: u64,
-    /// The group's other copies.
+    /// The blades that hold the extent's other copies.
     pub beside: &'a [PartId],
-    /// Blades that are better than any other, if they have room.
+    /// Blades to prefer over all others, if they have room.
     pub prefer: &'a [PartId],
 }
 
-/// The blades of one kind, in ring order, with the room that is left as a plan grows.
+/// The blades of one kind in ring order. It tracks their free room while a plan is being built.
 pub(crate) struct Ring<'r> {
     rack: &'r Rack,
     blades: Vec<Blade>,
@@ -64,7 +66,7 @@ impl<'r> Ring<'r> {
         let mut hosts = BTreeMap::new();
         let mut ranked = Vec::new();
         let mut rows: Vec<_> = rack.view().parts.iter().filter(|(_, row)| row.kind == kind).collect();
-        // Ids follow the order of joining, which differs from run to run.
+        // Sort by name, because ids follow the order of joining, which differs from run to run.
         rows.sort_by_key(|(_, row)| (row.name.len(), &row.name));
         for (id, row) in rows {
             let info = &rack.state.parts[id];
@@ -83,13 +85,16 @@ impl<'r> Ring<'r> {
         self.blades.iter().filter(|blade| blade.open)
     }
 
-    /// The pipeline's `nth` home blade. The first two are its pair.
+    /// The pipeline's `nth` home blade. A region with two copies uses the first two.
     fn home(&self, pipeline: PipelineId, nth: usize) -> PartId {
         self.blades[(2 * usize::from(pipeline.0) + nth) % self.blades.len()].id
     }
 
-    /// The room that a blade keeps for rebuilding another. A dead blade's load must fit on all but itself and its
-    /// mirror, each of which may waste almost an extent. Three blades need no share each: see [`Ring::budget`].
+    /// The pages that `blade` keeps free for rebuilding another blade's copies.
+    ///
+    /// A dead blade's extents must fit on the remaining blades other than its mirror, and each of those may waste
+    /// almost one extent. With three blades or fewer there is no reserve for each blade, and [`Ring::budget`] keeps the
+    /// room instead.
     fn reserve(&self, blade: &Blade) -> u64 {
         match self.blades.len() as u64 {
             ..=3 => 0,
@@ -98,8 +103,8 @@ impl<'r> Ring<'r> {
         .min(blade.capacity / 2)
     }
 
-    /// The pages, every copy counted, that may be placed in all while any one blade can still be rebuilt. That room is
-    /// not kept twice: while a blade is out of use, it is the one that the room was kept for.
+    /// The most pages, counting every copy, that may be placed while leaving room to rebuild any one blade. While a
+    /// blade is out of use, no room is kept for a second one.
     fn budget(&self) -> u64 {
         let total: u64 = self.blades.iter().map(|blade| blade.capacity).sum();
         let largest = self.blades.iter().map(|blade| blade.capacity).max().filter(|_| self.blades.len() > 2);
@@ -107,7 +112,8 @@ impl<'r> Ring<'r> {
         (total - reserves.max(largest.unwrap_or(0))).min(self.open().map(|blade| blade.capacity).sum())
     }
 
-    /// The best of `among` for a copy that need not leave `old`, and so must not end up any less safe.
+    /// Picks the best blade of `among` to take over the copy on `old`. The move is optional, so this returns `None` if
+    /// it would use the blade's reserve or newly put two copies on one host.
     pub fn pick_in_place_of(&self, old: PartId, among: &[PartId], request: &PlacementRequest) -> Option<PartId> {
         let shared = self.rack.state.shares_host(old, request.beside);
         let best =
@@ -136,7 +142,8 @@ impl<'r> Ring<'r> {
         fits.iter().min_by_key(rank).map(|blade| blade.id)
     }
 
-    /// Picks blades for an extent of up to `pages`, and takes its room. It is cut shorter if nothing else fits.
+    /// Picks blades for an extent of up to `request.pages`, and subtracts its size from their free room. The extent is
+    /// made shorter if it would not fit otherwise. Returns its size and its blades.
     fn take(&mut self, mut request: PlacementRequest, copies: usize) -> Option<(u64, Vec<PartId>)> {
         let mut blades = request.beside.to_vec();
         let free = |id: &PartId| self.open().find(|blade| blade.id == *id).map_or(0, |blade| blade.free);
@@ -151,12 +158,12 @@ impl<'r> Ring<'r> {
         Some((request.pages, blades))
     }
 
-    /// The next pipeline after `last` that has the fewest links to add in order to reach `blades`.
+    /// The pipeline that needs the fewest new links to reach `blades`. Ties go to the first one after `last`.
     fn sibling(&self, last: PipelineId, blades: &[PartId]) -> PipelineId {
         self.after(last).min_by_key(|pipeline| self.new_links(*pipeline, blades)).unwrap_or(last)
     }
 
-    /// Every pipeline, from the one after `last` round to `last` itself.
+    /// Every pipeline in circular order, starting after `last` and ending with `last`.
     fn after(&self, last: PipelineId) -> impl Iterator<Item = PipelineId> + use<> {
         (last.0 + 1..self.rack.state.settings.pipelines).chain(0..=last.0).map(PipelineId)
     }
@@ -172,8 +179,8 @@ impl Rack {
         self.state.parts[&blade].capacity_pages.saturating_sub(self.index.pages_on.of(&blade))
     }
 
-    /// Finds places for `pages` more of a region, changing nothing. `existing` is its layout so far, and `on` holds
-    /// the blades that the user named.
+    /// Plans extents for `pages` more pages of a region, without changing any state. `existing` is the region's layout
+    /// so far, and `on` lists the blades that the user named.
     pub(crate) fn plan(
         &self,
         region: &RegionInfo,
@@ -189,7 +196,7 @@ impl Rack {
             let place = if on.is_empty() { "the rack has" } else { "the blades named have" };
             self.lack(format!("{title} needs {asked} more, and {place} room for {room}; free some or add a {noun}"))
         };
-        // A rack that cannot give its groups all their copies is past keeping room for that.
+        // The room for rebuilds is enforced only while the rack has enough blades to give the region all its copies.
         let replicas = self.state.class(&region.class).replicas;
         let room = ring.budget().saturating_sub(self.index.pages_wanted.of(&kind)) / u64::from(replicas);
         if pages > room && copies == usize::from(replicas) {
@@ -224,7 +231,8 @@ impl Rack {
         Ok(plan)
     }
 
-    /// The same places as these extents have now, which need no more room. `None` if there are no extents.
+    /// Plans new extents in the same places as `extents`, so that replacing those needs no extra room. It is `None` if
+    /// there are no extents.
     pub(crate) fn plan_again(&self, extents: &[Extent]) -> Option<Vec<Planned>> {
         let again = |&Extent { pages, pipeline, group, .. }| {
             let row = &self.view().groups[&group];
@@ -237,8 +245,8 @@ impl Rack {
         (!extents.is_empty()).then(|| extents.iter().map(again).collect())
     }
 
-    /// New regions get all their copies or are refused. One that grows takes what there is, since its task was promised
-    /// that it would outlive a blade.
+    /// The number of copies to place. A new region gets all its copies or is refused. A growing region accepts fewer,
+    /// because its task was promised that it would survive a blade's death.
     fn copies_to_place(&self, region: &RegionInfo, ring: &Ring, growing: bool) -> CommandResult<usize> {
         let (replicas, open) = (usize::from(self.state.class(&region.class).replicas), ring.open().count());
         if open >= replicas || (growing && open > 0) {
@@ -249,7 +257,8 @@ impl Rack {
         Err(self.lack(format!("class {class} needs {blades}, and the rack has {open} in use; {fix}")))
     }
 
-    /// Room may only seem to be lacking while blades are passed over for a pending declaration.
+    /// The refusal for a lack of room. It is `Busy` during a quarantine, because the quarantined blades were skipped
+    /// and the lack may be temporary.
     fn lack(&self, text: String) -> Refusal {
         if self.state.quarantine.is_some() { Refusal::Busy(text) } else { Refusal::Full(text) }
     }
@@ -284,7 +293,7 @@ impl Rack {
         Ok(blades)
     }
 
-    /// Commits a region's row and info, with the planned extents after those that it has.
+    /// Stores a region's row and info, and appends the planned extents to it, each with a new mirror group.
     pub(crate) fn build(&mut self, id: RegionId, mut row: RegionRow, mut info: RegionInfo, plan: Vec<Planned>) {
         if row.extents.is_empty() {
             let cursor = &mut self.state.cursors[info.kind as usize];

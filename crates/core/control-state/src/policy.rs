@@ -1,4 +1,4 @@
-//! The operator's limits: the specification, tenants' quotas, and the sizes of the switch's tables.
+//! Applies and enforces the operator's policy: the fate specification and tenants' quotas.
 
 use crate::state::{RegionInfo, RegionKind, bytes, show};
 use crate::{CommandResult, Rack, check_name, invalid};
@@ -7,7 +7,7 @@ use fatewire_spec::compile;
 use fatewire_wire::class::{Class, Spec};
 use fatewire_wire::command::{Quota, Refusal};
 
-/// Tenants that have a quota.
+/// The most tenants that may have a quota.
 const QUOTAS_MAX: usize = 4096;
 
 fn check_count(tenant: &str, what: &str, held: u64, limit: Option<u64>) -> CommandResult {

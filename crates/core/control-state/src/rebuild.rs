@@ -1,7 +1,8 @@
-//! Keeping every mirror group at its number of copies, on the blades where it should be.
+//! Keeps every mirror group at its full number of copies, on the right blades.
 //!
-//! The controller names a rebuild target, the switch copies to it, and [`Rack::finish_rebuild`] makes it a member. The same three
-//! steps repair a death, empty a drained blade, separate copies that share a host and carry out a move.
+//! A rebuild has three steps: the controller names a rebuild target, the switch copies the data to it, and
+//! [`Rack::finish_rebuild`] makes it a member. The same steps replace a dead copy, empty a drained blade, separate
+//! copies that share a host, and carry out a move.
 
 use crate::index::holders;
 use crate::migrate::RULES_OF_PROTOCOL_2;
@@ -18,31 +19,32 @@ use fatewire_wire::*;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// Groups of one pipeline that are rebuilt at once. The rest wait their turn.
+/// The most mirror groups of one pipeline that are rebuilt at once. The others wait.
 pub const REBUILDS_PER_PIPELINE_MAX: u64 = 4;
 
-/// Ticks that a volume waits for a dead holder, which would copy only what differs, before it turns to a third blade.
+/// The ticks for which a volume waits for a dead storage blade to return, before it rebuilds on another blade. A blade
+/// that returns needs only the pages that differ.
 const RETURN_TICKS: u8 = 10;
 
-/// How badly a group needs a rebuild target. The smallest comes first.
+/// How urgently a mirror group needs a rebuild target. The smallest value is the most urgent.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Need {
-    /// It has all its copies, and one only has to move.
+    /// Whether the group has all its copies, and only needs to move one.
     whole: bool,
     copies: usize,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Repairs {
-    /// Groups for which no blade would do. They are not looked at again until something changes.
+    /// Mirror groups for which no suitable blade was found. They are not tried again until something changes.
     parked: BTreeSet<GroupId>,
-    /// Room has been freed since a group was parked.
+    /// Whether room has been freed since a group was parked, so that the next tick should try the parked groups again.
     retry: bool,
     /// Dead storage blades that volumes still wait for, with the ticks left.
     awaited: BTreeMap<PartId, u8>,
-    /// For groups being moved, the blade that the rebuild target replaces.
+    /// For each group that is being moved, the blade that its rebuild target will replace.
     leaving: BTreeMap<GroupId, PartId>,
-    /// The groups made whole in the present batch of rebuilding, and the pages of data that were copied for that.
+    /// While any rebuild is running, the number of groups finished and of pages copied since rebuilding began.
     batch: Option<(usize, u64)>,
 }
 
@@ -73,7 +75,7 @@ impl Repairs {
     }
 }
 
-/// The members that can be reached. A storage member from an earlier incarnation of its blade is absent.
+/// The group's members that are alive. A storage blade that has restarted since it became a member does not count.
 pub(crate) fn present(state: &State, row: &GroupRow) -> impl Iterator<Item = PartId> {
     row.members
         .iter()
@@ -81,7 +83,7 @@ pub(crate) fn present(state: &State, row: &GroupRow) -> impl Iterator<Item = Par
         .map(|incarnation| incarnation.part)
 }
 
-/// Whether a group should be given a rebuild target now.
+/// How urgently the group needs a rebuild target, or `None` if it should not get one now.
 pub(crate) fn need(state: &State, hosts: &Hosts, id: GroupId) -> Option<Need> {
     let row = &state.view.groups[&id];
     let copies = present(state, row).count();
@@ -106,7 +108,8 @@ impl Rack {
         }
     }
 
-    /// Runs after every command.
+    /// Gives rebuild targets to the groups that need them, and logs when rebuilding starts or ends. This runs after
+    /// every command.
     pub(crate) fn start_rebuilds(&mut self) {
         self.follow_hosts();
         self.settle_needless_rebuilds();
@@ -160,7 +163,8 @@ impl Rack {
         if away.iter().any(awaited) {
             return None;
         }
-        // A drained member is no candidate anyway, and its host is about to be free.
+        // Drained members are left out. They cannot be picked anyway, and their copies are leaving, so the new copy may
+        // use their host.
         let beside: Vec<_> = present.into_iter().filter(|part| !self.view().parts[part].drained).collect();
         let prefer: Vec<_> = match self.state.regions[&row.region].spread {
             true => Vec::new(),
@@ -169,7 +173,8 @@ impl Rack {
         let request =
             PlacementRequest { pipeline: row.pipeline, pages: row.pages.into(), beside: &beside, prefer: &prefer };
         let best = Ring::of(self, kind).pick(&request)?;
-        // A group that keeps all its copies only wants them apart, so one more on the same host is of no use to it.
+        // A group that keeps all its copies is rebuilt only to separate them, so a blade on one of their hosts is no
+        // use.
         (beside.len() < row.replicas.into() || !self.state.shares_host(best, &beside)).then_some(best)
     }
 
@@ -185,7 +190,8 @@ impl Rack {
             row.members.iter().copied().filter(|incarnation| incarnation.part != rebuild_target.part).collect();
         let mut former: Vec<_> = row.former.iter().copied().filter(|part| *part != rebuild_target.part).collect();
         let leaving = self.state.repairs.leaving.get(&id);
-        // Of the copies that share a host, the last one to have come goes. The first may be where the user asked for it.
+        // If copies share a host, drop the one that joined last, because the user may have asked for the first one's
+        // blade.
         let copies: Vec<_> = present(&self.state, row).chain([rebuild_target.part]).collect();
         let doubled = |blade: &PartId| self.state.separates_copies() && self.state.shares_host(*blade, &copies);
         let surplus = present(&self.state, row).filter(doubled).last();
@@ -208,7 +214,7 @@ impl Rack {
         }
         members.push(rebuild_target);
         if let Some((groups, pages)) = self.state.repairs.batch {
-            // An old log does not say how much was copied.
+            // An old log does not say how much was copied, so the whole extent is counted.
             let copied = if self.follows(RULES_OF_PROTOCOL_2) { copied } else { row.pages };
             self.state.repairs.batch = Some((groups + 1, pages + u64::from(copied)));
         }
@@ -235,7 +241,7 @@ impl Rack {
         {
             return invalid("a volume's group can settle only on one or more of the blades that hold it");
         }
-        // A rebuild target that never was whole has nothing keep_rank keeping.
+        // A rebuild target that never completed has no data worth keeping, so it does not become a former member.
         let was_whole = |part: &PartId| {
             row.former.contains(part) || row.members.iter().any(|incarnation| incarnation.part == *part)
         };
@@ -245,7 +251,7 @@ impl Rack {
         }
         self.set_members(id, members, former, floor);
         if self.view().groups[&id].epoch == epoch {
-            // The switch waits for the next epoch, even if nothing else has changed.
+            // The switch waits for the group's next epoch, so raise it even though nothing else has changed.
             let row = GroupRow { epoch: Epoch(self.state.after(epoch.0)), ..self.view().groups[&id].clone() };
             self.put_group(id, Some(row));
         }

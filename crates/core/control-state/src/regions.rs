@@ -1,4 +1,4 @@
-//! The lives of regions and volumes.
+//! Applies the commands that create, delete, untaint and reset regions and volumes.
 
 use crate::migrate::RULES_OF_PROTOCOL_2;
 use crate::shares::Table;
@@ -32,7 +32,7 @@ impl Rack {
         }
     }
 
-    /// The info of a region that has no extents yet. Fails if the protection table has no row for it.
+    /// The info for a new region without extents. It fails if the protection table has no room for the region.
     pub(crate) fn blank_region(
         &self,
         kind: RegionKind,
@@ -135,7 +135,8 @@ impl Rack {
         Ok(())
     }
 
-    /// New groups make the region empty: no blade has a page of them. It stays on the blades that it had, if it can.
+    /// Empties a region by replacing its mirror groups with new ones, of which no blade has any page. The region stays
+    /// on the same blades, unless it was lost.
     pub(crate) fn reset(&mut self, name: &RegionName) -> CommandResult {
         let id = self.region_on(RegionKind::Region, name)?;
         self.check_not_quarantined(id)?;

@@ -1,4 +1,6 @@
-//! Answers to read-only questions.
+//! Everything that describes a rack to people: the history, the explanations of failures, and the answers to queries.
+//!
+//! Commands add to the history, which is part of the replicated state. Nothing in this module changes a row.
 
 pub(crate) mod explanation;
 pub(crate) mod history;
@@ -33,7 +35,7 @@ impl Rack {
         }
     }
 
-    /// What the controller knows of the rack. [`Status::merge_health`] adds what only the switch knows.
+    /// The rack's status as far as the controller knows it. [`Status::merge_health`] adds what only the switch knows.
     pub fn status(&self, asker: &Identity, with_tasks: bool) -> Status {
         let view = self.view();
         let lacking = |row: &&GroupRow| present(&self.state, row).count() < row.replicas.into();
@@ -112,7 +114,7 @@ impl Rack {
         parts.into_iter().map(|part| self.state.part_name(part).to_owned()).collect()
     }
 
-    /// Each blade with a whole copy of some page of these regions, once.
+    /// Each blade that has a complete copy of some extent of these regions, listed once.
     fn blades_of(&self, regions: impl Iterator<Item = RegionId>) -> Vec<PartId> {
         let mut blades = Vec::new();
         for extent in regions.flat_map(|region| &self.view().regions[&region].extents) {
@@ -185,7 +187,7 @@ impl Rack {
         status
     }
 
-    /// One entry for each name: the task that has it now, or else the last that had it.
+    /// One status for each task name. It describes the running task of that name, or else the last one that ended.
     fn task_statuses(&self, asker: &Identity) -> Vec<TaskStatus> {
         let visible = |info: &TaskInfo| may_see(asker, &info.tenant);
         let running = self.state.tasks.iter().filter(|(_, info)| visible(info));
@@ -255,7 +257,8 @@ impl Rack {
         }
     }
 
-    /// One sentence for each step from a broken region back to the first death. A sound region has none.
+    /// Explains why a region is broken, with one sentence for each step back to the initial death. It is empty if the
+    /// region is not broken.
     pub fn why_region(&self, asker: &Identity, RegionName { tenant, name }: &RegionName) -> Vec<String> {
         let Some(id) = self.index.region_names.get(tenant, name).filter(|_| may_see(asker, tenant)) else {
             return Vec::new();
@@ -268,7 +271,8 @@ impl Rack {
         }
     }
 
-    /// The asker supplies the domain, so an edge that names another tenant's task or region must not be told.
+    /// Removes from `domain` every entry that mentions a task or region which `asker` may not see. The asker chooses
+    /// the deaths that the domain starts from, so it may reach into other tenants.
     fn visible_part(&self, asker: &Identity, domain: &Domain) -> Domain {
         let task = |id: &TaskId| self.state.tasks.get(id).is_none_or(|info| may_see(asker, &info.tenant));
         let region = |id: &RegionId| self.state.regions.get(id).is_none_or(|info| may_see(asker, &info.tenant));
@@ -287,7 +291,7 @@ impl Rack {
         domain
     }
 
-    /// A domain in names, each casualty with the line that its notice would carry.
+    /// The names of a domain's members, each with the cause that its notice would carry.
     pub fn describe(&self, asker: &Identity, seeds: &Seeds, domain: &Domain) -> Description {
         let domain = &self.visible_part(asker, domain);
         let mut explanation = Explanation::of(&self.state, seeds, domain);
@@ -322,7 +326,7 @@ impl Rack {
         }
     }
 
-    /// The volume, if these deaths would leave some page of it with no copy that can be reached.
+    /// Describes the volume `id` if the deaths in `seeds` would leave some page of it without a reachable copy.
     fn unavailable_after(&self, seeds: &Seeds, id: RegionId) -> Option<Casualty> {
         let info = self.state.regions.get(&id).filter(|info| info.kind == RegionKind::Volume)?;
         let dies = |part: PartId| seeds.parts.keys().any(|incarnation| incarnation.part == part);

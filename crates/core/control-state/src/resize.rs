@@ -1,4 +1,4 @@
-//! Changes to the cap of a running task.
+//! Applies the commands that change a running task's cap on local memory.
 
 use crate::state::TaskInfo;
 use crate::{CommandResult, Rack, invalid};
@@ -19,14 +19,14 @@ impl Rack {
                 self.check_local(&info.tenant, part, info.local_bytes, bytes)?;
                 self.set_local_bytes(task, bytes);
             }
-            // An automatic cap starts from what the task has.
+            // An automatic cap starts at the task's present size, so the charge does not change.
             Cap::Auto(_) => {}
         }
         self.state.services.keep_cap(task, cap);
         Ok(())
     }
 
-    /// Sets what a task with an automatic cap is charged for, to as much of `wanted` as there is room for.
+    /// Charges a task whose cap is automatic for as much of `wanted` bytes as there is room for.
     pub(crate) fn reserve_local(&mut self, task: TaskId, wanted: u64) -> CommandResult<Reply> {
         let (TaskInfo { tenant, local_bytes, .. }, part) = self.resizable(task)?;
         let wanted = wanted.max(CAP_BYTES_MIN);

@@ -1,4 +1,5 @@
-//! Detached tasks: where each runs, as whom, and when it runs again.
+//! Manages detached tasks, which are called services here. It decides on which processor blade and as which user each
+//! one runs, and when it restarts.
 
 mod down;
 
@@ -15,33 +16,36 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-/// A rack's services, and those of one tenant. Each carries its environment in every snapshot.
+/// The most services in a rack, and for one tenant. Every snapshot contains each service's environment.
 const SERVICES_MAX: usize = 1024;
 const SERVICES_PER_TENANT_MAX: usize = 512;
 
-/// Their arguments and environments together. A snapshot holds each twice, and must fit in one frame.
+/// The most bytes of commands and environments that all services may have together. A snapshot contains each twice, and
+/// must fit in one frame.
 const LAUNCHES_BYTES_MAX: usize = 8 << 20;
 const LAUNCHES_PER_TENANT_BYTES_MAX: usize = LAUNCHES_BYTES_MAX / 2;
 
-/// Tenants that have a user.
+/// The most tenants that may have a user assigned.
 const USERS_MAX: usize = 4096;
 
-/// The wait before a restart. It doubles with each attempt in a row that fails early.
+/// The wait before the first restart. It doubles with each consecutive attempt that fails early.
 const BACKOFF_FIRST: Duration = Duration::from_millis(100);
 const BACKOFF_MAX: Duration = Duration::from_secs(30);
 
-/// After this many early failures in a row, some ten minutes of them, a service is given up.
+/// After this many consecutive early failures, which take about ten minutes, the rack stops restarting a service.
 const STREAK_MAX: u32 = 30;
 
-/// A class with this signal gives no grace.
+/// A class with this signal kills a failed program at once, so its `grace` does not apply.
 const SIGKILL: i32 = 9;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Services {
-    /// Those that have no row in the view wait for a processor or a mount, or have been given up.
+    /// Every service. One that has no row in the view is waiting for a processor blade or a mount, or has been given
+    /// up.
     all: BTreeMap<ServiceId, Service>,
     pub users: BTreeMap<String, String>,
-    /// A part has changed, so some may have lost their processor, or found one.
+    /// Whether something has changed that may have taken a service's processor blade away, or made room for a waiting
+    /// service.
     pub unsettled: bool,
 }
 
@@ -51,31 +55,32 @@ struct Service {
     tenant: String,
     launch: Arc<Launch>,
     launch_bytes: usize,
-    /// The host on which it was detached, and by whom.
+    /// The host on which the service was detached, and the user who detached it.
     origin: (String, Account),
-    /// What its class said when it was detached.
+    /// Whether the service restarts after a failure, as its class said when it was detached.
     restart: bool,
     attempt: u32,
-    /// Failures since it last ran steadily.
+    /// The number of failures since the service last ran steadily.
     streak: u32,
-    /// Where it last ran.
+    /// The processor blade of the last attempt that ended.
     last: Option<PartId>,
-    /// The cap on local memory that its tasks ask for.
+    /// The cap on local memory that each attempt asks for.
     #[serde(deserialize_with = "stored::since_5")]
     local_bytes: u64,
-    /// It is a mount, which stays on the host of its origin.
+    /// Whether the service is a mount, which must stay on the host in `origin`.
     #[serde(deserialize_with = "stored::since_5")]
     mount: bool,
-    /// The time that its class gives a failed program to end.
+    /// The time that the service's class gives a failed program to exit.
     #[serde(deserialize_with = "stored::since_5")]
     grace: Duration,
     /// The task of the present attempt, once that has been admitted.
     #[serde(deserialize_with = "stored::since_5")]
     task: Option<TaskId>,
-    /// The volumes on whose mounts it has opened files. It starts again only where and when they are mounted.
+    /// The volumes on whose mounts the program has opened files. The service restarts only on a host where all are
+    /// mounted.
     #[serde(deserialize_with = "stored::since_5")]
     volumes: BTreeSet<RegionId>,
-    /// The cap that it has been resized to, which replaces the one in its arguments.
+    /// The cap that the service was resized to, which replaces the one that it was detached with.
     #[serde(deserialize_with = "stored::since_5")]
     resized: Option<Cap>,
 }
@@ -92,7 +97,7 @@ impl Services {
         self.all.values().any(|service| service.task == Some(task))
     }
 
-    /// Keeps a task's new cap for later attempts, in case it is an attempt.
+    /// If `task` is the attempt of a service, keeps its new cap for that service's later attempts.
     pub fn keep_cap(&mut self, task: TaskId, cap: Cap) {
         if let Some(service) = self.all.values_mut().find(|service| service.task == Some(task)) {
             (service.resized, service.local_bytes) = (Some(cap), cap.first_bytes());
@@ -104,7 +109,7 @@ impl Services {
         self.all[&id].resized
     }
 
-    /// Notes that a task uses the mount of a volume, in case it is an attempt.
+    /// If `task` is the attempt of a service, records that the service uses the mount of `volume`.
     pub fn note_use(&mut self, task: TaskId, volume: RegionId) {
         if let Some(service) = self.all.values_mut().find(|service| service.task == Some(task)) {
             service.volumes.insert(volume);
@@ -158,7 +163,8 @@ impl Rack {
         Ok(Placed { service: id, name, processor: self.state.part_name(part).to_owned() })
     }
 
-    /// Whether a service has been given up, or its task has ended cleanly and its processor blade has yet to say so.
+    /// Whether a service will never run again, so that a new one may take its name. That is so if it has been given up,
+    /// or if its task has ended cleanly and the processor blade has not reported that yet.
     fn is_over(&self, service: &Service) -> bool {
         let has_exited = |task| self.state.history.exits().any(|exit| exit.task.id == task);
         self.follows(RULES_OF_PROTOCOL_2) && (service.is_given_up() || service.task.is_some_and(has_exited))
@@ -210,7 +216,8 @@ impl Rack {
         self.state.services.all.iter().find(|(_, it)| it.tenant == tenant && it.name == name).map(|(id, _)| *id)
     }
 
-    /// A caller's uid means something only on the caller's host. Elsewhere it takes the operator's word.
+    /// The user as whom the service would run on blade `part`, or `None` if it may not run there. The caller's uid is
+    /// valid only on the caller's host, so any other host needs a user that the operator assigned.
     fn user_on(&self, service: &Service, part: PartId) -> Option<User> {
         match &service.origin {
             (host, caller) if *host == self.state.parts[&part].host => Some(User::Caller(caller.clone())),
@@ -225,11 +232,12 @@ impl Rack {
         service.volumes.iter().copied().find(|volume| self.state.regions.contains_key(volume) && !is_near(*volume))
     }
 
-    /// The least busy processor that it may use and that has room. The one that it last ran on is the last resort.
+    /// Picks the least busy processor blade that the service may use and that has room for it. The blade of the last
+    /// attempt is picked only if no other will do.
     fn pick_processor(&self, service: &Service) -> Option<PartId> {
         let on = |part| self.view().services.iter().filter(move |(_, row)| row.processor.part == part);
         let load = |part| self.index.tasks_on.of(part).count() + on(part).count();
-        // The attempts that have been placed and not yet admitted will need their caps too.
+        // Attempts that have been placed but not yet admitted are not charged yet, so their caps are added here.
         let needed = |part| {
             let starting = on(part).map(|(id, _)| &self.state.services.all[id]).filter(|it| it.task.is_none());
             starting.map(|it| it.local_bytes).fold(service.local_bytes, u64::saturating_add)
@@ -241,7 +249,8 @@ impl Rack {
         usable.min_by_key(|part| (needed(*part) > self.local_free(*part), service.last == Some(*part), load(*part)))
     }
 
-    /// The service whose attempt is asking for this task, if any is. It is refused if a mount has gone meanwhile.
+    /// The service, if any, whose attempt is asking to admit `task`. It fails if a mount that the service needs has
+    /// gone since the attempt was placed.
     pub(crate) fn attempt_of(&self, processor: Incarnation, task: &TaskInfo) -> CommandResult<Option<ServiceId>> {
         let is_here = |id: &ServiceId| self.view().services.get(id).is_some_and(|row| row.processor == processor);
         let Some(id) = self.service_named(&task.tenant, &task.name).filter(is_here) else { return Ok(None) };
@@ -251,13 +260,14 @@ impl Rack {
         }
     }
 
-    /// Makes a new task the attempt of a service. It depends from the start on the mounts that earlier ones used.
+    /// Records that a new task is the attempt of a service. From the start, the task depends on the mounts that earlier
+    /// attempts used.
     pub(crate) fn adopt_task(&mut self, id: ServiceId, task: TaskId) {
         let service = self.state.services.all.get_mut(&id).expect("it has a row");
         service.task = Some(task);
         service.volumes.retain(|volume| self.state.regions.contains_key(volume));
         for volume in service.volumes.clone() {
-            // Past the limit on mounts, the program's first use of this one is refused.
+            // A refusal for too many mounts is ignored here. The program gets it when it first uses this mount.
             self.mount_of(volume).into_iter().for_each(|(mount, _)| drop(self.depend_on_mount(task, mount)));
         }
     }
@@ -296,7 +306,7 @@ impl Rack {
             let predicate = format!("failed {STREAK_MAX} restarts, and was given up");
             self.log_service(&service.tenant, &service.name, &predicate);
         }
-        // One that was given up stays until it is stopped or replaced, so that `status` shows it.
+        // A service that was given up stays until it is stopped or replaced, so that `status` shows it.
         if service.restart && ending != Ending::Finished && (streak <= STREAK_MAX || self.follows(RULES_OF_PROTOCOL_2))
         {
             self.state.services.all.insert(id, Service { attempt: attempt + 1, streak, last, task: None, ..service });
@@ -328,7 +338,7 @@ impl Rack {
         Ok(())
     }
 
-    /// Ends the attempts of dead processors, and places the services that wait.
+    /// Ends the attempts on dead processor blades, and places the services that are waiting.
     pub(crate) fn settle_services(&mut self) {
         if !self.state.services.unsettled {
             return;

@@ -1,7 +1,8 @@
-//! The switch's tables, which tenants share.
+//! Limits each tenant's share of the switch's tables.
 //!
-//! A tenant may hold at most three times as many rows of a table as it leaves free. So one alone can take three
-//! quarters, and however many are greedy, the next finds room. The default tenant is the operator's own, and has no share.
+//! A tenant may hold at most three times as many rows of a table as remain free. So a single tenant can take three
+//! quarters of a table, and however many tenants take all they can, the next one still finds room. The default tenant
+//! belongs to the operator, and has no such limit.
 
 use crate::{CommandResult, Rack};
 use fatewire_wire::command::{DEFAULT_TENANT, Refusal};

@@ -1,4 +1,5 @@
-//! All that a snapshot holds: the switch's rows, and beside them the names and policy that the switch never sees.
+//! The state that a snapshot contains: the rows that the switch sees, plus the names, policy and history that it does
+//! not.
 
 use crate::Settings;
 use crate::balance::Pins;
@@ -23,7 +24,7 @@ pub(crate) struct State {
     pub last_part: PartId,
     /// The names of parts that the operator removed, which may not join.
     pub removed: BTreeSet<String>,
-    /// Tasks that have not failed.
+    /// The tasks that have been admitted, and have neither ended nor been declared dead.
     pub tasks: BTreeMap<TaskId, TaskInfo>,
     pub last_task_group: TaskGroupId,
     pub services: Services,
@@ -31,7 +32,7 @@ pub(crate) struct State {
     pub spec: Spec,
     pub spec_version: u64,
     pub quotas: BTreeMap<String, Quota>,
-    /// The pipeline on which the next region of each [`RegionKind`] starts.
+    /// For each [`RegionKind`], the pipeline on which the next region starts.
     pub cursors: [u16; 3],
     pub quarantine: Option<Quarantine>,
     pub repairs: Repairs,
@@ -41,7 +42,7 @@ pub(crate) struct State {
     pub leaps: u32,
     #[serde(deserialize_with = "stored::since_5")]
     pub pins: Pins,
-    /// The last boot that asked to replace each blade's present incarnation.
+    /// For each blade, the boot id of the last process that asked to replace its present incarnation.
     #[serde(deserialize_with = "stored::since_5")]
     pub join_attempts: BTreeMap<PartId, Boot>,
     #[serde(deserialize_with = "stored::since_5")]
@@ -49,7 +50,7 @@ pub(crate) struct State {
     /// The rules that a log entry has put in force, or zero. See [`crate::migrate`].
     #[serde(deserialize_with = "stored::since_5")]
     pub rules: u64,
-    /// How each task ended whose end waits for the switch's survey.
+    /// How each task ended, for the tasks whose end is waiting for the switch's survey.
     #[serde(deserialize_with = "stored::since_5")]
     pub pending_ends: BTreeMap<TaskId, TaskEnd>,
 }
@@ -60,7 +61,8 @@ pub(crate) struct PartInfo {
     pub pid: u32,
     pub data_dir: String,
     pub capacity_pages: u64,
-    /// The processes of its last few lives, whose late requests to join must not unseat the present one.
+    /// The boot ids of the part's last few incarnations. A delayed join from one of them must not replace the present
+    /// one.
     pub past_boots: VecDeque<Boot>,
     /// See [`command::Join::overcommits`].
     #[serde(deserialize_with = "stored::since_5")]
@@ -75,18 +77,18 @@ pub(crate) struct TaskInfo {
     pub group: Option<String>,
     pub kind: TaskKind,
     pub private: Option<MapId>,
-    /// Its cap on local memory.
+    /// The task's cap on local memory.
     #[serde(deserialize_with = "stored::since_5")]
     pub local_bytes: u64,
-    /// The process that opened it.
+    /// The process that opened the task.
     #[serde(deserialize_with = "stored::since_5")]
     pub pid: u32,
-    /// It is a mount whose file system is in place.
+    /// Whether the task is a mount whose file system is mounted now.
     #[serde(deserialize_with = "stored::since_5")]
     pub mounted: bool,
 }
 
-/// The three sorts of region.
+/// Whether a region is a task's private memory, a named region or a volume.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum RegionKind {
     Private,
@@ -114,16 +116,16 @@ impl RegionKind {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct RegionInfo {
-    /// For a private region, its task's.
+    /// The region's name. A private region has the name of its task.
     pub name: String,
     pub tenant: String,
     pub class: String,
     pub kind: RegionKind,
-    /// Its size, which a lost region keeps, and stays charged for.
+    /// The region's size. A lost region keeps its size, and its tenant is still charged for it.
     pub pages: u64,
     pub spread: bool,
-    /// Where the extents end that a private region has dropped. It grows beyond them, so that a switch with old rows
-    /// cannot take a write to a new extent for one to a dropped extent.
+    /// The page after the last extent that a private region has dropped. New extents start at or beyond this page, so
+    /// that a switch with outdated rows cannot mistake a write to a new extent for one to a dropped extent.
     #[serde(deserialize_with = "stored::since_5")]
     pub retired_end: u64,
 }
@@ -152,7 +154,7 @@ pub(crate) fn kind_noun(kind: PartKind) -> &'static str {
     }
 }
 
-/// "1 task", "2 tasks".
+/// Formats a number with its noun, as in "1 task" or "2 tasks".
 pub(crate) fn count(number: usize, noun: &str) -> String {
     format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
 }
@@ -186,12 +188,14 @@ impl State {
         }
     }
 
-    /// The epoch or generation after `last`.
+    /// The epoch or generation after `last`. After a [`crate::Rack::leap`] it jumps past any that the lost log could
+    /// have granted.
     pub fn after(&self, last: u32) -> u32 {
         (last + 1).max(self.leaps << 22)
     }
 
-    /// A class that something uses, which a new specification must therefore keep.
+    /// Looks up the class of an existing task or region. This cannot fail, because a new specification must keep such
+    /// classes.
     pub fn class(&self, name: &str) -> &Class {
         &self.spec.classes[name]
     }
@@ -200,7 +204,7 @@ impl State {
         self.view.parts.get(&part).map_or("(removed)", |row| &row.name)
     }
 
-    /// "memory blade m3".
+    /// Formats a part's kind and name, as in "memory blade m3".
     pub fn part_title(&self, part: PartId) -> String {
         let title = |row: &view::PartRow| format!("{} {}", kind_noun(row.kind), row.name);
         self.view.parts.get(&part).map_or_else(|| "a part that has been removed".to_owned(), title)

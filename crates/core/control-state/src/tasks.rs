@@ -1,4 +1,4 @@
-//! The lives of tasks and their mappings.
+//! Applies the commands that admit and end tasks, and that create, grow, shrink and remove their mappings.
 
 use crate::derived::can_link;
 use crate::place::Planned;
@@ -17,10 +17,10 @@ use fatewire_wire::view::{Extent, MappingRow, PartKind, PartState, RegionState, 
 use fatewire_wire::*;
 use std::ops::Range;
 
-/// The longest text kept of a cause that a processor reports.
+/// The most characters that are kept of a cause that a processor blade reports.
 const CAUSE_CHARS_MAX: usize = 400;
 
-/// A cause is shown to other people, in one line.
+/// Shortens a cause and replaces its control characters, because it is shown to other users as a single line.
 pub(crate) fn one_line(text: &str) -> String {
     text.chars().take(CAUSE_CHARS_MAX).map(|letter| if letter.is_control() { ' ' } else { letter }).collect()
 }
@@ -86,7 +86,7 @@ impl Rack {
         }
     }
 
-    /// The task group of a declared group, or the next unused one.
+    /// The id of the tenant's task group with this name, or the next unused id if the group is new.
     fn task_group(&self, tenant: &str, group: &str) -> CommandResult<TaskGroupId> {
         check_name("group", group)?;
         match self.index.task_groups.get(tenant, group) {
@@ -110,7 +110,7 @@ impl Rack {
         if region.kind == RegionKind::Volume {
             self.check_unmounted(task, id)?;
         }
-        // Such a task would belong to a domain that has been declared already.
+        // A task that depends on everything it maps would join a failure domain that has already been declared.
         if let RegionState::Tainted(why) | RegionState::Lost(why) = &self.view().regions[&id].state
             && class.depends_on == DependsOn::Mapped
         {
@@ -119,7 +119,8 @@ impl Rack {
         Ok((id, compile::shared(class, self.state.class(&region.class), region.kind == RegionKind::Volume)))
     }
 
-    /// A file system caches its volume's pages, so a mount shares them with no one. It is then the only mapping.
+    /// Checks that a mounted volume has no other user, because the file system caches the volume's pages. A mount is
+    /// therefore always a volume's only mapping, and it is enough to look at the first one.
     fn check_unmounted(&self, task: &TaskInfo, volume: RegionId) -> CommandResult {
         let Some(mapping) = self.index.maps_of_region.of(volume).next() else { return Ok(()) };
         let TaskInfo { name, kind, .. } = &self.state.tasks[&self.view().mappings[&mapping].task];
@@ -210,7 +211,7 @@ impl Rack {
         Ok(self.attachment(mapping))
     }
 
-    /// Drops the extents of a pager's private region that lie within `pages`. The first extent always stays.
+    /// Drops the extents of a `run` task's private region that lie within `pages`. The first extent always stays.
     pub(crate) fn shrink(&mut self, task: TaskId, pages: Range<u64>) -> CommandResult<Attachment> {
         let info = self.running(task)?;
         let Some(mapping) = info.private.filter(|_| info.kind == TaskKind::Run) else {
@@ -243,7 +244,8 @@ impl Rack {
         }
     }
 
-    /// A close must not be outcome_cache as clean while its task is on its way to being declared dead.
+    /// Ends tasks, or confirms their notices. It is refused as `Busy` while one of them is condemned, because a task
+    /// that is about to be declared dead must not be told that it closed cleanly.
     pub(crate) fn end_tasks(&mut self, tasks: &[(TaskId, TaskEnd)]) -> CommandResult<Option<Reply>> {
         for (task, end) in tasks {
             self.end_task(*task, end);
@@ -256,8 +258,8 @@ impl Rack {
         Ok((!left.is_empty()).then_some(Reply::Pending(left)))
     }
 
-    /// The notices of those closing tasks that have failed. Their processor may have missed the declaration, and would
-    /// then take the outcome for a clean end.
+    /// The notices for those of the closing `tasks` that have already failed. Their processor blade may have missed the
+    /// declaration, and would otherwise take this command's success to mean a clean end.
     pub(crate) fn missed_notices(&self, tasks: &[(TaskId, TaskEnd)]) -> Option<Notices> {
         let mut notices = Notices::new();
         let is_running = |id| self.state.tasks.contains_key(id);
@@ -294,7 +296,8 @@ impl Rack {
         self.state.history.exited(Exit { task, status, cause });
     }
 
-    /// Drops a task's edges and frees its private region. `row` is what stays of it in the admission table.
+    /// Removes a task's mappings and frees its private region. `row` is the task's remaining row in the admission
+    /// table, if any.
     pub(crate) fn retire(&mut self, id: TaskId, row: Option<TaskRow>) -> crate::report::history::Ended {
         let (processor, blades) = (self.view().tasks[&id].processor, self.blades_of_task(id));
         self.drop_pending(Pending::End(id));

@@ -1,7 +1,7 @@
-//! Which credentials a process acts with.
+//! Chooses the credentials with which a process acts.
 //!
-//! Whoever can read the folder's secrets is the operator, and may act as any tenant. Anyone else names, in
-//! `FATEWIRE_CREDENTIALS`, a file that the operator made for one tenant.
+//! Whoever can read the cluster folder's secrets is the operator, and may act as any tenant. Any other user sets
+//! `FATEWIRE_CREDENTIALS` to a file that the operator made for one tenant.
 
 use crate::{Config, DEFAULT_TENANT, Error};
 use fatewire_net::{Authority, Credentials, CredentialsError};
@@ -20,7 +20,8 @@ impl Config {
         })
     }
 
-    /// The caller's credentials for asking the controller: the named tenant's, or with none named, the best it has.
+    /// The credentials with which to call the controller. They are those of `tenant` if one is named, and otherwise the
+    /// most privileged ones that the process has.
     pub fn caller(&self, tenant: Option<&str>) -> Result<Credentials, Error> {
         let Some(path) = std::env::var_os(CREDENTIALS_VARIABLE).filter(|path| !path.is_empty()) else {
             let authority = self.authority()?;

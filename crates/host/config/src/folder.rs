@@ -18,7 +18,7 @@ use std::io;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
-/// The folders inside, with their modes.
+/// The subfolders that [`Folder::create`] makes, with their modes.
 const LAYOUT: [(&str, u32); 5] =
     [("sockets", 0o755), ("secrets", 0o700), ("parts", 0o700), ("locks", 0o700), ("logs", 0o700)];
 
@@ -32,16 +32,16 @@ impl Folder {
         std::path::absolute(dir).map(Self).map_err(|error| Error::Io(dir.to_owned(), error))
     }
 
-    /// `FATEWIRE_DIR`, or else this user's own folder.
+    /// The folder that `FATEWIRE_DIR` names, or else `fatewire` in this user's XDG state folder.
     pub fn default_dir() -> PathBuf {
         let variable = |name| std::env::var_os(name).filter(|value| !value.is_empty()).map(PathBuf::from);
         let home = || std::env::home_dir().unwrap_or_default().join(".local/state");
         variable("FATEWIRE_DIR").unwrap_or_else(|| variable("XDG_STATE_HOME").unwrap_or_else(home).join("fatewire"))
     }
 
-    /// Makes what is missing of the layout, and sets who may enter each folder.
+    /// Creates the folder and its subfolders if they are missing, and sets the subfolders' modes.
     pub fn create(&self) -> Result<(), Error> {
-        // A folder that the user made keeps its mode, and with it their choice of who may reach the cluster.
+        // An existing root folder keeps its mode, because that is the user's choice of who may reach the cluster.
         let made = folder::create(&self.0, 0o755);
         made.map_err(|error| Error::Io(self.0.clone(), error))?;
         for (name, mode) in LAYOUT {
@@ -53,7 +53,7 @@ impl Folder {
         Ok(())
     }
 
-    /// Checks that a new cluster here would take over no stored state, and no folder of the user's.
+    /// Checks that a new cluster here would not take over an earlier cluster's data or the user's own files.
     pub fn check_unused(&self) -> Result<(), Error> {
         let filled = |path: &PathBuf| path.read_dir().is_ok_and(|mut entries| entries.next().is_some());
         let taken = ["parts", "logs", "sockets"].map(|name| self.0.join(name)).into_iter().find(filled);
@@ -65,7 +65,7 @@ impl Folder {
         &self.0
     }
 
-    /// The description.
+    /// The file with the cluster's description.
     pub fn description(&self) -> PathBuf {
         self.0.join("cluster.json")
     }
@@ -111,7 +111,8 @@ pub mod socket {
     use rustix::fs::{Mode, OFlags};
     use std::os::fd::AsRawFd;
 
-    /// Calls `act` with a short path to the same place as `path`, valid for the length of the call.
+    /// Calls `act` with a short path that leads to the same file as `path`. The short path is valid only during the
+    /// call.
     pub fn shortened<T>(path: &Path, act: impl FnOnce(&Path) -> io::Result<T>) -> io::Result<T> {
         let (parent, name) = path.parent().zip(path.file_name()).ok_or(io::ErrorKind::InvalidInput)?;
         let parent = rustix::fs::open(parent, OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?;

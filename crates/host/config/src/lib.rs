@@ -58,9 +58,9 @@ pub enum Error {
     /// The caller named one tenant, and holds another's credentials.
     #[error("{CREDENTIALS_VARIABLE} holds the credentials of tenant {held:?}, not {wanted:?}; leave out --tenant")]
     OtherTenant {
-        /// Whose credentials it has.
+        /// The tenant whose credentials the caller has.
         held: String,
-        /// The tenant that it named.
+        /// The tenant that the caller named.
         wanted: String,
     },
     /// No part has this name.
@@ -71,7 +71,7 @@ pub enum Error {
     NoRack(RackId),
 }
 
-/// What carries pages between parts of one host. Between hosts it is always TLS over TCP.
+/// The transport for pages between parts on the same host. Between hosts, it is always TLS over TCP.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Links {
@@ -82,7 +82,7 @@ pub enum Links {
     Shared,
 }
 
-/// About a tenth of what a lane can do.
+/// The default of [`Config::busy_rate`], which is about a tenth of what one lane can serve.
 fn usual_busy_rate() -> u64 {
     20_000
 }
@@ -90,9 +90,9 @@ fn usual_busy_rate() -> u64 {
 /// A cluster, as one host sees it. Only `host`, `cores`, `links`, `busy_rate` and `folder` differ between hosts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Config {
-    /// Always [`FORMAT`].
+    /// The version of the description, which is always [`FORMAT`].
     pub format: u32,
-    /// Where it was loaded from.
+    /// The folder that the description was loaded from.
     #[serde(skip)]
     pub folder: Folder,
     /// This host's name.
@@ -101,10 +101,11 @@ pub struct Config {
     pub cores: Vec<usize>,
     /// Pipelines in each switch.
     pub pipelines: u16,
-    /// What carries pages between parts of one host. A part reads this when it starts.
+    /// The transport for pages between parts on this host. A part reads this when it starts.
     #[serde(default)]
     pub links: Links,
-    /// The requests a second at which a pipeline's other regions count as busy neighbours, for this host's switches.
+    /// This host's switches try to move a region if the other regions on its pipeline make this many requests per
+    /// second.
     #[serde(default = "usual_busy_rate")]
     pub busy_rate: u64,
     /// The timeouts.
@@ -162,7 +163,7 @@ impl Config {
         write().map_err(|error| Error::Io(path.clone(), error))
     }
 
-    /// Says what keeps the description from being a cluster, if anything does.
+    /// Checks that the description is valid, and otherwise says what is wrong with it.
     pub fn check(&self) -> Result<(), String> {
         let mut names = BTreeSet::new();
         for part in &self.parts {
@@ -227,9 +228,9 @@ impl Config {
         self.of_kind(PartKind::Controller).map(endpoint).collect()
     }
 
-    /// The core that a pipeline shares with the blade threads that serve it.
+    /// The core on which a pipeline runs, together with the blade threads that serve it.
     ///
-    /// Racks are staggered, so that the first pipelines of several racks on one host fall on different cores.
+    /// Each rack starts at a different core, so that the first pipelines of several racks on one host do not share one.
     pub fn lane_core(&self, rack: RackId, pipeline: PipelineId) -> usize {
         let first = usize::from(rack.0) * (usize::from(self.pipelines) + 1);
         self.cores[(first + usize::from(pipeline.0)) % self.cores.len()]
@@ -240,7 +241,8 @@ impl Config {
         part.data_dir.clone().unwrap_or_else(|| self.folder.data(&part.name))
     }
 
-    /// What this process says to become the next incarnation of `part`, once it listens at `bound`.
+    /// The request with which this process asks to become the next incarnation of `part`. `bound` is the address at
+    /// which it listens.
     pub fn join(&self, part: &Part, bound: SocketAddr) -> Join {
         let overcommits = part.kind == PartKind::Processor && part.capacity == 0;
         Join {
@@ -257,10 +259,10 @@ impl Config {
     }
 }
 
-/// What a host of unknown size is taken to have, so that it refuses no task.
+/// The memory that is assumed for a host whose size is unknown. It is so large that no task is refused.
 const UNKNOWN_HOST_BYTES: u64 = 1 << 47;
 
-/// The bytes of memory that this host has, if `/proc` says. A seccomp filter may refuse the system call for that.
+/// The bytes of memory that this host has. It reads `/proc`, because a seccomp filter may refuse the `sysinfo` call.
 pub fn host_memory() -> Option<u64> {
     let info = std::fs::read_to_string("/proc/meminfo").ok()?;
     info.strip_prefix("MemTotal:")?.split_whitespace().next()?.parse::<u64>().ok().map(|kib| kib << 10)

@@ -6,38 +6,40 @@ use serde::{Deserialize, Serialize};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 
-/// The longest name of a part or a host, which becomes a file's name and a label in a certificate.
+/// The longest name of a part or a host. Such a name is used as a file name and as a label in a certificate.
 const NAME_BYTES_MAX: usize = 63;
 
 /// A blade, a switch or a controller replica.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Part {
-    /// Unique in the fleet.
+    /// The part's name, which is unique across all racks.
     pub name: String,
-    /// What it is.
+    /// The kind of part.
     pub kind: PartKind,
-    /// Its rack. A controller replica serves every rack, and has zero here.
+    /// The part's rack. A controller replica serves every rack, and has zero here.
     pub rack: RackId,
-    /// The machine that it runs on.
+    /// The host that the part runs on.
     pub host: String,
-    /// Where it listens. Any part but a controller replica may have port zero, and report its port as it joins.
+    /// The address at which the part listens. Any part except a controller replica may have port zero here, and then
+    /// reports its real port when it joins.
     pub bind: SocketAddr,
-    /// The address at which other parts reach its host.
+    /// The address at which other parts reach this part's host.
     pub advertise: IpAddr,
     /// Where a controller replica serves the web page and metrics.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub http: Option<SocketAddr>,
-    /// The bytes that a memory or storage blade can hold, or that the caps on a processor blade may add up to.
+    /// The bytes that a memory or storage blade can hold, or the limit on the sum of the caps on a processor blade.
     ///
-    /// A processor blade with zero takes any cap that fits in its host's memory, whatever its other tasks have.
+    /// A processor blade with a capacity of zero accepts any cap that fits in its host's memory, whatever its other
+    /// tasks have.
     pub capacity: u64,
-    /// Set when it stores outside the cluster folder. See [`crate::Config::data_dir`].
+    /// The part's data folder, if that is outside the cluster folder. See [`crate::Config::data_dir`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub data_dir: Option<PathBuf>,
 }
 
 impl Part {
-    /// The part of its kind with this number in a rack, listening on any free loopback port.
+    /// Describes the part with this kind and number in `rack`. It listens on any free loopback port.
     pub fn new(kind: PartKind, rack: RackId, number: usize, host: &str) -> Self {
         let name = match kind {
             PartKind::Processor => format!("r{rack}-proc{number}"),
@@ -51,7 +53,7 @@ impl Part {
         Self { name, kind, rack, host, bind, advertise, http: None, capacity: 0, data_dir: None }
     }
 
-    /// Where others reach it, once it listens on `port`.
+    /// The address at which other parts reach this one, once it listens on `port`.
     pub fn address(&self, port: u16) -> SocketAddr {
         SocketAddr::new(self.advertise, port)
     }

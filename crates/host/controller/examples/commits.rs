@@ -1,7 +1,7 @@
 //! Times commits on rack 0 of the running cluster: `cargo run --release --example commits -- CLIENTS COMMANDS`.
 //!
-//! Each client creates and deletes a small region, one command at a time. A subscriber to every replica also times
-//! how long after the first replica each other one feeds it the same update.
+//! Each client creates and deletes a small region, one command at a time. The example also subscribes to every replica,
+//! and measures how long after the first replica each other one sends the same update.
 
 use fatewire_config::{Config, Folder};
 use fatewire_controller::Client;

@@ -1,7 +1,7 @@
-//! AdmissionQueue control: how much of a replica's work may be for tenants, and for any one of them.
+//! Admission control, which limits how much of a replica's work may be for tenants, and for any one tenant.
 //!
-//! A tenant's requests wait in a queue of its own, and only a few of them run at once. So a request of the rack itself,
-//! such as a promotion or a declaration, finds a short queue whatever tenants do, and tenants take turns.
+//! Each tenant's requests wait in a separate queue, and only a few of them run at once. So tenants take turns, and the
+//! rack's own requests, such as a promotion or a declaration, find a short queue whatever tenants do.
 
 use fatewire_wire::command::DEFAULT_TENANT;
 use parking_lot::Mutex;
@@ -14,20 +14,21 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 pub struct Limits {
     /// What the requests are called in a refusal.
     pub noun: &'static str,
-    /// Requests that are for no tenant. They never wait here, and one more is refused.
+    /// The most requests that may run for the rack itself or the operator. These never queue, and any further one is
+    /// refused.
     pub reserved: usize,
-    /// Requests that run at once, for all tenants together.
+    /// The most requests that run at once for all tenants together.
     pub running: usize,
-    /// Requests that run at once for one tenant.
+    /// The most requests that run at once for one tenant.
     pub running_per_tenant: usize,
-    /// Requests that run or wait for one tenant. One more is refused.
+    /// The most requests that run or wait for one tenant. Any further one is refused.
     pub held_per_tenant: usize,
-    /// The same for the default tenant, which is the operator's own.
+    /// Replaces `held_per_tenant` for the default tenant, which belongs to the operator.
     pub held_by_default_tenant: usize,
 }
 
-/// Commands that wait for their commit in one rack. At 10,000 commits a second, tenants' commands delay a promotion
-/// by 7 ms for each tenant, and by 26 ms at most.
+/// The limits on commands that are waiting to be committed in one rack. At 10,000 commits per second, tenants' commands
+/// delay a promotion by at most 7 ms for each tenant, and by at most 26 ms in all.
 pub const COMMANDS: Limits = Limits {
     noun: "commands",
     reserved: 16_384,
@@ -37,7 +38,7 @@ pub const COMMANDS: Limits = Limits {
     held_by_default_tenant: 16_384,
 };
 
-/// Queries to one replica.
+/// The limits on queries to one replica.
 pub const QUERIES: Limits = Limits {
     noun: "queries",
     reserved: 64,
@@ -52,11 +53,12 @@ pub struct AdmissionQueue {
     limits: Limits,
     reserved: Arc<Semaphore>,
     running: Arc<Semaphore>,
-    /// Each request holds a reference to its tenant's semaphore, so the references count the requests.
+    /// Each tenant's semaphore. Every request holds a reference to it, so the reference count is the number of
+    /// requests.
     tenants: Mutex<HashMap<String, Arc<Semaphore>>>,
 }
 
-/// A request's leave to run, which ends when this is dropped.
+/// Permission for one request to run, until this is dropped.
 pub struct Permit {
     _shared: OwnedSemaphorePermit,
     _own: Option<OwnedSemaphorePermit>,
@@ -68,7 +70,7 @@ impl AdmissionQueue {
         Self { limits, reserved, running, tenants: Mutex::default() }
     }
 
-    /// Waits for the turn of a request for `tenant`, or says at once why there is no room for it.
+    /// Waits until a request for `tenant` may run. If the queue is full, it fails at once with the reason.
     pub async fn admit(&self, tenant: Option<&str>) -> Result<Permit, String> {
         let Limits { noun, reserved, .. } = self.limits;
         let Some(tenant) = tenant else {

@@ -1,6 +1,6 @@
-//! Calls that get one answer each: between replicas, and from the command line.
+//! Remote procedure calls to a replica, from other replicas and from the command line. Each call gets one answer.
 //!
-//! They share a replica's port with [`fatewire_wire::controller`], and are told apart by their first byte.
+//! Calls use the same port as the messages of [`fatewire_wire::controller`], and are recognized by their first byte.
 
 use crate::raft::peers::PeerCall;
 use fatewire_control_state::query::Query;
@@ -17,45 +17,47 @@ use std::time::{Duration, SystemTime};
 /// The first byte of a call and of its answer.
 pub const CALL_TAG: u8 = 1;
 
-/// What is asked. Any call may be answered with a line that says why not.
+/// A call to a replica. The answer to any call may be an error, which is one line of text.
 #[derive(Serialize, Deserialize)]
 pub enum Call {
-    /// From another replica.
+    /// A call from another replica about one rack's Raft group.
     Peer(RackId, PeerCall),
-    /// Answered with an outcome, by the leader.
+    /// Asks the leader to commit a command, and is answered with the outcome.
     Propose(RackId, RequestId, Command),
-    /// From a follower, for a sender that cannot reach the leader.
+    /// A follower forwards a command to the leader, for a sender that cannot reach the leader itself.
     Relay(RackId, Identity, RequestId, Command),
-    /// Answered with what the replica has found of who reaches whom.
+    /// Asks which replicas and parts this replica can reach.
     Reach,
-    /// Answered with a [`crate::Reading`] by any replica that has caught up. It waits no longer than `within` for the
-    /// leader and the switch together.
+    /// Asks any replica that has caught up for a [`crate::Reading`] of the status. The replica waits at most `within`
+    /// for the leader and the switch together.
     Status { rack: RackId, tasks: bool, within: Duration },
-    /// If `fresh`, answered by a leader whose majority has just confirmed it. Otherwise, by any that has caught up.
+    /// Asks a query. If `fresh` is set, only a leader that has just confirmed its majority answers. Otherwise any
+    /// replica that has caught up does.
     Read { rack: RackId, query: Query, fresh: bool },
-    /// Answered by the leader, which asks the switch, with the caller's share of the domain.
+    /// Asks the leader which domain these deaths would have. The leader asks the switch, and answers with the members
+    /// that the caller may see.
     WhatIf(RackId, Seeds),
     /// Succeeds only if the switch that holds the rack's lease has applied the rows up to this version.
     CheckApplied(RackId, Version),
-    /// Answered with a [`Report`].
+    /// Asks for the replica's [`Report`].
     Report,
-    /// The operator's order to stop waiting for this replica's log.
+    /// The operator's order to stop waiting for the log of the named replica during recovery.
     Abandon(String),
-    /// Answered with the [`Clocks`] of the replica's host.
+    /// Asks for the [`Clocks`] of the replica's host.
     Clocks,
 }
 
 /// A host's two clocks, read together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Clocks {
-    /// What [`RackReport::declared_at`] is on.
+    /// The monotonic clock, which [`RackReport::declared_at`] uses.
     pub monotonic: Time,
-    /// What a leader stamps commands with.
+    /// The wall clock, with which a leader stamps commands.
     pub unix_ns: u64,
 }
 
 impl Clocks {
-    /// This host's, now.
+    /// Reads this host's clocks.
     pub fn read() -> Self {
         let monotonic = fatewire_net::now();
         let unix_ns = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |span| span.as_nanos().try_into().unwrap_or(u64::MAX));
@@ -63,41 +65,42 @@ impl Clocks {
     }
 }
 
-/// A replica's account of itself.
+/// What a replica reports about itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
-    /// Its process.
+    /// The replica's process id.
     pub pid: u32,
-    /// Its folder.
+    /// The folder in which the replica stores its log.
     pub data_dir: String,
-    /// The other replicas that did not answer it when it last asked.
+    /// The other replicas that did not answer this one when it last asked them.
     pub unheard: Vec<String>,
-    /// Its share in each rack's group.
+    /// The replica's state in each rack's Raft group.
     pub racks: Vec<RackReport>,
 }
 
-/// A replica's share in one rack's group.
+/// A replica's state in one rack's Raft group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RackReport {
     /// The rack.
     pub rack: RackId,
-    /// It has yet to settle on a log, and takes no part in Raft.
+    /// Whether the replica is still choosing a log to start from, and so takes no part in Raft yet.
     pub recovering: bool,
-    /// It has caught up since it started, and has its vote.
+    /// Whether the replica has caught up since it started, and is a voter.
     pub caught_up: bool,
     /// The replica that was dropped from the voters, as far as this one knows.
     pub without_vote: Option<String>,
-    /// It leads, and hears from a majority.
+    /// Whether the replica is the leader and hears from a majority.
     pub leads: bool,
-    /// The Raft term in which it is.
+    /// The replica's present Raft term.
     pub term: u64,
-    /// The entries that it has applied.
+    /// The number of log entries that the replica has applied.
     pub applied: u64,
-    /// The entries that it has dropped in favour of a snapshot.
+    /// The number of log entries that the replica has replaced with a snapshot.
     pub compacted: u64,
-    /// When it last applied a declaration that failed a task, on its host's monotonic clock. Zero for never.
+    /// The time on the host's monotonic clock at which the replica last applied a declaration that failed a task. It is
+    /// zero if there has been none.
     pub declared_at: Time,
-    /// Why it knows of no leader with a majority, if it does not.
+    /// If the replica knows of no leader with a majority, the reason.
     pub trouble: Option<String>,
 }
 
@@ -115,17 +118,17 @@ impl fmt::Display for RackReport {
     }
 }
 
-/// The frame for a call or an answer.
+/// Encodes a call or an answer as a frame.
 pub fn frame(serial: u64, body: &impl Serialize) -> Vec<u8> {
     postcard::to_extend(&(serial, body), vec![CALL_TAG]).expect("calls have known lengths")
 }
 
-/// A frame's serial, and its body.
+/// Splits a frame into its serial number and its body.
 pub fn split(frame: &[u8]) -> Result<(u64, &[u8]), Malformed> {
     postcard::take_from_bytes(frame.strip_prefix(&[CALL_TAG]).ok_or(Malformed)?).map_err(|_| Malformed)
 }
 
-/// The answer in a body, or why there is none.
+/// Decodes the body of an answer, which may be the replica's error.
 pub fn answer<T: DeserializeOwned>(body: &[u8]) -> Result<T, String> {
     postcard::from_bytes(body).map_err(|_| Malformed.to_string())?
 }

@@ -1,6 +1,7 @@
-//! The blocking client that commands use.
+//! The blocking client through which CLI commands talk to the controller.
 //!
-//! It asks every replica at once and takes the first good answer, so a dead or paused replica costs no time.
+//! It sends each call to every replica at once and takes the first good answer, so a dead or paused replica causes no
+//! delay.
 
 mod status;
 
@@ -20,60 +21,62 @@ use std::io;
 use std::time::Duration;
 
 const RETRY_DELAY: Duration = Duration::from_millis(15);
-/// How long a replica may take to answer what needs no majority.
+/// How long a replica may take to answer a call that needs no majority.
 const REPLICA_TIME_LIMIT: Duration = Duration::from_millis(1500);
 const DOUBTFUL_TIME_LIMIT: Duration = Duration::from_millis(100);
-/// The longest single wait. Time by which this process oversleeps it is not held against a replica.
+/// The longest single wait. At most this much of each wait counts towards a time limit, so a pause of this process is
+/// not mistaken for a silent replica.
 const WAIT_STEP: Duration = Duration::from_millis(25);
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Why a replica gave no answer.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Unreached {
-    /// Nothing listens at its address.
+    /// Nothing listens at the replica's address.
     #[error("{0} is not running; `fatewire up` or `fatewire start {0}` starts it")]
     Down(String),
-    /// It may be paused or cut off.
+    /// The replica does not answer. It may be paused or cut off.
     #[error("{0} does not answer")]
     Silent(String),
-    /// It, or its link, said why. A follower that knows the leader says nothing.
+    /// The replica or its link gave this error. The text is empty if the replica is a follower that knows the leader.
     #[error("{0}")]
     Said(String),
 }
 
-/// An answer, and how far it can be trusted.
+/// The answer to a query, and whether it is known to be current.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Reading {
-    /// What the rack said.
+    /// The answer.
     pub answer: Answer,
-    /// Why no majority confirmed it, if none did.
+    /// If no majority confirmed the answer, the reason.
     pub stale: Option<String>,
 }
 
 type Answers<T> = Vec<Result<T, Unreached>>;
 
-/// What a replica's link has brought.
+/// Something that happened on the link to a replica.
 enum LinkEvent<'a> {
     /// The body of the answer to the call with this serial.
     Answer(u64, &'a [u8]),
-    /// An earlier incarnation of the replica may have accepted the link, so the call is worth sending again.
+    /// The link closed. An earlier incarnation of the replica may have accepted it, so the call should be sent again.
     LinkEnded,
     Unreached(Unreached),
 }
 
-/// Links to every controller replica.
+/// A client with a link to each controller replica.
 pub struct Client {
     config: Config,
     credentials: Credentials,
     driver: Driver,
     replicas: Vec<(Endpoint, Option<LinkId>)>,
     last: RequestId,
-    /// A majority was missing a moment ago, so until then the next rack need not wait as long to find the same.
+    /// A query has just found no majority. Until this time, further queries wait only briefly for one, so that a
+    /// listing of many racks does not wait the full time for each.
     doubt_until: Time,
 }
 
 impl Client {
-    /// A client that dials when it first needs to.
+    /// Creates a client, which dials each replica when it first needs to.
     pub fn new(config: &Config, credentials: &Credentials) -> io::Result<Self> {
         let replicas = config.controllers().into_iter().map(|endpoint| (endpoint, None)).collect();
         let last = RequestId { client: rand::random(), serial: 0 };
@@ -81,7 +84,7 @@ impl Client {
         Ok(Self { config, credentials: credentials.clone(), driver, replicas, last, doubt_until: Time(0) })
     }
 
-    /// Commits a command, at most once. [`Refusal::Busy`] has already been retried until the deadline.
+    /// Commits a command at most once. It retries [`Refusal::Busy`], and returns that only at the deadline.
     pub fn propose(&mut self, rack: RackId, command: Command) -> Outcome {
         self.last.serial += 1;
         let call = Call::Propose(rack, self.last, command);
@@ -92,14 +95,16 @@ impl Client {
         heard.into_iter().flatten().max_by_key(settled).unwrap_or(Err(Refusal::NoMajority(why)))
     }
 
-    /// Waits, up to the command deadline, until every new page request meets the rows of `version` or later ones.
+    /// Waits, up to the command deadline, until the serving switch checks every new page request against rows that are
+    /// at least as new as `version`.
     pub fn await_applied(&mut self, rack: RackId, version: Version) -> Result<(), Unreached> {
         let (call, deadline) = (Call::CheckApplied(rack, version), self.config.timing.command_deadline());
         let heard = self.gather::<()>(&call, deadline, true, |heard| heard.iter().any(Result::is_ok));
         if heard.iter().any(Result::is_ok) { Ok(()) } else { Err(Unreached::Said(why_not(&heard))) }
     }
 
-    /// Asks the leader, or without a majority any replica that has caught up since it started.
+    /// Asks the leader a query. If there is no majority, it asks any replica that has caught up, and marks the answer
+    /// stale.
     pub fn query(&mut self, rack: RackId, query: Query) -> Result<Reading, Refusal> {
         let decided = |heard: &Answers<Answer>| {
             let down = heard.iter().filter(|it| matches!(it, Err(Unreached::Down(_)))).count();
@@ -126,7 +131,7 @@ impl Client {
         heard.into_iter().flatten().next().map(|answer| Reading { answer, stale }).ok_or(refusal)
     }
 
-    /// The caller's share of the domain that these deaths would have now.
+    /// The members that the caller may see of the domain that the deaths in `seeds` would have now.
     pub fn what_if(&mut self, rack: RackId, seeds: Seeds) -> Result<Description, Unreached> {
         let deadline = self.config.timing.command_deadline();
         let heard = self.gather(&Call::WhatIf(rack, seeds), deadline, true, |heard| heard.iter().any(Result::is_ok));
@@ -134,12 +139,13 @@ impl Client {
         heard.into_iter().flatten().next().ok_or(Unreached::Said(why))
     }
 
-    /// Waits for events that are later than `seen`, which has the last `seq` of each wanted rack, and advances it.
+    /// Waits for new events and returns them. `seen` holds the last `seq` of each rack to follow, and is advanced.
     pub fn next_events(&mut self, seen: &mut BTreeMap<RackId, u64>) -> Vec<RackEvent> {
         loop {
             let mut fresh = Vec::new();
             for (rack, after) in seen.iter_mut() {
-                // Following outlasts an outage, since the racks keep their recent events.
+                // An error is ignored. The racks keep their recent events, so a later query gets them once the outage
+                // is over.
                 let reading = self.query(*rack, Query::Events { after: *after });
                 if let Ok(Reading { answer: Answer::Events(events), .. }) = reading {
                     *after = events.last().map_or(*after, |event| event.seq);
@@ -153,13 +159,13 @@ impl Client {
         }
     }
 
-    /// Each replica's account of itself, by name. A replica that is slow to give it is waited for.
+    /// Each replica's report, by name. This waits for slow replicas.
     pub fn reports(&mut self) -> Reports {
         let heard = self.gather(&Call::Report, self.time_limit(), false, |_| false);
         self.replicas.iter().map(|(endpoint, _)| endpoint.name.clone()).zip(heard).collect()
     }
 
-    /// The clocks of the replica called `name`, as they stood at some moment during this call.
+    /// The clocks of the replica called `name`, read at some moment during this call.
     pub fn clocks(&mut self, name: &str) -> Option<Clocks> {
         let index = self.replicas.iter().position(|(endpoint, _)| endpoint.name == name)?;
         self.gather(&Call::Clocks, self.time_limit(), false, |heard| heard[index].is_ok()).swap_remove(index).ok()
@@ -175,7 +181,8 @@ impl Client {
         REPLICA_TIME_LIMIT + self.config.timing.slack() * 2
     }
 
-    /// Each replica's latest answer to a call, once they are `enough` or time is up.
+    /// Sends `call` to every replica, and returns each one's latest answer once `enough` accepts them or the time is
+    /// up. With `retry`, a replica that has answered is asked again.
     fn gather<T: DeserializeOwned>(
         &mut self,
         call: &Call,
@@ -186,7 +193,7 @@ impl Client {
         self.gather_while(call, retry, |heard| if enough(heard) { Duration::ZERO } else { time_limit })
     }
 
-    /// The same, where after each answer `time_limit` may shorten the time that is left.
+    /// Works like [`Client::gather`], but calls `time_limit` after each answer, which may shorten the remaining time.
     fn gather_while<T: DeserializeOwned>(
         &mut self,
         call: &Call,
@@ -232,7 +239,8 @@ impl Client {
         self.driver.send(link, frame, &[]);
     }
 
-    /// Waits until some replica has arrival or the time has come, and passes each piece on with the replica's index.
+    /// Waits until something happens on a link or until the time `until`. It calls `hear` with each event and the index
+    /// of its replica.
     fn listen(&mut self, until: Time, mut hear: impl FnMut(usize, LinkEvent<'_>)) {
         let Self { driver, replicas, .. } = self;
         driver.poll(until, |_, event, driver| {
@@ -256,11 +264,11 @@ impl Client {
     }
 }
 
-/// The most telling reason: a replica's own, and else what its link showed.
+/// Picks the most informative of the replicas' errors. A replica's own explanation ranks above what its link showed.
 fn why_not<T>(heard: &Answers<T>) -> String {
     let rank = |reason: &&Unreached| match reason {
         Unreached::Said(text) if text.is_empty() => (3, 0),
-        // The longest is the one that names an override.
+        // Prefer the longest text, because that is the one that tells the operator how to force a recovery.
         Unreached::Said(text) => (0, usize::MAX - text.len()),
         Unreached::Silent(_) => (1, 0),
         Unreached::Down(_) => (2, 0),

@@ -1,7 +1,9 @@
-//! The state machine that owns a replica's links: feeds of rows, switch leases, and routing for all else.
+//! The *front*: the state machine that owns a replica's links. It streams rows to parts, grants switch leases, and
+//! passes every other request to a [`Backend`].
 //!
-//! It runs on a thread of its own and never waits for Raft, a disk or a query, so leases are granted promptly. It
-//! sends an update and stops granting the switch epoch which that update ends in one step, which is what makes a lease safe.
+//! It runs on its own thread and never waits for Raft, a disk or a query, so it grants leases promptly. When an update
+//! ends a switch epoch, the front sends the update and stops granting leases for that epoch in one step. Leases are
+//! safe because of this.
 
 mod feed;
 
@@ -19,79 +21,84 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::oneshot;
 
-/// A peer that owes an answer for this long is dialled afresh, in case the link alone is stuck.
+/// If another replica leaves a call unanswered for this long, its link is closed and dialled again, in case only the
+/// link is stuck.
 const SILENCE: Duration = Duration::from_secs(3);
 const REDIAL_DELAY_MIN: Duration = Duration::from_millis(1);
 const REDIAL_DELAY_MAX: Duration = Duration::from_millis(100);
 
-/// Parts ping every second, so one that has said nothing for this long is out of reach.
+/// Parts ping every second, so a part that has sent nothing for this long counts as unreachable.
 const PART_SILENCE: Duration = Duration::from_millis(1500);
 
-/// A full rack's rows take about half this long to send, so a late early verdict waits for one rack's at most.
+/// The least time between the ends of two racks' deferrals (see [`feed`]). Sending a full rack's rows takes about half
+/// this long, so an early verdict waits behind the rows of at most one rack.
 const DEFERRALS_APART: Duration = Duration::from_millis(4);
-/// Unanswered calls on an operator's or a tenant's link. One more closes it.
+/// The most unanswered calls on an operator's or a tenant's link. A further call closes the link.
 const CALLS_MAX: usize = 64;
 
-/// What the rest of the replica posts to the front.
+/// A message from the rest of the replica to the front.
 #[derive(Debug)]
 pub enum Mail {
-    /// A rack's rows, once its group has caught up, and again when it has skipped updates.
+    /// All of a rack's rows. They are posted when its Raft group has caught up, and again whenever updates were
+    /// skipped.
     Rows(RackId, Box<View>),
     /// The next update of a rack whose rows have been posted.
     Update(RackId, Update),
-    /// What is certain of a command whose update is still being worked out, and whether this replica took it.
+    /// The early verdict of a command whose update is still being computed. The flag is set if this replica proposed
+    /// the command as the leader.
     EarlyVerdict(RackId, EarlyVerdict, bool),
-    /// A frame for a client.
+    /// Sends a frame to a client.
     Send(LinkId, Vec<u8>),
-    /// A client sent something that is not allowed.
+    /// Closes the link of a client that sent something which is not allowed.
     Close(LinkId),
-    /// A frame for another replica.
+    /// Sends a frame to another replica.
     Call(ReplicaId, Vec<u8>),
     /// Asks whether the front would refuse a command that another replica relays.
     Screen(RackId, Box<Command>, oneshot::Sender<Option<Refusal>>),
-    /// Asks how many of each rack's parts this replica hears.
+    /// Asks how many of each rack's parts this replica has heard from recently.
     CountParts(oneshot::Sender<BTreeMap<RackId, usize>>),
-    /// The replica cannot go on.
+    /// The replica has failed for this reason, and must exit.
     Failed(String),
 }
 
-/// Posts to the front from any thread, in order.
+/// Posts mail to the front from any thread. Mail arrives in the order in which it was posted.
 pub type Outbox = Arc<dyn Fn(Mail) + Send + Sync>;
 
-/// A command on its way to a rack's group.
+/// A command that a client has submitted, on its way to the rack's Raft group.
 pub struct Submission {
-    /// Where the answer goes.
+    /// The link on which to answer.
     pub link: LinkId,
-    /// The rack.
+    /// The rack that the command is for.
     pub rack: RackId,
-    /// Who proved to have sent it.
+    /// The authenticated sender.
     pub sender: Identity,
-    /// Its name.
+    /// The id by which a repeated command is recognized.
     pub id: RequestId,
-    /// What it asks.
+    /// The command itself.
     pub command: Command,
-    /// The answer, if this replica turns out to lead.
+    /// If set, the leader answers with this refusal instead of committing the command. A follower ignores it.
     pub refusal: Option<Refusal>,
 }
 
-/// The rest of the replica. Nothing here may block.
+/// The interface through which the front calls the rest of the replica. No method may block.
 pub trait Backend {
     /// Starts this rack's group, if the cluster has such a rack and it is not running yet.
     fn open(&self, rack: RackId);
     /// Commits a command, and posts the answer.
     fn propose(&self, submission: Submission);
-    /// Answers a call.
+    /// Handles the call in `frame`, and posts the answer.
     fn call(&self, link: LinkId, caller: Identity, frame: Vec<u8>);
-    /// Another replica has answered a call.
+    /// Handles a frame with which another replica has answered a call.
     fn answered(&self, peer: ReplicaId, frame: &[u8]);
-    /// The link to another replica has closed. If it has just `crashed`, nothing listens there any more.
+    /// Handles the closing of the link to another replica. `crashed` is set if that replica was alive and now refuses
+    /// connections.
     fn lost(&self, peer: ReplicaId, crashed: bool);
 }
 
 struct Caller {
     identity: Identity,
     rack: Option<RackId>,
-    /// Calls that have yet to be answered.
+    /// The number of the client's calls that have not been answered yet.
     owed: usize,
     heard_at: Time,
 }
@@ -99,16 +106,16 @@ struct Caller {
 struct Peer {
     endpoint: Endpoint,
     link: Option<LinkId>,
-    /// It has answered since it was last found not to listen.
+    /// Whether the replica has answered since it last refused a connection.
     alive: bool,
-    /// The wait before the next dial. It starts at none, since only a refusal tells a crash from a broken link, and a
-    /// dying process may still accept a dial or two.
+    /// The wait before the next dial. It starts at zero, because only a refused dial distinguishes a crash from a
+    /// broken link, and a dying process may still accept one or two.
     delay: Duration,
-    /// With a link, when to give up on it. Without, when to dial.
+    /// If there is a link, the time at which to close it for silence. Otherwise, the time at which to dial.
     due: Time,
 }
 
-/// A replica's links.
+/// The state of all of a replica's links.
 pub struct Front<B> {
     backend: B,
     timing: Timing,
@@ -180,7 +187,7 @@ impl<B: Backend> Front<B> {
         Ok(())
     }
 
-    /// The refusal of a promotion that would depose a switch to which this replica still grants leases.
+    /// Refuses a promotion that is not urgent and would replace a switch to which this replica still grants leases.
     fn screen(&self, now: Time, rack: RackId, command: &Command) -> Option<Refusal> {
         let granted = self.feeds.get(&rack).and_then(|feed| feed.granted);
         let leased = granted.filter(|(_, at)| now.since(*at) < self.timing.switch_lease()).map(|it| it.0);
@@ -191,7 +198,7 @@ impl<B: Backend> Front<B> {
 
     fn count_parts(&self, now: Time) -> BTreeMap<RackId, usize> {
         let heard = self.clients.values().filter(|it| now.since(it.heard_at) < PART_SILENCE + self.timing.slack());
-        // A part that dials afresh may leave an old link open for a while.
+        // Count names instead of links, because a part that dials again may leave its old link open for a while.
         let parts: BTreeSet<_> = heard
             .filter_map(|client| match (client.rack, &client.identity) {
                 (Some(rack), Identity::Part(name)) => Some((rack, name)),
@@ -222,7 +229,8 @@ impl<B: Backend> Front<B> {
         self.forget(now, link, false);
     }
 
-    /// Sends a frame that the peer must answer, on a new link if one is due.
+    /// Sends a frame that another replica must answer. If there is no link, it dials one, or fails the call if it is
+    /// too early to dial again.
     fn ask(&mut self, now: Time, id: ReplicaId, frame: &[u8], io: &mut impl Io<Mail>) {
         let Some(peer) = self.peers.get_mut(&id) else { return };
         if peer.link.is_none() && now < peer.due {

@@ -1,7 +1,8 @@
-//! A controller replica, and the client that commands use to reach the controller.
+//! A controller replica, and the client that CLI commands use to reach the controller.
 //!
-//! One process hosts a Raft group for each rack, around a [`fatewire_control_state::Rack`]. The front owns every link and
-//! runs on the calling thread. The groups run on a small asynchronous runtime, and one thread writes their logs.
+//! One process runs a Raft group for each rack, whose state machine is a [`fatewire_control_state::Rack`]. The
+//! [`front`] owns every link and runs on the calling thread. The groups run on a small asynchronous runtime, and one
+//! thread writes all their logs.
 
 mod admission;
 mod calls;
@@ -36,7 +37,8 @@ use std::sync::Arc;
 /// The name of the log in a replica's folder.
 pub const LOG_FILE: &str = "raft.redb";
 
-/// Threads that run the groups. One group is quickest on one, and several keep a storm in one rack from the others.
+/// The most threads that run the Raft groups. A single group is fastest on one thread, but with several threads a burst
+/// of commands in one rack does not delay the others.
 const WORKERS_MAX: usize = 4;
 
 /// Why a replica cannot start.
@@ -53,9 +55,9 @@ pub enum Error {
     Log {
         /// The file.
         path: PathBuf,
-        /// What is wrong with it.
+        /// What is wrong with the file.
         cause: DiskError,
-        /// The replica.
+        /// The replica's name.
         name: String,
     },
     /// The process is out of threads or descriptors.
@@ -63,15 +65,17 @@ pub enum Error {
     Start(#[from] io::Error),
 }
 
-/// Runs the replica called `name` until it cannot go on.
+/// Runs the replica called `name` until it fails.
 pub fn run(config: &Config, name: &str, emulator: &Arc<Emulator>) -> Result<Exit, Error> {
     let part = config.part(name)?;
     let credentials = &config.authority()?.part(name);
     let mut builder = tokio::runtime::Builder::new_multi_thread();
-    // Only workers park, so the threads that answer queries and build snapshots stay ordinary.
+    // Raise the priority of the runtime's workers only. They are the only threads that park, so the blocking threads
+    // that answer queries and build snapshots keep their normal priority.
     thread_local!(static URGENT: () = fatewire_sys::scheduling::run_urgently());
     builder.on_thread_unpark(|| URGENT.with(|()| ()));
-    // A core is left to the front and the network, so that an early verdict does not wait while other racks' rows are applied.
+    // Leave one core for the front and the network, so that an early verdict does not wait while other racks' rows are
+    // applied.
     let spare = std::thread::available_parallelism()?.get() - 1;
     let workers = config.racks().len().min(spare).clamp(1, WORKERS_MAX);
     let runtime = builder.worker_threads(workers).thread_name("raft").enable_all().build()?;
@@ -84,7 +88,7 @@ pub fn run(config: &Config, name: &str, emulator: &Arc<Emulator>) -> Result<Exit
     if let Some(address) = part.http
         && let Err(error) = web::start(replica.clone(), address)
     {
-        // The racks need this replica more than anyone needs its page.
+        // Carry on without the web server, because the racks need this replica more than anyone needs its page.
         tracing::error!(%address, %error, "cannot serve the page and the metrics");
     }
 

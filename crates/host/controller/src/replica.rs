@@ -1,4 +1,4 @@
-//! A replica's groups, and who may ask what of them.
+//! One controller process. It starts a Raft group for each rack, and authorizes and answers the calls that arrive.
 
 use crate::admission::{self, AdmissionQueue, Permit};
 use crate::calls::{self, Call, Clocks, Report};
@@ -26,17 +26,18 @@ use std::time::Duration;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
-/// Even a refused command takes room in the log, which every replica keeps in memory.
+/// The largest command that a tenant may send. Even a refused command takes room in the log, which every replica keeps
+/// in memory.
 const TENANT_COMMAND_BYTES_MAX: usize = 4096;
 const SWITCH_REST: Duration = Duration::from_millis(20);
 const JOIN_RETRY: Duration = Duration::from_millis(20);
 const CONFIRM_RETRY: Duration = Duration::from_millis(15);
-/// The time that a status keeps for the switch, however long the leader takes.
+/// The part of a status call's time limit that is kept for asking the switch, however long the leader takes.
 const SWITCH_SHARE: Duration = Duration::from_millis(200);
 
 /// One controller process.
 pub struct Replica {
-    /// The description as it was at the start. Only the list of racks is read again.
+    /// The cluster's description as it was at startup. Only the list of racks is ever read again.
     pub config: Config,
     pub credentials: Credentials,
     pub peers: Arc<Peers>,
@@ -87,12 +88,13 @@ impl Replica {
         Ok(())
     }
 
-    /// The groups that run now.
+    /// The Raft groups that are running now.
     pub fn groups(&self) -> BTreeMap<RackId, Arc<Group>> {
         self.groups.lock().clone()
     }
 
-    /// A rack's group. A rack that is new to this process may have been added to the description since it started.
+    /// A rack's Raft group. If there is none, this reloads the cluster's description, because the rack may have been
+    /// added since startup.
     pub fn group(self: &Arc<Self>, rack: RackId) -> Result<Arc<Group>, String> {
         if let Ok(group) = self.running(rack) {
             return Ok(group);
@@ -109,7 +111,7 @@ impl Replica {
         group.ok_or_else(|| format!("{name} knows of no rack {rack}; run `fatewire up` for it on {host}"))
     }
 
-    /// One timer for every group's heartbeats, so that they share their wake-ups and their packets.
+    /// Sends every group's heartbeats from one timer, so that they share wake-ups and packets.
     async fn beat(self: Arc<Self>) {
         loop {
             sleep(HEARTBEAT).await;
@@ -117,7 +119,7 @@ impl Replica {
         }
     }
 
-    /// Finds out who reaches whom, at every tick.
+    /// Measures which replicas can reach which, once every tick.
     async fn measure_reachability(self: Arc<Self>) {
         loop {
             let (next, (reply, parts)) = (Instant::now() + fatewire_control_state::TICK, oneshot::channel());
@@ -127,7 +129,8 @@ impl Replica {
         }
     }
 
-    /// Joins the rack, so that this incarnation has an epoch, and then does what the rack asks of a leader.
+    /// Joins the rack, so that this incarnation gets an epoch. Then, at every tick, it compacts the log, reviews the
+    /// leadership, and proposes [`Command::Tick`] if the rack needs one.
     async fn maintain(self: Arc<Self>, rack: RackId, group: Arc<Group>) {
         let me = self.credentials.identity();
         let id = |serial| RequestId { client: self.join.boot.0, serial };
@@ -157,17 +160,17 @@ impl Replica {
         }
     }
 
-    /// Waits for the turn of a query. A client that is refused asks again.
+    /// Waits until a query of `caller` may run. If the queue is full it fails, and the client retries.
     pub async fn admit_query(&self, caller: &Identity) -> Result<Permit, String> {
         self.reads.admit(if let Identity::Tenant(tenant) = caller { Some(tenant) } else { None }).await
     }
 
-    /// Answers from what this replica has applied, and for a status adds what the switch knows.
+    /// Answers a query from the state that this replica has applied. For a status, it also asks the active switch.
     pub async fn query(&self, rack: RackId, caller: Identity, query: Query) -> Result<Answer, String> {
         self.query_within(rack, caller, query, switch::TIME_LIMIT).await
     }
 
-    /// The same, where the switch has only this long to answer.
+    /// Works like [`Replica::query`], but gives the switch only `time_limit` to answer.
     pub async fn query_within(
         &self,
         rack: RackId,
@@ -184,8 +187,8 @@ impl Replica {
         Ok(answer)
     }
 
-    /// A status that is current if a majority confirms it in time, and otherwise says why none did. The caller must have
-    /// been admitted.
+    /// Returns the rack's status, which is marked stale with a reason if no majority confirms it in time. The caller
+    /// must hold a permit from [`Replica::admit_query`].
     pub async fn status(
         self: &Arc<Self>,
         rack: RackId,
@@ -211,9 +214,10 @@ impl Replica {
         Ok(Reading { answer: self.query_within(rack, caller, Query::Status { tasks }, time_limit).await?, stale })
     }
 
-    /// The answer of a rack's active switch to a question that costs it a walk over its tables.
+    /// Asks the rack's active switch a question that makes it scan its tables.
     ///
-    /// The thread that answers also renews the rack's lease, so these go one at a time, with a rest between them.
+    /// The switch's thread that answers also renews the lease, so these questions are sent one at a time with a pause
+    /// between them.
     pub async fn ask_switch(&self, rack: RackId, question: Question) -> Option<to_switch::Answer> {
         let group = self.running(rack).ok()?;
         let turns = self.switch_turns.lock().entry(rack).or_default().clone();
@@ -237,7 +241,7 @@ impl Replica {
 
     /// Fails unless a switch that holds the lease has applied the rows up to `version`.
     ///
-    /// The lease matters because a deposed switch may serve from older rows until its successor gets one.
+    /// The lease matters because a replaced switch may serve from older rows until its successor gets a lease.
     async fn check_applied(&self, rack: RackId, version: Version) -> Result<(), String> {
         let active = self.running(rack)?.read(|rack| switch::active(rack.view())).await?;
         match switch::health(&self.credentials, self.config.timing, active, switch::TIME_LIMIT).await {
@@ -247,7 +251,7 @@ impl Replica {
         }
     }
 
-    /// Every replica's account of itself, as far as it comes `within` this time.
+    /// The report of every replica, or why it gave none `within` this time.
     pub async fn reports(&self, within: Duration) -> Reports {
         let (peers, deadline) = (&self.peers, Instant::now() + within);
         let ask = async |id| {
@@ -260,7 +264,8 @@ impl Replica {
         join_all((0..peers.count()).map(ask)).await.into_iter().collect()
     }
 
-    /// Commits a command if this replica leads the rack, or through the leader if its sender cannot reach that.
+    /// Commits a command if this replica is the rack's leader. A follower forwards the command if its sender cannot
+    /// reach the leader.
     async fn commit(self: &Arc<Self>, submission: Submission) -> Result<Outcome, NotLeader> {
         let Submission { rack, sender, id, command, refusal, .. } = submission;
         let (start, group) = (Instant::now(), self.group(rack).map_err(NotLeader::NoLeader)?);
@@ -273,7 +278,7 @@ impl Replica {
         Ok(outcome)
     }
 
-    /// How this replica stands in each rack.
+    /// This replica's report on itself and its state in each rack.
     pub fn report(&self) -> Report {
         let racks = self.groups().values().map(|group| group.report()).collect();
         let unheard = self.peers.reachability.of(self.peers.me).unwrap_or_default().unheard;
@@ -328,7 +333,8 @@ impl Replica {
                 let submission = Submission { link, rack, sender: caller, id, command, refusal: None };
                 calls::frame(serial, &self.commit(submission).await.map_err(words))
             }
-            // A description trusts its domain, so only what a switch computed may be described.
+            // `Describe` trusts the domain that it is given, so clients may not send it. Only a domain from a switch is
+            // described.
             Call::Read { query: Query::Describe { .. }, .. } => return Err(Malformed),
             Call::WhatIf(rack, seeds) => {
                 let answer = async {

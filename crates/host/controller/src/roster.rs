@@ -1,6 +1,7 @@
-//! The controller replicas' own rows in a status.
+//! Fills in the rows of the controller replicas in a status.
 //!
-//! No switch watches a replica, so a rack knows only its epoch. The rest comes from asking the replica itself.
+//! No switch monitors a replica, so a rack's state has little more than its epoch. The rest comes from the replica's
+//! own report.
 
 use crate::{Report, Unreached};
 use fatewire_config::{Config, Part};
@@ -9,10 +10,10 @@ use fatewire_wire::RackId;
 use fatewire_wire::view::PartKind;
 use std::collections::BTreeMap;
 
-/// Each replica's account of itself, by name.
+/// Each replica's report, or why it gave none, by the replica's name.
 pub type Reports = BTreeMap<String, Result<Report, Unreached>>;
 
-/// One rack's status with a row for every replica, from what the rack `said`, if it could say anything.
+/// Completes one rack's status with a row for every replica. `said` is the status that the rack gave, if it gave any.
 pub fn complete(
     config: &Config,
     reports: &Reports,
@@ -68,7 +69,7 @@ pub fn complete(
     status
 }
 
-/// What the replicas that answer know of one that does not.
+/// Explains the silence of one replica, from the reports of the replicas that answer.
 fn why_silent(reports: &Reports, silent: &Part) -> String {
     let answering = || reports.iter().filter_map(|(name, report)| Some((name, report.as_ref().ok()?)));
     if let Some((other, _)) = answering().find(|(_, report)| !report.unheard.contains(&silent.name)) {
@@ -80,7 +81,7 @@ fn why_silent(reports: &Reports, silent: &Part) -> String {
     }
 }
 
-/// Lists the parts that the cluster's description has, and the rack has yet to hear from.
+/// Adds rows for the parts that are in the cluster's description but have never joined the rack.
 fn with_unjoined(config: &Config, rack: RackId, mut status: Status) -> Status {
     for part in config.parts.iter().filter(|part| part.rack == rack && part.kind != PartKind::Controller) {
         let removed = status.racks.iter().any(|it| it.removed.contains(&part.name));

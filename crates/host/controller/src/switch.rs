@@ -1,4 +1,5 @@
-//! Questions to a rack's active switch, which knows what the log does not: touches, load and suspects.
+//! Asks a rack's active switch about what is not in the log: which tasks touched which regions, the load, and which
+//! parts are silent.
 
 use fatewire_net::{Connection, Credentials};
 use fatewire_wire::switch::{Answer, Health, Question, ToSwitch};
@@ -6,7 +7,7 @@ use fatewire_wire::view::View;
 use fatewire_wire::{Endpoint, Lane, Timing};
 use std::time::Duration;
 
-/// How long the switch has to answer, unless the caller is in a campaign_early.
+/// How long the switch has to answer, unless the caller has less time.
 pub const TIME_LIMIT: Duration = Duration::from_millis(700);
 
 /// Where the active switch listens, if one is alive.

@@ -1,4 +1,4 @@
-//! Adds to a status what only processor blades know: their tasks' processes, memory and stalls.
+//! Adds to a status what only the processor blades know: each task's process id, memory use and stall time.
 
 use fatewire_control_state::status::{PartHealth, Status};
 use fatewire_net::{Credentials, Driver, now};
@@ -43,7 +43,8 @@ pub fn add_usage(credentials: &Credentials, status: &mut Status, time_limit: Dur
     for task in &mut status.tasks {
         let Some(Usage { pid, paging, waiting, .. }) = usages.remove(&(task.rack, task.id)) else { continue };
         task.pid = Some(pid).filter(|pid| *pid != 0);
-        // The switch knows for whose death it holds a task, and the task does not.
+        // For a held task, keep the switch's explanation. The switch knows whose death the task is held for, and the
+        // task does not.
         task.waiting = waiting.filter(|_| !task.held).or(task.waiting.take());
         (task.local_bytes, task.pinned_bytes) = (paging.local.total_bytes(), paging.local.pinned_bytes());
         (task.local, task.remote_bytes, task.local_limit_bytes) = (paging.local, paging.remote_bytes, paging.cap_bytes);

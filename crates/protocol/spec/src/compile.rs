@@ -1,10 +1,10 @@
-//! From classes to the rows that the switch matches on. The switch knows no class, only these bits.
+//! Compiles fate classes into the rules that the switch matches on. The switch knows nothing of classes.
 
 use fatewire_wire::class::{Class, DependsOn, DiesOn};
 use fatewire_wire::domain::Edge;
 use fatewire_wire::view::{Detect, Rule};
 
-/// The rule for a task's mapping of a named region, or with `durable` of a volume.
+/// The rule for a task's mapping of a named region, or of a volume if `durable` is set.
 pub fn shared(task: &Class, region: &Class, durable: bool) -> Rule {
     let depends = match task.depends_on {
         DependsOn::Nothing => Edge::NONE,
@@ -15,12 +15,13 @@ pub fn shared(task: &Class, region: &Class, durable: bool) -> Rule {
     Rule { depends, dies_when_hurt: task.dies_on == DiesOn::AnyCopy, taints: region.taintable && !durable }
 }
 
-/// The rule for a task's mapping of its private region, which no class lets it outlive.
+/// The rule for a task's mapping of its private region. A task of any class fails if that region is lost.
 pub fn private(task: &Class) -> Rule {
     Rule { depends: Edge::MAPPED, taints: false, ..shared(task, task, false) }
 }
 
-/// How to watch a part: the strictest of the `classes` on it that `floor` allows. `None` if there are none.
+/// The timeouts for a part that hosts these `classes`. Each is the shortest that any class asks for, but no shorter
+/// than `floor`. It is `None` if there are no classes.
 pub fn detect(classes: impl IntoIterator<Item = Detect>, floor: Detect) -> Option<Detect> {
     let each = |a: Detect, b: Detect, pick: fn(_, _) -> _| Detect {
         heartbeat: pick(a.heartbeat, b.heartbeat),
@@ -31,7 +32,8 @@ pub fn detect(classes: impl IntoIterator<Item = Detect>, floor: Detect) -> Optio
     Some(each(strictest, floor, Ord::max))
 }
 
-/// The first setting that a running task was promised under `old`, and that `new` would change.
+/// The key of the first setting that differs between `old` and `new`, among those that must not change for a running
+/// task.
 pub fn changed_for_task(old: &Class, new: &Class) -> Option<&'static str> {
     first_change([
         ("depends_on", old.depends_on != new.depends_on),
@@ -44,7 +46,8 @@ pub fn changed_for_task(old: &Class, new: &Class) -> Option<&'static str> {
     ])
 }
 
-/// The same for a named region. Taint may change only while no task maps the region and it has no link.
+/// Works like [`changed_for_task`], for a named region. `taintable` may change only if the region is not `in_use`,
+/// which means that no task maps it and it has no derivation link.
 pub fn changed_for_region(old: &Class, new: &Class, in_use: bool) -> Option<&'static str> {
     first_change([("replicas", old.replicas != new.replicas), ("taintable", in_use && old.taintable != new.taintable)])
 }

@@ -1,10 +1,12 @@
-//! The keys of a class. This one table drives the parser, the limits, the JSON Schema and `fate rules`.
+//! The table of the keys that a class has. The parser, the limits, the JSON Schema and `fate rules` are all driven by
+//! it.
 
 use fatewire_wire::class::{Class, DependsOn, DiesOn, FailsOn, Placement};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-/// The values that a key takes. Each is held as one number: nanoseconds, bytes, a count or a word's code.
+/// The type and range of a key's values. Every value is represented as a `u64`: nanoseconds, bytes, a count, or the
+/// code of a word.
 pub(crate) enum Kind {
     Time(RangeInclusive<Duration>),
     Size(RangeInclusive<u64>),
@@ -18,7 +20,7 @@ pub(crate) struct Key {
     pub about: &'static str,
     pub kind: Kind,
     pub get: fn(&Class) -> u64,
-    /// Takes only a number that `kind` allows.
+    /// Sets the key in a class. The value must be one that `kind` allows.
     pub set: fn(&mut Class, u64),
 }
 
@@ -42,7 +44,7 @@ const SIGNALS: &[(&str, u64)] = &[
     ("SIGUSR2", 12),
 ];
 
-/// The keys that say how to detect, which `[floor]` takes too.
+/// The keys that set the timeouts for detecting a death. `[floor]` takes these too.
 pub(crate) const DETECT_KEYS: &[Key] = KEYS.split_at(3).0;
 
 pub(crate) const KEYS: &[Key] = &[
@@ -169,7 +171,7 @@ impl Kind {
         }
     }
 
-    /// A value as a person writes it, without quotes.
+    /// Formats a value as a user would write it, without quotes.
     pub fn show(&self, value: u64) -> String {
         match self {
             Self::Time(_) => humantime::format_duration(Duration::from_nanos(value)).to_string(),
@@ -183,7 +185,7 @@ impl Kind {
         }
     }
 
-    /// What the key takes, to finish the sentence "it takes ...".
+    /// Describes the allowed values, as the end of the sentence "it takes ...".
     pub fn expected(&self) -> String {
         let between = |what, low, high| format!("{what} from \"{}\" to \"{}\"", self.show(low), self.show(high));
         match self {

@@ -1,16 +1,16 @@
-//! What every specification must satisfy. The parser checks these with a place in the file, and the controller again
-//! without one, since a command need not come from the parser.
+//! The limits that every specification must satisfy. The parser checks them and reports a position in the file. The
+//! controller checks them again, because a command need not come from the parser.
 
 use crate::keys::{DETECT_KEYS, KEYS, Key};
 use fatewire_wire::class::{Class, Spec};
 use fatewire_wire::view::Detect;
 
-/// Rows of the class table.
+/// The most classes in a specification, which is the size of the switch's class table.
 pub const CLASSES_MAX: usize = 256;
 
 const NAME_BYTES_MAX: usize = 128;
 
-/// Heartbeats that must go missing before a part is silent.
+/// The silence that counts as death must last at least this many heartbeats.
 const BEATS_PER_SILENCE_MIN: u32 = 3;
 
 /// Checks the name of a class, a tenant, a task, a group, a region or a part. Names end up in paths, URIs and logs.

@@ -1,4 +1,4 @@
-//! From TOML to a [`Spec`]. The walk carries on past a mistake, so that one run reports them all.
+//! Parses TOML into a [`Spec`]. Parsing continues after a mistake, so that one run reports all the mistakes.
 
 use crate::keys::{DETECT_KEYS, KEYS, Key, Kind, nanos};
 use crate::limits::{Conflict, conflict};
@@ -12,7 +12,7 @@ use std::time::Duration;
 use toml::Spanned;
 use toml::de::{DeTable, DeValue};
 
-/// Mistakes reported at once.
+/// The most mistakes that are reported at once.
 const PROBLEMS_MAX: usize = 20;
 
 /// The class that others extend unless they say otherwise.
@@ -24,7 +24,7 @@ type Value<'t> = Spanned<DeValue<'t>>;
 
 /// The specification of a rack that has been given none.
 pub fn builtin() -> Spec {
-    // The built-in text sets every key of its base class, so none of these values survives.
+    // These are placeholders. The built-in text sets every key of the base class, which overwrites them all.
     let blank = Class {
         detect: Detect::default(),
         depends_on: DependsOn::Nothing,
@@ -63,7 +63,8 @@ fn parse_over(base: Spec, text: &str) -> Result<Spec, Problems> {
     Err(Problems(walk.problems))
 }
 
-/// Explains a syntax error. The parser's own words mislead where text was pasted from a page or a word processor.
+/// Explains a syntax error. The TOML parser's own message misleads if the text has characters that were pasted from a
+/// web page or a word processor.
 fn syntax_problem(text: &str, span: Range<usize>, message: &str) -> Problem {
     let start = text.get(..span.start).and_then(|before| before.rfind('\n')).map_or(0, |newline| newline + 1);
     let line = text[start..].split(['\n', '#']).next().unwrap_or_default();
@@ -185,7 +186,8 @@ impl Walk {
         }
     }
 
-    /// Fills in a class after the one that it extends. `path` holds the classes that wait for this one.
+    /// Resolves the class `name`, after first resolving the class that it extends. `path` lists the classes that are
+    /// waiting for this one, and is used to detect cycles.
     fn resolve(
         &mut self,
         name: &str,
@@ -197,7 +199,7 @@ impl Walk {
         let extends = table.get("extends");
         let implied = if self.spec.classes.contains_key(name) { name } else { BASE };
         let parent = extends.and_then(|value| self.class_name(value, known)).unwrap_or_else(|| implied.to_owned());
-        // A built-in class that the text changes starts from what it was.
+        // A built-in class that the text redefines extends its own built-in version, which is not a cycle.
         if path.contains(&parent) || (parent == name && implied != name) {
             let circle = [&path[..], &[name.to_owned(), parent.clone()]].concat().join(" extends ");
             let span = extends.map_or(span, Spanned::span);
@@ -230,7 +232,7 @@ impl Walk {
                 }
             }
         }
-        // A conflict that is wholly inherited has been reported where it arose.
+        // Report a conflict only if this table sets one of its keys. An inherited conflict was reported for the parent.
         if self.problems.len() == before
             && let Some(Conflict { keys, what, fix }) = conflict(&class.detect)
             && let Some(value) = keys.iter().find_map(|key| table.get(*key))

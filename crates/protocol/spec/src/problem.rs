@@ -6,7 +6,7 @@ use std::ops::Range;
 /// One mistake in a specification.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Problem {
-    /// Its bytes in the text.
+    /// The range of bytes in the text that the mistake is in.
     pub span: Range<usize>,
     /// What is wrong.
     pub what: String,
@@ -15,7 +15,7 @@ pub struct Problem {
 }
 
 impl Problem {
-    /// Its line in `text`, counted from 1.
+    /// The number of the mistake's line in `text`, counted from 1.
     pub fn line(&self, text: &str) -> usize {
         1 + text.bytes().take(self.span.start).filter(|byte| *byte == b'\n').count()
     }

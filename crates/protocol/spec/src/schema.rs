@@ -18,7 +18,8 @@ fn properties(keys: &[Key]) -> Map<String, Value> {
     keys.iter().map(property).collect()
 }
 
-/// The schema. It cannot express the rules that tie two keys together, which only [`crate::parse()`] checks.
+/// The JSON Schema of a specification. It cannot express the rules that relate two keys, which only [`crate::parse()`]
+/// checks.
 pub fn schema() -> Value {
     let mut class = properties(KEYS);
     let about = "The class whose settings this one starts from. By default `mirrored`, or the built-in of its name.";

@@ -1,4 +1,4 @@
-//! The language, as its users meet it.
+//! Tests the specification language through the texts that users write and the errors that they get.
 
 use fatewire_spec::{BUILTIN, CLASSES_MAX, builtin, check, compile, describe, parse, schema};
 use fatewire_wire::class::{DependsOn, DiesOn, FailsOn};

@@ -1,7 +1,7 @@
-//! What parts and operators ask a rack's controller to commit, and what it answers.
+//! The commands that parts and operators ask a rack's controller to commit, and the controller's replies.
 //!
-//! Commands and outcomes are stored in Raft logs and snapshots, where a variant is its position. Only append variants,
-//! and mark a new field as [`crate::stored`] describes.
+//! Commands and their outcomes are stored in Raft logs and snapshots, which identify an enum's variant by its position.
+//! So add variants only at the end, and mark each new field as [`crate::stored`] describes.
 
 use crate::cap::Cap;
 use crate::class::{FailsOn, Spec};
@@ -14,26 +14,28 @@ use crate::*;
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 
-/// A process that wants to become a part's next incarnation.
+/// A process's request to become the next incarnation of a part.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Join {
     /// The part's name.
     pub name: String,
-    /// What it is.
+    /// The kind of part.
     pub kind: PartKind,
-    /// Joining again with the same boot changes nothing, and never revives a dead incarnation.
+    /// The random id that the process drew when it started. A second join with the same id changes nothing, and never
+    /// revives an incarnation that was declared dead.
     pub boot: Boot,
-    /// The machine that it runs on.
+    /// The host that the process runs on.
     pub host: String,
-    /// Where it listens.
+    /// The address at which the process listens.
     pub address: SocketAddr,
-    /// Its process.
+    /// The process id on `host`.
     pub pid: u32,
-    /// Its folder.
+    /// The folder in which the part stores its data.
     pub data_dir: String,
-    /// The bytes that a blade can hold. For a processor blade that is local memory.
+    /// The number of bytes that a blade can hold. For a processor blade, this is its local memory.
     pub capacity: u64,
-    /// The caps on this processor blade may add up to more than its capacity, though each must fit in it.
+    /// Whether the caps of a processor blade's tasks may add up to more than `capacity`. Each single cap must still
+    /// fit.
     #[serde(deserialize_with = "stored::since_5")]
     pub overcommits: bool,
 }
@@ -42,72 +44,74 @@ pub struct Join {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Default, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum TaskKind {
-    /// An unmodified program.
+    /// An unmodified program under `fatewire run`.
     Run,
-    /// A client of the library.
+    /// A program that uses the client library.
     #[default]
     Library,
-    /// An NBD export or a mounted volume.
+    /// An NBD export. `status` also reports a `Mount` as this kind.
     Export,
-    /// A mounted volume, which no other task may map meanwhile. `status` shows it as an export.
+    /// A mounted volume. No other task may map the volume while it is mounted.
     Mount,
 }
 
-/// A task to admit.
+/// A request to admit a task.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NewTask {
-    /// The controller makes one up if there is none.
+    /// The task's name. The controller generates one if this is `None`.
     pub name: Option<String>,
-    /// Whose it is.
+    /// The tenant that owns the task.
     pub tenant: String,
-    /// Its fate class, or the default.
+    /// The task's fate class, or `None` for the default class.
     pub class: Option<String>,
-    /// Its declared group.
+    /// The name of the task group to join. The tasks of a group fail together.
     pub group: Option<String>,
-    /// How it reaches its memory.
+    /// How the task reaches its memory.
     pub kind: TaskKind,
-    /// The first size of its private region, in pages. Zero for none.
+    /// The initial size of the task's private region, in pages. Zero means that it starts without one.
     pub private_pages: u64,
-    /// Memory blades that must each hold a copy of its private region. The controller picks the rest.
+    /// Memory blades that must each hold a copy of the private region. The controller picks blades for any further
+    /// copies.
     pub memory_on: Vec<String>,
-    /// Regions and volumes to map in the same step.
+    /// The names of regions and volumes to map in the same command.
     pub maps: Vec<String>,
-    /// Its cap on local memory. Only a `run` task has one.
+    /// The task's cap on local memory. Only a `run` task has one.
     #[serde(deserialize_with = "stored::since_5")]
     pub local_bytes: u64,
-    /// The process that opened it. Its processor blade fills this in from what the kernel says.
+    /// The process that opened the task. The processor blade takes this from the kernel, so a client cannot forge it.
     #[serde(deserialize_with = "stored::since_5")]
     pub pid: u32,
 }
 
-/// A mapping, as its task needs to know it.
+/// What a task needs to know about one of its mappings in order to send page requests through it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Attachment {
-    /// What requests name.
+    /// The id that the task's page requests carry.
     pub mapping: MapId,
-    /// The region.
+    /// The region that is mapped.
     pub region: RegionId,
-    /// Its size in bytes, a whole number of pages.
+    /// The region's size in bytes, which is a whole number of pages.
     pub bytes: u64,
-    /// It is a volume.
+    /// Whether the region is a volume.
     pub durable: bool,
-    /// Its layout. A port that is behind on this loses time, never an answer.
+    /// The region's layout. A port uses it to pick a pipeline, so an outdated layout makes requests slower but never
+    /// wrong.
     pub extents: Vec<Extent>,
 }
 
-/// What a task's class asks of its processor blade when the task fails or is stopped.
+/// What a task's class tells the processor blade to do when the task fails or is stopped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mitigation {
-    /// The signal that a `run` task gets.
+    /// The signal that a `run` task gets when it fails.
     pub signal: i32,
-    /// The time from any other signal to SIGKILL.
+    /// If `signal` is not SIGKILL, the time after which SIGKILL follows.
     pub grace: std::time::Duration,
-    /// A detached task starts again, as a new task, on another processor.
+    /// Whether a detached task that has failed starts again, as a new task and if possible on another processor.
     pub restart: bool,
-    /// Which ends of a task count as failures.
+    /// Which ways of ending count as a failure of the task.
     #[serde(deserialize_with = "stored::since_5")]
     pub fails_on: FailsOn,
-    /// The time from a stop's signal to SIGKILL.
+    /// The time that the task has to exit after a stop request, before it gets SIGKILL.
     #[serde(deserialize_with = "read_stop_timeout")]
     pub stop_timeout: std::time::Duration,
 }
@@ -116,64 +120,64 @@ fn read_stop_timeout<'de, D: serde::Deserializer<'de>>(from: D) -> Result<std::t
     stored::changed_in_5(from, |()| crate::stop::DEFAULT_TIMEOUT)
 }
 
-/// A task that has been admitted.
+/// The controller's reply to a task that it has admitted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Admission {
-    /// Its id.
+    /// The new task's id.
     pub task: TaskId,
-    /// Its name.
+    /// The name that the task asked for, or the one that the controller generated.
     pub name: String,
-    /// What to do when it fails.
+    /// What to do when the task fails.
     pub mitigation: Mitigation,
-    /// Its private region.
+    /// The mapping of the task's private region, if it asked for one.
     pub private: Option<Attachment>,
-    /// In the order of [`NewTask::maps`].
+    /// The task's other mappings, in the order of [`NewTask::maps`].
     pub maps: Vec<Attachment>,
-    /// The cap that its service has been resized to, which it has in place of the one that it asked for.
+    /// If the task is an attempt of a service that was resized, the cap that replaces the one that it asked for.
     #[serde(deserialize_with = "stored::since_5")]
     pub cap: Option<Cap>,
 }
 
-/// A domain that the active switch holds, and proposes to end.
+/// The active switch's proposal to declare a failure domain dead. The switch already holds the domain's tasks.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Proposal {
-    /// What died.
+    /// The initial deaths, from which the domain follows.
     pub seeds: Seeds,
-    /// What is held. The controller computes the domain again from its own rows and `touches`, and
-    /// commits the result only if this covers it.
+    /// The domain that the switch holds. The controller computes the domain again from its own rows and `touches`, and
+    /// commits the result only if `held` covers all of it.
     pub held: Domain,
-    /// Every edge that the computation consulted and found touched.
+    /// Every edge that the switch looked at while computing the domain, and that showed a read or a write.
     pub touches: Vec<Touch>,
-    /// The longest time for which a dead part had not been heard. Zero if only tasks died.
+    /// The longest time for which the switch had not heard from one of the dead parts. It is zero if only tasks died.
     pub silent_for: std::time::Duration,
 }
 
-/// The tenant of whoever names none.
+/// The tenant of any request that does not name one.
 pub const DEFAULT_TENANT: &str = "default";
 
-/// A region or a volume. Each tenant has one set of names for both.
+/// The full name of a region or a volume. A tenant's regions and volumes share one namespace.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RegionName {
-    /// Whose it is.
+    /// The tenant that owns the region or volume.
     pub tenant: String,
-    /// What the tenant calls it.
+    /// The name within that tenant's namespace.
     pub name: String,
 }
 
 /// A region or a volume to create.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NewRegion {
-    /// Its name.
+    /// The name to create.
     pub name: RegionName,
-    /// Its fate class, or the default.
+    /// The fate class, or `None` for the default class.
     pub class: Option<String>,
-    /// Its size, which is rounded up to whole pages.
+    /// The size, which the controller rounds up to whole pages.
     pub bytes: u64,
-    /// It is a volume.
+    /// Whether to create a volume instead of a region.
     pub durable: bool,
-    /// Blades that must each hold a copy. The controller picks the rest.
+    /// Blades that must each hold a copy. The controller picks blades for any further copies.
     pub on: Vec<String>,
-    /// Place it as [`crate::class::Placement::Spread`], whatever its class says.
+    /// Whether to use [`crate::class::Placement::Spread`], whatever placement the class has.
     pub spread: bool,
 }
 
@@ -185,44 +189,46 @@ impl NewRegion {
     }
 }
 
-/// What a tenant may hold in one rack. Sizes count each page once, however many copies it has.
+/// The limits on what a tenant may hold in one rack. `None` means no limit. Sizes count each page once, however many
+/// copies it has.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Quota {
-    /// Bytes of regions, private ones included.
+    /// Bytes of regions, including tasks' private regions.
     pub memory: Option<u64>,
     /// Bytes of volumes.
     pub storage: Option<u64>,
-    /// Running tasks.
+    /// The number of running tasks.
     pub tasks: Option<u64>,
-    /// Named regions and volumes, each of which takes rows of the switch's tables however small it is.
+    /// The number of named regions and volumes. Even a tiny one takes rows in the switch's tables.
     pub regions: Option<u64>,
-    /// Bytes of local memory, as the sum of its tasks' caps.
+    /// Bytes of local memory, counted as the sum of the caps of the tenant's tasks.
     #[serde(deserialize_with = "stored::since_5")]
     pub local: Option<u64>,
 }
 
-/// Where a mirror group is to go.
+/// The target of [`Command::Move`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the variants explain their fields")]
 pub enum Destination {
-    /// Another pipeline takes it over.
+    /// This pipeline takes the mirror group over.
     Pipeline(PipelineId),
-    /// A copy is built on `to`, and then the one on `from` is dropped.
+    /// The rack builds a copy on blade `to`, and then drops the copy on blade `from`.
     Blade { from: String, to: String },
 }
 
-/// A region that would be better off elsewhere.
+/// The switch's request to move a region away from load or from a slow disk.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MoveRequest {
-    /// The region.
+    /// The region to move.
     pub region: RegionId,
-    /// The requests a second that other regions make where it is now.
+    /// The requests per second that other regions make to the pipeline or blade that this region would leave.
     pub neighbours: u64,
-    /// What it would leave.
+    /// Where the region would move from and to.
     pub route: MoveRoute,
 }
 
-/// The place that all of a region's mirror groups there would leave, and the places that would do, best first.
+/// The source and the candidate targets of a [`MoveRequest`]. All of the region's mirror groups on `from` move, and
+/// `to` lists the candidates with the best first.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the fields explain themselves")]
 pub enum MoveRoute {
@@ -234,55 +240,63 @@ pub enum MoveRoute {
         from: PartId,
         to: Vec<PartId>,
     },
-    /// A volume's copies leave a disk that stays much slower than their mirrors.
+    /// A volume's copies leave a storage blade that has stayed much slower than the blades with the other copies.
     SlowDisk {
         from: PartId,
         to: Vec<PartId>,
     },
 }
 
-/// What a processor blade reports of a task that it has finished with.
+/// What a processor blade reports about a task that it no longer runs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TaskEnd {
-    /// The task closed. If it has been declared dead meanwhile, the controller sends its notice again.
+    /// The task closed. If it was declared dead in the meantime, the controller sends its failure notice again.
     Exited {
-        /// Its exit status.
+        /// The task's exit status.
         status: i32,
-        /// What `status` shows beside that, if the status alone would mislead.
+        /// An explanation that `fatewire status` shows if the exit status alone would mislead.
         cause: Option<String>,
     },
-    /// The task has had its notice, or it never reached its client. It then ends with [`FAILED_STATUS`].
+    /// The processor has delivered the task's failure notice. It also sends this for an admitted task whose client
+    /// never got the reply, and that task ends with [`FAILED_STATUS`].
     Confirmed,
 }
 
 impl TaskEnd {
-    /// A close that needs no explanation.
+    /// An exit with `status` and no explanation.
     pub fn exited(status: i32) -> Self {
         Self::Exited { status, cause: None }
     }
 }
 
-/// Old logs have only a status, where [`FAILED_STATUS`] stands for a confirmed notice.
+/// Reads the tasks of [`Command::EndTasks`]. Logs before format 5 store only an exit status for each, and use
+/// [`FAILED_STATUS`] to mean [`TaskEnd::Confirmed`].
 fn read_ends<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Vec<(TaskId, TaskEnd)>, D::Error> {
     let end = |status| if status == FAILED_STATUS { TaskEnd::Confirmed } else { TaskEnd::exited(status) };
     stored::changed_in_5(from, |old: Vec<(TaskId, i32)>| old.into_iter().map(|(id, it)| (id, end(it))).collect())
 }
 
-/// A change to a rack. Those that carry a [`SwitchEpoch`] are accepted only from the active switch's.
+/// A change to a rack's state. A command that carries a `switch` epoch is accepted only if that is the epoch of the
+/// active switch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the variants explain their fields")]
 pub enum Command {
-    /// Answers [`Reply::Joined`]. While an earlier incarnation of a blade has not been declared dead, this condemns it and is
-    /// refused as [`Refusal::Busy`]. A switch or controller replica has no domain, so its earlier incarnation ends at once.
+    /// Grants a part its next incarnation, and replies with [`Reply::Joined`].
+    ///
+    /// If an earlier incarnation of a blade has not been declared dead yet, this condemns that incarnation and is
+    /// refused with [`Refusal::Busy`]. A switch or a controller replica has no failure domain, so its earlier
+    /// incarnation ends at once.
     Join(Join),
-    /// A live standby takes over from switch epoch `replacing` (zero for none), whose switch is declared dead.
-    /// Unless `urgent`, the leader refuses this while it is itself granting that switch epoch leases.
+    /// Makes a live standby the active switch, and declares the switch of epoch `replacing` dead. `replacing` is zero
+    /// if there was none. Unless `urgent` is set, the leader refuses while it still grants leases for that epoch.
     Promote { switch: Incarnation, replacing: SwitchEpoch, urgent: bool },
-    /// Ends a domain, or is refused as [`Refusal::Stale`].
+    /// Declares a failure domain dead. It is refused with [`Refusal::Stale`] if the switch holds less than the domain.
     Declare { switch: SwitchEpoch, proposal: Proposal },
-    /// The rebuild target of the group at `epoch` is whole, and for a volume durable up to `floor`. It becomes a member,
-    /// in place of an earlier incarnation of itself, and of absent or draining members that are no longer needed.
-    /// `copied` counts the pages of data that it was sent.
+    /// Reports that the rebuild target of `group` has all the data, and for a volume that this is durable up to
+    /// `floor`.
+    ///
+    /// If the group is still at `epoch`, the target becomes a member. It replaces its own earlier incarnation, and any
+    /// absent or draining members that the group no longer needs. `copied` is the number of pages that it was sent.
     FinishRebuild {
         switch: SwitchEpoch,
         group: GroupId,
@@ -291,8 +305,10 @@ pub enum Command {
         #[serde(deserialize_with = "stored::since_5")]
         copied: u32,
     },
-    /// The members of a volume's group at `epoch` become exactly `members`, all durable up to `floor`; the rest become
-    /// former. The tasks in `lost_writes` are condemned. Only old logs name any, since `Resume` finds them.
+    /// Sets the members of a volume's `group`, which must still be at `epoch`, to exactly `members`. All of them are
+    /// durable up to `floor`, and the other members become former members.
+    ///
+    /// The tasks in `lost_writes` are condemned. Only old logs list any, because `Resume` now computes that list.
     Settle {
         switch: SwitchEpoch,
         group: GroupId,
@@ -301,60 +317,70 @@ pub enum Command {
         floor: Position,
         lost_writes: Vec<TaskId>,
     },
-    /// Answers [`Reply::Admitted`].
+    /// Admits a task, and replies with [`Reply::Admitted`].
     AddTask { processor: Incarnation, task: NewTask },
-    /// Answers [`Reply::Attached`].
+    /// Maps a named region or volume into a task, and replies with [`Reply::Attached`].
     Map { task: TaskId, name: String },
-    /// Ends a mapping and its edges. It may answer [`Reply::Pending`].
+    /// Removes a mapping and its edges. It may reply with [`Reply::Pending`].
     Unmap { task: TaskId, mapping: MapId },
-    /// Adds extents until the task's private region has at least `pages`. Answers [`Reply::Attached`].
-    /// They are spread over `lanes` pipelines, or over as many as the region has already.
+    /// Adds extents until the task's private region has at least `pages`, and replies with [`Reply::Attached`]. The new
+    /// extents are striped over `lanes` pipelines, or over the pipelines that the region already uses if those are
+    /// more.
     Grow { task: TaskId, pages: u64, lanes: u16 },
-    /// Condemns tasks that failed by themselves.
+    /// Marks tasks that failed by themselves, such as by a crash, so that the switch holds their domains and declares
+    /// them.
     Condemn { tasks: Vec<(TaskId, Cause)> },
-    /// Ends running tasks cleanly, and confirms the notices of failed ones.
-    /// A condemned task stays until it has been declared, and until then the answer is [`Refusal::Busy`].
-    /// It may answer [`Reply::Pending`].
+    /// Records the clean end of running tasks, and confirms that failed tasks have had their notices.
+    ///
+    /// A condemned task stays until it has been declared dead, and until then the reply is [`Refusal::Busy`]. The reply
+    /// may also be [`Reply::Pending`].
     EndTasks {
         #[serde(deserialize_with = "read_ends")]
         tasks: Vec<(TaskId, TaskEnd)>,
     },
-    /// Places a detached task. The sender vouches that `caller`, on its host, asked. Answers [`Reply::Placed`].
+    /// Places a detached task on a processor blade, and replies with [`Reply::Placed`]. The sending `processor` attests
+    /// that the request came from the user `caller` on its host.
     AddService { processor: Incarnation, caller: Account, service: Box<NewService> },
-    /// These attempts of the sender's are over. Each names its service, its number, and how it ended.
+    /// Reports attempts that have ended on the sending processor. Each entry has the service, the number of the
+    /// attempt, and how it ended.
     EndAttempts(Vec<(ServiceId, u32, Ending)>),
-    /// The tenant's detached task of this name is not to run any more. Refused as invalid if there is none.
+    /// Removes a tenant's detached task, so that it is not started again. It is refused if there is none of that name.
     RemoveService { tenant: String, name: String },
-    /// Names the user that runs a tenant's detached tasks on hosts other than their caller's, or takes that away.
+    /// Sets or clears the user as whom a tenant's detached tasks run on hosts other than the one where they were
+    /// detached.
     SetUser { tenant: String, user: Option<String> },
-    /// Time has passed. The leader proposes this while the state machine asks for it.
+    /// Advances the state machine's timers by one tick. The leader proposes this regularly while any timer is running.
     Tick,
     /// Creates a region or a volume.
     Create(NewRegion),
-    /// Deletes a region, or with `durable` a volume, that no task maps.
+    /// Deletes a region, or a volume if `durable` is set. It is refused while a task maps it.
     Delete { name: RegionName, durable: bool },
-    /// Accepts a tainted region's contents as they are, and drops its edges.
+    /// Makes a tainted region usable again with the contents that it has, and drops its edges.
     Untaint(RegionName),
-    /// Empties a region, placing it anew, and drops its edges.
+    /// Empties a region by giving it new mirror groups, and drops its edges.
     Reset(RegionName),
-    /// Installs a specification as one version, or refuses all of it. With `dry_run` it only checks.
+    /// Installs a whole fate specification, or refuses all of it. With `dry_run` it only checks the specification.
     ApplySpec { spec: Spec, dry_run: bool },
-    /// Sets a tenant's limits. What the tenant holds already stays.
+    /// Sets a tenant's limits. The tenant keeps what it already holds, even if that is above the new limits.
     SetQuota { tenant: String, quota: Quota },
-    /// The part takes nothing new, and its copies or its role move away.
+    /// Stops placing anything on the named part, and moves its copies or its role elsewhere.
     Drain(String),
-    /// The part may be used again. For a part that was removed, it may join again.
+    /// Lets the rack use the named part again. If the part was removed, this lets it join again.
     Undrain(String),
-    /// Forgets a part that is dead or drained, and holds nothing.
+    /// Forgets the named part. It must be dead or drained, and must hold nothing.
     Remove(String),
-    /// The operator's verdict on the part's incarnation at `epoch`.
+    /// The operator's order to declare the incarnation of `part` at `epoch` dead.
     DeclareDead { part: String, epoch: Epoch },
-    /// Moves a mirror group, after which the rack leaves that side of its region's placement alone.
+    /// Moves a mirror group at the operator's request. This pins the region's pipelines or its blades, whichever were
+    /// moved, so that load balancing does not undo the move.
     Move { group: GroupId, to: Destination },
-    /// Moves a region away from busy neighbours. Refused as invalid if it was placed on purpose.
+    /// Moves a region for load balancing. It is refused if a user chose the region's present place.
     Balance { switch: SwitchEpoch, request: MoveRequest },
-    /// A `Settle` by a switch that does not remember how far the group had come. The `unaffected` mappings were told of
-    /// nothing past `floor`. If any other up to `last_mapping` may have been, the tasks of all of those are condemned.
+    /// Works like `Settle`, for a switch that does not know which position the group had reached before its copies
+    /// crashed.
+    ///
+    /// The mappings in `unaffected` are known to have seen nothing beyond `floor`. If any other mapping with an id up
+    /// to `last_mapping` may have seen more, every task that maps the volume through such an id is condemned.
     Resume {
         switch: SwitchEpoch,
         group: GroupId,
@@ -364,50 +390,55 @@ pub enum Command {
         last_mapping: MapId,
         unaffected: Vec<MapId>,
     },
-    /// Each volume has on disk all that was told through the mappings that had ended by its version.
+    /// Reports, for each volume, that its disks hold every write that was visible to a mapping which had ended by the
+    /// given version.
     Flushed { switch: SwitchEpoch, volumes: Vec<(RegionId, Version)> },
-    /// Completes pending steps, and makes and ends links as the edges say.
+    /// Completes the pending steps that the survey lists, and uses the surveyed edges to create and remove derivation
+    /// links.
     Survey { switch: SwitchEpoch, survey: Survey },
-    /// Makes the switches' leases long if they are short, or short if they are long. It does nothing unless they have
-    /// changed exactly `changes` times so far.
+    /// Toggles the switches' leases between short and long. It does nothing unless the length has changed exactly
+    /// `changes` times so far, so a duplicate cannot toggle it back.
     ChangeLeaseLength { switch: SwitchEpoch, changes: u32 },
-    /// A mount's file system is now in place, or is about to be unmounted.
+    /// Records that the file system of the mount `task` is now mounted, or is about to be unmounted.
     SetMounted { task: TaskId, mounted: bool },
-    /// The program that process `pid` runs, on the host of the mount `task`, is opening a file there.
+    /// Records that a program is opening a file on the mount `task`. `pid` is the `fatewire run` process that runs the
+    /// program on the mount's host.
     UseMount { task: TaskId, pid: u32 },
-    /// Gives a `run` task another cap, which a service keeps for its later attempts.
+    /// Changes the cap of a `run` task. A service keeps the new cap for its later attempts.
     Resize { task: TaskId, cap: Cap },
-    /// Charges a task whose cap is automatic for as much of `bytes` as fits. Answers [`Reply::Reserved`].
+    /// Reserves as much of `bytes` of local memory as fits, for a task with an automatic cap. It replies with
+    /// [`Reply::Reserved`].
     ReserveLocal { task: TaskId, bytes: u64 },
-    /// Drops the extents of a `run` task's private region that lie within `pages`. Answers [`Reply::Attached`].
-    /// Their page numbers are never used again, so this does no harm if it takes effect late or twice.
+    /// Drops the extents of a `run` task's private region that lie within `pages`, and replies with
+    /// [`Reply::Attached`]. The region never reuses those page numbers, so a late or duplicate command does no harm.
     Shrink { task: TaskId, pages: std::ops::Range<u64> },
     /// Changes the latency and bandwidth that the rack emulates.
     ChangeFabric(FabricChange),
 }
 
-/// What a command yields.
+/// The result of a command that succeeded.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reply {
-    /// It took effect, in this version or an earlier one.
+    /// The command took effect in this version of the rows, or in an earlier one.
     Done(Version),
     /// The incarnation that was granted.
     Joined(Incarnation),
     /// The new task.
     Admitted(Admission),
-    /// The mapping as it is now.
+    /// The mapping, with the region's present size and layout.
     Attached(Attachment),
     /// The new service.
     Placed(Placed),
-    /// Only old snapshots hold this.
+    /// No command replies with this any more. It remains because old snapshots store outcomes of this kind.
     Edition(u64),
-    /// For these tasks, the command waits for the switch's survey. Sending it again says whether that has come.
+    /// The command cannot complete for these tasks until the switch has sent a survey. The sender polls by repeating
+    /// it.
     Pending(Vec<TaskId>),
     /// The local memory that a task may now have.
     Reserved {
-        /// How much that is.
+        /// The number of bytes that are reserved for the task.
         bytes: u64,
-        /// Why it is less than was asked for, if it is.
+        /// The reason why `bytes` is less than the task asked for, if it is.
         shortfall: Option<String>,
     },
 }
@@ -415,31 +446,31 @@ pub enum Reply {
 /// Why a command did not take effect. Each text is one line that names the cause and what to do.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Refusal {
-    /// No leader with a majority answered in time. The command may yet take effect, once.
+    /// No leader with a majority answered in time. The command may still take effect later, but at most once.
     #[error("no controller majority is reachable: {0}")]
     NoMajority(String),
-    /// It was computed from rows older than this version.
+    /// The sender computed the command from rows that are older than this version.
     #[error("the rack's configuration changed; try again")]
     Stale(Version),
-    /// The sender's incarnation or switch epoch is over.
+    /// The sender's incarnation or switch epoch has ended.
     #[error("{0}")]
     Fenced(String),
     /// The same command may succeed in a moment.
     #[error("{0}")]
     Busy(String),
-    /// A table, a quota or the rack has no room.
+    /// A switch table, a quota or the rack's blades have no room.
     #[error("{0}")]
     Full(String),
-    /// It names something that does not exist, or asks for something that is not allowed.
+    /// The command names something that does not exist, or asks for something that is not allowed.
     #[error("{0}")]
     Invalid(String),
-    /// This processor blade lacks the local memory. Another may have it.
+    /// This processor blade has too little local memory left. Another one may have enough.
     #[error("{0}")]
     NoLocalRoom(String),
 }
 
-/// How a command ended.
+/// The result of a command.
 pub type Outcome = Result<Reply, Refusal>;
 
-/// The exit status of a task that never reached its client.
+/// The exit status that is recorded for a task which was admitted, but whose client never got the reply.
 pub const FAILED_STATUS: i32 = 123;

@@ -1,6 +1,6 @@
-//! Messages between any client and one controller replica, about one rack.
+//! The messages between a client and one controller replica. Each link is about one rack.
 //!
-//! A client keeps a link to every replica, so that it hears of a commit from whichever applies it first.
+//! A client keeps a link to every replica, so that it learns of a commit from whichever replica applies it first.
 
 use crate::command::{Command, Outcome};
 use crate::switch::ToSwitch;
@@ -8,12 +8,12 @@ use crate::view::{Change, Update, View};
 use crate::{PartId, RackId, SwitchEpoch, TaskId, Time};
 use serde::{Deserialize, Serialize};
 
-/// Names a command, so that sending it again does not apply it twice.
+/// Identifies a command, so that the controller applies it only once even if the client sends it again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RequestId {
-    /// Random, and the same for all of one client's commands.
+    /// A random number that is the same for all of one client's commands.
     pub client: u64,
-    /// Rises with each command.
+    /// A number that rises with each of the client's commands.
     pub serial: u64,
 }
 
@@ -22,12 +22,13 @@ pub struct RequestId {
 pub enum Interest {
     /// Every row, for a switch.
     Everything,
-    /// For a blade: parts, the active switch, and the tasks and services that this part runs.
+    /// The rows that the blade with this id needs: all parts, the active switch, and the tasks and services that it
+    /// runs.
     Part(PartId),
 }
 
 impl Interest {
-    /// The share of a snapshot that this subscriber gets.
+    /// The rows of `view` that this subscriber wants.
     pub fn snapshot(self, view: &View) -> View {
         let Self::Part(part) = self else { return view.clone() };
         let tasks = view.tasks.iter().filter(|(_, row)| row.processor == part);
@@ -43,7 +44,8 @@ impl Interest {
         }
     }
 
-    /// The share of an update that this subscriber gets, if any. A blade does not hear that a task's row has gone.
+    /// The changes in `update` that this subscriber wants, if there are any. A blade is not told when a task's row is
+    /// removed.
     pub fn update(self, update: &Update) -> Option<Update> {
         let share = |change: &Change| match (self, change) {
             (Self::Part(part), Change::Service(id, row)) => {
@@ -58,47 +60,49 @@ impl Interest {
     }
 }
 
-/// From a client to a replica.
+/// A message from a client to a replica.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToController {
-    /// The first message: which rack this link is about.
+    /// Names the rack that this link is about. It must be the first message.
     Attach(RackId),
-    /// Asks for a snapshot, and every later update, once this replica has caught up.
+    /// Asks for a snapshot and every later update. The replica starts to send them once it has caught up.
     Subscribe(Interest),
     /// Asks the leader to commit a command.
     Propose(RequestId, Command),
-    /// The active switch asks this replica alone for a lease. It is granted only by a replica that has caught up, and in
-    /// whose applied rows that switch epoch is the active one and alive. Otherwise there is no answer.
+    /// The active switch asks this replica for a lease, without going through the log. The replica grants it only if it
+    /// has caught up, and its rows show this switch epoch as active and alive. Otherwise it does not answer.
     Lease(SwitchEpoch, Time),
-    /// Answered by [`FromController::Pong`].
+    /// Asks for a [`FromController::Pong`].
     Ping,
-    /// The standby times this replica. One that has caught up answers with [`FromController::Probed`].
+    /// The standby switch measures the round trip to this replica. A replica that has caught up answers with
+    /// [`FromController::Probed`].
     Probe(Time),
-    /// A switch asks this replica to pass a message to the other switch, in case their own link is cut.
+    /// A switch asks this replica to forward a message to the other switch, in case the direct link between them is
+    /// cut.
     Relay(ToSwitch),
 }
 
-/// From a replica to a client.
+/// A message from a replica to a client.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FromController {
-    /// The rows as this replica has applied them. It is sent again whenever updates were skipped.
+    /// The rows as this replica has applied them. The replica sends a new snapshot whenever it has skipped updates.
     Snapshot(View),
     /// The next update, sent only after this replica has applied it.
     Update(Update),
-    /// How a command ended.
+    /// The result of a command.
     Outcome(RequestId, Outcome),
-    /// This replica cannot commit. It names the leader that it knows of, or says why there is none.
+    /// This replica cannot commit the command, because it is not a leader with a majority.
     NotLeader(RequestId, NotLeader),
-    /// Echoes a request for a lease that it grants.
+    /// Grants a lease, by echoing the fields of [`ToController::Lease`].
     Granted(SwitchEpoch, Time),
-    /// The replica is there.
+    /// The answer to [`ToController::Ping`].
     Pong,
-    /// To a processor blade: these of its tasks have been declared dead, each for the reason given. The update that
-    /// says so follows, a few milliseconds later if the domain is large.
+    /// Tells a processor blade that these tasks of its own have been declared dead, each with the cause. The update
+    /// with the changed rows follows, which takes a few milliseconds if the domain is large.
     Notices(Vec<(TaskId, String)>),
-    /// Echoes a probe.
+    /// Echoes the time in a [`ToController::Probe`].
     Probed(Time),
-    /// To a switch: a message from the part of this name.
+    /// Forwards a message to a switch, from the part with this name.
     Relayed(String, ToSwitch),
 }
 

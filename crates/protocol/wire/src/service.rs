@@ -1,4 +1,5 @@
-//! Detached tasks. A service is what to run and where; each attempt to run it is a new task of the same name.
+//! The types that describe detached tasks. A *service* records what to run and for whom. Each *attempt* to run the
+//! service is a new task with the service's name.
 
 use crate::{Incarnation, stored};
 use serde::{Deserialize, Serialize};
@@ -9,14 +10,14 @@ use std::time::Duration;
 /// The most that a service's command line and environment may hold together.
 pub const LAUNCH_BYTES_MAX: usize = 64 << 10;
 
-/// A local user, as the kernel reported it for a connection.
+/// A user on one host, as the kernel reported it for the peer of a socket.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Account {
-    /// The user.
+    /// The user id.
     pub uid: u32,
-    /// Its group.
+    /// The primary group id.
     pub gid: u32,
-    /// Its further groups.
+    /// The supplementary group ids.
     pub groups: Vec<u32>,
 }
 
@@ -33,20 +34,20 @@ pub struct Launch {
     pub umask: u32,
 }
 
-/// A service to start.
+/// A request to start a service.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NewService {
-    /// The name of its tasks. The controller makes one up if there is none.
+    /// The name of the service and its tasks. The controller generates one if this is `None`.
     pub name: Option<String>,
-    /// Whose it is.
+    /// The tenant that owns the service.
     pub tenant: String,
-    /// Its fate class, which says whether it is restarted.
+    /// The fate class, which decides whether the service restarts after a failure.
     pub class: Option<String>,
-    /// The processor blade of its first attempt.
+    /// The processor blade for the first attempt. The controller picks one if this is `None`.
     pub on: Option<String>,
     /// What to run.
     pub launch: Launch,
-    /// The cap on local memory that its tasks ask for.
+    /// The cap on local memory that each attempt asks for.
     #[serde(deserialize_with = "stored::since_5")]
     pub local_bytes: u64,
     /// It is a mount, which belongs on its caller's host.
@@ -54,78 +55,81 @@ pub struct NewService {
     pub mount: bool,
 }
 
-/// Whom an attempt runs as.
+/// The user as whom an attempt runs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum User {
-    /// On the host where it was detached: whoever did that.
+    /// The user who detached the task. This is used on the host where that happened.
     Caller(Account),
-    /// On any other: the user of this name, whom the operator gave to its tenant.
+    /// The name of the user that the operator assigned to the tenant. This is used on every other host.
     Named(String),
 }
 
-/// The attempt that a processor blade is to make.
+/// Tells a processor blade to make one attempt of a service.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ServiceRow {
-    /// The name of its tasks.
+    /// The name of the service and its tasks.
     pub name: String,
-    /// Whose it is.
+    /// The tenant that owns the service.
     pub tenant: String,
     /// What to run.
     pub launch: Arc<Launch>,
-    /// The incarnation that is to run it.
+    /// The incarnation of the processor blade that is to run the attempt.
     pub processor: Incarnation,
-    /// Whom to run it as.
+    /// The user to run the attempt as.
     pub user: User,
-    /// Counts from zero.
+    /// The number of the attempt, counted from zero.
     pub attempt: u32,
-    /// How long to wait first.
+    /// How long the processor blade waits before it starts the attempt.
     pub backoff: Duration,
-    /// The time that an earlier attempt's program has from its notice to SIGKILL.
+    /// The time between a failed attempt's notice and its SIGKILL. A new attempt lets an earlier one's processes use
+    /// it.
     #[serde(deserialize_with = "stored::since_5")]
     pub grace: Duration,
 }
 
-/// Where a new service went.
+/// The controller's reply to a new service.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Placed {
-    /// Its id.
+    /// The service's id.
     pub service: crate::ServiceId,
-    /// Its name.
+    /// The name that was asked for, or the one that the controller generated.
     pub name: String,
-    /// The processor blade of its first attempt.
+    /// The processor blade that makes the first attempt.
     pub processor: String,
 }
 
-/// How far a service's attempt on one processor has come.
+/// How far a processor blade has come with an attempt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Progress {
-    /// Its program does not run yet.
+    /// The program is not running yet.
     Starting,
-    /// Its program runs, or has run.
+    /// The program is running, or has run.
     Started,
-    /// `fatewire run` could not start it, and ended with this status.
+    /// The attempt could not start the program, and exited with this status.
     Unstarted(i32),
 }
 
 /// How an attempt ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Ending {
-    /// Cleanly, with any status, or as a first attempt that could not start. It does not run again.
+    /// The attempt ended cleanly with any exit status, or it was the first attempt and could not start. The service
+    /// does not run again.
     Finished,
-    /// Its task failed, or its processor went away.
+    /// The attempt's task failed, or its processor blade went away.
     Failed,
-    /// The same before it had run steadily, or it could not start again. The next attempt waits longer.
+    /// The attempt failed soon after it started, or it was a restart that could not start. The next attempt waits
+    /// longer.
     FailedEarly,
 }
 
-/// Some of what a service has printed on one host.
+/// A piece of the output that a service has printed on one host.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Output {
-    /// The latest service of that name to have run there.
+    /// The latest service with the requested name that ran on that host.
     pub service: crate::ServiceId,
-    /// Where `bytes` start. It is later than was asked for if older output has been dropped.
+    /// The offset of `bytes` in the output. It is later than the requested offset if older output has been dropped.
     pub from: u64,
-    /// Empty at the end.
+    /// The output itself. It is empty if there is nothing after `from`.
     #[serde(with = "serde_bytes")]
     pub bytes: Vec<u8>,
 }

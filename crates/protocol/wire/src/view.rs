@@ -1,7 +1,8 @@
 //! The rows that a rack's controller compiles and streams to the rack's parts.
 //!
-//! A [`View`] changes only through [`Change`]s, so the controller and every listener hold the same rows at the
-//! same [`Version`]. A row that is absent, with an id at most [`View::last_id`], has gone for good.
+//! A [`View`] changes only by applying [`Change`]s, so the controller and every subscriber have the same rows at the
+//! same [`Version`]. Ids are never reused: if an id is at most [`View::last_id`] and has no row, that row will never
+//! return.
 
 use crate::derived::{Link, Pending};
 use crate::domain::{Cause, Edge, Verdict};
@@ -13,30 +14,30 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-/// What a part is.
+/// The kinds of part in a rack.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum PartKind {
-    /// Runs tasks.
+    /// A blade that runs tasks.
     Processor,
-    /// Holds copies of regions.
+    /// A blade that holds copies of regions.
     Memory,
-    /// Holds copies of volumes.
+    /// A blade that holds copies of volumes.
     Storage,
-    /// Active or standby. A rack has at most two.
+    /// The active switch or the standby. A rack has at most two switches.
     Switch,
     /// A replica of the controller.
     Controller,
 }
 
-/// How the switch watches a part.
+/// The timeouts with which the switch detects a part's death.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Detect {
     /// The time between heartbeats.
     pub heartbeat: Duration,
-    /// The silence that counts as death.
+    /// How long a part must be silent to count as dead.
     pub silence: Duration,
-    /// The silence that counts as death when it would cost mirrored memory its last copy.
+    /// The longer silence that applies if the part's death would destroy the last copy of some mirrored memory.
     pub last_copy_grace: Duration,
 }
 
@@ -50,46 +51,46 @@ impl Default for Detect {
     }
 }
 
-/// Where a part stands.
+/// The state of a part's incarnation.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PartState {
-    /// Serving.
+    /// The part is serving.
     Live,
-    /// The controller wants the switch to hold it and propose its death.
+    /// The controller wants the switch to hold the part's failure domain and propose its death.
     Condemned(Verdict),
-    /// Declared dead at this epoch.
+    /// The incarnation has been declared dead.
     Dead,
 }
 
-/// A part's present or last incarnation.
+/// A part's present incarnation, or its last one if it is dead.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PartRow {
-    /// Unique in the fleet.
+    /// The part's name, which is unique across all racks.
     pub name: String,
-    /// What it is.
+    /// The kind of part.
     pub kind: PartKind,
-    /// Rises at each join.
+    /// The number of the incarnation, which rises each time the part joins.
     pub epoch: Epoch,
-    /// The process that joined.
+    /// The random id of the process that joined.
     pub boot: Boot,
-    /// Where it listens.
+    /// The address at which the part listens.
     pub address: SocketAddr,
-    /// Where it stands.
+    /// Whether the incarnation is alive.
     pub state: PartState,
-    /// It takes no new tasks, copies or role.
+    /// Whether the part is being drained, and so gets no new tasks, copies or role.
     pub drained: bool,
-    /// How the switch watches it.
+    /// The timeouts with which the switch detects the part's death.
     pub detect: Detect,
 }
 
-/// The switch that may serve, for as long as that incarnation of it is not dead.
+/// The switch that was promoted last. It may serve until that incarnation is declared dead.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Active {
     /// The promoted incarnation.
     pub switch: Incarnation,
-    /// Its switch epoch.
+    /// The switch epoch that the promotion began.
     pub epoch: SwitchEpoch,
-    /// How often the switches' leases have changed between short and long. A promotion keeps the count.
+    /// How many times the switches' leases have been toggled between short and long. A promotion keeps this count.
     #[serde(deserialize_with = "crate::stored::since_5")]
     pub lease_changes: u32,
 }
@@ -101,140 +102,142 @@ impl Active {
     }
 }
 
-/// Where a task stands.
+/// The state of a task.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TaskState {
-    /// Admitted.
+    /// The task has been admitted and has not failed.
     Running,
-    /// The controller wants the switch to hold it and propose its death. Its mappings stay until then.
+    /// The controller wants the switch to hold the task and propose its death. The task keeps its mappings until then.
     Condemned(Cause),
-    /// Declared dead, for this reason. The row stays until its processor confirms the notice, or dies.
+    /// The task has been declared dead, for this reason. The row stays until the task's processor blade confirms the
+    /// notice or dies.
     Failed(String),
 }
 
-/// A task.
+/// A task's row.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TaskRow {
-    /// The processor blade, which is not dead.
+    /// The processor blade that runs the task. The row is removed when that blade is declared dead.
     pub processor: PartId,
-    /// Its declared group.
+    /// The task group that it belongs to, if any.
     pub task_group: Option<TaskGroupId>,
-    /// Where it stands.
+    /// Whether the task is running.
     pub state: TaskState,
-    /// The mounts on which its program has opened a file. Some may have ended since.
+    /// The mount tasks on whose file systems this task's program has opened a file. Some of them may have ended since.
     #[serde(deserialize_with = "stored::since_5")]
     pub mounts: Vec<TaskId>,
 }
 
-/// Whether a region answers.
+/// Whether a region can be used.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RegionState {
-    /// It does.
+    /// The region serves requests.
     Sound,
-    /// A failed task wrote it. The text is its answer to every request.
+    /// A task that wrote the region has failed. Every request gets this text as its error.
     Tainted(String),
-    /// A page has no copy left. The text is its answer to every request.
+    /// Some page has no copy left. Every request gets this text as its error.
     Lost(String),
 }
 
-/// A run of a region's pages, which is one mirror group.
+/// A contiguous range of a region's pages, which one mirror group stores.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Extent {
-    /// Its first page, counted from the start of the region.
+    /// The extent's first page, counted from the start of the region.
     pub first: u64,
-    /// Its length, at most [`EXTENT_PAGES_MAX`].
+    /// The number of pages, which is at most [`EXTENT_PAGES_MAX`].
     pub pages: u32,
-    /// The group.
+    /// The mirror group that stores the pages.
     pub group: GroupId,
     /// The pipeline that owns the group.
     pub pipeline: PipelineId,
 }
 
 impl Extent {
-    /// The extent that holds `page`, among a region's.
+    /// Finds the extent that contains `page`. `extents` must be in page order.
     pub fn find(extents: &[Self], page: u64) -> Option<&Self> {
         let extent = extents[..extents.partition_point(|extent| extent.first <= page)].last()?;
         (page < extent.end()).then_some(extent)
     }
 
-    /// The page after its last.
+    /// The number of the first page after the extent.
     pub fn end(&self) -> u64 {
         self.first + u64::from(self.pages)
     }
 }
 
-/// A region or a volume.
+/// The row of a region or a volume.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RegionRow {
-    /// Whether it answers.
+    /// Whether the region can be used.
     pub state: RegionState,
-    /// Rises at `untaint` and `reset`.
+    /// Rises at each `untaint` and `reset`, which invalidates the edges that were recorded before.
     pub generation: Generation,
-    /// In page order, with gaps only where a private region has shrunk. A lost region has none.
+    /// The extents in page order. There are gaps only where a private region has shrunk. A lost region has no extents.
     pub extents: Vec<Extent>,
 }
 
-/// What the specification says about one mapping.
+/// How the fate specification ties a task to a region that it maps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rule {
-    /// The task depends on the region if its edge has any of these bits.
+    /// The task depends on the region if the mapping's edge has any of these bits.
     pub depends: Edge,
-    /// A task that depends on the region fails when any copy dies, not only when the region breaks.
+    /// Whether a dependent task fails as soon as any copy of the region dies, instead of only when the region breaks.
     pub dies_when_hurt: bool,
-    /// The region is tainted if the task fails after writing it.
+    /// Whether the region is tainted if the task fails after writing it.
     pub taints: bool,
 }
 
-/// A task's attachment to a region.
+/// The row that records that a task maps a region.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MappingRow {
-    /// The task.
+    /// The task that has the mapping.
     pub task: TaskId,
-    /// The region.
+    /// The region that it maps.
     pub region: RegionId,
-    /// How their fates are tied.
+    /// How a failure of either one spreads to the other.
     pub rule: Rule,
 }
 
-/// A mirror group.
+/// The row of a mirror group, which is the set of copies of one extent.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupRow {
-    /// Whose extent it is.
+    /// The region that the extent belongs to.
     pub region: RegionId,
     /// That region's tenant.
     #[serde(deserialize_with = "crate::stored::since_5")]
     pub tenant: TenantId,
-    /// The extent's length.
+    /// The number of pages in the extent.
     pub pages: u32,
-    /// The pipeline that owns it.
+    /// The pipeline that serves the group.
     pub pipeline: PipelineId,
-    /// Rises at every change to this row.
+    /// Rises each time this row changes.
     pub epoch: Epoch,
-    /// The copies that its class asks for.
+    /// The number of copies that the region's class asks for.
     pub replicas: u8,
-    /// The whole copies, each with the incarnation in which it was last known to be current.
+    /// The blades with a complete copy, each with the incarnation in which its copy was last known to be current.
     ///
-    /// A memory blade leaves when it is declared dead. A storage blade stays, since its disk holds every
-    /// acknowledged flush, until [`crate::command::Command::Settle`] or `FinishRebuild` drops it.
+    /// A memory blade is removed when it is declared dead. A dead storage blade stays, because its disk still holds
+    /// every acknowledged flush, until [`crate::command::Command::Settle`] or `FinishRebuild` removes it.
     pub members: Vec<Incarnation>,
-    /// The copy being built. Cleared when that blade dies.
+    /// The blade on which a new copy is being built. It is cleared if that blade dies.
     pub rebuild_target: Option<Incarnation>,
-    /// Storage blades that were dropped from `members`, and keep their data until the group is whole again.
+    /// Storage blades that were removed from `members`. They keep their data until the group has all its copies again.
     pub former: Vec<PartId>,
-    /// For a volume: a position known to be durable, below which no copy may win. It starts at zero.
+    /// For a volume, a position that is known to be durable. Recovery never picks a copy that is behind it. It starts
+    /// at zero, and is `None` for a region.
     pub floor: Option<Position>,
-    /// The pace of a rebuild, in bytes a second.
+    /// The rate at which a rebuild copies, in bytes per second.
     pub rebuild_rate: u64,
 }
 
 impl GroupRow {
-    /// Every copy that has been placed, whole or not.
+    /// The members, followed by the rebuild target if there is one.
     pub fn copies(&self) -> impl Iterator<Item = Incarnation> {
         self.members.iter().copied().chain(self.rebuild_target)
     }
 }
 
-/// The fixed sizes of a switch's tables. The controller refuses whatever would not fit.
+/// The fixed sizes of a switch's tables. The controller refuses any command whose rows would not fit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TableSizes {
     /// Rows of the admission table.
@@ -245,7 +248,7 @@ pub struct TableSizes {
     pub mappings: u32,
     /// Rows of the translation table.
     pub groups: u32,
-    /// Table entries that the switch changes in a second.
+    /// The number of table entries that the switch can change per second.
     pub updates_per_second: u32,
 }
 
@@ -255,15 +258,17 @@ impl Default for TableSizes {
     }
 }
 
-/// How far versions and ids jump after a recovery that may have lost the end of the controller's log.
+/// How far versions and ids jump ahead after a recovery that may have lost the end of the controller's log. The jump
+/// keeps new values from colliding with lost ones.
 pub const LEAP: u64 = 1 << 40;
 
-/// The origins from which logs count their ids are this far apart.
+/// Each controller log counts its ids from a random origin. Origins are multiples of this.
 pub const ORIGIN_STEP: u64 = 1 << 32;
 
-/// The ids that a listener knows its log to have handed out, as against those of a log that was lost.
+/// Tracks which ids the present controller log has handed out, as opposed to those of an earlier log that was lost.
 ///
-/// The rows do not name the origin, so this goes by the steps in which it has seen the log at work.
+/// The rows do not state the log's origin. So this records each block of [`ORIGIN_STEP`] ids in which an update has
+/// shown an id.
 #[derive(Clone, Debug, Default)]
 pub struct OwnIds {
     steps: BTreeSet<u64>,
@@ -271,7 +276,7 @@ pub struct OwnIds {
 }
 
 impl OwnIds {
-    /// Learns from an update.
+    /// Records the ids that `update` shows to be in use.
     pub fn note(&mut self, update: &Update) {
         let groups =
             update.changes.iter().filter_map(|it| if let Change::Group(id, _) = it { Some(id.0) } else { None });
@@ -280,7 +285,7 @@ impl OwnIds {
         self.last = update.last_id;
     }
 
-    /// Whether `id` is one of them.
+    /// Whether the present log has handed out `id`.
     pub fn contains(&self, id: u64) -> bool {
         id <= self.last && self.steps.contains(&(id / ORIGIN_STEP))
     }
@@ -289,15 +294,15 @@ impl OwnIds {
 /// A rack's rows at one version.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct View {
-    /// The last update applied.
+    /// The version of the last update that was applied.
     pub version: Version,
-    /// The greatest task, region, mapping or group id handed out. All four come from one counter.
+    /// The greatest id that has been handed out. Tasks, services, regions, mappings and groups share one counter.
     pub last_id: u64,
-    /// The last promotion.
+    /// The switch that was promoted last.
     pub active: Option<Active>,
     /// Parts that have joined.
     pub parts: BTreeMap<PartId, PartRow>,
-    /// Tasks.
+    /// Tasks that are running, and failed tasks whose notices have not been confirmed.
     pub tasks: BTreeMap<TaskId, TaskRow>,
     /// Regions and volumes.
     pub regions: BTreeMap<RegionId, RegionRow>,
@@ -305,20 +310,21 @@ pub struct View {
     pub mappings: BTreeMap<MapId, MappingRow>,
     /// Mirror groups.
     pub groups: BTreeMap<GroupId, GroupRow>,
-    /// Detached tasks that have a processor to run on.
+    /// Detached tasks that have been placed on a processor blade.
     pub services: BTreeMap<ServiceId, ServiceRow>,
-    /// Derived output, each link with the name of the task whose end made it.
+    /// The links between regions and the regions derived from them, each with the name of the task whose end created
+    /// it.
     #[serde(deserialize_with = "stored::since_5")]
     pub links: BTreeMap<Link, String>,
     /// Steps that wait for the switch's survey.
     #[serde(deserialize_with = "stored::since_5")]
     pub pending: BTreeSet<Pending>,
-    /// How slow the switch makes the links that carry pages.
+    /// The emulated latency and bandwidth of the links that carry pages.
     #[serde(deserialize_with = "stored::since_5")]
     pub fabric: Fabric,
 }
 
-/// A row's new value, or `None` once it has gone.
+/// Sets one row of a [`View`], or removes it if the value is `None`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant names a field of View")]
 pub enum Change {
@@ -330,7 +336,7 @@ pub enum Change {
     Group(GroupId, Option<GroupRow>),
     Service(ServiceId, Option<ServiceRow>),
     Link(Link, Option<String>),
-    /// The flag says whether the step is now pending.
+    /// Adds the step to [`View::pending`] if the flag is set, and otherwise removes it.
     Pending(Pending, bool),
     Fabric(Fabric),
 }
@@ -338,11 +344,11 @@ pub enum Change {
 /// The changes of one committed command, which take effect together.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Update {
-    /// The view's version afterwards.
+    /// The view's version after the update.
     pub version: Version,
-    /// The view's last id afterwards.
+    /// The view's [`View::last_id`] after the update.
     pub last_id: u64,
-    /// In order. A row may change more than once.
+    /// The changes, in the order in which to apply them. A row may change more than once.
     pub changes: Vec<Change>,
 }
 
@@ -425,7 +431,7 @@ impl View {
 }
 
 impl PartRow {
-    /// Where to dial one of its lanes.
+    /// The endpoint at which to dial one of the part's lanes.
     pub fn endpoint(&self, lane: Lane) -> Endpoint {
         Endpoint { name: self.name.clone(), address: self.address, lane }
     }

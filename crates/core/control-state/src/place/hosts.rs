@@ -1,9 +1,9 @@
-//! Keeping a mirror group's copies on separate hosts.
+//! Keeps the copies of each mirror group on separate hosts.
 //!
-//! Copies are *colocated* when they lie on fewer hosts than they could: fewer than there are copies, and fewer than the
-//! rack has hosts with blades of that kind. Dead and drained blades count towards the rack's hosts, so a group does not
-//! look healthy merely because the other host is away. A colocated group is degraded. It gets a rebuild target on another
-//! host, as if it lacked a copy, and gives up one of the old copies only when the rebuild target is whole.
+//! A group is *colocated* if its copies are on fewer hosts than they could be: fewer than it has copies, and fewer than
+//! there are hosts with blades of that kind. Hosts whose blades are dead or drained still count, so a group does not
+//! look healthy merely because the other host is down. A colocated group is degraded. It gets a rebuild target on
+//! another host as if it lacked a copy, and drops one of its old copies only when the new one is complete.
 
 use crate::Rack;
 use crate::migrate::RULES_OF_PROTOCOL_2;
@@ -14,12 +14,12 @@ use fatewire_wire::PartId;
 use fatewire_wire::view::{Change, GroupRow, PartKind, PartState};
 use std::collections::BTreeMap;
 
-/// The hosts that have blades. It is derived from the state.
+/// An index of the hosts that have memory or storage blades.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Hosts {
-    /// For each kind of blade and each host that has some, whether one of them can take a new copy.
+    /// For each kind of blade and each host that has such blades, whether one of them can take a new copy.
     usable: BTreeMap<PartKind, BTreeMap<String, bool>>,
-    /// The rules in force move colocated copies apart.
+    /// A copy of [`State::separates_copies`].
     separates: bool,
 }
 
@@ -28,7 +28,8 @@ impl State {
         &self.parts[&part].host
     }
 
-    /// Whether the rules in force move colocated copies apart. A log from before they did must replay as it first ran.
+    /// Whether the rules in force move colocated copies apart. Logs from before that rule must replay without such
+    /// moves.
     pub fn separates_copies(&self) -> bool {
         self.rules >= RULES_OF_PROTOCOL_2
     }
@@ -63,7 +64,7 @@ impl Hosts {
         Self { usable, separates: state.separates_copies() }
     }
 
-    /// The hosts that have blades of this group's kind, if there are several.
+    /// The hosts that have the kind of blade that this group uses, or `None` if there is only one.
     fn choices(&self, state: &State, row: &GroupRow) -> Option<&BTreeMap<String, bool>> {
         self.usable.get(&state.regions[&row.region].kind.blade_kind()).filter(|hosts| hosts.len() > 1)
     }
@@ -76,7 +77,7 @@ impl Hosts {
         (state.host_count(&copies) < hosts.len()).then(|| state.host(*doubled))
     }
 
-    /// Whether the group is colocated, and a host that has none of its copies has a blade in use.
+    /// Whether the group is colocated, and some host without one of its copies has a blade that can take one.
     pub fn can_separate(&self, state: &State, row: &GroupRow) -> bool {
         let is_new = |host: &String| present(state, row).all(|blade| state.host(blade) != host);
         self.separates
@@ -86,7 +87,8 @@ impl Hosts {
 }
 
 impl Rack {
-    /// Runs after every command and change of rules. It looks at every group only when a whole host has come or gone.
+    /// Updates the index of hosts, and logs an event if groups have newly become colocated. This runs after every
+    /// command and change of rules, but scans all groups only when a host has become usable or unusable.
     pub(crate) fn follow_hosts(&mut self) {
         let parts_changed = self.changes.iter().any(|change| matches!(change, Change::Part(..)));
         if parts_changed || self.index.hosts.separates != self.state.separates_copies() {

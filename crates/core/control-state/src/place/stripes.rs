@@ -1,9 +1,9 @@
-//! Cutting a private region's growth into stripes.
+//! Cuts the pages by which a private region grows into stripes.
 //!
-//! Stripes lie on different pipelines, so that a task's faults need not wait behind its evictions. If the task outlives
-//! any one blade, they also lie *apart*: no blade, and if possible no host, has a copy of all of them. The pager can
-//! then evict to some stripe while a blade is silent. Any other task keeps to its blades, since each further blade
-//! would be one more whose death ends it.
+//! The stripes go on different pipelines, so that a task's faults do not wait behind its evictions. If the task's class
+//! survives the death of any one blade, the stripes also lie *apart*: no blade, and if possible no host, has a copy of
+//! all of them. The pager can then still evict to some stripe while one blade is silent. Other tasks keep all stripes
+//! on the same blades, because each extra blade would be one more whose death ends the task.
 
 use super::{PlacementRequest, Planned, Ring};
 use crate::migrate::RULES_OF_PROTOCOL_2;
@@ -15,14 +15,14 @@ use fatewire_wire::view::GroupRow;
 use fatewire_wire::{PartId, PipelineId, RegionId};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// The most pipelines that a private region grows across, and the least that it puts on one at a time.
+/// The most pipelines that a private region is striped over, and the smallest stripe into which its growth is cut.
 const STRIPES_MAX: u16 = 8;
 const STRIPE_PAGES_MIN: u32 = 1024;
 
-/// Stripes are multiples of this, so that a pager's discard never crosses from one into the next.
+/// Stripe sizes are multiples of this, so that one discard by the pager never spans two stripes.
 const GRAIN_PAGES: u32 = 256;
 
-/// The blades and the hosts that have a copy of every stripe so far.
+/// The blades and the hosts that have a copy of every stripe that has been placed so far.
 #[derive(Clone, PartialEq)]
 struct Common {
     blades: BTreeSet<PartId>,
@@ -38,7 +38,7 @@ impl Ring<'_> {
         }
     }
 
-    /// The fewest stripes of which each blade, and each host, can be left out of one.
+    /// The fewest stripes that are needed so that every blade, and every host, is missing from at least one of them.
     fn stripes_to_lie_apart(&self, copies: usize) -> usize {
         let hosts = self.open().map(|blade| blade.host).collect::<BTreeSet<_>>().len();
         let needed = |places: usize| if places > copies { places.div_ceil(places - copies) } else { 1 };
@@ -55,8 +55,9 @@ impl Ring<'_> {
         Some(blades)
     }
 
-    /// New blades for each stripe, or `None` if one does not fit. A pipeline keeps the blades that it has `used`,
-    /// unless others would leave fewer blades or hosts common to all the stripes.
+    /// Picks new blades for each stripe so that the stripes lie apart, or returns `None` if one does not fit. A
+    /// pipeline keeps the blades that `used` lists for it, unless others would leave fewer blades or hosts common to
+    /// all stripes.
     fn set_apart(mut self, stripes: &[Planned], mut used: BTreeMap<PipelineId, Vec<PartId>>) -> Option<Vec<Planned>> {
         let (mut common, mut apart) = (None::<Common>, Vec::new());
         for stripe in stripes {
@@ -102,7 +103,8 @@ impl Rack {
         self.view().regions[&id].extents.iter().map(|extent| &self.view().groups[&extent.group])
     }
 
-    /// Cuts a plan into even extents on the region's pipelines, of which it takes on more until it has `lanes`.
+    /// Cuts the extents of `plan` into even stripes on the region's pipelines. It adds pipelines until the region has
+    /// `lanes`.
     pub(crate) fn stripe(&self, id: RegionId, plan: Vec<Planned>, lanes: u16) -> CommandResult<Vec<Planned>> {
         let region = &self.state.regions[&id];
         let ring = Ring::of(self, region.kind.blade_kind());
@@ -111,14 +113,16 @@ impl Rack {
         let mut held = BTreeMap::<PipelineId, u64>::new();
         self.rows_of(id).for_each(|row| *held.entry(row.pipeline).or_default() += u64::from(row.pages));
         if apart {
-            // Every pipeline gets its part of each growth, since each has other blades.
+            // Ignore what the pipelines hold already, so that each growth is spread over all of them and thus over
+            // different blades.
             held.values_mut().for_each(|pages| *pages = 0);
         }
         let mut stripes = Vec::new();
         for Planned { pages, pipeline, blades } in plan {
             let mut others: Vec<_> = ring.after(pipeline).filter(|other| !held.contains_key(other)).collect();
             if apart {
-                // The next pipelines are the next tasks' own, so the search begins half way round.
+                // Start the search half way round, because the pipelines right after this one will go to the next
+                // tasks.
                 let half = others.len() / 2;
                 others.rotate_left(half);
                 others.sort_by_key(|other| (0..2).filter(|nth| blades.contains(&ring.home(*other, *nth))).count());
@@ -148,8 +152,9 @@ impl Rack {
         Ok(ring.set_apart(&stripes, used).unwrap_or(stripes))
     }
 
-    /// The blades that are best for a new copy of this group: those of its region, so that the region lies on few.
-    /// If some stripes lie apart from this one, their blades come last, so that they stay apart.
+    /// The blades to prefer for a new copy of this group. They are the blades that its region already uses, so that the
+    /// region stays on few blades. The blades of stripes that lie apart from this one are left out, so that they stay
+    /// apart.
     pub(crate) fn blades_to_rebuild_on(&self, row: &GroupRow) -> Vec<PartId> {
         let own = blades_of(row);
         let siblings = self.rows_of(row.region).map(blades_of);

@@ -1,4 +1,5 @@
-//! A domain in words. Notices, errors, events, `why` and `what-if` all read from the one chain built here.
+//! Explains a failure domain in English. Notices, errors, events, `why` and `what-if` all take their text from the
+//! [`Chain`] that is built here.
 
 use crate::state::{RegionKind, State};
 use crate::tasks::one_line;
@@ -7,25 +8,27 @@ use fatewire_wire::*;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashMap};
 
-/// Links that one line spells out. A longer chain keeps its first links and its last two.
+/// The most links that a one-line explanation spells out. A longer chain shows only its first links and its last two.
 const LINE_LINKS_MAX: usize = 6;
 
-/// One step from a casualty towards the first death: "task a" "depends on region r".
+/// One step from a failed task or broken region towards the initial death. For example, the subject "task a" may have
+/// the predicate "depends on region r".
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct ChainLink {
-    /// Empty for a link that no other leads to, which all the tasks with its cause share.
+    /// What the step is about. It is empty if no other link leads to this one, and then all tasks with the same cause
+    /// share the link.
     subject: String,
     predicate: String,
-    /// The link whose subject the predicate ends with.
+    /// The index of the next link, whose subject is what `predicate` ends with. It is `None` at an initial death.
     next: Option<usize>,
-    /// The links from here to the end, this one included.
+    /// The number of links from this one to the initial death, including both.
     length: usize,
-    /// The last link but one, on the way from here.
+    /// The index of the second to last link on the way from this one.
     near_end: usize,
 }
 
-/// Links that all lead to first deaths. Casualties share the links that they have in common, so the whole is no
-/// larger than the domain however long its chains are.
+/// A forest of links whose roots are the initial deaths. Tasks and regions share the links that their explanations have
+/// in common, so the size is proportional to the domain however long the explanations are.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Chain(Vec<ChainLink>);
 
@@ -34,7 +37,7 @@ impl Chain {
         std::iter::successors(self.0.get(from), |link| self.0.get(link.next?))
     }
 
-    /// A sentence for each link from this one to the end. The first is about `subject`.
+    /// One sentence for each link from `from` to the initial death. The first sentence is about `subject`.
     pub fn sentences(&self, subject: &str, from: usize) -> Vec<String> {
         let subjects = std::iter::once(subject).chain(self.walk(from).skip(1).map(|link| &*link.subject));
         subjects.zip(self.walk(from)).map(|(subject, link)| format!("{subject} {}", link.predicate)).collect()
@@ -44,7 +47,7 @@ impl Chain {
         self.0[link].next.is_none()
     }
 
-    /// The whole way from a link to the end, as one sentence about `subject`.
+    /// The links from `from` to the initial death, joined into one sentence about `subject`.
     pub fn line(&self, subject: &str, from: usize) -> String {
         let clauses =
             |from, most| self.walk(from).take(most).map(|link| &*link.predicate).collect::<Vec<_>>().join(", which ");
@@ -65,14 +68,14 @@ impl Chain {
     }
 }
 
-/// A chain, with the link at which each casualty enters it.
+/// A [`Chain`], with the index of the link at which the explanation of each part, task and region starts.
 #[derive(Default)]
 pub(crate) struct Explanation {
     pub chain: Chain,
     pub parts: BTreeMap<PartId, usize>,
     pub tasks: BTreeMap<TaskId, usize>,
     pub regions: BTreeMap<RegionId, usize>,
-    /// Regions that lose a copy, as far as some task dies of that.
+    /// The links of regions that lose a copy without breaking. One is added only when an explanation needs it.
     hurt: BTreeMap<RegionId, usize>,
 }
 
@@ -83,7 +86,8 @@ enum Node {
 }
 
 impl Explanation {
-    /// Tells `domain` in the names of `state`. What has gone from `state` since the domain was computed is left out.
+    /// Explains `domain` with the names in `state`. Anything that has gone from `state` since the domain was computed
+    /// is not named.
     pub fn of(state: &State, seeds: &Seeds, domain: &Domain) -> Self {
         let mut explanation = Self::default();
         for (incarnation, verdict) in &seeds.parts {
@@ -94,7 +98,8 @@ impl Explanation {
             );
             explanation.parts.insert(incarnation.part, link);
         }
-        // A link needs the one that it leads to, so the domain is walked outwards from its first deaths.
+        // A link stores the index of the link that it leads to, so the domain is walked outwards from its initial
+        // deaths.
         let mut follows = BTreeMap::<_, Vec<_>>::new();
         for (id, cause) in &domain.failed {
             let leader = match cause {
@@ -134,7 +139,7 @@ impl Explanation {
         explanation
     }
 
-    /// Each failed task, with its link and the line that its notice carries.
+    /// Each failed task, with the index of its link and the cause that its notice carries.
     pub fn causes(&self) -> impl Iterator<Item = (TaskId, usize, String)> {
         let mut lines = BTreeMap::new();
         let mut line = move |link| lines.entry(link).or_insert_with(|| self.chain.line("it", link)).clone();
@@ -171,7 +176,7 @@ impl Explanation {
         self.chain.push(subject, predicate, next)
     }
 
-    /// The link for a region that loses its copy on `blade`.
+    /// The index of the link that says that `region` loses its copy on `blade`. The link is added if it is missing.
     pub fn hurt(&mut self, state: &State, region: RegionId, blade: PartId) -> usize {
         *self.hurt.entry(region).or_insert_with(|| {
             let predicate = format!("had a copy on {}", state.part_title(blade));

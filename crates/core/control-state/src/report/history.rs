@@ -1,4 +1,5 @@
-//! The recent past: events, and the tasks that have ended. Each list is bounded, and drops its oldest entry when full.
+//! The rack's recent history: events, declarations, and tasks that have ended. Each list is bounded, and drops its
+//! oldest entry when it is full.
 
 pub(crate) mod follow_up;
 pub(crate) mod timeline;
@@ -13,10 +14,11 @@ use fatewire_wire::*;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-/// Events other than declarations. They are kept apart, so that a busy day does not push out its one incident.
+/// The most events that are kept, not counting declarations. Those have their own list, so that many routine events
+/// cannot push out a rare incident.
 const EVENTS_MAX: usize = 2048;
 const INCIDENTS_MAX: usize = 2048;
-/// Failed tasks in all incidents. The last incident stays whole, whatever its size.
+/// The most failed tasks that are kept over all incidents. The newest incident is kept whole even if it has more.
 const FAILED_TASKS_MAX: usize = 16_384;
 const EXITED_MAX: usize = 2048;
 
@@ -45,20 +47,20 @@ pub(crate) struct Death {
     pub cause: String,
 }
 
-/// One declaration.
+/// The record of one declaration.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Incident {
     pub unix_ns: u64,
     pub silent_for: Option<std::time::Duration>,
     pub deaths: Vec<Death>,
-    /// Each failed task, with its link in `chain`, in the order of their ids.
+    /// Each failed task with the index of its link in `chain`, sorted by task id.
     pub failed_tasks: Vec<(Ended, usize)>,
     /// The tenant and name of each region that broke.
     pub broken: Vec<(String, String)>,
     pub chain: Chain,
-    /// Notices that processors have yet to confirm.
+    /// The number of notices that processor blades have not confirmed yet.
     pub unconfirmed: usize,
-    /// The link in `chain` of each region in `broken`.
+    /// For each region in `broken`, the index of its link in `chain`.
     #[serde(deserialize_with = "stored::since_5")]
     pub broken_links: Vec<usize>,
     #[serde(deserialize_with = "stored::since_5")]
@@ -71,7 +73,7 @@ struct LoggedEvent {
     unix_ns: u64,
     text: String,
     part: Option<(String, Epoch)>,
-    /// The only tenant that may see it, if it names one's things.
+    /// If the event is about one tenant's region or service, that tenant. No other tenant may see the event.
     tenant: Option<String>,
     region: Option<String>,
     follows: Option<u64>,
@@ -84,10 +86,10 @@ pub(crate) struct History {
     logged: BTreeMap<u64, LoggedEvent>,
     incidents: BTreeMap<u64, Incident>,
     failed_tasks: usize,
-    /// The incident of each failed task whose notice has not been confirmed.
+    /// For each failed task whose notice has not been confirmed, the sequence number of its incident.
     awaited: BTreeMap<TaskId, u64>,
     exited: VecDeque<Exit>,
-    /// The incidents some of whose mirror groups still lack a copy.
+    /// The sequence numbers of the incidents that have left a mirror group still waiting for a new copy.
     #[serde(deserialize_with = "stored::since_5")]
     rebuilding: BTreeSet<u64>,
 }
@@ -116,7 +118,7 @@ impl History {
         self.exited.truncate(EXITED_MAX);
     }
 
-    /// `unconfirmed` says which of the incident's tasks are to get a notice.
+    /// Records a declaration. `unconfirmed` lists the tasks whose processor blades are expected to confirm a notice.
     pub fn declared(&mut self, mut incident: Incident, unconfirmed: Vec<TaskId>) {
         self.last_seq += 1;
         self.failed_tasks += incident.failed_tasks.len();
@@ -130,13 +132,13 @@ impl History {
         self.incidents.insert(self.last_seq, incident);
     }
 
-    /// Failed tasks, newest first, each with its incident and link.
+    /// The failed tasks, newest first, each with its incident and the index of its link in that incident's chain.
     pub fn failed(&self) -> impl Iterator<Item = (&Ended, &Incident, usize)> {
         let incidents = self.incidents.values().rev();
         incidents.flat_map(|incident| incident.failed_tasks.iter().map(move |(task, link)| (task, incident, *link)))
     }
 
-    /// The processor of a task that failed, and the cause.
+    /// The processor blade of a failed task and the cause of its failure, if the history still has them.
     pub fn failure(&self, id: TaskId) -> Option<(PartId, String)> {
         self.incidents.values().rev().find_map(|Incident { failed_tasks, chain, .. }| {
             let (task, link) = &failed_tasks[failed_tasks.binary_search_by_key(&id, |(task, _)| task.id).ok()?];
@@ -144,7 +146,8 @@ impl History {
         })
     }
 
-    /// One sentence for each step from the last break of a region back to the first death, if that is still known.
+    /// Explains why `region` last broke, with one sentence for each step back to the initial death. It is `None` if the
+    /// history no longer has that incident.
     pub fn break_chain(&self, region: &RegionInfo) -> Option<Vec<String>> {
         let is_it = |(tenant, name): &(String, String)| *tenant == region.tenant && *name == region.name;
         let (incident, at) =
@@ -159,7 +162,8 @@ impl History {
 }
 
 impl Incident {
-    /// One event for each dead part, and one for the tasks that failed by themselves if no part died.
+    /// The events that `asker` sees for this incident. There is one for each dead part, or if no part died, a single
+    /// one for the tasks that failed by themselves.
     fn events(&self, asker: &Identity, blank: Event) -> Vec<Event> {
         let failed_tasks: Vec<_> =
             self.failed_tasks.iter().filter(|(task, _)| may_see(asker, &task.info.tenant)).collect();
@@ -229,7 +233,7 @@ impl Rack {
         }
     }
 
-    /// The events that are still kept and that `asker` may see, with a sequence number above `after`, oldest first.
+    /// The events with a sequence number above `after` that are still kept and that `asker` may see, oldest first.
     pub fn events(&self, asker: &Identity, after: u64) -> Vec<Event> {
         let History { logged, incidents, .. } = &self.state.history;
         let later = after.saturating_add(1)..;

@@ -1,4 +1,4 @@
-//! Read-only questions about a rack, and their answers.
+//! The read-only queries that a rack answers, and the types of the answers.
 
 pub use crate::report::history::timeline::Timeline;
 use crate::status::Status;
@@ -10,23 +10,24 @@ use fatewire_wire::*;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
-/// What can be asked of a rack. A tenant's answers leave out other tenants' things.
+/// A query about a rack. The answer to a tenant leaves out other tenants' tasks, regions and events.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the variants explain their fields")]
 pub enum Query {
-    /// Parts, regions, volumes and, if wanted, tasks.
+    /// Asks for the parts, regions and volumes, and also for the tasks if `tasks` is set.
     Status { tasks: bool },
-    /// The events that are still kept, with a sequence number above `after`.
+    /// Asks for the events that are still kept and have a sequence number above `after`.
     Events { after: u64 },
-    /// The chain of edges that killed the last failed task of this name.
+    /// Asks for the chain of causes that killed the last failed task of this name.
     Why { tenant: Option<String>, task: String },
-    /// The chain of edges that broke this region, one sentence for each. It is empty for a sound region.
+    /// Asks for the chain of causes that broke this region, as one sentence for each. It is empty if the region is not
+    /// broken.
     WhyRegion(RegionName),
-    /// The specification, and the tables compiled from it.
+    /// Asks for the fate specification, and the use of the tables that are compiled from it.
     Rules,
-    /// Tenants that have a quota or hold something.
+    /// Asks for the tenants that have a quota or hold something.
     Tenants,
-    /// A domain, in names.
+    /// Asks for the names and causes of the members of a failure domain.
     Describe { seeds: Seeds, domain: Domain },
 }
 
@@ -43,13 +44,13 @@ pub enum Answer {
     Describe(Description),
 }
 
-/// What kind of thing happened.
+/// The kinds of event.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum EventKind {
     /// A part or a task was declared dead, with its domain.
     Declared,
-    /// The last notice of a declaration has been confirmed, or its processor has died.
+    /// Every notice of a declaration has been confirmed, or its processor blade has died.
     Notified,
     /// A part joined for the first time.
     Joined,
@@ -57,30 +58,30 @@ pub enum EventKind {
     Rejoined,
     /// A switch became the active one.
     Promoted,
-    /// Copies started to be built, where none were.
+    /// The rack started to build new copies, after a time in which it built none.
     Rebuilding,
-    /// The last copy being built became whole.
+    /// The last copy that was being built is complete.
     Rebuilt,
     /// The operator or a tenant changed something.
     Changed,
     /// The rack moved a region away from busy neighbours.
     Balanced,
-    /// Some mirror group's copies have come to share a host, where none did.
+    /// The copies of some mirror group now share a host, after a time in which no group's copies did.
     Degraded,
 }
 
-/// Something that happened.
+/// An entry in a rack's history.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Event {
-    /// Its kind.
+    /// The kind of event.
     pub event: EventKind,
     /// The leader's wall clock when it proposed the command.
     pub unix_ns: u64,
-    /// Its rack.
+    /// The rack in which it happened.
     pub rack: RackId,
-    /// One line on what happened, and why.
+    /// One line that says what happened and why.
     pub cause: String,
-    /// The part that it is about.
+    /// The part that the event is about, if any.
     pub part: Option<String>,
     /// That part's incarnation.
     pub epoch: Option<Epoch>,
@@ -88,43 +89,44 @@ pub struct Event {
     pub tasks: Vec<String>,
     /// The named regions that broke or changed.
     pub regions: Vec<String>,
-    /// Its place in its rack's history. Parts that were declared together share one, and one domain.
+    /// The event's position in its rack's history. Parts that were declared dead together share one number and one
+    /// domain.
     pub seq: u64,
-    /// For a notice: the `seq` of its declaration.
+    /// For a `Notified` event, the `seq` of the declaration that it belongs to.
     pub follows: Option<u64>,
-    /// For a declaration: how long the switch had not heard from the first of its dead parts.
+    /// For a declaration, the longest time for which the switch had not heard from one of the dead parts.
     pub silent_ns: Option<u64>,
 }
 
 /// Why a task failed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Why {
-    /// The task.
+    /// The task's name.
     pub task: String,
-    /// Whose it was.
+    /// The tenant that owned the task.
     pub tenant: String,
-    /// Its rack.
+    /// The rack in which the task ran.
     pub rack: RackId,
-    /// When it was declared dead.
+    /// The time at which the task was declared dead.
     pub unix_ns: u64,
-    /// The line that its notice carried.
+    /// The cause that the task's notice carried.
     pub cause: String,
-    /// One sentence for each edge, from the task back to the first death.
+    /// One sentence for each step from the task back to the initial death.
     pub chain: Vec<String>,
 }
 
-/// A task or a region of a domain.
+/// A task or a region that is in a failure domain.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Casualty {
-    /// Its name.
+    /// The name of the task or region.
     pub name: String,
-    /// Whose it is.
+    /// The tenant that owns it.
     pub tenant: String,
-    /// The chain that reaches it, in one line.
+    /// One line that explains how the failure reaches it.
     pub cause: String,
 }
 
-/// A domain, in names.
+/// The members of a failure domain, by name.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Description {
     /// Tasks that fail.
@@ -133,14 +135,14 @@ pub struct Description {
     pub regions: Vec<Casualty>,
     /// Named regions and volumes that lose a copy, and do not break.
     pub hurt: Vec<Casualty>,
-    /// Tasks that live on, and whose private memory loses a copy.
+    /// Tasks that survive, but whose private memory loses a copy.
     pub private: Vec<Casualty>,
-    /// Those of the hurt volumes that have no copy of some page left to reach.
+    /// The volumes in `hurt` for which some page has no reachable copy left.
     pub unavailable: Vec<Casualty>,
 }
 
 impl Description {
-    /// The hurt regions and volumes that can still be used.
+    /// The regions and volumes that lose a copy but can still be used.
     pub fn hurt_but_available(&self) -> Vec<Casualty> {
         let unavailable: BTreeSet<_> = self.unavailable.iter().map(|it| (&it.tenant, &it.name)).collect();
         self.hurt.iter().filter(|it| !unavailable.contains(&(&it.tenant, &it.name))).cloned().collect()
@@ -159,22 +161,22 @@ impl Description {
 /// How full one of the switch's tables is.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TableUse {
-    /// The table.
+    /// The table's name.
     pub table: String,
-    /// Its rows.
+    /// The number of rows in use.
     pub used: u64,
-    /// Its fixed size.
+    /// The number of rows that the table can hold.
     pub size: u64,
 }
 
-/// What uses a class.
+/// How many tasks and regions use one fate class.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClassUse {
-    /// The class.
+    /// The class's name.
     pub class: String,
-    /// Tasks that have not failed.
+    /// The number of its tasks that have not failed.
     pub tasks: u64,
-    /// Named regions and volumes.
+    /// The number of its named regions and volumes.
     pub regions: u64,
 }
 
@@ -187,33 +189,33 @@ pub struct Rules {
     pub spec_version: u64,
     /// The specification.
     pub spec: Spec,
-    /// Each class's use.
+    /// How much each class is used.
     pub classes: Vec<ClassUse>,
-    /// Each table's use.
+    /// How full each table is.
     pub tables: Vec<TableUse>,
-    /// How each part is watched.
+    /// Each part's name, with the timeouts by which the switch detects its death.
     pub detect: Vec<(String, Detect)>,
 }
 
-/// A tenant's limits and holdings in one rack.
+/// A tenant's quota and usage in one rack.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TenantUsage {
-    /// Its name.
+    /// The tenant's name.
     pub name: String,
-    /// The rack.
+    /// The rack that these figures are for.
     pub rack: RackId,
-    /// Its limits.
+    /// The tenant's limits.
     pub quota: Quota,
-    /// Its regions, private ones included.
+    /// The total size of the tenant's regions, including private ones.
     pub memory_bytes: u64,
-    /// The sum of its tasks' caps on local memory.
+    /// The sum of the caps on local memory of the tenant's tasks.
     pub local_bytes: u64,
-    /// Its volumes.
+    /// The total size of the tenant's volumes.
     pub storage_bytes: u64,
-    /// Its tasks that have not failed.
+    /// The number of the tenant's tasks that have not failed.
     pub tasks: u64,
-    /// Its named regions and volumes.
+    /// The number of the tenant's named regions and volumes.
     pub regions: u64,
-    /// Who runs its detached tasks on other hosts than their caller's.
+    /// The user as whom the tenant's detached tasks run on hosts other than the one where they were detached.
     pub user: Option<String>,
 }

@@ -1,4 +1,4 @@
-//! What `status` and the web page show. Serialised as JSON, these types are the documented interface.
+//! The types that `fatewire status` and the web page show. Their JSON form is a documented interface.
 
 mod condition;
 
@@ -13,16 +13,16 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
-/// One rack, or several after [`Status::append`].
+/// The status of one rack, or of several after [`Status::append`].
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Status {
-    /// Some rack's figures were not confirmed by a controller majority.
+    /// Whether the figures of some rack were not confirmed by a majority of the controller replicas.
     pub stale: bool,
-    /// The racks covered.
+    /// The racks that this status covers.
     pub racks: Vec<RackStatus>,
     /// Every part.
     pub parts: Vec<PartStatus>,
-    /// Running tasks, and then those that ended lately, newest first.
+    /// The running tasks, followed by those that ended recently, newest first.
     pub tasks: Vec<TaskStatus>,
     /// Named regions.
     pub regions: Vec<RegionStatus>,
@@ -30,63 +30,63 @@ pub struct Status {
     pub volumes: Vec<RegionStatus>,
 }
 
-/// A rack as a whole.
+/// The status of a rack as a whole.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RackStatus {
-    /// Its number.
+    /// The rack's number.
     pub rack: RackId,
-    /// The last change that the answering replica had applied.
+    /// The version of the rows that the answering replica had applied.
     pub version: Version,
     /// Why the figures may be out of date.
     pub stale: Option<String>,
-    /// The active switch's account of what is wrong, and of whose fault that is.
+    /// The active switch's description of what is wrong, and of where the fault lies.
     pub trouble: Option<String>,
-    /// The active switch holds a lease.
+    /// Whether the active switch holds a lease.
     pub serving: bool,
-    /// Mirror groups that lack a copy, or whose copies share a host.
+    /// The number of mirror groups that lack a copy, or whose copies share a host.
     pub degraded_groups: u64,
-    /// Those of them that have all their copies, on fewer hosts than they could.
+    /// The number of degraded groups that have all their copies, but on fewer hosts than they could.
     pub colocated_groups: u64,
-    /// Mirror groups with a copy being built.
+    /// The number of mirror groups for which a copy is being built.
     pub rebuilding_groups: u64,
-    /// Mirror groups that keep requests waiting.
+    /// The number of mirror groups that are keeping requests waiting.
     pub stalled_groups: u64,
-    /// What the active switch has copied to rebuild and repair.
+    /// The bytes that the active switch has copied for rebuilds and repairs.
     pub copied_bytes: u64,
     /// Parts that the operator has removed.
     pub removed: Vec<String>,
-    /// The detached tasks that should run and do not, as far as the asker may see them.
+    /// The detached tasks that should be running but are not. A tenant sees only its own.
     pub services_down: Vec<ServiceDown>,
-    /// The latency and bandwidth that it emulates.
+    /// The latency and bandwidth that the rack emulates.
     pub fabric: fabric::Fabric,
 }
 
 /// A detached task or a mount that its class restarts, and that is not running.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ServiceDown {
-    /// The name of its tasks.
+    /// The name of the detached task or mount.
     pub name: String,
-    /// Whose it is.
+    /// The tenant that owns it.
     pub tenant: String,
-    /// What it waits for, or that it has been given up.
+    /// What it is waiting for, or that the rack has stopped restarting it.
     pub cause: String,
 }
 
-/// Where a part stands.
+/// The health of a part.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum PartHealth {
-    /// Serving.
+    /// The part is serving.
     Live,
-    /// Quiet, held or condemned.
+    /// The part does not answer, or is about to be declared dead.
     Suspect,
-    /// Declared dead.
+    /// The part has been declared dead.
     Dead,
-    /// Waiting to be granted an epoch.
+    /// The part is waiting to be granted an epoch.
     Joining,
 }
 
-/// What a switch or a controller replica does.
+/// The role of a switch or a controller replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Role {
@@ -100,188 +100,192 @@ pub enum Role {
     Follower,
 }
 
-/// A part.
+/// The status of one part.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PartStatus {
-    /// Unique in the fleet.
+    /// The part's name, which is unique across all racks.
     pub name: String,
-    /// What it is.
+    /// The kind of part.
     pub kind: PartKind,
-    /// Its rack.
+    /// The rack that the part belongs to.
     pub rack: RackId,
-    /// Where it stands.
+    /// The part's health.
     pub state: PartHealth,
-    /// Its present or last incarnation.
+    /// The number of the part's present or last incarnation.
     pub epoch: Epoch,
-    /// Its machine.
+    /// The host that the part runs on.
     pub host: String,
-    /// Its process. Zero if it is dead or has never joined, and then null in JSON, where nobody can signal it by mistake.
+    /// The part's process id, or zero if it is dead or has never joined. JSON shows zero as null, so that a script
+    /// cannot pass it to `kill` by mistake.
     #[serde(with = "zero_as_null")]
     pub pid: u32,
-    /// Its folder.
+    /// The folder in which the part stores its data.
     pub data_dir: String,
-    /// For a switch or a controller replica that is not dead.
+    /// The role of a switch or a controller replica that is not dead.
     pub role: Option<Role>,
-    /// Its id in its rack.
+    /// The part's id within its rack.
     pub id: PartId,
-    /// Where it listens.
+    /// The address at which the part listens.
     pub address: SocketAddr,
-    /// It takes nothing new.
+    /// Whether the part is being drained, and so gets nothing new.
     pub drained: bool,
-    /// What a blade can hold. For a processor blade that is local memory.
+    /// The bytes that a blade can hold. For a processor blade, this is its local memory.
     pub capacity_bytes: u64,
-    /// What is placed on a blade, written or not. For a processor blade it is the sum of its tasks' caps.
+    /// The bytes that are placed on a blade, whether written or not. For a processor blade, this is the sum of its
+    /// tasks' caps.
     pub placed_bytes: u64,
-    /// Mirror groups with a copy on it.
+    /// The number of mirror groups with a copy on the blade.
     pub groups: u64,
-    /// Tasks on it.
+    /// The number of tasks on the blade.
     pub tasks: u64,
-    /// Page operations that the active switch has sent it.
+    /// The number of page operations that the active switch has sent to the blade.
     pub operations: u64,
-    /// Who does not hear it, and what that shows of where the fault lies.
+    /// If the part is unhealthy, who cannot reach it and what that says about where the fault lies.
     pub cause: Option<String>,
 }
 
-/// Where a task stands.
+/// The state of a task.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum TaskHealth {
-    /// Admitted, and not declared dead.
+    /// The task has been admitted, and has not been declared dead.
     Running,
-    /// It ended without failing. If it was killed during a stop, it has a cause.
+    /// The task ended without failing. If it was killed during a stop, [`TaskStatus::cause`] says so.
     Exited,
-    /// Declared dead.
+    /// The task has been declared dead.
     Failed,
 }
 
-/// A task.
+/// The status of one task.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct TaskStatus {
-    /// Unique among its tenant's running tasks in the rack.
+    /// The task's name, which is unique among its tenant's running tasks in the rack.
     pub name: String,
-    /// Its processor blade.
+    /// The processor blade that runs the task.
     pub processor: String,
-    /// Where it stands.
+    /// Whether the task is running.
     pub state: TaskHealth,
-    /// Its first process, which only its processor blade knows.
+    /// The task's first process. Only the processor blade knows it, so it is `None` if that was not asked or did not
+    /// answer.
     pub pid: Option<u32>,
-    /// The blades with whole copies of what it maps, those of its private region first.
+    /// The blades with complete copies of what the task maps, starting with those of its private region.
     pub blades: Vec<String>,
-    /// Whose it is.
+    /// The tenant that owns the task.
     pub tenant: String,
-    /// Its fate class.
+    /// The task's fate class.
     pub class: String,
-    /// Why it failed, or was killed during a stop.
+    /// Why the task failed, or was killed during a stop.
     pub cause: Option<String>,
-    /// Memory on its processor blade.
+    /// The memory that the task uses on its processor blade.
     pub local_bytes: u64,
-    /// The same by the reason for which it is local.
+    /// `local_bytes`, broken down by the reason why the memory is local.
     pub local: LocalMemory,
-    /// Its cap as it is now. It is zero for a task that has no pager.
+    /// The task's present cap. It is zero for a task that has no pager.
     pub local_limit_bytes: u64,
-    /// Memory on memory blades.
+    /// The memory that the task has on memory blades.
     pub remote_bytes: u64,
     /// Local memory that cannot be evicted.
     pub pinned_bytes: u64,
-    /// The faults that its pager has outcome_cache.
+    /// The number of page faults that the task's pager has handled.
     pub faults: u64,
-    /// Those of them that were on evicted pages.
+    /// The number of those faults that were on evicted pages.
     pub remote_faults: u64,
-    /// The time for which its threads have waited for them, summed over the threads.
+    /// The time that the task's threads have waited for faults, summed over the threads.
     pub stall_seconds: f64,
-    /// The share of the last five seconds in which at least one of its threads waited for a fault.
+    /// The fraction of the last five seconds in which at least one of the task's threads waited for a fault.
     pub stall_share: f64,
-    /// The share that its cap keeps to, if that is automatic.
+    /// If the cap is automatic, the `stall_share` that it aims to stay below.
     pub stall_budget: Option<f64>,
-    /// Its rack.
+    /// The rack that the task runs in.
     pub rack: RackId,
-    /// Its id in its rack.
+    /// The task's id within its rack.
     pub id: TaskId,
-    /// How it reaches its memory.
+    /// How the task reaches its memory.
     pub kind: TaskKind,
-    /// Its declared group.
+    /// The task group that it belongs to, if any.
     pub group: Option<String>,
     /// The status of a task that exited.
     pub exit_status: Option<i32>,
-    /// The switch holds it until the controller has ruled on a death in its domain.
+    /// Whether the switch is holding the task's requests until the controller has decided on a death in its domain.
     pub held: bool,
-    /// Why it is waiting, if it is.
+    /// Why the task is waiting, if it is.
     pub waiting: Option<String>,
-    /// The regions and volumes that it maps.
+    /// The regions and volumes that the task maps.
     pub maps: Vec<(MapId, String)>,
-    /// Its private region.
+    /// The task's private region.
     pub private: Option<RegionStatus>,
 }
 
-/// Where a region or a volume stands. Later variants are worse.
+/// The health of a region or a volume. Later variants are worse.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum RegionHealth {
-    /// Every page has all of its copies, on as many hosts as it can.
+    /// Every page has all its copies, on as many hosts as possible.
     Healthy,
     /// A copy is missing, suspect or still being built, or copies share a host.
     Degraded,
     /// No copy of some page can be reached now.
     Unavailable,
-    /// A failed task wrote it.
+    /// A task that wrote the region has failed.
     Tainted,
     /// A page has no copy left.
     Lost,
 }
 
-/// A region or a volume.
+/// The status of one region or volume.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RegionStatus {
-    /// Its name, which for a private region is its task's.
+    /// The region's name. A private region has the name of its task.
     pub name: String,
-    /// Where it stands.
+    /// The region's health.
     pub state: RegionHealth,
-    /// The blades with whole copies.
+    /// The blades with a complete copy of some extent.
     pub blades: Vec<String>,
-    /// Whose it is.
+    /// The tenant that owns the region.
     pub tenant: String,
-    /// Its fate class.
+    /// The region's fate class.
     pub class: String,
-    /// Its rack.
+    /// The rack that holds the region.
     pub rack: RackId,
-    /// Its size.
+    /// The region's size.
     pub bytes: u64,
-    /// Why it is not healthy.
+    /// Why the region is not healthy.
     pub cause: Option<String>,
-    /// The tasks that map it.
+    /// The number of tasks that map the region.
     pub tasks: u64,
-    /// Its mirror groups, in page order.
+    /// The region's extents, in page order.
     pub extents: Vec<ExtentStatus>,
-    /// The open regions that it is derived from. It is tainted if one of them is.
+    /// The regions that this one is derived from and that can still be tainted. This region is tainted if one of them
+    /// is.
     pub derived_from: Vec<String>,
 }
 
-/// A mirror group.
+/// The status of one extent and its mirror group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ExtentStatus {
-    /// Its id in its rack.
+    /// The mirror group's id within its rack.
     pub group: GroupId,
-    /// The pipeline that owns it.
+    /// The pipeline that serves the group.
     pub pipeline: PipelineId,
-    /// Its length.
+    /// The number of pages in the extent.
     pub pages: u32,
-    /// The blades with whole copies.
+    /// The blades with a complete copy.
     pub blades: Vec<String>,
     /// The blade on which a copy is being built.
     pub rebuilding_on: Option<String>,
-    /// How far that has come.
+    /// The number of pages that the rebuild has covered so far.
     pub rebuilt_pages: u32,
 }
 
 impl PartStatus {
-    /// Its cause as a line that stands alone.
+    /// The part's `cause`, prefixed with its name and host so that it can be printed alone.
     pub fn complaint(&self) -> Option<String> {
         self.cause.as_ref().map(|cause| format!("{} on host {}: {cause}", self.name, self.host))
     }
 }
 
 impl RegionStatus {
-    /// Takes `state`, for that reason, if it is worse than what is known.
+    /// Sets the region's state and cause, if `state` is worse than the present one.
     pub(crate) fn degrade_to(&mut self, state: RegionHealth, cause: impl FnOnce() -> String) {
         if state > self.state {
             (self.state, self.cause) = (state, Some(cause()));
@@ -290,7 +294,8 @@ impl RegionStatus {
 }
 
 impl Status {
-    /// Adds other racks. Each rack lists the controller replicas, and the first rack's entries stay.
+    /// Adds the status of other racks. Every rack lists the controller replicas, so only the first rack's entries for
+    /// them are kept.
     pub fn append(&mut self, mut other: Self) {
         let is_controller = |part: &&PartStatus| part.kind == PartKind::Controller;
         let listed: BTreeSet<_> = self.parts.iter().filter(is_controller).map(|part| part.name.clone()).collect();
@@ -309,7 +314,8 @@ impl Status {
         self.racks.iter_mut().for_each(|rack| rack.stale = Some(why.to_owned()));
     }
 
-    /// Adds what the active switch knows to the status of its one rack. `None` means that it did not answer.
+    /// Adds the active switch's `health` report to the status of a single rack. `None` means that the switch did not
+    /// answer.
     pub fn merge_health(&mut self, health: Option<&Health>) {
         let silent = Health::default();
         let outcome_cache = health.is_some();

@@ -1,4 +1,4 @@
-//! The services that should run and do not, each with the reason.
+//! Finds the services that should be running but are not, and explains why, for `status`.
 
 use super::{STREAK_MAX, Service};
 use crate::Rack;
@@ -18,7 +18,8 @@ impl Rack {
         visible.filter_map(down).collect()
     }
 
-    /// A first attempt that is starting does not count, because its caller is waiting for it.
+    /// Why the service is not running, or `None` if it is. A first attempt that is still starting does not count as
+    /// down, because the command that detached it is waiting for it.
     fn why_down(&self, id: ServiceId, service: &Service) -> Option<String> {
         let Some(row) = self.view().services.get(&id) else { return Some(self.why_unplaced(service)) };
         let (processor, name) = (self.state.part_name(row.processor.part), &service.name);

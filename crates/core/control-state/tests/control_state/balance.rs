@@ -1,4 +1,5 @@
-//! The switch asks to move regions, and the controller refuses what would overrule someone.
+//! Tests the switch's requests to move regions, and that the controller refuses those that would override a user's
+//! choice.
 
 use crate::rig::*;
 use fatewire_control_state::Rack;
@@ -7,7 +8,7 @@ use fatewire_wire::class::Placement;
 use fatewire_wire::command::*;
 use fatewire_wire::*;
 
-/// Asks for the newest region to go this way.
+/// The command that asks to move the newest region along `route`.
 fn balance(rig: &Rig, route: MoveRoute) -> Command {
     let region = *rig.rack.view().regions.keys().last().unwrap();
     Command::Balance { switch: rig.switch_epoch(), request: MoveRequest { region, neighbours: 90_000, route } }

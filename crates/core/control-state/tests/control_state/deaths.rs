@@ -1,4 +1,4 @@
-//! Declarations, and how they are told.
+//! Tests declarations, and the notices, events and explanations that they produce.
 
 use crate::rig::*;
 use fatewire_control_state::query::EventKind;

@@ -1,4 +1,5 @@
-//! Who fails when a volume starts again from its disks, and the switch does not know how far it had come.
+//! Tests which tasks fail when a volume restarts from its disks and the switch does not know which position it had
+//! reached.
 
 use crate::rig::*;
 use fatewire_wire::command::{Admission, Command, NewRegion, NewTask, TaskEnd};
@@ -9,14 +10,14 @@ fn task_on_volume(name: &str) -> NewTask {
     task(name, "mirrored", &["v"])
 }
 
-/// Has a task map the volume and end, and returns its mapping.
+/// Runs a task that maps the volume and then ends, and returns the id of its mapping.
 fn visit(rig: &mut Rig) -> MapId {
     let Admission { task, maps, .. } = rig.add(task_on_volume("visitor"));
     rig.ok(Command::EndTasks { tasks: vec![(task, TaskEnd::exited(0))] });
     maps[0].mapping
 }
 
-/// A volume that one task maps and another has left, and their two mappings.
+/// A rack with a volume that one task maps and another task has stopped mapping, and the ids of those two mappings.
 pub fn visited() -> (Rig, [MapId; 2]) {
     let mut rig = Rig::new();
     rig.create(NewRegion { durable: true, ..region("v", "mirrored", &["d0", "d1"]) });
@@ -24,7 +25,7 @@ pub fn visited() -> (Rig, [MapId; 2]) {
     (rig, mappings)
 }
 
-/// Whether every task would live, if these mappings were unaffected for.
+/// Whether every task would survive a restart of the volume, if the switch reported these mappings as unaffected.
 pub fn spares(rig: &Rig, unaffected: &[MapId]) -> bool {
     let mut rig = Rig::around(rig.rack.clone());
     let (switch, view) = (rig.switch_epoch(), rig.rack.view());

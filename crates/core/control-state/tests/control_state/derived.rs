@@ -1,4 +1,4 @@
-//! Derived output as the controller keeps it: pending steps, room for links, and what it tells of them.
+//! Tests how the controller tracks derived output: pending steps, room in the table of links, and the explanations.
 
 use crate::rig::*;
 use fatewire_control_state::Rack;

@@ -1,4 +1,5 @@
-//! Copies on separate hosts. Unless a test says otherwise, host `h0` has blades 0 and 1, and `h1` has blades 2 and 3.
+//! Tests that copies are kept on separate hosts. Unless a test says otherwise, host `h0` has blades 0 and 1, and `h1`
+//! has blades 2 and 3.
 
 use crate::rig::*;
 use fatewire_control_state::Rack;

@@ -1,11 +1,11 @@
-//! Where a log's ids start.
+//! Tests the random origin from which a log counts its ids.
 
 use crate::rig::*;
 use fatewire_control_state::RULES;
 use fatewire_wire::command::NewTask;
 use fatewire_wire::view::{OwnIds, Update, View};
 
-/// A new log, whose first entry drew this number.
+/// A rack with a new log, whose first entry picked its origin with this random number.
 fn log(random: u64) -> Rig {
     let mut rig = old_log();
     rig.rack.raise_rules(RULES, random);

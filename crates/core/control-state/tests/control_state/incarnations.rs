@@ -1,4 +1,4 @@
-//! Joining, promotion, removal, and requests that come twice.
+//! Tests the incarnations of parts: joining, promotion, removal, and requests that arrive twice.
 
 use crate::rig::*;
 use fatewire_control_state::query::EventKind;

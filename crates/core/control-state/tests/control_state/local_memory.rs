@@ -1,4 +1,4 @@
-//! Caps on local memory, against processor blades' capacities and tenants' quotas.
+//! Tests caps on local memory against processor blades' capacities and tenants' quotas.
 
 use crate::rig::*;
 use fatewire_wire::command::*;

@@ -1,4 +1,4 @@
-//! The state machine, driven as its switch, its processors and its operator drive it.
+//! Tests the state machine by sending it the commands that a switch, processor blades and an operator would send.
 
 mod balance;
 mod deaths;

@@ -1,4 +1,4 @@
-//! Programs that use a mount, and how their ends race its death.
+//! Tests programs that use a mount, including those that end at the same time as the mount dies.
 
 use crate::rig::*;
 use fatewire_wire::command::*;

@@ -1,4 +1,4 @@
-//! Where extents go.
+//! Tests the placement of extents on pipelines and blades.
 
 use crate::rig::*;
 use fatewire_wire::command::{Command, NewRegion, NewTask, Reply};

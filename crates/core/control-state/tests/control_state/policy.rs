@@ -1,4 +1,4 @@
-//! The specification, quotas, full tables, and who may do what.
+//! Tests the fate specification, quotas, full tables, and who may send which command.
 
 use crate::rig::*;
 use fatewire_wire::command::*;

@@ -1,4 +1,4 @@
-//! Getting copies back, and moving them.
+//! Tests the rebuilding and moving of copies.
 
 use crate::rig::*;
 use fatewire_control_state::REBUILDS_PER_PIPELINE_MAX;

@@ -1,7 +1,8 @@
-//! A log of the previous release leads to the same rows in this one.
+//! Tests that a log of the previous release produces the same rows in this release.
 //!
-//! The fixture holds walks like those of `walk.rs`, which that release ran on racks of one host and of several. If this
-//! fails, a command has changed what it does without asking which rules are in force. See `src/migrate.rs`.
+//! The fixture holds random command sequences like those of `walk.rs`, which that release ran on racks of one host and
+//! of several. If this test fails, a command has changed its behaviour without checking which rules are in force. See
+//! `src/migrate.rs`.
 
 use fatewire_control_state::Rack;
 use fatewire_wire::command::Command;
@@ -19,7 +20,7 @@ fn replay(mut rack: Rack, client: u64, commands: &[Command]) -> Rack {
     rack
 }
 
-/// The rack's rows without what the previous release did not have.
+/// The rack's rows, with the fields that the previous release did not have set to their defaults.
 fn old_rows(rack: &Rack) -> View {
     let mut view = rack.view().clone();
     for row in view.groups.values_mut() {

@@ -1,4 +1,4 @@
-//! A request that is sent again takes effect once, whatever other tenants have sent meanwhile.
+//! Tests that a repeated request takes effect only once, whatever other tenants have sent in the meantime.
 
 use crate::rig::*;
 use fatewire_wire::Identity;
@@ -17,7 +17,8 @@ fn name_of(tenant: &str) -> RegionName {
     RegionName { tenant: tenant.into(), name: "r".into() }
 }
 
-/// A second `Create` of the same name is refused, so a retry that succeeds was recognised.
+/// A second `Create` of the same name is refused. So if a retry of this command succeeds, it was recognized as a
+/// duplicate.
 fn create(rig: &mut Rig, unix_ns: u64, tenant: &str) -> Outcome {
     let region = NewRegion { name: name_of(tenant), ..NewRegion::new("", MIB) };
     send(rig, unix_ns, (7, 0), &Identity::Tenant(tenant.into()), Command::Create(region))

@@ -1,4 +1,4 @@
-//! A rack with a stand-in for everything around it.
+//! The test rig: a rack's state machine, with helpers that play the switch, the blades and the operator.
 
 use fatewire_control_state::query::{Event, EventKind};
 use fatewire_control_state::status::{RegionStatus, Status, TaskHealth};
@@ -19,7 +19,7 @@ pub struct Shape {
     pub processors: usize,
     pub memory: usize,
     pub storage: usize,
-    /// Blades lie on the hosts in runs: the first few on one, the next few on another.
+    /// The number of hosts. Consecutive blades share a host, so the first few are on one and the next few on another.
     pub blades_per_host: usize,
     pub blade_bytes: u64,
     pub pipelines: u16,
@@ -35,10 +35,10 @@ impl Default for Shape {
 
 pub struct Rig {
     pub rack: Rack,
-    /// The rows of a listener that has had every update.
+    /// The rows of a subscriber that has applied every update.
     pub follower: View,
     pub touches: Vec<Touch>,
-    /// The notices that the last command sent of earlier failures.
+    /// The notices that the last command sent again for tasks that had failed earlier.
     pub repeated: Vec<(TaskId, String)>,
     shape: Shape,
     serial: u64,
@@ -76,7 +76,7 @@ impl Rig {
         Self::made_by(Rack::new, shape)
     }
 
-    /// A rack as a log of protocol 1 leaves it, whose replicas have joined with these rules.
+    /// A rack in the state that a protocol 1 log leaves, after its replicas have joined with these rules.
     pub fn of_old_log(shape: Shape, rules: &[u64]) -> Self {
         let mut rig = Self::made_by(Rack::before_log, shape);
         for (number, rules) in rules.iter().enumerate() {
@@ -95,7 +95,7 @@ impl Rig {
         rig
     }
 
-    /// Carries on with a rack that another rig made.
+    /// Creates a rig around an existing rack.
     pub fn around(rack: Rack) -> Self {
         let (follower, (touches, repeated)) = (rack.view().clone(), Default::default());
         Self { follower, rack, touches, repeated, shape: Shape::default(), serial: 1 << 32 }
@@ -144,7 +144,7 @@ impl Rig {
         refusal
     }
 
-    /// What a new process of that name says to join.
+    /// The request with which a new process would join as the part `name`.
     pub fn joining(&self, name: &str) -> Join {
         let kind = match &name[..1] {
             "s" => PartKind::Switch,

@@ -1,4 +1,4 @@
-//! Detached tasks: who hears of them, and how much of the rack's state they can take.
+//! Tests which tenants see a detached task's events, and how much of the rack's state detached tasks can take.
 
 use crate::rig::*;
 use fatewire_wire::command::*;

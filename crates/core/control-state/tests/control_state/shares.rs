@@ -1,4 +1,4 @@
-//! What keeps one tenant from filling a table for all, and when that rule comes into force.
+//! Tests the limit that keeps one tenant from filling a table, and when that limit comes into force.
 
 use crate::rig::*;
 use fatewire_wire::command::*;

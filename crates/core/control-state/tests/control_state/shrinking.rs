@@ -1,4 +1,4 @@
-//! A private region gives extents back.
+//! Tests that a private region can give extents back.
 
 use crate::rig::*;
 use fatewire_wire::command::{Attachment, Command, NewTask, Reply, TaskKind};

@@ -1,4 +1,4 @@
-//! What an earlier release wrote to its Raft log and its snapshots must open in this one.
+//! Tests that the Raft logs and snapshots of earlier releases open in this release.
 
 use crate::departures::{spares, visited};
 use crate::rig::*;

@@ -1,4 +1,4 @@
-//! What an incident's timeline and the events say of notices and rebuilds.
+//! Tests what an incident's timeline and the events report about notices and rebuilds.
 
 use crate::rig::*;
 use fatewire_control_state::query::{EventKind, Timeline};

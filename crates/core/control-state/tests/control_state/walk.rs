@@ -1,4 +1,4 @@
-//! Random commands, with the rack's invariants checked after each.
+//! Applies random commands, and checks the rack's invariants after each one.
 
 use crate::rig::*;
 use fatewire_control_state::Rack;

@@ -1,11 +1,12 @@
-//! The parent of a detached task's processes, which keeps them apart from those of its next start on the same host.
+//! The parent process of a detached task's attempt. It keeps two attempts from running at once on one host.
 //!
-//! The rack starts a task again as soon as it has declared it dead. The old processes can hold its ports and files for
-//! much longer: a large one takes seconds to exit, and one whose processor blade is paused never gets its notice. So a
-//! reaper holds a lock for the task's name until the last of its descendants has gone, and the next reaper waits for it.
+//! The rack restarts a task as soon as it has declared it dead, but the old processes can hold TCP ports and files for
+//! much longer. A large process takes seconds to exit, and one whose processor blade is paused never gets its notice.
+//! So each reaper holds a lock on the task's name until all its descendants have exited, and the next reaper waits for
+//! that lock.
 //!
-//! The lock's file is the reaper's stdin. It holds the number of the newest start that has asked for the lock. A reaper
-//! that finds a newer number than its own there knows that its task has ended, and kills what is left of it.
+//! The lock file is the reaper's stdin. It contains the number of the newest attempt that has asked for the lock. A
+//! reaper that finds a newer number than its own knows that its task has ended, and kills the processes that are left.
 
 use crate::cli;
 use anyhow::{Context, bail};
@@ -18,19 +19,19 @@ use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
-/// Tells the holder of the lock to read the number in its file.
+/// The signal that tells the holder of the lock to check the number in the lock file.
 const LOOK: Signal = Signal::USR1;
 
-/// The time that a task has to leave by itself, after its class's grace.
+/// The time that a failed task gets to exit by itself, in addition to its class's grace.
 const LEAVE_WAIT: Duration = Duration::from_secs(1);
 
 /// How often a waiting reaper tries the lock.
 const LOCK_POLL: Duration = Duration::from_millis(10);
 
-/// A wait that lasts this long is explained.
+/// After waiting this long for the lock, the reaper logs what it is waiting for.
 const PATIENCE: Duration = Duration::from_millis(500);
 
-/// One start of a detached task. Later starts are greater.
+/// Identifies one attempt of a detached task. A later attempt has a greater number.
 #[derive(Clone, Copy)]
 pub struct Start(u128);
 
@@ -49,21 +50,22 @@ impl Start {
     }
 }
 
-/// Runs `command` once the processes of earlier starts have gone, and returns its status once its own have too.
+/// Waits until the processes of earlier attempts have exited, and then runs `command`. Returns the command's exit
+/// status once all of its descendants have exited too.
 pub fn run(name: &str, start: Start, grace: Duration, command: &mut Command) -> anyhow::Result<u8> {
     let mut looks = Signals::new([LOOK.as_raw()])?;
     take_lock(name, start)?;
     process::set_child_subreaper(Some(process::getpid()))?;
     let child = command.stdin(Stdio::null()).process_group(0).spawn().context("cannot start a process")?;
     let child = Pid::from_child(&child);
-    // This process must not keep a file system busy.
+    // Leave the working folder, so that this process does not keep its file system from being unmounted.
     std::env::set_current_dir("/")?;
 
     let (target, name) = (process::pidfd_open(child, PidfdFlags::empty())?, name.to_owned());
     std::thread::Builder::new().spawn(move || {
         looks.forever().find(|_| start.is_superseded());
         std::thread::sleep(grace + LEAVE_WAIT);
-        // A program dies with the `run` that traces it.
+        // Killing the child is enough, because the kernel kills a traced program when its tracer dies.
         if process::pidfd_send_signal(target, Signal::KILL).is_ok() {
             cli::complain(&format!("task {name} was killed, because it has failed and is starting again"));
         }
@@ -86,7 +88,7 @@ fn take_lock(name: &str, start: Start) -> anyhow::Result<()> {
     loop {
         match rustix::fs::fcntl_lock(stdin(), FlockOperation::NonBlockingLockExclusive) {
             Ok(()) => {
-                // A full disk must not keep the task from starting.
+                // An error is ignored, so that a full disk does not keep the task from starting.
                 let _ = start.announce();
                 return Ok(());
             }
@@ -96,7 +98,8 @@ fn take_lock(name: &str, start: Start) -> anyhow::Result<()> {
         }
         start.announce().context("cannot tell the task's last start to end")?;
         if let Some(holder) = process::fcntl_getlk(stdin(), &FlockType::WriteLock.into())?.and_then(|lock| lock.pid) {
-            // The holder may have just gone, or be another user's. It then ends at its own notice.
+            // This fails if the holder has just exited or belongs to another user. The latter ends when its own notice
+            // arrives.
             let _ = process::kill_process(holder, LOOK);
         }
         if began.elapsed() >= PATIENCE && !std::mem::replace(&mut explained, true) {

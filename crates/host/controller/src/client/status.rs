@@ -1,7 +1,8 @@
-//! A status in two steps: every replica says how it stands, and then the best placed one speaks for each rack.
+//! Fetches a status in two steps. First every replica reports its state, and then the most up-to-date replica is asked
+//! for each rack's status.
 //!
-//! The second step goes only to a replica that has just answered, so a silent one is waited for once, and briefly.
-//! That replica may still fall silent in mid-call, so it has only a head start on the others.
+//! The second step goes only to replicas that have just answered, so the client waits for a silent one only once, and
+//! briefly. The chosen replica may still fall silent during the call, so the others are asked too after a short delay.
 
 use super::{Answers, Client, LinkEvent, RETRY_DELAY, Reading, Unreached, WAIT_STEP, why_not};
 use crate::calls::{self, Call, Report};
@@ -14,20 +15,21 @@ use fatewire_wire::{RackId, Time};
 use std::cmp::Reverse;
 use std::time::Duration;
 
-/// How much later than the first replica another may answer, as a share of the time for the whole status.
+/// Once one replica has answered, the others get the time limit of the whole status divided by this.
 const LATECOMER_SHARE: u32 = 3;
-/// However much time there is, a replica that is this much later than another counts as silent.
+/// However long the time limit is, a replica that answers this much later than another counts as silent.
 const LATECOMER_MAX: Duration = Duration::from_millis(700);
 
 impl Client {
-    /// These racks' status, with their switches' health and each controller replica's own word on itself.
+    /// The status of these racks, including their switches' health and each controller replica's report on itself.
     ///
-    /// A rack that no replica can speak for is listed empty and stale. It is an error only if no replica answers.
+    /// A rack for which no replica can answer is listed as empty and stale. The call fails only if no replica answers
+    /// at all.
     pub fn status(&mut self, racks: &[RackId], tasks: bool) -> Result<Status, Refusal> {
         self.status_within(racks, tasks, self.config.timing.command_deadline())
     }
 
-    /// The same, but it waits no longer than `within` in all for replicas and switches that are silent.
+    /// Works like [`Client::status`], but waits at most `within` in total for silent replicas and switches.
     pub fn status_within(&mut self, racks: &[RackId], tasks: bool, within: Duration) -> Result<Status, Refusal> {
         let start = now();
         let (mut heard, latecomer) = self.gather_reports(within);
@@ -63,20 +65,20 @@ impl Client {
         Ok(all)
     }
 
-    /// Each replica's account of itself, by name, without waiting long for one that is slower than another.
+    /// Each replica's report, by name. Once one has answered, this waits only briefly for the others.
     pub fn prompt_reports(&mut self) -> Reports {
         let heard = self.gather_reports(self.time_limit()).0;
         self.replicas.iter().map(|(endpoint, _)| endpoint.name.clone()).zip(heard).collect()
     }
 
-    /// Asks every replica how it stands, and returns their answers with the time that it allowed for latecomers.
+    /// Asks every replica for its report. Returns the answers, and the time that it allowed after the first answer.
     fn gather_reports(&mut self, within: Duration) -> (Answers<Report>, Duration) {
         let latecomer = (within / LATECOMER_SHARE).min(LATECOMER_MAX + self.config.timing.slack() * 2);
         let time_limit = |heard: &Answers<Report>| if heard.iter().any(Result::is_ok) { latecomer } else { within };
         (self.gather_while(&Call::Report, false, time_limit), latecomer)
     }
 
-    /// Asks the best placed replica for one rack's status, and the others too if that one is slow.
+    /// Asks the most up-to-date replica for one rack's status, and the others too if that one is slow.
     fn read_status(&mut self, reports: &Answers<Report>, rack: RackId, tasks: bool, within: Duration) -> RackAnswer {
         let rank = |index: &usize| {
             let mine = reports[*index].as_ref().ok()?.racks.iter().find(|it| it.rack == rack)?;
@@ -106,8 +108,8 @@ impl Client {
             });
             waited += now().since(start).min(WAIT_STEP);
 
-            // A full rack's status takes a while to build and to send, so a replica is waited for while it answers
-            // probes. One that is silent is waited for briefly, and longer only if there is nothing else to show.
+            // A full rack's status takes a while to build and send, so keep waiting for a replica as long as it answers
+            // probes. Wait only briefly for a silent one, unless no other replica has given a status.
             let reading = |source: &Source| source.answer.as_ref()?.as_ref().ok().map(|it| it.stale.is_none());
             let first = sources.iter().position(|source| reading(source).is_some());
             let silence = if first.is_some() { head_start } else { within };
@@ -136,21 +138,21 @@ impl Client {
     }
 }
 
-/// What the replicas said of one rack.
+/// The best answer that the replicas gave about one rack.
 struct RackAnswer {
     status: Option<Status>,
-    /// Why that may be out of date, or is missing.
+    /// Why `status` may be out of date, or is missing.
     stale: Option<String>,
-    /// The indexes of the replicas that fell silent meanwhile.
+    /// The indexes of the replicas that fell silent during the call.
     silent: Vec<usize>,
 }
 
 /// A replica that can be asked for a rack's status.
 struct Source {
     index: usize,
-    /// When to send the call, unless it is under way.
+    /// When to send the call. It is `None` while a call is in flight.
     ask_at: Option<Time>,
-    /// The same for a probe, whose answer shows that the replica is still there.
+    /// When to send the next probe, whose answer shows that the replica is alive. It is `None` while one is in flight.
     probe_at: Option<Time>,
     /// How long the client had waited when it last heard from the replica.
     heard_at: Duration,

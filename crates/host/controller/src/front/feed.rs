@@ -1,11 +1,12 @@
-//! One rack's rows, and the parts that follow them.
+//! Streams one rack's rows to the parts that subscribe to them.
 //!
-//! Waking a part costs as much as waking a task, and every replica tells every part. So after a declaration only the
-//! switches, and the processors from the replica that committed it, hear at once. The rest follows after a deferral, in
-//! which the tasks have the cores and the network. By then it is arrival only if that replica and the switch are both lost.
+//! Waking a part costs as much CPU as waking a task, and every replica sends every update to every part. So after a
+//! declaration, only the switches get the update at once, and only the leader sends notices to the processor blades.
+//! The blades' updates are *deferred* for a short time, which leaves the cores and the network to the failing tasks.
+//! The blades need those updates for their notices only if both the leader and the switch have been lost.
 //!
-//! When many racks fail at once, the later ones' notices must not queue behind the earlier ones' rows. So a rack that
-//! still has both its switches lets the others put its deferral off.
+//! When many racks fail at once, the notices of the later racks must not queue behind the rows of the earlier ones. So
+//! other racks' declarations extend a rack's deferral, as long as that rack still has both its switches.
 
 use super::Mail;
 use fatewire_control_state::EarlyVerdict;
@@ -16,19 +17,21 @@ use fatewire_wire::{Io, LinkId, PartId, SwitchEpoch, Time, encode};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-/// Most notices have arrived by then, and those that leave only then still keep their 50 ms.
+/// How long updates to blades are deferred after a declaration. Most notices have arrived by then, and one that is sent
+/// only afterwards still arrives within the promised 50 ms.
 pub const DEFERRAL: Duration = Duration::from_millis(20);
 
-/// The longest that other racks can make a deferral.
+/// The longest that a deferral can last when other racks' declarations extend it.
 pub const DEFERRAL_MAX: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub struct Feed {
-    /// None until the rack's group has caught up.
+    /// The rack's rows. They are `None` until the rack's Raft group has caught up.
     view: Option<View>,
     switches: BTreeSet<LinkId>,
     blades: BTreeMap<LinkId, PartId>,
-    /// What the blades have yet to hear, since when, and until when other racks would have it wait.
+    /// The updates that the blades have not been sent yet. The next two fields say when the deferral began, and until
+    /// when other racks have extended it.
     backlog: Vec<Update>,
     deferral_since: Option<Time>,
     extended_until: Time,
@@ -67,7 +70,8 @@ impl Feed {
         self.view = Some(view);
     }
 
-    /// Passes an early verdict on. Unless this replica `leads`, processors get their notices from the update that follows.
+    /// Sends an early verdict to the switches, and to the processor blades too if this replica `leads`. A follower's
+    /// notices reach the processor blades with the update that follows.
     pub fn send_early_verdict(
         &mut self,
         now: Time,
@@ -88,7 +92,7 @@ impl Feed {
 
     pub fn update(&mut self, update: Update, io: &mut impl Io<Mail>) {
         self.view.as_mut().expect("rows come before updates").apply(&update);
-        // Survivors wait for their processors to hear of a new switch epoch.
+        // A promotion is never deferred, because surviving tasks are stalled until their processor blades learn of it.
         let promotes = update.changes.iter().any(|change| matches!(change, Change::Active(_)));
         self.tell_switches(&FromController::Update(update.clone()), io);
         self.backlog.push(update);
@@ -97,7 +101,8 @@ impl Feed {
         }
     }
 
-    /// Brings `link` up to date, so that an answer on it does not overtake the rows that it speaks of.
+    /// Sends the deferred updates if `link` is a blade's, so that an answer on it does not arrive before the rows that
+    /// it refers to.
     pub fn catch_up(&mut self, link: LinkId, io: &mut impl Io<Mail>) {
         if self.blades.contains_key(&link) {
             self.flush(io);
@@ -108,7 +113,7 @@ impl Feed {
         self.extended_until = self.extended_until.max(until);
     }
 
-    /// When to [flush](Feed::flush).
+    /// The time at which to call [`Feed::flush`].
     pub fn deferral_ends(&self) -> Time {
         let longest = if self.switches.len() > 1 { DEFERRAL_MAX } else { DEFERRAL };
         self.deferral_since.map_or(Time::NEVER, |since| self.extended_until.clamp(since + DEFERRAL, since + longest))
@@ -126,7 +131,7 @@ impl Feed {
         self.switches.iter().for_each(|link| io.send(*link, &frame, &[]));
     }
 
-    /// Ends the deferral.
+    /// Sends the deferred updates to the blades, and ends the deferral.
     pub fn flush(&mut self, io: &mut impl Io<Mail>) {
         self.deferral_since = None;
         for update in self.backlog.drain(..) {

@@ -87,7 +87,8 @@ impl Scene {
         scene
     }
 
-    /// Applies a declaration that fails a task of a processor, and returns what that processor may hear of it.
+    /// Applies a declaration that fails one task. Returns the scene, and the notice and update that the task's
+    /// processor blade can get.
     fn declared(leads: bool) -> (Self, [FromController; 2]) {
         let mut scene = Self::active_switch();
         scene.add_standby();
@@ -120,7 +121,7 @@ impl Scene {
         }
     }
 
-    /// Moves the time on, and has `rack` send_early_verdict on a declaration then.
+    /// Advances the clock to `now`, and posts the early verdict of a declaration in `rack`.
     fn declare_in(&mut self, rack: RackId, now: Time) {
         self.now = now;
         let early_verdict = EarlyVerdict { notices: BTreeMap::new(), declared: Some((REQUEST, Version(1))) };
@@ -174,7 +175,7 @@ fn blades_hear_the_leaders_notices_at_once_and_all_else_after_a_deferral() {
 #[test]
 fn another_rack_s_declaration_puts_a_deferral_off_and_deferrals_end_one_at_a_time() {
     let ((mut scene, _), late) = (Scene::declared(false), Time(0) + feed::DEFERRAL / 2);
-    // Both deferrals would end together, and the lower rack goes first.
+    // Both deferrals would end at the same time, so the rack with the lower number goes first.
     scene.declare_in(RackId(0), late);
     assert!(!scene.hears_rows_by(Time(0) + feed::DEFERRAL) && !scene.hears_rows_by(late + feed::DEFERRAL));
     assert!(scene.hears_rows_by(late + feed::DEFERRAL + DEFERRALS_APART));

@@ -1,4 +1,4 @@
-//! One file for every rack's log, and the thread that commits all waiting writes with one flush.
+//! The file that stores all racks' Raft logs, and the thread that commits all waiting writes with one flush.
 
 use super::Entry;
 use fatewire_wire::{RackId, stored};
@@ -14,13 +14,14 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// Rises whenever a stored record changes shape, a command's included. A snapshot names its own format.
+/// The version of the stored records. Raise it whenever a record's layout changes, including that of a command. A
+/// snapshot has its own format number.
 const FORMAT_VERSION: u64 = 2;
 
 /// The log is read once, at start, so the cache only has to hold the tree's upper pages.
 const CACHE_BYTES: usize = 8 << 20;
 
-/// The first page of the database, which holds its header alone.
+/// The size of the database's first page, which contains only its header.
 const HEADER_BYTES: u64 = 4096;
 
 const LOCK_TIME_LIMIT: Duration = Duration::from_secs(60);
@@ -29,7 +30,8 @@ const LOCK_POLL: Duration = Duration::from_millis(5);
 const HEADER: TableDefinition<&str, u64> = TableDefinition::new("header");
 const RECORDS: TableDefinition<(u16, u8, u64), &[u8]> = TableDefinition::new("records");
 
-/// The kinds of record that a rack has. Only entries use an index.
+/// The kinds of record that are stored for a rack. A rack has many entries, each under its index, and one of each other
+/// kind.
 #[derive(Clone, Copy, Debug)]
 pub enum RecordKind {
     Vote = 0,
@@ -38,19 +40,19 @@ pub enum RecordKind {
     Entry = 3,
 }
 
-/// One edit of a write.
+/// One change to the stored records. A write applies several atomically.
 pub enum Edit {
     Put(RecordKind, u64, Vec<u8>),
     Clear(RecordKind, RangeInclusive<u64>),
 }
 
 impl Edit {
-    /// Stores `value` with a checksum, since the database verifies its own only after a crash.
+    /// Stores `value` with a checksum, because the database verifies its own checksums only after a crash.
     pub fn put(kind: RecordKind, index: u64, value: &impl Serialize) -> Self {
         Self::Put(kind, index, seal(value))
     }
 
-    /// How much it adds to the log's entries.
+    /// The number of bytes that this edit adds to the log's entries.
     pub fn entry_bytes(&self) -> usize {
         if let Self::Put(RecordKind::Entry, _, bytes) = self { bytes.len() } else { 0 }
     }
@@ -73,10 +75,10 @@ pub enum DiskError {
     /// The file or the database in it failed.
     #[error(transparent)]
     Database(#[from] redb::Error),
-    /// Another version of the program wrote it.
+    /// A newer release wrote the file.
     #[error("it has format {0}, and this program reads formats up to {FORMAT_VERSION}")]
     Format(u64),
-    /// The set of replicas is fixed when a cluster is made.
+    /// The file was written for a different number of replicas. That number is fixed when a cluster is created.
     #[error("it belongs to a cluster of {0} controller replicas")]
     Replicas(u64),
     /// A record fails its checksum.
@@ -94,12 +96,13 @@ struct Write {
 #[derive(Clone)]
 pub struct Disk {
     database: Arc<Database>,
-    /// Bounded by the proposals that each group has in flight.
+    /// The queue to the writer thread. It needs no bound, because each group limits the proposals that it has in
+    /// flight.
     writes: mpsc::Sender<Write>,
 }
 
 impl Disk {
-    /// Opens or makes the log of one replica among `replicas`.
+    /// Opens or creates the log file of a replica in a cluster that has `replicas` replicas.
     pub fn open(path: &Path, replicas: u64) -> Result<Self, DiskError> {
         set_aside_if_unfinished(path, replicas).map_err(redb::Error::from)?;
         let database = open_when_free(path).map_err(redb::Error::from)?;
@@ -128,16 +131,17 @@ impl Disk {
         scan()?.ok_or(DiskError::Damaged(rack))
     }
 
-    /// Takes the edits as one, after every earlier write, and calls `done` once they are durable.
+    /// Applies `edits` atomically after every earlier write, and calls `done` once they are durable.
     pub fn write(&self, rack: RackId, edits: Vec<Edit>, done: impl FnOnce(io::Result<()>) + Send + 'static) {
         self.writes.send(Write { rack, edits, done: Box::new(done) }).expect("the writer outlives its handles");
     }
 }
 
-/// The database writes its first bytes last, so a replica that is killed while it makes the file leaves them zero.
+/// Renames a log file whose creation was interrupted. The database writes the file's first bytes last, so they are zero
+/// in such a file.
 ///
-/// Such a file is renamed, and the replica catches up from the others as it does with an empty folder. A lone replica
-/// has nobody to catch up from, so it keeps a file that holds anything beyond a header.
+/// The replica then catches up from the others, as it does with an empty folder. A cluster's only replica has nobody to
+/// catch up from, so it keeps the file if there is anything in it beyond the header.
 fn set_aside_if_unfinished(path: &Path, replicas: u64) -> io::Result<()> {
     let mut file = match File::open(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
@@ -158,7 +162,8 @@ fn set_aside_if_unfinished(path: &Path, replicas: u64) -> io::Result<()> {
     std::fs::rename(path, aside)
 }
 
-/// A process that was killed keeps the file locked until its last flush returns, which is after it is seen to have gone.
+/// Opens the database, and waits if it is locked. A killed process keeps the lock until its last flush returns, which
+/// can be after the process appears to have exited.
 fn open_when_free(path: &Path) -> Result<Database, DatabaseError> {
     let start = Instant::now();
     loop {
@@ -169,7 +174,7 @@ fn open_when_free(path: &Path) -> Result<Database, DatabaseError> {
     }
 }
 
-/// Writes the header's fields where there are none, and returns what they hold.
+/// Stores each of `fields` in the header table unless it is there already, and returns the stored values.
 fn stamp(database: &Database, fields: [(&str, u64); 2]) -> Result<[u64; 2], redb::Error> {
     let transaction = database.begin_write()?;
     let mut stored = [0; 2];
@@ -183,7 +188,8 @@ fn stamp(database: &Database, fields: [(&str, u64); 2]) -> Result<[u64; 2], redb
     Ok(stored)
 }
 
-/// Writes every entry again with the fields that commands have gained. It is one transaction, so a crash changes nothing.
+/// Rewrites every log entry of format 1 in the present format. It uses one transaction, so a crash leaves the file
+/// unchanged.
 fn convert_format_1(database: &Database) -> Result<(), DiskError> {
     let convert = || -> Result<Result<(), RackId>, redb::Error> {
         let transaction = database.begin_write()?;

@@ -1,4 +1,4 @@
-//! One replica's share in one rack's Raft group, from recovery to serving.
+//! Runs this replica's member of one rack's Raft group, from recovery to committing commands and answering reads.
 
 mod elections;
 mod membership;
@@ -31,31 +31,33 @@ use tokio::time::{sleep, timeout};
 
 /// How often [`Group::beat`] must be called.
 pub const HEARTBEAT: Duration = Duration::from_millis(150);
-/// A follower waits out the longer of these, and then a random time between them. A crash is seen sooner, by its link,
-/// and so is a silence that holds a command up, by a probe.
+/// A follower that hears no leader waits for `ELECTION_MAX`, and then for a random time between the two, before it
+/// starts an election. Two cases are detected sooner: a crash closes the leader's link, and a command that is kept
+/// waiting triggers a probe.
 pub const ELECTION_MIN: Duration = Duration::from_millis(400);
 const ELECTION_MAX: Duration = Duration::from_millis(650);
 
-/// Entries between snapshots on the first replica. Each next one waits a tenth longer, so that they seldom write
-/// snapshots at once and a majority is always free to commit.
+/// The number of entries between snapshots on the first replica. Each further replica waits a tenth longer, so that
+/// they seldom write snapshots at the same time and a majority stays free to commit.
 const SNAPSHOT_ENTRIES: u64 = 4000;
-/// Entries kept behind a snapshot, for a follower that lags a little.
+/// The number of entries that are kept from before a snapshot, so that a follower which lags a little does not need the
+/// snapshot.
 const KEPT_ENTRIES: u64 = 1000;
 
 /// A follower that lacks more entries than this is neither made the leader nor given its vote back.
 const LAG_ENTRIES_MAX: u64 = 512;
 
-/// Bytes of entries after which the log is compacted, however few they are.
+/// The log is compacted after this many bytes of entries, however few entries that is.
 const COMPACTION_BYTES: usize = 16 << 20;
 
-/// A rack's group.
+/// This replica's member of one rack's Raft group.
 pub struct Group {
     rack: RackId,
     peers: Arc<Peers>,
     log: Log,
     reader: Arc<Reader>,
     recovery: Recovery,
-    /// Set once recovery is over.
+    /// The Raft instance, which is created when recovery has finished.
     raft: OnceLock<Raft>,
     proposals: AdmissionQueue,
     elections: elections::Elections,
@@ -136,12 +138,12 @@ impl Group {
         self.raft.get().ok_or_else(|| self.recovery.reason(&self.peers))
     }
 
-    /// The leader, if it is another replica.
+    /// The leader's id, if the leader is another replica.
     fn follows(&self) -> Option<ReplicaId> {
         self.raft.get()?.metrics().borrow_watched().current_leader.filter(|leader| *leader != self.peers.me)
     }
 
-    /// Sends heartbeats and looks after the voters, if this replica leads.
+    /// If this replica is the leader, sends heartbeats and checks whether the set of voters should change.
     pub async fn beat(self: &Arc<Self>) {
         if let Some(raft) = self.raft.get().filter(|raft| raft.is_leader()) {
             drop(raft.trigger().heartbeat().await);
@@ -149,7 +151,7 @@ impl Group {
         }
     }
 
-    /// Stops waiting for a replica's log.
+    /// Tells recovery to stop waiting for the log of `replica`.
     pub fn abandon(&self, replica: ReplicaId) {
         self.recovery.abandon(replica);
     }
@@ -171,7 +173,7 @@ impl Group {
         self.hears(metrics, follower) && matched.is_some_and(near)
     }
 
-    /// The group, if this replica leads it and has no reason to doubt its majority.
+    /// The Raft instance, if this replica is the leader and has no reason to doubt its majority.
     fn leading(&self) -> Result<&Raft, NotLeader> {
         let (raft, peers) = (self.raft().map_err(NotLeader::NoLeader)?, &self.peers);
         let (me, down) = (peers.name(peers.me), peers.down());
@@ -214,7 +216,8 @@ impl Group {
         self.leading().err().unwrap_or_else(|| NotLeader::NoLeader("the leader has just changed".into()))
     }
 
-    /// Commits a command, unless the caller has a `refusal` that only the leader may give.
+    /// Commits a command. If the caller passes a `refusal`, the leader returns that instead, and a follower still
+    /// returns [`NotLeader`].
     pub async fn propose(
         &self,
         sender: Identity,
@@ -231,8 +234,9 @@ impl Group {
             Ok(permit) => permit,
             Err(why) => return Ok(Err(Refusal::Busy(why))),
         };
-        // A command in the log may take effect after its sender was refused. So a leader that has missed a round of
-        // heartbeats, as it has by the time that `status` is stale, first makes sure of its majority.
+        // Once a command is in the log, it may take effect even after its sender was told that there is no majority. So
+        // a leader that has missed a round of heartbeats first confirms its majority. That covers every case in which
+        // `status` already reports stale figures.
         let heard = self.leading()?.metrics().borrow_watched().last_quorum_acked;
         if self.peers.count() > 1 && heard.is_some_and(|at| at.elapsed() > 2 * HEARTBEAT + self.peers.timing.slack()) {
             self.confirm().await?;
@@ -248,7 +252,8 @@ impl Group {
 
     async fn commit(&self, raft: &Raft, record: Record) -> Result<Option<Outcome>, NotLeader> {
         let mut commit = pin!(raft.client_write(Arc::new(record)));
-        // A leader that has lost its majority stays the leader, so the sender would otherwise wait with no reason.
+        // A leader that has lost its majority does not step down. Check for that while waiting, so that the sender is
+        // told why the commit is stuck.
         let committed = loop {
             match timeout(HEARTBEAT, &mut commit).await {
                 Ok(committed) => break committed,
@@ -264,13 +269,14 @@ impl Group {
         confirmed.await.ok().and_then(Result::ok).map(drop).ok_or_else(|| self.deposed())
     }
 
-    /// Looks at the rack as this replica has applied it, once it has caught up.
+    /// Calls `look` on the rack as this replica has applied it. It fails if the replica has not caught up.
     pub async fn read<T: Send + 'static>(&self, look: impl FnOnce(&Rack) -> T + Send + 'static) -> Result<T, String> {
         self.has_caught_up()?;
         Ok(self.reader.read(look).await)
     }
 
-    /// Fails with what this replica waits for, until it has applied all that it could have applied in an earlier incarnation.
+    /// Succeeds once this replica has applied everything that an earlier incarnation of it could have applied. Until
+    /// then, the error says what it is waiting for.
     pub fn has_caught_up(&self) -> Result<(), String> {
         if self.reader.caught_up() { Ok(()) } else { Err(self.recovery.reason(&self.peers)) }
     }
@@ -286,24 +292,24 @@ impl Group {
         format!("{late}; which replica or link is at fault is not known yet")
     }
 
-    /// Drops every applied entry in favour of a snapshot, if the log has grown by many bytes.
+    /// Replaces all applied entries with a snapshot, if the log has grown by [`COMPACTION_BYTES`].
     pub async fn compact(&self) {
         let Some(raft) = self.raft.get() else { return };
         let applied = raft.metrics().borrow_watched().last_applied;
         let Some(applied) = applied.filter(|_| self.log.take_growth(COMPACTION_BYTES)) else { return };
-        // The request is ignored while an older snapshot is being built, so it is repeated.
+        // Raft ignores the request while it is building an older snapshot, so repeat it.
         while raft.metrics().borrow_watched().snapshot < Some(applied) && raft.trigger().snapshot().await.is_ok() {
             sleep(HEARTBEAT).await;
         }
         drop(raft.trigger().purge_log(applied.index).await);
     }
 
-    /// Whether the rack waits for time to pass.
+    /// Whether the rack has a timer running, and so needs [`Command::Tick`].
     pub fn wants_tick(&self) -> bool {
         self.reader.summary().tick
     }
 
-    /// How this replica stands.
+    /// This replica's state in the group.
     pub fn report(&self) -> RackReport {
         let leading = self.leading();
         let applied = self.raft().map_or(0, |raft| raft.metrics().borrow_watched().last_applied.next_index());
@@ -336,7 +342,8 @@ impl Group {
         LogStatus { member, leads: led.is_some() && led == image.vote, vote: image.vote, last: image.last(), partner }
     }
 
-    /// The frame that answers another replica. One that has not recovered neither votes nor acknowledges.
+    /// Handles a call from another replica, and returns the frame with the answer. A replica that is still recovering
+    /// neither votes nor acknowledges entries.
     pub async fn answer(self: &Arc<Self>, serial: u64, call: PeerCall) -> Vec<u8> {
         fn frame(serial: u64, answer: Result<impl Serialize, impl ToString>) -> Vec<u8> {
             calls::frame(serial, &answer.map_err(|error| error.to_string()))

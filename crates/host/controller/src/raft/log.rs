@@ -1,4 +1,4 @@
-//! One rack's log: all of it in memory for reading, and written through to the disk.
+//! One rack's Raft log. All of it is kept in memory for reading, and every change is also written to the disk.
 
 use super::disk::{Disk, DiskError, Edit, RecordKind};
 use super::voters::Voters;
@@ -16,10 +16,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use tokio::sync::oneshot;
 
-/// The entries that a recovering replica gets in one answer. It is more than a log has unless compaction lags.
+/// The most bytes of entries that a recovering replica gets in one answer. A log is larger only if compaction lags.
 const PIECE_BYTES: usize = 24 << 20;
 
-/// All that a replica stores about one rack. A replica that recovers adopts another's.
+/// Everything that a replica stores about one rack. A recovering replica copies this from another replica.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Image {
     pub vote: Option<Vote>,
@@ -29,12 +29,13 @@ pub struct Image {
 }
 
 impl Image {
-    /// How far it reaches. A snapshot from the leader is ahead of the entries until they are purged.
+    /// The id of the last entry that the log or its snapshot covers. A snapshot from the leader can be ahead of the
+    /// entries.
     pub fn last(&self) -> Option<LogId> {
         self.last_entry().max(self.snapshot.as_ref().and_then(|(meta, _)| meta.last_log_id))
     }
 
-    /// The last configuration that it holds, committed or not.
+    /// The voters of the last configuration in the log, whether or not it is committed.
     pub fn voters(&self) -> Voters {
         let meta = self.snapshot.as_ref().map(|(meta, _)| meta);
         let mut later = self.entries.range(meta.and_then(|meta| meta.last_log_id).next_index()..).rev();
@@ -50,13 +51,15 @@ impl Image {
         self.entries.last_key_value().map(|(_, entry)| entry.log_id).or(self.purged)
     }
 
-    /// The entries that follow `last`, as far as one piece goes. None if this log lacks `last`, or has nothing after it.
+    /// Up to [`PIECE_BYTES`] of the entries after `last`. It is `None` if this log lacks `last` or has nothing after
+    /// it.
     pub fn piece_after(&self, last: LogId) -> Option<BTreeMap<u64, Entry>> {
         let has_it = self.entries.get(&last.index).map(|entry| entry.log_id).or(self.purged) == Some(last);
         Some(self.piece(last.index + 1)).filter(|piece| has_it && !piece.is_empty())
     }
 
-    /// A copy that fits in one frame, however far a burst of commands has outrun compaction.
+    /// A copy with only the first [`PIECE_BYTES`] of entries, so that it fits in one frame even if compaction lags far
+    /// behind.
     pub fn first_piece(&self) -> Self {
         Self { entries: self.piece(0), snapshot: self.snapshot.clone(), ..*self }
     }
@@ -71,7 +74,7 @@ impl Image {
         self.entries.range(from..).take_while(fits).map(|(index, entry)| (*index, entry.clone())).collect()
     }
 
-    /// Drops entries that a snapshot has overtaken, so that [`Image::last`] can be appended to.
+    /// Drops all entries if the snapshot is ahead of them, so that the next entry can directly follow [`Image::last`].
     pub fn trim(&mut self) {
         if self.last() != self.last_entry() {
             self.purged = self.last();
@@ -86,12 +89,12 @@ pub struct Log {
     rack: RackId,
     disk: Disk,
     image: Arc<Mutex<Image>>,
-    /// Bytes of entries written since [`Log::take_growth`] last said so.
+    /// The bytes of entries that were written since [`Log::take_growth`] last returned true.
     growth: Arc<AtomicUsize>,
 }
 
 impl Log {
-    /// Reads what the disk has.
+    /// Reads the rack's log from the disk.
     pub fn load(disk: &Disk, rack: RackId) -> Result<Self, DiskError> {
         let entries = disk.read::<Entry>(rack, RecordKind::Entry)?;
         let image = Image {
@@ -103,12 +106,12 @@ impl Log {
         Ok(Self { rack, disk: disk.clone(), image: Arc::new(Mutex::new(image)), growth: Arc::default() })
     }
 
-    /// The log as it is now, writes in flight included.
+    /// The log as it is now, including writes that are not durable yet.
     pub fn image(&self) -> MutexGuard<'_, Image> {
         self.image.lock()
     }
 
-    /// Whether this many bytes of entries have been written. If so, the count starts again.
+    /// Whether at least `bytes` of entries have been written. If so, the count restarts at zero.
     pub fn take_growth(&self, bytes: usize) -> bool {
         self.growth.try_update(Relaxed, Relaxed, |growth| (growth >= bytes).then_some(0)).is_ok()
     }
@@ -117,7 +120,7 @@ impl Log {
         self.growth.fetch_add(edits.iter().map(Edit::entry_bytes).sum(), Relaxed);
     }
 
-    /// Replaces everything, in one edit.
+    /// Replaces the whole log with `image`, atomically.
     pub async fn adopt(&self, image: Image) -> io::Result<()> {
         let mut edits = vec![
             Edit::put(RecordKind::Vote, 0, &image.vote),
@@ -137,7 +140,7 @@ impl Log {
         self.image().snapshot.clone().map(|(meta, snapshot)| Snapshot { meta, snapshot })
     }
 
-    /// Keeps a snapshot, unless a later one arrived while it was being built.
+    /// Stores a snapshot, unless a later one arrived while it was being built.
     pub async fn save_snapshot(&self, snapshot: &Snapshot) -> io::Result<()> {
         let stored = Some((snapshot.meta.clone(), snapshot.snapshot.clone()));
         let edit = Edit::put(RecordKind::Snapshot, 0, &stored);
@@ -152,14 +155,15 @@ impl Log {
         written.await
     }
 
-    /// Queues the edits at once. The result comes when they are durable.
+    /// Queues the edits immediately, and returns a future that completes when they are durable.
     fn write(&self, edits: Vec<Edit>) -> impl Future<Output = io::Result<()>> + use<> {
         let (done, result) = oneshot::channel();
         self.disk.write(self.rack, edits, |outcome| drop(done.send(outcome)));
         async { result.await.map_err(io::Error::other)? }
     }
 
-    /// Queues edits that nothing waits for. After a failure the database refuses the next write too.
+    /// Queues edits without waiting for the result. No error is lost, because after a failure the database also refuses
+    /// the next write.
     fn write_behind(&self, edits: Vec<Edit>) {
         self.disk.write(self.rack, edits, drop);
     }

@@ -1,7 +1,8 @@
-//! The replicated state machine: a rack, fed by the log.
+//! Raft's state machine, which applies the log's entries to a [`Rack`].
 //!
-//! There are two copies of the rack. One belongs to the apply path alone. The other is for queries and snapshots,
-//! and replays what it has missed when someone looks at it, so that a slow reader never delays a commit.
+//! There are two copies of the rack. [`StateMachine`] uses one to apply commits. [`Reader`] has the other for queries
+//! and snapshots, and replays the entries that it has missed whenever it is read. A slow query therefore never delays a
+//! commit.
 
 use super::log::Log;
 use super::{EncodedState, Entry, LogId, Membership, Record, Snapshot, Types};
@@ -40,7 +41,8 @@ impl State {
                     let (outcome, update) = self.rack.apply_notifying(*unix_ns, *id, sender, command.clone(), notify);
                     return (Some(outcome), Some(update).filter(|update| !update.changes.is_empty()));
                 }
-                // A subscriber may hold rows from the lost commands, so it needs a snapshot and not an update.
+                // The update is dropped. A subscriber may hold rows from the lost commands, so it gets a whole snapshot
+                // instead.
                 Record::Leap => drop(self.rack.leap()),
                 Record::Origin => self.rack.replay_origin(),
                 Record::Rules { rules, random } => self.rack.raise_rules(*rules, *random),
@@ -50,24 +52,26 @@ impl State {
     }
 }
 
-/// What a rack asks of its leader. The apply path keeps it current, so that nobody wakes the reader to learn it.
+/// The facts about a rack that its Raft group needs often. [`StateMachine`] keeps them current, so that reading them
+/// does not make the [`Reader`] replay its backlog.
 #[derive(Clone, Default)]
 pub struct RackSummary {
-    /// Something waits for time to pass.
+    /// See [`Rack::wants_tick`].
     pub tick: bool,
-    /// The replicas that the rack would rather not be led by.
+    /// The names and penalties of the replicas that have a penalty.
     penalties: Vec<(String, LeaderPenalty)>,
     /// See [`Rack::rules_in_force`].
     pub rules: u64,
 }
 
-/// What a rack has against a replica as its leader, with the weightiest first.
+/// The reasons in a rack's rows against a replica being its leader, compared in order with the most important first.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct LeaderPenalty {
     pub drained: bool,
-    /// The loss of its host would need an election before the takeover.
+    /// The replica shares a host with the active switch. If that host died, the switch's failover would have to wait
+    /// for an election.
     pub beside_active_switch: bool,
-    /// A takeover would put it beside the active switch.
+    /// The replica shares a host with the standby, so it would be beside the active switch after a failover.
     pub beside_standby: bool,
 }
 
@@ -87,43 +91,44 @@ impl RackSummary {
         Self { tick: rack.wants_tick(), penalties: penalties.collect(), rules: rack.rules_in_force() }
     }
 
-    /// What the rack has against the replica with this name.
+    /// The penalty of the replica with this name.
     pub fn penalty(&self, replica: &str) -> LeaderPenalty {
         self.penalties.iter().find(|(name, _)| name == replica).map(|(_, penalty)| *penalty).unwrap_or_default()
     }
 }
 
-/// The copy for queries and snapshots.
+/// The copy of the rack that serves queries and snapshots.
 pub struct Reader {
     state: Mutex<State>,
-    /// Applied entries that `state` has yet to see. Each snapshot empties it.
+    /// The entries that have been committed but not yet applied to `state`. Every read and snapshot empties it.
     backlog: Mutex<Vec<Entry>>,
     caught_up: AtomicBool,
     summary: Mutex<RackSummary>,
     declared_at: Mutex<Time>,
-    /// The tenant of each task that has not failed. The apply path keeps this current too.
+    /// The tenant of each task that has not failed. [`StateMachine`] keeps this current.
     tenants: Mutex<HashMap<TaskId, String>>,
 }
 
 impl Reader {
-    /// A reader of a rack that has yet to apply anything.
+    /// Creates a reader for a rack to which no entry has been applied.
     pub fn new(rack: Rack) -> Arc<Self> {
         let state = Mutex::new(State { rack, meta: SnapshotMetaOf::<Types>::default() });
         let (backlog, caught_up, summary, declared_at, tenants) = Default::default();
         Arc::new(Self { state, backlog, caught_up, summary, declared_at, tenants })
     }
 
-    /// Whether this replica has applied all that it could have applied in an earlier incarnation.
+    /// Whether this replica has applied everything that an earlier incarnation of it could have applied.
     pub fn caught_up(&self) -> bool {
         self.caught_up.load(Ordering::Acquire)
     }
 
-    /// When the apply path last ruled that tasks had failed, which is where the time to their notices counts from.
+    /// The time at which this replica last applied a declaration that failed tasks. The delay of their notices is
+    /// measured from then.
     pub fn declared_at(&self) -> Time {
         *self.declared_at.lock()
     }
 
-    /// What the rack asks of its leader.
+    /// The rack's present summary.
     pub fn summary(&self) -> RackSummary {
         self.summary.lock().clone()
     }
@@ -133,7 +138,7 @@ impl Reader {
         self.tenants.lock().get(&task).cloned()
     }
 
-    /// Takes over from `rack` what it says about the tenants of these tasks.
+    /// Copies the tenants of `tasks` from `rack`, and forgets those of the tasks that have ended.
     fn note_tenants(&self, rack: &Rack, tasks: impl Iterator<Item = TaskId>) {
         let mut tenants = self.tenants.lock();
         for task in tasks {
@@ -144,7 +149,7 @@ impl Reader {
         }
     }
 
-    /// Looks at the rack as of the last applied entry.
+    /// Calls `look` on the rack as of the last applied entry.
     pub async fn read<T: Send + 'static>(self: &Arc<Self>, look: impl FnOnce(&Rack) -> T + Send + 'static) -> T {
         self.with(|state| look(&state.rack)).await
     }
@@ -161,18 +166,18 @@ impl Reader {
     }
 }
 
-/// The apply path.
+/// Applies committed entries, and posts the resulting updates to the front.
 pub struct StateMachine {
     id: RackId,
     state: State,
-    /// Nothing leaves for the front before this much has been applied.
+    /// The log's last entry at startup. Nothing is posted to the front until this entry has been applied.
     goal: Option<LogId>,
     snapshots: Snapshots,
     outbox: Outbox,
 }
 
 impl StateMachine {
-    /// A machine that has caught up once it has applied what `log` holds now.
+    /// Creates a state machine that counts as caught up once it has applied everything that `log` holds now.
     pub fn new(id: RackId, reader: Arc<Reader>, log: Log, outbox: Outbox) -> Self {
         let (state, goal) = (reader.state.lock().clone(), log.image().last());
         Self { id, state, goal, snapshots: Snapshots { reader, log }, outbox }
@@ -198,7 +203,8 @@ impl RaftStateMachine<Types> for StateMachine {
     where
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
-        // The followers hear of the commit first. The tasks that tell them share this thread, and would wait for the rows.
+        // Yield so that the followers learn of the commit first. The async tasks that tell them share this thread, and
+        // would otherwise wait until the entries had been applied.
         tokio::task::yield_now().await;
         while let Some((entry, responder)) = entries.try_next().await? {
             let reader = &self.snapshots.reader;
@@ -211,11 +217,13 @@ impl RaftStateMachine<Types> for StateMachine {
                 if reader.caught_up() {
                     (self.outbox)(Mail::EarlyVerdict(self.id, early_verdict, leads));
                 }
-                // If this process is killed, nothing else shows whether it had ruled.
+                // Log the verdict, because if this process is killed now, nothing else shows that it had sent the
+                // notices.
                 if declares && leads {
                     tracing::info!(rack = %self.id, "ruled on a declaration");
                 }
-                // Whatever carries the notices may be queued on this core, and must not wait for the rows.
+                // Lower this thread's priority while it updates the rows. The threads that deliver the notices may be
+                // waiting for this core.
                 if declares {
                     fatewire_sys::scheduling::run_boosted();
                     lowered_priority = true;
@@ -224,7 +232,8 @@ impl RaftStateMachine<Types> for StateMachine {
             if lowered_priority {
                 fatewire_sys::scheduling::run_urgently();
             }
-            // The front hears first, so that it stops granting an ended switch epoch before anyone can learn of its end.
+            // Post to the front before answering the proposer. The front then stops granting leases for an ended switch
+            // epoch before anyone can learn that it has ended.
             let caught_up = reader.caught_up();
             let changes = update.iter().flat_map(|update| &update.changes);
             let tasks = changes.filter_map(|change| if let Change::Task(id, _) = change { Some(*id) } else { None });

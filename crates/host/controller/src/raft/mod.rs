@@ -1,4 +1,5 @@
-//! Everything that knows about `openraft`: the log, its disk, the state machine, the peers and recovery.
+//! The controller's use of `openraft`: the log and its file, the state machine, the calls between replicas, and
+//! recovery.
 
 pub mod disk;
 pub mod group;
@@ -24,7 +25,7 @@ openraft::declare_raft_types!(
     pub Types: D = Arc<Record>, R = Option<Outcome>, Node = openraft::EmptyNode
 );
 
-/// A replica's place among the cluster's controllers, from zero.
+/// A replica's index among the cluster's controller replicas, counted from zero.
 pub type ReplicaId = u64;
 
 type Entry = alias::EntryOf<Types>;
@@ -37,30 +38,31 @@ type Raft = openraft::Raft<Types, machine::StateMachine>;
 /// A rack's whole state, encoded.
 type EncodedState = serde_bytes::ByteBuf;
 
-/// What the log holds besides Raft's own entries.
+/// The payload of a log entry, other than Raft's own blank and membership entries.
 #[derive(Debug, Serialize, Deserialize)]
 #[allow(clippy::large_enum_variant, reason = "a record is shared, not moved")]
 pub enum Record {
-    /// A command, with what the leader knew of it.
+    /// A command, with what the leader knew when it proposed it.
     Command {
-        /// Who proved to have sent it.
+        /// The authenticated sender.
         sender: Identity,
-        /// Its name.
+        /// The id by which a repeated command is recognized.
         id: RequestId,
-        /// What it asks.
+        /// The command itself.
         command: Command,
-        /// The leader's wall clock, which only ever labels events.
+        /// The leader's wall clock. It dates events, and no row depends on it.
         unix_ns: u64,
     },
-    /// Commands before this one may have been lost, so every counter jumps past what they could have handed out.
+    /// Entries before this one may have been lost, so every counter jumps past any value that they could have handed
+    /// out.
     Leap,
     /// Only old logs hold this. See [`fatewire_control_state::Rack::replay_origin`].
     Origin,
     /// Later commands follow these rules. See [`fatewire_control_state::Rack::raise_rules`].
     Rules {
-        /// Their number.
+        /// The number of the rules.
         rules: u64,
-        /// The leader's draw for the origin of the log's ids.
+        /// A random number from the leader, which picks the origin of the log's ids if it has none yet.
         random: u64,
     },
 }

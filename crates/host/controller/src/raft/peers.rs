@@ -1,4 +1,4 @@
-//! Calls to the other replicas, and Raft's network on top of them.
+//! Makes calls to the other replicas, and implements Raft's network with them.
 
 use super::group::ELECTION_MIN;
 use super::log::Log;
@@ -25,13 +25,13 @@ use std::time::Duration;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout_at};
 
-/// How long a call may take, a whole log or snapshot included.
+/// How long a call may take, even if it carries a whole log or snapshot.
 pub const CALL_DEADLINE: Duration = Duration::from_secs(10);
 
-/// A probe waits in steps, so that a pause of this process uses up one of them at most.
+/// A probe's wait is split into this many sleeps, so that a pause of this process uses up at most one of them.
 const PROBE_STEPS: u32 = 4;
 
-/// What one replica asks of another about one rack.
+/// A call from one replica to another about one rack's Raft group.
 #[derive(Serialize, Deserialize)]
 pub enum PeerCall {
     Append(AppendEntriesRequest<Types>),
@@ -39,17 +39,17 @@ pub enum PeerCall {
     PreVote(VoteRequest<Types>),
     Install(Vote, SnapshotMetaOf<Types>, Arc<EncodedState>),
     HandOver(TransferLeaderRequest<Types>),
-    /// How far its log reaches.
+    /// Asks for the replica's vote and the end of its log, for recovery.
     LogStatus,
-    /// Its log, but no more than a piece of its entries.
+    /// Asks for a copy of the replica's log, with only the first piece of its entries.
     Image,
-    /// The next piece of entries, if it has this one.
+    /// Asks for the piece of entries that follows this one. It fails if the replica's log lacks this entry.
     EntriesAfter(LogId),
-    /// Whether a majority still follows it, and how long its log is then.
+    /// Asks the leader to confirm that it still has a majority, and to give the length of its log.
     Confirm,
 }
 
-/// Why a follower turned entries down. The library's own type cannot be sent.
+/// Why a follower rejected entries. It mirrors `AppendError`, which cannot be serialized.
 #[derive(Serialize, Deserialize)]
 pub enum Rejection {
     Conflict(LogId),
@@ -68,23 +68,24 @@ impl From<AppendError<Types>> for Rejection {
 #[derive(Default)]
 struct Waiting {
     serial: u64,
-    /// Bounded by [`CALL_DEADLINE`], and by the few calls that a group makes to a peer at once.
+    /// The calls that wait for an answer. Few are here, because each ends by [`CALL_DEADLINE`] and a group makes only a
+    /// few to a peer at once.
     calls: BTreeMap<(ReplicaId, u64), oneshot::Sender<Vec<u8>>>,
     /// Replicas whose link has closed since they last answered.
     down: BTreeSet<ReplicaId>,
-    /// Those of them whose process was found to have gone.
+    /// The replicas in `down` whose process is known to have exited.
     crashed: BTreeSet<ReplicaId>,
-    /// The frames that have come from each replica.
+    /// The number of frames that have arrived from each replica.
     frames: BTreeMap<ReplicaId, u64>,
 }
 
-/// The cluster's replicas, as one of them sees them.
+/// The cluster's replicas, as this replica sees them.
 pub struct Peers {
     /// This replica.
     pub me: ReplicaId,
     /// The cluster's timeouts.
     pub timing: Timing,
-    /// Who reaches whom.
+    /// Which replicas can reach which.
     pub reachability: Reachability,
     names: Vec<String>,
     outbox: Outbox,
@@ -93,7 +94,7 @@ pub struct Peers {
 }
 
 impl Peers {
-    /// Replica `me` among `names`, which calls the others through `outbox`.
+    /// Creates the peers of replica `me`. `names` lists all replicas, and calls to them go through `outbox`.
     pub fn new(me: ReplicaId, names: Vec<String>, timing: Timing, outbox: Outbox) -> Self {
         let turns = (0..names.len() as u64).map(|id| (id, Default::default())).collect();
         Self { me, timing, reachability: Reachability::default(), names, outbox, waiting: Mutex::default(), turns }
@@ -119,7 +120,7 @@ impl Peers {
         usize::try_from(id).ok().and_then(|index| self.names.get(index)).map_or("an unknown replica", String::as_str)
     }
 
-    /// Several names, for a sentence.
+    /// The names of these replicas, joined with "and".
     pub fn list(&self, ids: impl IntoIterator<Item = ReplicaId>) -> String {
         ids.into_iter().map(|id| self.name(id)).collect::<Vec<_>>().join(" and ")
     }
@@ -129,17 +130,17 @@ impl Peers {
         self.waiting.lock().down.clone()
     }
 
-    /// Whether too many are out of reach for a majority.
+    /// Whether so many replicas are unreachable that the rest are no majority.
     pub fn is_outnumbered(&self) -> bool {
         self.count() - self.down().len() as u64 <= self.count() / 2
     }
 
-    /// Whether a replica's process was found to have gone, and it has not answered since.
+    /// Whether a replica's process is known to have exited, and it has not answered since.
     pub fn has_crashed(&self, replica: ReplicaId) -> bool {
         self.waiting.lock().crashed.contains(&replica)
     }
 
-    /// What is known of why this replica does not hear the `silent` ones, for a sentence.
+    /// A clause for an error message, which says what is known about why the `silent` replicas do not answer.
     pub fn fault(&self, silent: &BTreeSet<ReplicaId>) -> String {
         let heard_by = |id: &ReplicaId| {
             let hears =
@@ -156,7 +157,8 @@ impl Peers {
         }
     }
 
-    /// Pings a replica, and says whether anything came from it in time. The thread that answers waits for no disk.
+    /// Pings a replica, and returns whether any frame came from it in time. Pings are answered by the front, so a slow
+    /// disk does not delay them.
     pub async fn answers_within(&self, peer: ReplicaId, time_limit: Duration) -> bool {
         let frames = || self.waiting.lock().frames.get(&peer).copied();
         let before = frames();
@@ -170,10 +172,10 @@ impl Peers {
         false
     }
 
-    /// How long after a campaign began its votes may still be counted.
+    /// How long after the start of a campaign its votes are still counted.
     ///
-    /// A replica that restarts may have forgotten a vote. After this long, that vote has either made a leader that
-    /// the others know of, or counts for nothing.
+    /// A replica that restarts may have forgotten a vote. After this time, that vote has either elected a leader that
+    /// the other replicas know of, or can no longer have any effect.
     pub fn campaign(&self) -> Duration {
         Duration::from_secs(1) + self.timing.slack()
     }
@@ -189,7 +191,8 @@ impl Peers {
         self.request(to, &Call::Peer(rack, call), deadline).await
     }
 
-    /// Makes a call that carries a snapshot or is answered with one. A link cannot queue every rack's at once.
+    /// Makes a call that carries a snapshot or is answered with one. Only one such call to each peer runs at a time,
+    /// because a link cannot queue the snapshots of all racks at once.
     pub async fn call_in_turn<T: DeserializeOwned>(
         &self,
         to: ReplicaId,
@@ -218,13 +221,14 @@ impl Peers {
         };
         (self.outbox)(Mail::Call(to, calls::frame(serial, call)));
         match timeout_at(deadline, answer).await {
-            // A process that was paused finds the answer and the deadline both waiting.
+            // Check the deadline again. If this process was paused, the timeout can return an answer that arrived too
+            // late.
             Ok(Ok(body)) if Instant::now() <= deadline => calls::answer(&body),
             _ => Err(format!("{} does not answer", self.name(to))),
         }
     }
 
-    /// Hands a frame from `from` to whoever waits for it.
+    /// Passes an answer from replica `from` to the caller that is waiting for it.
     pub fn answered(&self, from: ReplicaId, frame: &[u8]) {
         let mut waiting = self.waiting.lock();
         waiting.down.remove(&from);
@@ -237,7 +241,7 @@ impl Peers {
         }
     }
 
-    /// Fails the calls that were on a link that has closed.
+    /// Marks `peer` as unreachable after its link has closed, and fails the calls that were waiting for it.
     pub fn lost(&self, peer: ReplicaId, crashed: bool) {
         let mut waiting = self.waiting.lock();
         waiting.down.insert(peer);
@@ -246,7 +250,7 @@ impl Peers {
     }
 }
 
-/// One group's path to one peer.
+/// One Raft group's connection to one peer.
 #[derive(Clone)]
 pub struct Network {
     peers: Arc<Peers>,
@@ -258,7 +262,7 @@ pub struct Network {
 }
 
 impl Network {
-    /// The factory for a group's paths.
+    /// Creates the factory from which Raft makes a group's connection to each peer.
     pub fn new(peers: Arc<Peers>, rack: RackId, log: Log) -> Self {
         Self { target: peers.me, peers, rack, log, campaign: Arc::default() }
     }
@@ -275,7 +279,7 @@ impl Network {
         Ok(self.call_by(call, deadline).await?)
     }
 
-    /// The library's limit on a small call, with time for a busy peer and for the network's round trip.
+    /// The time limit for a small call: the one that `openraft` suggests, plus time for a busy peer and the round trip.
     fn limit(&self, option: &RPCOption) -> Duration {
         option.soft_ttl() + ELECTION_MIN + self.peers.timing.slack()
     }
@@ -299,8 +303,9 @@ impl RaftNetworkV2<Types> for Network {
         rpc: AppendEntriesRequest<Types>,
         option: RPCOption,
     ) -> Sent<AppendResult<Types>> {
-        // The library sends no heartbeat until the last one has ended, so that one must end well before an election.
-        // Entries are answered only once they are on disk, and a slow disk would never meet so short a limit.
+        // `openraft` sends no heartbeat until the previous one has ended, so a heartbeat must time out well before an
+        // election would start. Entries get a longer limit, because they are acknowledged only once they are on disk,
+        // which may be slow.
         let limit = if rpc.entries.is_empty() { self.limit(&option) } else { CALL_DEADLINE };
         let answer: Result<_, Rejection> = self.call_by(PeerCall::Append(rpc), Instant::now() + limit).await?;
         Ok(answer.map_err(|rejection| match rejection {

@@ -1,4 +1,4 @@
-//! Who reaches whom, as every replica measures it twice a second for all its racks at once.
+//! Measures which replicas can reach which. Each replica does this twice a second, once for all its racks.
 
 use super::ReplicaId;
 use super::peers::Peers;
@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 /// How long a round waits for its answers.
 const ROUND: Duration = Duration::from_millis(400);
-/// A replica that needs longer than this to hear from a majority is slow. The call touches no disk.
+/// A replica counts as slow if it needs longer than this to hear from a majority. The call does not touch a disk.
 const SLOW: Duration = Duration::from_millis(30);
 
 /// What one replica found in its last round.
@@ -21,9 +21,9 @@ const SLOW: Duration = Duration::from_millis(30);
 pub struct Reach {
     /// The replicas that did not answer.
     pub unheard: BTreeSet<ReplicaId>,
-    /// A majority did not answer promptly.
+    /// Whether the replica needed longer than [`SLOW`] to hear from a majority.
     pub slow: bool,
-    /// The number of each rack's parts that it hears.
+    /// For each rack, the number of parts that the replica has heard from recently.
     pub parts: BTreeMap<RackId, usize>,
 }
 
@@ -31,7 +31,8 @@ pub struct Reach {
 #[derive(Default)]
 pub struct Reachability {
     found: Mutex<BTreeMap<ReplicaId, Reach>>,
-    /// Rounds are counted and not time, so that this process's own pause is not held against another.
+    /// The number of consecutive rounds that each replica has missed. Rounds are counted instead of time, so that a
+    /// pause of this process is not mistaken for another replica's silence.
     missed: Mutex<BTreeMap<ReplicaId, u32>>,
 }
 

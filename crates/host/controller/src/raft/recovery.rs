@@ -1,8 +1,8 @@
-//! What a replica does before it takes any part in Raft.
+//! Recovery, which a replica runs at every start before it takes any part in Raft.
 //!
-//! A disk cannot prove that it is current, and Raft is unsafe if a voter forgets a vote or an entry. So at every
-//! start the replica asks the others how they stand, and adopts a vote and a log that cover whatever it may have
-//! promised in an earlier incarnation. From then on it is an ordinary member.
+//! Raft is unsafe if a voter forgets a vote or an entry, and a replica cannot tell whether its disk was wiped or rolled
+//! back. So it asks the other replicas for their votes and logs, and adopts a vote and a log that cover anything that
+//! its earlier incarnations may have promised. After that it is an ordinary member.
 
 #[cfg(test)]
 mod search;
@@ -27,15 +27,16 @@ use tokio::time::{Instant, sleep};
 const ROUND: Duration = Duration::from_millis(250);
 const ROUND_GAP: Duration = Duration::from_millis(20);
 
-/// The terms that a leap skips, so that a lost log which turns up later is never the best.
+/// The number of terms that a forced recovery skips, so that a lost log which turns up later never counts as the
+/// newest.
 const LEAP_TERMS: u64 = 1 << 16;
 
-/// A replica's answer to one that recovers.
+/// What a replica tells a recovering replica about its vote and its log.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct LogStatus {
-    /// It has recovered, so its vote and its log can be believed.
+    /// Whether the replica has finished its own recovery, so that its vote and log can be trusted.
     pub member: bool,
-    /// It leads, under `vote`.
+    /// Whether the replica is the leader that `vote` elected.
     pub leads: bool,
     pub vote: Option<Vote>,
     pub last: Option<LogId>,
@@ -44,7 +45,7 @@ pub struct LogStatus {
 }
 
 impl LogStatus {
-    /// It holds nothing beyond the entry with which every log begins.
+    /// Whether the log holds nothing beyond the entry with which every log begins.
     fn blank(&self) -> bool {
         self.last.next_index() <= 1
     }
@@ -54,20 +55,21 @@ impl LogStatus {
 struct Round<'a> {
     count: u64,
     me: ReplicaId,
-    /// This replica's own log_status, and that of each other that answered.
+    /// The status of this replica, and of each other replica that answered.
     heard: BTreeMap<ReplicaId, LogStatus>,
     abandoned: &'a BTreeSet<ReplicaId>,
-    /// No campaign that this replica voted in before it started can still succeed.
+    /// Whether enough time has passed that no campaign in which an earlier incarnation voted can still succeed.
     campaigns_over: bool,
-    /// An earlier round met a log that was not blank, so every answer in this one was given after a first election.
+    /// Whether an earlier round saw a log that was not blank. If so, every answer in this round was given after the
+    /// group's first election.
     begun: bool,
 }
 
 #[derive(Debug, PartialEq, Eq)]
 enum Plan {
-    /// Take this replica's log. With `leap`, committed entries may be missing even from that.
+    /// Copy the log of replica `from`. If `leap` is set, even that log may lack committed entries.
     Adopt { from: ReplicaId, leap: bool },
-    /// These replicas have not answered.
+    /// Try again, because these replicas have not answered.
     Wait(Vec<ReplicaId>),
 }
 
@@ -76,15 +78,18 @@ impl Round<'_> {
         self.heard.values().map(|log_status| log_status.vote).fold(None, later)
     }
 
-    /// 1. If a majority of the others are members and the latest leader is one of them, its log holds all that this
-    ///    replica ever acknowledged and that can still be committed. Without the leader that does not follow, since
-    ///    it may yet count an acknowledgement that only it remembers.
-    /// 2. If a member has this replica as its only fellow voter, it has had a part in every election and commit.
-    /// 3. If every replica has answered, the best log wins.
-    /// 4. If all that are silent are abandoned, the best of the rest wins.
+    /// Decides whose log to adopt. The newest log among the answers is adopted in any of these cases:
     ///
-    /// A majority has lost its logs if it is blank and recovering after the group has had a leader. Blank members are
-    /// only waiting for their first entries, and blank answers may be older than the entries that another one shows.
+    /// 1. A majority of the other replicas are members, and the latest leader is one of them. The leader's log then
+    ///    holds every entry that this replica acknowledged and that can still be committed. The leader must be among
+    ///    them, because it may yet count an acknowledgement that only it remembers.
+    /// 2. A member has this replica as its only fellow voter. That member took part in every election and commit.
+    /// 3. Every replica has answered.
+    /// 4. The operator has abandoned every replica that is silent.
+    ///
+    /// A majority has lost its logs if it is blank and recovering after the group has had a leader. Two things are not
+    /// evidence of that: blank members are only waiting for their first entries, and a blank answer may be older than
+    /// the entries that another answer shows.
     fn plan(&self) -> Plan {
         let silent: Vec<_> = (0..self.count).filter(|id| !self.heard.contains_key(id)).collect();
         let count = |wanted: fn(&LogStatus) -> bool| self.heard.values().filter(|it| wanted(it)).count() as u64;
@@ -114,7 +119,7 @@ fn later(one: Option<Vote>, other: Option<Vote>) -> Option<Vote> {
     if other > one { other } else { one }
 }
 
-/// One group's recovery, as the rest of the replica sees it.
+/// The progress of one group's recovery, which the rest of the replica can read and influence.
 #[derive(Default)]
 pub struct Recovery {
     abandoned: Mutex<BTreeSet<ReplicaId>>,
@@ -122,12 +127,12 @@ pub struct Recovery {
 }
 
 impl Recovery {
-    /// Stops waiting for a replica's log.
+    /// Stops waiting for the log of `replica`.
     pub fn abandon(&self, replica: ReplicaId) {
         self.abandoned.lock().insert(replica);
     }
 
-    /// What it waits for, and what the operator can do.
+    /// A message that says which replicas the recovery is waiting for, and what the operator can do about it.
     pub fn reason(&self, peers: &Peers) -> String {
         let (me, silent) = (peers.name(peers.me), self.silent.lock().clone());
         let Some(first) = silent.first().map(|id| peers.name(*id)) else { return format!("{me} is catching up") };
@@ -170,8 +175,9 @@ impl Recovery {
     }
 }
 
-/// Another replica's log, at least as far as `last`. Each piece follows an entry that the source still has, and two
-/// logs that share an entry share all before it.
+/// Copies the log of replica `from`, at least up to `last`. The pieces are consistent even if that log changes
+/// meanwhile: each follows an entry that the source still has, and two Raft logs that share an entry share all earlier
+/// ones.
 async fn copy_log(peers: &Peers, from: ReplicaId, rack: RackId, last: Option<LogId>) -> Option<Image> {
     let mut copy: Image = peers.call_in_turn(from, rack, PeerCall::Image).await.ok()?;
     while copy.last() < last {
@@ -188,7 +194,8 @@ async fn ask_around(peers: &Peers, rack: RackId) -> BTreeMap<ReplicaId, LogStatu
     join_all(peers.others().map(ask)).await.into_iter().flatten().collect()
 }
 
-/// Gives an empty log its first entry, which is the same on every replica, and ends it with a leap if asked.
+/// Prepares an adopted log for use. An empty log gets its first entry, which is the same on every replica. If `leap` is
+/// set, a [`Record::Leap`] is appended in a much later term.
 fn complete(image: &mut Image, peers: &Peers, leap: bool) {
     let push = |image: &mut Image, term, leader, payload| {
         let log_id = LogId::new(RaftLeaderId::new(term, leader), image.last().next_index());
@@ -202,7 +209,7 @@ fn complete(image: &mut Image, peers: &Peers, leap: bool) {
     }
     if leap {
         let term = image.vote.map_or(0, |vote| vote.leader_id().term) + LEAP_TERMS;
-        // The replica that is given up may be one of only two voters.
+        // Make every replica a voter again, because the abandoned replica may be one of only two voters.
         if image.voters() != all {
             push(image, term, peers.me, all_vote());
         }
@@ -215,7 +222,7 @@ fn complete(image: &mut Image, peers: &Peers, leap: bool) {
 mod tests {
     use super::*;
 
-    /// A replica that voted for replica 1 in `term`, with `entries` from that term.
+    /// The status of a recovering replica that voted for replica 1 in `term`, and has `entries` entries from that term.
     fn restarted(term: u64, entries: u64) -> LogStatus {
         let last = entries.checked_sub(1).map(|index| LogId::new(RaftLeaderId::new(term, 1), index));
         LogStatus { member: false, leads: false, vote: Some(Vote::new_committed(term, 1)), last, partner: None }
@@ -229,7 +236,7 @@ mod tests {
         LogStatus { leads: true, ..follower(term, entries) }
     }
 
-    /// Replica 0's plan, when the first replicas of `count` answer.
+    /// The plan of replica 0 among `count` replicas, when the first few of them answer with `heard`.
     fn plan(count: u64, heard: &[LogStatus], abandoned: &[ReplicaId], campaigns_over: bool) -> Plan {
         let (heard, abandoned) = ((0..).zip(heard.iter().copied()).collect(), abandoned.iter().copied().collect());
         Round { count, me: 0, heard, abandoned: &abandoned, campaigns_over, begun: true }.plan()
@@ -276,7 +283,7 @@ mod tests {
     fn a_first_start_is_not_taken_for_lost_logs() {
         let (recovering, waiting) = (LogStatus::default(), LogStatus { member: true, ..LogStatus::default() });
         assert_eq!(plan(5, &[recovering, waiting, waiting, follower(1, 30), waiting], &[], false), adopt(3, false));
-        // Two answered before they elected the leader whose entries the next one shows.
+        // Two replicas answered before they elected the leader whose entries the next answer shows.
         let heard = (0..).zip([recovering, recovering, recovering, follower(1, 30), waiting]).collect();
         let round = Round { count: 5, me: 0, heard, abandoned: &BTreeSet::new(), campaigns_over: true, begun: false };
         assert_eq!(round.plan(), Plan::Wait(Vec::new()));

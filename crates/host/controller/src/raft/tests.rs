@@ -1,4 +1,4 @@
-//! The log and the state machine, against the library's own suite and against damage.
+//! Tests the Raft log and state machine, with `openraft`'s storage suite and with damaged files.
 
 use super::disk::{Disk, DiskError, Edit, RecordKind};
 use super::group::{Group, HEARTBEAT};
@@ -128,7 +128,7 @@ async fn a_few_large_commands_do_not_leave_a_log_too_large_to_copy() {
     tokio::time::timeout(Duration::from_secs(120), scene).await.expect("the log stays large");
 }
 
-/// A replica whose only peer is `source`, on a link that carries frames of the usual limit.
+/// Starts a replica whose only peer is `source`, and checks that no answer exceeds the frame limit of a real link.
 fn replica_beside(source: Arc<Group>, disk: &Disk) -> Arc<Group> {
     let (calls, mut queue) = tokio::sync::mpsc::unbounded_channel();
     let outbox: Outbox = Arc::new(move |mail| drop(calls.send(mail)));
@@ -157,7 +157,7 @@ async fn a_log_that_outran_its_compaction_is_copied_in_pieces() {
         entry.payload = EntryPayload::Normal(Arc::new(record));
     }
     Log::load(&full, RACK).unwrap().adopt(burst.clone()).await.unwrap();
-    // Its own calls go nowhere, so it never recovers, and so never compacts.
+    // The source's own calls are dropped, so it never finishes recovery, and therefore never compacts its log.
     let peers = Arc::new(Peers::new(0, vec!["c0".into(), "c1".into()], Timing::LOOPBACK, Arc::new(drop)));
     let rack = Rack::new(Settings { rack: RACK, pipelines: 2, tables: Default::default() });
     let behind = replica_beside(Group::start(RACK, rack, peers, &full, Arc::new(drop)).unwrap(), &empty);
@@ -171,7 +171,8 @@ async fn a_log_that_outran_its_compaction_is_copied_in_pieces() {
     assert_eq!((copy.last(), copy.entries.len()), (burst.last(), 70));
 }
 
-/// Opens a log that `damage` has been done to, and returns its entries and the files beside it.
+/// Writes a log, applies `damage` to the file and opens it. Returns the number of entries, and the number of files that
+/// were set aside.
 fn open_damaged(replicas: u64, entries: u64, damage: fn(&mut Vec<u8>)) -> Result<(usize, usize), DiskError> {
     let (source, dir) = (TempDir::new().unwrap(), TempDir::new().unwrap());
     let (written, path) = (source.path().join("log"), dir.path().join("log"));

@@ -1,7 +1,9 @@
-//! The rules by which two of three replicas go on as the only voters, so that either can restart from the other.
+//! The rules by which two of three replicas continue as the only voters, so that either one can recover from the other
+//! alone.
 //!
-//! Every change goes through a joint configuration, which needs both of the two. The library would add or drop one
-//! voter in a single entry, but the other two replicas could then commit without the witness having heard of it.
+//! Every change of voters goes through a joint configuration, which needs both of the two. `openraft` could add or
+//! remove one voter in a single entry. But then one of the two could commit with the third replica, without its partner
+//! knowing that the third had a vote.
 
 use super::ReplicaId;
 use std::collections::BTreeSet;
@@ -9,7 +11,7 @@ use std::collections::BTreeSet;
 /// The voters of a configuration. A joint one has two sets, and needs a majority of each.
 pub type Voters = Vec<BTreeSet<ReplicaId>>;
 
-/// The next configuration on the way to `goal`, unless `now` is there.
+/// The next configuration on the way from `now` to `goal`, or `None` if `now` is the goal.
 pub fn next_step(now: &Voters, goal: &BTreeSet<ReplicaId>) -> Option<Voters> {
     match &now[..] {
         [only] if only == goal => None,
@@ -19,10 +21,10 @@ pub fn next_step(now: &Voters, goal: &BTreeSet<ReplicaId>) -> Option<Voters> {
     }
 }
 
-/// The only other voter, if `me` is one of two.
+/// The only other voter, if `me` is one of exactly two voters in the configuration `last`.
 ///
-/// While this is the last configuration in the log of a running member, nobody is elected and nothing is committed
-/// without that member. So its partner can recover from it alone.
+/// While that is the last configuration in the log of a running member, no leader is elected and no entry is committed
+/// without that member. So its partner can recover from that member alone.
 pub fn partner(last: &Voters, me: ReplicaId) -> Option<ReplicaId> {
     match &last[..] {
         [pair] if pair.len() == 2 && pair.contains(&me) => pair.iter().copied().find(|id| *id != me),
@@ -30,15 +32,15 @@ pub fn partner(last: &Voters, me: ReplicaId) -> Option<ReplicaId> {
     }
 }
 
-/// Whether a replica whose log ends in this configuration may campaign.
+/// Whether replica `me` may campaign when its log ends in the configuration `last`.
 ///
-/// The library lets the third replica campaign during a change. As the leader, it would go on counting votes and
-/// acknowledgements that the two voters had forgotten by recovering from each other in turn.
+/// `openraft` would let the third replica campaign during a change. As the leader, that replica would keep counting
+/// votes and acknowledgements that the two voters had forgotten by recovering from each other in turn.
 pub fn may_campaign(last: &Voters, me: ReplicaId) -> bool {
     last.iter().all(|voters| voters.contains(&me))
 }
 
-/// The replicas among `count` that some set of voters leaves out.
+/// The replicas, out of `count`, that are missing from at least one set in `voters`.
 pub fn left_out(voters: &Voters, count: u64) -> impl Iterator<Item = ReplicaId> {
     (0..count).filter(|id| voters.iter().any(|set| !set.contains(id)))
 }

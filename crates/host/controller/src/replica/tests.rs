@@ -1,4 +1,4 @@
-//! A lone replica under a tenant that asks for far more than its share.
+//! Tests a single replica under a tenant that sends far more than its share of requests.
 
 use super::*;
 use fatewire_config::Folder;
@@ -58,14 +58,15 @@ impl Lone {
         calls::answer(calls::split(&frame).unwrap().1)
     }
 
-    /// The entries that have been applied.
+    /// The number of log entries that have been applied.
     async fn entries(&self) -> u64 {
         let group = self.replica.running(RACK).unwrap();
         group.confirm().await.unwrap();
         group.report().applied
     }
 
-    /// Sends `probe` behind 20,000 commands, and returns how many of those were committed first.
+    /// Queues 20,000 `flood` commands and then `probe`, and returns how many of the flood were committed before the
+    /// probe.
     async fn overtaken_by(&self, flood: (Identity, Command), probe: (Identity, Command)) -> u64 {
         let committed = AtomicU64::new(0);
         let one = async || {

@@ -1,4 +1,5 @@
-//! Prometheus metrics. Those of racks and parts never name a tenant or its things, so they need no credential.
+//! Serves Prometheus metrics. The metrics of racks and parts never name a tenant, a task or a region, so they need no
+//! credential.
 
 mod tasks;
 
@@ -23,10 +24,10 @@ use tokio::sync::Mutex;
 
 pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-/// However often they are scraped, the switches are asked no more often than this.
+/// How long a scrape's result is reused, so that frequent scrapes do not load the switches.
 const FRESH_FOR: Duration = Duration::from_millis(500);
 
-/// The last scrape.
+/// The time and the text of the last scrape.
 #[derive(Default)]
 pub struct Cache(Mutex<Option<(Instant, Bytes)>>);
 
@@ -81,7 +82,7 @@ async fn scrape(replica: &Replica) -> String {
 
 type Labels = Vec<(&'static str, String)>;
 
-/// One scrape's samples. Each gets the label of the rack that is being filled in.
+/// The samples of one scrape. Each new sample is labelled with the present value of `rack`.
 #[derive(Default)]
 struct Samples {
     rack: RackId,

@@ -1,6 +1,6 @@
-//! The live page and the metrics, over HTTP. Nothing here can change a rack.
+//! The HTTP server for the web page and the metrics. It is read-only.
 //!
-//! The server has a thread of its own, so that no browser competes with Raft for a worker.
+//! The server has its own thread, so that browsers do not compete with Raft for the runtime's workers.
 
 mod metrics;
 mod model;
@@ -24,14 +24,16 @@ use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
-/// Open connections. More wait in the kernel's queue, so browsers cannot use up the replica's descriptors.
+/// The most open connections. Further ones wait in the kernel's queue, so browsers cannot use up the replica's
+/// descriptors.
 const CONNECTIONS_MAX: usize = 128;
 const HEADER_DEADLINE: Duration = Duration::from_secs(5);
 /// A connection ends after this long, whatever it is doing.
 const CONNECTION_LIFETIME: Duration = Duration::from_secs(300);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
-/// Only the page's own files run or load, and no string is ever parsed as markup.
+/// The content security policy. It lets only the page's own files load or run, and forbids parsing any string as
+/// markup.
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:; \
                       frame-ancestors 'none'; base-uri 'none'; require-trusted-types-for 'script'";
 
@@ -54,7 +56,7 @@ struct Server {
     metrics: metrics::Cache,
 }
 
-/// Serves at `address` for the rest of the process's incarnation.
+/// Starts a thread that serves at `address` until the process exits.
 pub fn start(replica: Arc<Replica>, address: SocketAddr) -> io::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let listener = std::net::TcpListener::bind(address)?;

@@ -1,5 +1,5 @@
-//! What the page is sent. Tasks come in cohorts and in short lists, so an answer does not grow with their number, except
-//! where it names who dies.
+//! The JSON that the web page fetches. Tasks are grouped into cohorts or listed one page at a time, so an answer does
+//! not grow with the number of tasks, except where it lists the tasks that die.
 
 use super::tasks::{self, Selection, TaskList, pattern};
 use crate::replica::Replica;
@@ -19,13 +19,14 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::timeout;
 
-/// How long other replicas and the switch have to answer. With the processor blades' share, it stays under a second.
+/// How long the other replicas and the switch have to answer. Together with the processor blades' limit, this stays
+/// under a second.
 const TIME_LIMIT: Duration = Duration::from_millis(550);
 const PROCESSOR_TIME_LIMIT: Duration = Duration::from_millis(250);
 
 #[derive(Serialize)]
 pub struct Fleet {
-    /// The tenant who is looking, or none for the operator.
+    /// The tenant that is viewing the page, or `None` for the operator.
     tenant: Option<String>,
     replica: String,
     racks: Vec<Tile>,
@@ -36,7 +37,7 @@ struct Tile {
     #[serde(flatten)]
     rack: RackStatus,
     condition: Condition,
-    /// A line for each part, region and volume that is at fault.
+    /// One line for each part, region and volume that has a problem.
     problems: Vec<String>,
     parts: Vec<Part>,
 }
@@ -67,29 +68,29 @@ pub struct Detail {
     tasks: TaskList,
     cohorts: Vec<Cohort>,
     regions: Vec<Region>,
-    /// The switch answered, so an edge that shows no touch has none.
+    /// Whether the switch answered. If it did not, the edges show no reads or writes even though there may be some.
     touches_known: bool,
     incidents: Vec<Timeline>,
 }
 
-/// A tenant's running tasks that pass the filter, and whose names differ only in their numbers.
+/// A set of one tenant's running tasks that pass the filter, and whose names differ only in their digits.
 #[derive(Debug, Default, Serialize)]
 struct Cohort {
     tenant: String,
     pattern: String,
-    /// The first of them, or under a filter all of them.
+    /// The name of the first task, or the names of all the tasks if a filter is set.
     names: Vec<String>,
     count: u64,
     classes: BTreeSet<String>,
-    /// How many have private memory on each blade.
+    /// For each blade, the number of the tasks that have private memory on it.
     private: BTreeMap<String, u64>,
-    /// The worst state of their private memory, and why, unless all of it is healthy.
+    /// The worst state of the tasks' private memory and its cause, or `None` if all of it is healthy.
     trouble: Option<(RegionHealth, Option<String>)>,
-    /// By the name of the region.
+    /// How the tasks use each region that they map, by the region's name.
     edges: BTreeMap<String, Edges>,
 }
 
-/// How many of a cohort have done each thing with one region.
+/// The numbers of a cohort's tasks that have mapped, read and written one region.
 #[derive(Debug, Default, PartialEq, Serialize)]
 struct Edges {
     mapped: u64,
@@ -109,7 +110,7 @@ struct Region {
     blades: Vec<String>,
 }
 
-/// A [`Description`], in which those that share a cause and a pattern of name are gathered.
+/// A [`Description`] whose members are grouped by tenant, cause and name pattern.
 #[derive(Serialize)]
 pub struct Impact {
     tasks: Vec<Casualties>,
@@ -164,7 +165,7 @@ pub async fn fleet(replica: &Arc<Replica>, viewer: Identity) -> Fleet {
             Err(why) => (None, Some(why)),
         };
         let mut status = roster::complete(&replica.config, &reports, *rack, said, stale);
-        // A processor's own count covers every tenant.
+        // A processor blade's own count includes every tenant's tasks, so count only the viewer's.
         for part in status.parts.iter_mut().filter(|_| is_tenant) {
             let runs = status.tasks.iter().filter(|it| it.state == TaskHealth::Running && it.processor == part.name);
             part.tasks = runs.count() as u64;
@@ -187,7 +188,7 @@ fn problems(status: &Status) -> Vec<String> {
     status.parts.iter().filter_map(PartStatus::complaint).chain(regions).chain(volumes).collect()
 }
 
-/// One rack's tasks, what they touch, and what has happened there.
+/// One rack's tasks, the regions that they touch, and the rack's recent incidents.
 pub async fn rack(replica: &Replica, viewer: Identity, rack: RackId, wanted: Selection) -> Result<Detail, String> {
     let (group, slack) = (replica.running(rack)?, replica.config.timing.slack() * 2);
     let (status, touches, incidents) = tokio::join!(
@@ -247,7 +248,7 @@ fn cohorts(tasks: &[TaskStatus], touches: &BTreeMap<MapId, Edge>, with_names: bo
     cohorts.into_values().collect()
 }
 
-/// Who would die with a part.
+/// What would fail if `part` died now.
 pub async fn what_if(replica: &Replica, viewer: Identity, rack: RackId, part: &str) -> Result<Impact, String> {
     let (name, missing) = (part.to_owned(), format!("{part} is not a live part of rack {rack}"));
     let incarnation =
@@ -261,7 +262,7 @@ pub async fn what_if(replica: &Replica, viewer: Identity, rack: RackId, part: &s
         .map(Impact::from)
 }
 
-/// Who died in one declaration.
+/// What failed in the declaration with the sequence number `seq`.
 pub async fn incident(replica: &Replica, viewer: Identity, rack: RackId, seq: u64) -> Result<Impact, String> {
     let told = replica.running(rack)?.read(move |rack| rack.casualties(&viewer, seq)).await?;
     told.map(Impact::from).ok_or_else(|| "the rack no longer remembers this incident".to_owned())

@@ -1,4 +1,4 @@
-//! The page's list of tasks. The replica filters it and cuts it into pages, so that a browser never needs all of it.
+//! The web page's list of tasks. The replica filters and paginates it, so that a browser never needs the whole list.
 
 use fatewire_control_state::status::{PartHealth, RegionStatus, Status, TaskHealth, TaskStatus};
 use fatewire_net::Credentials;
@@ -11,13 +11,13 @@ const ROWS_PER_PAGE: usize = 10;
 /// Which tasks the viewer wants.
 #[derive(Default)]
 pub struct Selection {
-    /// In lower case.
+    /// The text to search for, in lower case.
     filter: String,
     page: usize,
 }
 
 impl Selection {
-    /// Reads a URL's query.
+    /// Parses the query string of a URL.
     pub fn parse(query: &str) -> Self {
         let field =
             |name: &str| form_urlencoded::parse(query.as_bytes()).find(|(key, _)| key == name).map(|(_, it)| it);
@@ -38,7 +38,7 @@ impl Selection {
     }
 }
 
-/// A name with `*` for each run of digits.
+/// Replaces each run of digits in `name` with `*`.
 pub fn pattern(name: &str) -> String {
     let mut letters: Vec<_> = name.chars().map(|letter| if letter.is_ascii_digit() { '*' } else { letter }).collect();
     letters.dedup_by(|one, other| one == other && *one == '*');
@@ -48,7 +48,7 @@ pub fn pattern(name: &str) -> String {
 /// One page of the tasks that pass the filter.
 #[derive(Serialize)]
 pub struct TaskList {
-    /// How many pass it.
+    /// The number of tasks that pass the filter, on all pages.
     total: usize,
     page: usize,
     per_page: usize,
@@ -59,16 +59,16 @@ pub struct TaskList {
 struct Row {
     #[serde(flatten)]
     task: TaskStatus,
-    /// What it uses that has a page with only one copy that answers.
+    /// The names of the task's regions in which the worst-off page has exactly one reachable copy.
     one_copy: Vec<String>,
-    /// What it uses that has a page with none.
+    /// The names of the task's regions in which some page has no reachable copy.
     no_copy: Vec<String>,
 }
 
-/// Counts the copies that answer.
+/// Counts the copies of a region's pages that are on live blades.
 struct Copies<'a> {
     suspects: BTreeSet<&'a str>,
-    /// The fewest of any page of each named region and volume, by its tenant and name.
+    /// For each named region and volume, by tenant and name, the fewest reachable copies that any of its pages has.
     named: BTreeMap<(&'a str, &'a str), usize>,
 }
 
@@ -86,7 +86,7 @@ impl<'a> Copies<'a> {
         region.extents.iter().map(|extent| answering(&extent.blades)).min().unwrap_or(0)
     }
 
-    /// What the task uses of which the worst placed page has exactly so many copies.
+    /// The names of the task's regions in which the worst-off page has exactly `copies` reachable copies.
     fn used_with(&self, task: &TaskStatus, copies: usize) -> Vec<String> {
         let private = task.private.iter().filter(|region| self.fewest(region) == copies).map(|_| "its private memory");
         let maps = task.maps.iter().map(|(_, name)| &**name);
@@ -95,17 +95,18 @@ impl<'a> Copies<'a> {
     }
 }
 
-/// Takes the tasks out of `status`, and asks the processor blades about those on the wanted page. That blocks for at
-/// most `time_limit`.
+/// Takes the tasks out of `status`, and returns the wanted page of them. It asks their processor blades for their
+/// usage, which blocks for at most `time_limit`.
 ///
-/// A task whose whole name is the filter comes first, then those that need attention, and those that have ended last.
+/// A task whose name equals the filter comes first. Held tasks and those short of a copy follow, and ended tasks come
+/// last.
 pub fn list(credentials: &Credentials, status: &mut Status, wanted: &Selection, time_limit: Duration) -> TaskList {
     let mut tasks = std::mem::take(&mut status.tasks);
     let (copies, total) = (Copies::new(status), tasks.len());
     tasks.sort_by_cached_key(|task| {
         let is_safe = copies.used_with(task, 0).is_empty() && copies.used_with(task, 1).is_empty();
         let has_ended = task.state != TaskHealth::Running;
-        // The ended ones keep their order, which is newest first.
+        // Ended tasks are not sorted by name, so they stay in order with the newest first.
         let name = (!has_ended).then(|| (pattern(&task.name), task.name.len(), task.name.clone()));
         (task.name.to_lowercase() != wanted.filter, has_ended, !task.held, is_safe, name)
     });
@@ -113,7 +114,7 @@ pub fn list(credentials: &Credentials, status: &mut Status, wanted: &Selection, 
     let tasks: Vec<_> = tasks.into_iter().skip(page * ROWS_PER_PAGE).take(ROWS_PER_PAGE).collect();
     let parts = status.parts.iter().filter(|part| tasks.iter().any(|task| task.processor == part.name));
     let mut shown = Status { parts: parts.cloned().collect(), tasks, ..Status::default() };
-    // Without an answer a task has no pid, from which the page knows that its figures are missing.
+    // A task whose blade does not answer has no pid, which tells the page that its figures are missing.
     if let Err(error) = crate::add_usage(credentials, &mut shown, time_limit) {
         tracing::warn!(%error, "cannot ask the processor blades about their tasks");
     }

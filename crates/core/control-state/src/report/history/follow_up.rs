@@ -1,6 +1,7 @@
-//! What follows from a declaration: its notices, and the rebuilding of the copies that it cost.
+//! Tracks what happens after a declaration: the confirmation of its notices, and the rebuilding of the copies that
+//! died.
 //!
-//! The outcome is kept with the incident, because other events are dropped sooner and do not say which death they repair.
+//! This is stored with the incident, because ordinary events are dropped sooner and do not say which death they repair.
 
 use super::History;
 use crate::Rack;
@@ -13,28 +14,28 @@ use fatewire_wire::{GroupId, TaskId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
-/// The most incidents whose rebuilds are followed at once. Beyond that, the oldest says nothing of its rebuild.
+/// The most incidents whose rebuilds are tracked at once. Beyond that, the oldest incident's rebuild is forgotten.
 const REBUILDS_FOLLOWED_MAX: usize = 64;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct FollowUp {
-    /// When a processor last confirmed one of its notices.
+    /// The time at which a processor blade last confirmed one of the incident's notices.
     pub confirmed_ns: Option<u64>,
     /// Failed tasks whose processor died before it confirmed a notice.
     pub unnotified: BTreeSet<TaskId>,
     pub rebuild: Option<Rebuild>,
 }
 
-/// What has become of the mirror groups that lost a copy and lived on. Those in none of these fields were deleted, or
-/// got their old copy back.
+/// The progress of the mirror groups that lost a copy in an incident and survived. `groups` is their total. A group
+/// that no other field counts was deleted or got its old copy back.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Rebuild {
     pub groups: usize,
     pub waiting: BTreeSet<GroupId>,
     pub rebuilt: usize,
-    /// Those that lost their last copy in a later death.
+    /// The number of groups that lost their last copy in a later incident.
     pub lost: usize,
-    /// When the last of them stopped waiting.
+    /// The time at which the last group stopped waiting.
     pub ended_ns: Option<u64>,
 }
 
@@ -47,7 +48,7 @@ pub(crate) enum CopyOutcome {
 }
 
 impl History {
-    /// Stops waiting for a task's notice, which its processor has confirmed or now never will.
+    /// Stops waiting for the notice of `task`, because its processor blade has either confirmed it or died.
     pub fn settle_notice(&mut self, task: TaskId, is_confirmed: bool) {
         let Some(seq) = self.awaited.remove(&task) else { return };
         let Some(incident) = self.incidents.get_mut(&seq) else { return };
@@ -66,7 +67,7 @@ impl History {
         }
     }
 
-    /// Follows the rebuilding of `groups` for the newest incident.
+    /// Starts to track the rebuilding of `groups` as part of the newest incident.
     fn await_copies(&mut self, groups: BTreeSet<GroupId>) {
         let Some((seq, incident)) = self.incidents.iter_mut().next_back() else { return };
         incident.follow_up.rebuild = Some(Rebuild { groups: groups.len(), waiting: groups, ..Rebuild::default() });
@@ -78,7 +79,7 @@ impl History {
         }
     }
 
-    /// Notes for every incident that `group` no longer waits for a copy.
+    /// Records in every tracked incident that `group` no longer waits for a copy.
     pub fn settle_copy(&mut self, group: GroupId, outcome: CopyOutcome) {
         self.rebuilding.retain(|seq| {
             let Some(rebuild) = self.incidents.get_mut(seq).and_then(|it| it.follow_up.rebuild.as_mut()) else {
@@ -102,7 +103,7 @@ impl Rack {
         self.view().groups.get(&id).is_some_and(|row| present(&self.state, row).count() < row.replicas.into())
     }
 
-    /// Starts to follow those of `groups` that the newest incident has left short of a copy.
+    /// Starts to track those of `groups` that lack a copy after the newest incident.
     pub(crate) fn follow_rebuild(&mut self, mut groups: BTreeSet<GroupId>) {
         groups.retain(|id| self.lacks_a_copy(*id));
         if !groups.is_empty() && self.follows(RULES_OF_PROTOCOL_2) {
@@ -110,7 +111,8 @@ impl Rack {
         }
     }
 
-    /// Stops waiting for the groups that the present command has deleted, or made whole without a rebuild.
+    /// Stops tracking the groups that the present command has deleted, or has restored to all their copies without a
+    /// rebuild.
     pub(crate) fn settle_needless_rebuilds(&mut self) {
         if self.state.history.rebuilding.is_empty() {
             return;

@@ -1,4 +1,5 @@
-//! Each declaration with what followed from it, for the page. Its names and words are those of its events.
+//! Builds the web page's timeline of each declaration and what followed it, with the same names and wording as the
+//! events.
 
 use super::Incident;
 use super::follow_up::Rebuild;
@@ -9,35 +10,38 @@ use crate::state::count;
 use fatewire_wire::Identity;
 use serde::Serialize;
 
-/// The most that are told of each kind, so that crashing tasks do not push a blade's death off the page.
+/// The most timelines that are returned for deaths of parts, and separately for failures of tasks alone. With one
+/// shared limit, crashing tasks would push a blade's death off the page.
 const TIMELINES_MAX: usize = 20;
 const EXAMPLES_MAX: usize = 4;
 
 /// One declaration, and what followed from it.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Timeline {
-    /// The `seq` of its events, as text, because JavaScript's numbers are too short for it.
+    /// The `seq` of the declaration's events. It is a string because JavaScript's numbers cannot hold every `u64`.
     pub seq: String,
-    /// When the leader proposed it.
+    /// The time at which the leader proposed the declaration.
     pub unix_ms: u64,
     /// The parts that died. There are none if a task crashed.
     pub parts: Vec<String>,
-    /// The line of each of its events.
+    /// The `cause` of each of the declaration's events.
     pub causes: Vec<String>,
     /// How many tasks failed.
     pub tasks: usize,
-    /// The names of the first few.
+    /// The names of the first few failed tasks.
     pub examples: Vec<String>,
     /// How many named regions broke.
     pub regions: usize,
-    /// Each step in order, with its milliseconds after the declaration, or none while it is still to come.
+    /// The steps in order, each with its time in milliseconds after the declaration, or `None` if it has not happened
+    /// yet.
     pub steps: Vec<(&'static str, Option<f64>)>,
-    /// What the steps alone would leave unclear.
+    /// Sentences that explain what the steps alone leave unclear.
     pub remarks: Vec<String>,
 }
 
 impl Rebuild {
-    /// The name of its step, unless it has ended without a new copy for what is left.
+    /// The name of the rebuild's step in the timeline. There is no step if a group was lost, or if the rebuild ended
+    /// without building any copy.
     fn step(&self) -> Option<&'static str> {
         (self.lost == 0 && (self.rebuilt > 0 || self.ended_ns.is_none())).then_some("rebuilt")
     }
@@ -121,7 +125,7 @@ impl Rack {
         })
     }
 
-    /// Every task and region that one declaration ended and that `asker` may see, if the rack still knows.
+    /// The tasks and regions that the declaration `seq` ended and that `asker` may see, if the history still has it.
     pub fn casualties(&self, asker: &Identity, seq: u64) -> Option<Description> {
         let Incident { failed_tasks, broken, broken_links, chain, .. } = self.state.history.incidents.get(&seq)?;
         let casualty = |tenant: &String, name: &String, link: Option<&usize>| {

@@ -1,36 +1,36 @@
-//! A rack's health in a few words. `status` and the page both take it from here.
+//! Summarizes a rack's health in a few words. `fatewire status` and the web page both use this summary.
 
 use super::{PartHealth, PartStatus, RackStatus, RegionHealth, Role, Status};
 use fatewire_wire::view::PartKind;
 use serde::Serialize;
 
-/// How bad things are. Later variants are worse.
+/// How unhealthy a rack is. Later variants are worse.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Severity {
-    /// Nothing is known to be wrong, and a controller majority says so.
+    /// Nothing is known to be wrong, and a majority of the controller replicas has confirmed the figures.
     Healthy,
     /// Tenants are served, with less redundancy than they should have.
     Degraded,
     /// No majority has confirmed the figures.
     Stale,
-    /// Something that a tenant has is broken, cannot be reached or does not run.
+    /// A tenant's region, volume or service is broken, unreachable or not running.
     Failing,
 }
 
 /// A rack's health.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Condition {
-    /// The worst of what is wrong.
+    /// The severity of the worst problem.
     pub severity: Severity,
-    /// Each thing that is wrong, or else "healthy".
+    /// A list of the problems, or "healthy" if there are none.
     pub summary: String,
 }
 
 impl Status {
-    /// The health of one of its racks.
+    /// Summarizes the health of `rack`, which must be one of the racks in this status.
     pub fn condition(&self, rack: &RackStatus) -> Condition {
-        // The controller serves every rack, though its replicas are listed under the first.
+        // The controller replicas serve every rack, but are listed only under the first one.
         let parts = || self.parts.iter().filter(|part| part.rack == rack.rack || part.kind == PartKind::Controller);
         let regions = self.regions.iter().chain(&self.volumes).filter(|region| region.rack == rack.rack);
         let is_broken = |state: RegionHealth| state > RegionHealth::Degraded;

@@ -1,4 +1,4 @@
-//! A status from three mock replicas, some of which fall silent once they are asked for it.
+//! Tests the client's status call against three mock replicas, some of which fall silent when they are asked.
 
 use super::*;
 use crate::RackReport;
@@ -17,13 +17,14 @@ const WITHIN: Duration = Duration::from_secs(2);
 enum Behaviour {
     Answers,
     AnswersStale,
-    /// It answers nothing from then on, as if it had been paused or cut off.
+    /// The mock answers nothing from then on, as if it had been paused or cut off.
     FallsSilent,
-    /// It answers probes, and the status only after the caller's time is up.
+    /// The mock answers probes at once, but gives the status only after the caller's time limit.
     IsSlow,
 }
 
-/// Serves as the replica with this number until `is_over`. Replica 0 leads, and each gives its number as the version.
+/// Runs mock replica `number` until `is_over` is set. Replica 0 is the leader. Each mock reports its number as the
+/// rack's version, so that a test can tell which one answered.
 fn mock(number: u64, behaviour: Behaviour, credentials: &Credentials, listener: Listener, is_over: &AtomicBool) {
     let mut driver = Driver::<()>::new(credentials).unwrap();
     driver.listen(listener).unwrap();
@@ -54,7 +55,7 @@ fn mock(number: u64, behaviour: Behaviour, credentials: &Credentials, listener: 
     }
 }
 
-/// The status that these replicas yield. It must come before the client's last resort, which is the command deadline.
+/// Gets a status from mocks with these behaviours, and checks that the client did not run into its final deadline.
 fn status_from(behaviours: [Behaviour; 3]) -> Status {
     let (dir, authority, is_over) = (tempfile::tempdir().unwrap(), Authority::generate(), &AtomicBool::new(false));
     let mut config = Config::new(Folder::at(dir.path()).unwrap(), "here");

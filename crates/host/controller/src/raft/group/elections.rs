@@ -1,4 +1,5 @@
-//! The elections that do not wait for a timeout: when the leader has gone, and when another replica would lead better.
+//! Starts elections without waiting for Raft's timeout. That is done when the leader has died, and when another replica
+//! would be a better leader.
 
 use super::{Group, Raft, ReplicaId};
 use crate::raft::machine::RackSummary;
@@ -10,17 +11,20 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::sleep;
 
-/// The head start that each replica has over the next, when a leader is thought to be gone.
+/// When the leader seems to be dead, each replica campaigns this much later than the one before it, to avoid split
+/// votes.
 const TURN: Duration = Duration::from_millis(20);
 const EARLY_CAMPAIGNS_MAX: usize = 40;
 
-/// The reviews in a row that must find the same better leader, so that a passing delay moves nothing.
+/// The number of consecutive reviews that must find the same better leader, so that a brief delay does not cause a
+/// handover.
 const REVIEWS_TO_HAND_OVER: u32 = 4;
 
-/// Who waits for the leader, which decides how long the leader has to answer a probe.
+/// What is waiting for the leader. This decides how long the leader has to answer a probe.
 #[derive(Clone, Copy)]
 pub enum Waiter {
-    /// A switch asks to be promoted, so every task of the rack may be stalled. Or another replica has given up already.
+    /// A switch has asked to be promoted, so every task of the rack may be stalled. This is also used when another
+    /// replica has already started an election.
     Rack,
     /// Any other command.
     Command,
@@ -35,17 +39,18 @@ impl Waiter {
     }
 }
 
-/// A group's probes and reviews that are under way.
+/// The state of a group's probes and leadership reviews.
 #[derive(Default)]
 pub struct Elections {
     /// One probe runs at a time for each kind of [`Waiter`].
     probes: [Arc<tokio::sync::Mutex<()>>; 2],
-    /// The replica that would lead better, and the reviews in a row that have said so.
+    /// The replica that would be a better leader, and the number of consecutive reviews that have found so.
     successor: Mutex<Option<(ReplicaId, u32)>>,
 }
 
-/// What speaks against a replica as the leader, with the weightiest first. The leader gives way only to a replica with
-/// strictly less against it, and all replicas judge by the same findings, so leadership cannot go round in a circle.
+/// The reasons against a replica being the leader, compared in order with the most important first. A leader hands over
+/// only to a replica that compares strictly less. All replicas use the same measurements, so leadership cannot move in
+/// a cycle.
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Drawbacks {
     drained: bool,
@@ -56,7 +61,8 @@ struct Drawbacks {
 }
 
 impl Group {
-    /// Probes the leader, and campaigns if it stays silent. A rack in which nobody waits is left to the long timeouts.
+    /// Probes the leader, and campaigns if it does not answer. It is called only when something waits for the leader,
+    /// so an idle rack relies on Raft's longer timeouts.
     pub fn probe_leader(self: &Arc<Self>, waiter: Waiter) {
         let Some(leader) = self.follows() else { return };
         let Ok(probing) = self.elections.probes[waiter as usize].clone().try_lock_owned() else { return };
@@ -70,20 +76,20 @@ impl Group {
         });
     }
 
-    /// Campaigns, if `gone` still leads.
+    /// Campaigns if this replica still follows the leader `gone`.
     pub async fn replace_leader(&self, gone: ReplicaId) {
         if self.follows() == Some(gone) {
             self.campaign_early(Some(gone)).await;
         }
     }
 
-    /// Campaigns without waiting for a timeout, in this replica's turn.
+    /// Campaigns when this replica's turn comes, without waiting for Raft's timeout.
     ///
-    /// This is safe whether or not the leader is gone: no read relies on its lease, and a pre-vote fails while
-    /// a majority still hears it.
+    /// This is safe even if the leader is alive: no read relies on a leader's lease, and the pre-vote fails while a
+    /// majority still hears the leader.
     pub(super) async fn campaign_early(&self, gone: Option<ReplicaId>) {
         let Ok(raft) = self.raft() else { return };
-        // The log shows a new vote at once, and the metrics only when it is on disk.
+        // Watch the vote in the log, which changes at once. The metrics show a new vote only when it is on disk.
         let state = || (self.log.image().vote, raft.metrics().borrow_watched().last_leader_contact);
         let (before, vote) = (state(), raft.metrics().borrow_watched().vote);
         drop(raft.handle_transfer_leader(TransferLeaderRequest::new(vote, ReplicaId::MAX, None)).await);
@@ -102,7 +108,9 @@ impl Group {
         }
     }
 
-    /// Every replica, with those first that no takeover would unseat. Ties spread the racks' leaders over the replicas.
+    /// Every replica, in the order in which they should become the leader. Those that are drained or share a host with
+    /// a switch come last. Ties are broken differently for each rack, which spreads the racks' leaders over the
+    /// replicas.
     fn by_preference(&self, summary: &RackSummary) -> Vec<ReplicaId> {
         let count = self.peers.count();
         let mut replicas: Vec<_> = (0..count).map(|step| (u64::from(self.rack.0) + step) % count).collect();
@@ -121,7 +129,8 @@ impl Group {
         })
     }
 
-    /// The follower that would lead best, with what speaks against this replica and against it, if that is less.
+    /// The best follower, if it would be a better leader than this replica. The drawbacks of this replica and of that
+    /// follower are returned with it.
     fn better_leader(&self, raft: &Raft) -> Option<(ReplicaId, Drawbacks, Drawbacks)> {
         let summary = self.reader.summary();
         let mine = self.drawbacks(&summary, self.peers.me)?;
@@ -135,7 +144,8 @@ impl Group {
         (theirs < mine).then_some((best, mine, theirs))
     }
 
-    /// If this replica leads, hands over to a follower that would lead better. The caller does this at every tick.
+    /// If this replica is the leader, hands over to a follower that would be a better one. This must be called at every
+    /// tick.
     pub async fn review_leadership(&self) {
         let earlier = self.elections.successor.lock().take();
         let Ok(raft) = self.leading() else { return };

@@ -1,4 +1,4 @@
-//! When the leader of three replicas drops one from the voters, and when it adds that one back.
+//! Decides when the leader of three replicas removes an absent one from the voters, and when it adds that one back.
 
 use super::{Group, Raft, ReplicaId};
 use crate::raft::voters;
@@ -8,8 +8,9 @@ use openraft::{EntryPayload, Membership};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-/// Rounds of the reachability, of half a second each, that a silent replica may miss. One that is only cut off could still
-/// form a majority with either of the others, and gives that up with its vote. One whose process has gone could not.
+/// The number of reachability rounds, of half a second each, after which a silent replica loses its vote. A replica
+/// that is only cut off could still form a majority with either of the others, so it is given this time. A crashed one
+/// could not, and loses its vote at once.
 const MISSED_ROUNDS_MAX: u32 = 8;
 
 impl Group {
@@ -45,7 +46,8 @@ impl Group {
             None => self.peers.others().find(|id| self.is_long_absent(*id) && !self.hears(&metrics, *id)),
         };
         let goal: BTreeSet<_> = (0..self.peers.count()).filter(|id| Some(*id) != absent).collect();
-        // The change needs both that stay, and would otherwise hold up every later entry.
+        // The change needs both remaining voters in order to commit. If one is silent, the change would block every
+        // later entry.
         if !goal.iter().all(|id| *id == self.peers.me || self.hears(&metrics, *id)) {
             return None;
         }

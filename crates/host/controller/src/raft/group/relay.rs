@@ -1,4 +1,4 @@
-//! What a follower does for a caller that cannot reach the leader.
+//! Lets a follower forward commands and reads to the leader, for callers that cannot reach the leader themselves.
 
 use super::{Group, ReplicaId};
 use crate::calls::Call;
@@ -13,20 +13,21 @@ use std::collections::HashMap;
 use std::time::Duration;
 use tokio::time::Instant;
 
-/// A command that comes back this long after its sender was told who leads has not reached the leader.
+/// If a command arrives again this long after its sender was redirected, the sender cannot reach the leader.
 const RELAY_AFTER: Duration = Duration::from_millis(100);
-/// Commands whose first arrival a follower remembers. Others are not relayed until there is room.
+/// The most redirected commands that a follower remembers. Further commands are not forwarded until there is room.
 const REDIRECTED_MAX: usize = 16_384;
 
-/// When each recent command was first turned away to the leader.
+/// The time at which each recent command was first redirected to the leader.
 #[derive(Default)]
 pub struct Redirected(Mutex<HashMap<RequestId, Instant>>);
 
-/// The leader's answer, and the length of its log when it gave it.
+/// The leader's answer, and the length of the leader's log at that moment.
 pub type Relayed<T> = (T, u64);
 
 impl Group {
-    /// The leader, if this replica follows one and has turned the same command away to it in vain.
+    /// Records that command `id` has arrived, and returns the leader to forward it to if an earlier redirect has not
+    /// worked.
     pub fn relays_to(&self, id: RequestId) -> Option<ReplicaId> {
         let leader = self.follows()?;
         let mut redirected = self.redirected.0.lock();
@@ -36,12 +37,12 @@ impl Group {
         (redirected.get(&id)?.elapsed() >= RELAY_AFTER + self.peers.timing.slack()).then_some(leader)
     }
 
-    /// Forgets the commands that their senders have given up by now.
+    /// Forgets the commands that are so old that their senders have stopped retrying.
     pub fn forget_redirected(&self) {
         self.redirected.0.lock().retain(|_, since| since.elapsed() < self.peers.timing.command_deadline());
     }
 
-    /// Has the leader commit a command.
+    /// Forwards a command to the leader, and returns its outcome.
     pub async fn relay(
         &self,
         leader: ReplicaId,
@@ -65,7 +66,8 @@ impl Group {
         (answer, self.log.image().last().next_index())
     }
 
-    /// Waits until this replica has applied as much as the leader had, so that an answer does not overtake its rows.
+    /// Makes a call to the leader, and then waits until this replica has applied as much of the log as the leader had.
+    /// The answer therefore never reaches a client before the rows that it refers to.
     async fn ask_leader<T: DeserializeOwned>(&self, leader: ReplicaId, call: &Call) -> Result<T, NotLeader> {
         let (raft, time_limit) = (self.raft().map_err(NotLeader::NoLeader)?, self.peers.timing.command_deadline());
         let answered = async {

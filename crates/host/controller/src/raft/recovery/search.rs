@@ -1,8 +1,9 @@
-//! An exhaustive search of three replicas that elect, commit, change their voters, and restart from old or empty disks.
+//! A model checker that explores every history of three replicas which elect leaders, commit entries, change their
+//! voters, and restart from outdated or empty disks.
 //!
-//! The plans of recovery and the steps between configurations are the shipped ones. Raft is a model in which a call and
-//! its answer are one step that may come at any time or never, which covers every partition. A candidate keeps the votes,
-//! and a leader the acknowledgements, of a replica that has restarted since.
+//! It runs the real code for recovery plans and for the steps between configurations. Raft itself is a model in which a
+//! call and its answer are one step that may happen at any time or never, which covers every partition. A candidate
+//! keeps the votes, and a leader keeps the acknowledgements, of a replica that has restarted since.
 
 use super::{LogStatus, Plan, Round};
 use crate::raft::voters::{self, Voters};
@@ -15,10 +16,10 @@ const ALL: u8 = 0b111;
 
 /// A term, and the replica that was voted for in it.
 type Ballot = (u8, u8);
-/// Two sets of voters as bits. They are equal unless the configuration is joint.
+/// Two sets of voters, each as a bit mask. They are equal unless the configuration is joint.
 type Config = [u8; 2];
 
-/// An entry carries the configuration that is in force from it on.
+/// A log entry. It carries the configuration that is in force from this entry on.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Debug)]
 struct Entry {
     ballot: Ballot,
@@ -27,12 +28,12 @@ struct Entry {
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Debug)]
 enum Role {
-    /// With whether its disk lost something.
+    /// The flag is set if the replica's disk lost something.
     Recovering(bool),
     Follower,
-    /// With the replicas that have voted for it.
+    /// The bit mask lists the replicas that have voted for this candidate.
     Candidate(u8),
-    /// With the length of each replica's acknowledged log.
+    /// The array holds the length of the log that each replica has acknowledged.
     Leader([u8; REPLICAS]),
 }
 
@@ -119,7 +120,7 @@ impl Replica {
 }
 
 impl World {
-    /// Replica 0 leads, and these replicas are the voters and have its whole log.
+    /// The initial state, in which replica 0 leads, and the replicas in the mask `voters` vote and have its whole log.
     fn settled(voters: u8, budget: Budget) -> Self {
         let mut log = vec![Entry { ballot: (1, 0), config: [ALL; 2] }];
         let absent = Replica { role: Role::Follower, vote: (1, 0), log: log.clone() };
@@ -140,7 +141,8 @@ impl World {
         next
     }
 
-    /// Every world that one step of replica `me` leads to, or the promise that such a step breaks.
+    /// Adds to `next` every state that one step of replica `me` leads to. It fails if such a step breaks a safety
+    /// property.
     fn steps(&self, me: usize, rules: Rules, next: &mut Vec<Self>) -> Result<(), &'static str> {
         let replica = &self.replicas[me];
         let others = (0..REPLICAS).filter(|id| *id != me);
@@ -201,14 +203,15 @@ impl World {
         Ok(world)
     }
 
-    /// The leader may aim for any voters that include itself, and may change its mind at every step.
+    /// Adds the states in which the leader changes the voters. It may aim for any set that includes itself, and may
+    /// pick another set at every step.
     fn changes(&self, me: usize, rules: Rules, next: &mut Vec<Self>) {
         let leader = &self.replicas[me];
         if self.budget.changes == 0 || !self.committed.starts_with(&leader.log) {
             return;
         }
         for goal in [ALL, 0b011, 0b101, 0b110].into_iter().filter(|goal| goal >> me & 1 == 1) {
-            // Where the voters are as they should be, the entry stands for any command.
+            // If the voters already match the goal, the new entry stands for an ordinary command.
             let step = (rules.next_step)(&leader.voters(), &set_of(goal)).unwrap_or_else(|| leader.voters());
             let config = [&step[0], &step[step.len() - 1]].map(bits_of);
             next.push(self.with(|world| {
@@ -218,7 +221,8 @@ impl World {
         }
     }
 
-    /// Any replica may restart at any time. One at a time may come back with an earlier or an empty disk.
+    /// Adds the states in which replica `me` restarts. It may come back with an outdated or empty disk, unless another
+    /// replica is still recovering from that.
     fn restarts(&self, me: usize, next: &mut Vec<Self>) {
         if self.budget.restarts == 0 {
             return;
@@ -259,7 +263,7 @@ impl World {
     }
 }
 
-/// The number of worlds within the budget, or the first promise that is broken in one.
+/// Explores every state within the budget. Returns their number, or the first safety property that one of them breaks.
 fn search(rules: Rules, budget: Budget) -> Result<usize, String> {
     let mut queue: VecDeque<_> = [ALL, 0b011].map(|voters| World::settled(voters, budget)).into();
     let (mut seen, mut next) = (HashSet::new(), Vec::new());

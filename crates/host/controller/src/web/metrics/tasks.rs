@@ -1,4 +1,4 @@
-//! The metrics of each paged task. They name tenants and their tasks, so they are for a viewer with a token.
+//! The metrics of each paged task. They name tenants and tasks, so only a viewer with a token gets them.
 
 use super::{Labels, registered};
 use crate::replica::Replica;
@@ -13,10 +13,10 @@ use prometheus_client::registry::Registry;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
-/// How long processor blades have to tell of their tasks. The tasks of one that is silent are left out.
+/// How long the processor blades have to report on their tasks. The tasks of a blade that does not answer are left out.
 const TIME_LIMIT: Duration = Duration::from_millis(500);
 
-/// A metric's name and help, and a task's sample if it has one.
+/// A metric's name, its help text, and a function that gives a task's sample if it has one.
 type Metric = (&'static str, &'static str, fn(&TaskStatus) -> Option<f64>);
 
 const COUNTERS: [Metric; 3] = [
@@ -31,7 +31,7 @@ const GAUGES: [Metric; 4] = [
     ("remote_bytes", "Its memory on memory blades", |task| Some(task.remote_bytes as f64)),
 ];
 
-/// The samples of the tasks that `viewer` may see, without the line that ends a scrape.
+/// The samples of the tasks that `viewer` may see, in OpenMetrics text without the final `# EOF` line.
 pub async fn scrape(replica: &Replica, viewer: &Identity) -> Result<String, String> {
     let groups = replica.groups();
     let looks = groups.values().map(|group| {

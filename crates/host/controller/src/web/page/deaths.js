@@ -1,4 +1,4 @@
-// Who would die, and who did. Every list opens in full.
+// Draws the what-if forecast and the past incidents. Each shows a preview that the viewer can expand to the full list.
 
 import { count, duration, html, number, quiet, sum } from "./text.js";
 
@@ -25,7 +25,7 @@ function entry(it, inFull) {
     inFull && it.names.length > 1 && html("p", { class: "names" }, it.names.join(", ")));
 }
 
-/** A list that is drawn only while it is open. */
+/** A collapsible list, whose contents are drawn only while it is open. */
 function whole(id, words, draw) {
   return html("details", { id, class: "whole" }, html("summary", {}, words), document.getElementById(id)?.open && draw());
 }
@@ -50,7 +50,7 @@ export function forecastPanel(picked, impact, trouble) {
   ];
 }
 
-/** `impactOf` gives an incident's casualties, an error, or nothing while they are on their way. */
+/** Draws one incident. `impactOf` returns what died in it, or an error, or nothing while that is being fetched. */
 export function incident(it, rack, impactOf) {
   const when = (ms) => (ms === null ? "waiting" : ms === 0 ? "0" : `${ms < 0 ? "−" : "+"}${duration(Math.abs(ms))}`);
   const names = it.examples.join(", ") + (it.tasks > it.examples.length ? ", …" : "");

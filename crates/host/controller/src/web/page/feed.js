@@ -1,7 +1,10 @@
-// Polls one address of the controller replica, and knows when its last answer can no longer be trusted.
+// Polls one API path of the controller replica, and tracks whether the last answer may be out of date.
 
 const POLL_MS = 1000;
-/** The replica answers within a second whatever else is silent, so a later answer says that it is in trouble itself. */
+/**
+ * The replica answers within a second even if other parts are silent, so a later answer means that the replica itself
+ * has a problem.
+ */
 const LATE_MS = 1000;
 const TIME_LIMIT_MS = 8000;
 const SILENT = "this controller replica does not answer, and whether it or the network is at fault is not known; " +
@@ -21,21 +24,23 @@ export async function get(path) {
 }
 
 export class Feed {
-  /** The last answer, and the address that gave it. */
+  /** The last answer. `path` is the API path that it came from. */
   value = null;
   path = null;
-  /** Why that answer may be out of date, if it may be. */
+  /** Why the last answer may be out of date, or null if it is current. */
   trouble = null;
   #asked = null;
   #timer;
 
-  /** `wanted` gives the address to poll, or nothing. `changed` is called with any new answer and the one before it. */
+  /**
+   * `wanted` returns the API path to poll, or nothing. `changed` is called with each new answer and the one before it.
+   */
   constructor(wanted, changed) {
     Object.assign(this, { wanted, changed });
     document.addEventListener("visibilitychange", () => this.#poll());
   }
 
-  /** Asks at once if the wanted address has changed. */
+  /** Polls at once if `wanted` now returns a different path. */
   follow() {
     if (this.wanted() !== this.#asked?.path) this.#poll();
   }

@@ -1,4 +1,4 @@
-// Who touches what: cohorts of tasks, the regions that they map, and the blades that hold those.
+// Draws the graph that connects cohorts of tasks to the regions that they map, and those regions to their blades.
 
 import { byName, bytes, count, html, key, number, sum, svg } from "./text.js";
 
@@ -10,7 +10,10 @@ const TOP = 22;
 const LETTER = 7.4;
 const FATES = [["broken", "doomed", "breaks"], ["unavailable", "doomed", "becomes unavailable"], ["hurt", "hurt", "loses a copy"]];
 
-/** The rows that matter most: those that would die, and then the largest. */
+/**
+ * Splits `rows` into those to show and the rest. Rows that would be affected by the forecast come first, then the
+ * largest.
+ */
 function choose(rows) {
   const ranked = rows.toSorted((one, other) => Boolean(other.fate) - Boolean(one.fate) || other.weight - one.weight);
   const kept = new Set(ranked.slice(0, ROWS_MAX));
@@ -21,7 +24,8 @@ function taskRows(detail, forecast) {
   const doomed = Map.groupBy(forecast?.tasks ?? [], (it) => key(it.tenant, it.pattern));
   return detail.cohorts.map((cohort) => {
     const names = new Set(doomed.get(key(cohort.tenant, cohort.pattern))?.flatMap((it) => it.names));
-    // Under a filter the cohort is only a part of those with its pattern, and lists its names.
+    // If the cohort lists all its names, a filter may have left out other tasks with its pattern, so count only its
+    // own.
     const dying = cohort.names.length === cohort.count ? cohort.names.filter((name) => names.has(name)).length : names.size;
     const size = dying ? `${number(dying)} of ${number(cohort.count)} die` : count(cohort.count, "task");
     return {
@@ -34,7 +38,7 @@ function taskRows(detail, forecast) {
   });
 }
 
-/** Named regions, and one row for the private memory of each cohort that is shown. */
+/** The graph's rows for the named regions, and one row for the private memory of each cohort that is shown. */
 function regionRows(detail, forecast, tasks, wanted, picked) {
   const among = (list, region) => list?.some((it) => it.tenant === region.tenant && it.names.includes(region.name));
   const named = detail.regions.map((region) => {
@@ -68,7 +72,7 @@ function regionRows(detail, forecast, tasks, wanted, picked) {
     blades: Object.keys(row.cohort.private),
     users: [{ row, kind: "wrote" }],
   }));
-  // Each region sits level with its users, which keeps most lines from crossing.
+  // Sort each region to the average height of the tasks that use it, which keeps most lines from crossing.
   const level = ({ users }) => (users.length ? sum(users, ({ row }) => tasks.indexOf(row)) / users.length : tasks.length);
   return [...named.filter((row) => row.wanted), ...own].sort((one, other) => level(one) - level(other));
 }

@@ -1,4 +1,5 @@
-// Draws the fleet, one rack, its tasks, a forecast and the incidents, from one controller replica's answers.
+// The page's entry point. It polls one controller replica, and draws the fleet, one rack, its tasks, a forecast and the
+// incidents.
 
 import { forecastPanel, incident } from "./deaths.js";
 import { Feed, get } from "./feed.js";
@@ -9,7 +10,7 @@ import { byName, bytes, count, html, quiet, rate, show, sum } from "./text.js";
 const KINDS = { processor: "Processors", memory: "Memory", storage: "Storage", switch: "Switches", controller: "Controller" };
 const TONES = { healthy: "good", degraded: "warn", stale: "warn", failing: "bad", unknown: "warn" };
 const PROBLEMS_MAX = 4;
-/** A narrower graph scrolls sideways, so that its text keeps its size. */
+/** The graph's least width. In a narrower window it scrolls sideways, so that its text keeps its size. */
 const GRAPH_WIDTH_MIN = 680;
 
 const element = (id) => document.getElementById(id);
@@ -29,7 +30,10 @@ const forecast = new Feed(() => {
   return picked && `racks/${rack.rack}/what-if/${picked}`;
 }, draw);
 
-/** The address names the rack and the picked part. A credential is taken out of it, so that it can be shared. */
+/**
+ * Returns the rack and the picked part that the URL names. It moves any token from the URL to session storage, so that
+ * the URL is safe to share.
+ */
 function place() {
   const fields = new URLSearchParams(location.hash.slice(1));
   if (fields.has("token")) {
@@ -41,7 +45,10 @@ function place() {
   return { rack, picked: rack?.parts.find((part) => part.name === fields.get("part"))?.name };
 }
 
-/** Gives each part its operations a second since the last poll. A new switch counts from zero again. */
+/**
+ * Sets each part's `rate` to its operations per second since the last poll. A new switch restarts the counters, so a
+ * negative rate becomes zero.
+ */
 function measure(answer, before) {
   const earlier = new Map(before?.racks.flatMap((rack) => rack.parts.map((part) => [part.name, part])));
   const seconds = (performance.now() - state.measuredAt) / 1000;
@@ -52,7 +59,9 @@ function measure(answer, before) {
   state.measuredAt = performance.now();
 }
 
-/** An incident's casualties never change, so they are fetched once. */
+/**
+ * Returns what died in an incident, or null while it is being fetched. That never changes, so it is fetched only once.
+ */
 function impactOf(path) {
   if (!state.impacts.has(path)) {
     state.impacts.set(path, null);
@@ -67,14 +76,14 @@ function impactOf(path) {
 
 const load = (part) => (part.kind === "processor" ? part.tasks : part.rate);
 
-/** A part's load, from 0 to 1, against the busiest of its kind among `parts`. */
+/** Returns a function that gives a part's load from 0 to 1, relative to the busiest part of its kind among `parts`. */
 function scale(parts) {
   const most = (kind) => Math.max(1, ...parts.filter((part) => part.kind === kind).map(load));
   const peaks = Object.fromEntries(Object.keys(KINDS).map((kind) => [kind, most(kind)]));
   return (part) => (load(part) / peaks[part.kind]).toFixed(2);
 }
 
-/** The replica judges a rack's health. While it does not answer, nothing is known. */
+/** A rack's health as the replica reports it, or "unknown" while the replica does not answer. */
 const condition = (rack) => (fleet.trouble ? { severity: "unknown", summary: "health unknown" } : rack.condition);
 
 const tasksOf = (parts) => count(sum(parts, (part) => part.tasks), "task");

@@ -1,4 +1,4 @@
-// The list of tasks: where each runs, how safe it is, and what paging costs it.
+// Draws the list of tasks, with where each runs, how many copies its memory has, and how much it stalls.
 
 import { bytes, count, duration, html, key, number, quiet } from "./text.js";
 

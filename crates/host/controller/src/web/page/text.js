@@ -1,4 +1,5 @@
-// Elements and words. Every string becomes a text node, so nothing that a user named is ever read as markup.
+// Helpers that build DOM elements and format text. Every string becomes a text node, so a name that a user chose is
+// never parsed as markup.
 
 function fill(node, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) {
@@ -17,7 +18,10 @@ export const svg = (tag, attributes, ...children) =>
 
 export const quiet = (words) => html("p", { class: "quiet" }, words);
 
-/** Makes `old` look like `fresh`. Whether a list is open is the viewer's choice, and stays. */
+/**
+ * Changes the node `old` to match `fresh`. It keeps the `open` attribute, because the viewer chose whether a list is
+ * open.
+ */
 function update(old, fresh) {
   if (old.isEqualNode(fresh)) return;
   if (old.nodeType === Node.TEXT_NODE) {
@@ -35,7 +39,10 @@ function update(old, fresh) {
   updateChildren(old, fresh);
 }
 
-/** Each child takes over the old one with its id, or else the next one of its kind. */
+/**
+ * Updates the children of `old` to match those of `fresh`. Each new child reuses the old child with its id, or else the
+ * next one with its tag.
+ */
 function updateChildren(old, fresh) {
   const identity = (node) => node.id || node.nodeName;
   const spare = Map.groupBy([...old.childNodes].toReversed(), identity);
@@ -49,7 +56,9 @@ function updateChildren(old, fresh) {
   }
 }
 
-/** Draws an element's children in place, so that a click, the focus, a selection and an open list outlast a redraw. */
+/**
+ * Redraws an element's children in place, so that a click, the focus, a selection and an open list survive the redraw.
+ */
 export function show(id, ...children) {
   const old = document.getElementById(id);
   updateChildren(old, fill(old.cloneNode(false), {}, children));
@@ -77,5 +86,5 @@ export function duration(ms) {
 
 export const byName = (one, other) => one.name.localeCompare(other.name, "en", { numeric: true });
 
-/** Names a cohort or a region among all tenants'. */
+/** A key that identifies a cohort or a region across all tenants. */
 export const key = (tenant, name) => JSON.stringify([tenant, name]);
