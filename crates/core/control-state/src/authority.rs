@@ -88,7 +88,7 @@ impl Rack {
             | Command::ChangeLeaseLength { switch, .. }
             | Command::Balance { switch, .. } => {
                 if view.active_switch().is_none_or(|(active, _)| active.epoch != *switch) {
-                    return Err(Refusal::Fenced(format!("switch epoch {switch} of the switch is over")));
+                    return Err(Refusal::Fenced(format!("switch epoch {switch} is over")));
                 }
                 is_active_switch()
             }

@@ -31,11 +31,15 @@ pub(crate) struct Pins {
 
 impl Pins {
     pub fn pin_blades(&mut self, region: RegionId) {
-        self.blades.extend(self.since.and(Some(region)));
+        if self.since.is_some() {
+            self.blades.insert(region);
+        }
     }
 
     pub fn pin_pipelines(&mut self, region: RegionId) {
-        self.pipelines.extend(self.since.and(Some(region)));
+        if self.since.is_some() {
+            self.pipelines.insert(region);
+        }
     }
 
     pub fn has_blades(&self, region: RegionId) -> bool {
@@ -174,7 +178,9 @@ impl Rack {
         let Some(to) = Ring::of(self, RegionKind::Region.blade_kind()).pick_in_place_of(from, &offered, &wanted) else {
             return invalid("none of those blades has room to spare, on a host apart from the mirror's");
         };
-        groups.into_iter().for_each(|id| self.move_to_blade(id, from, to));
+        for id in groups {
+            self.move_to_blade(id, from, to);
+        }
         Ok(to)
     }
 }

@@ -95,7 +95,9 @@ impl Rack {
         for (id, _, cause) in explanation.causes() {
             notices.entry(self.view().tasks[&id].processor).or_default().push((id, cause));
         }
-        seeds.parts.keys().for_each(|incarnation| drop(notices.remove(&incarnation.part)));
+        for incarnation in seeds.parts.keys() {
+            notices.remove(&incarnation.part);
+        }
         notices
     }
 
@@ -135,8 +137,11 @@ impl Rack {
             let row = &self.view().tasks[&id];
             let reachable = self.view().incarnation(row.processor).is_some();
             let row = reachable.then_some(TaskRow { state: TaskState::Failed(cause), mounts: Vec::new(), ..*row });
-            unconfirmed.extend(reachable.then_some(id));
-            incident.follow_up.unnotified.extend((!reachable).then_some(id));
+            if reachable {
+                unconfirmed.push(id);
+            } else {
+                incident.follow_up.unnotified.insert(id);
+            }
             incident.failed_tasks.push((self.retire(id, row), link));
         }
         for (id, how) in &domain.broken {
@@ -147,7 +152,9 @@ impl Rack {
             incident.broken_links.push(explanation.regions[id]);
             self.break_region(*id, how, explanation.chain.line(&info.title(), explanation.regions[id]));
         }
-        seeds.parts.keys().for_each(|incarnation| self.remove_dead_part(incarnation.part));
+        for incarnation in seeds.parts.keys() {
+            self.remove_dead_part(incarnation.part);
+        }
         incident.chain = explanation.chain;
         self.state.history.declared(incident, unconfirmed);
         self.follow_rebuild(hurt);
@@ -161,7 +168,10 @@ impl Rack {
             }
             Break::Lost(_) => {
                 self.free_groups(id);
-                self.edit_region(id, |row| (row.state, row.extents) = (RegionState::Lost(cause), Vec::new()));
+                self.edit_region(id, |row| {
+                    row.state = RegionState::Lost(cause);
+                    row.extents.clear();
+                });
             }
         }
     }

@@ -113,11 +113,17 @@ impl Rack {
                 Pending::Recheck(_) => {}
             }
         }
-        ends.iter().for_each(|(task, _)| self.condemn_with_mount(*task));
+        for (task, _) in &ends {
+            self.condemn_with_mount(*task);
+        }
         // A task that was condemned in the meantime does not end cleanly. It keeps its edges until it is declared dead.
         ends.retain(|(task, _)| self.view().tasks[task].state == TaskState::Running);
-        ends.iter().for_each(|(task, _)| self.link_output(*task, &edges));
-        ends.into_iter().for_each(|(task, end)| self.exit(task, &end));
+        for (task, _) in &ends {
+            self.link_output(*task, &edges);
+        }
+        for (task, end) in ends {
+            self.exit(task, &end);
+        }
         self.unlink_closed(&edges);
     }
 
@@ -166,7 +172,9 @@ impl Rack {
             }
         }
         let closed: Vec<_> = view.links.keys().filter(|link| !open.contains(&link.source)).copied().collect();
-        closed.into_iter().for_each(|link| self.put_link(link, None));
+        for link in closed {
+            self.put_link(link, None);
+        }
     }
 
     pub(crate) fn links_of(&self, region: RegionId) -> Vec<Link> {
@@ -176,7 +184,9 @@ impl Rack {
 
     /// Removes every link to or from `region`.
     pub(crate) fn unlink(&mut self, region: RegionId) {
-        self.links_of(region).into_iter().for_each(|link| self.put_link(link, None));
+        for link in self.links_of(region) {
+            self.put_link(link, None);
+        }
     }
 
     /// Removes every link of a region that is being emptied or deleted. If regions derived from it have links of their

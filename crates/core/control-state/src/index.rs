@@ -170,11 +170,21 @@ pub(crate) fn holders(row: &GroupRow) -> impl Iterator<Item = PartId> {
 impl Index {
     pub fn of(state: &State) -> Self {
         let mut index = Self { hosts: Hosts::of(state), ..Self::default() };
-        state.regions.iter().for_each(|(id, info)| index.region(Direction::In, *id, info));
-        state.view.tasks.iter().for_each(|(id, row)| index.task(Direction::In, *id, row, state.tasks.get(id)));
-        state.view.mappings.iter().for_each(|(id, row)| index.mapping(Direction::In, state, *id, row));
-        state.view.groups.keys().for_each(|id| index.group(Direction::In, state, *id));
-        state.view.links.keys().for_each(|link| index.link(Direction::In, state, *link));
+        for (id, info) in &state.regions {
+            index.region(Direction::In, *id, info);
+        }
+        for (id, row) in &state.view.tasks {
+            index.task(Direction::In, *id, row, state.tasks.get(id));
+        }
+        for (id, row) in &state.view.mappings {
+            index.mapping(Direction::In, state, *id, row);
+        }
+        for id in state.view.groups.keys() {
+            index.group(Direction::In, state, *id);
+        }
+        for link in state.view.links.keys() {
+            index.link(Direction::In, state, *link);
+        }
         index.reclassed.clear();
         index.colocation_announced = state.separates_copies() && !index.colocated.is_empty();
         index
@@ -268,9 +278,13 @@ impl Rack {
     /// Runs `change`, which alters something outside the rows of `groups` that decides whether they need a rebuild
     /// target, and keeps their entries in the index up to date.
     pub(crate) fn with_needs_reindexed(&mut self, groups: &[GroupId], change: impl FnOnce(&mut Self)) {
-        groups.iter().for_each(|id| self.index.need(Direction::Out, &self.state, *id));
+        for id in groups {
+            self.index.need(Direction::Out, &self.state, *id);
+        }
         change(self);
-        groups.iter().for_each(|id| self.index.need(Direction::In, &self.state, *id));
+        for id in groups {
+            self.index.need(Direction::In, &self.state, *id);
+        }
     }
 
     pub(crate) fn put_part(&mut self, id: PartId, row: Option<PartRow>) {
@@ -296,7 +310,9 @@ impl Rack {
         if let Some(row) = &row {
             self.index.task(Direction::In, id, row, info.as_ref());
         }
-        self.state.tasks.extend(info.map(|info| (id, info)));
+        if let Some(info) = info {
+            self.state.tasks.insert(id, info);
+        }
         // A service may be waiting for the local memory that this frees.
         self.state.services.unsettled |= old.is_some() && self.has_waiting_service();
         self.record(Change::Task(id, row));

@@ -196,13 +196,23 @@ impl Rack {
                 self.resume(group, epoch, members, floor, self.exposed(group, last_mapping, unaffected))?;
             }
             Command::Flushed { volumes, .. } => {
-                volumes.into_iter().for_each(|(volume, version)| self.flushed(volume, version));
+                for (volume, version) in volumes {
+                    self.flushed(volume, version);
+                }
             }
             Command::Unmap { task, mapping } => return self.unmap(task, mapping),
             Command::Survey { survey, .. } => self.complete_pending(survey),
-            Command::Condemn { tasks } => tasks.into_iter().for_each(|(task, cause)| self.condemn(task, cause)),
+            Command::Condemn { tasks } => {
+                for (task, cause) in tasks {
+                    self.condemn(task, cause);
+                }
+            }
             Command::EndTasks { tasks } => return self.end_tasks(&tasks),
-            Command::EndAttempts(ends) => ends.into_iter().for_each(|(id, nth, how)| self.end_attempt(id, nth, how)),
+            Command::EndAttempts(ends) => {
+                for (id, nth, how) in ends {
+                    self.end_attempt(id, nth, how);
+                }
+            }
             Command::RemoveService { tenant, name } => self.remove_service(&tenant, &name)?,
             Command::SetUser { tenant, user } => self.set_user(tenant, user)?,
             Command::Resize { task, cap } => self.resize(task, cap)?,

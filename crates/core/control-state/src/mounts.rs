@@ -29,7 +29,9 @@ impl Rack {
         // with its processor blade. It will start again, and its users must fail so that they can start again too.
         if !mounted && self.state.services.is_attempt(mount) {
             let users = self.view().tasks.iter().filter(|(_, row)| row.mounts.contains(&mount)).map(|(id, _)| *id);
-            users.collect::<Vec<_>>().into_iter().for_each(|user| self.condemn(user, Cause::Mount(mount)));
+            for user in users.collect::<Vec<_>>() {
+                self.condemn(user, Cause::Mount(mount));
+            }
         }
         Ok(())
     }
@@ -47,7 +49,9 @@ impl Rack {
         let Some((&user, _)) = self.state.tasks.iter().rev().find(is_user) else { return Ok(()) };
         self.depend_on_mount(user, mount)?;
         let volume = self.index.maps_of_task.of(mount).map(|id| self.view().mappings[&id].region).next();
-        volume.into_iter().for_each(|volume| self.state.services.note_use(user, volume));
+        if let Some(volume) = volume {
+            self.state.services.note_use(user, volume);
+        }
         Ok(())
     }
 

@@ -278,7 +278,9 @@ impl Rack {
             let region = self.state.regions[&row.region].title();
             return invalid(format!("{name} still holds a copy of {region}; wait until that is rebuilt elsewhere"));
         }
-        groups.into_iter().for_each(|group| self.edit_group(group, |row| row.former.retain(|part| *part != id)));
+        for group in groups {
+            self.edit_group(group, |row| row.former.retain(|part| *part != id));
+        }
         self.log_part(EventKind::Changed, id, "was removed");
         self.put_part(id, None);
         self.state.parts.remove(&id);

@@ -154,7 +154,9 @@ impl<'r> Ring<'r> {
         while blades.len() < copies {
             blades.push(self.pick(&PlacementRequest { beside: &blades, ..request })?);
         }
-        self.blades.iter_mut().filter(|blade| blades.contains(&blade.id)).for_each(|blade| blade.free -= request.pages);
+        for blade in self.blades.iter_mut().filter(|blade| blades.contains(&blade.id)) {
+            blade.free -= request.pages;
+        }
         Some((request.pages, blades))
     }
 
@@ -322,6 +324,8 @@ impl Rack {
         }
         info.pages = row.extents.iter().map(|extent| u64::from(extent.pages)).sum();
         self.put_region(id, Some((row, info)));
-        groups.into_iter().for_each(|(group, row)| self.put_group(group, Some(row)));
+        for (group, row) in groups {
+            self.put_group(group, Some(row));
+        }
     }
 }

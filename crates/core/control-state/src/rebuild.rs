@@ -102,7 +102,9 @@ impl Rack {
 
     pub(crate) fn age_repairs(&mut self) {
         let Repairs { awaited, retry, .. } = &mut self.state.repairs;
-        awaited.values_mut().for_each(|ticks| *ticks -= 1);
+        for ticks in awaited.values_mut() {
+            *ticks -= 1;
+        }
         if awaited.extract_if(.., |_, ticks| *ticks == 0).count() > 0 || *retry {
             self.unpark();
         }
@@ -256,7 +258,9 @@ impl Rack {
             self.put_group(id, Some(row));
         }
         if !lost_writes.is_empty() {
-            lost_writes.into_iter().for_each(|task| self.condemn(task, Cause::LostWrites(region)));
+            for task in lost_writes {
+                self.condemn(task, Cause::LostWrites(region));
+            }
             self.log_region(region, "may have lost writes that had not been flushed");
         }
         Ok(())
@@ -270,7 +274,9 @@ impl Rack {
         }
         self.edit_group(id, |row| {
             row.rebuild_target = row.rebuild_target.filter(|incarnation| !members.contains(incarnation));
-            (row.members, row.former, row.floor) = (members, former, row.floor.map(|old| old.max(floor)));
+            row.members = members;
+            row.former = former;
+            row.floor = row.floor.map(|old| old.max(floor));
         });
     }
 
@@ -283,9 +289,13 @@ impl Rack {
     }
 
     pub(crate) fn move_to_pipeline(&mut self, region: RegionId, groups: &[GroupId], pipeline: PipelineId) {
-        groups.iter().for_each(|id| self.edit_group(*id, |row| row.pipeline = pipeline));
+        for id in groups {
+            self.edit_group(*id, |row| row.pipeline = pipeline);
+        }
         self.edit_region(region, |row| {
-            row.extents.iter_mut().filter(|it| groups.contains(&it.group)).for_each(|it| it.pipeline = pipeline);
+            for it in row.extents.iter_mut().filter(|it| groups.contains(&it.group)) {
+                it.pipeline = pipeline;
+            }
         });
     }
 

@@ -130,7 +130,10 @@ impl Rack {
             }
         }
         let generation = Generation(self.state.after(row.generation.0));
-        self.edit_region(id, |row| (row.state, row.generation) = (RegionState::Sound, generation));
+        self.edit_region(id, |row| {
+            row.state = RegionState::Sound;
+            row.generation = generation;
+        });
         self.log_region(id, "was untainted");
         Ok(())
     }

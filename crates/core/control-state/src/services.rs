@@ -100,7 +100,8 @@ impl Services {
     /// If `task` is the attempt of a service, keeps its new cap for that service's later attempts.
     pub fn keep_cap(&mut self, task: TaskId, cap: Cap) {
         if let Some(service) = self.all.values_mut().find(|service| service.task == Some(task)) {
-            (service.resized, service.local_bytes) = (Some(cap), cap.first_bytes());
+            service.resized = Some(cap);
+            service.local_bytes = cap.first_bytes();
         }
     }
 
@@ -268,7 +269,9 @@ impl Rack {
         service.volumes.retain(|volume| self.state.regions.contains_key(volume));
         for volume in service.volumes.clone() {
             // A refusal for too many mounts is ignored here. The program gets it when it first uses this mount.
-            self.mount_of(volume).into_iter().for_each(|(mount, _)| drop(self.depend_on_mount(task, mount)));
+            if let Some((mount, _)) = self.mount_of(volume) {
+                drop(self.depend_on_mount(task, mount));
+            }
         }
     }
 
@@ -325,7 +328,9 @@ impl Rack {
 
     pub(crate) fn set_user(&mut self, tenant: String, user: Option<String>) -> CommandResult {
         check_name("tenant", &tenant)?;
-        user.iter().try_for_each(|user| check_name("user", user.trim_start_matches('_')))?;
+        if let Some(user) = &user {
+            check_name("user", user.trim_start_matches('_'))?;
+        }
         let Services { users, unsettled, .. } = &mut self.state.services;
         match user {
             Some(_) if users.len() >= USERS_MAX && !users.contains_key(&tenant) => {
@@ -351,7 +356,9 @@ impl Rack {
         let all = self.state.services.all.iter();
         let waiting = all.filter(|(id, service)| !self.view().services.contains_key(id) && !service.is_given_up());
         for id in waiting.map(|(id, _)| *id).collect::<Vec<_>>() {
-            self.pick_processor(&self.state.services.all[&id]).into_iter().for_each(|part| self.assign(id, part));
+            if let Some(part) = self.pick_processor(&self.state.services.all[&id]) {
+                self.assign(id, part);
+            }
         }
         self.state.services.unsettled = false;
     }

@@ -50,7 +50,9 @@ impl Rack {
         self.state.last_task_group = self.state.last_task_group.max(task_group.unwrap_or_default());
         let row = TaskRow { processor: processor.part, task_group, state: TaskState::Running, mounts: Vec::new() };
         self.put_task(task, Some(row), Some(info));
-        attempt.into_iter().for_each(|service| self.adopt_task(service, task));
+        if let Some(service) = attempt {
+            self.adopt_task(service, task);
+        }
         let private = private.map(|(region, plan)| self.add_private(task, region, plan));
         if let Some(private) = private.as_ref().filter(|_| !memory_on.is_empty()) {
             self.state.pins.pin_blades(private.region);
@@ -304,8 +306,12 @@ impl Rack {
         self.state.pending_ends.remove(&id);
         let info = self.put_task(id, row, None).expect("only a task that has not failed is retired");
         let private = info.private.map(|mapping| self.view().mappings[&mapping].region);
-        self.index.maps_of_task.list(id).into_iter().for_each(|mapping| self.end_mapping(mapping));
-        private.into_iter().for_each(|region| self.free_region(region));
+        for mapping in self.index.maps_of_task.list(id) {
+            self.end_mapping(mapping);
+        }
+        if let Some(region) = private {
+            self.free_region(region);
+        }
         crate::report::history::Ended { id, info, processor, blades }
     }
 }

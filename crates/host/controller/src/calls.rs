@@ -2,16 +2,19 @@
 //!
 //! Calls use the same port as the messages of [`fatewire_wire::controller`], and are recognized by their first byte.
 
-use crate::raft::peers::PeerCall;
+use crate::log_types::{EncodedState, LogId, Types, Vote};
 use fatewire_control_state::query::Query;
 use fatewire_wire::Time;
 use fatewire_wire::command::Command;
 use fatewire_wire::controller::RequestId;
 use fatewire_wire::domain::Seeds;
 use fatewire_wire::{Identity, Malformed, RackId, Version};
+use openraft::alias::SnapshotMetaOf;
+use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::fmt;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 /// The first byte of a call and of its answer.
@@ -45,6 +48,24 @@ pub enum Call {
     Abandon(String),
     /// Asks for the [`Clocks`] of the replica's host.
     Clocks,
+}
+
+/// A call from one replica to another about one rack's Raft group.
+#[derive(Serialize, Deserialize)]
+pub enum PeerCall {
+    Append(AppendEntriesRequest<Types>),
+    Vote(VoteRequest<Types>),
+    PreVote(VoteRequest<Types>),
+    Install(Vote, SnapshotMetaOf<Types>, Arc<EncodedState>),
+    HandOver(TransferLeaderRequest<Types>),
+    /// Asks for the replica's vote and the end of its log, for recovery.
+    LogStatus,
+    /// Asks for a copy of the replica's log, with only the first piece of its entries.
+    Image,
+    /// Asks for the piece of entries that follows this one. It fails if the replica's log lacks this entry.
+    EntriesAfter(LogId),
+    /// Asks the leader to confirm that it still has a majority, and to give the length of its log.
+    Confirm,
 }
 
 /// A host's two clocks, read together.
@@ -113,8 +134,13 @@ impl fmt::Display for RackReport {
             _ => "joining",
         };
         write!(f, "rack {rack}  {role:8}  term {term}  applied {applied}  compacted {compacted}")?;
-        self.without_vote.iter().try_for_each(|name| write!(f, "  ({name} has no vote)"))?;
-        self.trouble.iter().try_for_each(|trouble| write!(f, "  ({trouble})"))
+        if let Some(name) = &self.without_vote {
+            write!(f, "  ({name} has no vote)")?;
+        }
+        if let Some(trouble) = &self.trouble {
+            write!(f, "  ({trouble})")?;
+        }
+        Ok(())
     }
 }
 

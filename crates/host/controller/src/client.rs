@@ -247,9 +247,10 @@ impl Client {
             let (Event::Frame(link, _) | Event::Closed { link, .. }) = event else { return };
             let Some(index) = replicas.iter().position(|(_, open)| *open == Some(link)) else { return };
             if let Event::Frame(_, frame) = event {
-                return calls::split(frame)
-                    .into_iter()
-                    .for_each(|(serial, body)| hear(index, LinkEvent::Answer(serial, body)));
+                if let Ok((serial, body)) = calls::split(frame) {
+                    hear(index, LinkEvent::Answer(serial, body));
+                }
+                return;
             }
             let (Endpoint { name, .. }, open) = &mut replicas[index];
             *open = None;

@@ -8,7 +8,7 @@
 mod feed;
 
 use crate::calls::CALL_TAG;
-use crate::raft::ReplicaId;
+use crate::log_types::ReplicaId;
 use fatewire_control_state::EarlyVerdict;
 use fatewire_wire::command::{Command, Refusal};
 use fatewire_wire::controller::{FromController, RequestId, ToController};
@@ -141,7 +141,9 @@ impl<B: Backend> Front<B> {
     fn receive(&mut self, now: Time, link: LinkId, frame: &[u8], io: &mut impl Io<Mail>) -> Result<(), Malformed> {
         let Some(client) = self.clients.get_mut(&link) else {
             let (id, peer) = self.peer_on(link).ok_or(Malformed)?;
-            (peer.alive, peer.delay, peer.due) = (true, Duration::ZERO, Time::NEVER);
+            peer.alive = true;
+            peer.delay = Duration::ZERO;
+            peer.due = Time::NEVER;
             self.backend.answered(id, frame);
             return Ok(());
         };
@@ -215,7 +217,8 @@ impl<B: Backend> Front<B> {
     fn forget(&mut self, now: Time, link: LinkId, refused: bool) {
         if let Some((id, peer)) = self.peer_on(link) {
             let crashed = peer.alive && refused;
-            (peer.link, peer.due) = (None, now + peer.delay);
+            peer.link = None;
+            peer.due = now + peer.delay;
             peer.delay = (peer.delay * 2).clamp(REDIAL_DELAY_MIN, REDIAL_DELAY_MAX);
             peer.alive &= !refused;
             self.backend.lost(id, crashed);
@@ -244,7 +247,9 @@ impl<B: Backend> Front<B> {
     }
 
     fn extend_other_deferrals(&mut self, rack: RackId, until: Time) {
-        self.feeds.iter_mut().filter(|(other, _)| **other != rack).for_each(|(_, feed)| feed.extend_deferral(until));
+        for (_, feed) in self.feeds.iter_mut().filter(|(other, _)| **other != rack) {
+            feed.extend_deferral(until);
+        }
     }
 
     fn take(&mut self, now: Time, mail: Mail, io: &mut impl Io<Mail>) {
@@ -283,12 +288,9 @@ impl<B: Backend> Machine for Front<B> {
             Event::Accepted(link, identity) => {
                 let is_back =
                     |peer: &&mut Peer| matches!(&identity, Identity::Part(name) if *name == peer.endpoint.name);
-                self.peers
-                    .values_mut()
-                    .filter(|peer| peer.link.is_none())
-                    .find(is_back)
-                    .into_iter()
-                    .for_each(|peer| peer.due = now);
+                if let Some(peer) = self.peers.values_mut().filter(|peer| peer.link.is_none()).find(is_back) {
+                    peer.due = now;
+                }
                 self.clients.insert(link, Caller { identity, rack: None, owed: 0, heard_at: now });
             }
             Event::Frame(link, frame) => {

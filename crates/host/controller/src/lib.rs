@@ -8,6 +8,7 @@ mod admission;
 mod calls;
 mod client;
 pub mod front;
+mod log_types;
 mod raft;
 mod replica;
 mod roster;
@@ -17,7 +18,7 @@ mod web;
 
 pub use calls::{Clocks, RackReport, Report};
 pub use client::{Client, Reading, Unreached};
-pub use raft::ReplicaId;
+pub use log_types::ReplicaId;
 pub use raft::disk::DiskError;
 pub use roster::Reports;
 pub use usage::add_usage;

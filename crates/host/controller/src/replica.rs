@@ -3,7 +3,7 @@
 use crate::admission::{self, AdmissionQueue, Permit};
 use crate::calls::{self, Call, Clocks, Report};
 use crate::front::{Backend, Mail, Outbox, Submission};
-use crate::raft::ReplicaId;
+use crate::log_types::ReplicaId;
 use crate::raft::disk::{Disk, DiskError};
 use crate::raft::group::{Group, HEARTBEAT, Waiter};
 use crate::raft::peers::Peers;
@@ -289,7 +289,9 @@ impl Replica {
     fn abandon(&self, name: &str) -> Result<(), String> {
         let replica = self.peers.named(name).ok_or_else(|| format!("{name:?} is not a controller replica"))?;
         tracing::warn!(replica = name, "the operator has given up on a replica's log");
-        self.groups().values().for_each(|group| group.abandon(replica));
+        for group in self.groups().values() {
+            group.abandon(replica);
+        }
         Ok(())
     }
 

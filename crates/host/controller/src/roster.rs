@@ -23,7 +23,9 @@ pub fn complete(
 ) -> Status {
     let unknown = || Status { racks: vec![RackStatus { rack, ..RackStatus::default() }], ..Status::default() };
     let mut status = said.map_or_else(unknown, |status| with_unjoined(config, rack, status));
-    stale.inspect(|why| status.mark_stale(why));
+    if let Some(why) = stale {
+        status.mark_stale(&why);
+    }
     let leaders = reports.iter().filter_map(|(name, report)| {
         let report = report.as_ref().ok()?;
         Some((name, report, report.racks.iter().find(|it| it.rack == rack && it.leads)?))
@@ -51,8 +53,8 @@ pub fn complete(
                 }
             }
             Some(Err(Unreached::Down(_))) => {
-                (row.pid, row.cause) =
-                    (0, Some(format!("it is not running; `fatewire start {}` starts it", part.name)));
+                row.pid = 0;
+                row.cause = Some(format!("it is not running; `fatewire start {}` starts it", part.name));
                 (PartHealth::Dead, None)
             }
             Some(Err(Unreached::Said(why))) => {

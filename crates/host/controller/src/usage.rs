@@ -46,9 +46,13 @@ pub fn add_usage(credentials: &Credentials, status: &mut Status, time_limit: Dur
         // For a held task, keep the switch's explanation. The switch knows whose death the task is held for, and the
         // task does not.
         task.waiting = waiting.filter(|_| !task.held).or(task.waiting.take());
-        (task.local_bytes, task.pinned_bytes) = (paging.local.total_bytes(), paging.local.pinned_bytes());
-        (task.local, task.remote_bytes, task.local_limit_bytes) = (paging.local, paging.remote_bytes, paging.cap_bytes);
-        (task.faults, task.remote_faults) = (paging.faults, paging.remote_faults);
+        task.local_bytes = paging.local.total_bytes();
+        task.pinned_bytes = paging.local.pinned_bytes();
+        task.local = paging.local;
+        task.remote_bytes = paging.remote_bytes;
+        task.local_limit_bytes = paging.cap_bytes;
+        task.faults = paging.faults;
+        task.remote_faults = paging.remote_faults;
         task.stall_seconds = Duration::from_nanos(paging.stall_nanos).as_secs_f64();
         task.stall_share = paging.stall_share.fraction();
         task.stall_budget = Some(paging.stall_budget.fraction()).filter(|budget| *budget > 0.0);

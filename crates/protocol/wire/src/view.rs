@@ -378,8 +378,11 @@ impl View {
 
     /// Applies one update.
     pub fn apply(&mut self, update: &Update) {
-        update.changes.iter().for_each(|change| self.change(change));
-        (self.version, self.last_id) = (update.version, update.last_id);
+        for change in &update.changes {
+            self.change(change);
+        }
+        self.version = update.version;
+        self.last_id = update.last_id;
     }
 
     /// The update that turns this view into `newer`.

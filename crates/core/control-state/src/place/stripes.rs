@@ -111,11 +111,15 @@ impl Rack {
         let is_large = plan.iter().map(|it| u64::from(it.pages)).sum::<u64>() > STRIPE_PAGES_MIN.into();
         let apart = lanes > 1 && is_large && self.may_lie_apart(id);
         let mut held = BTreeMap::<PipelineId, u64>::new();
-        self.rows_of(id).for_each(|row| *held.entry(row.pipeline).or_default() += u64::from(row.pages));
+        for row in self.rows_of(id) {
+            *held.entry(row.pipeline).or_default() += u64::from(row.pages);
+        }
         if apart {
             // Ignore what the pipelines hold already, so that each growth is spread over all of them and thus over
             // different blades.
-            held.values_mut().for_each(|pages| *pages = 0);
+            for pages in held.values_mut() {
+                *pages = 0;
+            }
         }
         let mut stripes = Vec::new();
         for Planned { pages, pipeline, blades } in plan {

@@ -127,7 +127,8 @@ impl History {
         {
             self.failed_tasks -= oldest.failed_tasks.len();
         }
-        (incident.unix_ns, incident.unconfirmed) = (self.unix_ns, unconfirmed.len());
+        incident.unix_ns = self.unix_ns;
+        incident.unconfirmed = unconfirmed.len();
         self.awaited.extend(unconfirmed.into_iter().map(|task| (task, self.last_seq)));
         self.incidents.insert(self.last_seq, incident);
     }
@@ -209,7 +210,8 @@ impl Rack {
     pub(crate) fn log_about_region(&mut self, kind: EventKind, region: RegionId, predicate: &str) {
         let info = &self.state.regions[&region];
         let note = self.state.history.note(kind, format!("{} {predicate}", info.title()));
-        (note.tenant, note.region) = (Some(info.tenant.clone()), Some(info.name.clone()));
+        note.tenant = Some(info.tenant.clone());
+        note.region = Some(info.name.clone());
     }
 
     pub(crate) fn log_service(&mut self, tenant: &str, name: &str, predicate: &str) {

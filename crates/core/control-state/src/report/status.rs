@@ -288,7 +288,8 @@ impl RegionStatus {
     /// Sets the region's state and cause, if `state` is worse than the present one.
     pub(crate) fn degrade_to(&mut self, state: RegionHealth, cause: impl FnOnce() -> String) {
         if state > self.state {
-            (self.state, self.cause) = (state, Some(cause()));
+            self.state = state;
+            self.cause = Some(cause());
         }
     }
 }
@@ -311,7 +312,9 @@ impl Status {
     /// Notes that no controller majority confirmed these figures.
     pub fn mark_stale(&mut self, why: &str) {
         self.stale = true;
-        self.racks.iter_mut().for_each(|rack| rack.stale = Some(why.to_owned()));
+        for rack in &mut self.racks {
+            rack.stale = Some(why.to_owned());
+        }
     }
 
     /// Adds the active switch's `health` report to the status of a single rack. `None` means that the switch did not
@@ -322,7 +325,9 @@ impl Status {
         let health = health.unwrap_or(&silent);
         let copied = crate::state::bytes(health.pipelines.iter().map(|counters| counters.copied).sum());
         for rack in &mut self.racks {
-            (rack.serving, rack.copied_bytes, rack.trouble) = (health.serving, copied, health.trouble.clone());
+            rack.serving = health.serving;
+            rack.copied_bytes = copied;
+            rack.trouble = health.trouble.clone();
             rack.stalled_groups = health.stalled.len() as u64;
         }
 
@@ -337,7 +342,8 @@ impl Status {
                 continue;
             };
             if part.state == PartHealth::Live {
-                (part.state, part.cause) = (PartHealth::Suspect, Some(cause.to_owned()));
+                part.state = PartHealth::Suspect;
+                part.cause = Some(cause.to_owned());
             }
         }
 

@@ -41,11 +41,15 @@ fn taint_is_followed_back_to_the_dead_blade() {
 #[test]
 fn a_long_chain_is_one_short_line_that_still_names_the_first_death() {
     let mut rig = Rig::new();
-    (0..=1000).for_each(|n| rig.create(region(&format!("r{n}"), "tainted", &[])));
+    for n in 0..=1000 {
+        rig.create(region(&format!("r{n}"), "tainted", &[]));
+    }
     let mut tasks = Vec::new();
     for n in 0..1000 {
         let added = rig.add(task(&format!("t{n}"), "mirrored", &[&format!("r{n}"), &format!("r{}", n + 1)]));
-        added.maps.iter().for_each(|map| rig.touch(map, Edge::WROTE));
+        for map in &added.maps {
+            rig.touch(map, Edge::WROTE);
+        }
         tasks.push(added.task);
     }
     rig.crash(tasks[0]);

@@ -36,7 +36,9 @@ fn copier(rig: &mut Rig, source: &str, output: &str) -> TaskId {
 }
 
 fn with_regions(mut rig: Rig) -> Rig {
-    ["a", "b", "c"].into_iter().for_each(|name| rig.create(region(name, "tainted", &[])));
+    for name in ["a", "b", "c"] {
+        rig.create(region(name, "tainted", &[]));
+    }
     rig
 }
 
@@ -84,7 +86,9 @@ fn room_for_links_is_reserved_at_attach_and_given_back() {
     rig.ok(surveying(&rig));
     rig.ok(Command::Map { task: narrow, name: "c".into() });
     assert_eq!(link_rows(&rig), 7);
-    [narrow, first.task].into_iter().for_each(|task| _ = rig.ok(ending(task)));
+    for task in [narrow, first.task] {
+        rig.ok(ending(task));
+    }
     rig.ok(surveying(&rig));
     assert_eq!((link_rows(&rig), rig.rack.view().tasks.len()), (0, 0));
 }

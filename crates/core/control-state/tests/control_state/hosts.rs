@@ -217,7 +217,9 @@ fn a_move_that_loses_any_one_blade_still_ends_apart() {
 #[test]
 fn a_missing_copy_is_rebuilt_before_copies_are_separated() {
     let mut rig = Rig::shaped(Shape { memory: 5, blades_per_host: 4, pipelines: 1, ..Shape::default() });
-    (0..8).for_each(|n| rig.create(region(&format!("whole{n}"), "mirrored", &["m0", "m1"])));
+    for n in 0..8 {
+        rig.create(region(&format!("whole{n}"), "mirrored", &["m0", "m1"]));
+    }
     rig.create(region("short", "mirrored", &["m2", "m3"]));
     rig.kill(&["m2"]);
     let (group, row) = rig.rebuilding().remove(0);

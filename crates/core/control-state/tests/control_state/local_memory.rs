@@ -9,7 +9,9 @@ use fatewire_wire::*;
 fn rig(overcommits: bool) -> Rig {
     let mut rig = Rig::new();
     let processors = rig.status().parts.into_iter().filter(|part| part.kind == view::PartKind::Processor);
-    processors.for_each(|part| drop(rig.ok(Command::Drain(part.name))));
+    for part in processors {
+        rig.ok(Command::Drain(part.name));
+    }
     for name in ["p8", "p9"] {
         rig.ok(Command::Join(Join { capacity: 100 * MIB, overcommits, ..rig.joining(name) }));
     }

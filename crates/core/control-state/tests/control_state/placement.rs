@@ -42,7 +42,9 @@ fn a_private_region_grows_on_the_same_blades_through_other_pipelines() {
     let Reply::Attached(attachment) = &grown[2] else { panic!() };
     assert_eq!(attachment.extents.iter().map(|extent| extent.pipeline).collect::<BTreeSet<_>>().len(), 4);
     assert_eq!((attachment.bytes, rig.status().tasks[0].blades.len()), (400 * 4096, 2));
-    (0..32).for_each(|n| drop(rig.add(private(&format!("t{n}"), 100))));
+    for n in 0..32 {
+        rig.add(private(&format!("t{n}"), 100));
+    }
     assert_eq!(links(&rig).len(), 64);
 }
 
@@ -96,19 +98,25 @@ fn stripes_stay_apart_through_a_rebuild() {
 #[test]
 fn a_death_gives_each_of_its_pipelines_one_new_link() {
     let mut rig = Rig::shaped(full_size());
-    (0..320).for_each(|n| drop(rig.add(private(&format!("t{n}"), 1 << 16))));
+    for n in 0..320 {
+        rig.add(private(&format!("t{n}"), 1 << 16));
+    }
     rig.kill(&["m0"]);
     let targets: BTreeSet<_> = rig.rebuilding().into_iter().map(|(_, row)| row.rebuild_target).collect();
     assert_eq!(targets.len(), 4, "four pipelines rebuild to four blades at once");
     rig.finish_rebuilds();
-    (320..640).for_each(|n| drop(rig.add(private(&format!("t{n}"), 1 << 16))));
+    for n in 320..640 {
+        rig.add(private(&format!("t{n}"), 1 << 16));
+    }
     assert_eq!(links(&rig).len(), 64);
 }
 
 #[test]
 fn copies_are_on_different_hosts_before_and_after_a_rebuild() {
     let mut rig = Rig::shaped(Shape { memory: 7, blades_per_host: 4, pipelines: 8, ..Shape::default() });
-    (0..16).for_each(|n| rig.create(NewRegion::new(&format!("r{n}"), GIB)));
+    for n in 0..16 {
+        rig.create(NewRegion::new(&format!("r{n}"), GIB));
+    }
     for victim in ["m0", "m4"] {
         rig.kill(&[victim]);
         rig.finish_rebuilds();
@@ -143,7 +151,9 @@ fn a_full_rack_holds_six_terabytes_and_can_rebuild_any_blade() {
 fn new_blades_fill_first() {
     let mut rig = Rig::shaped(Shape { memory: 2, blade_bytes: GIB, ..Shape::default() });
     rig.create(NewRegion::new("old", GIB / 2));
-    ["m2", "m3"].into_iter().for_each(|name| drop(rig.join(name).unwrap()));
+    for name in ["m2", "m3"] {
+        rig.join(name).unwrap();
+    }
     for n in 0..8 {
         rig.create(NewRegion::new(&format!("r{n}"), MIB));
         assert_eq!(rig.shown(&format!("r{n}")).blades, ["m2", "m3"]);

@@ -29,8 +29,12 @@ fn rebuilds_are_bounded_and_the_neediest_go_first() {
     let mut rig = Rig::shaped(Shape { memory: 5, pipelines: 1, ..Shape::default() });
     let spec = fatewire_spec::parse("[class.triple]\nreplicas = 3").unwrap();
     rig.ok(Command::ApplySpec { spec, dry_run: false });
-    (0..10).for_each(|n| rig.create(region(&format!("triple{n}"), "triple", &["m0", "m1", "m2"])));
-    (0..10).for_each(|n| rig.create(region(&format!("pair{n}"), "mirrored", &["m0", "m1"])));
+    for n in 0..10 {
+        rig.create(region(&format!("triple{n}"), "triple", &["m0", "m1", "m2"]));
+    }
+    for n in 0..10 {
+        rig.create(region(&format!("pair{n}"), "mirrored", &["m0", "m1"]));
+    }
     rig.kill(&["m0"]);
     let first = rig.rebuilding();
     assert_eq!(first.len() as u64, REBUILDS_PER_PIPELINE_MAX);
@@ -117,7 +121,9 @@ fn a_volume_with_no_copy_in_reach_waits_and_loses_nothing() {
     let user = rig.add(task("user", "mirrored", &["v"])).task;
     rig.kill(&["d0", "d1"]);
     rig.pass_time();
-    ["d0", "d1"].into_iter().for_each(|name| drop(rig.join(name).unwrap()));
+    for name in ["d0", "d1"] {
+        rig.join(name).unwrap();
+    }
     assert_eq!((rig.shown("v").state, rig.rebuilding().len()), (RegionHealth::Unavailable, 0));
     rig.refused(settling(&rig, group, &["d2"], Vec::new()), "blades that hold it");
     rig.ok(settling(&rig, group, &["d0", "d1"], vec![user, TaskId(999)]));

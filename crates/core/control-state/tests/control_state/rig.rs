@@ -19,7 +19,7 @@ pub struct Shape {
     pub processors: usize,
     pub memory: usize,
     pub storage: usize,
-    /// The number of hosts. Consecutive blades share a host, so the first few are on one and the next few on another.
+    /// The number of consecutive blades that share one host.
     pub blades_per_host: usize,
     pub blade_bytes: u64,
     pub pipelines: u16,
@@ -89,7 +89,9 @@ impl Rig {
         let rack = make(Settings { rack: RackId(0), pipelines: shape.pipelines, tables: shape.tables });
         let mut rig = Self { shape, serial: 0, ..Self::around(rack) };
         for (letter, count) in [("s", 2), ("p", shape.processors), ("m", shape.memory), ("d", shape.storage)] {
-            (0..count).for_each(|number| drop(rig.join(&format!("{letter}{number}")).unwrap()));
+            for number in 0..count {
+                rig.join(&format!("{letter}{number}")).unwrap();
+            }
         }
         rig.ok(Command::Promote { switch: rig.incarnation("s0"), replacing: SwitchEpoch(0), urgent: false });
         rig
@@ -217,7 +219,9 @@ impl Rig {
                 .is_some_and(|row| view.regions[&row.region].generation == touch.generation)
         };
         let mut edges = std::collections::BTreeMap::new();
-        self.touches.iter().filter(current).for_each(|touch| *edges.entry(touch.mapping).or_insert(0) |= touch.edge.0);
+        for touch in self.touches.iter().filter(current) {
+            *edges.entry(touch.mapping).or_insert(0) |= touch.edge.0;
+        }
         let held = Domain::of(view, &seeds, |id, _| Edge(edges.get(&id).copied().unwrap_or(0)));
         let proposal = Proposal { seeds, held, touches: self.touches.clone(), silent_for: Default::default() };
         Command::Declare { switch: self.switch_epoch(), proposal }

@@ -104,7 +104,9 @@ impl Client {
             let start = now();
             self.listen(start + WAIT_STEP, |index, arrival| {
                 let source = sources.iter_mut().find(|source| source.index == index && source.answer.is_none());
-                source.into_iter().for_each(|source| source.hear(&arrival, serial, waited));
+                if let Some(source) = source {
+                    source.hear(&arrival, serial, waited);
+                }
             });
             waited += now().since(start).min(WAIT_STEP);
 
@@ -169,9 +171,13 @@ impl Source {
             LinkEvent::Answer(to, body) if *to == serial => {
                 self.answer = Some(calls::answer(body).map_err(Unreached::Said))
             }
-            LinkEvent::Answer(..) => (self.heard_at, self.probe_at) = (waited, Some(now() + WAIT_STEP)),
+            LinkEvent::Answer(..) => {
+                self.heard_at = waited;
+                self.probe_at = Some(now() + WAIT_STEP);
+            }
             LinkEvent::LinkEnded => {
-                (self.ask_at, self.probe_at) = (Some(now() + RETRY_DELAY), Some(now() + RETRY_DELAY))
+                self.ask_at = Some(now() + RETRY_DELAY);
+                self.probe_at = Some(now() + RETRY_DELAY);
             }
             LinkEvent::Unreached(why) => self.answer = Some(Err(why.clone())),
         }

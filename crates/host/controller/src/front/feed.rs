@@ -122,13 +122,17 @@ impl Feed {
     /// Passes a message from the switch on `from` to the other one.
     pub fn relay(&self, from: LinkId, message: &FromController, io: &mut impl Io<Mail>) {
         if self.switches.contains(&from) {
-            self.switches.iter().filter(|link| **link != from).for_each(|link| io.say(*link, message));
+            for link in self.switches.iter().filter(|link| **link != from) {
+                io.say(*link, message);
+            }
         }
     }
 
     fn tell_switches(&self, message: &FromController, io: &mut impl Io<Mail>) {
         let frame = encode(message);
-        self.switches.iter().for_each(|link| io.send(*link, &frame, &[]));
+        for link in &self.switches {
+            io.send(*link, &frame, &[]);
+        }
     }
 
     /// Sends the deferred updates to the blades, and ends the deferral.

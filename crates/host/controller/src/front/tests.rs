@@ -1,3 +1,5 @@
+//! Tests the front with fake links and a fake backend: leases, deferred updates, and the detection of crashed peers.
+
 use super::*;
 use fatewire_wire::command::Reply;
 use fatewire_wire::controller::Interest;
@@ -45,8 +47,12 @@ impl Io<Mail> for Links {
         LinkId(self.dialled)
     }
     fn send(&mut self, link: LinkId, head: &[u8], _: &[u8]) {
-        self.said.extend((link == SWITCH).then(|| decode::<FromController>(head).unwrap()));
-        self.blade_heard.extend((link == BLADE).then(|| decode::<FromController>(head).unwrap()));
+        if link == SWITCH {
+            self.said.push(decode(head).unwrap());
+        }
+        if link == BLADE {
+            self.blade_heard.push(decode(head).unwrap());
+        }
     }
     fn close(&mut self, link: LinkId) {
         self.closed.push(link);

@@ -159,7 +159,9 @@ impl Reader {
         let work = tokio::task::spawn_blocking(move || {
             let mut state = reader.state.lock();
             let backlog = std::mem::take(&mut *reader.backlog.lock());
-            backlog.iter().for_each(|entry| drop(state.apply(entry, drop)));
+            for entry in &backlog {
+                drop(state.apply(entry, drop));
+            }
             act(&mut state)
         });
         work.await.expect("a panic ends the process")

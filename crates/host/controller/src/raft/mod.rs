@@ -12,68 +12,10 @@ mod recovery;
 mod tests;
 mod voters;
 
-use fatewire_wire::Identity;
-use fatewire_wire::command::{Command, Outcome};
-use fatewire_wire::controller::RequestId;
+use crate::log_types::{EncodedState, Entry, LogId, Record, ReplicaId, Types, Vote};
 use openraft::alias;
-use serde::{Deserialize, Serialize};
-use std::fmt;
 use std::sync::Arc;
 
-openraft::declare_raft_types!(
-    /// The types of one rack's Raft group.
-    pub Types: D = Arc<Record>, R = Option<Outcome>, Node = openraft::EmptyNode
-);
-
-/// A replica's index among the cluster's controller replicas, counted from zero.
-pub type ReplicaId = u64;
-
-type Entry = alias::EntryOf<Types>;
-type LogId = alias::LogIdOf<Types>;
-type Vote = alias::VoteOf<Types>;
 type Membership = alias::StoredMembershipOf<Types>;
 type Snapshot = alias::SnapshotOf<Types, Arc<EncodedState>>;
 type Raft = openraft::Raft<Types, machine::StateMachine>;
-
-/// A rack's whole state, encoded.
-type EncodedState = serde_bytes::ByteBuf;
-
-/// The payload of a log entry, other than Raft's own blank and membership entries.
-#[derive(Debug, Serialize, Deserialize)]
-#[allow(clippy::large_enum_variant, reason = "a record is shared, not moved")]
-pub enum Record {
-    /// A command, with what the leader knew when it proposed it.
-    Command {
-        /// The authenticated sender.
-        sender: Identity,
-        /// The id by which a repeated command is recognized.
-        id: RequestId,
-        /// The command itself.
-        command: Command,
-        /// The leader's wall clock. It dates events, and no row depends on it.
-        unix_ns: u64,
-    },
-    /// Entries before this one may have been lost, so every counter jumps past any value that they could have handed
-    /// out.
-    Leap,
-    /// Only old logs hold this. See [`fatewire_control_state::Rack::replay_origin`].
-    Origin,
-    /// Later commands follow these rules. See [`fatewire_control_state::Rack::raise_rules`].
-    Rules {
-        /// The number of the rules.
-        rules: u64,
-        /// A random number from the leader, which picks the origin of the log's ids if it has none yet.
-        random: u64,
-    },
-}
-
-impl fmt::Display for Record {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Command { id, .. } => write!(f, "command {:x}.{}", id.client, id.serial),
-            Self::Leap => f.write_str("leap"),
-            Self::Origin => f.write_str("origin"),
-            Self::Rules { rules, .. } => write!(f, "rules {rules}"),
-        }
-    }
-}

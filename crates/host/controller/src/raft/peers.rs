@@ -4,11 +4,10 @@ use super::group::ELECTION_MIN;
 use super::log::Log;
 use super::reach::Reachability;
 use super::{EncodedState, LogId, ReplicaId, Snapshot, Types, Vote, voters};
-use crate::calls::{self, Call};
+use crate::calls::{self, Call, PeerCall};
 use crate::front::{Mail, Outbox};
 use fatewire_wire::controller::ToController;
 use fatewire_wire::{RackId, Timing, encode};
-use openraft::alias::SnapshotMetaOf;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
@@ -30,24 +29,6 @@ pub const CALL_DEADLINE: Duration = Duration::from_secs(10);
 
 /// A probe's wait is split into this many sleeps, so that a pause of this process uses up at most one of them.
 const PROBE_STEPS: u32 = 4;
-
-/// A call from one replica to another about one rack's Raft group.
-#[derive(Serialize, Deserialize)]
-pub enum PeerCall {
-    Append(AppendEntriesRequest<Types>),
-    Vote(VoteRequest<Types>),
-    PreVote(VoteRequest<Types>),
-    Install(Vote, SnapshotMetaOf<Types>, Arc<EncodedState>),
-    HandOver(TransferLeaderRequest<Types>),
-    /// Asks for the replica's vote and the end of its log, for recovery.
-    LogStatus,
-    /// Asks for a copy of the replica's log, with only the first piece of its entries.
-    Image,
-    /// Asks for the piece of entries that follows this one. It fails if the replica's log lacks this entry.
-    EntriesAfter(LogId),
-    /// Asks the leader to confirm that it still has a majority, and to give the length of its log.
-    Confirm,
-}
 
 /// Why a follower rejected entries. It mirrors `AppendError`, which cannot be serialized.
 #[derive(Serialize, Deserialize)]
@@ -245,7 +226,9 @@ impl Peers {
     pub fn lost(&self, peer: ReplicaId, crashed: bool) {
         let mut waiting = self.waiting.lock();
         waiting.down.insert(peer);
-        waiting.crashed.extend(crashed.then_some(peer));
+        if crashed {
+            waiting.crashed.insert(peer);
+        }
         waiting.calls.retain(|(to, _), _| *to != peer);
     }
 }

@@ -8,8 +8,9 @@
 mod search;
 
 use super::log::{Image, Log};
-use super::peers::{PeerCall, Peers};
+use super::peers::Peers;
 use super::{Entry, LogId, Record, ReplicaId, Vote};
+use crate::calls::PeerCall;
 use fatewire_wire::RackId;
 use fatewire_wire::time::outlast;
 use futures_util::future::join_all;

@@ -72,7 +72,9 @@ async fn scrape(replica: &Replica) -> String {
         samples.replica(&group.report());
         if let Some((status, rules, health)) = look {
             samples.rows(&status, &rules);
-            health.inspect(|health| samples.switch(&status, health));
+            if let Some(health) = health {
+                samples.switch(&status, &health);
+            }
         }
     }
     let mut text = String::new();
@@ -160,7 +162,7 @@ impl Samples {
     }
 
     fn switch(&mut self, status: &Status, health: &Health) {
-        self.gauge("tasks_held", "Tasks that wait for an early verdict on a death", &[], health.held.len());
+        self.gauge("tasks_held", "Tasks that wait for a death to be declared", &[], health.held.len());
         self.gauge("groups_stalled", "Mirror groups whose requests are waiting", &[], health.stalled.len());
         self.gauge("table_backlog", "Table entries that wait for their turn", &[], health.table_backlog);
         self.counter("table_updates", "Table entries changed", &[], health.table_updates);

@@ -1,8 +1,7 @@
 //! Lets a follower forward commands and reads to the leader, for callers that cannot reach the leader themselves.
 
 use super::{Group, ReplicaId};
-use crate::calls::Call;
-use crate::raft::peers::PeerCall;
+use crate::calls::{Call, PeerCall};
 use fatewire_wire::Identity;
 use fatewire_wire::command::{Command, Outcome};
 use fatewire_wire::controller::{NotLeader, RequestId};

@@ -158,7 +158,8 @@ impl World {
             Role::Candidate(votes) => {
                 for voter in willing.filter(|id| self.replicas[*id].last() <= replica.last()) {
                     next.push(self.with(|world| {
-                        (world.replicas[voter].vote, world.replicas[voter].role) = (replica.vote, Role::Follower);
+                        world.replicas[voter].vote = replica.vote;
+                        world.replicas[voter].role = Role::Follower;
                         world.replicas[me].role = Role::Candidate(votes | 1 << voter);
                     }));
                 }
@@ -188,7 +189,9 @@ impl World {
     fn append(&self, me: usize, to: usize, length: usize, mut matched: [u8; REPLICAS]) -> Result<Self, &'static str> {
         let (mut world, leader) = (self.clone(), &self.replicas[me]);
         let (follower, sent) = (&mut world.replicas[to], &leader.log[..length]);
-        (follower.vote, follower.role, matched[to]) = (leader.vote, Role::Follower, small(length));
+        follower.vote = leader.vote;
+        follower.role = Role::Follower;
+        matched[to] = small(length);
         if !follower.log.starts_with(sent) {
             follower.log = sent.to_vec();
         }
