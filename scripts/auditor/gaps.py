@@ -368,9 +368,7 @@ class Stage:
         judge(record, declared, ledger, story)
         living = {each.name for each in self.clients} - set(declared)
         for task, verb, error in self.errors:
-            if task in living:
-                ledger.check("10", verb == "write", f"{story}: {task} lives, and its {verb} gave {error}")
-                ledger.seen["writes that an outage failed"] += verb == "write"
+            ledger.check("10", task not in living, f"{story}: {task} lives, and its {verb} gave {error}")
         for each in list(self.clients):
             if each.name in declared or len(self.clients) > TASKS:
                 self.clients.remove(each)

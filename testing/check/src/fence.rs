@@ -64,10 +64,7 @@ pub(crate) fn check_answers(record: &Record, declared: &[Span], limits: Limits, 
             format!("{} was still waiting at {}", record.describe(op), Clock(op.pending))
         });
         if op.outcome == Outcome::Broken {
-            let unanswered = |gap: &Span| gap.overlaps(Span { start: op.start, end: op.end });
-            let writes = matches!(op.action, Action::Write(_) | Action::Discard);
-            let known = broke[op.region].iter().any(|at| at.start <= op.end)
-                || writes && record.regions[op.region].gaps.iter().any(unanswered);
+            let known = broke[op.region].iter().any(|at| at.start <= op.end);
             tally.expect(Promise::ExactDomain, known, || {
                 format!("{} met a region that never broke", record.describe(op))
             });

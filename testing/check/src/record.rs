@@ -192,15 +192,13 @@ pub struct Region {
     pub emptied: Vec<Span>,
     /// For a volume, some moment of each outage in which it may have lost unflushed writes, in order.
     pub rollbacks: Vec<Span>,
-    /// When a volume started again with no record of who had written it. A write that had no answer may then fail.
-    pub gaps: Vec<Span>,
 }
 
 impl Region {
     /// An empty region or volume.
     pub fn new(name: String, class: Class, durable: bool) -> Self {
-        let (healed, emptied, rollbacks, gaps) = Default::default();
-        Self { name, class, durable, healed, emptied, rollbacks, gaps }
+        let (healed, emptied, rollbacks) = Default::default();
+        Self { name, class, durable, healed, emptied, rollbacks }
     }
 }
 

@@ -1,7 +1,9 @@
 //! A blade's store, which can lose power, be wiped, rot, or be swapped for an earlier copy of itself.
 
 use fatewire_blade::store::{Content, Edit, Pages, Store, StoreError};
-use fatewire_wire::{GroupId, Page, Position};
+use fatewire_wire::blade::CleanShutdown;
+use fatewire_wire::retry_table::RetryTable;
+use fatewire_wire::{GroupId, MapId, Page, Position, TaskId};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use std::collections::BTreeMap;
@@ -15,6 +17,8 @@ type Image = Option<Arc<Page>>;
 pub struct Snapshot {
     pub position: Position,
     pub pages: BTreeMap<u32, Image>,
+    retry_table: RetryTable,
+    clean_shutdowns: Vec<CleanShutdown>,
 }
 
 #[derive(Clone, Default)]
@@ -139,6 +143,18 @@ impl Pages for Handle {
         self.disk.contents().copies[&self.group].now.position
     }
 
+    fn retry_table(&self) -> Result<RetryTable, StoreError> {
+        Ok(self.disk.contents().copies[&self.group].now.retry_table.clone())
+    }
+
+    fn forget(&mut self, tasks: &[TaskId], mappings: &[MapId]) -> Result<(), StoreError> {
+        self.change(|copy, _| copy.now.retry_table.forget(tasks, mappings))
+    }
+
+    fn clean_shutdowns(&self) -> Result<Vec<CleanShutdown>, StoreError> {
+        Ok(self.disk.contents().copies[&self.group].now.clean_shutdowns.clone())
+    }
+
     fn read(&mut self, page: u32) -> Result<Content<'_>, StoreError> {
         let Some(image) = self.disk.peek(self.group, page) else { return Ok(Content::Hole) };
         self.last_read = image;
@@ -153,10 +169,14 @@ impl Pages for Handle {
         self.change(|Copy { now, unsynced }, durable| {
             unsynced.extend(durable.then(|| now.clone()));
             now.position = position;
+            now.clean_shutdowns.clear();
             for edit in edits {
                 match edit {
                     Edit::Write(page, image) => drop(now.pages.insert(*page, Some(Arc::new(**image)))),
                     Edit::Discard(range) => now.pages.retain(|page, _| !range.contains(page)),
+                    Edit::Record(record) => now.retry_table.record(record),
+                    Edit::RetryTable(table) => now.retry_table.clone_from(table),
+                    Edit::CleanShutdowns(record) => now.clean_shutdowns = record.to_vec(),
                     Edit::Poison(page) => drop(now.pages.insert(*page, None)),
                 }
             }

@@ -103,8 +103,7 @@ impl Rig {
                 } else {
                     "watermark queries that ended none"
                 });
-                let volume = self.observe_restart(*group, condemns, condemns);
-                self.history.borrow_mut().record.regions[volume].gaps.push(Span::at(now));
+                self.observe_restart(*group, condemns, condemns);
             }
             (Command::FinishRebuild { .. }, _) => self.cover("copies rebuilt"),
             (Command::Balance { request: MoveRequest { route: MoveRoute::Pipeline { .. }, .. }, .. }, _) => {
@@ -158,7 +157,7 @@ impl Rig {
     /// some copy had more writes than the chosen one, if the copies may have diverged, or if what some task had seen
     /// can no longer be found out. `admitted` says that the switch reported lost writes, and `condemns` that the commit
     /// failed tasks.
-    fn observe_restart(&mut self, group: GroupId, admitted: bool, condemns: bool) -> RegionIndex {
+    fn observe_restart(&mut self, group: GroupId, admitted: bool, condemns: bool) {
         let GroupRow { region: id, replicas: copies, floor, .. } = self.view().groups[&group];
         let [old, new] = [self.observer.before.groups[&group].floor, floor].map(Option::unwrap_or_default);
         let shorter = self.parts.iter().any(|part| part.disk.reached(group, old.term) > new.seq);
@@ -187,7 +186,6 @@ impl Rig {
             record.expect(Promise::ExactDomain, !condemns || shorter || forked || unknowable, complaint);
             self.observer.rolled_back.insert(volume);
         }
-        volume
     }
 
     /// Adds a declaration to the history, as `fatewire events` would show it, and checks that the failed tasks'

@@ -4,7 +4,7 @@ use crate::client::{Order, SimulatedHost};
 use crate::disk::{Contents, Disk};
 use crate::world::{Lanes, Launch, ProcessId, Program, Shared, SiteId, share};
 use crate::{Layout, RACK, Rig};
-use fatewire_blade::{Blade, ControlLane, Server, Will};
+use fatewire_blade::{Blade, ControlLane, Server};
 use fatewire_check::record::Nanos;
 use fatewire_controller::front::Front;
 use fatewire_processor::Processor;
@@ -93,8 +93,6 @@ pub(crate) struct Part {
     pub process: ProcessId,
     pub boot: Boot,
     pub blade: Option<Arc<Blade<Disk>>>,
-    /// What a storage blade that was fenced leaves to its next process.
-    pub will: Will,
     pub disk: Disk,
     pub backup: Option<Contents>,
     pub processor: Option<Shared<Processor<SimulatedHost>>>,
@@ -107,22 +105,8 @@ pub(crate) struct Part {
 impl Part {
     pub fn new(name: String, kind: PartKind, host: String, site: SiteId) -> Self {
         let (disk, boot) = (Disk::new(kind == PartKind::Storage), Boot(0));
-        let (blade, will, backup, processor) = Default::default();
-        Self {
-            name,
-            kind,
-            host,
-            site,
-            process: 0,
-            boot,
-            blade,
-            will,
-            disk,
-            backup,
-            processor,
-            faults: 0,
-            had_fault: false,
-        }
+        let (blade, backup, processor) = Default::default();
+        Self { name, kind, host, site, process: 0, boot, blade, disk, backup, processor, faults: 0, had_fault: false }
     }
 
     /// Returns an address for the part. Parts on the same host share an IP address, which is a hash of the host's name.
@@ -232,7 +216,7 @@ impl Rig {
                 (Box::new(share(supervisor)), Some(Box::new(pipeline)))
             }
             PartKind::Memory | PartKind::Storage => {
-                let blade = Blade::new(part.disk.clone(), boot, std::mem::take(&mut part.will));
+                let blade = Blade::new(part.disk.clone(), boot);
                 part.blade = Some(blade.clone());
                 let control_lane = ControlLane::new(blade.clone(), Uplink::new(RACK, controllers, timing, join));
                 let server = move |id| Box::new(share(Server::new(blade.clone(), id))) as Box<dyn Program>;

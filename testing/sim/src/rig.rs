@@ -266,8 +266,10 @@ impl Rig {
         self.orphan_clients(process);
         if exit == Exit::Fenced {
             let part = &mut self.parts[index];
-            let blade = part.blade.take().filter(|_| part.kind == PartKind::Storage);
-            part.will = blade.and_then(|blade| blade.bequeath().ok()).unwrap_or_default();
+            if let Some(blade) = part.blade.take().filter(|_| part.kind == PartKind::Storage) {
+                // If the disk is failing, the blade restarts without a clean-shutdown record.
+                let _ = blade.shut_down();
+            }
             self.launch(index);
         }
     }

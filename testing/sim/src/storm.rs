@@ -20,9 +20,33 @@ use std::time::Duration;
 
 /// The names of the messages that can trigger a fault.
 const TRIGGERS: [&str; 27] = [
-    "Write", "Write", "Applied", "Data", "Reply", "Sync", "Synced", "Hold", "Held", "Declare", "Update", "Notice",
-    "Promote", "Report", "Claim", "Open", "Opened", "Tail", "Adopt", "Done", "Export", "Patch", "Import", "Whole",
-    "Settle", "Join", "Survey",
+    "Write",
+    "Write",
+    "Applied",
+    "Data",
+    "Reply",
+    "Sync",
+    "Synced",
+    "Hold",
+    "Held",
+    "Declare",
+    "Update",
+    "Notice",
+    "Promote",
+    "Report",
+    "Claim",
+    "Open",
+    "Opened",
+    "Tail",
+    "Adopt",
+    "Done",
+    "Export",
+    "Patch",
+    "Import",
+    "FinishRebuild",
+    "Settle",
+    "Join",
+    "Survey",
 ];
 
 /// The kinds of fault or disturbance from which a storm chooses.

@@ -2,7 +2,7 @@
 
 use crate::replica::{Fault, Replica};
 use crate::store::{Store, StoreError};
-use crate::will::{Bequest, Will};
+
 use fatewire_wire::blade::{CleanShutdown, ToBlade};
 use fatewire_wire::{Boot, Epoch, GroupId, LinkId, Malformed, PipelineId, SwitchEpoch, Version, decode};
 use std::collections::{BTreeMap, VecDeque};
@@ -20,8 +20,7 @@ pub(crate) struct ReplicaSlot<P> {
     /// Absent until the first `Open`, and again once dropped.
     pub replica: Option<Replica<P>>,
     pub owner: Option<Owner>,
-    /// What the blade's last incarnation left, until the first `Open`.
-    bequest: Option<Bequest>,
+
     /// The switch epoch and rows of the latest `Open`.
     opened: (SwitchEpoch, Version),
 }
@@ -46,10 +45,9 @@ pub struct Blade<S: Store> {
 }
 
 impl<S: Store> Blade<S> {
-    /// A blade over `store`, in the process that joins as `boot`, with the will of its last incarnation.
-    pub fn new(store: S, boot: Boot, Will(mut will): Will) -> Arc<Self> {
-        let slots = store.groups().into_iter().map(|group| (group, Self::new_slot(will.remove(&group))));
-        let slots = Mutex::new(slots.collect());
+    /// Creates the blade for the process that joins the rack as `boot`.
+    pub fn new(store: S, boot: Boot) -> Arc<Self> {
+        let slots = Mutex::new(store.groups().into_iter().map(|group| (group, Self::new_slot())).collect());
         Arc::new(Self {
             store,
             boot,
@@ -61,27 +59,34 @@ impl<S: Store> Blade<S> {
         })
     }
 
-    fn new_slot(bequest: Option<Bequest>) -> SharedSlot<S> {
-        Arc::new(Mutex::new(ReplicaSlot { replica: None, owner: None, bequest, opened: Default::default() }))
+    fn new_slot() -> SharedSlot<S> {
+        Arc::new(Mutex::new(ReplicaSlot { replica: None, owner: None, opened: Default::default() }))
     }
 
     pub(crate) fn joined(&self, epoch: Epoch) {
         self.epoch.get_or_init(|| epoch);
     }
 
-    /// Closes every copy for good and makes it durable, so that this incarnation acknowledges nothing that its will lacks.
-    pub fn bequeath(&self) -> Result<Will, StoreError> {
-        let (slots, mut will) = (lock(&self.slots).clone(), Will::default());
-        for (group, slot) in slots {
-            let mut slot = lock(&slot);
+    /// Closes every open replica for good, and makes it durable together with a clean-shutdown record.
+    ///
+    /// The record lets the next incarnation show that the replica has lost nothing. A replica is closed before its record is
+    /// written, so this incarnation acknowledges no write that the record does not cover.
+    pub fn shut_down(&self) -> Result<(), StoreError> {
+        let slots = lock(&self.slots).clone();
+        let mut closed = Vec::new();
+        for slot in slots.values() {
+            let mut slot = lock(slot);
+            // `open` refuses any request that is older than `slot.opened`, so nothing can open the replica again.
             let (_, opened) = std::mem::replace(&mut slot.opened, (SwitchEpoch(u32::MAX), Version(u64::MAX)));
-            if let Some(mut copy) = slot.replica.take() {
-                copy.sync()?;
-                slot.bequest = Some(Bequest::of(copy, self.epoch.get().map(|&epoch| CleanShutdown { epoch, opened })));
+            if let Some(mut replica) = slot.replica.take() {
+                replica.record_shutdown(self.epoch.get().map(|&epoch| CleanShutdown { epoch, opened }))?;
+                closed.push(replica);
             }
-            will.0.extend(slot.bequest.take().map(|bequest| (group, bequest)));
         }
-        Ok(will)
+        for replica in &mut closed {
+            replica.sync()?;
+        }
+        Ok(())
     }
 
     /// Takes the first frame of a link, and returns the switch epoch that it speaks for.
@@ -137,7 +142,7 @@ impl<S: Store> Blade<S> {
         if self.slot(group).is_none() && housekeeping.iter().any(|freed| freed.0 == group && at.1 < freed.1) {
             return Ok(());
         }
-        let slot = lock(&self.slots).entry(group).or_insert_with(|| Self::new_slot(None)).clone();
+        let slot = lock(&self.slots).entry(group).or_insert_with(Self::new_slot).clone();
         let mut slot = lock(&slot);
         drop(housekeeping);
         if at < slot.opened {
@@ -145,11 +150,7 @@ impl<S: Store> Blade<S> {
         }
         (slot.opened, slot.owner) = (at, Some(owner));
         if slot.replica.is_none() {
-            let mut copy = Replica::new(self.store.open(group, pages)?, pages);
-            if let Some(bequest) = slot.bequest.take() {
-                bequest.pass_to(&mut copy);
-            }
-            slot.replica = Some(copy);
+            slot.replica = Some(Replica::new(self.store.open(group, pages)?, pages)?);
         }
         Ok(())
     }
@@ -179,7 +180,7 @@ mod tests {
 
     #[test]
     fn only_later_rows_bring_back_a_copy_that_has_been_freed() {
-        let (blade, group) = (Blade::new(FakeStore, Boot(1), Will::default()), GroupId(7));
+        let (blade, group) = (Blade::new(FakeStore, Boot(1)), GroupId(7));
         let open = |version| {
             blade.open(group, 1, (PipelineId(0), LinkId(0)), (SwitchEpoch(1), Version(version))).unwrap();
             blade.groups() == [group]

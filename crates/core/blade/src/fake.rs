@@ -1,7 +1,8 @@
 //! A minimal [`Store`] for this crate's unit tests. The real stores are in `fatewire-memory` and `fatewire-disk`.
 
 use crate::store::{Content, Edit, Pages, Store, StoreError};
-use fatewire_wire::{GroupId, Page, Position};
+use fatewire_wire::retry_table::RetryTable;
+use fatewire_wire::{GroupId, MapId, Page, Position, TaskId};
 use std::collections::BTreeMap;
 
 pub struct FakeStore;
@@ -9,6 +10,7 @@ pub struct FakeStore;
 #[derive(Default)]
 pub struct FakePages {
     position: Position,
+    retry_table: RetryTable,
     images: BTreeMap<u32, Page>,
 }
 
@@ -33,6 +35,15 @@ impl Pages for FakePages {
         self.position
     }
 
+    fn retry_table(&self) -> Result<RetryTable, StoreError> {
+        Ok(self.retry_table.clone())
+    }
+
+    fn forget(&mut self, tasks: &[TaskId], mappings: &[MapId]) -> Result<(), StoreError> {
+        self.retry_table.forget(tasks, mappings);
+        Ok(())
+    }
+
     fn read(&mut self, page: u32) -> Result<Content<'_>, StoreError> {
         Ok(self.images.get(&page).map_or(Content::Hole, Content::Data))
     }
@@ -46,6 +57,9 @@ impl Pages for FakePages {
             match edit {
                 Edit::Write(page, image) => _ = self.images.insert(*page, **image),
                 Edit::Discard(pages) => self.images.retain(|page, _| !pages.contains(page)),
+                Edit::Record(record) => self.retry_table.record(record),
+                Edit::RetryTable(table) => self.retry_table.clone_from(table),
+                Edit::CleanShutdowns(_) => {}
                 Edit::Poison(_) => unreachable!("no unit test corrupts a page"),
             }
         }

@@ -13,13 +13,11 @@ mod flush_predictor;
 mod replica;
 mod server;
 pub mod store;
-mod will;
 
 pub use blade::Blade;
 pub use control_lane::ControlLane;
 pub use server::Server;
 pub use store::{Content, Edit, Pages, Store, StoreError};
-pub use will::Will;
 
 /// What the lanes of a blade post to each other.
 #[derive(Debug)]

@@ -5,10 +5,13 @@ use crate::store::{Content, Edit, Pages, StoreError};
 use fatewire_wire::blade::{Apply, CHUNK_PAGES, CleanShutdown, DIGEST_PAGES, Digest, Patch, Tag};
 use fatewire_wire::page::PROBE_PAGES_MAX;
 use fatewire_wire::retry_table::RetryTable;
-use fatewire_wire::{Malformed, PAGE_SIZE, Page, Position};
+use fatewire_wire::{Malformed, MapId, PAGE_SIZE, Page, Position, TaskId};
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use xxhash_rust::xxh3::xxh3_64;
+
+/// How many clean shutdowns a replica remembers. Only the last incarnation that was made a member of the group matters.
+const CLEAN_SHUTDOWNS_MAX: usize = 16;
 
 /// Why a frame was not carried out.
 #[derive(Debug, thiserror::Error)]
@@ -64,16 +67,33 @@ pub struct Replica<P> {
     length: u32,
     /// What the writes past the last confirmed one changed, by sequence number.
     tail: VecDeque<(u64, Recent)>,
-    pub retry_table: RetryTable,
+
     pub flush_predictor: FlushPredictor,
-    /// The earlier lives whose writes and retry table it has, latest first. A row that still names one has sent it no more.
+    /// The earlier incarnations of this blade that shut down cleanly with the writes that this replica has, latest first.
+    /// If the group's row still names one of them, the replica has every write that was acknowledged for it.
     pub clean_shutdowns: Vec<CleanShutdown>,
 }
 
 impl<P: Pages> Replica<P> {
-    pub fn new(pages: P, length: u32) -> Self {
-        let (tail, retry_table, flush_predictor, clean_shutdowns) = Default::default();
-        Self { pages, length, tail, retry_table, flush_predictor, clean_shutdowns }
+    pub fn new(pages: P, length: u32) -> Result<Self, StoreError> {
+        let clean_shutdowns = pages.clean_shutdowns()?;
+        Ok(Self { pages, length, tail: VecDeque::new(), flush_predictor: FlushPredictor::default(), clean_shutdowns })
+    }
+
+    /// Commits a record that the blade is shutting down cleanly. The caller must then sync, and write nothing more.
+    /// `shutdown` is `None` if the blade never joined the rack, and so has no epoch.
+    pub fn record_shutdown(&mut self, shutdown: Option<CleanShutdown>) -> Result<(), StoreError> {
+        let earlier = self.clean_shutdowns.iter().copied();
+        let record: Vec<_> = shutdown.into_iter().chain(earlier).take(CLEAN_SHUTDOWNS_MAX).collect();
+        self.pages.commit(&[Edit::CleanShutdowns(&record)], self.position())
+    }
+
+    pub fn retry_table(&self) -> Result<RetryTable, StoreError> {
+        self.pages.retry_table()
+    }
+
+    pub fn forget(&mut self, tasks: &[TaskId], mappings: &[MapId]) -> Result<(), StoreError> {
+        self.pages.forget(tasks, mappings)
     }
 
     pub fn position(&self) -> Position {
@@ -107,36 +127,45 @@ impl<P: Pages> Replica<P> {
             return Err(Malformed.into());
         }
         let (page, arg) = (apply.page.get(), apply.arg.get());
+        let record = Edit::Record(apply.retry_record());
         let recent = if apply.tag == Tag::Discard {
             let range = self.range(page, arg)?;
-            self.pages.commit(&[Edit::Discard(range.clone())], position)?;
+            self.pages.commit(&[Edit::Discard(range.clone()), record], position)?;
             Recent::Discarded(range)
         } else {
             self.range(page, 1)?;
-            self.write(page, arg as usize, body, position)?;
+            self.write(page, arg as usize, body, record, position)?;
             Recent::Wrote(page)
         };
         while self.tail.pop_front_if(|(seq, _)| *seq <= apply.confirmed.get()).is_some() {}
         self.tail.push_back((position.seq, recent));
-        self.retry_table.record(apply);
+
         Ok(())
     }
 
-    fn write(&mut self, page: u32, offset: usize, body: &[u8], position: Position) -> Result<(), Fault> {
+    /// Commits a write of all or part of a page together with its retry `record`, so that a crash keeps both or neither.
+    fn write(
+        &mut self,
+        page: u32,
+        offset: usize,
+        body: &[u8],
+        record: Edit<'_>,
+        position: Position,
+    ) -> Result<(), Fault> {
         if let (0, Ok(image)) = (offset, <&Page>::try_from(body)) {
-            return Ok(self.pages.commit(&[Edit::Write(page, image)], position)?);
+            return Ok(self.pages.commit(&[Edit::Write(page, image), record], position)?);
         }
         if body.is_empty() {
-            return Ok(self.pages.commit(&[], position)?);
+            return Ok(self.pages.commit(&[record], position)?);
         }
         let mut image = match self.pages.read(page)? {
             Content::Hole => [0; PAGE_SIZE],
             Content::Data(image) => *image,
             // The rest of the page is unknown here. A repair will bring it, with this write, from a mirror.
-            Content::Corrupt => return Ok(self.pages.commit(&[Edit::Poison(page)], position)?),
+            Content::Corrupt => return Ok(self.pages.commit(&[Edit::Poison(page), record], position)?),
         };
         image.get_mut(offset..offset + body.len()).ok_or(Malformed)?.copy_from_slice(body);
-        Ok(self.pages.commit(&[Edit::Write(page, &image)], position)?)
+        Ok(self.pages.commit(&[Edit::Write(page, &image), record], position)?)
     }
 
     pub fn read(&mut self, page: u32) -> Result<Content<'_>, Fault> {
@@ -199,8 +228,18 @@ impl<P: Pages> Replica<P> {
         Ok((export, end..self.chunk(end..self.length, CHUNK_PAGES).1))
     }
 
-    /// Applies a patch and takes `position`, in one step.
-    pub fn import(&mut self, patch: &Patch<'_>, position: Position) -> Result<(), Fault> {
+    /// Applies a patch from another replica, and keeps the position.
+    pub fn import(&mut self, patch: &Patch<'_>) -> Result<(), Fault> {
+        self.commit_patch(patch, None, self.position())
+    }
+
+    /// Applies `patch`, replaces the retry table if one is given, and takes `position`, all in one commit.
+    fn commit_patch(
+        &mut self,
+        patch: &Patch<'_>,
+        retry_table: Option<&RetryTable>,
+        position: Position,
+    ) -> Result<(), Fault> {
         if !patch.fits(self.length) {
             return Err(Malformed.into());
         }
@@ -208,22 +247,24 @@ impl<P: Pages> Replica<P> {
         let holes = patch.holes.iter().cloned().map(Edit::Discard);
         let corrupt = patch.corrupt.iter().copied().map(Edit::Poison);
         let written = patch.pages.iter().zip(images).map(|(page, image)| Edit::Write(*page, image));
-        Ok(self.pages.commit(&holes.chain(corrupt).chain(written).collect::<Vec<_>>(), position)?)
+        let edits: Vec<_> = holes.chain(corrupt).chain(written).chain(retry_table.map(Edit::RetryTable)).collect();
+        Ok(self.pages.commit(&edits, position)?)
     }
 
     /// Jumps to `position` with another replica's tail. That joins this tail, since a third replica may lack it too.
-    pub fn adopt(&mut self, patch: &Patch<'_>, position: Position, retry_table: RetryTable) -> Result<(), Fault> {
+    pub fn adopt(&mut self, patch: &Patch<'_>, position: Position, retry_table: &RetryTable) -> Result<(), Fault> {
         if position.seq < self.position().seq {
             self.tail.clear();
         }
-        if position.seq != self.position().seq || retry_table != self.retry_table {
+        let table_differs = *retry_table != self.retry_table()?;
+        if position.seq != self.position().seq || table_differs {
             self.clean_shutdowns.clear();
         }
-        self.import(patch, position)?;
+        self.commit_patch(patch, table_differs.then_some(retry_table), position)?;
         let discarded = patch.holes.iter().cloned().map(Recent::Discarded);
         let written = patch.pages.iter().chain(&patch.corrupt).copied().map(Recent::Wrote);
         self.tail.extend(discarded.chain(written).map(|recent| (position.seq, recent)));
-        self.retry_table = retry_table;
+
         Ok(self.sync()?)
     }
 }
@@ -239,7 +280,7 @@ mod tests {
     const LENGTH: u32 = 300;
 
     fn empty() -> Replica<FakePages> {
-        Replica::new(FakeStore.open(GroupId(1), LENGTH).unwrap(), LENGTH)
+        Replica::new(FakeStore.open(GroupId(1), LENGTH).unwrap(), LENGTH).unwrap()
     }
 
     /// Write `seq` of the history that `seed` names: a whole page, part of one, or a discard.
@@ -270,7 +311,7 @@ mod tests {
 
     fn catch_up(laggard: &mut Replica<FakePages>, source: &mut Replica<FakePages>) {
         let tail = source.tail(laggard.position().seq).unwrap();
-        laggard.adopt(&tail.patch(), source.position(), source.retry_table.clone()).unwrap();
+        laggard.adopt(&tail.patch(), source.position(), &source.retry_table().unwrap()).unwrap();
     }
 
     #[test]
@@ -282,7 +323,7 @@ mod tests {
             catch_up(&mut middle, &mut longest);
             catch_up(&mut shortest, &mut middle);
             assert_eq!(contents(&mut shortest), contents(&mut longest), "seed {seed}");
-            assert_eq!(shortest.retry_table, longest.retry_table);
+            assert_eq!(shortest.retry_table(), longest.retry_table());
         }
     }
 
@@ -293,7 +334,7 @@ mod tests {
             while range.start < LENGTH {
                 let (have, _) = target.digests(range.clone()).unwrap();
                 let (export, next) = source.export(range, &have).unwrap();
-                target.import(&export.patch(), Position::default()).unwrap();
+                target.import(&export.patch()).unwrap();
                 (range, moved) = (next, moved + export.patch().pages.len());
             }
             assert_eq!(contents(source), contents(target));

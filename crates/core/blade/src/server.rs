@@ -125,7 +125,7 @@ impl<S: Store> Server<S> {
                 self.visits.remove(&(link, call.group));
                 self.with(link, call.group, |copy| {
                     copy.sync()?;
-                    let (retry_table, clean_shutdowns) = (copy.retry_table.clone(), copy.clean_shutdowns.clone());
+                    let (retry_table, clean_shutdowns) = (copy.retry_table()?, copy.clean_shutdowns.clone());
                     say(FromBlade::Opened { call, position: copy.position(), retry_table, clean_shutdowns })
                 })
             }
@@ -134,10 +134,10 @@ impl<S: Store> Server<S> {
             }),
             // Only a rebuild target has no term. Its first chunk follows the confirmation, like any other.
             ToBlade::Adopt { call, position, retry_table, patch } if position.term == 0 => {
-                return self.import(link, call, |copy| copy.adopt(&patch, position, retry_table));
+                return self.import(link, call, |copy| copy.adopt(&patch, position, &retry_table));
             }
             ToBlade::Adopt { call, position, retry_table, patch } => self.with(link, call.group, |copy| {
-                copy.adopt(&patch, position, retry_table)?;
+                copy.adopt(&patch, position, &retry_table)?;
                 say(FromBlade::Done { call })
             }),
             ToBlade::Digest { call, range } => self.with(link, call.group, |copy| {
@@ -155,12 +155,11 @@ impl<S: Store> Server<S> {
                 Ok(())
             }),
             ToBlade::Import { call, patch } => {
-                return self.import(link, call, |copy| copy.import(&patch, copy.position()));
+                return self.import(link, call, |copy| copy.import(&patch));
             }
-            ToBlade::Forget { group, tasks, mappings } => self.with(link, group, |copy| {
-                copy.retry_table.forget(&tasks, &mappings);
-                Ok(())
-            }),
+            ToBlade::Forget { group, tasks, mappings } => {
+                self.with(link, group, |copy| Ok(copy.forget(&tasks, &mappings)?))
+            }
             ToBlade::Claim { .. } | ToBlade::LivenessLink | ToBlade::List | ToBlade::Drop { .. } => {
                 Err(Malformed.into())
             }

@@ -1,6 +1,8 @@
 //! Where a blade keeps its pages.
 
-use fatewire_wire::{GroupId, Page, Position};
+use fatewire_wire::blade::CleanShutdown;
+use fatewire_wire::retry_table::{RetryRecord, RetryTable};
+use fatewire_wire::{GroupId, MapId, Page, Position, TaskId};
 use std::ops::Range;
 
 /// The store can no longer be trusted to keep what it is given. The blade reports this and stops.
@@ -28,6 +30,12 @@ pub enum Edit<'a> {
     Discard(Range<u32>),
     /// The page becomes [`Content::Corrupt`].
     Poison(u32),
+    /// Adds a write to the retry table.
+    Record(RetryRecord),
+    /// Replaces the retry table.
+    RetryTable(&'a RetryTable),
+    /// Sets the record that [`Pages::clean_shutdowns`] returns. The next commit clears it.
+    CleanShutdowns(&'a [CleanShutdown]),
 }
 
 /// A blade's copies. Every lane of the blade shares it.
@@ -58,6 +66,19 @@ pub trait Store: Send + Sync + 'static {
 pub trait Pages: Send + 'static {
     /// The position given to the last commit.
     fn position(&self) -> Position;
+
+    /// The retry table as of the last commit.
+    fn retry_table(&self) -> Result<RetryTable, StoreError>;
+
+    /// Drops the retry records of tasks and mappings that have ended. Both lists are sorted. This need not be durable:
+    /// a record that comes back after a crash matches no request, and is dropped again later.
+    fn forget(&mut self, tasks: &[TaskId], mappings: &[MapId]) -> Result<(), StoreError>;
+
+    /// The record that the last commit set with [`Edit::CleanShutdowns`]. It is empty if that commit set none, and in a
+    /// store that does not outlive its process.
+    fn clean_shutdowns(&self) -> Result<Vec<CleanShutdown>, StoreError> {
+        Ok(Vec::new())
+    }
 
     /// What a page holds.
     fn read(&mut self, page: u32) -> Result<Content<'_>, StoreError>;

@@ -52,7 +52,7 @@ struct Mapping {
 struct WatermarkTarget {
     watermarks: Arc<Watermarks>,
     extent: usize,
-    /// The extent's watermark when the request began. A write can only lie past it.
+    /// The extent's watermark when the request began.  See [`Watermark::merge`].
     before: Watermark,
 }
 
@@ -93,23 +93,16 @@ impl Serials {
 }
 
 impl Slot {
-    /// Begins its write again in `generation`, unless an earlier sending may have been applied, and seen, at or before
-    /// the `watermark` up to which the switch has no records.
-    fn outdated(&mut self, generation: Generation, watermark: Watermark, serials: &mut Serials) -> Result<(), Error> {
-        self.watermark_target.iter().for_each(|it| it.watermarks.date(it.extent, generation));
-        let cause = match &self.watermark_target {
-            None if self.sendings > 1 => "the region was reset",
-            Some(watermark_target) if self.sendings > 1 && watermark_target.before < watermark => {
-                "the switch and every copy of the volume were lost"
-            }
-            _ => {
-                self.request.serial = serials.next().into();
-                self.request.generation = generation.0.into();
-                self.sendings = 0;
-                return Ok(());
-            }
-        };
-        Err(Error::Broken(format!("{cause} while this write had no answer")))
+    /// Restarts the write under a new serial, after the region has been reset to `generation`. It fails if the write was
+    /// sent more than once, because an earlier sending may have been applied before the reset.
+    fn outdated(&mut self, generation: Generation, serials: &mut Serials) -> Result<(), Error> {
+        if self.sendings > 1 {
+            return Err(Error::Broken("the region was reset while this write had no answer".into()));
+        }
+        self.request.serial = serials.next().into();
+        self.request.generation = generation.0.into();
+        self.sendings = 0;
+        Ok(())
     }
 }
 
@@ -243,9 +236,11 @@ impl Core {
         // Whether a page beyond the known extents exists is for the switch to say.
         let extent = extents.partition_point(|extent| extent.first <= page).saturating_sub(1);
         let owner = extents.get(extent).map(|extent| extent.pipeline).unwrap_or_default();
-        let (before, generation) =
-            watermarks.as_ref().map_or_else(|| (Watermark(0), self.control_page.touch(*cell).0), |it| it.get(extent));
-        let watermark_target = watermarks.clone().map(|watermarks| WatermarkTarget { watermarks, extent, before });
+        let generation = self.control_page.touch(*cell).0;
+        let watermark_target = watermarks.clone().map(|watermarks| {
+            let before = watermarks.get(extent);
+            WatermarkTarget { watermarks, extent, before }
+        });
         let fresh = || u16::try_from(self.slots.len()).ok().filter(|_| self.slots.len() < SLOTS_PER_PORT);
         let number = self.free.pop().or_else(fresh).ok_or(Error::Full)?;
         let (serial, generation, mapping) = (self.serials.next().into(), generation.0.into(), mapping.0.into());
@@ -400,7 +395,7 @@ impl Core {
                 self.send(now, index, io);
                 return Ok(None);
             }
-            Status::Outdated => match slot.outdated(Generation(reply.generation.get()), watermark, &mut self.serials) {
+            Status::Outdated => match slot.outdated(Generation(reply.generation.get()), &mut self.serials) {
                 Ok(()) => {
                     self.send(now, index, io);
                     return Ok(None);

@@ -121,7 +121,7 @@ impl Scene {
 }
 
 #[test]
-fn a_write_that_was_sent_twice_fails_at_a_gap_unless_it_began_after_an_answer_from_the_gap_s_end() {
+fn an_answer_from_a_volume_raises_its_watermark_and_a_retry_does_not() {
     let (mut scene, watermarks) = (Scene::new(Options::default()), Watermarks::on_heap(3));
     scene.port.detach(CELL.mapping);
     let (mapping, region, extents) = (CELL.mapping, RegionId(4), extents());
@@ -129,18 +129,17 @@ fn a_write_that_was_sent_twice_fails_at_a_gap_unless_it_began_after_an_answer_fr
     assert!(scene.port.attach(&volume).is_err(), "a volume was attached without its watermarks");
     scene.control_page.keep_watermarks(CELL.mapping, watermarks.clone());
     scene.port.attach(&volume).unwrap();
-    let (all, watermark) = (|| (0..3).map(|extent| watermarks.get(extent).0).max().unwrap(), Watermark::at(7));
+    let (all, watermark) = (|| (0..3).map(|extent| watermarks.get(extent)).max().unwrap(), Watermark::at(7));
 
     [1, 2].into_iter().for_each(|token| scene.submit(token, WRITE).unwrap());
     scene.greet(1);
     scene.answer_at(0, Status::Ok, watermark, b"");
     assert_eq!(all(), watermark);
-    scene.submit(3, WRITE).unwrap();
-
-    [1, 2].into_iter().for_each(|nth| scene.answer(nth, Status::Retry, b""));
-    [3, 4].into_iter().for_each(|nth| scene.answer_at(nth, Status::Outdated, watermark, b""));
-    scene.answer_at(5, Status::Ok, Watermark::at(8), b"");
-    assert!(matches!(scene.done[..], [(1, Ok(_)), (2, Err(Error::Broken(_))), (3, Ok(_))]), "{:?}", scene.done);
+    scene.answer_at(1, Status::Retry, Watermark::at(9), b"");
+    assert_eq!(all(), watermark);
+    scene.answer_at(2, Status::Ok, Watermark::at(8), b"");
+    assert_eq!(all(), Watermark::at(8));
+    assert!(matches!(scene.done[..], [(1, Ok(_)), (2, Ok(_))]), "{:?}", scene.done);
 }
 
 #[test]

@@ -19,7 +19,7 @@ use fatewire_wire::controller::RequestId;
 use fatewire_wire::domain::Cause;
 use fatewire_wire::machine::Exit;
 use fatewire_wire::processor::Answer;
-use fatewire_wire::switch::ToProcessor;
+use fatewire_wire::switch::{ToProcessor, ToSwitch};
 use fatewire_wire::view::{Change, PartRow, TaskState, Update};
 use fatewire_wire::{
     Boot, Endpoint, Event, Identity, Incarnation, Io, LinkId, Machine, MapId, RackId, TaskId, Time, Timing, decode,
@@ -228,13 +228,16 @@ impl<H: Host> Processor<H> {
         }
     }
 
-    fn hear_switch(&mut self, now: Time, message: ToProcessor) {
+    fn hear_switch(&mut self, now: Time, link: LinkId, message: ToProcessor, io: &mut impl Io<HostEvent>) {
         self.link.heard(&message);
         match message {
             ToProcessor::Lease { asked, length } => self.on_lease(now, asked, length),
             ToProcessor::Hold { serial, tasks } => self.on_hold(now, serial, tasks),
             ToProcessor::Notice(notices) => self.notify_all(now, notices),
             ToProcessor::Advise { tasks, text } => self.on_advice(&tasks, &text),
+            ToProcessor::ReportWatermarks(groups) => {
+                io.say(link, &ToSwitch::Watermarks(self.volumes.report(&groups.into_iter().collect())));
+            }
             ToProcessor::Fenced => self.fence(now),
         }
     }
@@ -252,7 +255,7 @@ impl<H: Host> Processor<H> {
     fn on_frame(&mut self, now: Time, link: LinkId, frame: &[u8], io: &mut impl Io<HostEvent>) {
         if self.link.is(link) {
             if let Ok(message) = decode(frame) {
-                return self.hear_switch(now, message);
+                return self.hear_switch(now, link, message, io);
             }
         } else if self.question_queue.may_ask(link, frame.len(), io.queued(link))
             && let Ok(question) = decode(frame)

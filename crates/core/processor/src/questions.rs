@@ -40,15 +40,7 @@ impl<H: Host> Processor<H> {
             Question::Follow { switch_epoch, address } if let Some(name) = self.switch_name(peer) => {
                 return self.follow(Switch { switch_epoch, name: name.into(), address }, io);
             }
-            Question::Watermarks(switch_epoch, groups) if self.switch_name(peer).is_some() => {
-                match self.link.switch() {
-                    Some(switch) if switch.switch_epoch >= switch_epoch => {
-                        Answer::Watermarks(self.volumes.report(switch_epoch, &groups.into_iter().collect()))
-                    }
-                    _ => Answer::Refused("this processor blade has yet to hear of that switch epoch".into()),
-                }
-            }
-            Question::Log(_) | Question::LastSignal | Question::Follow { .. } | Question::Watermarks(..) => {
+            Question::Log(_) | Question::LastSignal | Question::Follow { .. } => {
                 Answer::Refused("these credentials may not ask that".into())
             }
             Question::Resize(id, cap) => match self.tasks.get(&id).filter(|task| acts_for(peer, &task.tenant)) {

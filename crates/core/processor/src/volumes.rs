@@ -1,9 +1,9 @@
 //! The watermarks of the volumes that tasks map, kept for a switch that has lost its own memory of them.
 
 use fatewire_wire::command::Attachment;
-use fatewire_wire::processor::MappingWatermark;
+use fatewire_wire::switch::MappingWatermark;
 use fatewire_wire::watermarks::Watermarks;
-use fatewire_wire::{Generation, GroupId, MapId, SwitchEpoch};
+use fatewire_wire::{GroupId, MapId};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// Each tenant's ended mappings whose watermarks are kept. They matter until the switch has flushed the volume, and the oldest
@@ -47,14 +47,15 @@ impl Volumes {
         }
     }
 
-    /// Answers the switch of `switch_epoch`, which every control page must name by now.
-    pub fn report(&self, switch_epoch: SwitchEpoch, groups: &BTreeSet<GroupId>) -> Vec<MappingWatermark> {
+    /// The watermarks of every kept mapping in `groups`. Every control page must already name the switch that asks.
+    pub fn report(&self, groups: &BTreeSet<GroupId>) -> Vec<MappingWatermark> {
         let kept = self.0.values().flat_map(|tenant| &tenant.mappings);
         let all = kept.flat_map(|(&mapping, (extents, watermarks))| {
-            extents.iter().enumerate().filter(|(_, group)| groups.contains(group)).map(move |(extent, &group)| {
-                watermarks.date(extent, Generation(switch_epoch.0));
-                MappingWatermark { group, mapping, watermark: watermarks.get(extent).0 }
-            })
+            extents
+                .iter()
+                .enumerate()
+                .filter(|(_, group)| groups.contains(group))
+                .map(move |(extent, &group)| MappingWatermark { group, mapping, watermark: watermarks.get(extent) })
         });
         all.take(REPORTED_MAX).collect()
     }
@@ -83,7 +84,7 @@ mod tests {
             map(&mut volumes, tenant, id);
             volumes.end(tenant, MapId(id as u64));
         }
-        let mut told: Vec<_> = volumes.report(SwitchEpoch(1), &[GROUP].into()).iter().map(|it| it.mapping.0).collect();
+        let mut told: Vec<_> = volumes.report(&[GROUP].into()).iter().map(|it| it.mapping.0).collect();
         told.sort_unstable();
         assert_eq!((told.len(), &told[..2]), (ENDED_MAX + 1, &[0, 2][..]));
     }

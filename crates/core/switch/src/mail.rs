@@ -1,11 +1,10 @@
 //! The messages that the threads (lanes) of one switch process send to each other.
 
-use crate::group::Handover;
+use crate::group::Served;
 use crate::pipeline::batch::Batch;
 use fatewire_wire::domain::Touch;
 use fatewire_wire::page::{Reply, Request};
-use fatewire_wire::processor::MappingWatermark;
-use fatewire_wire::switch::{Counters, Scrubbed};
+use fatewire_wire::switch::{Counters, MappingWatermark, Scrubbed};
 use fatewire_wire::view::GroupRow;
 use fatewire_wire::{
     Boot, Endpoint, Epoch, GroupId, Incarnation, LinkId, MapId, PartId, PipelineId, PortId, Position, Time, Version,
@@ -38,7 +37,7 @@ pub(crate) enum Message {
     WatermarkReport(GroupId, WatermarkReport),
 
     // From a pipeline to the supervisor.
-    Released(GroupId, Option<Box<Handover>>),
+    Released(GroupId, Option<Served>),
     Flushed(GroupId, Version),
     /// The group's copies have crashed, and this switch epoch has never served it. Answered by `WatermarkReport`.
     QueryWatermarks(GroupId),
@@ -88,7 +87,7 @@ pub(crate) struct Assignment {
     /// tasks wrote to the group.
     pub wants_writers: bool,
     /// For a volume's group that is moving between pipelines, the state that its previous pipeline handed over.
-    pub handover: Option<Box<Handover>>,
+    pub served: Option<Served>,
 }
 
 /// The watermarks that the processor blades report for a group, which show the newest writes that tasks saw before this

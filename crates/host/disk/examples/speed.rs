@@ -4,7 +4,8 @@
 
 use fatewire_blade::{Content, Edit, Pages, Store};
 use fatewire_disk::{DiskPages, DiskStore};
-use fatewire_wire::{GroupId, PAGE_SIZE, Page, Position};
+use fatewire_wire::retry_table::RetryRecord;
+use fatewire_wire::{Generation, GroupId, MapId, PAGE_SIZE, Page, PortId, Position, TaskId};
 use rand::Rng;
 use std::time::{Duration, Instant};
 
@@ -20,7 +21,11 @@ fn image(page: u32) -> Page {
 
 fn write(copy: &mut DiskPages, page: u32) {
     let position = Position { term: 1, seq: copy.position().seq + 1 };
-    copy.commit(&[Edit::Write(page, &image(page))], position).unwrap();
+    // One port uses all its slots. The ids and the serial are as long as those of a real rack.
+    let port = PortId { task: TaskId(1 << 52), index: 0 };
+    let (slot, serial) = ((position.seq % 256) as u16, (1 << 60) + position.seq);
+    let record = RetryRecord { port, slot, serial, mapping: MapId(1 << 52), generation: Generation(0) };
+    copy.commit(&[Edit::Write(page, &image(page)), Edit::Record(record)], position).unwrap();
 }
 
 fn fill(copy: &mut DiskPages, pages: u32) {

@@ -4,6 +4,7 @@
 
 use crate::block::{JOURNAL_BLOCKS, PIECE_BYTES, read_twinned, write_twinned};
 use crate::index::{Directory, Index};
+use crate::metadata::Metadata;
 use crate::space::Space;
 use crate::{Error, FORMAT_VERSION, Medium};
 use serde::{Deserialize, Serialize};
@@ -41,7 +42,7 @@ impl Anchor {
         let mut anchors = Vec::new();
         for block in 0..2 {
             match read_twinned(medium, block)? {
-                Some(Stamp { magic: MAGIC, version: FORMAT_VERSION }) => {
+                Some(Stamp { magic: MAGIC, version: 1..=FORMAT_VERSION }) => {
                     anchors.extend(read_twinned::<(Stamp, Self)>(medium, block)?.map(|(_, anchor)| anchor));
                 }
                 Some(Stamp { magic: MAGIC, version }) => return Err(Error::Version(version)),
@@ -52,7 +53,7 @@ impl Anchor {
     }
 
     /// Loads the root, unless a part of it is damaged. Its own slots come back retired.
-    pub fn load(&self, medium: &impl Medium) -> io::Result<Option<(Directory, Space)>> {
+    pub fn load(&self, medium: &impl Medium) -> io::Result<Option<(Directory, Space, Metadata)>> {
         let (mut bytes, mut slots, mut next) = (Vec::new(), Vec::new(), self.root);
         while let Some(slot) = next {
             let block = read_twinned::<RootBlock>(medium, slot)?;
@@ -61,12 +62,18 @@ impl Anchor {
             slots.push(slot);
             next = block.next;
         }
-        let Ok((directory, mut space)) = postcard::from_bytes::<(Directory, Space)>(&bytes) else { return Ok(None) };
+        let Ok(((directory, mut space), rest)) = postcard::take_from_bytes::<(Directory, Space)>(&bytes) else {
+            return Ok(None);
+        };
+        // A root of format 1 ends before the metadata.
+        let metadata = if rest.is_empty() { Ok(Metadata::default()) } else { postcard::from_bytes(rest) };
+        let Ok(mut metadata) = metadata else { return Ok(None) };
+        metadata.load_tables(medium)?;
         for slot in slots {
             space.claim(slot);
             space.retire(slot);
         }
-        Ok(Some((directory, space)))
+        Ok(Some((directory, space, metadata)))
     }
 
     /// Makes the index, and every image that it points at, durable as the next checkpoint, and frees what it replaces.
@@ -75,7 +82,9 @@ impl Anchor {
     pub fn advance(&mut self, medium: &impl Medium, index: &mut Index, lap: u64, spare: u64) -> Result<(), Error> {
         let start = lap + u64::from(JOURNAL_BLOCKS) + 1;
         index.store_leaves(medium)?;
-        let root = postcard::to_stdvec(&(&index.directory, index.space.settled())).expect("a vector takes any root");
+        index.metadata.store_tables(medium, &mut index.space)?;
+        let root = postcard::to_stdvec(&(&index.directory, index.space.settled(), &index.metadata))
+            .expect("a vector takes any root");
         let slots = root.chunks(PIECE_BYTES).map(|_| index.space.take(medium)).collect::<Result<Vec<_>, _>>()?;
         for (at, piece) in root.chunks(PIECE_BYTES).enumerate() {
             let block = RootBlock { start, next: slots.get(at + 1).copied(), piece: piece.into() };

@@ -5,6 +5,7 @@
 
 use crate::block::Link;
 use crate::journal::{Change, Record};
+use crate::metadata::Metadata;
 use crate::space::Space;
 use crate::{Error, Medium};
 use fatewire_wire::{GroupId, PAGE_SIZE, Position};
@@ -37,7 +38,9 @@ pub struct Directory {
 pub struct Index {
     /// The upper level.
     pub directory: Directory,
-    /// The slots that it does not use.
+    /// Each replica's retry table and clean-shutdown record.
+    pub metadata: Metadata,
+    /// The slot allocator.
     pub space: Space,
     dirty: BTreeMap<LeafId, Box<Leaf>>,
     clean: LruCache<LeafId, Box<Leaf>>,
@@ -45,8 +48,8 @@ pub struct Index {
 
 impl Index {
     /// The index as a checkpoint left it.
-    pub fn new(directory: Directory, space: Space, cached_leaves: NonZeroUsize) -> Self {
-        Self { directory, space, dirty: BTreeMap::new(), clean: LruCache::sparse(cached_leaves) }
+    pub fn new(directory: Directory, space: Space, metadata: Metadata, cached_leaves: NonZeroUsize) -> Self {
+        Self { directory, metadata, space, dirty: BTreeMap::new(), clean: LruCache::sparse(cached_leaves) }
     }
 
     /// How many leaves the next checkpoint will write.
@@ -54,10 +57,11 @@ impl Index {
         self.dirty.len()
     }
 
-    /// About how many slots the next checkpoint will take, for the changed leaves and the root.
+    /// About how many slots the next checkpoint will take, for the changed leaves and retry tables and for the root.
     pub fn checkpoint_slots(&self) -> usize {
         const ROOT_ENTRIES_PER_SLOT: usize = 32;
-        self.dirty.len() + (self.directory.leaves.len() + self.directory.positions.len()) / ROOT_ENTRIES_PER_SLOT
+        let root_entries = self.directory.leaves.len() + self.directory.positions.len() + self.metadata.root_entries();
+        self.dirty.len() + self.metadata.pending_slots() + root_entries / ROOT_ENTRIES_PER_SLOT
     }
 
     /// Where a page is.
@@ -81,20 +85,40 @@ impl Index {
 
     /// Applies a record, whether new or replayed.
     pub fn apply(&mut self, medium: &impl Medium, record: &Record) -> io::Result<()> {
+        let group = record.group;
+        // A clean-shutdown record describes the replica only until its next commit.
+        self.metadata.set_clean_shutdowns(group, &[]);
         for change in &record.changes {
             match change {
                 Change::Put(page, link) => {
-                    link.slot().into_iter().for_each(|slot| self.space.claim(slot));
-                    self.fill(medium, (record.group, page / LEAF_PAGES), *page..page + 1, *link)?;
+                    if let Some(slot) = link.slot() {
+                        self.space.claim(slot);
+                    }
+                    self.fill(medium, (group, page / LEAF_PAGES), *page..page + 1, *link)?;
                 }
-                Change::Discard(pages) => self.discard(medium, record.group, pages.clone())?,
+                Change::Discard(pages) => self.discard(medium, group, pages.clone())?,
+                Change::Record(record) => self.metadata.edit_table(group, |table| table.record(record)),
+                Change::RetryTable { stored, table } => {
+                    let table = if table.is_some() { table.clone() } else { stored.load(medium)? };
+                    self.metadata.replace_table(&mut self.space, group, stored, table);
+                }
+                Change::CleanShutdowns(record) => self.metadata.set_clean_shutdowns(group, record),
             }
         }
-        match record.position {
-            Some(position) => self.directory.positions.insert(record.group, position),
-            None => self.directory.positions.remove(&record.group),
-        };
+        if let Some(position) = record.position {
+            self.directory.positions.insert(group, position);
+        } else {
+            self.directory.positions.remove(&group);
+            self.metadata.remove(&mut self.space, group);
+        }
         Ok(())
+    }
+
+    /// Moves a replica to the zero position and drops its metadata, so that no switch trusts it. Its pages stay, because a
+    /// rebuild copies only the pages that differ.
+    pub fn invalidate(&mut self, group: GroupId) {
+        self.directory.positions.insert(group, Position::default());
+        self.metadata.remove(&mut self.space, group);
     }
 
     /// Writes every changed leaf to a free slot.

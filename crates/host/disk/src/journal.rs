@@ -4,7 +4,10 @@
 //! again. Blocks have numbers that are never reused, which tells them from those that an earlier lap left behind.
 
 use crate::block::{JOURNAL_BLOCKS, JOURNAL_START, Link, PIECE_BYTES, read_twinned, write_twinned};
+use crate::metadata::StoredTable;
 use crate::{Error, Medium};
+use fatewire_wire::blade::CleanShutdown;
+use fatewire_wire::retry_table::{RetryRecord, RetryTable};
 use fatewire_wire::{GroupId, PAGE_SIZE, Position};
 use serde::{Deserialize, Serialize};
 use std::io;
@@ -16,13 +19,25 @@ const PRIME_BLOCKS: u32 = 64;
 /// A scan gives up looking for later blocks after this many in a row that it cannot read.
 const GAP_BLOCKS_MAX: u32 = 64;
 
-/// What a commit does to the index.
+/// One change of a commit. A variant's position is part of the disk format, so new variants go at the end.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Change {
     /// A page is now there.
     Put(u32, Link),
     /// Pages become holes.
     Discard(Range<u32>),
+    /// Adds a write to the retry table.
+    Record(RetryRecord),
+    /// Replaces the retry table. A table can be larger than the journal, so it is written to slots, like a page image.
+    RetryTable {
+        /// The slots that hold the new table.
+        stored: StoredTable,
+        /// The table itself. It is `None` in a record that recovery has read back from the journal.
+        #[serde(skip)]
+        table: Option<RetryTable>,
+    },
+    /// Sets the clean-shutdown record.
+    CleanShutdowns(Vec<CleanShutdown>),
 }
 
 /// One commit.

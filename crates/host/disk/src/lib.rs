@@ -11,7 +11,6 @@
 //! replaced used again. So nothing that recovery needs is ever overwritten.
 //!
 //! A second file, the *seal*, notes how much of the journal has been synced. It tells a damaged tail from a torn one.
-//! A third, the *will*, exists only between two lives of a blade that ended in good order.
 //! A block that the disk cannot write is replaced by a *spare*, which is a small file of its own.
 
 mod block;
@@ -20,18 +19,18 @@ pub mod fake;
 mod index;
 mod journal;
 mod medium;
+mod metadata;
+mod migrate;
 mod recover;
 mod space;
 mod spares;
 mod store;
-mod will;
 
 pub use medium::{FileMedium, Medium};
 pub use store::{DiskPages, DiskStore, Limits};
-pub use will::{leave_will, take_will};
 
 /// The layout that this release writes, and the newest that it reads.
-pub const FORMAT_VERSION: u32 = 1;
+pub const FORMAT_VERSION: u32 = 2;
 
 /// Why a store does not open, or has stopped.
 #[derive(Debug, thiserror::Error)]

@@ -5,7 +5,7 @@ use crate::checkpoint::Anchor;
 use crate::index::Index;
 use crate::journal::{self, Batch, Change};
 use crate::{Error, Limits, Medium};
-use fatewire_wire::{PAGE_SIZE, Position};
+use fatewire_wire::PAGE_SIZE;
 use std::io;
 
 /// Replays the journal onto the last checkpoint, and makes the result a new one.
@@ -23,8 +23,8 @@ pub fn recover(medium: &impl Medium, seal: &impl Medium, limits: &Limits) -> Res
     let root = anchor.load(medium)?;
     let batches = if root.is_some() { &scan.batches[..] } else { &[] };
     let mut reached = if root.is_some() { anchor.start } else { 0 };
-    let (directory, space) = root.unwrap_or_default();
-    let mut index = Index::new(directory, space, limits.cached_leaves);
+    let (directory, space, metadata) = root.unwrap_or_default();
+    let mut index = Index::new(directory, space, metadata, limits.cached_leaves);
 
     for batch in batches {
         // A bad image in a batch that was once durable is a corrupt page. In any other, it is a torn write.
@@ -38,7 +38,14 @@ pub fn recover(medium: &impl Medium, seal: &impl Medium, limits: &Limits) -> Res
     let truncated = reached > 0 && medium.blocks()? < u64::from(index.space.end());
     if reached < durable || truncated {
         tracing::warn!(reached, durable, truncated, "the store has lost synced data, so its copies must be rebuilt");
-        index.directory.positions.values_mut().for_each(|position| *position = Position::default());
+        for group in Vec::from_iter(index.directory.positions.keys().copied()) {
+            index.invalidate(group);
+        }
+    }
+    // Without its retry table, a replica could apply a resent write twice.
+    for group in index.metadata.take_damaged() {
+        tracing::warn!(%group, "a retry table is damaged, so its copy must be rebuilt");
+        index.invalidate(group);
     }
     anchor.advance(medium, &mut index, anchor.start.max(durable), limits.retired_slots)?;
     Ok((anchor, index))
@@ -47,10 +54,15 @@ pub fn recover(medium: &impl Medium, seal: &impl Medium, limits: &Limits) -> Res
 fn is_whole(medium: &impl Medium, batch: &Batch) -> io::Result<bool> {
     let (mut image, blocks) = ([0; PAGE_SIZE], medium.blocks()?);
     for change in batch.records.iter().flat_map(|record| &record.changes) {
-        if let Change::Put(_, link) = change
-            && let Some(slot) = link.slot()
-            && (u64::from(slot) >= blocks || !link.load(medium, &mut image)?)
-        {
+        let is_intact = match change {
+            Change::Put(_, link) => match link.slot() {
+                Some(slot) => u64::from(slot) < blocks && link.load(medium, &mut image)?,
+                None => true,
+            },
+            Change::RetryTable { stored, .. } => stored.load(medium)?.is_some(),
+            Change::Discard(_) | Change::Record(_) | Change::CleanShutdowns(_) => true,
+        };
+        if !is_intact {
             return Ok(false);
         }
     }

@@ -4,10 +4,14 @@ use crate::block::{JOURNAL_BLOCKS, Link, write_twinned};
 use crate::checkpoint::Anchor;
 use crate::index::Index;
 use crate::journal::{Change, Journal, Record};
+use crate::metadata::StoredTable;
+use crate::migrate::import_shutdown_file;
 use crate::recover::recover;
 use crate::{Error, FileMedium, Medium};
 use fatewire_blade::{Content, Edit, Pages, Store, StoreError};
-use fatewire_wire::{GroupId, PAGE_SIZE, Page, Position};
+use fatewire_wire::blade::CleanShutdown;
+use fatewire_wire::retry_table::RetryTable;
+use fatewire_wire::{GroupId, MapId, PAGE_SIZE, Page, Position, TaskId};
 use std::fs::{self, File};
 use std::io;
 use std::num::NonZeroUsize;
@@ -105,7 +109,8 @@ impl DiskStore {
         loop {
             let (medium, seal) = open_files(data_dir).map_err(|error| describe(&name, &error.into()))?;
             let before = files();
-            match Self::on(name.clone(), medium, seal, Limits::default()) {
+            let opened = Self::on(name.clone(), medium, seal, Limits::default());
+            match opened.and_then(|store| import_shutdown_file(&store, data_dir).map(|()| store)) {
                 // It met a bad block, which now has a spare. The number of spares is limited.
                 Err(_) if files() > before => {}
                 outcome => return outcome,
@@ -170,7 +175,7 @@ impl<M: Medium> Shared<M> {
             state = self.checkpoint(state)?;
         }
         // On a full disk, a checkpoint frees the room that overwrites need.
-        if !self.make_room(&mut state, edits.len()) && state.journal.blocks() > 0 {
+        if !self.make_room(&mut state, edits) && state.journal.blocks() > 0 {
             state = self.checkpoint(state)?;
         }
         let committed = self.attempt(&mut state, |state| {
@@ -195,6 +200,12 @@ impl<M: Medium> Shared<M> {
             }
             Edit::Discard(pages) => Change::Discard(pages.clone()),
             Edit::Poison(page) => Change::Put(*page, Link::LOST),
+            Edit::Record(record) => Change::Record(*record),
+            Edit::RetryTable(table) => {
+                let stored = StoredTable::store(&self.medium, &mut state.index.space, table)?;
+                Change::RetryTable { stored, table: Some((*table).clone()) }
+            }
+            Edit::CleanShutdowns(record) => Change::CleanShutdowns(record.to_vec()),
         })
     }
 
@@ -229,10 +240,14 @@ impl<M: Medium> Shared<M> {
             || state.index.space.retired() > self.limits.retired_slots
     }
 
-    /// Sets room aside for a commit of so many edits and a checkpoint after it, and says whether there is enough.
-    fn make_room(&self, state: &mut State, edits: usize) -> bool {
-        // An edit takes a slot for its image, and may change one more leaf.
-        let slots = state.index.checkpoint_slots() + 2 * edits;
+    /// Reserves disk space for a commit of `edits` and a checkpoint after it. Returns whether there is enough.
+    fn make_room(&self, state: &mut State, edits: &[Edit<'_>]) -> bool {
+        let slots_for = |edit: &Edit<'_>| match edit {
+            Edit::RetryTable(table) => StoredTable::slots_for(table),
+            // A write takes one slot for its image, and may make the checkpoint write one more leaf.
+            _ => 2,
+        };
+        let slots = state.index.checkpoint_slots() + edits.iter().map(slots_for).sum::<usize>();
         state.journal.make_room(&self.medium) & state.index.space.make_room(&self.medium, slots as u64)
     }
 
@@ -280,6 +295,23 @@ impl<M: Medium> Store for DiskStore<M> {
 impl<M: Medium> Pages for DiskPages<M> {
     fn position(&self) -> Position {
         self.position
+    }
+
+    fn retry_table(&self) -> Result<RetryTable, StoreError> {
+        Ok(self.shared.lock()?.index.metadata.retry_table(self.group))
+    }
+
+    fn forget(&mut self, tasks: &[TaskId], mappings: &[MapId]) -> Result<(), StoreError> {
+        let index = &mut self.shared.lock()?.index;
+        // A replica that has had no commit has no metadata, and `remove` would not free any.
+        if index.directory.positions.contains_key(&self.group) {
+            index.metadata.edit_table(self.group, |table| table.forget(tasks, mappings));
+        }
+        Ok(())
+    }
+
+    fn clean_shutdowns(&self) -> Result<Vec<CleanShutdown>, StoreError> {
+        Ok(self.shared.lock()?.index.metadata.clean_shutdowns(self.group))
     }
 
     fn read(&mut self, page: u32) -> Result<Content<'_>, StoreError> {

@@ -3,7 +3,9 @@
 use fatewire_blade::{Content, Edit, Pages, Store, StoreError};
 use fatewire_disk::fake::{FakeDisk, FakeFile, TINY};
 use fatewire_disk::{DiskPages, Limits, Medium};
-use fatewire_wire::{GroupId, PAGE_SIZE, Page, Position};
+use fatewire_wire::blade::CleanShutdown;
+use fatewire_wire::retry_table::{RetryRecord, RetryTable};
+use fatewire_wire::{Epoch, Generation, GroupId, MapId, PAGE_SIZE, Page, PortId, Position, TaskId, Version};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use std::collections::BTreeMap;
@@ -15,7 +17,21 @@ const PAGES: u32 = 2000;
 type Contents = BTreeMap<u32, Option<u64>>;
 
 /// The states that a copy may come back in, oldest first.
-type Allowed = Vec<(Position, Contents)>;
+type Allowed = Vec<(Position, Contents, Metadata)>;
+
+/// A copy's retry table and clean-shutdown record.
+type Metadata = (RetryTable, Vec<CleanShutdown>);
+
+fn metadata(copy: &impl Pages) -> Metadata {
+    (copy.retry_table().unwrap(), copy.clean_shutdowns().unwrap())
+}
+
+/// The numbers are large, so that a table of a few ports takes several blocks.
+fn retry_record(number: u64) -> RetryRecord {
+    let port = PortId { task: TaskId(number % 3), index: 0 };
+    let slot = (number * 37 % 256).try_into().unwrap();
+    RetryRecord { port, slot, serial: number << 40, mapping: MapId(number % 5), generation: Generation(1) }
+}
 
 fn image(stamp: u64) -> Page {
     let mut image = [0; PAGE_SIZE];
@@ -61,7 +77,7 @@ impl Trial {
         let store = self.disk.open(self.limits)?;
         let mut copies = (0..GROUPS).map(|group| store.open(GroupId(group), PAGES)).collect::<Result<Vec<_>, _>>()?;
         for (copy, allowed) in copies.iter_mut().zip(&mut self.allowed) {
-            let state = (copy.position(), contents(copy));
+            let state = (copy.position(), contents(copy), metadata(copy));
             assert!(allowed.contains(&state), "came back at {:?}, synced at {:?}", state.0, allowed[0].0);
             copy.sync()?;
             *allowed = vec![state];
@@ -112,7 +128,25 @@ impl Trial {
             });
         }
         let position = Position { term: 1, seq: self.seq };
-        self.allowed[at].push((position, state));
+        let (mut table, mut clean_shutdowns) = (self.allowed[at].last().unwrap().2.0.clone(), Vec::new());
+        match self.seq % 11 {
+            0 => {
+                table = RetryTable::default();
+                for number in 0..self.seq % 7 * 150 {
+                    table.record(&retry_record(self.seq + number));
+                }
+                edits.push(Edit::RetryTable(&table));
+            }
+            1 => {
+                clean_shutdowns.push(CleanShutdown { epoch: Epoch(1), opened: Version(self.seq) });
+                edits.push(Edit::CleanShutdowns(&clean_shutdowns));
+            }
+            _ => {
+                table.record(&retry_record(self.seq));
+                edits.push(Edit::Record(retry_record(self.seq)));
+            }
+        }
+        self.allowed[at].push((position, state, (table.clone(), clean_shutdowns.clone())));
         copy.commit(&edits, position)
     }
 
@@ -129,14 +163,16 @@ impl Trial {
         let store = disk.open(self.limits).unwrap();
         let mut disowned = 0;
         for (group, allowed) in (0..).zip(&self.allowed) {
-            let (position, expected) = allowed.last().unwrap();
+            let (position, expected, expected_metadata) = allowed.last().unwrap();
             let mut copy = store.open(GroupId(group), PAGES).unwrap();
             let found = contents(&mut copy);
             if copy.position() != *position {
                 assert_eq!(copy.position(), Position::default(), "an older copy passes for a good one");
+                assert_eq!(metadata(&copy), Metadata::default());
                 disowned += 1;
                 continue;
             }
+            assert!(metadata(&copy) == *expected_metadata, "the retry table or the clean-shutdown record is wrong");
             for page in 0..PAGES {
                 assert!([expected.get(&page), Some(&None)].contains(&found.get(&page)), "page {page} is wrong");
             }
@@ -211,6 +247,28 @@ fn a_failed_sync_is_never_followed_by_a_good_one() {
     disk.pages.fail_after(None);
     assert_eq!(copy.sync(), Err(failure.clone()));
     assert_eq!(copy.read(0), Err(failure));
+}
+
+#[test]
+fn a_checkpoint_rewrites_only_the_retry_tables_that_changed_and_frees_their_old_slots() {
+    let disk = FakeDisk::default();
+    let store = disk.open(TINY).unwrap();
+    let [mut idle, mut busy] = [1, 2].map(|group| store.open(GroupId(group), PAGES).unwrap());
+    let mut large = RetryTable::default();
+    for task in 0..2000 {
+        large.record(&RetryRecord { port: PortId { task: TaskId(task), index: 0 }, slot: 255, ..retry_record(1) });
+    }
+    idle.commit(&[Edit::RetryTable(&large)], Position { term: 1, seq: 1 }).unwrap();
+    idle.sync().unwrap();
+    let (blocks, syncs) = (disk.pages.blocks().unwrap(), disk.pages.syncs());
+    // The idle table takes over 250 blocks, so the fuse blows if more than a few of the checkpoints write it.
+    disk.pages.fail_after(Some(12_000));
+    for seq in 1..5000 {
+        busy.commit(&[Edit::Write(0, &image(seq)), Edit::Record(retry_record(seq))], Position { term: 1, seq })
+            .unwrap();
+    }
+    assert!(disk.pages.syncs() > syncs + 400, "there were few checkpoints");
+    assert!(disk.pages.blocks().unwrap() < blocks + 200, "the file keeps growing");
 }
 
 #[test]

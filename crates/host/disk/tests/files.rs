@@ -1,16 +1,36 @@
 //! The store on real files.
 
 use fatewire_blade::{Content, Edit, Pages, Store};
-use fatewire_disk::{DiskStore, FORMAT_VERSION};
-use fatewire_wire::{EXTENT_PAGES_MAX, GroupId, PAGE_SIZE, Position};
+use fatewire_disk::fake::{FakeDisk, TINY};
+use fatewire_disk::{DiskStore, FORMAT_VERSION, Medium};
+use fatewire_wire::blade::CleanShutdown;
+use fatewire_wire::retry_table::{RetryRecord, RetryTable};
+use fatewire_wire::{
+    EXTENT_PAGES_MAX, Epoch, Generation, GroupId, MapId, PAGE_SIZE, Page, PortId, Position, TaskId, Version,
+};
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use tempfile::tempdir;
-use xxhash_rust::xxh3::xxh3_64;
+use tempfile::{TempDir, tempdir};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 const MIB: u64 = 1 << 20;
 const LAST: u32 = EXTENT_PAGES_MAX - 1;
+
+const SHUTDOWN: CleanShutdown = CleanShutdown { epoch: Epoch(4), opened: Version(9) };
+
+fn retry_record(task: u64) -> RetryRecord {
+    let port = PortId { task: TaskId(task), index: 1 };
+    RetryRecord { port, slot: 2, serial: 41, mapping: MapId(task + 10), generation: Generation(3) }
+}
+
+fn retry_table(tasks: &[u64]) -> RetryTable {
+    let mut table = RetryTable::default();
+    for task in tasks {
+        table.record(&retry_record(*task));
+    }
+    table
+}
 
 fn at(seq: u64) -> Position {
     Position { term: 3, seq }
@@ -25,20 +45,51 @@ fn fixture(version: u32) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/format-{version}.blocks"))
 }
 
-/// Leaves a checkpoint, and a journal with each kind of change after it.
-fn write_sample(dir: &Path) {
-    let store = DiskStore::open(dir).unwrap();
-    let mut copy = store.open(GroupId(7), EXTENT_PAGES_MAX).unwrap();
-    copy.commit(&[Edit::Write(0, &[1; _]), Edit::Write(1, &[2; _]), Edit::Write(LAST, &[3; _])], at(1)).unwrap();
-    store.open(GroupId(8), 1).unwrap().commit(&[], at(1)).unwrap();
-    store.remove(GroupId(8)).unwrap();
-    copy.commit(&[Edit::Discard(1..9), Edit::Poison(5), Edit::Write(6, &[4; _])], at(2)).unwrap();
-    copy.sync().unwrap();
+/// The blocks of a fixture, each with its offset in the file.
+fn fixture_blocks(version: u32) -> Vec<(u64, Page)> {
+    let parse = |entry: &[u8]| {
+        let (offset, image) = entry.split_first_chunk().unwrap();
+        (u64::from_le_bytes(*offset), image.try_into().unwrap())
+    };
+    fs::read(fixture(version)).unwrap().chunks(8 + PAGE_SIZE).map(parse).collect()
 }
 
-fn check_sample(dir: &Path) {
+fn unpack_fixture(version: u32) -> TempDir {
+    let dir = tempdir().unwrap();
+    let file = File::create(dir.path().join("pages")).unwrap();
+    for (offset, image) in fixture_blocks(version) {
+        file.write_all_at(&image, offset).unwrap();
+    }
+    dir
+}
+
+/// Writes a checkpoint, followed by a journal that has every kind of change.
+fn write_sample(dir: &Path) {
     let store = DiskStore::open(dir).unwrap();
-    assert_eq!(store.groups(), [GroupId(7)]);
+    let [mut copy, mut other] = [7, 9].map(|group| store.open(GroupId(group), EXTENT_PAGES_MAX).unwrap());
+    copy.commit(&[Edit::Write(0, &[1; _]), Edit::Write(1, &[2; _]), Edit::Write(LAST, &[3; _])], at(1)).unwrap();
+    copy.commit(&[Edit::Record(retry_record(1))], at(1)).unwrap();
+    store.open(GroupId(10), 1).unwrap().commit(&[Edit::CleanShutdowns(&[SHUTDOWN])], at(1)).unwrap();
+    store.open(GroupId(8), 1).unwrap().commit(&[], at(1)).unwrap();
+    store.remove(GroupId(8)).unwrap();
+    copy.commit(&[Edit::Discard(1..9), Edit::Poison(5), Edit::Write(6, &[4; _]), Edit::Record(retry_record(2))], at(2))
+        .unwrap();
+    other.commit(&[Edit::RetryTable(&retry_table(&[3])), Edit::CleanShutdowns(&[SHUTDOWN])], at(1)).unwrap();
+    other.sync().unwrap();
+}
+
+/// Checks the sample as the code of format `version` wrote it. Format 1 had only group 7, and no metadata.
+fn check_sample(store: &impl Store, version: u32) {
+    let expected: &[(u64, &[u64], &[CleanShutdown])] = match version {
+        1 => &[(7, &[], &[])],
+        _ => &[(7, &[1, 2], &[]), (9, &[3], &[SHUTDOWN]), (10, &[], &[SHUTDOWN])],
+    };
+    assert_eq!(store.groups(), Vec::from_iter(expected.iter().map(|(group, ..)| GroupId(*group))));
+    for (group, writers, clean_shutdowns) in expected {
+        let copy = store.open(GroupId(*group), EXTENT_PAGES_MAX).unwrap();
+        assert_eq!(copy.retry_table().unwrap(), retry_table(writers));
+        assert_eq!(copy.clean_shutdowns().unwrap(), *clean_shutdowns);
+    }
     let mut copy = store.open(GroupId(7), EXTENT_PAGES_MAX).unwrap();
     assert_eq!(copy.position(), at(2));
     assert_eq!(copy.read(0), Ok(Content::Data(&[1; _])));
@@ -52,13 +103,59 @@ fn check_sample(dir: &Path) {
 #[test]
 fn every_released_format_opens() {
     for version in 1..=FORMAT_VERSION {
-        let dir = tempdir().unwrap();
-        let file = File::create(dir.path().join("pages")).unwrap();
-        for entry in fs::read(fixture(version)).unwrap().chunks(8 + PAGE_SIZE) {
-            let (offset, image) = entry.split_first_chunk().unwrap();
-            file.write_all_at(image, u64::from_le_bytes(*offset)).unwrap();
+        let dir = unpack_fixture(version);
+        // The first opening converts the store, and the second reads the result.
+        for _ in 0..2 {
+            check_sample(&DiskStore::open(dir.path()).unwrap(), version);
         }
-        check_sample(dir.path());
+    }
+}
+
+#[test]
+fn a_power_cut_at_any_step_of_the_conversion_from_format_1_loses_nothing() {
+    let original = FakeDisk::default();
+    for (offset, image) in fixture_blocks(1) {
+        original.pages.write((offset / PAGE_SIZE as u64).try_into().unwrap(), &image).unwrap();
+    }
+    original.pages.sync().unwrap();
+    for steps in 0.. {
+        let mut converted = false;
+        for seed in 0..20 {
+            let disk = original.snapshot();
+            disk.pages.fail_after(Some(steps));
+            converted = disk.open(TINY).is_ok();
+            disk.cut_power(seed);
+            disk.pages.fail_after(None);
+            check_sample(&disk.open(TINY).unwrap(), 1);
+        }
+        if converted {
+            return assert!(steps > 4, "the conversion took only {steps} steps");
+        }
+    }
+}
+
+/// A `will` file of format 1 that lists group 7 at `at(seq)`, with a retry table of one write, and [`SHUTDOWN`].
+fn shutdown_file(seq: u8) -> Vec<u8> {
+    let body = [0, 1, 7, 3, seq, 1, 7, 1, 3, 0, 0, 42, 1, 9, 3, 1, 4, 9];
+    [&body[..], &xxh3_64_with_seed(&body, 1).to_le_bytes()].concat()
+}
+
+#[test]
+fn a_clean_shutdown_of_format_1_counts_unless_its_file_is_damaged_or_the_copy_has_changed() {
+    let mut damaged = shutdown_file(2);
+    damaged[17] ^= 1;
+    for (file, expected) in [(shutdown_file(2), &[SHUTDOWN][..]), (shutdown_file(3), &[]), (damaged, &[])] {
+        let dir = unpack_fixture(1);
+        let path = dir.path().join("will");
+        // The second round is a crash before the file's removal was durable, and the third is an ordinary start.
+        for round in 0..3 {
+            if round < 2 {
+                fs::write(&path, &file).unwrap();
+            }
+            let copy = DiskStore::open(dir.path()).unwrap().open(GroupId(7), EXTENT_PAGES_MAX).unwrap();
+            assert_eq!(copy.clean_shutdowns().unwrap(), expected);
+            assert!(!path.exists());
+        }
     }
 }
 
@@ -100,7 +197,7 @@ fn a_folder_serves_one_blade_at_a_time() {
     write_sample(dir.path());
     let first = DiskStore::open(dir.path()).unwrap();
     std::thread::scope(|scope| {
-        let second = scope.spawn(|| check_sample(dir.path()));
+        let second = scope.spawn(|| check_sample(&DiskStore::open(dir.path()).unwrap(), FORMAT_VERSION));
         std::thread::sleep(std::time::Duration::from_millis(200));
         assert!(!second.is_finished());
         drop(first);

@@ -3,7 +3,8 @@
 use fatewire_blade::{Content, Edit, Pages, Store, StoreError};
 use fatewire_sys::cooperative::Yielder;
 use fatewire_sys::frames::Frame;
-use fatewire_wire::{GroupId, Page, Position};
+use fatewire_wire::retry_table::RetryTable;
+use fatewire_wire::{GroupId, MapId, Page, Position, TaskId};
 use std::ops::Range;
 
 /// Pages under one leaf of the index. A full leaf costs 0.2% of its pages, and a lone page pays 12%.
@@ -27,7 +28,7 @@ impl Store for MemoryStore {
     type Pages = MemoryPages;
 
     fn open(&self, _: GroupId, _: u32) -> Result<MemoryPages, StoreError> {
-        Ok(MemoryPages { branches: Vec::new(), position: Position::default() })
+        Ok(MemoryPages { branches: Vec::new(), position: Position::default(), retry_table: RetryTable::default() })
     }
 
     fn remove(&self, _: GroupId) -> Result<(), StoreError> {
@@ -48,6 +49,7 @@ impl Store for MemoryStore {
 pub struct MemoryPages {
     branches: Vec<Option<Box<Branch>>>,
     position: Position,
+    retry_table: RetryTable,
 }
 
 /// A page's branch, its leaf within that, and its place within the leaf.
@@ -100,6 +102,15 @@ impl Pages for MemoryPages {
         self.position
     }
 
+    fn retry_table(&self) -> Result<RetryTable, StoreError> {
+        Ok(self.retry_table.clone())
+    }
+
+    fn forget(&mut self, tasks: &[TaskId], mappings: &[MapId]) -> Result<(), StoreError> {
+        self.retry_table.forget(tasks, mappings);
+        Ok(())
+    }
+
     fn read(&mut self, page: u32) -> Result<Content<'_>, StoreError> {
         Ok(self.frame(page).map_or(Content::Hole, Content::Data))
     }
@@ -126,6 +137,9 @@ impl Pages for MemoryPages {
             match edit {
                 Edit::Write(page, image) => self.write(*page, image)?,
                 Edit::Discard(pages) => self.discard(pages.clone()),
+                Edit::Record(record) => self.retry_table.record(record),
+                Edit::RetryTable(table) => self.retry_table.clone_from(table),
+                Edit::CleanShutdowns(_) => {}
                 Edit::Poison(page) => return Err(StoreError(format!("it was sent page {page} as corrupt"))),
             }
         }

@@ -2,9 +2,9 @@
 
 use super::migrating::Migrating;
 use anyhow::Context;
-use fatewire_blade::{Blade, ControlLane, Server, Will};
+use fatewire_blade::{Blade, ControlLane, Server};
 use fatewire_config::{Config, Links, Part};
-use fatewire_disk::{DiskStore, leave_will, take_will};
+use fatewire_disk::DiskStore;
 use fatewire_memory::MemoryStore;
 use fatewire_net::emulation::{Emulated, Emulator};
 use fatewire_net::{Listener, Options};
@@ -75,24 +75,24 @@ pub fn switch(config: &Config, part: &Part, emulator: Arc<Emulator>) -> anyhow::
 
 pub fn memory_blade(config: &Config, part: &Part, emulator: Arc<Emulator>) -> anyhow::Result<Exit> {
     let (listener, uplink, boot, options) = prepare(config, part)?;
-    let blade = Blade::new(MemoryStore, boot, Will::default());
+    let blade = Blade::new(MemoryStore, boot);
     let control_lane = Emulated::control(ControlLane::new(blade.clone(), uplink), &emulator);
     let server = move |id| Emulated::data(Server::new(blade.clone(), id), &emulator);
     Ok(fatewire_net::serve(listener, &config.authority()?.part(&part.name), control_lane, server, options))
 }
 
-/// A blade syncs and leaves a will before it stops or starts afresh, so that neither `down` nor a pause loses writes
+/// A blade syncs and records a clean shutdown before it stops or starts afresh, so that neither `down` nor a pause loses writes
 /// that nobody flushed, or leaves the rack in doubt of them.
 pub fn storage_blade(config: &Config, part: &Part, emulator: Arc<Emulator>) -> anyhow::Result<Exit> {
     let folder = config.data_dir(part);
     let (store, mut signals) = (DiskStore::open(&folder)?, Signals::new([SIGINT, SIGTERM])?);
     let (listener, uplink, boot, options) = prepare(config, part)?;
     let credentials = config.authority()?.part(&part.name);
-    let blade = Blade::new(store, boot, take_will(&folder));
+    let blade = Blade::new(store, boot);
     let (waiting, ending) = (signals.handle(), blade.clone());
     let last_sync = std::thread::spawn(move || {
         let stopped = signals.forever().next().is_some();
-        let synced = ending.bequeath().map(|will| leave_will(&folder, &will));
+        let synced = ending.shut_down();
         let synced = synced.inspect_err(|error| tracing::error!(%error, "ending without a last sync"));
         if stopped || signals.pending().next().is_some() {
             super::log::flush();

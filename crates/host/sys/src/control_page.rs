@@ -75,7 +75,7 @@ mod tests {
             task.watermarks(MapId(id)).unwrap().raise(extent, Watermark::at(seq), Watermark(0));
         }
         let seen = places.map(|(id, extent)| processor.watermarks(MapId(id)).unwrap().get(extent));
-        assert_eq!(seen, [1, 2, 3].map(|seq| (Watermark::at(seq), Generation(0))));
+        assert_eq!(seen, [1, 2, 3].map(Watermark::at));
         assert!(task.watermarks(MapId(2)).is_none());
     }
 }

@@ -3,7 +3,7 @@
 //! The switch dials, and starts each link with [`ToBlade::Claim`]. Pages are counted from the start of their extent.
 
 use crate::machine::CONTROL_TAG;
-use crate::retry_table::RetryTable;
+use crate::retry_table::{RetryRecord, RetryTable};
 use crate::*;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -61,6 +61,20 @@ pub struct Apply {
     pub serial: U64,
     pub mapping: U64,
     pub generation: U32,
+}
+
+impl Apply {
+    /// What this write adds to its group's retry table.
+    #[inline]
+    pub fn retry_record(&self) -> RetryRecord {
+        RetryRecord {
+            port: PortId { task: TaskId(self.task.get()), index: self.port.get() },
+            slot: self.slot.get(),
+            serial: self.serial.get(),
+            mapping: MapId(self.mapping.get()),
+            generation: Generation(self.generation.get()),
+        }
+    }
 }
 
 /// A read or a probe.

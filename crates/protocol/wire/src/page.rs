@@ -5,8 +5,8 @@
 //!
 //! A request is named by its port, slot and serial. Sent again under that name, on any link and to any switch,
 //! a write takes effect at most once. Using a slot again, with a greater serial, confirms its last answer.
-//! A reset forgets those names, and so does a volume's [gap](crate::retry_table::Gap). So a request also says which generation
-//! its port knew: see [`Request::predates`].
+//! Resetting a region clears its retry tables, so a request also says which generation of the region its port knew: see
+//! [`Request::predates`].
 
 use crate::{Generation, Incarnation, Malformed, PAGE_SIZE, SwitchEpoch};
 use serde::{Deserialize, Serialize};
@@ -116,7 +116,6 @@ pub enum Status {
     Corrupt,
     /// The change [predates](Request::predates) the reply's generation, and the region has been reset since it was
     /// mapped. This sending did nothing. If there was no earlier one, begin it again under a new serial.
-    /// From a volume it tells of a [gap](crate::retry_table::Gap), and the reply's watermark is the end of that gap.
     Outdated,
     /// Not final: the request is crossing to the pipeline that owns its extent, in case the port has not heard of a
     /// move. The body is that pipeline's number, in two bytes with the lower first.
@@ -142,7 +141,7 @@ pub struct Reply {
     pub serial: U64,
     /// The region's [`crate::Generation`] in which the switch counted the touch.
     pub generation: U32,
-    /// A volume's [`Watermark`], if it has done anything but a flush or is [`Status::Outdated`]. Otherwise zero.
+    /// A volume's [`Watermark`], if it has done anything but a flush . Otherwise zero.
     pub watermark: U64,
 }
 
@@ -201,7 +200,7 @@ impl Watermark {
 
     /// What stands for both this watermark and that of an `answer`, whose request began when the watermark was `before`.
     #[inline]
-    pub fn and(self, answer: Self, before: Self) -> Self {
+    pub fn merge(self, answer: Self, before: Self) -> Self {
         let (least, most) = (self.min(answer), self.max(answer));
         if self == before || self == answer {
             answer

@@ -4,10 +4,10 @@
 //! read each answer before it asks again on that link.
 
 use crate::cap::Cap;
-use crate::page::Watermark;
+
 use crate::service::{Output, Progress};
 use crate::usage::Paging;
-use crate::{Boot, GroupId, MapId, ServiceId, SwitchEpoch, TaskId, Time};
+use crate::{Boot, ServiceId, SwitchEpoch, TaskId, Time};
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -34,24 +34,11 @@ pub enum Question {
         /// Where it listens.
         address: SocketAddr,
     },
-    /// From the switch of this switch epoch: how far did earlier ones say that these groups had come? Answered by `Watermarks`, or
-    /// refused until no task can get another answer from them. Later writes to them carry the switch epoch as their generation.
-    Watermarks(SwitchEpoch, Vec<GroupId>),
+
     /// From the standby, which wants to know whether it hears this processor. Answered by `Pong`.
     Ping,
     /// Gives a `run` task another cap. Answered by `Resized` once the controller has admitted that.
     Resize(TaskId, Cap),
-}
-
-/// What a task has been told of one extent of a volume.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct MappingWatermark {
-    /// The extent.
-    pub group: GroupId,
-    /// Through which mapping.
-    pub mapping: MapId,
-    /// The greatest of any answer that it has had.
-    pub watermark: Watermark,
 }
 
 /// Some of a detached task's output.
@@ -86,8 +73,7 @@ pub enum Answer {
     Refused(String),
     /// This process lives, and waits to hear from the controller that it has joined.
     Joining(Boot),
-    /// For each mapping, present or lately ended, that it can speak for.
-    Watermarks(Vec<MappingWatermark>),
+
     /// This process lives.
     Pong(Boot),
     /// The task has its new cap.

@@ -2,6 +2,7 @@
 //! controller replicas and operators.
 
 use crate::domain::{Domain, Seeds, Touch};
+use crate::page::Watermark;
 use crate::*;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -20,6 +21,8 @@ pub enum ToSwitch {
     /// The processor confirms that the tasks of the [`ToProcessor::Hold`] with this serial get no more answers, and
     /// that their programs are frozen.
     Held(u64),
+    /// The answer to [`ToProcessor::ReportWatermarks`]. It covers the processor's current and recently ended mappings.
+    Watermarks(Vec<MappingWatermark>),
     /// The active switch asks the standby for a lease. While the standby is slow to grant, the replicas relay this too.
     Renew(Renewal),
     /// The standby grants a lease, and echoes the epoch and the time of the request.
@@ -87,8 +90,21 @@ pub enum ToProcessor {
     Notice(Vec<(TaskId, String)>),
     /// Advises these surviving tasks that a region which they map has broken. The text says how.
     Advise { tasks: Vec<TaskId>, text: String },
+    /// Asks for the watermarks of the processor's tasks in these groups of volumes.
+    ReportWatermarks(Vec<GroupId>),
     /// This incarnation of the processor has been declared dead.
     Fenced,
+}
+
+/// The highest watermark that a task has received from one extent of a volume.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MappingWatermark {
+    /// The extent's mirror group.
+    pub group: GroupId,
+    /// The task's mapping of the volume.
+    pub mapping: MapId,
+    /// The merged watermarks of all replies through that mapping.
+    pub watermark: Watermark,
 }
 
 /// A question to a switch.

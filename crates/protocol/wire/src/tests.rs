@@ -1,29 +1,16 @@
 //! Unit tests of this crate. The computation of domains is tested in the simulator, against an independent oracle.
 
-use crate::blade::{Apply, Inbound, Outbound, Tag};
+use crate::blade::{Inbound, Outbound};
 use crate::page::{Op, Reply, Request};
-use crate::retry_table::RetryTable;
+use crate::retry_table::{RetryRecord, RetryTable};
 use crate::view::{Extent, TaskRow, TaskState, View};
 use crate::*;
 use zerocopy::IntoBytes;
 
 const PORT: PortId = PortId { task: TaskId(7), index: 1 };
 
-fn write(slot: u16, serial: u64) -> Apply {
-    Apply {
-        tag: Tag::Write,
-        group: 1.into(),
-        seq: 1.into(),
-        confirmed: 0.into(),
-        page: 0.into(),
-        arg: 0.into(),
-        task: PORT.task.0.into(),
-        port: PORT.index.into(),
-        slot: slot.into(),
-        serial: serial.into(),
-        mapping: 9.into(),
-        generation: 0.into(),
-    }
+fn write(slot: u16, serial: u64) -> RetryRecord {
+    RetryRecord { port: PORT, slot, serial, mapping: MapId(9), generation: Generation(0) }
 }
 
 #[test]
@@ -37,12 +24,12 @@ fn a_write_that_was_passed_by_a_later_one_is_not_taken_for_applied() {
 }
 
 #[test]
-fn a_revoked_write_applies_again_and_its_predecessor_does_not() {
+fn an_ended_task_leaves_nothing_in_the_retry_table() {
     let mut retry_table = RetryTable::default();
     retry_table.record(&write(0, 4));
     retry_table.record(&write(0, 5));
-    retry_table.revoke(PORT, 0, 5);
-    assert!(retry_table.has(PORT, 0, 4) && !retry_table.has(PORT, 0, 5));
+
+    assert!(retry_table.has(PORT, 0, 4) && retry_table.has(PORT, 0, 5));
     retry_table.forget(&[PORT.task], &[MapId(9)]);
     assert_eq!(retry_table, RetryTable::default());
 }
@@ -53,11 +40,12 @@ fn a_full_retry_table_fits_a_frame_serves_its_own_writers_and_has_room_again_whe
     let port = |number: u64| PortId { task: TaskId(huge + number), index: 1 };
     for (number, slot) in (0..30_000).flat_map(|number| (0..256).map(move |slot| (number, slot))) {
         if retry_table.has_room(port(number), slot) {
-            retry_table.record(&Apply { task: port(number).task.0.into(), ..write(slot, u64::MAX - 1) });
+            retry_table.record(&RetryRecord { port: port(number), ..write(slot, u64::MAX - 1) });
         }
     }
     let frame = encode(&retry_table);
     assert!((32 << 20..48 << 20).contains(&frame.len()), "{} bytes", frame.len());
+    assert!(frame.len() <= retry_table.encoded_bytes_max());
     assert!(decode::<RetryTable>(&frame).unwrap() == retry_table);
     assert!(retry_table.has_room(port(0), 255) && !retry_table.has_room(port(30_000), 0));
     retry_table.forget(&[port(0).task], &[]);

@@ -8,7 +8,6 @@
 //! The watermarks of the volumes that a task is admitted with follow its control page, in the same file. A volume that it maps later
 //! comes with a file of its own.
 
-use crate::Generation;
 use crate::control_page::Words;
 use crate::page::Watermark;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
@@ -24,7 +23,7 @@ pub struct Watermarks {
 impl Watermarks {
     /// The size, in words, of the watermarks for `extents` extents. Each extent has a watermark and then a generation.
     pub const fn words(extents: usize) -> usize {
-        2 * extents
+        extents
     }
 
     /// Interprets `words`, from index `first` on, as watermarks.
@@ -37,23 +36,17 @@ impl Watermarks {
         Self::new(crate::control_page::on_heap(Self::words(extents)), 0)
     }
 
-    /// An extent's watermark, and the generation for its writes: see [`crate::retry_table::Gap`].
+    /// An extent's watermark.
     #[inline]
-    pub fn get(&self, extent: usize) -> (Watermark, Generation) {
-        let generation = self.word(Self::words(extent) + 1).load(SeqCst).try_into().unwrap_or(u32::MAX);
-        (Watermark(self.word(Self::words(extent)).load(SeqCst)), Generation(generation))
+    pub fn get(&self, extent: usize) -> Watermark {
+        Watermark(self.word(extent).load(SeqCst))
     }
 
-    /// See [`Watermark::and`]. Most answers of a batch have one watermark, and so write nothing.
+    /// See [`Watermark::merge`]. Most answers of a batch have one watermark, and so write nothing.
     #[inline]
     pub fn raise(&self, extent: usize, watermark: Watermark, before: Watermark) {
-        let later = |old| Some(Watermark(old).and(watermark, before).0).filter(|new| *new != old);
-        let _ = self.word(Self::words(extent)).fetch_update(SeqCst, SeqCst, later);
-    }
-
-    /// Has writes to the extent that begin from now on carry `generation`.
-    pub fn date(&self, extent: usize, generation: Generation) {
-        self.word(Self::words(extent) + 1).store(generation.0.into(), SeqCst);
+        let later = |old| Some(Watermark(old).merge(watermark, before).0).filter(|new| *new != old);
+        let _ = self.word(extent).fetch_update(SeqCst, SeqCst, later);
     }
 
     #[inline]

@@ -189,9 +189,8 @@ impl Follower {
                 }
             }
             EventKind::Changed if event.cause.contains("restarted from its disks") => {
-                for volume in event.regions.iter().filter_map(|name| self.region(name)) {
+                for _ in event.regions.iter().filter_map(|name| self.region(name)) {
                     self.scene.count("volumes that restarted from their disks with nothing lost");
-                    self.scene.record().regions[volume].gaps.push(seen);
                 }
             }
             // A reset places a region anew, and a drain moves whatever it likes.

@@ -43,7 +43,7 @@ fn busy_regions_are_parted_and_then_left_alone() {
 
 #[test]
 fn the_switch_or_a_blade_may_die_at_any_step_of_a_move() {
-    for (seed, step) in (0..).zip(["Balance", "Open", "Opened", "Export", "Import", "Whole"]) {
+    for (seed, step) in (0..).zip(["Balance", "Open", "Opened", "Export", "Import", "FinishRebuild"]) {
         for victim in ["switch0", "switch1", "mem0", "mem1", "mem2", "mem3"] {
             let mut rig = crowded(seed);
             rig.run_for(100 * MILLISECOND);

@@ -8,7 +8,7 @@ use fatewire_wire::command::NewRegion;
 
 /// The messages of a rebuild, in order, after the rebuild target has joined the group. `Patch` and `Import` occur once
 /// for each chunk.
-const STEPS: [&str; 8] = ["Patch", "Import", "Patch", "Import", "Patch", "Import", "Adopt", "Whole"];
+const STEPS: [&str; 8] = ["Patch", "Import", "Patch", "Import", "Patch", "Import", "Adopt", "FinishRebuild"];
 
 /// Fills the region and crashes B. Then runs until C has been told to join, and the first `steps` of [`STEPS`] have
 /// been sent.
@@ -64,7 +64,7 @@ fn a_rebuild_target_answers_no_read_until_it_is_whole() {
 }
 
 #[test]
-fn from_the_watermark_on_a_write_waits_for_the_rebuild_target() {
+fn from_its_start_on_a_write_waits_for_the_rebuild_target() {
     at_each_step(|it| {
         it.delay(it.s0, it.c);
         it.stuck(it.t0, Write, 0);
@@ -178,7 +178,7 @@ fn a_rebuild_target_is_no_member_until_it_has_confirmed_its_seal() {
     play(|it| {
         rebuild(it, STEPS.len() - 1);
         it.delay(it.s0, it.c);
-        assert_eq!(it.rig.run_until_sent(100 * MILLISECOND, "Whole"), None);
+        assert_eq!(it.rig.run_until_sent(100 * MILLISECOND, "FinishRebuild"), None);
     });
 }
 

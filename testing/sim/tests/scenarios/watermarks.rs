@@ -64,7 +64,7 @@ fn a_paused_task_is_spoken_for_and_a_paused_processor_is_waited_for() {
         it.fault(Fault::PauseTask(it.t0));
         let cut = cut(it, &[]);
         it.lift(&cut);
-        it.until("Watermarks");
+        it.until("ReportWatermarks");
         let pause = it.fault(Fault::Pause(it.p0));
         it.rig.run_for(300 * MILLISECOND);
         restore(it, &pause);
@@ -198,7 +198,7 @@ fn a_read_of_a_write_that_had_no_answer_is_not_taken_back() {
 }
 
 #[test]
-fn an_unanswered_write_that_is_on_disk_is_not_applied_again() {
+fn an_unanswered_write_that_is_on_disk_succeeds_and_is_not_applied_again() {
     for failovers in 0..2 {
         play(|it| {
             it.write_and_lose_the_answer();
@@ -206,13 +206,13 @@ fn an_unanswered_write_that_is_on_disk_is_not_applied_again() {
             black_out(it, &[]);
             (0..failovers).for_each(|_| it.fail_over());
             it.overwrite_and_let_the_retry_in();
-            assert!(!it.rig.task_was_served(it.t0));
+            assert!(it.rig.task_was_served(it.t0));
         });
     }
 }
 
 #[test]
-fn one_will_is_enough_to_answer_a_write_that_is_on_disk() {
+fn an_unanswered_write_succeeds_when_one_copy_is_fenced_and_the_other_crashes() {
     play(|it| {
         it.write_and_lose_the_answer();
         let ends = [Fault::Pause(it.a), Fault::Crash(it.b)].map(|fault| it.fault(fault));

@@ -7,18 +7,10 @@
 //! 2. it has every flush that this switch remembers acknowledging;
 //! 3. if the switch remembers nothing, every member has answered, since any of them may be the only honest one.
 
+use super::Served;
 use crate::mail::WatermarkReport;
 use fatewire_wire::view::LEAP;
 use fatewire_wire::{Incarnation, MapId, Position, Version};
-
-/// What a switch remembers of a volume that it has served.
-#[derive(Clone, Copy, Debug)]
-pub struct Remembered {
-    pub confirmed: u64,
-    pub flushed: u64,
-    /// Later writes are an earlier switch epoch's. They are in no retry table that it has, so must not be sent again.
-    pub sequenced: u64,
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Choice {
@@ -45,7 +37,7 @@ pub fn is_foreign(answers: &[Position], floor: Position, now: Version) -> bool {
 }
 
 /// Chooses among the `answers` of a group that has `members` and `floor`.
-pub fn choose(answers: &[Position], members: usize, floor: Position, remembered: Option<Remembered>) -> Choice {
+pub fn choose(answers: &[Position], members: usize, floor: Position, remembered: Option<Served>) -> Choice {
     let everyone = answers.len() == members;
     let never_served = floor == Position::default();
     let current = |best: &Position| *best >= floor && remembered.is_none_or(|past| best.seq >= past.flushed);
@@ -93,11 +85,11 @@ pub fn vouch(report: &WatermarkReport, members: &[Incarnation], answers: &[Posit
 #[cfg(test)]
 mod tests {
     use super::*;
-    use fatewire_wire::{Epoch, GroupId, PartId, page::Watermark, processor::MappingWatermark};
+    use fatewire_wire::{Epoch, GroupId, PartId, page::Watermark, switch::MappingWatermark};
 
     const FLOOR: Position = at(3, 10);
     const WIPED: Position = at(0, 0);
-    const PAST: Option<Remembered> = Some(Remembered { confirmed: 30, flushed: 20, sequenced: 32 });
+    const PAST: Option<Served> = Some(Served { confirmed: 30, flushed: 20, sequenced: 32, last_mapping: MapId(0) });
 
     const fn at(term: u64, seq: u64) -> Position {
         Position { term, seq }
@@ -151,8 +143,8 @@ mod tests {
         assert_eq!(unaffected(Watermark::at(20), old), [2, 3, 4]);
         assert_eq!(unaffected(old, Watermark::at(99)), [2, 3]);
         assert_eq!([unaffected(new, Watermark::at(99)), unaffected(new, Watermark::at(21))], [[2]; 2]);
-        assert_eq!(unaffected(new.and(old, Watermark::at(20)), old), [2], "a late answer hid a newer one");
-        assert_eq!(unaffected(new.and(Watermark::at(20), new), old), [2, 3, 4]);
+        assert_eq!(unaffected(new.merge(old, Watermark::at(20)), old), [2], "a late answer hid a newer one");
+        assert_eq!(unaffected(new.merge(Watermark::at(20), new), old), [2, 3, 4]);
     }
 
     #[test]

@@ -28,7 +28,7 @@ use crate::pipeline::{Parked, ROUNDS_PER_WAIT_REASON, Turn};
 use fatewire_wire::blade::{FromBlade, ToBlade};
 use fatewire_wire::page::Status;
 use fatewire_wire::retry_table::RetryTable;
-use fatewire_wire::{Epoch, GroupId, Incarnation, Io, LinkId, MapId, PortId, TenantId, Time, Version};
+use fatewire_wire::{Epoch, GroupId, Incarnation, Io, LinkId, MapId, TenantId, Time, Version};
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -67,22 +67,19 @@ impl Replica {
     }
 }
 
-/// What this switch knows from having served the group, which a volume needs once every copy has restarted.
-#[derive(Clone, Debug)]
-struct Past {
-    /// Every replica had applied this much, so it may have been acknowledged.
+/// How far a group had come when it last stopped under this switch. A volume's recovery compares the disks with this,
+/// so a volume's group takes it along when it moves to another pipeline.
+#[derive(Clone, Copy, Debug)]
+pub struct Served {
+    /// Every replica had applied the writes up to here, so they may have been acknowledged.
     confirmed: u64,
-    /// No flush beyond this was acknowledged.
+    /// No flush beyond this sequence number was acknowledged.
     flushed: u64,
-    /// Writes that were sequenced but not confirmed: sequence number, port, slot and serial.
-    unconfirmed: Vec<(u64, PortId, u16, u64)>,
-    /// The last mapping that can have used the group.
+    /// The last sequence number that was given out. A disk with later writes got them from an earlier switch.
+    sequenced: u64,
+    /// The highest id of any mapping that can have used the group.
     last_mapping: MapId,
 }
-
-/// All that a volume's group takes along to another pipeline.
-#[derive(Clone, Debug)]
-pub struct Handover(Past, RetryTable);
 
 pub struct Group {
     id: GroupId,
@@ -96,7 +93,7 @@ pub struct Group {
     retry_table: RetryTable,
     sweep_at: usize,
     /// With none, a group that is not serving has not served in this switch epoch.
-    past: Option<Past>,
+    served: Option<Served>,
     /// The supervisor waits to hear this version, once this much is on every member's disk.
     departed: Option<(Version, u64)>,
     absentees: flush::Absentees,
@@ -115,8 +112,7 @@ pub struct Group {
 }
 
 impl Group {
-    pub fn new(id: GroupId, assignment: Assignment, handover: Option<Box<Handover>>) -> Self {
-        let (past, retry_table) = handover.map(|handover| (Some(handover.0), handover.1)).unwrap_or_default();
+    pub fn new(id: GroupId, assignment: Assignment, served: Option<Served>) -> Self {
         Self {
             id,
             assignment,
@@ -125,9 +121,9 @@ impl Group {
             term: 0,
             stream: sequence::Stream::default(),
             checks: lateness::Checks::default(),
-            retry_table,
+            retry_table: RetryTable::default(),
             sweep_at: RETRY_TABLE_SWEEP_MIN,
-            past,
+            served,
             departed: None,
             absentees: flush::Absentees::default(),
             committing: None,
@@ -217,7 +213,7 @@ impl Group {
     /// Sends back whatever is in flight. A port's next sending of a write finds out from the retry table whether it took.
     fn stop(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, until: Time) {
         if self.serving() {
-            self.past = Some(self.stream.past(MapId(turn.shared.tables.index().complete_through)));
+            self.served = Some(self.stream.served(MapId(turn.shared.tables.index().complete_through)));
             self.note_absentees();
         }
         self.phase = Phase::Stopped(until);
@@ -231,11 +227,11 @@ impl Group {
     }
 
     /// Gives the group up, and returns the requests that were waiting for it, and what its next owner must know.
-    pub fn release(mut self, turn: &mut Turn<'_, impl Io<Mail>>) -> (VecDeque<Parked>, Option<Box<Handover>>) {
+    pub fn release(mut self, turn: &mut Turn<'_, impl Io<Mail>>) -> (VecDeque<Parked>, Option<Served>) {
         self.stop(turn, Time::NEVER);
         self.abandon_scrub(turn);
-        let past = self.past.take().filter(|_| self.durable());
-        (self.backlog.drain().collect(), past.map(|past| Box::new(Handover(past, self.retry_table))))
+        let served = self.served.filter(|_| self.durable());
+        (self.backlog.drain().collect(), served)
     }
 
     pub fn wake(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) {

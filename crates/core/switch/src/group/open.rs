@@ -6,14 +6,14 @@
 //! ended in good order, and left its retry table to an heir, that costs the volume's tasks nothing. Otherwise they fail if
 //! the winner lacks what any was told: the switch remembers that, or else the processor blades are asked.
 
-use super::choose::{Choice, FOREIGN, Remembered, choose, choose_heir, is_foreign, is_level, vouch};
+use super::choose::{Choice, FOREIGN, choose, choose_heir, is_foreign, is_level, vouch};
 use super::sequence::Stream;
 use super::{Group, Phase, REOPEN_DELAY_MIN, Replica};
 use crate::mail::{Commit, Exposed, Holder, Mail, Message, WatermarkReport};
 use crate::pipeline::Turn;
 use fatewire_wire::blade::{Call, FromBlade, Patch, ToBlade};
-use fatewire_wire::retry_table::{Gap, RetryTable};
-use fatewire_wire::{Generation, Incarnation, Io, LinkId, Position, Time, Version};
+use fatewire_wire::retry_table::RetryTable;
+use fatewire_wire::{Incarnation, Io, LinkId, Position, Time, Version};
 use std::time::Duration;
 
 /// How long a volume waits for an absent copy that might spare its tasks the loss of unflushed writes.
@@ -177,7 +177,7 @@ impl Group {
         candidates.sort_by_key(Candidate::position);
         let (shortest, longest) = (&candidates[0], &candidates[candidates.len() - 1]);
         let (position, retry_table) = longest.answer.clone().expect("every candidate has answered");
-        let kept = self.durable() || self.past.as_ref().is_none_or(|past| past.confirmed <= position.seq);
+        let kept = self.durable() || self.served.is_none_or(|served| served.confirmed <= position.seq);
         if !kept {
             opening.obstacle = Some(FORGETFUL);
             return None;
@@ -199,12 +199,8 @@ impl Group {
             opening.obstacle = Some(FOREIGN);
             return None;
         }
-        let remembered = self.past.as_ref().map(|past| Remembered {
-            confirmed: past.confirmed,
-            flushed: past.flushed,
-            sequenced: past.confirmed + past.unconfirmed.len() as u64,
-        });
-        let (winner, lost_writes) = match choose(&answers, row.members.len(), floor, remembered) {
+
+        let (winner, lost_writes) = match choose(&answers, row.members.len(), floor, self.served) {
             Choice::Trust { winner, lost_writes } => (winner, lost_writes),
             Choice::Hesitate(winner) if turn.now >= opening.began + HESITATION => (winner, true),
             Choice::Hesitate(_) => {
@@ -223,8 +219,8 @@ impl Group {
             Some(heir) if lost_writes => (heir, false),
             _ => (winner, lost_writes),
         };
-        let last_mapping = self.past.as_ref().map_or(self.assignment.inherited, |past| past.last_mapping);
-        let in_doubt = lost_writes && self.past.is_none();
+        let last_mapping = self.served.map_or(self.assignment.inherited, |served| served.last_mapping);
+        let in_doubt = lost_writes && self.served.is_none();
         if in_doubt && opening.report.is_none() {
             turn.tell(Message::QueryWatermarks(self.id));
             opening.obstacle = Some(INQUIRING);
@@ -233,13 +229,8 @@ impl Group {
         opening.candidates.retain(|candidate| is_level(candidate.position(), winner, floor));
         let report = opening.report.as_ref().filter(|_| in_doubt);
         let unaffected = report.map(|it| vouch(it, &row.members, &answers, winner)).unwrap_or_default();
-        let retry_table = match opening.candidates.iter().find_map(|it| it.heir.and(it.answer.as_ref())) {
-            Some((_, inherited)) => inherited.clone(),
-            None if in_doubt => {
-                RetryTable::after(Gap { seq: winner.seq, last_mapping, generation: Generation(turn.switch_epoch().0) })
-            }
-            None => self.own_retry_table(winner),
-        };
+        // A disk commits each write with its retry record, so the winner's table lists exactly the writes that survive.
+        let (_, retry_table) = opening.candidates[0].answer.clone().expect("every candidate has answered");
         let term = answers.iter().fold(self.assignment.version.0, |term, copy| term.max(copy.term + 1));
         let position = Position { term, seq: winner.seq };
         let adopt = ToBlade::Adopt { call: opening.call, position, retry_table, patch: Patch::default() };
@@ -253,20 +244,10 @@ impl Group {
         Some(Goal { position, source: None, then: Some(Commit::Settle { members, floor: position, exposed }) })
     }
 
-    /// This pipeline's retry table, less what the copies at `position` never applied.
-    fn own_retry_table(&self, position: Position) -> RetryTable {
-        let mut retry_table = self.retry_table.clone();
-        let unconfirmed = self.past.iter().flat_map(|past| &past.unconfirmed);
-        for (_, port, slot, serial) in unconfirmed.filter(|(seq, ..)| *seq > position.seq) {
-            retry_table.revoke(*port, *slot, *serial);
-        }
-        retry_table
-    }
-
     fn serve(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, members: &[Candidate], Position { term, seq }: Position) {
         let replica = |it: &Candidate| Replica::at(seq, it.incarnation, it.link, true);
         self.replicas = members.iter().map(replica).collect();
-        (self.phase, self.term, self.stream, self.past) = (Phase::Serving, term, Stream::at(seq), None);
+        (self.phase, self.term, self.stream, self.served) = (Phase::Serving, term, Stream::at(seq), None);
         (self.reopen_delay, self.stalled_rounds, self.assignment.wants_writers) = (REOPEN_DELAY_MIN, 0, false);
         self.advance(turn);
         self.drive_rebuild(turn);

@@ -13,7 +13,7 @@
 //! write and one fetch for each round trip, however many tasks use it.
 
 use super::lateness::Health;
-use super::{Group, Past, Replica};
+use super::{Group, Replica, Served};
 use crate::Map;
 use crate::mail::Mail;
 use crate::pipeline::batch::Body;
@@ -22,7 +22,7 @@ use crate::pipeline::{Caller, Turn};
 use crate::tables::{Access, Tables, TaskKey};
 use fatewire_wire::blade::{Apply, Fetch, Fetched, GROUP_WINDOW, SeqPoint, Tag};
 use fatewire_wire::page::{self, Op, Request, Status};
-use fatewire_wire::retry_table::Gap;
+
 use fatewire_wire::{Incarnation, Io, MapId, PAGE_SIZE, PortId};
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
@@ -156,11 +156,9 @@ impl Stream {
         last.whole && last.caller.task.id != task.id && tables.access(last.caller.task) == Access::Admitted
     }
 
-    pub fn past(&self, last_mapping: MapId) -> Past {
-        let name =
-            |Write { caller, seq, .. }: &Write| (*seq, caller.origin.port, caller.slot.get(), caller.serial.get());
-        let unconfirmed = self.writes.iter().map(name).collect();
-        Past { confirmed: self.confirmed, flushed: self.flushed, unconfirmed, last_mapping }
+    /// What the switch must remember of this stream when the group stops.
+    pub fn served(&self, last_mapping: MapId) -> Served {
+        Served { confirmed: self.confirmed, flushed: self.flushed, sequenced: self.sequenced, last_mapping }
     }
 }
 
@@ -178,12 +176,6 @@ impl Group {
     /// Whether the request is a change that would add a retry record to the retry table.
     pub fn needs_record(&self, port: PortId, request: &Request) -> bool {
         matches!(request.op, Op::Write | Op::Discard) && !self.retry_table.has_place(port, request.slot.get())
-    }
-
-    /// The retry table's gap, if this is a write that may have been begun before it.
-    pub fn gap_around(&self, request: &Request) -> Option<Gap> {
-        let gap = self.durable().then(|| self.retry_table.gap())??;
-        (MapId(request.mapping.get()) <= gap.last_mapping && request.predates(gap.generation)).then_some(gap)
     }
 
     /// Whether a request would add a page to the blades' work. One that shares a fetch or is absorbed does not.
@@ -306,7 +298,7 @@ impl Group {
             generation: caller.generation.0.into(),
         };
         let bytes = self.retry_table.bytes();
-        self.retry_table.record(&apply);
+        self.retry_table.record(&apply.retry_record());
         turn.shared.budget.add(self.assignment.row.tenant, self.retry_table.bytes() - bytes);
         stream.writes.push_back(Write { caller, seq, page, whole: body.len() == PAGE_SIZE, absorbed });
         for replica in &mut self.replicas {

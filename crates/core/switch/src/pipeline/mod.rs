@@ -227,14 +227,7 @@ impl Pipeline {
                 return Some(Wait::Turn(extent.group, channel));
             }
         }
-        if let Some(gap) = group.gap_around(request) {
-            let reply = Reply {
-                watermark: Watermark::at(gap.seq).0.into(),
-                ..Reply::to(request, Status::Outdated, gap.generation)
-            };
-            self.shared.ports.reply(origin, reply, Body::Own(&[]), io);
-            return None;
-        }
+
         if !self.shared.budget.has_room(tenant) && group.needs_record(origin.port, request) {
             self.over_budget(now, tenant, origin, request, io);
             return None;
@@ -443,17 +436,17 @@ impl Pipeline {
             Message::HungUp(pipeline, link) => self.forget_link(pipeline, link),
             Message::Assign(assignments) => {
                 for (id, mut assignment) in assignments {
-                    let handover = assignment.handover.take();
-                    self.groups.entry(id).or_insert_with(|| Group::new(id, assignment.clone(), handover));
+                    let served = assignment.served.take();
+                    self.groups.entry(id).or_insert_with(|| Group::new(id, assignment.clone(), served));
                     self.visit(now, id, io, |group, turn| group.assign(turn, assignment));
                 }
                 self.tried_at = None;
             }
             Message::Release(id) => {
                 let turn = &mut Turn { now, io, shared: &mut self.shared };
-                let (backlog, handover) = self.groups.remove(&id).map(|group| group.release(turn)).unwrap_or_default();
+                let (backlog, served) = self.groups.remove(&id).map(|group| group.release(turn)).unwrap_or_default();
                 self.parked.extend(backlog);
-                turn.tell(Message::Released(id, handover));
+                turn.tell(Message::Released(id, served));
                 self.tried_at = None;
             }
             Message::Refused(id, epoch) => self.visit(now, id, io, |group, turn| group.refused(turn, epoch)),

@@ -160,9 +160,7 @@ impl ActiveRole {
         event: &Event<'_, Mail>,
         io: &mut impl Io<Mail>,
     ) -> bool {
-        self.lease.handle(now, base, event, &mut self.second_opinion, io)
-            || self.announcer.handle(base, event, io)
-            || self.watermark_query.handle(now, event, io)
+        self.lease.handle(now, base, event, &mut self.second_opinion, io) || self.announcer.handle(base, event, io)
     }
 
     pub fn accepted_link_closed(&mut self, link: LinkId) {
@@ -200,6 +198,7 @@ impl ActiveRole {
                 }
             }
             ToSwitch::Beat(asked, leased) => self.processors.beat(incarnation, asked, leased),
+            ToSwitch::Watermarks(watermarks) => self.watermark_query.answered(incarnation, link, watermarks),
             ToSwitch::Held(serial) => self.processors.confirmed(incarnation, serial),
             _ => return Err(Malformed),
         }
@@ -210,12 +209,12 @@ impl ActiveRole {
     pub fn mail(&mut self, base: &mut Base, message: Message, io: &mut impl Io<Mail>) {
         let view = base.uplink.view();
         match message {
-            Message::Released(group, handover) => {
-                self.groups.released(view, group, handover, io);
+            Message::Released(group, served) => {
+                self.groups.released(view, group, served, io);
                 self.departures.ask(view, group, &self.groups, io);
             }
             Message::Flushed(group, version) => self.departures.flushed(view, group, version),
-            Message::QueryWatermarks(group) => self.watermark_query.inquire(group),
+            Message::QueryWatermarks(group) => self.watermark_query.request(group),
             Message::Scrubbed(result) => self.scrubs.scrubbed(result, &self.groups),
             Message::Commit(group, epoch, commit) => self.groups.commit(group, epoch, commit),
             Message::Report(pipeline, report) => {
@@ -356,7 +355,7 @@ impl ActiveRole {
             self.departures.propose(now, base, self.epoch);
             // The old switch's lease is over, so even a task that was admitted just before the failover has its watermarks
             // by now.
-            due = due.min(self.watermark_query.tick(now, base.uplink.view(), self.epoch, &self.groups, io));
+            self.watermark_query.tick(base.uplink.view(), &self.processors, &self.groups, io);
         }
         if base.tables.leased(now) {
             self.processors.grant(now, base.uplink.view(), base.timing.slack(), io);

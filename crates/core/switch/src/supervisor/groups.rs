@@ -1,7 +1,7 @@
 //! Handing mirror groups to pipelines, and carrying their requests to the controller.
 
 use super::Base;
-use crate::group::Handover;
+use crate::group::Served;
 use crate::mail::{Assignment, Commit, Exposed, Holder, Mail, Message};
 use fatewire_wire::command::{Command, Outcome, Refusal};
 use fatewire_wire::controller::RequestId;
@@ -59,7 +59,7 @@ impl Groups {
             }),
             inherited: self.inherited,
             wants_writers: self.unheard.contains_key(&id),
-            handover: None,
+            served: None,
         }
     }
 
@@ -78,11 +78,11 @@ impl Groups {
     fn assign(
         &mut self,
         view: &View,
-        groups: impl Iterator<Item = (GroupId, Option<Box<Handover>>)>,
+        groups: impl Iterator<Item = (GroupId, Option<Served>)>,
         io: &mut impl Io<Mail>,
     ) -> usize {
         let (mut batches, mut new) = (BTreeMap::<_, Vec<_>>::new(), 0);
-        for (id, handover) in groups {
+        for (id, served) in groups {
             let row = view.groups.get(&id);
             if let Some(old) = self.owner(id).filter(|old| Some(*old) != row.map(|row| row.pipeline)) {
                 self.owners.remove(&id);
@@ -92,7 +92,7 @@ impl Groups {
             match row {
                 Some(row) if !self.moving.contains(&id) => {
                     new += usize::from(self.owners.insert(id, row.pipeline).is_none());
-                    let assignment = Assignment { handover, ..self.assignment(view, id, row) };
+                    let assignment = Assignment { served, ..self.assignment(view, id, row) };
                     batches.entry(row.pipeline).or_default().push((id, assignment));
                 }
                 Some(_) => {}
@@ -148,9 +148,9 @@ impl Groups {
         batches.into_iter().for_each(|(owner, batch)| io.post(Lane::Data(owner), Mail(Message::Assign(batch))));
     }
 
-    pub fn released(&mut self, view: &View, group: GroupId, handover: Option<Box<Handover>>, io: &mut impl Io<Mail>) {
+    pub fn released(&mut self, view: &View, group: GroupId, served: Option<Served>, io: &mut impl Io<Mail>) {
         self.moving.remove(&group);
-        self.assign(view, [(group, handover)].into_iter(), io);
+        self.assign(view, [(group, served)].into_iter(), io);
     }
 
     pub fn commit(&mut self, group: GroupId, epoch: Epoch, commit: Commit) {

@@ -68,6 +68,11 @@ impl Processors {
         self.inherited_until = Some(at + outlast(self.inherited_lease));
     }
 
+    /// The link on which the processor has reported, while that link is open.
+    pub fn link(&self, incarnation: Incarnation) -> Option<LinkId> {
+        self.processors.get(&incarnation)?.link
+    }
+
     pub fn on_link(&self, link: LinkId) -> Option<Incarnation> {
         self.processors.iter().find(|(_, processor)| processor.link == Some(link)).map(|(incarnation, _)| *incarnation)
     }
@@ -237,7 +242,7 @@ impl Processors {
     }
 
     fn say(&self, view: &View, part: PartId, message: &ToProcessor, io: &mut impl Io<Mail>) {
-        if let Some(link) = view.incarnation(part).and_then(|incarnation| self.processors.get(&incarnation)?.link) {
+        if let Some(link) = view.incarnation(part).and_then(|incarnation| self.link(incarnation)) {
             io.say(link, message);
         }
     }

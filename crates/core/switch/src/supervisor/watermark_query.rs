@@ -1,81 +1,71 @@
-//! Asking the processor blades how far volumes had come, when the switch and the copies have all forgotten.
+//! Collects volumes' watermarks from the processor blades, when every replica has crashed and the switch is new.
 //!
-//! Each one that lives is asked, since the rows do not show where tasks were that have left. What is not heard can only
-//! end more tasks, never spare one.
+//! The switch asks every live processor blade, because the rows do not show where a task ran once it has unmapped the
+//! volume. A processor that is declared dead before it answers is left out. That is safe: the controller treats a mapping
+//! without a watermark as one that has lost writes.
+//!
+//! The query travels on the link that the processor opened to report to this switch. A processor opens that link only
+//! after its tasks' ports refuse answers from earlier switches, so those switches cannot raise a watermark any further.
 
 use super::groups::Groups;
-use super::processors::living;
+use super::processors::{Processors, living};
 use crate::mail::{Mail, Message, WatermarkReport};
-use fatewire_wire::processor::{Answer, MappingWatermark, Question};
+use fatewire_wire::switch::{MappingWatermark, ToProcessor};
 use fatewire_wire::view::View;
-use fatewire_wire::{Event, GroupId, Incarnation, Io, Lane, LinkId, SwitchEpoch, Time, decode};
+use fatewire_wire::{GroupId, Incarnation, Io, LinkId};
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
-
-const REDIAL_DELAY: Duration = Duration::from_millis(50);
-
-#[derive(Default)]
-struct Witness {
-    link: Option<LinkId>,
-    dial_at: Time,
-}
 
 #[derive(Default)]
 pub struct WatermarkQuery {
-    /// The groups that are being asked about, with what has been heard, and those that wait for the next round.
-    heard: BTreeMap<GroupId, Vec<MappingWatermark>>,
+    /// The groups of the current round, each with the watermarks that have been reported so far.
+    current: BTreeMap<GroupId, Vec<MappingWatermark>>,
+    /// The groups that wait for the next round.
     next: BTreeSet<GroupId>,
-    awaited: BTreeMap<Incarnation, Witness>,
+    /// The processors that have not answered in this round, each with the link on which it was last asked.
+    awaited: BTreeMap<Incarnation, Option<LinkId>>,
 }
 
 impl WatermarkQuery {
-    pub fn inquire(&mut self, group: GroupId) {
-        self.next.extend((!self.heard.contains_key(&group)).then_some(group));
+    /// Has `group` receive a [`WatermarkReport`] at the end of this round or the next.
+    pub fn request(&mut self, group: GroupId) {
+        if !self.current.contains_key(&group) {
+            self.next.insert(group);
+        }
     }
 
-    /// Takes the event if it is on one of its links, and says whether it was.
-    pub fn handle(&mut self, now: Time, event: &Event<'_, Mail>, io: &mut impl Io<Mail>) -> bool {
-        let (Event::Frame(link, _) | Event::Closed { link, .. }) = *event else { return false };
-        let Some((&incarnation, witness)) = self.awaited.iter_mut().find(|(_, it)| it.link == Some(link)) else {
-            return false;
-        };
-        io.close(link);
-        (witness.link, witness.dial_at) = (None, now + REDIAL_DELAY);
-        if let Event::Frame(_, frame) = event
-            && let Ok(Answer::Watermarks(all)) = decode(frame)
-        {
-            self.awaited.remove(&incarnation);
-            for told in all {
-                self.heard.entry(told.group).and_modify(|heard| heard.push(told));
+    /// Records a processor's answer, which arrived on `link`.
+    pub fn answered(&mut self, processor: Incarnation, link: LinkId, watermarks: Vec<MappingWatermark>) {
+        if self.awaited.get(&processor) != Some(&Some(link)) {
+            return;
+        }
+        self.awaited.remove(&processor);
+        for watermark in watermarks {
+            if let Some(reported) = self.current.get_mut(&watermark.group) {
+                reported.push(watermark);
             }
         }
-        true
     }
 
-    /// Asks those who have yet to answer, and tells the groups once none is left. Returns when to call again.
-    pub fn tick(
-        &mut self,
-        now: Time,
-        view: &View,
-        switch_epoch: SwitchEpoch,
-        groups: &Groups,
-        io: &mut impl Io<Mail>,
-    ) -> Time {
-        let lost = self.awaited.extract_if(.., |incarnation, _| view.alive(*incarnation).is_none());
-        lost.filter_map(|(_, witness)| witness.link).for_each(|link| io.close(link));
-        while self.awaited.is_empty() && !(self.heard.is_empty() && self.next.is_empty()) {
-            for (group, told) in std::mem::take(&mut self.heard) {
-                let (present, ended) = told.into_iter().partition(|it| view.mappings.contains_key(&it.mapping));
+    /// Ends the round once no processor is awaited, starts the next one, and asks each awaited processor once per link.
+    pub fn tick(&mut self, view: &View, processors: &Processors, groups: &Groups, io: &mut impl Io<Mail>) {
+        self.awaited.retain(|processor, _| view.alive(*processor).is_some());
+        while self.awaited.is_empty() && !(self.current.is_empty() && self.next.is_empty()) {
+            for (group, reported) in std::mem::take(&mut self.current) {
+                let (present, ended) = reported.into_iter().partition(|it| view.mappings.contains_key(&it.mapping));
                 groups.tell(group, Message::WatermarkReport(group, WatermarkReport { present, ended }), io);
             }
-            self.heard = std::mem::take(&mut self.next).into_iter().map(|group| (group, Vec::new())).collect();
-            let witnesses = living(view).take_while(|_| !self.heard.is_empty());
-            self.awaited = witnesses.map(|incarnation| (incarnation, Witness::default())).collect();
+            self.current = std::mem::take(&mut self.next).into_iter().map(|group| (group, Vec::new())).collect();
+            if !self.current.is_empty() {
+                self.awaited = living(view).map(|processor| (processor, None)).collect();
+            }
         }
-        for (incarnation, witness) in self.awaited.iter_mut().filter(|(_, it)| it.link.is_none() && it.dial_at <= now) {
-            let link = *witness.link.insert(io.dial(&view.parts[&incarnation.part].endpoint(Lane::Control)));
-            io.say(link, &Question::Watermarks(switch_epoch, self.heard.keys().copied().collect()));
+        for (processor, asked_on) in &mut self.awaited {
+            if let Some(link) = processors.link(*processor)
+                && *asked_on != Some(link)
+            {
+                *asked_on = Some(link);
+                io.say(link, &ToProcessor::ReportWatermarks(self.current.keys().copied().collect()));
+            }
         }
-        self.awaited.values().filter(|it| it.link.is_none()).map(|it| it.dial_at).min().unwrap_or(Time::NEVER)
     }
 }
