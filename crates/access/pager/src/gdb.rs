@@ -1,7 +1,7 @@
-//! Serves gdb's remote protocol for one process of a tenant, from outside its pager.
+//! A gdb remote server for one process under `fatewire run`. It runs in `fatewire debug`, outside the pager.
 //!
-//! The pager's tracer stops the threads and lends their registers. Memory is read from here, since that waits for
-//! remote pages and the tracer must never wait.
+//! The pager's tracer stops the threads and reads and writes their registers on request. Memory is read from this
+//! process, because a read may block on a remote page and the tracer must never block.
 
 use std::fs::{self, File};
 use std::io;
@@ -33,9 +33,11 @@ use crate::proc;
 use crate::trace::debug::{MESSAGE_BYTES_MAX, Report, Request, address};
 use crate::trace::send_descriptor;
 
-/// A thread that has not stopped by now, as in a `vfork`, is left out. It stops before it runs any more of its code.
+/// How long to wait for all threads to stop. A thread that takes longer, as in a `vfork`, is not shown to gdb, but
+/// still stops before it runs any more user code.
 const STOP_WAIT: Duration = Duration::from_secs(2);
-/// A page may be evicted between being read, which fetches it, and being written, which does not.
+/// A write through `/proc/PID/mem` fails on a remote page, so each write is preceded by a read that fetches the page.
+/// The page can be evicted in between, so this pair is retried.
 const WRITE_ATTEMPTS: usize = 16;
 
 /// Why a process cannot be debugged.
@@ -52,27 +54,27 @@ pub enum Error {
     Gdb(String),
 }
 
-/// A process of a tenant, on loan from its pager.
+/// A process that is being debugged through its pager's tracer.
 pub struct Debuggee {
     process: Tracee,
     memory: File,
     tracer: OwnedFd,
     threads: Vec<Tid>,
-    /// A stop that gdb has yet to hear of.
+    /// A stop that has not yet been reported to gdb.
     news: Option<MultiThreadStopReason<u64>>,
     step: Option<i32>,
     alone: bool,
 }
 
 impl Debuggee {
-    /// Stops the process, until this is dropped or gdb says otherwise.
+    /// Stops the process. It stays stopped until gdb resumes it or this value is dropped.
     pub fn attach(pid: i32) -> Result<Self, Error> {
         let process = Tracee(pid);
         let connect = |pager: i32| {
             let socket =
                 net::socket_with(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None).ok()?;
             net::connect(&socket, &address(pager).ok()?).ok()?;
-            // Anyone could have taken the name.
+            // Any local process can bind an abstract socket name, so check that the peer is really the pager.
             (net::sockopt::socket_peercred(&socket).ok()?.pid.as_raw_pid() == pager).then_some(socket)
         };
         let tracer = proc::tracer(process).and_then(connect).ok_or(Error::NotATenant(pid))?;
@@ -94,7 +96,8 @@ impl Debuggee {
         net::send(&self.tracer, &message, SendFlags::NOSIGNAL).map(drop).map_err(|_| Error::HungUp)
     }
 
-    /// Returns the next report if it is an answer, and keeps it if it is news.
+    /// Receives one report from the tracer. It returns the answer to a request, or saves a stop or an exit in `news`
+    /// and returns `None`.
     fn receive(&mut self) -> Result<Option<Report>, Error> {
         let mut message = vec![0; MESSAGE_BYTES_MAX];
         let (length, _) = net::recv(&self.tracer, &mut message[..], RecvFlags::empty()).map_err(|_| Error::HungUp)?;
@@ -147,7 +150,7 @@ fn thread(tid: Tid) -> i32 {
     i32::try_from(tid.get()).unwrap_or(0)
 }
 
-/// The protocol numbers signals in its own way.
+/// Converts a Linux signal number to the gdb protocol's numbering.
 fn name(signal: i32) -> Signal {
     match signal {
         libc::SIGBUS => Signal::SIGBUS,
@@ -192,7 +195,7 @@ impl Registers for Bytes {
     }
 }
 
-/// With no description of the target, gdb assumes the registers of `layout`.
+/// The target architecture. It sends no target description, so gdb assumes the registers in `layout`.
 pub enum Linux {}
 
 impl Arch for Linux {
@@ -202,7 +205,7 @@ impl Arch for Linux {
     type RegId = ();
 }
 
-/// Where each of gdb's bytes lies in a [`Tracee::state`].
+/// The offset in a [`Tracee::state`] of each byte of gdb's register block.
 fn offsets() -> impl Iterator<Item = Option<usize>> {
     layout().flat_map(|(first, length)| (0..length).map(move |index| Some(first? + index)))
 }
@@ -229,7 +232,7 @@ impl Target for Debuggee {
     }
 }
 
-/// Only this mode can name the process. gdb would otherwise take it for process 1, and read that one's `/proc`.
+/// Extended mode is the only way to tell gdb the process id. Without it, gdb assumes pid 1 and reads `/proc/1`.
 impl ExtendedMode for Debuggee {
     fn run(&mut self, _: Option<&[u8]>, _: Args<'_, '_>) -> TargetResult<Pid, Self> {
         Err(TargetError::NonFatal)

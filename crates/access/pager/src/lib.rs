@@ -58,7 +58,7 @@ pub use process_tree::{Exit, ProcessTree};
 const PAGE_BYTES: usize = 4096;
 static ZEROS: [u8; fault::fill::RUN_PAGES_MAX * PAGE_BYTES] = [0; _];
 
-/// Why a tenant cannot start or go on.
+/// Why a program cannot start or continue under the pager.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum Failure {

@@ -1,4 +1,4 @@
-//! What all of the pager's threads share.
+//! [`Pager`]: the state that the tracer, the servers and the reclaimers share.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -32,18 +32,20 @@ use crate::{Failure, PAGE_BYTES, evict};
 
 /// The most address spaces in one task, and so the most processes.
 const SPACES_MAX: u32 = 8192;
-/// Each address space takes a userfaultfd, an anchor, a channel, a page map and its evictor's memory.
+/// Each address space uses a userfaultfd, a keep-alive ring, an evictor channel, its `pagemap` and its evictor's `mem`
+/// file.
 const DESCRIPTORS_PER_SPACE: u64 = 5;
 const SERVERS_MAX: usize = 16;
 pub const RECLAIMERS_MAX: usize = 8;
-/// This many reclaimers keep one evictor busy. More would only take their buffers from the cap.
+/// This many reclaimers keep one evictor busy. More would gain nothing, and their buffers count against the cap.
 const RECLAIMERS_PER_EVICTOR: usize = 5;
-/// The key of [`Pager::request_doorbell`] in the epoll set. Every other key is a space's place, plus [`SHARED_UFFD`] or not.
+/// The epoll key of [`Pager::request_doorbell`]. Every other key is a [`Space::place`], possibly with [`SHARED_UFFD`]
+/// set.
 pub const REQUESTS: u64 = u64::MAX;
-/// Marks the key of a space's userfaultfd for shared memory.
+/// Set in the epoll key of a space's userfaultfd for shared memory.
 pub const SHARED_UFFD: u64 = 1 << 32;
 
-/// What a thread of a [`ThreadPool`] does until that is disbanded.
+/// The main function of a [`ThreadPool`]'s threads. It returns when the pool is shut down.
 type Work = fn(&Arc<Pager>) -> Result<(), Failure>;
 
 pub struct Pager {
@@ -57,33 +59,34 @@ pub struct Pager {
     pub places: u32,
     /// How many cores the pager may use.
     pub cores: usize,
-    /// By their places in their anchors.
+    /// The address spaces, keyed by [`Space::place`].
     spaces: RwLock<BTreeMap<u32, Arc<Space>>>,
 
-    /// Every space's userfaultfd.
+    /// An epoll set of every space's userfaultfds, and of `request_doorbell`.
     pub faults: OwnedFd,
     /// Held by the server that is reading faults.
     pub listening: Mutex<()>,
-    /// Pages that the tracer needs, to be served as faults are.
+    /// Pages that the tracer needs to be local. Servers handle them like faults.
     pub requests: Mutex<VecDeque<Fault>>,
-    /// Rings for those.
+    /// An eventfd that wakes a server when `requests` has grown.
     pub request_doorbell: OwnedFd,
-    /// Runs of read-ahead, which any server starts when it has nothing more urgent, and their number.
+    /// Runs of read-ahead, which any server starts when it has nothing more urgent. `readahead_queued` is the queue's
+    /// length, readable without the lock.
     pub readahead_queue: Mutex<VecDeque<Run>>,
     pub readahead_queued: AtomicUsize,
     pub servers: ThreadPool,
-    /// `None` inside if the kernel refuses to hold threads.
+    /// The table through which spinning threads post their faults. It holds `None` if the kernel refused to create it.
     pub spin_table: OnceLock<Option<SpinTable>>,
     pub totals: Totals,
     pub gauges: Gauges,
     pub parallelism: Parallelism,
     pub reclaimers: ThreadPool,
-    /// How far the slowest clock hand has come, in fractions of a turn.
+    /// The position of the slowest space's clock, in fractions of a turn.
     pub clock: AtomicU64,
     pub streams: Mutex<Streams>,
     pub sharing: Sharing,
     pub objects: Objects,
-    /// Whether some space has starved since the tracer last looked.
+    /// Set when a space becomes starved (see [`Space::is_starved`]), and cleared when the tracer notices.
     pub has_starved: AtomicBool,
     pub inhibitor: Inhibitor,
 
@@ -135,7 +138,8 @@ impl Pager {
         }))
     }
 
-    /// Begins to serve an address space. From here on its userfaultfd stays open for as long as its memory exists.
+    /// Starts serving an address space. Its userfaultfd goes into the keep-alive ring, and so stays open for as long as
+    /// the memory exists.
     pub fn add_space(self: &Arc<Self>, uffd: Uffd, origin: Arc<Origin>, table: Table) -> Result<Arc<Space>, Failure> {
         let mut spaces = threads::write(&self.spaces);
         let gap = (0..).zip(spaces.keys()).find(|(place, taken)| place != *taken).map(|(place, _)| place);
@@ -157,7 +161,8 @@ impl Pager {
         Ok(space)
     }
 
-    /// Gives an address space its userfaultfd for shared memory, which is anchored in the second half of the anchor.
+    /// Adds an address space's userfaultfd for shared memory. Those occupy the second half of the keep-alive ring's
+    /// file table.
     pub fn add_shared_uffd(&self, space: &Arc<Space>, uffd: Uffd) -> io::Result<()> {
         space.origin.keep_alive.set(self.places + space.place, Some(uffd.as_fd()))?;
         let key = epoll::EventData::new_u64(u64::from(space.place) | SHARED_UFFD);
@@ -172,7 +177,7 @@ impl Pager {
         space.close();
         let mut spaces = threads::write(&self.spaces);
         spaces.remove(&space.place);
-        // Neither can fail for a space that was added, and a failure would only keep a descriptor open.
+        // These calls cannot fail for a space that was added, and a failure would only leak a descriptor.
         let _ = epoll::delete(&self.faults, &space.uffd);
         let _ = space.origin.keep_alive.set(space.place, None);
         if let Some(uffd) = space.shared_uffd.get() {
@@ -185,7 +190,7 @@ impl Pager {
         self.spin_table.get()?.as_ref()
     }
 
-    /// How many descriptors may be used for speed, which is those of half the places that no space has taken.
+    /// How many descriptors optimisations may use: half the number of places that are still unused.
     pub fn spare_descriptors(&self) -> usize {
         let spaces = threads::read(&self.spaces);
         let used: usize = spaces
@@ -203,7 +208,7 @@ impl Pager {
         threads::read(&self.spaces).values().cloned().collect()
     }
 
-    /// The space with the least key, among those that have one.
+    /// The space with the smallest `key`, ignoring those for which `key` returns `None`.
     pub fn least_space<K: Ord>(&self, key: impl Fn(&Space) -> Option<K>) -> Option<Arc<Space>> {
         let spaces = threads::read(&self.spaces);
         let keyed = spaces.values().filter_map(|space| Some((key(space)?, space)));
@@ -220,7 +225,7 @@ impl Pager {
         }
     }
 
-    /// Has a page brought in, as a fault on it would.
+    /// Asks a server to bring in a page, as if a thread had faulted on it.
     pub fn request(&self, space: &Arc<Space>, page: u64) {
         lock(&self.requests).push_back(Fault::new(space, page * PAGE, false, std::time::Instant::now()));
         ring(&self.request_doorbell);
@@ -230,7 +235,7 @@ impl Pager {
         self.activate(|pager| &pager.servers, enough, "server", server::run);
     }
 
-    /// Puts as many threads to evicting as the shortage calls for.
+    /// Activates as many reclaimers as the shortage of memory needs, and triggers any measurement that is due.
     pub fn make_room(self: &Arc<Self>) {
         if self.budget.asks_for_measurement() {
             ring(&self.alarm);
@@ -264,7 +269,7 @@ impl Pager {
         }
     }
 
-    /// Has the servers and the reclaimers end, once no thread of the tenant's will run again.
+    /// Tells the servers and reclaimers to exit. Call it once no thread of the program will run again.
     pub fn shut_down(&self) {
         self.servers.shut_down();
         self.reclaimers.shut_down();
@@ -282,7 +287,7 @@ impl Pager {
         self.failure.get()
     }
 
-    /// Changes the cap. Reclaimers work off what no longer fits, and faults need not wait for all of that.
+    /// Changes the cap. Reclaimers evict any excess in the background, and faults continue meanwhile.
     pub fn resize(self: &Arc<Self>, cap: i64) {
         self.budget.set_cap(cap);
         self.cache.follow_cap(&self.budget);
@@ -305,11 +310,11 @@ fn threads_afforded(cap: i64, cores: usize) -> (usize, usize) {
 }
 
 pub fn ring(doorbell: &OwnedFd) {
-    // It fails only when the doorbell has been rung already.
+    // The write fails only if the eventfd is already readable.
     let _ = rustix::io::write(doorbell, &1_u64.to_ne_bytes());
 }
 
 pub fn silence(doorbell: &OwnedFd) {
-    // It fails only when the doorbell is silent already.
+    // The read fails only if the eventfd is already clear.
     let _ = rustix::io::read(doorbell, &mut [0; 8]);
 }

@@ -1,4 +1,5 @@
-//! The steps of paging that an ordinary user may not take, and who takes them.
+//! The steps of paging that need privilege. The pager does them itself if it can, and otherwise asks the task's
+//! processor blade.
 
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
@@ -12,15 +13,16 @@ use crate::Failure;
 /// Does what [`pins::find_unpinned`] does, from any thread. It may block.
 pub type PinCheck = Box<dyn Fn(BorrowedFd<'_>, &[u64]) -> io::Result<Vec<bool>> + Send + Sync>;
 
-/// A source of userfaultfds that serve system calls and follow forks.
+/// A source of userfaultfds that also handle faults in kernel mode and report forks, which needs privilege.
 pub trait Privilege {
     /// An open `/dev/userfaultfd`.
     fn device(&self) -> BorrowedFd<'_>;
 
-    /// Has [`Uffd::enable`] called, now or soon, without blocking. Returns false if it must be asked again.
+    /// Arranges for [`Uffd::enable`] to be called, now or soon, without blocking. Returns false if the caller must ask
+    /// again.
     fn enable(&self, uffd: &Uffd, kind: MemoryKind) -> Result<bool, Failure>;
 
-    /// The way to check shared pages for pins.
+    /// Returns the function that checks shared pages for pins.
     fn pin_check(&self) -> PinCheck;
 }
 
@@ -41,7 +43,7 @@ pub fn find(task: &Task) -> Result<Box<dyn Privilege>, Failure> {
 pub struct OwnPrivilege(OwnedFd);
 
 impl OwnPrivilege {
-    /// Fails if it has none.
+    /// Fails if this process cannot open `/dev/userfaultfd` or lacks `CAP_SYS_PTRACE`.
     pub fn new() -> Result<Self, Failure> {
         uffd::open_device().map(Self).map_err(|error| Failure::NoPrivilege(error.to_string()))
     }

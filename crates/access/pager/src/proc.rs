@@ -1,6 +1,7 @@
-//! What the pager reads from `/proc`.
+//! Readers of `/proc`.
 //!
-//! Nothing here may wait for a file system, since its server may be a process that the tracer has stopped.
+//! Nothing here may block on a file system, because a FUSE server could be one of the processes that the tracer has
+//! stopped.
 
 use std::fs;
 use std::io;
@@ -19,23 +20,25 @@ pub fn read(id: Tracee, file: &str) -> io::Result<String> {
     Ok(String::from_utf8_lossy(&fs::read(format!("/proc/{0}/task/{0}/{file}", id.0))?).into_owned())
 }
 
-/// A field of `stat`, numbered as in proc(5). Reading it waits for an exec to close its files, which `status` does not.
+/// A field of `stat`, numbered as in proc(5). Unlike `status`, reading `stat` blocks while an exec is closing its
+/// files.
 fn stat_field<T: FromStr>(id: Tracee, number: usize) -> io::Result<T> {
     let stat = read(id, "stat")?;
     let field = stat.rsplit_once(')').and_then(|(_, fields)| fields.split_whitespace().nth(number - 3));
     field.and_then(|field| field.parse().ok()).ok_or_else(|| io::ErrorKind::InvalidData.into())
 }
 
-/// Whether a thread waits on a userfaultfd, as far as can be told.
+/// Whether a thread may be blocked on a userfaultfd. It returns true when `/proc` cannot tell.
 pub fn may_wait_for_pager(id: Tracee) -> bool {
     match read(id, "wchan").unwrap_or_default().as_str() {
-        // It is running, or else this kernel does not name its functions.
+        // Either the thread is running, or this kernel hides function names.
         "0" => !stat_field(id, 3).is_ok_and(|state: char| state == 'R'),
         function => function.is_empty() || function.contains("userfault"),
     }
 }
 
-/// Whether a thread waits for its discard or unmapping to be read, as far as can be told.
+/// Whether a thread appears to be blocked in a discard or an unmap, waiting for the pager to read its userfaultfd
+/// event.
 pub fn is_changing_mappings(id: Tracee) -> bool {
     let changes = |call| [libc::SYS_madvise, libc::SYS_munmap, libc::SYS_mremap, libc::SYS_brk].contains(&call);
     let within = |text: String| text.split(' ').next().and_then(|call| call.parse().ok()).is_some_and(changes);
@@ -59,7 +62,7 @@ pub fn status_field(id: Tracee, name: &str) -> Option<String> {
     word_after(&read(id, "status").ok()?, &format!("{name}:")).map(String::from)
 }
 
-/// Whether any of the address space's pages may be registered with a device.
+/// Whether the address space may have long-term pins, such as buffers registered with a device.
 pub fn has_pins(id: Tracee) -> bool {
     status_field(id, "VmPin").is_none_or(|size| size != "0")
 }
@@ -77,13 +80,13 @@ pub fn is_about_to_get(id: Tracee, signal: i32) -> bool {
     is_in_set(id, "SigPnd", signal) && !is_in_set(id, "SigBlk", signal)
 }
 
-/// Whether the thread's process is the first of a pid namespace.
+/// Whether the thread's process is pid 1 of a pid namespace.
 pub fn leads_namespace(id: Tracee) -> bool {
     read(id, "status")
         .is_ok_and(|status| status.lines().any(|line| line.starts_with("NStgid:") && line.ends_with("\t1")))
 }
 
-/// The first thread of this one's process.
+/// The main thread of the process that `id` belongs to.
 pub fn process_of(id: Tracee) -> Tracee {
     status_field(id, "Tgid").and_then(|first| first.parse().ok()).map_or(id, Tracee)
 }
@@ -126,7 +129,8 @@ pub fn available_bytes() -> u64 {
     word_after(&counts, "MemAvailable:").and_then(|kib| kib.parse::<u64>().ok()).map_or(0, |kib| kib * 1024)
 }
 
-/// The kind of a descriptor's file, and its device numbers. They never change, so the file system is not asked.
+/// The type and device numbers of a descriptor's file. They never change, so the cached values are used and the file
+/// system is not asked.
 fn file_kind(id: Tracee, fd: u64) -> Option<(FileType, u32, u32)> {
     let path = format!("/proc/{}/fd/{}", id.0, fd & u64::from(u32::MAX));
     let file = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::TYPE).ok()?;
@@ -150,7 +154,7 @@ pub struct Layout {
 }
 
 pub fn layout(id: Tracee) -> io::Result<Layout> {
-    /// A stack, a mapping that the kernel may drop, a shadow stack and a shared mapping.
+    /// The `VmFlags` of mappings that are never paged: stacks, droppable mappings, shadow stacks and shared mappings.
     const UNPAGED_FLAGS: [&str; 4] = ["gd", "dp", "ss", "ms"];
     let (mut layout, mut anonymous) = (Layout::default(), None);
     for line in read(id, "smaps")?.lines() {
@@ -175,7 +179,7 @@ pub fn data_pages(id: Tracee) -> Option<i64> {
     read(id, "statm").ok()?.split(' ').nth(5)?.parse().ok()
 }
 
-/// Whether the page at an address is in memory. For a process that forbids inspection, none is.
+/// Whether the page at `address` is resident. It returns false for a non-dumpable process.
 pub fn is_present(id: Tracee, address: u64) -> bool {
     let mut word = [0; 8];
     let map = fs::File::open(format!("/proc/{}/pagemap", id.0));
@@ -195,7 +199,7 @@ pub fn mapping_flags(id: Tracee) -> io::Result<Vec<(Range<u64>, String)>> {
     Ok(mappings)
 }
 
-/// The mappings of a forked child, each with whether the fork wiped it.
+/// The mappings of a forked child, each with whether it is `MADV_WIPEONFORK`.
 pub fn inherited_mappings(id: Tracee) -> io::Result<Vec<(Range<u64>, bool)>> {
     let is_wiped = |flags: String| flags.split(' ').any(|flag| flag == "wf");
     Ok(mapping_flags(id)?.into_iter().map(|(range, flags)| (range, is_wiped(flags))).collect())
@@ -210,7 +214,7 @@ pub fn is_fuse_device(id: Tracee, fd: u64) -> bool {
     file_kind(id, fd) == Some((FileType::CharacterDevice, 10, 229))
 }
 
-/// The name of the thread's program, with nothing in it that a terminal would act on.
+/// The name of the thread's program, with control characters escaped.
 pub fn name(id: Tracee) -> String {
     read(id, "comm").unwrap_or_default().trim_end().escape_debug().to_string()
 }
@@ -228,7 +232,7 @@ pub fn parent(id: Tracee) -> Option<Tracee> {
     status_field(id, "PPid")?.parse().ok().map(Tracee)
 }
 
-/// Whether a process tells its parent of its end by anything but SIGCHLD, so that a plain wait passes it over.
+/// Whether the process's exit signal is not SIGCHLD, so that a `wait` without `__WCLONE` or `__WALL` ignores it.
 pub fn is_clone_child(id: Tracee) -> bool {
     stat_field(id, 38).is_ok_and(|signal: i32| signal != libc::SIGCHLD)
 }
@@ -243,7 +247,7 @@ pub fn processes() -> impl Iterator<Item = Tracee> {
     ids_in("/proc")
 }
 
-/// The threads of this one's process.
+/// All threads of the process that `id` belongs to.
 pub fn threads(id: Tracee) -> Vec<Tracee> {
     ids_in(&format!("/proc/{}/task", id.0)).collect()
 }
@@ -255,7 +259,8 @@ pub fn children(id: Tracee, of_process: bool) -> Vec<Tracee> {
         let lists: String = parents.into_iter().filter_map(|parent| read(parent, "children").ok()).collect();
         lists.split_whitespace().filter_map(|child| child.parse().ok().map(Tracee)).collect::<Vec<_>>()
     };
-    // The kernel may skip a child while another is reaped. It cannot skip the same one twice for the same cause.
+    // The kernel's list may skip a child while another is being reaped. The same reaping cannot affect two reads, so
+    // take the union of two.
     let mut children = [list(), list()].concat();
     children.sort_unstable_by_key(|child| child.0);
     children.dedup();
@@ -273,7 +278,7 @@ fn namespace(id: Tracee, kind: &str) -> Option<PathBuf> {
     fs::read_link(format!("/proc/{0}/task/{0}/ns/{kind}", id.0)).ok()
 }
 
-/// Whether the thread knows System V objects by the same ids as the pager.
+/// Whether the thread is in the pager's IPC namespace, so that System V ids mean the same to both.
 pub fn shares_ipc_namespace(id: Tracee) -> bool {
     namespace(id, "ipc").is_some_and(|theirs| fs::read_link("/proc/self/ns/ipc").is_ok_and(|own| own == theirs))
 }
@@ -288,7 +293,7 @@ pub fn sends_children_elsewhere(id: Tracee) -> bool {
     namespace(id, "pid") != namespace(id, "pid_for_children")
 }
 
-/// How one thread sees the ids of processes.
+/// Translates process ids into the pid namespace of one thread.
 pub struct PidView {
     ids: Vec<u32>,
     namespace: Option<PathBuf>,
@@ -310,7 +315,7 @@ impl PidView {
     pub fn id_of(&self, process: Tracee) -> Option<u32> {
         let depth = self.ids.len();
         let id = *namespace_ids(process).get(depth.checked_sub(1)?)?;
-        // A process that forbids inspection hides its namespace, but not its ancestors.
+        // A non-dumpable process hides its namespace link, but its ancestors can still be read.
         let is_inside = |eldest| {
             Some(eldest) == self.eldest || (self.namespace.is_some() && namespace(eldest, "pid") == self.namespace)
         };
@@ -318,7 +323,7 @@ impl PidView {
     }
 }
 
-/// The farthest ancestor of a process, or else that process, that is still `depth` pid namespaces deep.
+/// The most distant ancestor of `process`, or `process` itself, that is at least `depth` pid namespaces deep.
 fn eldest(process: Tracee, depth: usize) -> Option<Tracee> {
     let ancestors = std::iter::successors(Some(process), |id| parent(*id));
     ancestors.take_while(|id| depth > 1 && namespace_ids(*id).len() >= depth).last()

@@ -1,4 +1,5 @@
-//! A running tenant, and this process as its stand-in towards whoever started it.
+//! Starts and follows the program's process tree. The pager stands in for the program towards its parent, so it
+//! forwards signals and mirrors job control.
 
 use std::ffi::OsString;
 use std::io;
@@ -30,9 +31,10 @@ use crate::{Failure, Privilege};
 const OWN_DESCRIPTORS: u64 = 256;
 /// How long the tracer polls after a stop. Stops come in bursts, and waking a sleeping core costs more than a stop.
 const SPIN: Duration = Duration::from_micros(300);
-/// The longest that the tracer goes without letting its caller look at the task's fate.
+/// The longest that the tracer runs before it returns, so that its caller can check the task's fate.
 const TURN: Duration = Duration::from_micros(200);
-/// Two copies of a signal from one sender within this time are one signal to the whole process group.
+/// If the pager and the program get the same signal from one sender within this time, it is taken to be one signal to
+/// their process group.
 const SAME_SIGNAL: Duration = Duration::from_millis(50);
 
 /// How the first process ended.
@@ -44,7 +46,7 @@ pub enum Exit {
     Signal {
         /// Its number.
         number: i32,
-        /// Whether this process was sent it too, so that it came from the caller and not from a crash.
+        /// Whether the pager received the same signal, which means that it came from outside and is not a crash.
         forwarded: bool,
     },
     /// The command could not be executed.
@@ -73,11 +75,12 @@ pub struct ProcessTree {
     signals: Signals,
     first: Child,
     exit: Option<Stop>,
-    /// The signals that this process has been sent, a bit for each.
+    /// A bit for each signal that the pager has received.
     forwarded: u128,
-    /// The last signal that reached the first process, and when.
+    /// The last signal delivered to the first process, with its sender and the time.
     delivered: Option<(i32, u32, Instant)>,
-    /// Whether the first process is stopped by job control, and whether this one has been asked to stop as well.
+    /// The signal by which job control has stopped the first process. `stop_asked` says whether the pager got a stop
+    /// signal too.
     stopped: Option<i32>,
     stop_asked: bool,
     active: Instant,
@@ -90,8 +93,9 @@ fn cap_pages(local_bytes: u64) -> i64 {
 impl ProcessTree {
     /// Starts `command`, frozen, with at most `local_bytes` of its memory local.
     ///
-    /// Call it while this process has no other thread that takes signals. The tenant takes over the process's
-    /// descriptors, but for standard error, and is sent the signals that the process gets from now on.
+    /// Call it while no other thread of this process can receive signals. The program takes over this process's
+    /// inherited descriptors, except for standard error, and signals sent to this process are forwarded to it from now
+    /// on.
     pub fn start(
         command: &[OsString],
         local_bytes: u64,
@@ -146,18 +150,18 @@ impl ProcessTree {
         self.tracer.started
     }
 
-    /// Why the tenant cannot go on, if it cannot. The caller must then kill it.
+    /// Why the program cannot continue, if it cannot. The caller must then kill it.
     pub fn failure(&self) -> Option<&Failure> {
         self.pager.failure()
     }
 
-    /// Changes the most of its memory that may be local, and the budget that is published with that.
+    /// Changes the cap on local memory, and the stall budget that is published with it.
     pub fn resize(&mut self, local_bytes: u64, stall_budget: Option<Share>) {
         self.pager.gauges.stall_budget.store(stall_budget.map_or(0, Share::ppm), Relaxed);
         self.tracer.resize(cap_pages(local_bytes));
     }
 
-    /// Publishes its figures, and returns the totals of its stalls.
+    /// Publishes the paging statistics, and returns the stall totals.
     pub(crate) fn reading(&self) -> Reading {
         let Pager { budget, totals, .. } = &*self.pager;
         self.pager.report();
@@ -180,7 +184,8 @@ impl ProcessTree {
         std::mem::take(&mut self.tracer.unpaged.notices)
     }
 
-    /// Makes sure that no thread runs any more of its own code until [`ProcessTree::thaw`]. The tenant cannot tell.
+    /// Ensures that no thread runs any more user code until [`ProcessTree::thaw`]. Blocking calls that this interrupts
+    /// are resumed, so the program does not notice.
     pub fn freeze(&mut self) {
         self.tracer.freeze();
     }
@@ -195,23 +200,26 @@ impl ProcessTree {
         self.tracer.signal_all(signal);
     }
 
-    /// Kills every process, and begins to free their memory once `wait` has returned.
+    /// Kills every process, calls `wait`, and only then starts to free their memory.
     pub fn kill_quietly(&mut self, wait: impl FnOnce()) {
-        // Each thread keeps its memory until its exit stop is handled.
+        // A killed thread keeps its memory until the tracer handles its exit stop, so this frees nothing yet.
         self.tracer.signal_all(libc::SIGKILL);
         wait();
-        // The first thread of an address space must be its last. Otherwise the kernel looks for an heir among all the
-        // machine's processes, under a lock that every exit needs.
+        // The evictors and the pager's own threads must exit first. If the thread that owns an address space exits
+        // before its other users, the kernel searches every process on the host for a new owner, under a lock that
+        // every exit needs.
         self.pager.shut_down();
         self.tracer.begin_teardown();
     }
 
-    /// Follows the tenant for a moment. If it needs nothing, sleeps until it does, `also` is readable or `limit` passes.
+    /// Handles the program's ptrace stops for a moment. If there are none, it sleeps until there are, until `also` is
+    /// readable, or until `limit` has passed.
     ///
-    /// Once the last process has gone, it returns how the first one ended.
+    /// Once the last process has exited, it returns how the first one ended.
     pub fn turn(&mut self, also: Option<BorrowedFd<'_>>, limit: Duration) -> Option<Exit> {
         let began = Instant::now();
-        // A frozen tenant has no next stop to be quick for, and thousands may be freezing at once.
+        // Do not spin while frozen: no further stop is urgent, and thousands of other tasks may be freezing at the same
+        // time.
         let spin = if self.tracer.frozen { Duration::ZERO } else { SPIN };
         let waiting = loop {
             if !self.take_stops() {
@@ -255,7 +263,7 @@ impl ProcessTree {
         None
     }
 
-    /// Hands the tracer the stops that have come, for up to a turn. Returns whether any thread is left.
+    /// Passes the pending stops to the tracer, for up to [`TURN`]. Returns false once no traced thread is left.
     fn take_stops(&mut self) -> bool {
         let began = Instant::now();
         loop {
@@ -285,7 +293,7 @@ impl ProcessTree {
         }
     }
 
-    /// Passes a signal on, unless the tenant has had its own copy as a member of the same process group.
+    /// Forwards a signal to the program, unless the program got its own copy as a member of the same process group.
     fn forward(&mut self, Received { signal, sender }: Received) {
         if signal == libc::SIGCHLD || sender == Some(std::process::id()) {
             return;
@@ -296,7 +304,8 @@ impl ProcessTree {
             libc::SIGCONT => (self.stop_asked, self.stopped) = (false, None),
             _ => {}
         }
-        // A terminal signals the whole group, except that it tells only a session's leader of a hangup.
+        // A terminal signals the whole process group, so kernel signals are not forwarded. The exceptions are an
+        // inherited alarm, and a hangup, which only the session leader gets.
         let leads_session = || rustix::process::getsid(None) == Ok(rustix::process::getpid());
         if sender.is_none() && !(signal == libc::SIGALRM || (signal == libc::SIGHUP && leads_session())) {
             return;
@@ -312,8 +321,8 @@ impl ProcessTree {
         }
     }
 
-    /// Stops when the tenant does, so that a shell sees the job stop. Whatever has not stopped is frozen meanwhile,
-    /// since nobody would be watching its lease.
+    /// Stops the pager when job control has stopped the program, so that the shell sees the job stop. The whole tree is
+    /// frozen first, because nobody checks the lease while the pager is stopped.
     fn follow_job_control(&mut self) {
         if let Some(signal) = self.stopped.filter(|_| self.stop_asked) {
             (self.stop_asked, self.stopped) = (false, None);
@@ -323,7 +332,7 @@ impl ProcessTree {
     }
 
     fn conclude(&mut self) -> Exit {
-        // The terminal's signal to this process may still be unread.
+        // If a terminal's signal killed the program, the pager's copy of it may still be unread.
         while let Some(received) = self.signals.take() {
             self.forwarded |= 1 << received.signal;
         }

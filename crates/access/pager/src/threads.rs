@@ -1,12 +1,13 @@
-//! Threads that are started when needed and rest when not, and locks for threads that cannot afford to sleep.
+//! A bounded pool whose threads start on demand and park when idle, and lock helpers that spin before they sleep.
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Condvar, Mutex, MutexGuard, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
-/// Attempts on a lock before sleeping on it. Waking a sleeping core costs more than any of these locks is held for.
+/// How often a lock is tried before the thread sleeps on it. Waking an idle core takes longer than any of the pager's
+/// locks is held.
 const SPINS_MAX: usize = 1024;
 
-/// A bounded set of like threads.
+/// Counts and parks a bounded set of threads that all do the same job. The caller spawns the threads.
 pub struct ThreadPool {
     most: AtomicUsize,
     awake: AtomicUsize,
@@ -27,7 +28,7 @@ impl ThreadPool {
         Self { most, awake: 0.into(), is_shut_down: false.into(), parking: Mutex::default(), wake: Condvar::new() }
     }
 
-    /// Changes how many may be put to work. Those that are at work go on until they rest.
+    /// Changes how many threads may be active. Threads that are already active continue until they park.
     pub fn set_most(&self, most: usize) {
         self.most.store(most, Relaxed);
     }
@@ -40,7 +41,7 @@ impl ThreadPool {
         self.is_shut_down.load(Relaxed)
     }
 
-    /// Tells every thread to end, and calls those that rest.
+    /// Tells every thread to exit, and wakes those that are parked.
     pub fn shut_down(&self) {
         let mut parking = lock(&self.parking);
         self.is_shut_down.store(true, Relaxed);
@@ -48,7 +49,8 @@ impl ThreadPool {
         self.wake.notify_all();
     }
 
-    /// Puts one more thread to work, unless `enough` are. Returns whether the caller must start a new one.
+    /// Activates one more thread, unless `enough` are active already. It wakes a parked thread if there is one.
+    /// Otherwise it returns true, and the caller must spawn one.
     #[must_use]
     pub fn activate(&self, enough: usize) -> bool {
         let enough = enough.min(self.most.load(Relaxed));
@@ -69,12 +71,13 @@ impl ThreadPool {
         false
     }
 
-    /// Takes back a [`ThreadPool::activate`] whose thread could not be started, and says whether any other is at work.
+    /// Undoes a [`ThreadPool::activate`] whose thread could not be spawned. Returns whether any other thread is active.
     pub fn cancel_activation(&self) -> bool {
         self.awake.fetch_sub(1, Relaxed) > 1
     }
 
-    /// Rests until recruited, unless fewer than `remaining` would be left at work. Returns whether it rested.
+    /// Parks the calling thread until it is activated, unless that would leave fewer than `remaining` active. Returns
+    /// whether it parked.
     pub fn park(&self, remaining: usize) -> bool {
         let mut parking = lock(&self.parking);
         if self.awake() <= remaining || self.is_shut_down() {
@@ -103,7 +106,7 @@ pub fn write<T>(lock: &RwLock<T>) -> RwLockWriteGuard<'_, T> {
 fn spin<T>(attempt: impl Fn() -> Option<T>) -> Option<T> {
     (0..SPINS_MAX).find_map(|_| {
         attempt().or_else(|| {
-            // Each attempt takes the lock's cache line from its holder.
+            // Pause between attempts, because each attempt takes the lock's cache line away from the holder.
             (0..4).for_each(|_| std::hint::spin_loop());
             None
         })

@@ -6,7 +6,7 @@ pub const PAGE: u64 = 4096;
 pub const BATCH_PAGES: usize = 256;
 /// The most threads that an evictor has. Each takes commands on a channel of its own.
 pub const THREADS: usize = 3;
-/// Each thread has this many bays in the staging area, each for a batch. It fills one while the pager reads another.
+/// Each evictor thread has this many staging buffers, each for one batch. It fills one while the pager reads another.
 pub const BUFFERS: usize = 2;
 /// How an evictor clones a thread: with its memory, descriptors and signals.
 pub const THREAD_FLAGS: u64 = 0x1_0D00;
@@ -17,42 +17,44 @@ pub mod area {
 
     /// The end of the code, which comes first.
     pub const CODE_END: u64 = 2 * PAGE;
-    /// The top of the stack of a tenant's thread while it runs the stub.
+    /// The top of the stack that a thread of the program uses while it runs the stub.
     pub const INJECTED_STACK: u64 = CODE_END + PAGE / 2;
-    /// The same while it starts the evictor, when another thread may be running the stub too.
+    /// The top of a separate stack for starting the evictor, during which another thread may be running the stub too.
     pub const STARTER_STACK: u64 = CODE_END + PAGE / 4;
     /// The top of the stack of the short-lived process that starts the evictor.
     pub const LAUNCHER_STACK: u64 = CODE_END + PAGE;
     /// The size of the stack of each of the evictor's threads.
     pub const STACK_BYTES: u64 = 3 * PAGE;
-    /// The top of the first thread's. The others follow it.
+    /// The top of the first evictor thread's stack. The other threads' stacks follow it.
     pub const EVICTOR_STACK: u64 = LAUNCHER_STACK + STACK_BYTES;
-    /// The same as [`SENTINEL`], for the userfaultfd of shared memory.
+    /// Like [`SENTINEL`], for the userfaultfd of shared memory.
     pub const SHARED_SENTINEL: u64 = LAUNCHER_STACK + THREADS as u64 * STACK_BYTES;
     /// A page that is always registered, so that every fork is reported. Its contents mean nothing.
     pub const SENTINEL: u64 = SHARED_SENTINEL + PAGE;
-    /// The size of a bay, and of the siding.
+    /// The size of a staging buffer, and of the scratch area.
     pub const BUFFER_BYTES: u64 = BATCH_PAGES as u64 * PAGE;
-    /// Where evicted pages wait for the pager to read them.
+    /// The staging buffers, where evicted pages wait for the pager to read them.
     pub const STAGING: u64 = SENTINEL + PAGE;
-    /// Where pages from unwritable mappings stop on their way to the staging area.
+    /// The scratch area. Pages from read-only mappings are remapped here and made writable, before they are moved to a
+    /// staging buffer.
     pub const SCRATCH: u64 = STAGING + (THREADS * BUFFERS) as u64 * BUFFER_BYTES;
-    /// A page that is mapped as a stack. An `mremap` that fails may leave a hole in the siding, and the kernel puts
-    /// nothing of the tenant's so close beneath a stack.
+    /// A page that is mapped as a stack. A failed `mremap` may leave a hole in the scratch area, and the kernel's stack
+    /// guard gap keeps the program's mappings out of that hole.
     pub const GUARD: u64 = SCRATCH + BUFFER_BYTES;
     /// The size of the area.
     pub const BYTES: u64 = GUARD + PAGE;
 }
 
-/// `mremap`, with which the stub addresses the tracer, giving flags that make it fail. Our filter always reports it,
-/// and a container's filter allows it, as it would not a made-up number.
+/// The system call with which the stub traps to the tracer: `mremap`, with flags that make it fail. The pager's filter
+/// always traces it. A container's filter allows it, which would not be true of a made-up number.
 pub const TRAP_CALL: u32 = 25;
-/// As a call's sixth argument, or the third of `futex`, makes the filter pass the call without a stop.
+/// A magic value that makes the pager's filter pass a call without a stop. It goes in the sixth argument, or the third
+/// of `futex`.
 pub const UNTRACED: u32 = 0xFA7E_57AB;
 
-/// What a borrowed thread is to do: the stub's first argument. The second is the address of the area.
+/// The stub's jobs. The job is the stub's first argument, and the address of its area is the second.
 pub mod job {
-    /// Make this address space's userfaultfd and map the anchor.
+    /// Create this address space's userfaultfd, and map the keep-alive ring.
     pub const ATTACH: u64 = 0;
     /// Start this address space's evictor.
     pub const START_EVICTOR: u64 = 1;
@@ -66,50 +68,52 @@ pub mod job {
 
 /// Why the stub traps: the call's first argument.
 pub mod trap {
-    /// The second argument is a socket for the pager to take. While attaching, the third is the anchor.
+    /// The second argument is a socket for the pager to take. While attaching, the third is the keep-alive ring.
     pub const CHANNEL: u64 = 0;
     /// The job is over. The second argument is zero or an error number, and the third is its result.
     pub const DONE: u64 = 1;
     /// The second argument is a descriptor. The tracer turns this call into an `mmap` of that.
     pub const MAP: u64 = 2;
-    /// Is added to that number if the error came from making the io_uring.
+    /// A flag that is added to the error number of [`DONE`] if creating the io_uring failed.
     pub const FROM_IO_URING: u64 = 1 << 32;
 }
 
 /// How the evictor treats the pages of a [`Command`].
 pub mod action {
-    /// Take them from readable and writable mappings.
+    /// Move the pages from readable and writable mappings into the staging buffer.
     pub const MOVE: u32 = 0;
-    /// Take them from mappings that are executable as well.
+    /// Like [`MOVE`], for mappings that are also executable.
     pub const MOVE_EXECUTABLE: u32 = 1;
-    /// Take them, one run only, from a mapping that cannot be written.
+    /// Move one run of pages from a read-only mapping.
     pub const REMAP: u32 = 2;
-    /// Leave them in place, but stop sharing them with the other side of a fork.
+    /// Leave the pages in place, but break their copy-on-write sharing.
     pub const UNSHARE: u32 = 3;
-    /// Only empty the bay, which every command does first. This one has no answer.
+    /// Only empty the staging buffer, which every command that uses one does first. This command has no answer.
     pub const EMPTY: u32 = 4;
-    /// Free them lazily, and send a byte with a pipe that has them, ahead of the outcomes. This one and those below use
-    /// no bay. A page that is reported as taken is still there, and must be named in a [`KEEP`] unless it is seen to have gone.
+    /// Lazily free the pages (`MADV_FREE`), and before the outcomes send one byte with a pipe that holds them. A page
+    /// reported as taken is still mapped, and must be named in a [`KEEP`] unless it is seen to have gone.
+    ///
+    /// This action and those below use no staging buffer.
     pub const FREE: u32 = 5;
     /// Have the kernel reclaim what it can between each pair of addresses.
     pub const PAGE_OUT: u32 = 6;
-    /// Keep the kernel from reclaiming them any more. Those that it has reclaimed are reported as taken.
+    /// Cancel the lazy freeing of the pages. Those that the kernel has already reclaimed are reported as taken.
     pub const KEEP: u32 = 7;
-    /// Start a thread, whose stack is given in the bay's place, and send a byte with its channel. The first outcome is
-    /// "taken" if it runs.
+    /// Start a thread, and send one byte with its channel. The command gives the thread's stack in place of a staging
+    /// buffer. The first outcome is `TAKEN` if the thread is running.
     pub const ADD_THREAD: u32 = 8;
 }
 
-/// What became of a page. The evictor answers with [`BATCH_PAGES`] of these bytes, and leaves each page that it took at
-/// the same index of the bay.
+/// What happened to a page. The evictor answers with [`BATCH_PAGES`] of these bytes, and puts each page that it took at
+/// the same index in the staging buffer.
 pub mod outcome {
-    /// It was taken.
+    /// The page was removed.
     pub const TAKEN: u8 = 0;
-    /// It was not there.
+    /// The page was not present.
     pub const ABSENT: u8 = 1;
-    /// It is pinned for I/O, locked, or shared since a fork.
+    /// The page is pinned for I/O, locked, or shared copy-on-write.
     pub const BUSY: u8 = 2;
-    /// Its mapping is locked, or has other permissions than the action suits.
+    /// The page's mapping is locked, or its permissions do not suit the action.
     pub const REFUSED: u8 = 3;
     /// The kernel or a seccomp filter does not allow this action on any page.
     pub const UNSUPPORTED: u8 = 4;
@@ -118,6 +122,6 @@ pub mod outcome {
 /// The evictor's exit code when it has taken pages that it can neither hand over nor put back.
 pub const STRANDED: u8 = 1;
 
-/// An order to the evictor: a first word with the action in its low half and the number of pages in its high
-/// half, then the address of a bay, and then that of each page.
+/// A command to the evictor. The first word has the action in its low half and the number of pages in its high half.
+/// The address of a staging buffer follows, and then the address of each page.
 pub type Command = [u64; 2 + BATCH_PAGES];

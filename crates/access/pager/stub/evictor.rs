@@ -1,4 +1,4 @@
-//! The evictor: a process that shares the tenant's memory and nothing else, and hands pages to the pager.
+//! The evictor: a process that shares the program's memory and nothing else, and hands pages to the pager.
 
 use core::mem::MaybeUninit;
 
@@ -8,7 +8,7 @@ use crate::kernel::{self, EXECUTABLE, Fd, READABLE, Result, WRITABLE, call};
 use crate::reclaim;
 
 const STAGING_BYTES: u64 = area::SCRATCH - area::STAGING;
-/// The launcher has closed everything else, so these numbers are certain.
+/// The evictor's descriptor numbers. They are fixed because the launcher closes all other descriptors first.
 const FIRST_CHANNEL: u64 = 0;
 const UFFD: u64 = 1;
 
@@ -29,7 +29,8 @@ const PROCESSES: u64 = 6;
 const FILES: u64 = 7;
 const ADDRESS_SPACE: u64 = 9;
 
-/// Starts the evictor through a launcher that exits at once, which leaves it an orphan. Neither signals its end.
+/// Starts the evictor through a launcher that exits at once, so that the evictor is not the program's child. Neither is
+/// created with an exit signal.
 pub fn start(base: u64) -> Result<()> {
     const SUSPEND_PARENT: u64 = 0x4000;
     const ANY_CHILD: u64 = 0x4000_0000;
@@ -65,9 +66,10 @@ fn prepare(base: u64) -> Result<()> {
         }
         core::mem::forget(kernel::channel_to_pager(0)?);
         call(kernel::SETSID, [0; 5])?;
-        // The tenant may want to unmount its working directory later. A failure costs only that.
+        // Leave the program's working directory, so that it can be unmounted later. A failure only prevents that.
         let _ = call(kernel::CHDIR, [c"/".as_ptr() as u64, 0, 0, 0, 0]);
-        // An evictor that could not confine itself would leave with orders unanswered.
+        // Check that seccomp works now. An evictor that failed to confine itself later would exit with commands
+        // unanswered.
         call(kernel::SECCOMP, [IS_VERDICT_KNOWN, 0, &raw const ALLOW as u64, 0, 0])?;
         call(kernel::PRCTL, [SET_NAME, c"fatewire-evict".as_ptr() as u64, 0, 0, 0])?;
         // The staging area has a userfaultfd of its own, so emptying it is not reported to the pager.
@@ -91,8 +93,8 @@ fn raise_limit(resource: u64) -> Result {
     }
 }
 
-/// Allows only the calls that eviction needs. The tenant can rewrite this code, and may later drop privileges that
-/// the evictor keeps.
+/// Installs a seccomp filter that allows only the calls that eviction needs. The program can overwrite this code, and
+/// may later drop privileges that the evictor still has.
 fn confine() -> Result<()> {
     const NO_NEW_PRIVILEGES: u64 = 38;
     const SET_FILTER: u64 = 1;
@@ -138,7 +140,7 @@ fn confine() -> Result<()> {
             filter[index] = branch(index, CALLS[index - 3], ALLOW, index + 1);
             index += 1;
         }
-        // A thread dies with the evictor, where a process would not.
+        // Allow `clone` only for threads. A thread dies with the evictor, and a process would not.
         filter[index] = branch(index, kernel::CLONE, index + 1, KILL);
         (filter[index + 1], filter[index + 2]) = (load(16), branch(index + 2, THREAD_FLAGS, ALLOW, KILL));
         (filter[KILL], filter[ALLOW]) = (0x8000_0000 << 32 | 0x06, 0x7FFF_0000 << 32 | 0x06);
@@ -154,7 +156,7 @@ fn confine() -> Result<()> {
 
 /// Obeys commands until the pager closes the channel.
 extern "C" fn serve(scratch: u64) -> ! {
-    // The tracer takes the id of an evictor's process group to be its own, and not its launcher's.
+    // The tracer assumes that an evictor leads its own process group, so leave the launcher's.
     // SAFETY: the call takes no arguments.
     if unsafe { call(kernel::SETSID, [0; 5]) }.and_then(|_| confine()).is_ok() {
         serve_channel(scratch | FIRST_CHANNEL);
@@ -162,7 +164,8 @@ extern "C" fn serve(scratch: u64) -> ! {
     kernel::exit(0)
 }
 
-/// The argument is the siding's address, with a channel's number in its low bits.
+/// The main function of an evictor thread. `argument` is the scratch area's address, with the channel's descriptor in
+/// its low bits.
 extern "C" fn serve_channel(argument: u64) -> ! {
     while obey(argument % PAGE, argument / PAGE * PAGE).is_ok() {}
     kernel::exit(0)
@@ -196,7 +199,8 @@ fn obey(channel: u64, scratch: u64) -> Result<()> {
         outcomes.assume_init_mut()
     };
 
-    // Even if the pager has had it emptied, the tenant's `mlockall` may have locked and filled it since.
+    // Empty the buffer even if the pager already has, because the program's `mlockall` may have locked and filled it
+    // since.
     if !matches!(action, action::FREE | action::PAGE_OUT | action::KEEP | action::UNSHARE | action::ADD_THREAD) {
         empty_buffer(buffer)?;
     }
@@ -232,7 +236,8 @@ pub fn for_each_run(pages: &[u64], mut visit: impl FnMut(u64, usize)) {
     }
 }
 
-/// Moves each page to its own place in the bay. The kernel refuses a page that a device may be writing.
+/// Moves each page to its index in the staging buffer. The kernel refuses to move a page that a device may be writing
+/// to.
 fn take(pages: &[u64], buffer: u64, outcomes: &mut [u8; BATCH_PAGES]) {
     const ATTEMPTS: u32 = 8;
     let mut index = 0;
@@ -264,23 +269,25 @@ fn take(pages: &[u64], buffer: u64, outcomes: &mut [u8; BATCH_PAGES]) {
     });
 }
 
-/// Takes one run from a mapping that `UFFDIO_MOVE` refuses, by way of the siding, where it can be made writable.
+/// Takes one run from a read-only mapping, which `UFFDIO_MOVE` refuses. The run is first remapped to the scratch area,
+/// where it can be made writable.
 fn take_unwritable(pages: &[u64], scratch: u64, buffer: u64, outcomes: &mut [u8; BATCH_PAGES]) -> Result<()> {
     let (source, bytes) = (pages.first().copied().unwrap_or(0), pages.len() as u64 * PAGE);
     let mut set_all = |outcome| outcomes.iter_mut().take(pages.len()).for_each(|place| set(place, outcome));
-    // The advice fails on a locked mapping, whose pages must stay. Under a limit on data, the kernel might refuse to
-    // make the siding writable, and the pages could not be put back.
+    // `MADV_COLD` fails on a locked mapping, whose pages must stay. Also give up under a limit on data size: the kernel
+    // might then refuse to make the scratch area writable, and the pages could not be put back.
     if advise(source, bytes, ADVISE_COLD).is_err() || raise_limit(DATA) != Ok(u64::MAX) {
         set_all(outcome::BUSY);
         return Ok(());
     }
     if remap_if_unwritable(source, bytes, scratch)? {
-        // This advice fails on a file, which has just replaced the mapping and still has all that it had.
+        // This advice fails on a file mapping. One must have just replaced the victim's mapping, and it loses nothing,
+        // because its pages are still in the file.
         if advise(scratch, bytes, ADVISE_WIPEONFORK).is_err() {
             set_all(outcome::ABSENT);
         } else {
-            // The mapping has brought its protection key along, and a move needs the bay's, which is zero. A machine
-            // without keys refuses the first call.
+            // The remapped pages keep their protection key, but a move needs the staging buffer's key, which is zero. A
+            // machine without protection keys refuses the first call.
             // SAFETY: the addresses are the stub's own.
             let protect = |number| unsafe { call(number, [scratch, bytes, READABLE | WRITABLE, 0, 0]) };
             protect(kernel::PKEY_MPROTECT).or_else(|_| protect(kernel::MPROTECT))?;
@@ -294,11 +301,11 @@ fn take_unwritable(pages: &[u64], scratch: u64, buffer: u64, outcomes: &mut [u8;
     unsafe { kernel::map(scratch, BUFFER_BYTES, 0, PRIVATE_ANONYMOUS_FIXED, u64::MAX) }.map(drop)
 }
 
-/// Moves page tables and leaves their mapping in place, empty. Says whether it did.
+/// Moves the page tables of a read-only range to `target`, leaving the source mapped and empty. Returns whether it did.
 ///
-/// The tenant may have put another mapping there since the pager looked. Under a tiny limit on this process's data the
-/// kernel refuses one that is private and writable, and the tracer lets none become unwritable meanwhile. So whatever
-/// is taken in error has never been written.
+/// The program may have put another mapping there since the pager looked. With this process's data limit set to one
+/// byte, the kernel refuses to remap a private writable mapping, and the tracer lets no mapping become read-only
+/// meanwhile. So anything that is taken by mistake has never been written.
 fn remap_if_unwritable(source: u64, bytes: u64, target: u64) -> Result<bool> {
     const TO_ADDRESS_LEAVING_SOURCE: u64 = 7;
     let tiny = [1, u64::MAX];
@@ -311,9 +318,10 @@ fn remap_if_unwritable(source: u64, bytes: u64, target: u64) -> Result<bool> {
     }
 }
 
-/// Moves a page from the siding, after any direct read into it that began while it was writable has ended.
+/// Moves a page out of the scratch area, waiting for the end of any direct read into it that started while it was
+/// writable.
 fn take_once_unpinned(source: u64, target: u64) -> Result<u8> {
-    /// A millisecond apart, so this is longer than the kernel gives a disk.
+    /// Attempts are a millisecond apart, so this is longer than the kernel's timeout for a disk request.
     const ATTEMPTS: u32 = 60_000;
     for attempt in 0..ATTEMPTS {
         let mut request = [target, source, PAGE, DONT_WAKE, 0];
@@ -323,9 +331,9 @@ fn take_once_unpinned(source: u64, target: u64) -> Result<u8> {
             match call(kernel::IOCTL, [UFFD, UFFDIO_MOVE, &raw mut request as u64, 0, 0]) {
                 Ok(_) => return Ok(outcome::TAKEN),
                 Err(kernel::ENOENT) => return Ok(outcome::ABSENT),
-                // It may only be shared since a fork.
+                // The page may just be shared copy-on-write, so unshare it.
                 Err(kernel::EBUSY) => drop(advise(source, PAGE, ADVISE_POPULATE_WRITE)),
-                // The tenant's `mlockall` may have locked one side.
+                // The program's `mlockall` may have locked the source or the target.
                 Err(_) => drop(call(kernel::MUNLOCK, [target, source + PAGE - target, 0, 0, 0])),
             }
             if attempt > 0 {
@@ -336,7 +344,8 @@ fn take_once_unpinned(source: u64, target: u64) -> Result<u8> {
     Err(kernel::EBUSY)
 }
 
-/// A plain store in a loop would become a call to `memset`, which the stub lacks.
+/// Stores an outcome. The store is volatile because the compiler would turn a loop of plain stores into a call to
+/// `memset`, which the stub does not have.
 pub fn set(place: &mut u8, outcome: u8) {
     // SAFETY: a reference is valid for a write.
     unsafe { core::ptr::write_volatile(place, outcome) }

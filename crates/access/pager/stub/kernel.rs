@@ -1,6 +1,6 @@
 //! System calls without a C library, for x86-64.
 //!
-//! A tenant's seccomp filter may kill for any of them, so `src/trace/seccomp/stub_calls.rs` must list each that the stub makes.
+//! A program's seccomp filter may kill for any of them, so `src/trace/seccomp/stub_calls.rs` must list each that the stub makes.
 
 use core::arch::asm;
 
@@ -61,7 +61,8 @@ pub type Result<T = u64> = core::result::Result<T, u64>;
 /// # Safety
 /// The arguments must be valid for the call.
 pub unsafe fn call(number: u64, arguments: [u64; 5]) -> Result {
-    // The sixth argument of `mmap` is its offset. The filter passes it by a flag.
+    // The sixth argument of `mmap` is its offset, so it cannot carry `UNTRACED`. [`map`] sets a flag for the filter
+    // instead.
     let sixth = if number == MMAP { 0 } else { u64::from(UNTRACED) };
     // SAFETY: the caller vouches for the arguments.
     unsafe { call_with_sixth(number, arguments, sixth) }
@@ -81,7 +82,8 @@ pub unsafe fn call_with_sixth(number: u64, [a, b, c, d, e]: [u64; 5], sixth: u64
     decode(result)
 }
 
-/// Maps memory. The kernel ignores `MAP_DENYWRITE`, and the filter passes whatever carries it.
+/// Maps memory without a ptrace stop. It adds `MAP_DENYWRITE`, which the kernel ignores and the pager's filter lets
+/// through.
 ///
 /// # Safety
 /// With `MAP_FIXED`, the addresses must be the stub's own.
@@ -100,10 +102,10 @@ pub fn trap(reason: u64, value: u64, more: u64) {
     }
 }
 
-/// Has the tracer make the tenant's `mmap` with this descriptor, and returns the result.
+/// Has the tracer make the program's `mmap` with this descriptor, and returns the result.
 pub fn trap_to_map(fd: u64) -> Result {
     let result: u64;
-    // SAFETY: the tenant asked for the mapping, and every register that the tracer replaces is given up.
+    // SAFETY: the program asked for the mapping, and every register that the tracer replaces is given up.
     unsafe {
         asm!("syscall", inlateout("rax") u64::from(TRAP_CALL) => result, inlateout("rdi") crate::abi::trap::MAP => _,
             inlateout("rsi") fd => _, lateout("rdx") _, inlateout("r10") u64::MAX => _, lateout("r8") _,

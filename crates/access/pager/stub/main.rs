@@ -1,8 +1,8 @@
-//! The code that the pager places in each of a tenant's address spaces, for what the kernel allows
-//! only from inside: making the userfaultfd, and taking pages away.
+//! The stub: code that the pager injects into each paged address space, to do what the kernel allows only from inside,
+//! chiefly creating the userfaultfd and removing pages.
 //!
-//! It has no C library, no data and no relocations. A stopped thread of the tenant is pointed at `_start`, and gets
-//! its registers back once the stub traps with `DONE`.
+//! It has no C library, no writable data and no relocations. The tracer points a stopped thread of the program at
+//! `_start`, and restores its registers when the stub traps with `DONE`.
 #![no_std]
 #![no_main]
 
@@ -15,8 +15,8 @@ mod reclaim;
 use abi::{PAGE, area, job, trap};
 use kernel::{Fd, READABLE, Result, WRITABLE, call};
 
-/// A new area is readable and executable, since a process may forbid memory that is, or was, writable code. So the
-/// first job has to make its own stack writable.
+/// The entry point. The area is first mapped readable and executable, because a process may forbid executable memory
+/// that is or was writable. So the first job, `ATTACH`, has to make its own stack writable here.
 #[unsafe(naked)]
 #[unsafe(no_mangle)]
 #[unsafe(link_section = ".text.entry")]
@@ -46,9 +46,10 @@ extern "C" fn run(job: u64, base: u64, argument: u64, end: u64) -> ! {
     }
 }
 
-/// Runs just after an exec, while the process has one thread. It needs three descriptors, and leaves none behind.
+/// Creates the keep-alive ring and the userfaultfd. It runs while the process has one thread, needs three free
+/// descriptors, and leaves none open.
 ///
-/// The io_uring is mapped, so it lives as long as this address space, or any that is forked from it.
+/// The ring is mapped, so it lives as long as this address space or any that is forked from it.
 fn attach() -> Result<()> {
     const SHARED: u64 = 1;
     let mut parameters = [0_u64; 15];
@@ -72,7 +73,8 @@ fn make_userfaultfd(channel: &Fd) -> Result<()> {
     kernel::pass_descriptor(kernel::SENDMSG, channel.0, uffd.0).map(drop)
 }
 
-/// Returns the address of the mapping. It needs up to three descriptors, and leaves none behind.
+/// Receives a file from the pager, maps it, and returns the mapping's address. It needs up to three free descriptors,
+/// and leaves none open.
 fn map_shared(needs_userfaultfd: bool) -> Result {
     let channel = kernel::channel_to_pager(0)?;
     if needs_userfaultfd {
@@ -89,7 +91,8 @@ fn enable_ring(ring: u64) -> Result {
     unsafe { call(IO_URING_REGISTER, [ring, ENABLE_RINGS, 0, 0, 0]) }
 }
 
-/// Runs while the process has one thread. If it fails, nothing has changed.
+/// Replaces a read-only range with an anonymous copy. It runs while the process has one thread. If it fails, nothing
+/// has changed.
 fn copy(address: u64, bytes: u64) -> Result<()> {
     const PRIVATE_ANONYMOUS_POPULATED: u64 = 0x8022;
     const TO_ADDRESS: u64 = 3;

@@ -1,7 +1,8 @@
-//! Takes scattered pages with a few TLB flushes for the whole batch, by having the kernel reclaim them.
+//! Removes scattered pages with only a few TLB flushes for the whole batch, by having the kernel reclaim them.
 //!
-//! The pages are lazily freed, lent to the pager through a pipe, and paged out. The kernel drops a lazily freed page only if it has
-//! not been written since and nothing else refers to it, so a page that has gone equals its copy.
+//! The pages are lazily freed (`MADV_FREE`), passed to the pager by reference through a pipe, and then paged out. The
+//! kernel drops a lazily freed page only if it has not been written since and has no other reference. So any page that
+//! is gone is identical to the pager's copy.
 
 use core::mem::MaybeUninit;
 
@@ -15,7 +16,7 @@ const ADVISE_PAGEOUT: u64 = 21;
 /// An `iovec` of adjacent pages.
 type Range = [u64; 2];
 
-/// Lazily frees the first of these pages, and sends one byte with a pipe from which those can be read.
+/// Lazily frees a prefix of `pages`, and sends one byte with a pipe from which those pages can be read.
 pub fn free(channel: u64, pages: &[u64], outcomes: &mut [u8; BATCH_PAGES]) -> Result<()> {
     match hold(pages).and_then(|(held, _holder)| lend(channel, first(pages, held))) {
         Ok(lent) => outcomes.iter_mut().take(lent).for_each(|place| set(place, outcome::TAKEN)),
@@ -29,14 +30,17 @@ pub fn free(channel: u64, pages: &[u64], outcomes: &mut [u8; BATCH_PAGES]) -> Re
     Ok(())
 }
 
-/// Lazily frees pages that are being held, and sends the pipe. Returns how many are in it. No others stay freed.
+/// Lazily frees pages that [`hold`] has references to, and sends a pipe that holds them. Returns how many are in the
+/// pipe. The others are made dirty again.
 fn lend(channel: u64, pages: &[u64]) -> Result<usize> {
     let [output, input] = pipe(pages.len())?;
     let freed = advise_all(pages, ADVISE_FREE);
-    // The references are taken after the advice, so a page that replaces one of these is never a freed one.
+    // Splice after the advice. If the program replaces one of these pages meanwhile, the replacement is then never a
+    // freed page.
     let lent = freed.and_then(|freed| splice(first(pages, freed), &input));
     let lent = lent.and_then(|lent| kernel::pass_descriptor(kernel::SENDMSG, channel, output.0).map(|_| lent));
-    // The tenant may have just unmapped or locked part of a run. The other pages must not be dropped without a copy.
+    // The program may have just unmapped or locked part of a run. Dirty the pages that were not sent, so that the
+    // kernel cannot drop them without a copy.
     pages.iter().skip(lent.unwrap_or(0)).for_each(|page| _ = dirty(*page));
     lent
 }
@@ -55,13 +59,14 @@ pub fn keep(pages: &[u64], outcomes: &mut [u8; BATCH_PAGES]) {
     }
 }
 
-/// Puts references to the first of these pages in a pipe, so that memory pressure cannot drop them before they have
-/// been lent. Returns how many it holds.
+/// Takes references to a prefix of `pages` by splicing them into a pipe, so that memory pressure cannot drop them
+/// between being freed and being sent. Returns how many it holds.
 fn hold(pages: &[u64]) -> Result<(usize, [Fd; 2])> {
     let mut word = 0_u32;
-    // Nothing is freed unless that can be undone.
+    // Check that `dirty` works, because it is the only way to undo a lazy free.
     dirty(&raw mut word as u64)?;
-    // This fails for a page that `dirty` could not write. It also unshares each, so that no write replaces it.
+    // This fails at any page that `dirty` could not write. It also breaks copy-on-write sharing, so that a later write
+    // does not replace the page.
     let writable = first(pages, advise_all(pages, ADVISE_POPULATE_WRITE)?);
     let pipe = pipe(writable.len())?;
     Ok((splice(writable, &pipe[1])?, pipe))
@@ -74,20 +79,21 @@ fn pipe(pages: usize) -> Result<[Fd; 2]> {
     // SAFETY: the first call stores two descriptors, and the second takes no pointers.
     unsafe {
         call(kernel::PIPE2, [&raw mut ends as u64, 0, 0, 0, 0])?;
-        // A user who has many pipes is refused a larger one, which only makes the batch shorter.
+        // The kernel refuses a larger pipe to a user who has many. That only makes the batch shorter.
         let _ = call(kernel::FCNTL, [ends[1].into(), SET_PIPE_SIZE, pages as u64 * PAGE, 0, 0]);
     }
     Ok([Fd(ends[0].into()), Fd(ends[1].into())])
 }
 
-/// Puts references to the first of these pages in a pipe, and returns how many.
+/// Splices references to a prefix of `pages` into a pipe, and returns how many.
 fn splice(pages: &[u64], input: &Fd) -> Result<usize> {
     const DO_NOT_BLOCK: u64 = 2;
     // SAFETY: the call only reads the pages.
     unsafe { call_on_runs(kernel::VMSPLICE, input.0, pages, DO_NOT_BLOCK) }
 }
 
-/// Gives advice on each run in turn, with one TLB flush for all. Returns for how many pages it did before any failure.
+/// Applies `advice` to each run of `pages`, with one TLB flush for all of them. Returns how many pages it covered
+/// before any failure.
 fn advise_all(pages: &[u64], advice: u64) -> Result<usize> {
     const OWN_THREAD: u64 = -10_000_i64 as u64;
     // SAFETY: the pager holds back any thread that wants a page that has gone.
@@ -111,11 +117,12 @@ unsafe fn call_on_runs(number: u64, target: u64, pages: &[u64], flags: u64) -> R
         .map(|bytes| (bytes / PAGE) as usize)
 }
 
-/// Writes to a page without changing it, or fails at once if it is missing. This futex operation atomically adds zero,
-/// and unlike an instruction it never waits for the pager.
+/// Marks a page dirty without changing it, or fails at once if the page is missing. It uses a futex operation that
+/// atomically adds zero, which unlike a store instruction never waits for the pager.
 fn dirty(address: u64) -> Result<()> {
     const PRIVATE_WAKE_OP: u64 = 128 | 5;
-    /// It also wakes a waiter if the word is this unlikely value, and futexes allow a wake-up without a cause.
+    /// The operation also wakes a waiter if the word has this unlikely value. That is harmless, because futex users
+    /// must tolerate spurious wake-ups.
     const ADD_ZERO: u64 = 1 << 28 | 0x801;
     let unused = 0_u32;
     let arguments = [&raw const unused as u64, PRIVATE_WAKE_OP, UNTRACED.into(), 0, address];

@@ -12,7 +12,7 @@ use std::process::Command;
 /// The kernel's `NGROUPS_MAX`.
 const GROUPS_MAX: usize = 65_536;
 
-/// The further groups that the peer of a Unix socket had when it connected.
+/// The supplementary groups that the peer of a Unix socket had when it connected.
 pub fn peer_groups(socket: impl AsFd) -> io::Result<Vec<u32>> {
     let mut groups = vec![0; GROUPS_MAX];
     let mut bytes = libc::socklen_t::try_from(size_of_val(&groups[..])).expect("a small buffer");
@@ -35,8 +35,8 @@ pub fn peer_process(socket: impl AsFd) -> io::Result<OwnedFd> {
 
 /// Makes `command` become this user for good, with exactly these groups. Only root can.
 pub fn become_user(command: &mut Command, uid: u32, gid: u32, groups: Vec<u32>) {
-    // SAFETY: `Command` cannot set further groups. Between fork and exec the closure only makes three system calls,
-    // on memory that it owns.
+    // SAFETY: `Command` cannot set supplementary groups. Between fork and exec the closure only makes three system
+    // calls, on memory that it owns.
     unsafe {
         command.pre_exec(move || {
             check(libc::setgroups(groups.len(), groups.as_ptr()))?;
@@ -46,7 +46,8 @@ pub fn become_user(command: &mut Command, uid: u32, gid: u32, groups: Vec<u32>) 
     }
 }
 
-/// Makes `command` start a session of its own in `folder`. Call it after [`become_user`], whose rights then apply.
+/// Makes `command` start its own session, with `folder` as its working directory. Call it after [`become_user`], so
+/// that the folder is entered with that user's rights.
 pub fn settle(command: &mut Command, folder: &Path, umask: u32) -> io::Result<()> {
     let folder = CString::new(folder.as_os_str().as_bytes())?;
     // SAFETY: `Command::current_dir` would enter the folder as root. Between fork and exec the closure only makes

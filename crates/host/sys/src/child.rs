@@ -1,4 +1,4 @@
-//! Starting a traced program, and standing in for it towards the caller's shell.
+//! Starts a traced child process, and handles the signals and descriptors that its parent passes on to it.
 
 use std::ffi::{CString, OsString};
 use std::fs::File;
@@ -33,7 +33,8 @@ pub enum StartFailure {
 }
 
 impl Child {
-    /// Forks, traces the child, and has it execute `command` under `filter`, with the signal mask that `signals` found.
+    /// Forks, traces the child, and makes it execute `command` under `filter`, with the signal mask that this process
+    /// had before `signals` was created.
     pub fn spawn(command: &[OsString], filter: &[Instruction], signals: &Signals) -> io::Result<Self> {
         let words = command.iter().map(|word| CString::new(word.as_bytes())).collect::<Result<Vec<_>, _>>()?;
         let argv: Vec<_> = words.iter().map(|word| word.as_ptr()).chain([std::ptr::null()]).collect();
@@ -56,7 +57,8 @@ impl Child {
                     let flags = libc::SECCOMP_FILTER_FLAG_SPEC_ALLOW;
                     let install =
                         || libc::syscall(libc::SYS_seccomp, libc::SECCOMP_SET_MODE_FILTER, flags, &raw const filter);
-                    // Only a privileged caller may filter a program that can still gain privileges.
+                    // Without privilege, installing a filter requires `no_new_privs`. Set that only if the first
+                    // attempt fails.
                     (install() == 0 || (libc::prctl(libc::PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 && install() == 0))
                         && libc::execvp(program.as_ptr(), argv.as_ptr()) == -1
                 };
@@ -71,7 +73,7 @@ impl Child {
         Ok(Self { thread, failure })
     }
 
-    /// Once the child has ended: why it never began its command, if it did not.
+    /// Why the child never started its command, or `None` if it did. Call it only after the child has exited.
     pub fn start_failure(&mut self) -> Option<StartFailure> {
         let mut report = [0; 2];
         self.failure.read_exact(&mut report).ok()?;
@@ -80,8 +82,8 @@ impl Child {
     }
 }
 
-/// Gives up the descriptors that this process inherited, but for standard error, so that their other ends see
-/// the tenant close them.
+/// Replaces the descriptors that this process inherited, except standard error, with `/dev/null`. Their peers then see
+/// end of file when the child closes its copies.
 ///
 /// # Safety
 ///
@@ -111,7 +113,7 @@ pub struct Received {
     pub sender: Option<u32>,
 }
 
-/// Every signal that can be caught, as a descriptor.
+/// A signalfd that receives every signal that can be caught.
 pub struct Signals {
     fd: OwnedFd,
     former_mask: libc::sigset_t,
@@ -119,7 +121,7 @@ pub struct Signals {
 }
 
 impl Signals {
-    /// Blocks them all. Call it before starting any thread, so that threads inherit the mask.
+    /// Blocks all signals and opens the signalfd. Call it before starting any thread, so that threads inherit the mask.
     pub fn catch_all() -> io::Result<Self> {
         let (mut all, mut former) = (MaybeUninit::uninit(), MaybeUninit::zeroed());
         // SAFETY: `all` is filled before it is read, zeros are a valid signal set, and the descriptor is new.
@@ -147,7 +149,8 @@ impl AsFd for Signals {
     }
 }
 
-/// Runs `start` with every signal blocked, so that the threads it starts leave them all to a later [`Signals`].
+/// Runs `start` with every signal blocked. Threads that it spawns inherit that mask, so they never take a signal meant
+/// for a later [`Signals`].
 pub fn without_signals<T>(start: impl FnOnce() -> T) -> T {
     let (mut all, mut former) = (MaybeUninit::uninit(), MaybeUninit::zeroed());
     // SAFETY: `all` is filled before it is read.

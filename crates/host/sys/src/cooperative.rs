@@ -1,16 +1,18 @@
-//! Long work on a core whose other threads serve requests.
+//! Cooperative yielding, for long background work on a core whose other threads serve requests.
 //!
-//! Those threads poll and yield, and each yield hands over a whole time slice, whatever the weight of the thread that
-//! gets it. Nothing wakes to take the core back, so the worker has to return it.
+//! Those threads poll and yield, and each yield gives the background thread a whole time slice, however low its weight.
+//! No wake-up preempts it, so the background thread has to yield the core back itself.
 
 use std::thread;
 use std::time::{Duration, Instant};
 
-/// The shortest turn, which is a fraction of what a request takes anyway, and the longest.
+/// The bounds on how long the thread runs between yields. The minimum is a fraction of the time that a request takes
+/// anyway.
 const TURN_MIN: Duration = Duration::from_micros(40);
 const TURN_MAX: Duration = Duration::from_millis(1);
 
-/// A turn lasts one part in this many of the wait for it, so that work goes on beside threads that never yield.
+/// After a yield, the thread runs for `1 / WAIT_PER_TURN` of the time that it waited. That lets it progress next to
+/// threads that never yield.
 const WAIT_PER_TURN: u32 = 16;
 
 /// Cuts the calling thread's work into short turns.

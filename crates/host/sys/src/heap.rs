@@ -1,4 +1,4 @@
-//! How the C library's allocator deals with the kernel.
+//! Tuning of the C library's allocator.
 
 /// Each thread's heap grows and shrinks by this much, and only larger blocks get mappings of their own.
 const SLACK_BYTES: libc::c_int = 4 << 20;

@@ -11,29 +11,29 @@ macro_rules! calls {
     ($($number:ident)*) => { &[$(Call(stringify!($number), libc::$number)),*] };
 }
 
-/// What every process that talks to a cluster needs.
+/// The system calls that every process needs in order to talk to a cluster.
 pub const LINK_CALLS: &[Call] = calls!(SYS_epoll_pwait2 SYS_eventfd2);
 
-/// What parts need as well, to be started, to serve and to be stopped.
+/// The further calls that parts need in order to start, serve and stop.
 pub const PART_CALLS: &[Call] = calls!(
     SYS_memfd_create SYS_pidfd_open SYS_pidfd_send_signal SYS_flock SYS_fsync SYS_fdatasync SYS_setsockopt
     SYS_getsockopt SYS_prlimit64
 );
 
-/// What the pager needs as well. It reports a refused `userfaultfd` or `io_uring_setup` itself, with the settings
-/// that can cause that.
+/// The further calls that the pager needs. `userfaultfd` and `io_uring_setup` are left out, because the pager reports
+/// those itself, with the settings that can block them.
 pub const PAGER_CALLS: &[Call] = calls!(
     SYS_ptrace SYS_seccomp SYS_signalfd4 SYS_process_vm_readv SYS_process_vm_writev SYS_pidfd_open SYS_pidfd_getfd
     SYS_get_robust_list SYS_io_uring_register SYS_mremap SYS_close_range SYS_prlimit64
 );
 
-/// What the pager's code in a program needs, in order to keep its userfaultfd open.
+/// The call that the pager's injected code needs in order to keep a userfaultfd open.
 pub const IO_URING_CALLS: &[Call] = calls!(SYS_io_uring_setup);
 
-/// What `run --map` needs as well.
+/// The further calls that `run --map` needs.
 pub const MAP_CALLS: &[Call] = calls!(SYS_unshare SYS_mount);
 
-/// Fails, and names them, if the kernel lacks any of these calls or a seccomp filter refuses it.
+/// Fails if the kernel lacks any of these calls or a seccomp filter refuses one. The error names them.
 pub fn require(calls: &[&[Call]]) -> io::Result<()> {
     let is_refused = |Call(_, number): &&Call| {
         // SAFETY: these arguments are invalid for every `Call`, so the kernel rejects it before it does anything.

@@ -1,7 +1,8 @@
-//! A socket that closes the moment its process is killed.
+//! The liveness link: a socket that closes as soon as its process is killed.
 //!
-//! A killed process keeps its descriptors until its last thread has run and its memory has been torn down, which takes
-//! a busy blade 20 to 60 ms. A real-time thread with a descriptor table of its own lets go of that table at once.
+//! A killed process keeps its descriptors until its last thread has exited and its memory has been torn down, which
+//! takes 20 to 60 ms for a busy blade. So this socket is held by a real-time thread with its own descriptor table,
+//! which the kernel closes as soon as that one thread exits.
 
 use crate::priority::{self, Priority};
 use rustix::event::{PollFd, PollFlags, poll};
@@ -15,7 +16,8 @@ const STACK_BYTES: usize = 64 << 10;
 /// Keeps `socket` open until its peer sends anything or hangs up, or this process ends. The caller does not wait.
 pub fn hold(socket: OwnedFd) -> io::Result<()> {
     let thread = || thread::Builder::new().name("liveness_link".into()).stack_size(STACK_BYTES);
-    // The shared table's descriptor must outlive the copying of the table, and only a thread that shares it can close it.
+    // This intermediate thread closes `socket` in the shared descriptor table, once the holder has copied that table.
+    // The holder cannot, because it no longer shares it.
     let hand_over = move || {
         let (number, (copied, wait)) = (socket.as_raw_fd(), mpsc::channel::<()>());
         let holder = thread().spawn(move || {
@@ -25,7 +27,8 @@ pub fn hold(socket: OwnedFd) -> io::Result<()> {
             await_peer(unsafe { BorrowedFd::borrow_raw(number) });
             drop(copied);
         });
-        // A closed liveness link reads as a death, so without a thread of its own it stays open here.
+        // The peer takes a closed link for a death. So if the holder could not be started, this thread keeps the socket
+        // open.
         match holder {
             Ok(_) => _ = wait.recv(),
             Err(_) => await_peer(socket.as_fd()),

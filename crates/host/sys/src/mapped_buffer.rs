@@ -1,4 +1,4 @@
-//! A buffer whose memory really goes back to the kernel when it is cut short, as a `Vec`'s need not.
+//! A resizable buffer that returns its memory to the kernel when it shrinks, which a `Vec` does not guarantee.
 
 use std::io;
 use std::ops::{Deref, DerefMut};
@@ -21,7 +21,8 @@ impl Default for MappedBuffer {
 }
 
 impl MappedBuffer {
-    /// Makes it the fewest pages that hold `bytes`. It keeps what fits, and new pages are zeros.
+    /// Resizes the buffer to `bytes`, rounded up to whole pages. Existing contents are kept as far as they fit, and new
+    /// pages are zeros.
     pub fn resize(&mut self, bytes: usize) -> io::Result<()> {
         let (start, old, new) = (self.0.as_ptr().cast(), self.0.len(), bytes.next_multiple_of(PAGE_BYTES));
         // SAFETY: the mapping is this value's alone, `&mut self` excludes borrows of it, and the kernel picks any

@@ -12,7 +12,7 @@ const IS_SHARED: u64 = 0x08;
 const OR_NEXT: u64 = 0x10;
 const NAME_BYTES_MAX: usize = libc::PATH_MAX as usize;
 
-/// One mapping, as it was at the time of the question.
+/// One mapping, as it was at the time of the query.
 #[derive(Debug)]
 pub struct Mapping {
     /// Its addresses.
@@ -21,18 +21,18 @@ pub struct Mapping {
     pub is_shared: bool,
     /// Where in its file it begins.
     pub offset: u64,
-    /// The number of its file's device, and that of the file.
+    /// The device and inode numbers of its file.
     pub file: (u64, u64),
     /// Its name in `maps`.
     pub name: Vec<u8>,
 }
 
-/// The mappings of one address space, whatever becomes of the process through which they were opened.
+/// An open `/proc/PID/maps`. It stays valid for as long as the address space exists, even if that process exits.
 #[derive(Debug)]
 pub struct Maps(File);
 
 impl Maps {
-    /// Opens those of a thread.
+    /// Opens the mappings of the address space that `thread` uses.
     pub fn open(thread: i32) -> io::Result<Self> {
         File::open(format!("/proc/{thread}/maps")).map(Self)
     }

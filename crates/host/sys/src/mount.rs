@@ -15,9 +15,10 @@ pub fn device_number(path: impl AsRef<Path>) -> io::Result<u64> {
     Ok(makedev(file.stx_dev_major, file.stx_dev_minor))
 }
 
-/// Gives this process mounts of its own, which the host's later mounts still reach. Call it before starting a thread.
+/// Moves this process into its own mount namespace, into which the host's later mounts still propagate. Call it before
+/// starting any thread.
 ///
-/// A user other than root needs a user namespace for that, in which it keeps its own ids.
+/// A user other than root also needs a user namespace for that, in which it keeps its own ids.
 pub fn isolate() -> io::Result<()> {
     let (user, group) = (geteuid(), getegid());
     let flags = if user.is_root() { UnshareFlags::NEWNS } else { UnshareFlags::NEWNS | UnshareFlags::NEWUSER };

@@ -70,8 +70,8 @@ impl PacketSocket {
         Ok(send_with(self, packet, descriptor).map(drop)?)
     }
 
-    /// Receives one packet from a peer that is [`crate::untrusted`]. A packet with descriptors stays unread, and counts
-    /// as the end.
+    /// Receives one packet from an [`crate::untrusted`] peer. A packet that carries descriptors is left unread, and
+    /// reported as [`Received::End`].
     pub fn receive_plain(&self, buffer: &mut [u8]) -> Received {
         let peek = RecvFlags::DONTWAIT | RecvFlags::PEEK;
         match net::recvmsg(self, &mut [], &mut RecvAncillaryBuffer::default(), peek) {
@@ -86,7 +86,8 @@ impl PacketSocket {
     pub fn receive(&self, buffer: &mut [u8]) -> Received {
         match receive_with(self, buffer) {
             Err(Errno::AGAIN) => Received::Nothing,
-            // The peer left with packets of ours unread. The kernel says so once, ahead of what the peer had sent.
+            // The peer closed with some of our packets unread. The kernel reports that once, before the packets that
+            // the peer had sent, so read again.
             Err(Errno::CONNRESET) => self.receive(buffer),
             Ok((message, descriptors)) if message.bytes > 0 && !message.flags.contains(ReturnFlags::TRUNC) => {
                 Received::Packet(message.bytes, descriptors.into_iter().next())
@@ -114,7 +115,7 @@ pub fn send_with<'a>(
     net::sendmsg(socket, &[IoSlice::new(bytes)], &mut control, SendFlags::DONTWAIT | SendFlags::NOSIGNAL)
 }
 
-/// The other end of [`send_with`].
+/// Receives bytes and descriptors that [`send_with`] sent, without blocking.
 pub fn receive_with(socket: impl AsFd, buffer: &mut [u8]) -> Result<(net::RecvMsg, Vec<OwnedFd>), Errno> {
     let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(DESCRIPTORS_MAX))];
     let mut control = RecvAncillaryBuffer::new(&mut space);

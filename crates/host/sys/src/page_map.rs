@@ -1,4 +1,4 @@
-//! Asking the kernel about another address space through its `/proc/PID/pagemap`, and to reclaim its pages.
+//! Queries another address space through its `/proc/PID/pagemap`, and asks the kernel to reclaim its pages.
 
 use std::fs::File;
 use std::io;

@@ -11,11 +11,12 @@ use std::time::Duration;
 pub enum Priority {
     /// Runs ahead of every ordinary thread. Needs `CAP_SYS_NICE` or `RLIMIT_RTPRIO`.
     RealTime,
-    /// The same, but behind those threads. Thousands of tasks may ask for it at once, and must not delay a part.
+    /// Real-time, but lower than `RealTime`. Thousands of tasks may use it at once, and they must not delay a part.
     Notice,
     /// An ordinary thread with this nice value. A negative one needs privilege.
     Nice(i32),
-    /// An ordinary share, taken in slices this short, so that it runs soon after it wakes. Zero is the kernel's choice.
+    /// An ordinary thread that asks for time slices this short, so that it runs soon after it wakes. Zero selects the
+    /// kernel's default.
     Prompt(Duration),
 }
 
@@ -49,7 +50,7 @@ pub fn set_for(thread: Pid, priority: Priority) -> io::Result<()> {
     }
 }
 
-/// The time for which a thread has been ready to run and had no core.
+/// Measures how long a thread has spent on the run queue: ready to run, but without a core.
 pub struct CoreWaits {
     statistics: Option<File>,
     nanos: u64,
@@ -61,7 +62,7 @@ impl CoreWaits {
         Self { statistics: File::open("/proc/thread-self/schedstat").ok(), nanos: 0 }
     }
 
-    /// The time since the last call, or zero on a kernel that does not count it.
+    /// The run-queue time since the last call, or zero on a kernel that does not count it.
     pub fn take(&mut self) -> Duration {
         let mut text = [0; 64];
         let length = self.statistics.as_ref().and_then(|file| file.read_at(&mut text, 0).ok()).unwrap_or(0);

@@ -33,7 +33,8 @@ pub enum Stop {
     Exited(u8),
     /// It was killed by this signal.
     Killed(i32),
-    /// It has ended, even by SIGKILL, and still has its memory. A thread that is killed while it exits may skip this.
+    /// The thread is exiting, even if by SIGKILL, and still has its memory. A thread that is killed while it exits may
+    /// skip this stop.
     Exiting,
     /// It is about to make a call that the seccomp filter selects.
     CallEntry,
@@ -43,7 +44,7 @@ pub enum Stop {
     Exec,
     /// It has made a thread or a process.
     Spawned,
-    /// It is new, or was interrupted, or a group stop has ended.
+    /// A `PTRACE_EVENT_STOP`: the thread is new, was interrupted, or has left a group stop.
     Paused,
     /// Its process is stopped by job control, with this signal.
     GroupStop(i32),
@@ -56,7 +57,7 @@ pub enum Stop {
 pub enum Resume {
     /// It runs, after receiving this signal unless that is zero.
     Run(i32),
-    /// The same, for one instruction.
+    /// Like `Run`, but the thread stops after one instruction.
     Step(i32),
     /// It runs, and stops again when its current call returns.
     UntilCallExit,
@@ -69,7 +70,7 @@ pub enum Resume {
 pub enum Wait {
     /// This thread needs attention.
     Stopped(Tracee, Stop),
-    /// None does at present.
+    /// No thread has a stop to report now.
     Running,
     /// No traced thread is left.
     NoneLeft,
@@ -120,7 +121,8 @@ impl Tracee {
         self.command(libc::PTRACE_INTERRUPT, 0, 0)
     }
 
-    /// Reads the registers. The call's number in `orig_rax` is given as the kernel takes it, from its lower half alone.
+    /// Reads the registers. `orig_rax` is sign-extended from its low 32 bits, which is how the kernel reads the call's
+    /// number.
     pub fn registers(self) -> io::Result<Registers> {
         // SAFETY: this request fills a `user_regs_struct`.
         let registers: Registers = unsafe { self.fetch(libc::PTRACE_GETREGS, 0) }?;
@@ -128,8 +130,8 @@ impl Tracee {
         Ok(Registers { orig_rax: number.cast_unsigned(), ..registers })
     }
 
-    /// The architecture, as audit numbers them, and the number of the call in a [`Stop::CallEntry`], with the data in
-    /// the verdict of the filter that stopped it.
+    /// For a [`Stop::CallEntry`], returns the call's `AUDIT_ARCH` value, its number, and the `SECCOMP_RET_DATA` of the
+    /// filter that stopped it.
     pub fn call(self) -> io::Result<(u32, i64, u32)> {
         const GET_SYSCALL_INFO: libc::c_uint = 0x420E;
         const AT_SECCOMP_STOP: u32 = 3;
@@ -138,7 +140,7 @@ impl Tracee {
         check(unsafe {
             libc::syscall(libc::SYS_ptrace, u64::from(GET_SYSCALL_INFO), self.0, size_of_val(&words), &raw mut words)
         })?;
-        // A kill has taken the thread to another stop.
+        // SIGKILL has moved the thread on to another stop.
         if words[0] & 0xFF != AT_SECCOMP_STOP {
             return Err(rustix::io::Errno::SRCH.into());
         }
@@ -177,7 +179,7 @@ impl Tracee {
             .is_ok_and(|words| faults.contains(&words[0].cast_signed()) && words[2].cast_signed() > 0)
     }
 
-    /// Whether a kill has taken the thread out of the stop that it reported, perhaps into a [`Stop::Exiting`].
+    /// Whether SIGKILL has moved the thread out of the stop that it reported, perhaps into a [`Stop::Exiting`].
     pub fn has_left_stop(self) -> bool {
         let exiting = libc::PTRACE_EVENT_EXIT << 8 | libc::SIGTRAP;
         self.signal_information().map_or(true, |words| words[2] == exiting.cast_unsigned())
@@ -187,7 +189,7 @@ impl Tracee {
     pub fn other(self) -> io::Result<Self> {
         // SAFETY: this request fills an unsigned long.
         let id: u64 = unsafe { self.fetch(libc::PTRACE_GETEVENTMSG, 0) }?;
-        // A kill replaces the id with the exit status.
+        // If the thread has been killed meanwhile, the event message is its exit status and not an id.
         if self.has_left_stop() {
             return Err(rustix::io::Errno::SRCH.into());
         }
@@ -197,7 +199,7 @@ impl Tracee {
     /// Whether a thread in a tracing stop is stopped by job control, and not only for its tracer.
     pub fn is_stopped_by_job_control(self) -> bool {
         let stops = [libc::SIGSTOP, libc::SIGTSTP, libc::SIGTTIN, libc::SIGTTOU];
-        // The request fails for a thread that has been left in its group stop.
+        // The request fails for a thread that was resumed with [`Resume::Listen`], and so is in a group stop.
         self.signal_information().map_or(true, |words| stops.contains(&words[0].cast_signed()))
     }
 
@@ -280,7 +282,7 @@ impl Tracee {
         check(unsafe { libc::kill(self.0, signal) }).map(drop)
     }
 
-    /// Whether the thread's end has yet to be collected, so that its id is still its own.
+    /// Whether the thread has not been reaped yet, so that its id cannot have been reused.
     pub fn exists(self) -> bool {
         let mut info = MaybeUninit::uninit();
         let peek = libc::WEXITED | libc::WNOHANG | libc::WNOWAIT | libc::__WALL;

@@ -1,4 +1,4 @@
-//! Turning the results of raw system calls into Rust's.
+//! Converts the results of raw system calls into Rust results and owned descriptors.
 
 use std::io;
 use std::os::fd::{FromRawFd, OwnedFd};

@@ -20,7 +20,7 @@ const ALLOW_FLAGS: u16 = 2;
 /// More `io_uring_register` operations than any kernel has.
 const REGISTRATIONS_MAX: u8 = 64;
 
-/// Allows everything but these requests on a ring that is still disabled.
+/// Restricts a ring that is still disabled, so that it allows every request except those in `forbidden`.
 pub fn forbid(ring: &OwnedFd, forbidden: &[u8]) -> io::Result<()> {
     let mut probe = [0_u8; 16];
     // SAFETY: `probe` is an `io_uring_probe` with room for no operations, as the count says.
@@ -31,7 +31,8 @@ pub fn forbid(ring: &OwnedFd, forbidden: &[u8]) -> io::Result<()> {
     rules.push(rule(ALLOW_FLAGS, u8::MAX));
     let fixed = rules.len();
     rules.extend((0..REGISTRATIONS_MAX).map(|operation| rule(ALLOW_REGISTRATION, operation)));
-    // The kernel refuses a list that names an operation which it lacks, and does not say which ones it has.
+    // The kernel refuses a list that names a register operation which it lacks, and has no way to ask which it has. So
+    // drop the highest until it accepts.
     loop {
         // SAFETY: each rule is laid out as `io_uring_restriction`, and the count is theirs.
         let result = check(unsafe {

@@ -9,7 +9,8 @@ use crate::raw::check;
 /// The bit of a segment's mode that `SHM_LOCK` sets.
 const IS_LOCKED: u16 = 0o2000;
 
-/// An attachment that is never touched. A segment that is marked for removal keeps its id for as long as it has any.
+/// An attachment to a segment, whose memory is never touched. It keeps the segment's id valid even after the segment is
+/// marked for removal.
 #[derive(Debug)]
 pub struct Attachment {
     id: i32,

@@ -1,4 +1,4 @@
-//! Memory that two processes share, and only ever touch atomically or by copying.
+//! Memory that two processes share, and access only atomically or by copying.
 
 use rustix::fs::{self, MemfdFlags, SealFlags};
 use rustix::mm::{self, MapFlags, ProtFlags};
@@ -28,7 +28,8 @@ impl SharedWords {
         Ok((Self::open(&file, words)?, file))
     }
 
-    /// Maps what another process made. A file that could shrink, and so fault its readers, is refused.
+    /// Maps a file that another process made. It refuses a file that is not sealed against shrinking, which could cause
+    /// SIGBUS.
     pub fn open(file: impl AsFd, words: usize) -> io::Result<Self> {
         let bytes = words * size_of::<AtomicU64>();
         if !fs::fcntl_get_seals(&file)?.contains(SealFlags::SHRINK) || fs::fstat(&file)?.st_size.try_into() != Ok(bytes)
@@ -49,7 +50,8 @@ impl SharedWords {
         unsafe { copy_shared(bytes.as_ptr(), self.span(offset, bytes.len()), bytes.len()) }
     }
 
-    /// Fills `buffer` from byte `offset`. If the other process writes there meanwhile, it gets some mixture.
+    /// Fills `buffer` from byte `offset`. If the other process is writing there, the result is a mixture of old and new
+    /// bytes.
     #[inline]
     pub fn copy_out(&mut self, offset: usize, buffer: &mut [u8]) {
         // SAFETY: as in `copy_in`. Any bits are valid bytes, and the caller only ever sees its own copy of them.

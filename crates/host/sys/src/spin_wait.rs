@@ -1,9 +1,9 @@
-//! Holding a faulting thread awake in the kernel while another core fills its page.
+//! Makes a faulting thread spin in the kernel while another core fills its page, which saves a sleep and a wake-up.
 //!
-//! A BPF program runs on the thread's own page-fault event, before the kernel looks at the page. It posts the address
-//! in its core's slot of a shared table, and spins until the slot is cleared or time is up. The kernel then handles the
-//! fault as usual: it finds the page present, or else goes to the userfaultfd. So a hold only saves time, and no
-//! answer depends on it. It needs Linux 6.9, `CAP_BPF` and `CAP_PERFMON`.
+//! A BPF program runs on the thread's page-fault perf event, before the kernel looks at the page. It posts the address
+//! in its core's slot of a shared table, and spins until a server clears the slot or a time limit passes. The kernel
+//! then handles the fault as usual: it finds the page present, or else blocks on the userfaultfd. So spinning only
+//! saves time, and correctness never depends on it. It needs Linux 6.9, `CAP_BPF` and `CAP_PERFMON`.
 
 use std::io;
 use std::ops::Range;
@@ -17,23 +17,23 @@ use rustix::time::{ClockId, clock_gettime};
 
 use crate::raw::{check, new_fd};
 
-/// How long a thread waits for a server to take its fault, and how long in all. Interrupts are off meanwhile.
+/// How long a thread spins until a server claims its fault, and how long it spins in all. Interrupts are off meanwhile.
 const UNCLAIMED_NANOS: i32 = 25_000;
 const CLAIMED_NANOS: i32 = 250_000;
 
-/// Each slot has two cache lines to itself, since processors fetch them in pairs. The first holds the time until which
-/// some server promises to poll, and the others belong to the cores.
+/// Each slot has two cache lines to itself, because processors prefetch lines in pairs. Slot zero holds the time until
+/// which some server will be polling, and each further slot belongs to one core.
 const SLOT_WORDS: usize = 16;
 const SLOT_SHIFT: i32 = 7;
 const CORES_MAX: usize = 255;
 const TABLE_BYTES: usize = (1 + CORES_MAX) << SLOT_SHIFT;
 
-// A slot is zero, or an address with these above it.
+// A core's slot is zero, or holds an address in its low bits, then the space's number, and then `POSTED` or `CLAIMED`.
 const ADDRESS_BITS: u32 = 47;
 const POSTED: u64 = 1 << 62;
 const CLAIMED: u64 = 1 << 63;
 
-/// A fault whose thread is being held.
+/// A fault whose thread is spinning.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SpinningFault {
     /// The number that was given to [`SpinTable::program`].
@@ -42,7 +42,7 @@ pub struct SpinningFault {
     pub address: u64,
 }
 
-/// The table that the programs and the servers share. It stays mapped until the process ends.
+/// The table that the BPF programs and the pager's servers share. It stays mapped until the process exits.
 #[derive(Debug)]
 pub struct SpinTable {
     map: OwnedFd,
@@ -71,7 +71,7 @@ impl SpinTable {
         Ok(Self { map, words, cores: cores.min(CORES_MAX) })
     }
 
-    /// Lets threads be held for this long from now, during which the caller must keep calling [`SpinTable::posted`].
+    /// Allows threads to spin for `time` from now. The caller must keep calling [`SpinTable::posted`] until then.
     pub fn open_for(&self, time: Duration) {
         let now = Duration::try_from(clock_gettime(ClockId::Monotonic)).unwrap_or_default();
         self.words[0].store(u64::try_from((now + time).as_nanos()).unwrap_or(0), Relaxed);
@@ -86,13 +86,13 @@ impl SpinTable {
         self.slots().enumerate().filter(|(_, slot)| slot.load(Relaxed) & POSTED != 0).map(|(core, _)| core)
     }
 
-    /// Takes a core's fault, unless another server has or its thread has given up.
+    /// Claims a core's fault. Returns `None` if another server has claimed it, or if the thread has stopped spinning.
     pub fn claim(&self, core: usize) -> Option<SpinningFault> {
         let claim = |word: u64| (word & POSTED != 0).then_some(word & !POSTED | CLAIMED);
         self.words[(1 + core) * SLOT_WORDS].try_update(AcqRel, Relaxed, claim).ok().map(decode)
     }
 
-    /// Lets go of the threads that are held at these addresses.
+    /// Ends the spinning of the threads that faulted on these addresses.
     pub fn release(&self, space: u32, addresses: Range<u64>) {
         for slot in self.slots() {
             let word = slot.load(Relaxed);
@@ -116,7 +116,8 @@ impl SpinTable {
 }
 
 impl Program {
-    /// Holds the faults of this thread, and of the threads that it starts, until an exec or until the result is closed.
+    /// Makes this thread, and the threads that it starts, spin on their faults until an exec or until the returned
+    /// descriptor is closed.
     pub fn attach(&self, thread: i32) -> io::Result<OwnedFd> {
         const SOFTWARE: u64 = 1;
         const PAGE_FAULTS: u64 = 2;

@@ -1,6 +1,7 @@
-//! A tenant's userfaultfd, driven from outside its address space.
+//! A userfaultfd of another process, operated from outside its address space.
 //!
-//! Addresses here belong to the tenant, so no call can touch this process's memory, other than to read a source.
+//! Addresses here belong to that process, so no call can touch this process's memory, except to read the source of a
+//! fill.
 
 use std::io;
 use std::ops::Range;
@@ -50,15 +51,16 @@ fn open_own() -> io::Result<(Uffd, u64)> {
     Ok((uffd, api[1]))
 }
 
-/// Opens the device from which any process that holds it can make a userfaultfd that also serves its system calls.
-/// Fails unless this process could then [`Uffd::enable`] that.
+/// Opens `/dev/userfaultfd`. Any process that is given this descriptor can create a userfaultfd that also handles
+/// faults in kernel mode. It fails unless this process has the privilege to [`Uffd::enable`] such a userfaultfd.
 pub fn open_device() -> io::Result<OwnedFd> {
     let device = std::fs::File::options().read(true).write(true).open("/dev/userfaultfd")?;
     let may_enable = capabilities(None)?.effective.contains(CapabilitySet::SYS_PTRACE);
     if may_enable { Ok(device.into()) } else { Err(Errno::PERM.into()) }
 }
 
-/// What the kernel reports. The thread behind any but a fault carries on as soon as it has been read.
+/// A message from a userfaultfd. For every kind but `Fault`, the thread that caused it resumes as soon as the message
+/// has been read.
 #[derive(Debug)]
 pub enum Message {
     /// A thread waits for a page.
@@ -67,7 +69,7 @@ pub enum Message {
         address: u64,
         /// Whether it means to write.
         write: bool,
-        /// The thread's id, as it sees it.
+        /// The thread's id in its own pid namespace.
         thread: i32,
     },
     /// The address space was copied, and this descriptor governs the copy.
@@ -111,7 +113,8 @@ pub enum MemoryKind {
 pub struct Uffd(OwnedFd);
 
 impl Uffd {
-    /// One for this process's own addresses, which is why it stays within this crate.
+    /// Opens a userfaultfd for this process's own memory. It is private to the crate because calls on it could corrupt
+    /// that memory.
     pub(crate) fn for_this_process() -> io::Result<Self> {
         open_own().map(|(uffd, _)| uffd)
     }
@@ -169,7 +172,8 @@ impl Uffd {
         }
     }
 
-    /// Whether a change to the mappings has yet to be read. `probe` is a registered page that holds nothing.
+    /// Whether a change to the mappings is in progress and its event has not been read. `probe` must be a registered
+    /// page whose contents do not matter.
     pub fn is_changing(&self, probe: Range<u64>) -> bool {
         self.call(request::ZEROPAGE, &mut [probe.start, probe.end - probe.start, 0, 0]) == Err(Errno::AGAIN)
     }
@@ -209,7 +213,7 @@ impl Uffd {
         Ok(())
     }
 
-    /// Every userfaultfd argument is a row of 64-bit words.
+    /// Makes an ioctl. The argument of every userfaultfd ioctl is an array of 64-bit words.
     fn call<const WORDS: usize>(&self, number: u64, argument: &mut [u64; WORDS]) -> Result<(), Errno> {
         let direction: u64 = if matches!(number, request::UNREGISTER | request::WAKE) { 2 } else { 3 };
         let request = direction << 30 | (size_of_val(argument) as u64) << 16 | API << 8 | number;

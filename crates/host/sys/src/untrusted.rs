@@ -1,8 +1,8 @@
-//! Unix sockets whose peer may send descriptors in order to stall the receiver.
+//! Reads and closes Unix sockets whose peer may send descriptors in order to stall the receiver.
 //!
-//! Closing a descriptor blocks for as long as its sender likes, if it is a lingering TCP socket or a FUSE file. The
-//! kernel closes descriptors on the thread that receives them without room, and on the thread that closes a socket in
-//! which they lie unread. So such a socket is read and closed only through this module.
+//! Closing a lingering TCP socket or a FUSE file blocks for as long as its sender likes. The kernel closes passed
+//! descriptors on the thread that receives them with too small a control buffer, and on the thread that closes a socket
+//! in which they are still queued. So such a socket must be read and closed only through this module.
 
 use crate::workers::Workers;
 use rustix::io::Errno;
@@ -17,11 +17,11 @@ const DESCRIPTORS_PER_MESSAGE_MAX: usize = 253;
 /// With this many closes waiting, a listener should leave new connections in its queue.
 const BACKLOG_MAX: usize = 256;
 
-/// One thread for each user, or for none where the kernel does not name the peer.
+/// The threads that close descriptors: one for each peer user, and one for peers whose user is unknown.
 static CLOSERS: Workers<Option<u32>> = Workers::new("closer");
 
-/// Says whether peers may send descriptors to a socket, or to the connections that a listener gets from now on.
-/// Linux can refuse them from 6.16 on, and before that this does nothing.
+/// Sets whether peers may send descriptors to a socket, or to the connections that a listener accepts from now on. It
+/// has no effect before Linux 6.16.
 pub fn allow_descriptors(socket: impl AsFd, allowed: bool) {
     const SO_PASSRIGHTS: i32 = 83;
     let (fd, value) = (socket.as_fd().as_raw_fd(), i32::from(allowed));

@@ -1,9 +1,11 @@
-//! Ends priority inversions, in which a real-time thread waits for a lock whose holder has no core.
+//! A watchdog that ends priority inversions, in which a real-time thread waits for a lock whose holder is not getting a
+//! core.
 //!
-//! A part's control thread shares locks with its ordinary threads: the allocator's, the address space's, and a few of
-//! its own. On a crowded host the holder can wait for seconds, and the part then looks dead. The first two kinds cannot
-//! inherit priority, and do not name their holder. So while the control thread is blocked, a watchdog thread briefly
-//! runs every ordinary thread of the process in real time. That thread never allocates, and takes no lock.
+//! A part's control thread shares locks with its ordinary threads: the allocator's, the kernel's `mmap` lock, and a few
+//! of the part's own. On a busy host the holder can wait seconds for a core, and the part then looks dead. The first
+//! two kinds of lock have no priority inheritance, and do not reveal their holder. So while the control thread is
+//! blocked, the watchdog briefly boosts every ordinary thread of the process to real-time priority. The watchdog's
+//! thread never allocates or takes a lock.
 
 use crate::priority::{self, Priority};
 use rustix::fs::{RawDir, SeekFrom};
@@ -16,29 +18,31 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{io, thread};
 
-/// The watchdog looks at a busy thread this often. It is shorter than the slack in a switch's lease.
+/// How often the watchdog checks the watched thread. It is shorter than the slack in a switch's lease.
 const PERIOD: Timespec = Timespec { tv_sec: 0, tv_nsec: 10_000_000 };
 const NEVER: Timespec = Timespec { tv_sec: 0, tv_nsec: 0 };
 
-/// How long one boost lasts. Threads that poll therefore take at most a tenth of their cores from others.
+/// How long one boost lasts. At a tenth of [`PERIOD`], it limits the time that boosted polling threads take from other
+/// processes.
 const BOOST: Duration = Duration::from_millis(1);
 
 const STACK_BYTES: usize = 64 << 10;
 
-/// A scheduling policy with its priority. A boosted thread stays behind the control threads.
+/// A scheduling policy and its priority. [`BOOSTED`] is lower than the priority of control threads.
 type Policy = (libc::c_int, libc::c_int);
 const ORDINARY: Policy = (libc::SCHED_OTHER, 0);
 const BOOSTED: Policy = (libc::SCHED_RR, 1);
 
-/// Watches one thread. It sleeps for as long as that thread rests.
+/// Watches one thread for being blocked. It does no work while that thread is inside [`Watchdog::rest`].
 pub struct Watchdog {
     timer: Arc<OwnedFd>,
 }
 
 impl Watchdog {
-    /// Watches the calling thread, which is taken to be busy. The watchdog's thread ends only with the process.
+    /// Starts watching the calling thread. The watchdog's own thread ends only with the process.
     ///
-    /// No thread of this process may use [`Priority::Notice`], since the watchdog would take it for a boosted one.
+    /// No thread of this process may use [`Priority::Notice`], because the watchdog would mistake it for a boosted
+    /// thread and demote it.
     pub fn start() -> io::Result<Self> {
         let timer = Arc::new(rustix::time::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?);
         let (stat, threads) = (File::open("/proc/thread-self/stat")?, File::open("/proc/self/task")?);
@@ -62,7 +66,7 @@ impl Watchdog {
         Ok(watchdog)
     }
 
-    /// Runs `wait`, in which the watched thread is meant to sleep.
+    /// Runs `wait`, during which the watched thread is expected to sleep and so is not watched.
     pub fn rest(&self, wait: impl FnOnce()) {
         self.set_timer(NEVER);
         wait();
@@ -89,7 +93,7 @@ fn is_blocked(stat: &File) -> bool {
     matches!(text[..length].rsplit(|byte| *byte == b')').next(), Some([b' ', b'S' | b'D', ..]))
 }
 
-/// Gives a new policy to each thread that has the old one. Its nice value and its slice stay as they are.
+/// Changes the scheduling policy of each thread that has the policy `old`. Nice values and time slices are unchanged.
 fn change_all(threads: &File, old: Policy, (policy, priority): Policy) {
     let mut buffer = [MaybeUninit::uninit(); 4096];
     let _ = rustix::fs::seek(threads, SeekFrom::Start(0));
@@ -104,7 +108,8 @@ fn change_all(threads: &File, old: Policy, (policy, priority): Policy) {
     }
 }
 
-/// Zero is the calling thread. The C library's wrappers of these calls may refuse a thread's id.
+/// The scheduling policy of `thread`, or of the calling thread if that is zero. It uses raw system calls because the C
+/// library's wrappers may refuse a thread id.
 fn policy_of(thread: libc::pid_t) -> Option<Policy> {
     let mut priority: libc::c_int = 0;
     // SAFETY: the first call takes no pointer. The second writes the kernel's `sched_param`, which is one integer.

@@ -28,7 +28,8 @@ impl<Owner: Clone + Ord + Send> Workers<Owner> {
         Self { name, queues: Mutex::new(BTreeMap::new()), added: Condvar::new() }
     }
 
-    /// Runs `job` after the owner's earlier ones. If no thread can be started, it waits for the owner's next job.
+    /// Runs `job` after the owner's earlier jobs. If no thread can be started, the job stays queued until the owner's
+    /// next call.
     pub fn run(&'static self, owner: Owner, job: impl FnOnce() + Send + 'static) {
         let mut queues = self.lock();
         let queue = queues.entry(owner.clone()).or_default();

@@ -1,14 +1,15 @@
-//! Compressed copies of evicted pages, kept within the cap.
+//! A cache of compressed copies of evicted pages, whose memory counts against the cap.
 //!
-//! Most memory shrinks to a third, and a fault that finds its page here costs a fraction of one that crosses a network.
-//! Against a rack on the same host it saves next to nothing and makes more faults, so it is on only for a distant one.
-//! Every page is written to its slot all the same, so a copy can be dropped at any time, and fates do not change.
+//! Most pages compress to a third, and a fault that hits the cache costs a fraction of a fetch over a network. With a
+//! rack on the same host, a hit saves almost nothing and the cache's memory causes more faults, so the cache turns on
+//! only when the rack is slow to answer. Every evicted page is still written to its slot, so a copy can be dropped at
+//! any time, and the cache does not change which failures kill the task.
 //!
-//! The cache takes its room from ordinary pages, and finds its own size. A hit on a page that has only just been
-//! evicted would have been no fault with a smaller cache. A miss on one that has only just been dropped would have been
-//! a hit with a larger.
+//! The cache competes with uncompressed pages for the cap, and sizes itself. It shrinks after a hit on a page that was
+//! evicted very recently, since a smaller cache would have avoided that fault. It grows after a miss on a page that it
+//! dropped very recently.
 //!
-//! Nothing keeps it in step with the slots, so what it gives must be held against the slot's digest.
+//! A copy is not invalidated when its slot is rewritten, so callers must check it against the slot's digest.
 
 mod size_classes;
 
@@ -27,28 +28,30 @@ use crate::cap::budget::Budget;
 use crate::remote::slots::Slot;
 use crate::threads::lock;
 
-/// A shard begins with this much, and never has less. It grows only for a reason.
+/// A shard's initial and minimum size limit.
 const SHARD_BYTES_MIN: usize = 128 << 10;
-/// Pages that shrink to a third bring their own room at first, up to this share of the cap.
+/// Until a shard has grown by `1 / CREDIT_SHARE` of its part of the cap, it raises its limit for any page that
+/// compresses to a third.
 const CREDIT_SHARE: usize = 8;
-/// Ordinary pages keep at least this much of the cap, and a quarter.
+/// Uncompressed pages keep at least this much of the cap, and at least a quarter of it.
 const ORDINARY_BYTES_MIN: usize = 4 << 20;
-/// "Only just" means within this share of the cap.
+/// A page was evicted or dropped "very recently" if less than `cap / MARGIN_SHARE` has been evicted or dropped since.
 const MARGIN_SHARE: usize = 32;
-/// There is a shard, with its own lock, for each this much of the cap.
+/// The cache has one shard, with its own lock, for each this many bytes of the cap.
 const CAP_BYTES_PER_SHARD: usize = 48 << 20;
 const SHARDS_MAX: usize = 16;
-/// What a fault that hits costs its thread, with the eviction that it causes.
+/// What a cache hit costs the faulting thread, including the eviction that the fault causes.
 const HIT_COST_NANOS: u64 = 20_000;
-/// The cache turns on when even the quickest misses take longer than the first of these, and off below the second.
-/// The mean would not do, since on a crowded host it is mostly a wait for a core, which a hit has too.
+/// The cache turns on when the fastest recent miss took longer than `DISTANT`, and off when it took less than `NEAR`.
+/// The mean is no use here: on a busy host it is mostly time spent waiting for a core, which a hit also spends.
 const DISTANT: Duration = Duration::from_micros(70);
 const NEAR: Duration = Duration::from_micros(45);
-/// A longer wait is a stall of the rack's, which says nothing of the next.
+/// The upper bound on `miss_cost`. A longer wait means that the rack stalled, which does not predict the next miss.
 const MISS_COST_MAX: Duration = Duration::from_millis(2);
-/// Scans take the same pages over and over, and store none. Those taken beyond this many are left to grow old.
+/// The most entries in [`Shard::spent`]. A scan can hit the same pages repeatedly without inserting any, so the list
+/// needs a bound. Further pages stay cached until they age out.
 const SPENT_MAX: usize = 4096;
-/// Pages that are compared to choose one to drop.
+/// How many randomly chosen pages are compared to choose one to drop.
 const SAMPLES: usize = 6;
 
 /// A page's contents, compressed unless that saves nothing.
@@ -60,7 +63,7 @@ impl Packed {
         Self(if compressed.len() < PAGE_BYTES { compressed } else { page.into() })
     }
 
-    /// Whether it gave a whole page.
+    /// Decompresses into `page`, and returns whether the result was exactly one page.
     pub fn unpack(&self, page: &mut [u8]) -> bool {
         if self.0.len() == PAGE_BYTES {
             page.copy_from_slice(&self.0);
@@ -73,7 +76,7 @@ impl Packed {
 pub struct Cache {
     shards: Vec<Mutex<Shard>>,
     is_on: AtomicBool,
-    /// How long a quick miss has waited for the rack lately, in nanoseconds.
+    /// The latency of the fastest recent fetch from the rack, in nanoseconds.
     miss_cost: AtomicU64,
 }
 
@@ -85,14 +88,15 @@ impl Cache {
         Self { shards, is_on: false.into(), miss_cost: HIT_COST_NANOS.into() }
     }
 
-    /// Fits it to a cap that has changed. Nothing else is sure to free its memory, which faults may be waiting for.
+    /// Adjusts each shard's limit after the cap has changed, and frees memory at once if needed. Faults may be waiting
+    /// for that memory, and no later insert is certain to free it.
     pub fn follow_cap(&self, budget: &Budget) {
         let (cap, room) = (cap_bytes(budget) / self.shards.len(), self.room_per_shard(budget));
         for index in (0..).take(self.shards.len()) {
             self.change(Slot::at(index), budget, |shard| {
                 (shard.margin, shard.limits) = (cap / MARGIN_SHARE, (SHARD_BYTES_MIN.min(room), room));
                 shard.limit = shard.limit.clamp(shard.limits.0, room);
-                // Dropping pages one by one would hold the tracer up for too long.
+                // The tracer calls this, and dropping pages one by one would block it for too long. So empty the shard.
                 if shard.classes.filled() > room + room / 8 {
                     shard.classes = SizeClasses::default();
                 }
@@ -104,12 +108,12 @@ impl Cache {
         usize::try_from(budget.cache_room()).unwrap_or(0) * PAGE_BYTES / self.shards.len()
     }
 
-    /// Whether evicted pages should be offered to it.
+    /// Whether reclaimers should insert the pages that they evict.
     pub fn is_on(&self) -> bool {
         self.is_on.load(Relaxed)
     }
 
-    /// Keeps a page that has just been evicted.
+    /// Caches a page that has just been evicted to `slot`.
     pub fn insert(&self, slot: Slot, page: &Packed, budget: &Budget) {
         let room = self.room_per_shard(budget);
         self.change(slot, budget, |shard| {
@@ -119,12 +123,13 @@ impl Cache {
         });
     }
 
-    /// Takes out a page that is coming back. Only one that a thread waits for says anything of the cache's size.
+    /// Returns the cached copy of `slot`, and marks it for removal. The lookup adjusts the cache's size only if
+    /// `is_awaited` says that a thread is waiting for this page.
     pub fn take(&self, slot: Slot, is_awaited: bool) -> Option<Packed> {
         self.is_on().then(|| self.shard(slot))?.take(slot, is_awaited.then(|| self.miss_cost.load(Relaxed)))
     }
 
-    /// Takes note of the shortest wait for the rack among many recent misses.
+    /// Records the fastest of many recent fetches from the rack, and turns the cache on or off accordingly.
     pub fn record_quickest_miss(&self, wait: Duration, budget: &Budget) {
         self.miss_cost.store(wait.min(MISS_COST_MAX).subsec_nanos().into(), Relaxed);
         if wait > DISTANT && cap_bytes(budget) > ORDINARY_BYTES_MIN {
@@ -137,7 +142,7 @@ impl Cache {
         }
     }
 
-    /// Forgets a slot whose contents no longer matter.
+    /// Drops the copy of a slot that has been freed.
     pub fn forget(&self, slot: Slot, budget: &Budget) {
         if self.is_on() {
             self.change(slot, budget, |shard| {
@@ -166,15 +171,16 @@ fn cap_bytes(budget: &Budget) -> usize {
 
 struct Shard {
     classes: SizeClasses,
-    /// Pages that have been taken. They are cleared away later, when no thread is waiting for that.
+    /// Slots whose pages have been returned by `take`. The next `insert` removes them, which keeps that work off the
+    /// fault path.
     spent: Vec<Slot>,
-    /// Counts the pages that have been stored.
+    /// The number of pages inserted so far. It is the time base for [`Handle::stamp`].
     clock: u32,
     limit: usize,
     limits: (usize, usize),
     credit: usize,
     margin: usize,
-    /// The pages that have only just been dropped, with the memory that each took.
+    /// Ghost entries: the slots that were dropped very recently, each with the bytes that it used.
     ghosts: LruCache<Slot, usize, RandomState>,
     ghost_bytes: usize,
     random: SmallRng,
@@ -202,7 +208,7 @@ impl Shard {
         self.clock = self.clock.wrapping_add(1);
         self.spent.drain(..).for_each(|slot| self.classes.remove(slot));
         self.remove_ghost(slot);
-        // Without the memory for it, the page is fetched like any other.
+        // If the allocation fails, the page is not cached, and a fault fetches it from the rack.
         let _ = self.classes.insert(slot, self.clock, &page.0);
         let lack = self.classes.filled().min(self.limits.1).saturating_sub(self.limit);
         if page.0.len() <= PAGE_BYTES / 3 && lack <= self.credit {
@@ -213,7 +219,8 @@ impl Shard {
         }
     }
 
-    /// Drops the page that promises the fewest hits for its room. The chance of a hit falls with age.
+    /// Drops the sampled page with the largest product of age and size, since it promises the fewest hits for each
+    /// byte.
     fn drop_one(&mut self) {
         let samples = (0..SAMPLES).filter_map(|_| self.classes.sample(self.random.random::<u32>() as usize));
         let worst = samples.max_by_key(|(_, handle)| self.clock.wrapping_sub(handle.stamp) as usize * handle.bytes());
@@ -233,7 +240,8 @@ impl Shard {
         let was_needless = taken.as_ref().is_some_and(|(handle, _)| is_new(handle));
         match (miss_cost, self.remove_ghost(slot)) {
             (Some(_), _) if was_needless => self.limit = self.limit.saturating_sub(PAGE_BYTES).max(self.limits.0),
-            // A larger cache holds more only by what compression saves.
+            // A miss on a ghost entry grows the cache, in proportion to what compressing the page saved and to what a
+            // miss costs.
             (Some(cost), Some(bytes)) => {
                 let step = PAGE_BYTES.saturating_sub(bytes) as u64 * cost / HIT_COST_NANOS;
                 self.limit = self.limit.saturating_add(step.try_into().unwrap_or(0)).min(self.limits.1);

@@ -1,8 +1,9 @@
-//! Storage for compressed pages that never fragments, so that its size can count against a firm cap.
+//! A size-class allocator for compressed pages, like the kernel's zsmalloc. It never fragments, so its size can be
+//! charged to a hard cap.
 //!
-//! Each shelf holds pages of about one length, side by side, and the last takes the place of any that leaves. Shelves
-//! are made of blocks, which lie side by side in one mapping in the same way. So the mapping changes size only when the
-//! total does. Each such change interrupts every core on which the pager runs.
+//! Each class packs pages of similar length side by side, and fills the gap that a removal leaves with its last page.
+//! Classes are made of blocks, which are packed into one mapping in the same way. So the mapping is resized only when
+//! the total size changes. That matters because each resize interrupts every core on which the pager runs.
 
 use std::io;
 use std::ops::Range;
@@ -14,16 +15,17 @@ use indexmap::IndexMap;
 use crate::PAGE_BYTES;
 use crate::remote::slots::Slot;
 
-/// How much wider each shelf's places are than the one before's.
+/// The difference in item size between one class and the next.
 const STEP_BYTES: usize = 128;
-/// What the tables take for each page, with their spare room.
+/// The bookkeeping memory for each stored page, including the tables' spare capacity.
 const OVERHEAD_BYTES: usize = 64;
 const BLOCK_BYTES: usize = PAGE_BYTES;
-/// The mapping's spare room is at most this share of it, or these bytes.
+/// The mapping may exceed the blocks in use by `1 / SLACK_SHARE` of their size, or by `SLACK_BYTES_MIN` if that is
+/// more.
 const SLACK_SHARE: usize = 16;
 const SLACK_BYTES_MIN: usize = 16 * BLOCK_BYTES;
 
-/// What is known of a stored page.
+/// The location, length and age of a stored page.
 #[derive(Clone, Copy)]
 pub struct Handle {
     /// When it was stored, on the caller's clock.
@@ -46,7 +48,7 @@ impl Handle {
         self.width() / STEP_BYTES - 1
     }
 
-    /// Where on its shelf it ends.
+    /// The byte offset within its class at which the page's item ends.
     fn end(self) -> usize {
         (self.place as usize + 1) * self.width()
     }
@@ -55,7 +57,7 @@ impl Handle {
 #[derive(Default)]
 struct SizeClass {
     blocks: Vec<usize>,
-    /// Whose page is in each place.
+    /// The slot of each item, in order.
     owners: Vec<Slot>,
 }
 
@@ -64,18 +66,18 @@ pub struct SizeClasses {
     handles: IndexMap<Slot, Handle, RandomState>,
     classes: [SizeClass; PAGE_BYTES / STEP_BYTES],
     mapping: MappedBuffer,
-    /// For each block in use, its shelf and its place in that shelf's list.
+    /// For each block in use, its class and its index in that class's `blocks`.
     blocks: Vec<(usize, usize)>,
     filled: usize,
 }
 
 impl SizeClasses {
-    /// All the memory that they take.
+    /// The memory in use, including slack.
     pub fn bytes(&self) -> usize {
         self.mapping.len() + self.handles.len() * OVERHEAD_BYTES
     }
 
-    /// The same without their spare room.
+    /// The memory that the stored pages need, without slack.
     pub fn filled(&self) -> usize {
         self.filled
     }
@@ -91,7 +93,7 @@ impl SizeClasses {
         Some((handle, self.pieces(handle).map(|piece| &self.mapping[piece]).concat()))
     }
 
-    /// Stores from one byte to a page of them, in place of whatever the slot had.
+    /// Stores `data`, which is between one byte and one page long, replacing whatever `slot` had.
     pub fn insert(&mut self, slot: Slot, stamp: u32, data: &[u8]) -> io::Result<()> {
         self.remove(slot);
         let mut handle = Handle { stamp, length: u16::try_from(data.len()).expect("it is at most a page"), place: 0 };
@@ -115,7 +117,7 @@ impl SizeClasses {
             let (former, data) = self.get(last).expect("every owner has a handle");
             self.put(last, Handle { place: handle.place, ..former }, &data);
         }
-        // With one block to spare, a shelf that grows and shrinks by turns moves none.
+        // Keep one spare block, so that a class which alternately grows and shrinks does not move blocks each time.
         if self.classes[handle.class()].blocks.len() > needed + usize::from(needed > 0) {
             self.remove_block(handle.class());
         }
@@ -129,7 +131,7 @@ impl SizeClasses {
         self.handles.insert(slot, handle);
     }
 
-    /// Where in the mapping a page is. It may run from one block into another.
+    /// The byte ranges of the mapping that hold a page. There are two, because an item can straddle two blocks.
     fn pieces(&self, handle: Handle) -> [Range<usize>; 2] {
         let (blocks, start) = (&self.classes[handle.class()].blocks, handle.end() - handle.width());
         let (index, offset, length) = (start / BLOCK_BYTES, start % BLOCK_BYTES, usize::from(handle.length));
@@ -153,7 +155,7 @@ impl SizeClasses {
             let last = std::mem::replace(&mut self.classes[class].blocks[index], hole) * BLOCK_BYTES;
             self.mapping.copy_within(last..last + BLOCK_BYTES, hole * BLOCK_BYTES);
         }
-        // A mapping that cannot shrink only stays charged for its room.
+        // If the mapping cannot shrink, its memory just stays charged to the cap.
         let _ = self.fit(self.blocks.len());
     }
 

@@ -1,6 +1,7 @@
-//! The cap on local memory, shared by all of a task's address spaces. Everything here is in pages.
+//! Accounting against the cap on local memory, which all of a task's address spaces share. All quantities are in pages.
 //!
-//! The cap covers all that the task costs its host. Paged memory and the cache get what the overhead leaves of it.
+//! The cap covers everything that the task costs its host. The overhead (page tables, the pager's own memory and so on)
+//! is subtracted first, and paged memory and the compressed cache share the rest.
 
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
@@ -11,16 +12,18 @@ use crate::evict::clock::{MOMENTS_PER_CAP, Moment};
 use crate::memory::table::PageCounts;
 use crate::threads::lock;
 
-/// The most that is kept free, so that faults need not wait for evictions.
+/// The upper bound on the reserve: the pages that reclaimers keep free so that faults need not wait for an eviction.
 const RESERVE_MAX: i64 = 4096;
-/// How long an eviction counts towards the reserve.
+/// An eviction raises the reserve for this long, with a weight that fades to zero.
 const MEMORY: Duration = Duration::from_millis(32);
 const BATCH_PAGES_MIN: usize = 32;
-/// This much overhead comes on top of the cap, since even the smallest task has it.
+/// This much overhead is not charged to the cap, because even the smallest task has it.
 const OVERHEAD_FREE: i64 = 512;
-/// Whatever the overhead, paged memory keeps this much of the cap and a quarter, so that the program can go on.
+/// However large the overhead is, paged memory keeps this many pages or a quarter of the cap, whichever is more, so
+/// that the program can make progress.
 const PAGED_MIN: i64 = 1024;
-/// The overhead is measured again once this share of the cap has been filled, and at least these pages.
+/// The overhead is measured again after `cap / MEASURE_SHARE` pages have been filled, or `MEASURE_PAGES_MIN` if that is
+/// more.
 const MEASURE_SHARE: i64 = 64;
 const MEASURE_PAGES_MIN: i64 = 128;
 const MOMENT_FRACTION_BITS: u32 = 24;
@@ -28,28 +31,30 @@ const MOMENT_FRACTION_BITS: u32 = 24;
 pub struct Budget {
     cap: AtomicI64,
     charged: AtomicI64,
-    /// The part of that which is the cache's.
+    /// The part of `charged` that the compressed cache uses.
     cached: AtomicI64,
-    /// What the task costs its host besides, as far as it counts against the cap.
+    /// The memory that the task uses on its host apart from `charged`, less [`OVERHEAD_FREE`].
     overhead: AtomicI64,
-    /// The shared memory that cannot be evicted, which takes from the cap in the same way.
+    /// Shared memory that cannot be evicted. Like `overhead`, it is subtracted from the cap.
     unpaged_shared: AtomicI64,
-    /// The value of [`Budget::filled`] at which to measure that again, and whether it has been reached.
+    /// The value of [`Budget::filled`] at which the overhead must be measured again. `awaits_measurement` is set once
+    /// it is reached.
     measure_at: AtomicI64,
     awaits_measurement: AtomicBool,
     pinned: AtomicI64,
-    /// The part of `charged` that repeats pages which forked processes share, and so takes no memory.
+    /// The part of `charged` that counts a page again because a forked process shares it. It uses no memory.
     shared: AtomicI64,
-    /// The sums of all that forks have added to that, and of all that may have been taken from it.
+    /// Running totals of what has been added to `shared` (`forked`) and subtracted from it (`unshared`).
     forked: AtomicI64,
     unshared: AtomicI64,
-    /// A measurement may find much more in use than was thought. This much of the excess is tolerated while eviction
-    /// works it off, so that faults need not wait for all of that.
+    /// How far `charged` may temporarily exceed the limit. When a measurement or a lower cap suddenly puts the task far
+    /// over, faults can continue while eviction catches up.
     allowance: AtomicI64,
     evicted: AtomicI64,
-    /// The evictions so far, each as its share of the cap at the time, in fractions of a [`Moment`].
+    /// The eviction clock behind [`Budget::now`], in fixed point. Each eviction adds its share of the cap that applied
+    /// at the time.
     moments: AtomicI64,
-    /// A count of evictions that fades, and when it last changed.
+    /// A count of recent evictions, which decays over [`MEMORY`]. `last_eviction` is when it was last updated.
     evicted_lately: AtomicI64,
     last_eviction: Mutex<Instant>,
 }
@@ -82,7 +87,7 @@ impl Budget {
         self.cap.load(Relaxed)
     }
 
-    /// Changes the cap. What exceeds a lower one is tolerated while eviction works it off.
+    /// Changes the cap. If the task is now over it, the excess is added to `allowance` until eviction has caught up.
     pub fn set_cap(&self, cap: i64) {
         let limit = self.limit();
         self.cap.store(cap, Relaxed);
@@ -91,12 +96,12 @@ impl Budget {
         self.measure_at.fetch_min(self.filled() + (cap / MEASURE_SHARE).max(MEASURE_PAGES_MIN), Relaxed);
     }
 
-    /// The most that may be charged.
+    /// The most pages that may be charged, not counting `allowance`.
     fn limit(&self) -> i64 {
         self.pageable().max((self.cached() + self.paged_min()).min(self.cap()))
     }
 
-    /// What is left of the cap by the memory that cannot be evicted.
+    /// The cap less the memory that cannot be evicted.
     fn pageable(&self) -> i64 {
         self.cap() - self.overhead() - self.unpaged_shared.load(Relaxed)
     }
@@ -111,7 +116,7 @@ impl Budget {
         (self.cap() / 4).max(PAGED_MIN)
     }
 
-    /// The most that the cache may take.
+    /// The most pages that the compressed cache may use.
     pub fn cache_room(&self) -> i64 {
         (self.pageable() - self.paged_min()).max(0)
     }
@@ -124,7 +129,8 @@ impl Budget {
         self.overhead.load(Relaxed)
     }
 
-    /// Takes a new measurement of the overhead. A cap that has no room for any covers paged memory alone.
+    /// Records a new measurement of the overhead. A cap of [`PAGED_MIN`] or less has no room for overhead, so none is
+    /// charged to it.
     pub fn set_overhead(&self, pages: i64) {
         let limit = self.limit();
         self.overhead.store(if self.cap() > PAGED_MIN { (pages - OVERHEAD_FREE).max(0) } else { 0 }, Relaxed);
@@ -133,7 +139,8 @@ impl Budget {
         self.awaits_measurement.store(false, Relaxed);
     }
 
-    /// Returns true once after each measurement, when so many pages have come in that another is needed.
+    /// Returns true when enough pages have been filled that the overhead should be measured again. It returns true only
+    /// once until the next [`Budget::set_overhead`].
     pub fn asks_for_measurement(&self) -> bool {
         !self.awaits_measurement()
             && self.filled() >= self.measure_at.load(Relaxed)
@@ -144,12 +151,13 @@ impl Budget {
         self.awaits_measurement.load(Relaxed)
     }
 
-    /// The pages that have come in, less those that the program has discarded.
+    /// The total number of pages that have been brought in, less those that the program has discarded.
     fn filled(&self) -> i64 {
         self.charged() + self.evicted.load(Relaxed)
     }
 
-    /// How much to keep free. It follows the demand, since each free page costs faults to a program that nearly fits.
+    /// How many pages reclaimers should keep free. It grows only with the rate of eviction, because every free page
+    /// causes extra faults in a program that nearly fits.
     pub fn reserve(&self) -> i64 {
         let least = (self.cap() / 4).min(4 * self.low_watermark());
         (least + self.evicted_lately.load(Relaxed) / 3)
@@ -178,7 +186,8 @@ impl Budget {
         self.shared.load(Relaxed)
     }
 
-    /// Takes note that a fork has shared pages, or with a negative number that as many may no longer be shared.
+    /// Records that a fork has shared `change` more pages or, if `change` is negative, that so many may no longer be
+    /// shared.
     pub fn share(&self, change: i64) {
         if change > 0 || self.shared() > 0 {
             let before = self.shared.update(Relaxed, Relaxed, |shared| (shared + change).max(0));
@@ -195,8 +204,10 @@ impl Budget {
         [&self.forked, &self.unshared].map(|sum| sum.load(Relaxed))
     }
 
-    /// Takes a measurement that began at `changes`, and returns by how much the count was wrong. If forks and exits
-    /// changed more than `error_max` meanwhile, it shows only how much is shared at most.
+    /// Corrects `shared` to `measured`, and returns by how much it was too high.
+    ///
+    /// `changes` is what [`Budget::sharing_changes`] returned when the measurement began. If forks and exits have moved
+    /// more than `error_max` pages since then, the measurement is used only as an upper bound.
     pub fn correct_shared(&self, measured: i64, changes: [i64; 2], error_max: i64) -> i64 {
         let [forked, unshared] = [0, 1].map(|index| self.sharing_changes()[index] - changes[index]);
         let correct =
@@ -215,14 +226,14 @@ impl Budget {
         self.pinned.load(Relaxed)
     }
 
-    /// How many pages may be brought in now. The last few count as none, or faults that wait for room would take them
-    /// one by one as they are freed, with nothing left for reading ahead.
+    /// How many pages may be brought in now. Below the low watermark it returns zero. Otherwise waiting faults would
+    /// take each page as soon as it was freed, and leave none for read-ahead.
     pub fn free(&self) -> i64 {
         let free = self.limit() + self.allowance.load(Relaxed) - self.charged();
         if free < self.low_watermark() { 0 } else { free }
     }
 
-    /// How many pages must go for the reserve to be whole under the cap itself.
+    /// How many pages must be evicted before the whole reserve is free. It ignores `allowance`.
     pub fn excess(&self) -> i64 {
         self.charged() + self.reserve() - self.limit()
     }
@@ -250,7 +261,8 @@ impl Budget {
         if after.pinned != before.pinned {
             self.pinned.fetch_add(after.pinned - before.pinned, Relaxed);
         }
-        // Pages that go without being evicted may have been shared. Until that is measured, they free nothing.
+        // A discarded page may have been shared with a forked process, in which case no memory was freed. Assume so
+        // until the next measurement.
         let discarded = before.charged - after.charged - (before.moving - after.moving).max(0);
         if discarded > 0 {
             self.share(-discarded);
@@ -258,7 +270,7 @@ impl Budget {
         self.add(after.charged - before.charged);
     }
 
-    /// Takes note of a change in the size of the cache.
+    /// Records that the compressed cache has grown by `change` pages.
     pub fn charge(&self, change: i64) {
         if change != 0 {
             self.cached.fetch_add(change, Relaxed);
@@ -270,7 +282,7 @@ impl Budget {
         if change != 0 {
             self.charged.fetch_add(change, Relaxed);
         }
-        // Half of what is freed may be used again at once, and half pays off the allowance.
+        // While there is an allowance, half of the freed pages reduce it, and faults may use the other half at once.
         if change < 0 && self.allowance.load(Relaxed) > 0 {
             self.allowance
                 .update(Relaxed, Relaxed, |allowance| (allowance + (change - 1) / 2).min(self.excess()).max(0));

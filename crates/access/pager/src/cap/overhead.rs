@@ -1,7 +1,7 @@
-//! Measures what a task costs its host besides its paged memory, so that the cap can cover that too.
+//! Measures the memory that a task uses on its host apart from its paged memory, so that the cap can cover that too.
 //!
-//! The kernel's own counts are read, which also catch what the pager never sees: the allocator's slack, touched parts
-//! of shared rings, page tables, the first thread's stack and written pages of private file mappings.
+//! It reads the kernel's counters, which include memory that the pager never sees: allocator slack, touched parts of
+//! shared rings, page tables, the main thread's stack, and written pages of private file mappings.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -17,20 +17,21 @@ use crate::proc;
 /// The time between measurements while the task pages, and while it does not.
 const BUSY_PERIOD: Duration = Duration::from_millis(20);
 const IDLE_PERIOD: Duration = Duration::from_secs(2);
-/// The most processes that one measurement reads. It holds up the tracer for about 15 µs for each.
+/// The most processes read in one measurement. Each blocks the tracer for about 15 µs.
 const PROCESSES_AT_ONCE: usize = 32;
 /// The kernel's stack and records for a thread.
 const THREAD_PAGES: i64 = 7;
-/// The kernel's records for an address space, with those of its evictor, its anchor and its channel.
+/// The kernel's records for an address space, including those of its evictor, keep-alive ring and channel.
 const SPACE_PAGES: i64 = 32;
-/// The estimate rises at once and falls by this share of the difference, since buffers fill and empty all the time.
+/// The estimate follows a rise at once, but falls by only `1 / DECAY_SHARE` of the difference each time, because
+/// buffers constantly fill and empty.
 const DECAY_SHARE: i64 = 8;
 
 pub struct Meter {
     last: Instant,
-    /// The pages that each space had beyond its paged ones when it was last read, by its place.
+    /// Each space's overhead in pages when it was last measured, keyed by [`crate::memory::space::Space::place`].
     spaces: BTreeMap<u32, i64>,
-    /// The place at which the next measurement begins.
+    /// The key in `spaces` at which the next measurement starts.
     next: u32,
     estimate: i64,
 }
@@ -40,8 +41,8 @@ impl Meter {
         Self { last: Instant::now(), spaces: BTreeMap::new(), next: 0, estimate: 0 }
     }
 
-    /// Measures if that is due, and returns how soon it must be called again. `spaces` gives a thread of each,
-    /// and the count of its pages that are charged already.
+    /// Measures the overhead if that is due, and returns how soon to call again. `spaces` returns one thread of each
+    /// space, with the count of that space's pages that are already charged.
     pub fn tick<'a>(
         &mut self,
         pager: &Arc<Pager>,
@@ -64,7 +65,7 @@ impl Meter {
             self.next = place + 1;
         }
         let (cached, status) = (pager.budget.cached(), fs::read_to_string("/proc/self/status").unwrap_or_default());
-        // The pager maps the task's shared memory too.
+        // The pager also maps the task's shared memory, which is charged elsewhere, so subtract it.
         let rings = (pages(&status, "RssShmem:") - pager.objects.local_pages()).max(0);
         let own = (pages(&status, "RssAnon:") - cached).max(0) + rings + kernel_pages(&status);
         let now = own + self.spaces.values().sum::<i64>();
@@ -77,7 +78,7 @@ impl Meter {
     }
 }
 
-/// The page tables and threads of the process whose `status` this is.
+/// The pages that the kernel uses for a process's page tables and threads, given the text of its `/proc/PID/status`.
 fn kernel_pages(status: &str) -> i64 {
     pages(status, "VmPTE:") + number(status, "Threads:") * THREAD_PAGES
 }
@@ -86,7 +87,7 @@ fn pages(status: &str, label: &str) -> i64 {
     number(status, label) / 4
 }
 
-/// It is zero for a process that has gone.
+/// The number after `label` in `status`, or zero if the process has exited.
 fn number(status: &str, label: &str) -> i64 {
     proc::word_after(status, label).and_then(|word| word.parse().ok()).unwrap_or(0)
 }

@@ -1,4 +1,4 @@
-//! The figures that the pager publishes for `status`.
+//! The paging statistics that the pager publishes for `fatewire status`.
 
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
@@ -11,7 +11,7 @@ use crate::fault::stalls::Recent;
 use crate::pager::Pager;
 use crate::threads::lock;
 
-/// What only the tracer's thread can find out, kept where any thread that reports can read it.
+/// Statistics that only the tracer's thread computes, stored where any thread that publishes can read them.
 #[derive(Default)]
 pub struct Gauges {
     /// The part of the budget's charged pages that belongs to small processes.
@@ -19,13 +19,13 @@ pub struct Gauges {
     /// The parts of the budget's pinned pages that belong to unpaged processes, and to shared memory.
     pub unpaged_pages: AtomicI64,
     pub shared_pages: AtomicI64,
-    /// Both are in parts per million.
+    /// The recent share of stalled time, and the budget for it, both in parts per million.
     pub stall_share: AtomicU64,
     pub stall_budget: AtomicU64,
 }
 
 impl Pager {
-    /// Publishes the task's figures.
+    /// Publishes the task's paging statistics.
     pub fn report(&self) {
         let (budget, totals, gauges) = (&self.budget, &self.totals, &self.gauges);
         let bytes = |pages: i64| u64::try_from(pages).unwrap_or(0) * PAGE;
@@ -54,8 +54,8 @@ impl Pager {
 
     /// Publishes the recent share of stalled time, if that is due.
     ///
-    /// A wait is counted when it ends. So that a task which waits for a stalled rack does not look idle meanwhile,
-    /// the time since the last call counts as stalled if a fault is waiting too.
+    /// A wait is normally counted when it ends, so a task that is blocked on a stalled rack would look idle. To avoid
+    /// that, the time since the last call counts as stalled if `waits_for_rack` is set and a fault is waiting.
     pub fn report_stall_share(&self, recent: &mut Recent, waits_for_rack: bool) {
         let now = Instant::now();
         let Some(last) = recent.due_since(now) else { return };

@@ -1,27 +1,30 @@
-//! The choice of victims: a clock on which each page has a number of turns to live.
+//! The clock algorithm that chooses victims. Each page has a lifetime, which every pass of the clock's hand reduces.
 //!
-//! The pager sees no access to a local page, so a page earns a longer life only by being wanted back soon after it was
-//! evicted. The hand turns slowly and takes a large share of each chunk, since victims are cheap only where they are dense.
+//! The pager cannot see accesses to a local page. So a page earns a longer lifetime only by faulting back in soon after
+//! it was evicted. The hand moves slowly and takes many pages from each chunk, because eviction is cheap only when
+//! victims lie close together.
 
 use std::ops::Range;
 
 use crate::memory::table::{CHUNK_PAGES, State, Table, index};
 
-/// Steps of a [`Moment`] in the time that it takes to evict as many pages as may be local.
+/// A [`Moment`] advances by this much while one cap's worth of pages is evicted.
 pub const MOMENTS_PER_CAP: u16 = 256;
 const RANKS_PER_DOUBLING: u8 = 4;
 
-/// A time, counted in evictions. It wraps, which at worst misjudges one page once.
+/// A time, measured in evictions. It wraps around, which at worst gives one page the wrong rank once.
 pub type Moment = u16;
 
-/// What the clock knows of a page.
+/// The clock's state for one page.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Recency {
-    /// When it was last evicted.
+    /// When the page was last evicted.
     pub evicted: Moment,
-    /// Its life on arrival doubles with every four of these.
+    /// Sets the lifetime that the page gets when it is brought in. The lifetime doubles every [`RANKS_PER_DOUBLING`]
+    /// ranks.
     pub rank: u8,
-    /// The steps that it has left, in all but the top bit. That bit says that it has survived being reclaimed.
+    /// The remaining lifetime, in the low seven bits. The top bit, [`SURVIVED`], means that the kernel declined to
+    /// reclaim the page.
     lifetime: u8,
 }
 
@@ -29,18 +32,19 @@ pub struct Recency {
 pub const SCANNED: u8 = 0;
 /// The rank of a page about which nothing is known.
 pub const USUAL: u8 = 8;
-/// The rank of an unwritable page, which takes a hundred times as long to evict as another. It keeps that rank.
+/// The rank of a read-only page, which takes a hundred times as long to evict as others. Such a page never changes
+/// rank.
 pub const UNWRITABLE: u8 = 28;
-/// What a page that is wanted back at once would earn, but for the limit.
+/// The rank that a page would earn by faulting back immediately, before the result is clamped to [`RANK_MAX`].
 const RANK_AT_ONCE: u8 = 24;
 pub const RANK_MAX: u8 = 18;
-/// What each turn of the hand takes from a page's life.
+/// How much each pass of the hand subtracts from a page's lifetime.
 const STEPS_PER_TURN: u8 = 4;
 const SURVIVED: u8 = 0x80;
 
 impl Recency {
-    /// The rank that a page deserves when a thread wants it back at `now`: a quarter of the time away earns twice
-    /// the life. It is averaged with the former rank, since one absence says little.
+    /// The new rank of a page that faults back in at `now`. Being absent for a quarter as long earns twice the
+    /// lifetime. The result is averaged with the previous rank, because one sample is noisy.
     pub fn rank_on_fault(self, now: Moment) -> u8 {
         let away = now.wrapping_sub(self.evicted);
         let doublings = u8::try_from((u32::from(away) + 1).ilog2()).unwrap_or(u8::MAX);
@@ -61,12 +65,12 @@ impl Recency {
         (self.evicted, self.rank) = (now, if is_unwritable { UNWRITABLE } else { self.rank.min(RANK_MAX) });
     }
 
-    /// Whether the page was away so briefly that, scanned or not, it could have stayed.
+    /// Whether the page was evicted so recently that it would have fitted under the cap, even if it is part of a scan.
     pub fn left_lately(self, now: Moment) -> bool {
         now.wrapping_sub(self.evicted) < MOMENTS_PER_CAP / 4 * 3
     }
 
-    /// Takes note that the kernel would not reclaim the page, most likely because it had just been written.
+    /// Records that the kernel declined to reclaim the page, most likely because the program had just written to it.
     pub fn survive(&mut self) {
         self.arrive(RANK_MAX);
         self.lifetime |= SURVIVED;
@@ -76,7 +80,7 @@ impl Recency {
         self.lifetime & SURVIVED != 0
     }
 
-    /// Takes a turn from the page's life. Returns true if there was none left.
+    /// Subtracts one pass from the page's lifetime. Returns true if the lifetime had already run out.
     fn age(&mut self) -> bool {
         let left = self.lifetime & !SURVIVED;
         self.lifetime -= left.min(STEPS_PER_TURN);
@@ -93,22 +97,22 @@ impl Observation {
         self.0 >> 63 & 1 == 1
     }
 
-    /// Whether the page table has nothing at all for it, not even a place in swap.
+    /// Whether the page table has no entry at all for the page, not even a swap entry.
     pub fn is_empty(self) -> bool {
         self.0 >> 62 == 0
     }
 
-    /// Whether it is a guard page, or a page in swap, which older kernels show in the same way.
+    /// Whether the page is a guard page or is swapped out. Older kernels report both with the same bit.
     pub fn is_guard(self) -> bool {
         self.0 >> 62 & 1 == 1
     }
 
-    /// Whether it is anonymous, and this process alone maps it.
+    /// Whether the page is anonymous and mapped only by this process.
     pub fn is_own(self) -> bool {
         self.is_present() && !self.is_shared() && self.0 >> 61 & 1 == 0
     }
 
-    /// Whether the other side of a fork maps it too.
+    /// Whether another process maps the page too, as it does after a fork.
     pub fn is_shared(self) -> bool {
         self.is_present() && self.0 >> 56 & 1 == 0
     }
@@ -121,12 +125,14 @@ pub struct Victim {
     pub seen: Observation,
 }
 
-/// Moves the hand from `page` to the end of its chunk, or until `victims` has `most`. It ages each local page, and
-/// appends those whose life is over. Returns where it stopped, and how many local pages it passed.
+/// Moves the hand from `page` to the end of its chunk, or until `victims` has `most` entries. It ages each local page,
+/// and appends those whose lifetime has run out. Returns the page where the hand stopped, and how many local pages it
+/// passed.
 pub fn pass(table: &mut Table, page: u64, victims: &mut Vec<u64>, most: usize) -> (u64, u64) {
     let (number, mut local) = (page / CHUNK_PAGES, 0);
     let end = (number + 1) * CHUNK_PAGES;
-    // A page that is kept for a thread would be chosen in every turn, and crowd real victims out of each batch.
+    // Pages under [`Table::keep`] cannot be evicted. Renew their lifetime, or they would be chosen on every pass and
+    // displace real victims from each batch.
     for page in table.kept_among(page..end) {
         if table.get(page).is_local() {
             table.set(page, State::Pinned).recency.lifetime = 1;
@@ -145,7 +151,7 @@ pub fn pass(table: &mut Table, page: u64, victims: &mut Vec<u64>, most: usize) -
     (end, local)
 }
 
-/// The pages of a run that a scan brought in, and that are still there.
+/// The pages in `run` that a sequential scan brought in and that are still local.
 pub fn scanned(table: &Table, run: Range<u64>) -> impl Iterator<Item = u64> {
     run.filter(|page| table.get(*page).state() == State::Resident && table.get(*page).recency.rank == SCANNED)
 }

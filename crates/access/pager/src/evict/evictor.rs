@@ -1,4 +1,5 @@
-//! The pager's end of the channels to an address space's evictor.
+//! The pager's client for an evictor: the helper process that removes pages from inside an address space.
+//! `stub/evictor.rs` is the other end.
 
 use std::fs::{File, FileType};
 use std::io::{self, IoSliceMut, Read, Write};
@@ -22,19 +23,21 @@ use crate::memory::space::addresses;
 use crate::threads::lock;
 use crate::{PAGE_BYTES, ZEROS, proc};
 
-/// An evictor gets another thread once this many commands have had to wait for those that it has.
+/// The evictor gets another thread each time that this many commands have found all of its threads busy.
 const WAITS_PER_THREAD: usize = 32;
 
-/// The tenant can rewrite its evictor, so the answers are trusted only where a lie would harm the tenant alone.
+/// A connection to one evictor. The program can overwrite the evictor's code, so its answers are trusted only where a
+/// lie would harm nobody but the program.
 pub struct Evictor {
     stub: u64,
-    /// One for each of its threads. The first is there from the start.
+    /// One channel for each evictor thread. The first always exists.
     channels: [OnceLock<Channel>; THREADS],
     /// How many commands have found every thread busy.
     waits: AtomicUsize,
-    /// Whether the space has ever registered buffers with an io_uring, which its count of pinned pages leaves out.
+    /// Whether the space has ever registered buffers with an io_uring. `VmPin` in `/proc` does not count those pages.
     has_registered: Arc<AtomicBool>,
-    /// With its memory, which stays readable if the tenant later forbids inspection.
+    /// The evictor process, and its open `/proc/PID/mem`. That file stays readable even if the program later makes
+    /// itself non-dumpable.
     process: OnceLock<(Tracee, File)>,
 }
 
@@ -42,19 +45,20 @@ struct Channel {
     stream: UnixStream,
     /// Held from a command until its answer.
     in_use: Mutex<()>,
-    /// Their addresses. Each is locked from a command until its pages have been read. No other thread may use them,
-    /// since the command that empties one has no answer.
+    /// The addresses of this thread's staging buffers. Each is locked from the command that fills it until its pages
+    /// have been read. Buffers are not shared between channels: `EMPTY` has no answer, so only the order of commands on
+    /// one channel keeps it ahead of the next fill.
     buffers: [Mutex<u64>; BUFFERS],
 }
 
-/// The use of one of the evictor's threads.
+/// Exclusive use of the channel to one evictor thread.
 pub struct ChannelGuard<'a> {
     evictor: &'a Evictor,
     channel: &'a Channel,
     _in_use: MutexGuard<'a, ()>,
 }
 
-/// The use of one bay, for one command.
+/// Exclusive use of one staging buffer, into which the evictor moves pages for the pager to read.
 pub struct StagingBuffer<'a> {
     evictor: &'a Evictor,
     channel: &'a Channel,
@@ -94,12 +98,13 @@ impl Evictor {
         self.process.get().ok_or_else(|| io::ErrorKind::NotConnected.into())
     }
 
-    /// Sleeps until the first thread is free. It is for the actions of which only one may be under way.
+    /// Locks the channel to the evictor's first thread. Actions that must not run concurrently all use this channel.
     pub fn lock_first_channel(&self) -> ChannelGuard<'_> {
         self.lock_channel(0)
     }
 
-    /// Takes any free thread, or waits for one. `may_grow` is asked before another is started.
+    /// Locks any free channel, or waits for one. If commands often wait, it starts another evictor thread, provided
+    /// that `may_grow` returns true.
     pub fn lock_any_channel(&self, may_grow: impl FnOnce() -> bool) -> ChannelGuard<'_> {
         for channel in self.channels() {
             if let Ok(in_use) = channel.in_use.try_lock() {
@@ -114,7 +119,7 @@ impl Evictor {
         self.lock_channel(waits % self.channels().count())
     }
 
-    /// A command takes far longer than is worth spinning for.
+    /// Locks one channel without spinning, because a command takes far longer than a wake-up.
     fn lock_channel(&self, thread: usize) -> ChannelGuard<'_> {
         let channel = self.channels[thread].get().expect("the thread has been started");
         ChannelGuard { evictor: self, channel, _in_use: channel.in_use.lock().unwrap_or_else(PoisonError::into_inner) }
@@ -127,15 +132,16 @@ impl Evictor {
         is_read && data == ZEROS[..PAGE_BYTES]
     }
 
-    /// Closes the channels, after pages that it has taken could not be read. It then exits, and the tracer ends the task.
+    /// Closes the channels, after pages that the evictor removed could not be read. The evictor then exits, and the
+    /// tracer fails the task.
     pub fn hang_up(&self) {
         for channel in self.channels() {
             let _ = channel.stream.shutdown(Shutdown::Both);
         }
     }
 
-    /// Pages out these spans from the calling thread, which leaves the evictor free for the next batch. It takes
-    /// `CAP_SYS_NICE`, and says whether the kernel allowed it.
+    /// Pages out `spans` from the calling thread, which leaves the evictor free for the next batch. This needs
+    /// `CAP_SYS_NICE`. Returns whether the kernel allowed it.
     pub fn page_out_from_here(&self, spans: &[Range<u64>]) -> bool {
         let spans = spans.iter().map(|span| addresses(span.clone()));
         self.process().is_ok_and(|(process, _)| page_map::page_out(process.0, spans).is_ok())
@@ -143,7 +149,7 @@ impl Evictor {
 }
 
 impl Channel {
-    /// A command is so short that the kernel writes it whole, whoever else is writing.
+    /// Sends one command. Commands are short enough for the kernel to write them atomically, so no lock is needed.
     fn send(&self, action: u32, buffer: u64, pages: &[u64]) -> io::Result<()> {
         let mut command: Command = [0; _];
         command[..2].copy_from_slice(&[(pages.len() as u64) << 32 | u64::from(action), buffer]);
@@ -160,8 +166,8 @@ impl Channel {
         Ok(outcomes)
     }
 
-    /// Takes one byte, and the file that comes with it if that is of the expected kind. Any other would be used with the
-    /// pager's privileges.
+    /// Receives one byte, and returns the attached descriptor if `is_expected` accepts its type. The check stops the
+    /// program from having the pager read or write an arbitrary file with the pager's privileges.
     fn receive_file(&self, is_expected: fn(&FileType) -> bool) -> io::Result<Option<File>> {
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
         let mut control = RecvAncillaryBuffer::new(&mut space);
@@ -177,29 +183,31 @@ impl Channel {
 }
 
 impl<'a> ChannelGuard<'a> {
-    /// Gives a command that needs no bay, and returns the outcome for each page.
+    /// Sends a command that uses no staging buffer, and returns the outcome for each page.
     pub fn ask(&self, action: u32, pages: &[u64]) -> io::Result<Vec<u8>> {
         self.channel.send(action, 0, pages)?;
         self.channel.receive_outcomes(pages.len())
     }
 
-    /// Lazily frees the pages. Those that it reports as taken come first, and can be read in order from the pipe.
+    /// Has the evictor lazily free `pages`. The pages reported as `TAKEN` are a prefix of `pages`, and their contents
+    /// can be read in order from the returned pipe.
     pub fn free(&self, pages: &[u64]) -> io::Result<(Vec<u8>, Option<File>)> {
         self.channel.send(action::FREE, 0, pages)?;
         let pipe = self.channel.receive_file(FileType::is_fifo)?;
         Ok((self.channel.receive_outcomes(pages.len())?, pipe))
     }
 
-    /// Takes a free bay of this thread's, or waits for one.
+    /// Locks a free staging buffer of this channel, or waits for one.
     pub fn buffer(&self) -> StagingBuffer<'a> {
         let Self { evictor, channel, .. } = *self;
         let free = channel.buffers.iter().find_map(|buffer| buffer.try_lock().ok());
         StagingBuffer { evictor, channel, address: free.unwrap_or_else(|| lock(&channel.buffers[0])) }
     }
 
-    /// Has the evictor move pages into the bay, and returns the outcome for each.
+    /// Has the evictor move `pages` into `buffer`, and returns the outcome for each.
     pub fn fill(&self, buffer: &StagingBuffer<'_>, action: u32, pages: &[u64]) -> io::Result<Vec<u8>> {
-        // The kernel would remap a page that is pinned for good, as io_uring's and RDMA's registered buffers are.
+        // `mremap` does not refuse pages with long-term pins, such as io_uring's and RDMA's registered buffers. So
+        // refuse them here.
         if action == action::REMAP
             && (self.evictor.has_registered.load(SeqCst) || proc::has_pins(self.evictor.process()?.0))
         {
@@ -209,7 +217,7 @@ impl<'a> ChannelGuard<'a> {
         self.channel.receive_outcomes(pages.len())
     }
 
-    /// Only the first thread's turn may do this.
+    /// Starts another evictor thread. Only the holder of the first channel may call it.
     fn add_thread(&self) -> io::Result<()> {
         let thread = self.evictor.channels().count();
         let stack = self.evictor.stub + area::EVICTOR_STACK + thread as u64 * area::STACK_BYTES;
@@ -223,7 +231,7 @@ impl<'a> ChannelGuard<'a> {
 }
 
 impl StagingBuffer<'_> {
-    /// Reads pages that were taken, from the one with this index on.
+    /// Fills `data` with the moved pages, starting at the page with this index in the command.
     pub fn read(&self, index: usize, data: &mut [u8]) -> io::Result<()> {
         self.evictor.process()?.1.read_exact_at(data, *self.address + index as u64 * PAGE)
     }

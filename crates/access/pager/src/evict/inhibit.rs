@@ -1,6 +1,7 @@
-//! The switch that stops all eviction while a direct read could be writing to a page that it has not pinned.
+//! A task-wide flag that stops eviction while a direct read could be writing to a page that the kernel has not pinned.
 //!
-//! The tracer sets and clears it. A reclaimer sets it too, when a file system that does such reads has just been mounted.
+//! The tracer sets and clears the flag (see `trace::file_io::direct`). A reclaimer also sets it, on noticing that a
+//! file system which does such reads has just been mounted.
 
 use std::fs::{self, File};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
@@ -10,15 +11,16 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use crate::threads::lock;
 
-/// The file systems that are known to write to a direct read's buffer without pinning it, or without marking it dirty.
+/// File systems whose direct reads are known to write to the buffer without pinning it, or without marking it dirty.
 const UNPINNED: &[&str] = &["9p", "ceph", "cifs", "lustre", "nfs", "nfs4", "smb3"];
 const MOUNTS: &str = "/proc/self/mountinfo";
 
 #[derive(Default)]
 pub struct Inhibitor {
-    /// How often it has been set since it was last clear.
+    /// The number of calls to [`Inhibitor::set`] since the flag was last clear. Zero means that eviction is allowed.
     times_set: AtomicU64,
-    /// The list of mounts, in a task that began without any of those file systems.
+    /// `/proc/self/mountinfo`, polled for changes. It is open only if no [`UNPINNED`] file system was mounted when the
+    /// task began.
     mounts: OnceLock<Mutex<File>>,
     has_late_mount: AtomicBool,
 }
@@ -28,7 +30,7 @@ impl Inhibitor {
         self.times_set.fetch_add(1, SeqCst);
     }
 
-    /// Whether eviction must not go ahead.
+    /// Checks for new mounts, and returns whether eviction is forbidden.
     pub fn is_set(&self) -> bool {
         self.has_late_mount();
         self.times_set() > 0
@@ -38,12 +40,13 @@ impl Inhibitor {
         self.times_set.load(SeqCst)
     }
 
-    /// Lets eviction go on, unless the bar has been set again since [`Inhibitor::times_set`] gave `times`. Says which.
+    /// Allows eviction again, unless the flag has been set since [`Inhibitor::times_set`] returned `times`. Returns
+    /// whether it cleared the flag.
     pub fn clear(&self, times: u64) -> bool {
         self.times_set.compare_exchange(times, 0, SeqCst, SeqCst).is_ok()
     }
 
-    /// Begins to look out for such a file system.
+    /// Starts watching for [`UNPINNED`] file systems being mounted.
     pub fn watch_mounts(&self) {
         if let Ok(mounts) = File::open(MOUNTS) {
             self.mounts.get_or_init(|| mounts.into());
@@ -51,9 +54,10 @@ impl Inhibitor {
         }
     }
 
-    /// Whether such a file system is mounted now, and none was when the task began.
+    /// Whether an [`UNPINNED`] file system is mounted now, although none was when the task began.
     pub fn has_late_mount(&self) -> bool {
-        // Only one poll hears of each change, so the others wait until it has been dealt with.
+        // The kernel reports each mount change to only one `poll`. The lock makes other callers wait until that change
+        // has been recorded.
         if let Some(mounts) = self.mounts.get().map(lock)
             && poll(&mut [PollFd::new(&*mounts, PollFlags::PRI)], Some(&Timespec::default())) != Ok(0)
         {
@@ -70,7 +74,7 @@ impl Inhibitor {
     }
 }
 
-/// The device numbers of such file systems that are mounted.
+/// The device numbers of all mounted [`UNPINNED`] file systems.
 pub fn unpinned_devices() -> Vec<u64> {
     String::from_utf8_lossy(&fs::read(MOUNTS).unwrap_or_default()).lines().filter_map(unpinned_device).collect()
 }

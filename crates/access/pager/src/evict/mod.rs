@@ -1,4 +1,4 @@
-//! Reclaimers: the threads that keep a reserve of local memory free, off the path of any fault.
+//! Reclaimers: the threads that evict pages in the background, so that faults find a reserve of free local memory.
 
 pub mod clock;
 pub mod evictor;
@@ -21,7 +21,7 @@ use crate::remote::growth;
 use crate::threads::lock;
 use crate::{Failure, PAGE_BYTES};
 
-/// How long to pause when nothing can be evicted. It doubles for as long as that lasts.
+/// How long a reclaimer sleeps when it finds nothing to evict. The pause doubles each time, up to `PAUSE_MAX`.
 const PAUSE_MIN: Duration = Duration::from_micros(200);
 const PAUSE_MAX: Duration = Duration::from_millis(3);
 const DISCARDS_AT_ONCE: usize = 8;
@@ -63,7 +63,7 @@ impl Reclaimer<'_> {
             return Ok(());
         };
         self.pause = PAUSE_MIN;
-        // The size of a batch follows the cap.
+        // The cap, and with it the batch size, may have fallen since the victims were chosen.
         for batch in victims.chunks(budget.batch()).filter(|_| space.under_clock.load(Relaxed)) {
             growth::grow_ahead(pager);
             let caches = is_worth_caching && pager.cache.is_on();

@@ -1,4 +1,4 @@
-//! Pages that were brought in ahead of need. They are evicted first, so that they displace nothing else.
+//! Queues of prefetched pages. Reclaimers evict from them first, so that read-ahead does not displace the working set.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -8,13 +8,13 @@ use crate::memory::space::Space;
 
 #[derive(Default)]
 pub struct Streams {
-    /// Those that long sequential scans have read.
+    /// Pages that long sequential scans brought in.
     pub scans: Queue,
-    /// Those that were filled with zeros, and may never have been touched.
+    /// Pages that were prefilled with zeros, and may never have been touched.
     pub zeros: Queue,
 }
 
-/// Runs of such pages, the oldest first.
+/// Runs of prefetched pages, oldest first.
 #[derive(Default)]
 pub struct Queue {
     runs: VecDeque<(Weak<Space>, Range<u64>)>,
@@ -22,7 +22,8 @@ pub struct Queue {
 }
 
 impl Queue {
-    /// Adds a run. Beyond `most` pages the oldest are left to the clock.
+    /// Appends a run. If the queue then exceeds `most` pages, its oldest runs are forgotten, and the clock handles
+    /// them.
     pub fn push(&mut self, space: &Arc<Space>, run: Range<u64>, most: u64) {
         self.pages += run.end - run.start;
         self.runs.push_back((Arc::downgrade(space), run));
@@ -31,7 +32,8 @@ impl Queue {
         }
     }
 
-    /// Takes about `wanted` pages' worth of the oldest runs, all in one space, unless only `keep` pages are left.
+    /// Removes about `wanted` pages of the oldest runs, all from one space. Returns `None` if the queue has no more
+    /// than `keep` pages.
     pub fn take(&mut self, wanted: u64, keep: u64) -> Option<(Arc<Space>, Vec<Range<u64>>)> {
         let (space, first) = loop {
             let (space, run) = (self.pages > keep).then(|| self.pop())??;

@@ -1,7 +1,7 @@
-//! Which victims the kernel is to reclaim, and in which spans. The others are moved.
+//! Decides how each victim is removed: by having the kernel reclaim a span around it, or by `UFFDIO_MOVE`.
 //!
-//! Each run of adjacent pages that is moved costs a TLB flush. Paging a span out costs three and one for each 31
-//! victims, and some time for each other local page in it.
+//! Moving costs one TLB flush for each run of adjacent pages. Reclaiming a span costs three flushes, one more for every
+//! 31 victims, and some time for each local page in the span that is not a victim.
 
 use crate::evict::clock::{UNWRITABLE, Victim};
 use crate::memory::table::{CHUNK_PAGES, State, Table};
@@ -10,12 +10,13 @@ use crate::memory::table::{CHUNK_PAGES, State, Table};
 const GAP_PAGES_MAX: usize = 64;
 /// A span with fewer runs than this is cheaper to move.
 const RUNS_MIN: usize = 4;
-/// So is one whose runs have this many pages on average.
+/// A span is also cheaper to move if its runs average at least this many pages.
 const LONG_RUN_PAGES: usize = 16;
 
-/// Returns the victims that are worth reclaiming, in groups that may be paged out together, and the other pages.
+/// Splits `victims` into spans for the kernel to reclaim, and the remaining pages, which are to be moved.
 pub fn divide(table: &Table, victims: &[Victim]) -> (Vec<Vec<u64>>, Vec<u64>) {
-    // The evictor would wait for a page that is missing, and only moving shows whether a page is pinned.
+    // Reclaiming a missing page would block the evictor in a fault. A page that survived reclaim before may be pinned,
+    // which only a move reveals.
     let is_suitable = |victim: &Victim| {
         let entry = table.get(victim.page);
         victim.seen.is_present()
@@ -38,7 +39,8 @@ pub fn divide(table: &Table, victims: &[Victim]) -> (Vec<Vec<u64>>, Vec<u64>) {
     (spans, moved)
 }
 
-/// Whether two victims are best paged out together. A span must not cover a file's pages, which would go too.
+/// Whether two victims should be in one span. They must be in one paged range, because the kernel would also reclaim
+/// any file pages between them.
 fn are_near(table: &Table, low: u64, high: u64) -> bool {
     let Some(chunk) = table.chunk(low / CHUNK_PAGES).filter(|_| low < high && low / CHUNK_PAGES == high / CHUNK_PAGES)
     else {

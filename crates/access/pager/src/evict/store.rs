@@ -1,7 +1,7 @@
-//! Giving each page that is being evicted a slot with its contents.
+//! Assigns a slot to each page that is being evicted, and writes the page to it.
 //!
-//! Pages pass through a small buffer a few at a time. That keeps them in the core's cache, takes little of the cap, and
-//! spreads the writes out so that no fault's read waits behind many of them.
+//! Pages pass through a small buffer, a few at a time. The buffer stays in the CPU cache and uses little of the cap. It
+//! also spaces out the writes, so that a fault's read never queues behind many of them.
 
 use std::io;
 
@@ -15,12 +15,15 @@ use crate::remote::slots::Stored;
 use crate::threads::lock;
 use crate::{Failure, PAGE_BYTES, ZEROS};
 
-/// How many pages are read together, and recorded under one hold of the locks for which faults wait.
+/// How many pages are read at once, and then recorded in one critical section on the table and slot locks, which faults
+/// also need.
 pub const PIECE_PAGES: usize = 16;
 
 impl Reclaimer<'_> {
-    /// Stores those of these `Moving` pages that the evictor has taken. `read` gives the contents of adjacent ones, from
-    /// an index on, and its error is the inner one. A page that then turns out to have stayed keeps its new slot.
+    /// Stores each of the `Moving` `pages` whose outcome is `TAKEN`.
+    ///
+    /// `read(index, buffer)` fills `buffer` with the contents of the pages from `index` on. An error from `read` is
+    /// returned as the inner error. If a page later turns out to have stayed local, it keeps its new slot.
     pub(super) fn store(
         &mut self,
         space: &Space,
@@ -42,7 +45,7 @@ impl Reclaimer<'_> {
         Ok(Ok(()))
     }
 
-    /// The pages' contents are in the buffer.
+    /// Stores `pages`, whose contents are at the start of `self.data`.
     fn store_piece(&mut self, space: &Space, pages: &[u64], caches: bool) -> Result<(), Failure> {
         let pager = self.pager;
         let contents = self.data.chunks_exact(PAGE_BYTES).take(pages.len());

@@ -32,14 +32,16 @@ struct Claim {
 }
 
 impl Reclaimer<'_> {
-    /// Tries each way of taking a page, from the cheapest on. A page that none of them takes is pinned.
+    /// Evicts `victims`, trying each way of removing a page from the cheapest up. A page for which every way fails is
+    /// marked `Pinned`.
     pub(super) fn evict(&mut self, space: &Space, victims: &[Victim], caches: bool) -> Result<(), Failure> {
         let mut pages: Vec<u64> = victims.iter().map(|victim| victim.page).collect();
         if may_reclaim(space) {
             let spans;
             (spans, pages) = spans::divide(&space.table(), victims);
             let Left { busy, refused } = self.reclaim(space, &spans, caches)?;
-            // A survivor was most likely written just now. If it is pinned instead, moving it will show that next time.
+            // A page that the kernel did not reclaim was most likely just written. If it is really pinned, the next
+            // attempt moves it and finds that out.
             for page in busy {
                 let mut table = space.table();
                 if table.get(page).state() == State::Resident {
@@ -53,7 +55,8 @@ impl Reclaimer<'_> {
         unshare(space, &shared.filter(|page| pages.contains(page)).collect::<Vec<_>>());
         let mut take = |action, pages: &[u64]| self.take(space, action, pages, caches);
         let first = take(action::MOVE, &pages)?;
-        // A page stays copy-on-write after the other side of a fork has gone, which the page map does not show.
+        // A page stays copy-on-write after the other side of a fork has exited, and `pagemap` does not show that. So
+        // unshare the busy pages and try again.
         unshare(space, &first.busy);
         let second = take(action::MOVE, &first.busy)?;
         let third = take(action::MOVE_EXECUTABLE, &first.refused)?;
@@ -63,7 +66,7 @@ impl Reclaimer<'_> {
         while let Some(run) = runs.pop() {
             let Left { busy, refused } = take(action::REMAP, run)?;
             pinned.extend(busy);
-            // A run that crosses from one mapping into another is refused whole.
+            // `mremap` refuses a whole run if it crosses from one mapping into another, so try each half.
             match run.split_at(run.len() / 2) {
                 (low @ [_, ..], high) if !refused.is_empty() => runs.extend([low, high]),
                 _ => pinned.extend(refused),
@@ -78,7 +81,7 @@ impl Reclaimer<'_> {
         Ok(())
     }
 
-    /// Has the kernel reclaim those pages of the spans that are still local, and stores them.
+    /// Has the kernel reclaim the pages in `spans` that are still local, and stores them.
     fn reclaim(&mut self, space: &Space, spans: &[Vec<u64>], caches: bool) -> Result<Left, Failure> {
         if spans.is_empty() {
             return Ok(Left::default());
@@ -106,7 +109,8 @@ impl Reclaimer<'_> {
                 let bounds: Vec<u64> = spans.iter().flat_map(|span| [span.start, span.end]).collect();
                 lock_any_channel(pager, space, &evictor).ask(action::PAGE_OUT, &bounds)?;
             }
-            // The kernel could drop a survivor later, when its copy is out of date.
+            // A lazily freed page that is still present could be dropped later, when the stored copy is stale. So
+            // cancel the lazy free.
             let survivors = survivors(space, &claim.pages, &outcomes);
             if !survivors.is_empty() {
                 let pages: Vec<u64> = survivors.iter().map(|index| claim.pages[*index]).collect();
@@ -121,7 +125,7 @@ impl Reclaimer<'_> {
         self.settle(space, &evictor, &claim, outcomes)
     }
 
-    /// Has the evictor move those of the pages that are still local, and stores them.
+    /// Has the evictor move those of `pages` that are still local into a staging buffer, and stores them.
     fn take(&mut self, space: &Space, action: u32, pages: &[u64], caches: bool) -> Result<Left, Failure> {
         if pages.is_empty() {
             return Ok(Left::default());
@@ -134,8 +138,9 @@ impl Reclaimer<'_> {
             evictor.lock_first_channel()
         };
         let buffer = channel.buffer();
-        // A thread that unmaps a victim goes on once its event is read, and could put an unregistered page there.
-        // The evictor would take that one. A `REMAP` has events of its own, and takes no writable page.
+        // Block userfaultfd events during the move. A thread that unmaps a victim resumes once its event is read, and
+        // could then map an unpaged page at that address, which the evictor would take by mistake. `REMAP` is exempt:
+        // it raises events itself, and never takes a writable page.
         let steady = (action != action::REMAP && space.has_unregistered.load(SeqCst)).then(|| space.steady());
         let claim = claim(self.pager, space, pages, action);
         if claim.pages.is_empty() {
@@ -178,7 +183,8 @@ impl Reclaimer<'_> {
                 }
             }
         } else {
-            // The pages stay `Moving`, so whoever wants one waits until the tracer has dealt with the evictor's death.
+            // The channel to the evictor has failed. The pages stay `Moving`, so faults on them wait until the tracer
+            // has handled the evictor's death.
             space.under_clock.store(false, SeqCst);
             evictor.hang_up();
         }
@@ -187,12 +193,14 @@ impl Reclaimer<'_> {
     }
 }
 
-/// A filter that forbids reclaiming may forbid threads too.
+/// Locks any of the evictor's channels. It adds no evictor thread if the space must move its pages, because a seccomp
+/// filter that forbids reclaim may forbid threads too.
 fn lock_any_channel<'a>(pager: &Pager, space: &Space, evictor: &'a Evictor) -> ChannelGuard<'a> {
     evictor.lock_any_channel(|| !space.must_move_pages.load(SeqCst) && pager.spare_descriptors() > 0)
 }
 
-/// Gives a command that may wait for a fault, and that touches these pages. It needs the evictor's first thread.
+/// Runs an evictor command that may itself block on a fault, and lets faults exceed the cap meanwhile. `pages` are the
+/// pages that the command touches. The caller must hold the first channel, so only one such command runs at a time.
 fn with_overcommit<T>(space: &Space, pages: &[u64], command: impl FnOnce() -> T) -> T {
     space.table().overcommit.command = Some((Instant::now(), pages.into()));
     let answer = command();
@@ -200,17 +208,19 @@ fn with_overcommit<T>(space: &Space, pages: &[u64], command: impl FnOnce() -> T)
     answer
 }
 
-/// Whether the kernel may be asked to reclaim this space's pages. With swap it would write out their neighbours.
+/// Whether this space's pages may be evicted by kernel reclaim. On a host with swap, reclaim would also swap out the
+/// other pages in each span.
 fn may_reclaim(space: &Space) -> bool {
     !must_move(space) && fatewire_sys::kernel::has_no_swap()
 }
 
-/// A mapping that is not paged could take a victim's place, and its page would be freed.
+/// Whether only moving is safe. If the space has unpaged mappings, one could replace a victim's mapping, and reclaim
+/// would then destroy its data.
 fn must_move(space: &Space) -> bool {
     space.must_move_pages.load(SeqCst) || space.has_unregistered.load(SeqCst)
 }
 
-/// The indices of the pages that the evictor has freed, and that are not known to have gone.
+/// The indices in `pages` of those that the evictor lazily freed, and that `pagemap` does not show to be gone.
 fn survivors(space: &Space, pages: &[u64], outcomes: &[u8]) -> Vec<usize> {
     let (mut survivors, mut index, mut words) = (Vec::new(), 0, [0_u64; 512]);
     for group in pages.chunk_by(|a, b| a < b && a / CHUNK_PAGES == b / CHUNK_PAGES) {
@@ -238,7 +248,7 @@ fn unshare(space: &Space, pages: &[u64]) {
     }
 }
 
-/// Makes `Moving` those of the pages that may be evicted by this action.
+/// Marks as `Moving` those of `pages` that `action` may evict now. Pages that must stay local are marked `Pinned`.
 fn claim(pager: &Pager, space: &Space, pages: &[u64], action: u32) -> Claim {
     let mut table = space.table();
     let must_stay = pager.inhibitor.is_set() || space.page_map.get().is_none();

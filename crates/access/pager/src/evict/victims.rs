@@ -1,4 +1,5 @@
-//! Where the next victims come from: pages of zeros that were never used, then scanned pages, and then the clock.
+//! Chooses the next batch of victims. It prefers prefetched zero pages that were never used, then pages that a scan
+//! brought in, and then the clock's choice.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -11,15 +12,17 @@ use crate::memory::table::{CHUNK_PAGES, State};
 use crate::pager::Pager;
 use crate::threads::lock;
 
-/// One turn of a clock's hand.
+/// The amount by which [`Space::clock`] advances in one full turn of the hand.
 const TURN: u64 = 1 << 32;
 /// The most chunks that the hand passes in search of one batch.
 const CHUNKS_PER_BATCH_MAX: usize = 512;
-/// The most times that a hand goes on for one batch, when most of what it finds is shared with an older space.
+/// The most times that the hand is advanced for one batch. Several are needed when most of its victims are shared with
+/// an older space, which has to evict them.
 const ADVANCES_MAX: usize = 16;
-/// The newest pages of each queue stay, up to the cap divided by this, since the program may not have reached them yet.
+/// The newest `cap / QUEUE_SHARE` pages of each prefetch queue are not evicted, because the program may not have
+/// reached them yet.
 const QUEUE_SHARE: u64 = 16;
-/// At most this many of those are zeros.
+/// A further bound on how many of the newest prefetched zero pages are spared.
 const NEW_ZEROS_MAX: u64 = 1024;
 
 /// Victims in one space.
@@ -27,7 +30,8 @@ pub struct Choice {
     pub space: Arc<Space>,
     pub relatives: Relatives,
     pub victims: Vec<Victim>,
-    /// Whether they are likely to come back one by one, and so are worth a place in the cache.
+    /// Whether the victims are likely to fault back one at a time. Only then is it worth keeping them in the compressed
+    /// cache.
     pub is_worth_caching: bool,
 }
 
@@ -45,7 +49,8 @@ pub fn choose(pager: &Pager) -> Option<Choice> {
         let pages = runs.into_iter().flat_map(|run| clock::scanned(&space.table(), run).collect::<Vec<_>>()).collect();
         return Some(Choice::new(pager, space, false).with(pages));
     }
-    // Every hand turns at the same rate, so a page is judged by the same time whichever process it is in.
+    // Pick the space whose hand is furthest behind. All hands then turn at the same rate, so a page's lifetime means
+    // the same in every process.
     let candidate = |space: &Space| {
         let has_pages = space.under_clock.load(Relaxed) && space.local_pages.load(Relaxed) > 0;
         (has_pages && !space.is_paused.load(Relaxed)).then(|| space.clock.load(Relaxed))
@@ -62,22 +67,24 @@ pub fn choose(pager: &Pager) -> Option<Choice> {
     Some(choice)
 }
 
-/// The pages of these runs, which were filled with zeros, that still hold nothing else.
+/// The pages in `runs`, which were prefilled with zeros, that still contain only zeros.
 fn unused_zeros(space: &Space, runs: Vec<Range<u64>>) -> Vec<u64> {
     let Some(evictor) = space.evictor().clone() else { return Vec::new() };
     let is_unused = |page: &u64| {
         let entry = space.table().get(*page);
         entry.state() == State::Resident && entry.slot.is_none() && evictor.finds_zeros(*page)
     };
-    // Memory is used from one end, so a run with something at both is not worth reading.
+    // Programs use new memory from one end. So if both ends of a run have been written, its other pages are not
+    // checked.
     let promising = runs.into_iter().filter(|run| is_unused(&(run.end - 1)) || is_unused(&run.start));
     promising.flatten().filter(is_unused).collect()
 }
 
-/// Turns a space's hand until it has found at least half a batch, or has reached the end.
+/// Advances a space's hand until it has found at least half a batch, or has reached the end of the address space.
 fn advance(pager: &Pager, space: &Space, batch: usize, speedup: u64) -> Vec<u64> {
     let (mut victims, mut hand) = (Vec::with_capacity(batch), lock(&space.hand));
-    // A space that was left alone for a while does not make up for it.
+    // If this space's clock has fallen behind the task's, as it does during a pause, skip it forward. Otherwise it
+    // would be picked again and again.
     space.clock.fetch_max(pager.clock.fetch_max(space.clock.load(Relaxed), Relaxed), Relaxed);
     for _ in 0..CHUNKS_PER_BATCH_MAX {
         let mut table = space.table();
@@ -102,7 +109,7 @@ impl Choice {
         Self { relatives: Relatives::of(&space, &pager.budget), space, victims: Vec::new(), is_worth_caching }
     }
 
-    /// Adds these pages, but for those that a relative's hand is to choose.
+    /// Adds `pages` to the victims, except those shared with an older space, whose own clock decides about them.
     fn with(mut self, mut pages: Vec<u64>) -> Self {
         pages.sort_unstable();
         let mut victims = self.space.observe_each(&pages);

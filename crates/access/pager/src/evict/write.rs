@@ -19,7 +19,8 @@ use crate::threads::lock;
 
 /// Answers are late once none has come for this long.
 const PATIENCE: Duration = Duration::from_millis(20);
-/// The most links that wait for late answers. Each takes one of the task's ports, and holds its window of pages twice.
+/// The most links that may be waiting for late answers. Each uses one of the task's ports, and keeps two copies of up
+/// to a window of pages.
 const LATE_LINKS_MAX: usize = 24;
 
 /// A link, and the number of its requests that have no answer.
@@ -35,7 +36,7 @@ fn reserve_late_link(pager: &Pager) -> bool {
     has_room
 }
 
-/// The first page of a request with this token, and the number of pages that it discards.
+/// Decodes a request's token into its first page and the number of pages that it discards, which is zero for a write.
 fn split(token: u64) -> (u32, u32) {
     [token, token >> 32].map(|half| u32::try_from(half & u64::from(u32::MAX)).expect("it has been masked")).into()
 }
@@ -45,13 +46,15 @@ impl Writer {
         Ok(Self { link: pager.remote.link().map_err(Failure::Remote)?, unanswered: 0 })
     }
 
-    /// Writes pages to their slots. When it returns, a fault can have each of them.
+    /// Writes pages to their slots. When it returns, each page can be read, either from its slot or from the copy kept
+    /// for a late write.
     pub fn write(&mut self, pager: &Arc<Pager>, pages: &[(Slot, &[u8])]) -> Result<(), Failure> {
         self.send(pager, pages)?;
         self.finish(pager)
     }
 
-    /// Begins such writes, and waits only while too many are in flight. [`Writer::finish`] must follow.
+    /// Starts writing pages to their slots, and blocks only while too many writes are in flight. The caller must call
+    /// [`Writer::finish`] afterwards.
     pub fn send(&mut self, pager: &Arc<Pager>, pages: &[(Slot, &[u8])]) -> Result<(), Failure> {
         for (slot, data) in pages {
             self.drain(pager, pager.budget.window() - 1)?;
@@ -71,13 +74,14 @@ impl Writer {
         self.finish(pager)
     }
 
-    /// The token holds the first page and, above it, the number of pages that are discarded.
+    /// Queues a request. Its token has `page` in the low 32 bits and `discarded` in the high 32.
     fn submit(&mut self, page: u32, discarded: u32, request: Request<'_>) -> Result<(), Failure> {
         self.unanswered += 1;
         self.link.submit(u64::from(discarded) << 32 | u64::from(page), page, request).map_err(Failure::Remote)
     }
 
-    /// Sends what is queued, and records the answers that have come or that come first within `limit`.
+    /// Sends the queued requests and records the answers that have arrived. If there are none, it waits up to `limit`
+    /// for one.
     fn poll(&mut self, pager: &Pager, limit: Duration) -> Result<(), Failure> {
         let mut record = |token: u64, _: &[u8]| {
             match split(token) {
@@ -93,7 +97,8 @@ impl Writer {
     fn collect(&mut self, pager: &Pager, most: usize) -> Result<bool, Failure> {
         let mut last_answer = None;
         while self.unanswered > most {
-            // The time is read first, so that this thread's own wait for a core is not taken for lateness.
+            // Read the time before polling. Otherwise time that this thread spent descheduled would make the answers
+            // look late.
             let (before, waited) = (self.unanswered, last_answer.get_or_insert_with(Instant::now).elapsed());
             self.poll(pager, PATIENCE.saturating_sub(waited))?;
             if self.unanswered < before {
@@ -125,7 +130,8 @@ impl Writer {
         Ok(())
     }
 
-    /// Waits for the late answers. The other stripes fill up meanwhile, so this thread sees that they have room.
+    /// Waits for the late answers on a background thread. The stripes that still work fill up meanwhile, so this thread
+    /// also grows the region.
     fn await_late_answers(mut self, pager: &Pager) -> Result<(), Failure> {
         while !pager.reclaimers.is_shut_down() {
             growth::grow_around_stall(pager);

@@ -1,4 +1,5 @@
-//! Getting the contents of one server's runs: from the cache if they are there, and otherwise from the rack.
+//! Fetches the contents of a server's runs of pages: from the compressed cache if they are there, and otherwise from
+//! the rack.
 
 use std::collections::VecDeque;
 use std::os::fd::AsFd;
@@ -13,27 +14,28 @@ use crate::remote::{Link, Request};
 use crate::threads::lock;
 use crate::{Failure, PAGE_BYTES};
 
-/// No link takes more requests at once.
+/// The most requests that any link accepts at once.
 const READS_MAX: usize = 256;
-/// The cache is told the shortest wait among this many misses.
+/// The fastest of each this many fetches is reported to the cache, which uses it to turn on or off.
 const MISSES_COMPARED: u32 = 512;
 
 pub struct Fetcher<'a> {
     pager: &'a Pager,
-    /// Opened at the first miss, which many tasks never have.
+    /// The link to the rack. It is opened at the first cache miss, which many tasks never have.
     link: Option<Box<dyn Link>>,
     /// Runs to be started when the link has room.
     queued: VecDeque<Run>,
-    /// The runs that lack pages, by number, and when each was begun.
+    /// Runs with reads outstanding, keyed by run number, each with the time that it started.
     waiting: HashMap<u64, (Run, Instant)>,
     next_run: u64,
-    /// Reads that have not been answered, with those that have not been sent.
+    /// The number of unanswered reads, including those in `unsent`.
     reads: usize,
-    /// Reads that wait for a write to their slots. If that is late, the pager's own copy answers them.
+    /// The token and slot of each read that must wait for a write to that slot. If the write is late, the copy in
+    /// `Slots` answers the read.
     unsent: Vec<(u64, Slot)>,
     /// The runs that have all their pages.
     pub ready: VecDeque<Run>,
-    /// The shortest wait among the latest misses, and their number.
+    /// The shortest latency among recent fetches, and how many fetches that covers.
     quickest: (Duration, u32),
 }
 
@@ -47,7 +49,7 @@ impl<'a> Fetcher<'a> {
         self.queued.is_empty() && self.waiting.is_empty() && self.ready.is_empty()
     }
 
-    /// Whether something must be tried again, of which no descriptor will tell.
+    /// Whether there is pending work that no descriptor will signal, so that the server must not sleep for long.
     pub fn must_retry(&self) -> bool {
         !self.ready.is_empty() || !self.unsent.is_empty()
     }
@@ -57,7 +59,7 @@ impl<'a> Fetcher<'a> {
         self.link.as_mut().map_or(usize::MAX, |link| link.room()).min(READS_MAX).saturating_sub(self.unsent.len())
     }
 
-    /// Whether it has so few pages in hand that it may take a run for which no thread waits yet.
+    /// Whether so few pages are in progress that this server may take on a run of read-ahead.
     pub fn may_read_ahead(&self) -> bool {
         self.queued.is_empty() && self.ready.is_empty() && self.reads + RUN_PAGES_MAX <= self.pager.budget.window()
     }
@@ -101,7 +103,7 @@ impl<'a> Fetcher<'a> {
         link.submit(token, slot.page(), Request::Read).map_err(Failure::Remote)
     }
 
-    /// Takes the pages that have come, and checks each against what was stored. Says whether there were any.
+    /// Receives the pages that have arrived, and checks each against its digest. Returns whether it made any progress.
     pub fn collect(&mut self) -> Result<bool, Failure> {
         let room = if self.queued.is_empty() { 0 } else { self.room() };
         if let Some(run) = self.queued.pop_front_if(|run| run.sources.len() <= room) {
@@ -144,7 +146,8 @@ impl<'a> Fetcher<'a> {
         wrong.map_or(Ok(self.reads < expected), |slot| Err(Failure::WrongPage(slot.page())))
     }
 
-    /// If any answer is due, sleeps until one or a fault may have come, or `limit` has passed. Says whether it slept.
+    /// If reads are outstanding, sleeps until an answer or a fault may have arrived, or until `limit` has passed.
+    /// Returns whether it slept.
     pub fn wait(&mut self, limit: Duration) -> bool {
         let link = self.link.as_mut().filter(|_| self.reads > 0);
         link.map(|link| link.wait(self.pager.faults.as_fd(), limit)).is_some()

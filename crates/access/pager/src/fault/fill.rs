@@ -1,4 +1,4 @@
-//! Putting fetched pages into an address space.
+//! Copies fetched pages into an address space with `UFFDIO_COPY`.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -15,16 +15,17 @@ use crate::shmem::Object;
 use crate::threads::lock;
 use crate::{PAGE_BYTES, ZEROS};
 
-/// The most pages that are filled in one call. Nobody can read the space's faults meanwhile.
+/// The most pages filled at once. It is small because the space's faults cannot be read during a fill.
 pub const RUN_PAGES_MAX: usize = 16;
 
 /// Adjacent `Fetching` pages that are filled together: all of them zeros, or all of them remote.
 pub struct Run {
     pub space: Arc<Space>,
-    /// The shared memory that it goes into, if any. Its pages are then numbered as in that.
+    /// The shared memory object that the run belongs to, if any. `pages` are then page numbers within that object.
     pub object: Option<Arc<Object>>,
     pub pages: Range<u64>,
-    /// One for each page, holding a reference to its slot. It is empty for zeros, as is `data`.
+    /// One source for each page, each holding a reference to its slot. For a run of zeros, `sources` and `data` are
+    /// empty.
     pub sources: Vec<Source>,
     pub data: Vec<u8>,
     pub unanswered: usize,
@@ -35,11 +36,11 @@ pub struct Run {
 /// Where a page's contents come from.
 pub struct Source {
     pub slot: Slot,
-    /// What they must match.
+    /// The digest that the fetched contents must have.
     pub digest: Digest,
-    /// Whether a thread waits for this page alone.
+    /// Whether a thread is waiting for this page, in a fault that is not part of a long stream.
     pub is_awaited: bool,
-    /// Whether its write to the slot has been answered.
+    /// Whether the write that stored the page has been acknowledged, so that the slot can be read.
     pub is_readable: bool,
 }
 
@@ -65,7 +66,8 @@ impl Run {
         adjacent.flat_map(|pages| pages.chunks(RUN_PAGES_MAX)).map(run).collect()
     }
 
-    /// Fills those pages that still want its contents. Returns the run if some of that has to wait.
+    /// Fills each page of the run that is still `Fetching` from the same slot. Returns the run if the kernel deferred
+    /// part of the fill, and the caller must then retry it.
     pub fn fill(self, pager: &Pager) -> Option<Self> {
         if let Some(object) = &self.object {
             object.fill(&self);
@@ -119,19 +121,21 @@ impl Run {
     }
 }
 
-/// Fills adjacent pages, and appends each one's new state.
+/// Fills adjacent pages from `data`, and appends each page's new state to `states`.
 fn fill_adjacent(space: &Space, mut page: u64, mut data: &[u8], states: &mut Vec<State>) {
     let mut span = data.len();
     while !data.is_empty() {
         let (bytes, state) = match space.uffd.fill(page * PAGE, &data[..span]) {
             Ok(bytes) => (bytes, State::Resident),
             Err(FillError::Later) => (data.len(), State::Fetching),
-            // The table does not know where `mprotect` and the like have split a mapping.
+            // A fill must stay within one mapping, and the table does not know where calls such as `mprotect` have
+            // split one. So try half as much.
             Err(FillError::Unmapped) if span > PAGE_BYTES => {
                 span = span / PAGE_BYTES / 2 * PAGE_BYTES;
                 continue;
             }
-            // A page that is present is about to be discarded, and evicting it first would keep it alive.
+            // If the page is already present, a discard of it is under way. Mark it `Absent`, because evicting it would
+            // preserve contents that must go.
             Err(FillError::Present | FillError::Unmapped | FillError::Gone) => (PAGE_BYTES, State::Absent),
         };
         states.extend(std::iter::repeat_n(state, bytes / PAGE_BYTES));

@@ -1,26 +1,29 @@
-//! When a fault is served although the cap is full.
+//! Decides when a fault may be served although the cap is full, which avoids a deadlock.
 //!
-//! A fault waits for room, but eviction may in turn be waiting for the fault. A paused space's fork may need the page,
-//! and so may the evictor, or a system call that has pinned a page which the evictor is taking.
+//! A fault normally waits for eviction to make room, but eviction may be waiting for that fault. For example, the page
+//! may be needed by a fork that has paused eviction, by the evictor itself, or by a system call that has pinned a page
+//! which the evictor is removing.
 
 use std::time::{Duration, Instant};
 
-/// While eviction waits, each fault gets its one page after this long.
+/// While eviction is blocked, a fault that has waited this long gets its one page over the cap.
 const FAULT_WAIT: Duration = Duration::from_millis(20);
-/// Once eviction has waited for this long, the cause is not a busy host, and faults no longer wait at all.
+/// Once eviction has been blocked for this long, a busy host is unlikely to be the cause, so faults exceed the cap
+/// without waiting.
 const EVICTION_WAIT: Duration = Duration::from_secs(1);
 
 /// What eviction in one address space is waiting for.
 #[derive(Default)]
 pub struct Overcommit {
-    /// Since when a call that moves or copies page tables has been under way. No page may become `Moving` meanwhile.
+    /// When eviction was paused for a system call that moves or copies page tables. No page may become `Moving` until
+    /// the call ends.
     pub paused: Option<Instant>,
     /// When the evictor was given a command that may wait for a fault, and the pages that it will touch.
     pub command: Option<(Instant, Vec<u64>)>,
 }
 
 impl Overcommit {
-    /// Whether a fault on `page`, which was first heard at `heard`, may exceed the cap.
+    /// Whether a fault on `page`, which was received at `heard`, may exceed the cap.
     pub fn allows(&self, page: u64, heard: Instant, now: Instant) -> bool {
         let mut waits = self.paused.iter().chain(self.command.as_ref().map(|(since, _)| since));
         waits.any(|since| now - heard >= FAULT_WAIT || now - *since >= EVICTION_WAIT)

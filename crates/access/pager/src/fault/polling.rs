@@ -1,18 +1,20 @@
-//! When a server with nothing to do should poll, and when it should sleep.
+//! Decides whether an idle server should poll or sleep.
 //!
-//! Waking a sleeping core costs more than a whole miss, so a server polls for a while after its last work. But on a
-//! crowded host that takes the core from a tenant. The crowd shows in how long the polling server waits for its core.
+//! Waking an idle core costs more than a whole fetch, so a server polls for a while after its last work. On a busy
+//! host, though, polling takes a core from the program. The server detects that from how long it waits on the run
+//! queue.
 
 use std::time::{Duration, Instant};
 
 /// How long a server polls after its last work.
 const WINDOW: Duration = Duration::from_millis(1);
-/// Polling stops when the server has waited this long for its core, less a quarter of the time that has passed.
+/// Polling stops when the server's accumulated run-queue wait, less a quarter of the elapsed time, exceeds this.
 const BACKLOG_MAX: Duration = Duration::from_millis(6);
-/// It stops for twice as long each time that the crowd is still there, within these bounds.
+/// How long polling stops for. The pause doubles, within these bounds, each time that the host is still busy
+/// afterwards.
 const PAUSE_MIN: Duration = Duration::from_millis(8);
 const PAUSE_MAX: Duration = Duration::from_secs(1);
-/// The crowd is still there if it shows within this time of the end of a pause.
+/// The host counts as still busy if polling has to stop again within this time of the end of a pause.
 const PROBATION: Duration = Duration::from_millis(100);
 
 pub struct Polling {
@@ -40,7 +42,7 @@ impl Polling {
         self.is_allowed(now) && now - self.worked < WINDOW
     }
 
-    /// Takes note of a `period` that ends `now`, for `waited` of which the server was ready to run and had no core.
+    /// Records that the server spent `waited` on the run queue during the `period` that ends at `now`.
     pub fn note_period(&mut self, now: Instant, period: Duration, waited: Duration) {
         if now < self.paused_until + period {
             return;

@@ -1,8 +1,9 @@
-//! Servers: the threads that answer faults.
+//! Servers: the threads that answer page faults.
 //!
-//! Whoever hears a fault sees it through on its own link, so that a fault crosses between no threads. While cores are
-//! spare a server polls, and takes the faults of threads that are held awake. Otherwise it sleeps on the userfaultfds.
-//! A server that is busy for much of its time starts another, and one that is seldom busy stops.
+//! The server that receives a fault also fetches and fills the page, on its own link, so a fault is never handed
+//! between threads. While cores are spare, a server polls, and also takes the faults of spinning threads (see
+//! [`super::spin_wait`]). Otherwise it sleeps on the userfaultfds. A server that is mostly busy activates another, and
+//! one that is mostly idle parks.
 
 use std::collections::VecDeque;
 use std::mem::MaybeUninit;
@@ -28,28 +29,29 @@ use crate::shmem::{self, Served};
 use crate::threads::lock;
 use crate::{Failure, PAGE_BYTES, ZEROS};
 
-/// The most faults that are tried between fills. Thousands may be waiting for room, and trying them makes none.
+/// The most pending faults that are retried between fills. Thousands may be waiting for free memory, and retrying them
+/// frees none.
 const FAULTS_AT_ONCE: usize = 32;
-/// How often a sleeping server looks again at faults that had to wait.
+/// How often a sleeping server retries faults that had to wait.
 const RETRY: Duration = Duration::from_micros(500);
-/// The same for one that polls.
+/// How often a polling server retries them.
 const TRY_PERIOD: Duration = Duration::from_micros(10);
 /// A server asks for slices this short, so that it runs soon after it wakes on a busy core.
 const SLICE: Duration = Duration::from_micros(200);
-/// How often the userfaultfds are polled while threads are held, since few faults then come that way.
+/// How often the userfaultfds are polled while spin-waiting is on. Few faults arrive on them then.
 const LISTEN_PERIOD: Duration = Duration::from_micros(3);
 /// How often a polling server offers its core to other threads.
 const YIELD_PERIOD: Duration = Duration::from_micros(20);
 /// The time over which a server's load is judged.
 const LOAD_PERIOD: Duration = Duration::from_millis(2);
-/// A server stops below the first of these percentages of busy time. It starts another above the second if it polls,
-/// and otherwise above the third.
+/// Thresholds on a server's busy time, in percent. While it may poll, it parks below `LOAD_MIN` and activates another
+/// server above `POLLING_LOAD_MAX`. Otherwise the thresholds are `POLLING_LOAD_MAX` and `SLEEPING_LOAD_MAX`.
 const LOAD_MIN: u32 = 15;
 const POLLING_LOAD_MAX: u32 = 50;
 const SLEEPING_LOAD_MAX: u32 = 90;
 
 pub fn run(pager: &Arc<Pager>) -> Result<(), Failure> {
-    // Without it a fault only waits longer for the server.
+    // If the kernel refuses short slices, faults are only slower.
     let _ = priority::set(Priority::Prompt(SLICE));
     let mut now = Instant::now();
     let mut server = Server {
@@ -81,7 +83,7 @@ pub fn run(pager: &Arc<Pager>) -> Result<(), Failure> {
             now = server.offer_core();
         }
     }
-    // This server may have silenced the doorbell that another sleeps on.
+    // This server may have cleared the doorbell that announced the shutdown, so ring it again for the others.
     ring(&pager.request_doorbell);
     Ok(())
 }
@@ -89,12 +91,14 @@ pub fn run(pager: &Arc<Pager>) -> Result<(), Failure> {
 struct Server<'a> {
     pager: &'a Arc<Pager>,
     fetcher: Fetcher<'a>,
-    /// At most one for each of the tenant's threads, but for those that have faulted again.
+    /// Faults that have not been started yet. There is about one for each blocked thread, or more if a thread has been
+    /// woken and faulted again.
     faults: VecDeque<Fault>,
     polling: Polling,
-    /// The space of the last held fault, which saves looking it up.
+    /// The space of the last spinning fault, cached to save a lookup.
     last_space: Option<Arc<Space>>,
-    /// A core whose held fault this server has left for an idle one, once.
+    /// The core whose spinning fault this server skipped because it was busy. An idle server gets one chance to take it
+    /// first.
     passed_over: Option<usize>,
     listened: Instant,
     tried: Instant,
@@ -105,7 +109,7 @@ struct Server<'a> {
 }
 
 impl Server<'_> {
-    /// Does what can be done now, and says whether there was anything.
+    /// Does one round of the available work, and returns whether there was any.
     fn step(&mut self, now: Instant) -> Result<bool, Failure> {
         let mut worked = self.claim_spinning_fault(now);
         if !worked && now - self.listened >= LISTEN_PERIOD {
@@ -116,7 +120,8 @@ impl Server<'_> {
                 now - LISTEN_PERIOD
             };
         }
-        // Trying the same faults again at once would only keep their locks from the threads that they wait for.
+        // Retrying the same faults at once would only take locks away from the threads that those faults are waiting
+        // for.
         let tries = if worked || now - self.tried >= TRY_PERIOD { self.faults.len().min(FAULTS_AT_ONCE) } else { 0 };
         for _ in 0..tries {
             self.tried = now;
@@ -124,7 +129,8 @@ impl Server<'_> {
             if self.serve(&fault)? {
                 worked = true;
             } else if fault.is_spinning {
-                // A held thread delays TLB flushes, and so the eviction that it may be waiting for. It sleeps instead.
+                // A spinning thread has interrupts off, which delays TLB flushes and so the eviction that it may be
+                // waiting for. Release it, and it will sleep on the userfaultfd.
                 fault.space.release(fault.address / PAGE..fault.address / PAGE + 1);
             } else {
                 self.faults.push_back(fault);
@@ -157,7 +163,7 @@ impl Server<'_> {
         true
     }
 
-    /// Takes one run of another fault's read-ahead.
+    /// Starts one run from the shared read-ahead queue, and returns whether it did.
     fn take_readahead(&mut self) -> Result<bool, Failure> {
         if self.pager.readahead_queued.load(Relaxed) == 0 || !self.fetcher.may_read_ahead() {
             return Ok(false);
@@ -180,7 +186,8 @@ impl Server<'_> {
         now
     }
 
-    /// At the end of each period, starts another server or rests, as the load calls for. Returns the time afterwards.
+    /// At the end of each [`LOAD_PERIOD`], activates another server or parks this one, depending on the load. Returns
+    /// the time afterwards.
     fn share_load(&mut self, now: Instant) -> Instant {
         let (period, busy) = (now - self.load.0, self.load.1);
         if period < LOAD_PERIOD {
@@ -203,7 +210,7 @@ impl Server<'_> {
         self.faults.is_empty() && self.fetcher.is_empty() && self.pager.readahead_queued.load(Relaxed) == 0
     }
 
-    /// Rests until it is needed, unless it is the last server. Says whether it did.
+    /// Parks this server until it is needed, unless it is the last active one. Returns whether it parked.
     fn park(&mut self) -> bool {
         self.last_space = None;
         let parked = self.pager.servers.park(1);
@@ -251,7 +258,7 @@ impl Server<'_> {
         Ok(!events.is_empty())
     }
 
-    /// Sets about a fault. Returns false if it has to wait.
+    /// Starts handling a fault. Returns false if the fault must be retried later.
     fn serve(&mut self, fault: &Fault) -> Result<bool, Failure> {
         let &Fault { ref space, address, write, heard, is_spinning, is_shared } = fault;
         let (pager, page) = (self.pager, address / PAGE);
@@ -268,14 +275,16 @@ impl Server<'_> {
                 return runs.into_iter().try_for_each(|run| self.fetcher.start(run)).map(|()| true);
             }
         }
-        // The shared mapping has been replaced since the fault.
+        // The fault was on shared memory, but that mapping has since been replaced. Wake the thread so that it retries
+        // the access.
         if is_shared {
             space.wake_shared(page..page + 1);
             return Ok(true);
         }
         let mut table = space.table();
         let entry = table.get(page);
-        // A hold begins before the kernel has looked at the page, so it may be for any kind of fault.
+        // A thread starts spinning before the kernel has looked at the page, so this may be a fault that the kernel
+        // handles by itself.
         if is_spinning && (entry.is_local() || (entry.is_blank() && !table.mapped.contains(&page))) {
             drop((table, events));
             space.release(page..page + 1);
@@ -293,9 +302,11 @@ impl Server<'_> {
                 }
             }
             State::Fetching => {}
-            // That fill may have come before the fault, and then it wakes nobody.
+            // The page may have been filled before this fault happened, and then that fill wakes nobody. So retry once
+            // it has finished.
             State::Filling => return Ok(false),
-            // Either this is an old fault, or the kernel has since dropped the page as the tenant asked.
+            // The table says that the page is local. Either the fault is stale, and the fill fails, or the kernel has
+            // dropped the page at the program's request, and it must read as zeros.
             state @ (State::Resident | State::Pinned) => {
                 table.set(page, State::Filling);
                 drop(table);
@@ -309,7 +320,8 @@ impl Server<'_> {
             }
         }
 
-        // Until a forked child has been seen to, its table may name pages that the fork wiped.
+        // Do not read ahead in a forked child that the tracer has not set up yet. Its table may still list pages that
+        // `MADV_WIPEONFORK` cleared.
         let is_born = space.page_map.get().is_some();
         let most = if is_born && table.unsettled.is_none() { (free / 2).max(1) } else { 1 };
         let plan = readahead::plan(&mut table, address, write, most, pager.budget.now());

@@ -1,7 +1,8 @@
-//! Which address spaces have their faulting threads held awake. See [`fatewire_sys::spin_wait`].
+//! Turns on spin-waiting for address spaces that fault often: their threads then spin in the kernel during a fault, and
+//! do not sleep. See [`fatewire_sys::spin_wait`].
 //!
-//! Setting that up takes milliseconds, so it is done in the background, and only for a space that faults often. If the
-//! kernel refuses any step, the space's threads sleep on the userfaultfd, as they do whenever cores are scarce.
+//! Loading the BPF program takes milliseconds, so it is done on a background thread. If the kernel refuses any step,
+//! the space's threads keep sleeping on the userfaultfd, as they also do whenever cores are scarce.
 
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
@@ -13,12 +14,13 @@ use crate::memory::space::Space;
 use crate::pager::Pager;
 use crate::threads::lock;
 
-/// A space's threads are held from its fault with this number on.
+/// Spin-waiting is turned on for a space after this many faults.
 const FAULTS_BEFORE_SPINNING: u64 = 64;
-/// The most threads that are attached one by one, at a descriptor each. Those that they start later need none.
+/// The most existing threads that the program is attached to. Each costs a descriptor. Threads that they start later
+/// inherit the attachment for free.
 const THREADS_MAX: usize = 256;
 
-/// Counts a fault that came through the userfaultfd.
+/// Counts a fault that arrived on the userfaultfd, and turns on spin-waiting when there have been enough.
 pub fn note_fault(pager: &Arc<Pager>, space: &Arc<Space>) {
     if space.slept_faults.fetch_add(1, Relaxed) == FAULTS_BEFORE_SPINNING && pager.cores > 1 {
         let (pager, space) = (Arc::clone(pager), Arc::clone(space));

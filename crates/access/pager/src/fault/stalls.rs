@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use fatewire_wire::cap::Share;
 
-/// The recent share of stalled time covers this long, and is worked out no more often than the period.
+/// The recent stall share covers the last `RECENT`, and is recomputed at most once in each `RECENT_PERIOD`.
 const RECENT: Duration = Duration::from_secs(5);
 const RECENT_PERIOD: Duration = Duration::from_millis(250);
 
@@ -22,7 +22,7 @@ pub struct Totals {
     pub remote_stall_nanos: AtomicU64,
     /// The time in which at least one thread waited, as Linux counts "some" pressure.
     any_stall_nanos: AtomicU64,
-    /// The time since `origin` up to which that has been counted.
+    /// The time, in nanoseconds since `origin`, up to which `any_stall_nanos` has been counted.
     counted_until: AtomicU64,
     origin: Instant,
 }
@@ -42,7 +42,7 @@ impl Totals {
         Duration::from_nanos(self.any_stall_nanos.load(Relaxed))
     }
 
-    /// Counts the part of a wait that comes after every wait that has been counted already.
+    /// Adds a wait to the stalled time, except for the part before the end of the latest wait already counted.
     pub fn count_stall(&self, from: Instant, to: Instant) {
         let [from, to] = [from, to].map(|time| nanos(time - self.origin));
         let counted = self.counted_until.fetch_max(to, Relaxed);
@@ -67,7 +67,7 @@ fn nanos(span: Duration) -> u64 {
 
 struct Wait {
     page: u64,
-    /// When the pager heard of it.
+    /// When the pager received the fault.
     heard: Instant,
     is_remote: bool,
 }
@@ -106,7 +106,7 @@ impl Recent {
         Self([(now, Duration::ZERO)].into())
     }
 
-    /// The time of the last reading, if another is due.
+    /// If another reading is due, returns the time of the last one.
     pub fn due_since(&self, now: Instant) -> Option<Instant> {
         self.0.back().map(|(time, _)| *time).filter(|time| now - *time >= RECENT_PERIOD)
     }

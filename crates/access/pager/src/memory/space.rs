@@ -1,4 +1,5 @@
-//! One address space of the tenant: its userfaultfd, its table, and the events that keep the two in step.
+//! One address space of the program: its userfaultfds, its page table, and the handling of the events that keep that
+//! table up to date.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::fs::File;
@@ -28,13 +29,13 @@ use crate::pager::{Pager, ring};
 use crate::threads::{self, lock};
 use crate::{Failure, proc};
 
-/// The count in [`Space::overtaken`] at which a space has starved.
+/// A space is *starved* when [`Space::overtaken`] reaches this value.
 const STARVED: u32 = 16;
 
-/// With more threads than this waiting for pages, the tracer stops some of them.
+/// When more threads than this are waiting for pages, the tracer stops some of them. See `trace::load_control`.
 pub const WAITERS_MAX: usize = 128;
 
-/// What the stub set up at an exec, and every fork of that address space inherits.
+/// What the stub set up when it attached to a program. Every fork of that address space inherits it.
 pub struct Origin {
     /// The address of the stub's area.
     pub stub: u64,
@@ -43,51 +44,56 @@ pub struct Origin {
 
 pub struct Space {
     pager: Arc<Pager>,
-    /// Its place in the anchor, which another space gets after it.
+    /// The space's id, which is also the index of its userfaultfd in the keep-alive ring's file table. It is reused
+    /// once the space has gone.
     pub place: u32,
     /// Reports faults on private memory, and changes to it.
     pub uffd: Uffd,
     /// Reports faults on shared memory. The space gets it with its first shared mapping that is paged, or from its parent.
     pub shared_uffd: OnceLock<Uffd>,
     pub origin: Arc<Origin>,
-    /// It has one from its first fork on, or from the fork that made it.
+    /// The related spaces. It is set when this space first forks, or when a fork creates it.
     pub family: OnceLock<Arc<Family>>,
-    /// Reading an event lets the tenant go on with the change that it reports. So events are read and applied under
-    /// this lock, and a page is looked up and filled under a share of it.
+    /// Orders fills against changes to the mappings. Reading an event lets the program continue with the change, so
+    /// events are read and applied under the write lock. Pages are looked up and filled under the read lock.
     events: RwLock<Events>,
-    /// Zero unless the pager waits for a moment when no change is under way. Each change that it reads then adds one.
+    /// Zero unless a step of the pager's is waiting for a moment when no mapping change is in progress. It then counts
+    /// the changes that get ahead of that step, starting from one.
     overtaken: AtomicU32,
     table: Mutex<Table>,
-    /// A copy of the table's count, for those who only glance.
+    /// A copy of the table's count of local pages, readable without the lock.
     pub local_pages: AtomicI64,
-    /// Its other anonymous pages, when they were last measured.
+    /// The anonymous pages that are not paged, at the last measurement.
     pub unpaged_pages: AtomicI64,
-    /// How many of its paged ones it shared with older relatives when that was last measured.
+    /// How many paged pages this space shared with older relatives, at the last measurement.
     pub inherited: AtomicI64,
     /// A copy of [`Table::is_paused`].
     pub is_paused: AtomicBool,
-    /// The process that had it first.
+    /// The first process that used this address space.
     pub process: OnceLock<Tracee>,
     pub threads: AtomicUsize,
-    /// The threads that have faulted since the tracer last asked, if there are enough threads for a crowd.
+    /// The threads that have faulted since the tracer last looked. It is kept only if the space has more than
+    /// [`WAITERS_MAX`] threads.
     pub faulters: Mutex<BTreeSet<i32>>,
-    /// How often its userfaultfd has been read, and the events by which its threads are held.
+    /// How many times the userfaultfd has been read, which decides when spin-waiting is turned on. `spin_events` then
+    /// holds its perf events open.
     pub slept_faults: AtomicU64,
     pub spin_events: Mutex<Vec<OwnedFd>>,
     pub page_map: OnceLock<File>,
-    /// Its mappings, from when it may first have had paged shared memory.
+    /// The space's `/proc/PID/maps`. It is opened once the space may have paged shared memory.
     pub maps: OnceLock<Maps>,
-    /// Whether it has anonymous mappings that are not paged. One could take the place of a victim's mapping.
+    /// Whether the space has anonymous mappings that are not paged. One of them could replace a victim's mapping during
+    /// an eviction.
     pub has_unregistered: AtomicBool,
-    /// Whether its pages can be taken only by moving them, and not by having the kernel reclaim them.
+    /// Whether pages may be evicted only by moving them, and not by kernel reclaim.
     pub must_move_pages: AtomicBool,
-    /// Read from the choice of its pages until it has answered.
+    /// The evictor, if there is one. Reclaimers hold the read lock from claiming pages until the evictor has answered.
     pub evictor: RwLock<Option<Arc<Evictor>>>,
-    /// Whether starting an evictor has been tried. Until then the clock leaves the space alone.
+    /// Whether the clock visits this space. It is set after the first attempt to start an evictor, successful or not.
     pub under_clock: AtomicBool,
     /// The next page for the clock's hand.
     pub hand: Mutex<u64>,
-    /// How far the hand has come, in the units of [`Pager::clock`].
+    /// How far this space's hand has turned, in the units of [`Pager::clock`].
     pub clock: AtomicU64,
 }
 
@@ -95,7 +101,8 @@ pub struct Space {
 pub struct Fault {
     pub space: Arc<Space>,
     pub address: u64,
-    /// Whether it is known to be a write. A held fault never is.
+    /// Whether the access is known to be a write. It is always false for a spinning fault, which does not report the
+    /// kind of access.
     pub write: bool,
     pub heard: Instant,
     pub is_spinning: bool,
@@ -117,11 +124,12 @@ impl Fault {
 pub struct Events {
     /// The thread that is forking, if other threads could be changing the mappings meanwhile.
     pub forker: Option<Tracee>,
-    /// The copy that the fork under way has made.
+    /// The child space of the fork in progress, once the kernel has reported it.
     pub forked_space: Option<Arc<Space>>,
-    /// That copy's userfaultfd for shared memory, which the kernel reports separately.
+    /// The child's userfaultfd for shared memory, which the kernel reports separately.
     pub forked_shared_uffd: Option<Uffd>,
-    /// Whether that copy is left to the kernel, because every page is local and the task has no place for it.
+    /// Whether the child of the fork in progress will not be paged, because the task is at its limit of spaces. All
+    /// pages have been made local first.
     pub leaves_child_unpaged: bool,
     pub closed: bool,
 }
@@ -170,29 +178,32 @@ impl Space {
         threads::read(&self.evictor)
     }
 
-    /// Holds back events, and so every change to the mappings that the table has not seen.
+    /// Blocks the reading of events. A thread that changes the mappings waits for its event to be read, so the table
+    /// stays valid while the guard lives.
     pub fn steady(&self) -> RwLockReadGuard<'_, Events> {
         threads::read(&self.events)
     }
 
-    /// Holds back events and fills.
+    /// Blocks both the reading of events and fills.
     pub fn exclusive(&self) -> RwLockWriteGuard<'_, Events> {
         threads::write(&self.events)
     }
 
-    /// The same, once the table has seen every change made so far. `None` until then.
+    /// Like [`Space::exclusive`], but returns `None` while a mapping change has not yet been applied to the table.
     pub fn caught_up(&self) -> Option<RwLockWriteGuard<'_, Events>> {
         let is_changing = self.uffd.is_changing(self.sentinel());
         self.set_deferred(is_changing);
         (!is_changing).then(|| self.exclusive())
     }
 
-    /// Notes whether a change to the mappings has just put off a step of the pager's.
+    /// Records whether a mapping change has just forced the pager to defer a step, which starts or resets the count in
+    /// `overtaken`.
     pub fn set_deferred(&self, waits: bool) {
         let _ = self.overtaken.fetch_update(SeqCst, SeqCst, |count| (waits == (count == 0)).then_some(waits.into()));
     }
 
-    /// Whether so many changes have overtaken that step that their threads must be held back.
+    /// Whether so many mapping changes have overtaken a deferred step that the tracer must pause the threads that make
+    /// them.
     pub fn is_starved(&self) -> bool {
         self.overtaken.load(SeqCst) == STARVED
     }
@@ -205,7 +216,7 @@ impl Space {
         }
     }
 
-    /// What the kernel says of these pages. For a process that forbids inspection, none seems present.
+    /// Reads the `pagemap` entries of `pages`. For a non-dumpable process, every page appears absent.
     pub fn observe(&self, pages: Range<u64>) -> Vec<Observation> {
         let mut words: Vec<u64> = pages.clone().map(|_| 0).collect();
         // A short read leaves zeros.
@@ -213,7 +224,7 @@ impl Space {
         words.into_iter().map(Observation).collect()
     }
 
-    /// The same of each of these pages, which are in order.
+    /// Reads the `pagemap` entry of each of `pages`, which must be sorted.
     pub fn observe_each(&self, pages: &[u64]) -> Vec<Victim> {
         let mut found = Vec::with_capacity(pages.len());
         for group in pages.chunk_by(|a, b| a / CHUNK_PAGES == b / CHUNK_PAGES) {
@@ -223,10 +234,11 @@ impl Space {
         found
     }
 
-    /// The parts of these pages that are registered, as far as the kernel will say.
+    /// The parts of `range` that are registered with the userfaultfd.
     ///
-    /// For a process that forbids inspection it is all of them. Its table then keeps entries for pages that have gone,
-    /// until their addresses are mapped again. That is harmless, since none of its pages is evicted.
+    /// For a non-dumpable process the kernel will not say, so it returns all of `range`. The table then keeps entries
+    /// for unmapped pages until their addresses are mapped again. That is harmless, because none of that process's
+    /// pages is evicted.
     pub fn registered(&self, range: Range<u64>) -> Vec<Range<u64>> {
         match self.page_map.get().map(|file| page_map::registered(file, addresses(range.clone()))) {
             Some(Ok(found)) => found.into_iter().map(pages).collect(),
@@ -234,8 +246,8 @@ impl Space {
         }
     }
 
-    /// The kernel reports an unmapping even if the call then failed, and perhaps after the addresses were used again.
-    /// So only what is no longer registered has gone.
+    /// Applies an unmap event. The kernel sends one even if the call then fails, and the addresses may already have
+    /// been reused. So only pages that are no longer registered are removed from the table.
     fn follow_unmapping(&self, range: Range<u64>) {
         let survivors = self.registered(range.clone());
         let (mut table, mut start) = (self.table(), range.start);
@@ -250,20 +262,20 @@ impl Space {
         self.steady().closed
     }
 
-    /// Lets go of the threads that are held for these pages.
+    /// Releases the threads that are spinning on these pages.
     pub fn release(&self, pages: Range<u64>) {
         if let Some(spin_table) = self.pager.spin_table() {
             spin_table.release(self.place, addresses(pages));
         }
     }
 
-    /// Makes the threads that wait for these pages, asleep or held, try again.
+    /// Makes the threads that are waiting for these pages, asleep or spinning, retry their accesses.
     pub fn wake(&self, pages: Range<u64>) {
         self.uffd.wake(addresses(pages.clone()));
         self.release(pages);
     }
 
-    /// The same for pages of shared memory.
+    /// Like [`Space::wake`], for pages of shared memory.
     pub fn wake_shared(&self, pages: Range<u64>) {
         if let Some(uffd) = self.shared_uffd.get() {
             uffd.wake(addresses(pages.clone()));
@@ -275,7 +287,7 @@ impl Space {
         self.origin.stub + area::SENTINEL..self.origin.stub + area::SENTINEL + PAGE
     }
 
-    /// Applies the events that wait on one of the two userfaultfds, and appends the pages that threads wait for.
+    /// Reads one of the two userfaultfds, applies its events to the table, and appends its faults to `faults`.
     pub fn receive(
         self: &Arc<Self>,
         faults: &mut VecDeque<Fault>,
@@ -283,12 +295,14 @@ impl Space {
         now: Instant,
     ) -> Result<(), Failure> {
         let mut events = self.exclusive();
-        // A thread reports its fork some time after the copy is made. An unmapping that another began in between must not
-        // be read first, or the child would lose pages that it has a right to.
+        // A forking thread sends its event some time after it has copied the address space. Read nothing until it has.
+        // If another thread's later unmap were applied first, the child's table would lose pages that the child still
+        // has.
         if events.closed || events.forker.is_some_and(|forker| !proc::may_wait_for_pager(forker)) {
             return Ok(());
         }
-        // A fork is reported to the two userfaultfds in turn, so a forker that waits may have yet to reach `uffd`.
+        // The kernel reports a fork to each userfaultfd in turn, so the forking thread may be blocked on the shared one
+        // and not have reached `uffd` yet.
         if is_shared || events.forker.is_some() {
             let has_forked = self.receive_shared(&mut events, faults, now)?;
             if is_shared || has_forked {
@@ -297,7 +311,8 @@ impl Space {
         }
         let mut messages = Vec::new();
         self.uffd.read(&mut messages).map_err(Failure::step("read a userfaultfd"))?;
-        // The child may have been copied before an unmapping that is read with it, and otherwise cannot reach those pages.
+        // Apply forks first. If the child was copied before an unmap in the same batch, it needs those pages. If it was
+        // copied after, the extra entries are unreachable and harmless.
         messages.sort_by_key(|message| !matches!(message, Message::Fork(_)));
         for message in messages {
             if let Message::Unmap(_) = message {
@@ -312,7 +327,8 @@ impl Space {
                     self.pager.parallelism.record_fault(thread);
                 }
                 Message::Unmap(addresses) => self.follow_unmapping(pages(addresses)),
-                // The evictor takes unwritable pages this way, and answers for them itself.
+                // A remap into the stub's area is the evictor removing read-only pages. The reclaimer updates the table
+                // for those.
                 Message::Remap { to, .. } if (self.origin.stub..self.origin.stub + area::BYTES).contains(&to) => {}
                 Message::Remap { from, to } => self.table().relocate(pages(from), to / PAGE),
                 Message::Fork(uffd) => {
@@ -364,13 +380,14 @@ impl Space {
         Ok(child)
     }
 
-    /// Leaves the pages local from now on, as the evictor has given up. Returns false if it has yet to answer for some.
+    /// Forgets an evictor that has exited, so that pages stay local from now on. Returns false if it exited with pages
+    /// still `Moving`.
     pub fn dismiss_evictor(&self) -> bool {
         *threads::write(&self.evictor) = None;
         self.table().counts().moving == 0
     }
 
-    /// Gives back all that the space holds.
+    /// Marks the space as closed, and releases its slots and its charge against the cap.
     pub fn close(&self) {
         self.exclusive().closed = true;
         self.under_clock.store(false, SeqCst);
@@ -393,7 +410,8 @@ pub fn addresses(pages: Range<u64>) -> Range<u64> {
     pages.start * PAGE..pages.end * PAGE
 }
 
-/// A locked table, whose changes reach the task's budget and slots when it is unlocked.
+/// A locked [`Table`]. Dropping the guard applies the table's changes to the task's budget, and releases the slots that
+/// it gave up.
 pub struct TableGuard<'a> {
     space: &'a Space,
     table: MutexGuard<'a, Table>,

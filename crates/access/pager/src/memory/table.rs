@@ -1,4 +1,5 @@
-//! Where each page of one address space is. Pages are named by number, not by address.
+//! The pager's page table for one address space, which says where each page is. Pages are identified by number, not by
+//! address.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -15,7 +16,7 @@ use crate::remote::slots::Slot;
 pub const CHUNK_PAGES: u64 = 1 << CHUNK_BITS;
 const CHUNK_BITS: u32 = 9;
 
-/// A page's place in its life. Only the thread that moved it to `Filling` or `Moving` may fill it or take it.
+/// The state of a page. Only the thread that set a page to `Filling` or `Moving` may fill it or remove it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum State {
     /// Not local. Its slot has its contents, or it has no slot and reads as zeros.
@@ -25,13 +26,14 @@ pub enum State {
     Fetching,
     /// A server is filling it now, and no event can be read meanwhile.
     Filling,
-    /// Local, unless the kernel has dropped it at the tenant's wish. Its slot may have what it holds, as the digest will show.
+    /// Local, unless the kernel has dropped it at the program's request. Its slot, if it has one, may still match its
+    /// contents. The next eviction compares digests to find out.
     Resident,
     /// Local, and the last attempt to evict it failed.
     Pinned,
     /// The evictor has been told to take it.
     Moving,
-    /// The tenant discarded it while it was `Moving`. Nothing may fill it until the evictor has answered.
+    /// The program discarded the page while it was `Moving`. Nothing may fill it until the evictor has answered.
     Dropped,
 }
 
@@ -56,7 +58,8 @@ impl Entry {
         self.state == State::Absent && self.slot.is_none()
     }
 
-    /// What a copy of the page tables leaves of this entry. A fetch under way serves only the original.
+    /// This entry as it is after a fork or a remap. A fetch in progress fills only the original address, so the copy is
+    /// `Absent`.
     fn copied(mut self) -> Self {
         if self.state == State::Fetching {
             self.state = State::Absent;
@@ -73,10 +76,10 @@ pub struct Chunk {
 /// How many pages are in each state.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct PageCounts {
-    /// All that take local memory and count against the cap.
+    /// The pages that use local memory and count against the cap.
     pub charged: i64,
     pub pinned: i64,
-    /// Those for which the evictor has yet to answer.
+    /// The pages that are `Moving` or `Dropped`, and so are waiting for the evictor's answer.
     pub moving: i64,
 }
 
@@ -94,15 +97,15 @@ impl PageCounts {
     }
 }
 
-/// A traced call that may be changing the mappings in a way that the table has yet to hear of.
+/// A traced system call in progress, which may be changing the mappings in a way that the table does not reflect yet.
 #[derive(Debug, Default)]
 pub struct Unsettled {
-    /// The pages that it may replace. Their remote contents must not be filled in meanwhile.
+    /// The pages that the call may replace. They must not be filled with their old remote contents meanwhile.
     pub pages: Range<u64>,
-    /// Whether remote pages could move without a report, and another process live on to touch them. That happens if
-    /// the caller is killed before its event has been read.
+    /// Whether remote pages could move unreported while another process still uses the address space. That happens if
+    /// the caller is killed before its remap event has been read.
     pub risks_unreported_move: bool,
-    /// The pages that an `mremap` leaves at its target, which may be more than it moves.
+    /// The length in pages of the mapping after an `mremap`, which may be more than the call moves.
     pub length_after_move: u64,
 }
 
@@ -111,13 +114,14 @@ pub struct Table {
     chunks: BTreeMap<u64, Box<Chunk>>,
     /// The pages that are registered with the userfaultfd.
     pub mapped: RangeSet<u64>,
-    /// Pages that the kernel will use at a moment when it cannot wait for them, each with a count of reasons.
+    /// Pages that must stay local because the kernel will access them when it cannot wait for a fault. Each has a
+    /// reference count.
     kept: BTreeMap<u64, u32>,
     pub unsettled: Option<Unsettled>,
     counts: PageCounts,
     /// Slots that have lost a reference, for the owner of the table to release.
     pub released: Vec<Slot>,
-    /// Counts faults, as the time in [`FetchHistory`]s.
+    /// A wrapping count of faults, which is the time base for [`FetchHistory`].
     pub faults: u16,
     pub trials: Trials,
     pub stalls: Stalls,
@@ -192,7 +196,8 @@ impl Table {
         }
     }
 
-    /// Begins such a call. Fetches of its pages are cancelled, and their threads will fault again.
+    /// Records the start of an [`Unsettled`] call. Fetches of its pages are cancelled, and the threads that wanted them
+    /// will fault again.
     pub fn unsettle(&mut self, unsettled: Unsettled) {
         let is_fetching = |(_, entry): &(u64, Entry)| entry.state == State::Fetching;
         for (page, _) in self.used_pages(unsettled.pages.clone()).filter(is_fetching).collect::<Vec<_>>() {
@@ -201,7 +206,7 @@ impl Table {
         self.unsettled = Some(unsettled);
     }
 
-    /// Whether a fault on an `Absent` page must wait for the end of such a call.
+    /// Whether a fault on an `Absent` page must wait for the current [`Unsettled`] call to end.
     pub fn is_unsettled(&self, page: u64) -> bool {
         self.unsettled.as_ref().is_some_and(|Unsettled { pages, risks_unreported_move, .. }| {
             (pages.contains(&page) && self.get(page).slot.is_some())
@@ -224,7 +229,7 @@ impl Table {
         }
     }
 
-    /// The entries among these pages that say anything.
+    /// The entries in `pages` that are not blank.
     pub fn used_pages(&self, pages: Range<u64>) -> impl Iterator<Item = (u64, Entry)> {
         let chunks = self.chunks.range(pages.start / CHUNK_PAGES..pages.end.max(pages.start).div_ceil(CHUNK_PAGES));
         let entries = chunks.flat_map(|(number, chunk)| (number * CHUNK_PAGES..).zip(chunk.entries.iter().copied()));
@@ -279,7 +284,8 @@ impl Table {
         self.kept.contains_key(&page)
     }
 
-    /// Takes out the entries that say anything, leaving the census to the caller, and frees chunks that empties.
+    /// Removes and returns the entries in `pages` that are not blank, and frees any chunk that becomes empty. The
+    /// caller must update `counts`.
     fn remove(&mut self, pages: Range<u64>) -> Vec<(u64, Entry)> {
         let mut removed = Vec::new();
         let numbers = pages.start / CHUNK_PAGES..pages.end.div_ceil(CHUNK_PAGES);
@@ -296,7 +302,7 @@ impl Table {
     }
 }
 
-/// A page's place in its chunk.
+/// A page's index within its chunk.
 pub fn index(page: u64) -> usize {
     (page % CHUNK_PAGES) as usize
 }

@@ -20,7 +20,7 @@ pub struct Heap {
 }
 
 impl Heap {
-    /// An empty one that grows without limit.
+    /// Creates an empty heap that can grow without limit.
     pub fn new(delay: Duration) -> Self {
         Self { pages: Arc::new(std::array::from_fn(|_| Mutex::default())), stripes: Mutex::default(), delay }
     }

@@ -1,4 +1,5 @@
-//! What the pager needs of the memory that it evicts to.
+//! The remote memory that the pager evicts to: the [`Remote`] trait, its implementations, and the allocation of its
+//! pages.
 
 pub(crate) mod growth;
 pub mod heap;
@@ -18,20 +19,22 @@ pub trait Remote: Send + Sync {
     /// Opens a link for the calling thread.
     fn link(&self) -> Result<Box<dyn Link>, String>;
 
-    /// Where each of its stripes ends.
+    /// The end of each stripe, as a page number. A stripe is the range of pages that one extent of the region holds.
     fn stripes(&self) -> Vec<u32>;
 
     /// Asks for at least `pages` pages in all, in stripes that `lanes` threads can serve in parallel. It may block.
     fn grow(&self, pages: u32, lanes: u16) -> Result<(), NoRoom>;
 
-    /// Gives up the stripes beyond `pages`, to which no request is in flight. They are gone even if this returns false,
-    /// which means that it must be called again before their room is given back. It may block.
+    /// Drops the stripes beyond `pages`, which must have no request in flight. It may block.
+    ///
+    /// If it returns false, the stripes can no longer be used but their quota has not been returned, and the caller
+    /// must call it again.
     fn shrink(&self, pages: u32) -> bool;
 
-    /// Publishes where the tenant's memory is.
+    /// Publishes the task's paging statistics.
     fn report(&self, paging: &Paging);
 
-    /// Publishes why the tenant waits, or with an empty text that it no longer does.
+    /// Publishes why the task is waiting. An empty `reason` means that it no longer is.
     fn set_waiting(&self, reason: &str);
 }
 
@@ -40,14 +43,14 @@ pub trait Remote: Send + Sync {
 pub enum NoRoom {
     /// A quota or the rack's capacity forbids it, as this text says.
     Refused(String),
-    /// Nobody can decide at present, for this reason.
+    /// The request could not be decided now, for this reason, and may be retried.
     Later(String),
 }
 
 /// An operation on one remote page.
 #[derive(Clone, Copy, Debug)]
 pub enum Request<'a> {
-    /// Its answer carries the page.
+    /// Reads the page. The answer carries its contents.
     Read,
     /// Replaces the page.
     Write(&'a [u8]),
@@ -55,7 +58,7 @@ pub enum Request<'a> {
     Discard(u32),
 }
 
-/// One thread's way to a [`Remote`]. Requests in flight together may take effect in any order.
+/// One thread's connection to a [`Remote`]. Requests that are in flight together may take effect in any order.
 pub trait Link: Send {
     /// How many more requests may be in flight.
     fn room(&mut self) -> usize;
@@ -63,11 +66,11 @@ pub trait Link: Send {
     /// Queues a request, for which there must be room.
     fn submit(&mut self, token: u64, page: u32, request: Request<'_>) -> Result<(), String>;
 
-    /// Sends what is queued and hands over the answers that have come. With none, it may wait up to `limit` for the
-    /// first. An error is final.
+    /// Sends the queued requests, and calls `answer` with the token and data of each completed one. If none has
+    /// completed, it may wait up to `limit`. After an error the link is unusable.
     fn poll(&mut self, limit: Duration, answer: &mut dyn FnMut(u64, &[u8])) -> Result<(), String>;
 
-    /// Shows the token and the contents of each write that has no answer.
+    /// Calls `visit` with the token and contents of each unanswered write.
     fn visit_writes(&mut self, visit: &mut dyn FnMut(u64, &[u8]));
 
     /// Sleeps until [`Link::poll`] may have work, `also` is readable, or `limit` has passed.

@@ -21,11 +21,12 @@ pub struct PrivateRegion {
     unconfirmed: Mutex<Option<Range<u64>>>,
 }
 
-/// The pager's pages are the region's extents laid end to end. The region itself has gaps where it has shrunk.
+/// Maps the pager's page numbers, which run through the extents without gaps, to the region's. The region has gaps
+/// where it has shrunk.
 #[derive(Clone)]
 struct ExtentMap {
     attachment: Attachment,
-    /// Where each extent ends among the pager's pages.
+    /// The end of each extent, in the pager's page numbers.
     ends: Vec<u32>,
 }
 
@@ -47,7 +48,7 @@ impl ExtentMap {
     }
 }
 
-/// The layout, and a count of its changes that links can read without the lock.
+/// The current extent map, and a count of its changes that links can check without taking the lock.
 struct Latest {
     layout: Mutex<ExtentMap>,
     changes: AtomicU64,
@@ -66,7 +67,7 @@ impl PrivateRegion {
         Self { task, latest, unconfirmed: Mutex::default() }
     }
 
-    /// Has the controller drop what the pager has given up.
+    /// Asks the controller to drop the pages in `unconfirmed`, if there are any.
     fn confirm_shrink(&self) -> Result<(), Error> {
         let mut unconfirmed = lock(&self.unconfirmed);
         if let Some(pages) = unconfirmed.clone() {
@@ -88,7 +89,7 @@ impl Remote for PrivateRegion {
     }
 
     fn grow(&self, pages: u32, lanes: u16) -> Result<(), NoRoom> {
-        // Otherwise the answer could list extents that a late shrink would take away.
+        // Finish any pending shrink first. Otherwise the answer could list extents that the shrink then takes away.
         self.confirm_shrink().map_err(|error| NoRoom::Later(error.to_string()))?;
         let grown = self.task.grow_across(pages.into(), lanes).map_err(|error| match error {
             Error::Refused(Refusal::Full(cause) | Refusal::Invalid(cause)) => NoRoom::Refused(cause),
@@ -124,9 +125,9 @@ impl Remote for PrivateRegion {
 
 struct RackLink {
     port: Port,
-    /// The region as the port knows it.
+    /// The extent map that `port` is attached with.
     layout: ExtentMap,
-    /// The count of changes at which that was the latest.
+    /// The value of [`Latest::changes`] when `layout` was copied.
     changes: u64,
     latest: Arc<Latest>,
 }
@@ -146,7 +147,8 @@ impl Link for RackLink {
         let op = match request {
             Request::Read => Op::Read { page },
             Request::Write(data) => Op::Write { page, offset: 0, data },
-            // What lies beyond the first extent stays on the blades until it is written again.
+            // Only the part in the first extent is discarded. The rest stays on the blades until its slots are reused,
+            // which is harmless.
             Request::Discard(pages) => split::discards(&self.layout.attachment.extents, page..page + u64::from(pages))
                 .next()
                 .ok_or("a discard lies outside the private region")?,

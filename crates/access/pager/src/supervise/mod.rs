@@ -1,4 +1,5 @@
-//! Holds a tenant to its task's fate: frozen while it is held or has no lease, and ended when it fails.
+//! Makes a program follow its task's fate: it is frozen while the task is held or has no lease, and killed when the
+//! task fails.
 
 mod law;
 pub(crate) mod sizing;
@@ -23,14 +24,16 @@ use crate::remote::growth::GROWTH_PAGES_MIN;
 use crate::remote::rack::PrivateRegion;
 use crate::{Exit, Failure, ProcessTree, privilege};
 
-/// A wait that lasts this long is explained.
+/// A freeze that lasts this long is explained to the user. It is also the longest sleep of the supervisor's loop.
 const PATIENCE: Duration = Duration::from_secs(1);
-/// How long to wait for the task's notice after a page was refused, since the notice has the better cause.
+/// After a remote request has failed, how long to wait for the task's failure notice, which names the cause more
+/// precisely.
 const NOTICE_WAIT: Duration = Duration::from_secs(2);
-/// A pager that has just been held waits this long for its verdict alone. Its threads' stops can be handled later, and
-/// thousands of other pagers may still need the cores to freeze.
+/// After a hold, the pager waits up to this long for the verdict and does nothing else. Its threads' ptrace stops can
+/// be handled later, and thousands of other pagers may still need the cores in order to freeze.
 const VERDICT_WAIT: Duration = Duration::from_millis(100);
-/// A held pager asks for slices this short, so that on a busy machine it gets a core as soon as its notice comes.
+/// While its task is held, the pager asks for time slices this short, so that on a busy host it gets a core as soon as
+/// the verdict arrives.
 const HELD_SLICE: Duration = Duration::from_micros(100);
 
 /// What to run.
@@ -47,7 +50,7 @@ pub struct Job<'a> {
 /// How a job ended.
 #[derive(Debug)]
 pub enum Ending {
-    /// By itself, or at a signal from outside the rack.
+    /// The program exited, or was killed by a signal that did not come from the rack.
     Exit(Exit),
     /// The task failed for this reason, and its processes were ended.
     Fate(String),
@@ -58,22 +61,23 @@ pub enum Ending {
 pub struct Summary {
     /// How long it ran.
     pub elapsed: Duration,
-    /// For how much of that at least one thread waited for a fault.
+    /// The part of `elapsed` during which at least one thread was waiting for a fault.
     pub stalled: Duration,
-    /// Its figures at the end.
+    /// The paging statistics when the job ended.
     pub last: Paging,
-    /// Its local memory when it was seen to have the most.
+    /// The local memory at the highest total that was observed.
     pub fullest: LocalMemory,
 }
 
 impl Job<'_> {
-    /// The private region with which the task must be opened.
+    /// The initial size of the private region, with which the task must be opened.
     pub const PRIVATE_BYTES: u64 = GROWTH_PAGES_MIN as u64 * PAGE;
 
-    /// Runs the job as `task` until its last process has gone. `say` takes lines for the user. The caller must then
-    /// close the task, or crash it, unless its fate has ended it.
+    /// Runs the job as `task` until its last process has exited. `say` receives messages for the user. Unless the
+    /// result is [`Ending::Fate`], the caller must then close or crash the task.
     ///
-    /// An error means that the program never began. See [`ProcessTree::start`] for what this takes over.
+    /// An error means that the program never started. See [`ProcessTree::start`] for how this takes over the process's
+    /// descriptors and signals.
     pub fn run(&self, task: &Task, say: &dyn Fn(&str)) -> Result<(Ending, Summary), Failure> {
         self.start(task, say).and_then(|mut supervisor| {
             let (began, ending) = (Instant::now(), supervisor.follow()?);
@@ -115,13 +119,13 @@ struct Supervisor<'a> {
     fullest: LocalMemory,
     /// The cause in the task's notice.
     fate: Option<String>,
-    /// When a signal's grace runs out.
+    /// When the grace period after a failure signal ends, and the program is killed.
     kill_at: Option<Instant>,
     /// Whether `fatewire stop` has asked for the end, so that a death by SIGTERM is no crash.
     stopping: bool,
     /// Whether the processor blade has ended the task because its stop timeout ran out.
     overdue: bool,
-    /// Since when the tenant has been waiting, and the reason that was last printed.
+    /// When the program started waiting for the rack, and the reason that was last printed.
     wait: Option<(Instant, Option<String>)>,
 }
 
@@ -198,7 +202,7 @@ impl Supervisor<'_> {
         }
     }
 
-    /// Freezes, thaws or kills the tenant as things stand, and returns how long that stays right.
+    /// Freezes, thaws or kills the program according to the task's current state, and returns how soon to check again.
     fn enforce(&mut self) -> Duration {
         if self.tree.failure().is_some() || self.kill_at.is_some_and(|due| due <= Instant::now()) {
             self.tree.signal(libc::SIGKILL);
@@ -206,7 +210,8 @@ impl Supervisor<'_> {
         }
         let grace = self.kill_at.map_or(PATIENCE, |due| due.saturating_duration_since(Instant::now()));
         let control_page = self.task.control_page();
-        // The clock comes first, so that a pause between the two cannot make an old lease look good.
+        // Read the clock before the lease. In the other order, a pause between the two reads could make a lease that
+        // was renewed meanwhile look expired.
         let time = now();
         let lease = control_page.lease().since(time);
         let frozen_because = match control_page.state() {
@@ -227,7 +232,8 @@ impl Supervisor<'_> {
         if lease.is_zero() { grace } else { grace.min(lease) }.min(PATIENCE)
     }
 
-    /// Says once why the tenant waits, and once that it no longer does. A port has been patient already.
+    /// Prints why the program is waiting, once for each reason, and prints once when the wait ends. With `patiently`,
+    /// it stays quiet for the first [`PATIENCE`]. Reasons that come from a port have been delayed already.
     fn explain(&mut self, reason: Option<String>, patiently: bool) {
         let Some(reason) = reason else {
             if let Some((_, Some(_))) = self.wait.take() {
@@ -242,7 +248,7 @@ impl Supervisor<'_> {
         }
     }
 
-    /// Fails the task after the pager has ended its tenant, and returns the cause.
+    /// Fails the task after the pager has killed the program for a failure of its own, and returns the cause.
     fn fail(&mut self) -> String {
         let Some(failure) = self.tree.failure() else { return String::new() };
         let text = failure.to_string();

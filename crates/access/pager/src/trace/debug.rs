@@ -1,4 +1,5 @@
-//! Stopping and stepping a process for a debugger, which cannot trace what is traced already. See [`crate::gdb`].
+//! Stops and steps a process on behalf of a debugger, which cannot attach with ptrace because the pager already has.
+//! See [`crate::gdb`].
 
 use std::fs::File;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
@@ -20,14 +21,15 @@ use crate::proc;
 pub const MESSAGE_BYTES_MAX: usize = 1 << 18;
 const REQUEST_BYTES_MAX: usize = 1024;
 
-/// What a debugger asks, after it has had [`Report::Ready`] and sent its descriptor of the process's `mem` file.
+/// A debugger's request. It may send these once it has received [`Report::Ready`] and has sent its descriptor of the
+/// process's `/proc/PID/mem`.
 #[derive(Serialize, Deserialize)]
 pub enum Request {
-    /// Stop every thread, and say how far that has come.
+    /// Stop every thread, and report which have stopped so far.
     Suspend,
-    /// Let the threads run: one of them perhaps for a single instruction, and perhaps that one alone.
+    /// Resume the threads. The thread `step` runs a single instruction, and with `alone` the others stay stopped.
     Run { step: Option<i32>, alone: bool },
-    /// Give a held thread's [`Tracee::state`], after replacing it if one is given.
+    /// Return a suspended thread's [`Tracee::state`], after replacing it with `new` if that is given.
     State { thread: i32, new: Option<Vec<u8>> },
 }
 
@@ -40,7 +42,8 @@ pub enum Report {
         running: usize,
     },
     State(Option<Vec<u8>>),
-    /// A thread has met a breakpoint, a step's end or a signal that would dump core. The others are being stopped.
+    /// A thread has hit a breakpoint, finished a step, or received a signal that would dump core. The other threads are
+    /// being stopped.
     Trapped {
         thread: i32,
         signal: i32,
@@ -62,12 +65,13 @@ pub fn listen() -> rustix::io::Result<OwnedFd> {
     net::listen(&socket, 1).map(|()| socket)
 }
 
-/// One debugger at a time. One that has not yet shown its right gives way to the next.
+/// A connection from a debugger. There is one at a time, and a new connection replaces one that has not yet proved its
+/// right to debug.
 pub struct Session {
     socket: OwnedFd,
     process: Option<Tracee>,
     suspending: bool,
-    /// How each stopped thread goes on.
+    /// The suspended threads, each with how it is to be resumed.
     suspended: HashMap<Tracee, Resume>,
     step: Option<Tracee>,
     alone: bool,
@@ -109,7 +113,7 @@ impl Tracer {
         }
     }
 
-    /// Turns away a user who owns none of the task's processes.
+    /// Returns the socket if its peer is root or owns one of the task's processes, and otherwise closes it.
     fn check_caller(&self, socket: OwnedFd) -> Option<OwnedFd> {
         let owns =
             |user: u32, id: &Tracee| std::fs::metadata(format!("/proc/{}", id.0)).is_ok_and(|it| it.uid() == user);
@@ -160,7 +164,7 @@ impl Tracer {
         }
     }
 
-    /// Sets about stopping the process, and returns how many of its threads have yet to stop.
+    /// Interrupts the process's running threads, and returns how many have yet to stop.
     fn suspend(&mut self) -> usize {
         let Some(session) = &mut self.session else { return 0 };
         (session.suspending, session.step) = (true, None);
@@ -174,7 +178,7 @@ impl Tracer {
         }
     }
 
-    /// Notes that a thread has ended or begun another program.
+    /// Updates the debug session when a thread has exited or called exec.
     pub(super) fn lose_debuggee(&mut self, id: Tracee, stop: Stop) {
         let Some(session) = &mut self.session else { return };
         session.suspended.remove(&id);
@@ -186,24 +190,26 @@ impl Tracer {
             }
             self.end_session();
         } else if session.step == Some(id) {
-            // Its step will never end, and the others may be waiting for that.
+            // The thread that was being stepped has gone, so its step will never finish. Report a stop of another
+            // thread, or the debugger could wait for ever.
             if let Some(other) = session.suspended.keys().next() {
                 session.tell(&Report::Trapped { thread: other.0, signal: 0 });
             }
         }
     }
 
-    /// How a thread goes on, given the debugger's wishes. `None` if it stays stopped.
+    /// Adjusts how a thread is resumed to what the debugger asked for. Returns `None` if the thread must stay stopped.
     pub(super) fn as_debugger_wishes(&mut self, id: Tracee, how: Resume) -> Option<Resume> {
         let Some(session) = self.session.as_mut().filter(|session| session.covers(id)) else { return Some(how) };
-        // A traced call is seen through first, since the space's other threads may be waiting for it.
+        // Let a traced call finish first, because the space's other threads may be waiting for it.
         if !matches!(self.threads[&id].phase, Phase::Running | Phase::Finishing(_)) {
             return Some(how);
         }
         match how {
             Resume::Run(signal) if session.step == Some(id) => Some(Resume::Step(signal)),
             _ if session.step == Some(id) || !(session.suspending || session.alone) => Some(how),
-            // It has just met a breakpoint, and would die of that if the debugger left now.
+            // The thread has a breakpoint's SIGTRAP pending. Let it take that now, or the signal would kill it if the
+            // debugger detached.
             Resume::Run(0) if proc::is_about_to_get(id, libc::SIGTRAP) => Some(how),
             _ => {
                 session.suspended.insert(id, how);
@@ -212,7 +218,8 @@ impl Tracer {
         }
     }
 
-    /// Deals with a signal that the debugger is to hear of. It goes on to the thread later, unless it is a trap.
+    /// Reports a core-dumping signal to the debugger, and returns `None` if there is none to report. Any signal but
+    /// SIGTRAP is delivered when the thread resumes.
     pub(super) fn trap(&mut self, id: Tracee, signal: i32) -> Option<Handled> {
         let session = self.session.as_mut().filter(|session| dumps_core(signal) && session.covers(id))?;
         matches!(self.threads[&id].phase, Phase::Running).then_some(())?;
@@ -221,19 +228,21 @@ impl Tracer {
             session.tell(&Report::Trapped { thread: id.0, signal });
             self.suspend();
         } else if signal == libc::SIGTRAP && id.has_met_breakpoint() {
-            // The debugger hears of one at a time. This one will meet it again, if it is still there.
+            // The debugger is told of one stop at a time. Rewind this thread over the `int3`, so that it hits the
+            // breakpoint again if that is still set.
             let _ = id.registers().and_then(|now| id.set_registers(&Registers { rip: now.rip - 1, ..now }));
         }
         Some(self.resume(id, Resume::Run(if signal == libc::SIGTRAP { 0 } else { signal })))
     }
 }
 
-/// The process whose `mem` file this is. To open that for writing, the caller passed the kernel's own test for ptrace.
+/// Authorises a debugger, and returns the process whose `/proc/PID/mem` it sent. Having that file open for writing
+/// proves that the caller passed the kernel's ptrace check.
 ///
-/// It may have passed before an exec gave the process more privilege, so the file must still be the caller's own.
+/// The check may predate an exec that gave the process more privilege, so the caller must also still own the file.
 fn owner(memory: OwnedFd, socket: &OwnedFd, threads: &HashMap<Tracee, super::Thread>) -> Option<Tracee> {
     let is_writable = rustix::fs::fcntl_getfl(&memory).ok()? & OFlags::RWMODE == OFlags::RDWR;
-    // Looking at another file system's file could block.
+    // Check the path before anything else, because `fstat` on a file from another file system could block.
     let path = std::fs::read_link(format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&memory))).ok()?;
     let id = Tracee(path.to_str()?.strip_prefix("/proc/")?.strip_suffix("/mem")?.parse().ok()?);
     let thread = threads.get(&id).filter(|thread| thread.leads_process && !thread.is_unpaged() && is_writable)?;

@@ -1,4 +1,4 @@
-//! The first look at each traced call. Those that do not concern paged memory are dealt with from here.
+//! Routes each traced system call to its handler, and has the helpers that skip or replace a call.
 
 use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
 
@@ -16,7 +16,8 @@ pub(super) fn int(register: u64) -> i32 {
 impl Tracer {
     pub(super) fn route_call(&mut self, id: Tracee) -> Handled {
         let (architecture, number, tag) = id.call()?;
-        // The tenant's own filter has asked for a tracer, and natively there would be none.
+        // The program's own filter returned `SECCOMP_RET_TRACE`. Without the pager there would be no tracer, and the
+        // call would fail with `ENOSYS`.
         if tag != TAG {
             return self.answer(id, id.registers()?, -libc::ENOSYS);
         }
@@ -30,7 +31,7 @@ impl Tracer {
             _ if !self.mapped_devices.is_empty() && is_uncheckable(architecture, number) => {
                 self.answer(id, id.registers()?, -libc::ENOSYS)
             }
-            // These calls have other numbers, by which the tracer cannot follow memory.
+            // The tracer cannot follow memory through i386 or x32 calls, so a paged process may not make them.
             _ if !is_native && is_paged => self.answer(id, id.registers()?, -libc::ENOSYS),
             _ if !is_native => self.enter_foreign_call(id, architecture),
             libc::SYS_wait4 | libc::SYS_waitid => self.enter_wait(id),
@@ -61,7 +62,8 @@ impl Tracer {
         }
     }
 
-    /// After this call an evictor would be the process's own child, or the first process of a new pid namespace.
+    /// Starts the evictor before a call after which that would go wrong: the evictor would become the process's own
+    /// child, or pid 1 of a new namespace.
     fn start_evictor_first(&mut self, id: Tracee) -> Handled {
         if self.may_start_evictor(id)? {
             return self.start_evictor(id, again(id.registers()?), false);
@@ -69,7 +71,7 @@ impl Tracer {
         self.resume(id, Resume::Run(0))
     }
 
-    /// Skips the call at whose entry the thread is stopped, and gives it this result.
+    /// Skips the system call that the thread is about to enter, and makes it return `result`.
     pub(super) fn answer(&mut self, id: Tracee, call: Registers, result: i32) -> Handled {
         id.set_registers(&Registers { orig_rax: u64::MAX, rax: i64::from(result).cast_unsigned(), ..call })?;
         self.resume(id, Resume::Run(0))

@@ -1,7 +1,8 @@
-//! Load control: when very many threads wait for pages, most are stopped and then let go a few at a time.
+//! Load control: when very many threads are waiting for pages, most of them are stopped and then resumed a few at a
+//! time.
 //!
-//! The kernel searches all the waiters at each fill. And a thread that waits behind thousands loses the pages that it
-//! was given before, so each needs several times as many faults.
+//! The kernel searches the whole list of waiters on every fill. Also, a thread that queues behind thousands of others
+//! has its earlier pages evicted before it runs, so it needs several times as many faults.
 
 use std::collections::VecDeque;
 use std::os::fd::{AsFd, AsRawFd};
@@ -17,22 +18,22 @@ use crate::threads::lock;
 
 /// How many waiters keep the servers busy.
 const WAITERS_ENOUGH: usize = WAITERS_MAX / 4;
-/// How often the waiters are counted. At least one thread is let go each time, so that none starves.
+/// How often the waiting threads are counted. At least one stopped thread is resumed each time, so that none starves.
 const TICK: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 pub struct LoadControl {
     /// The threads that have been interrupted, and have yet to stop.
     asked: HashSet<Tracee>,
-    /// The threads that are stopped, in the order in which they go on.
+    /// The stopped threads, in the order in which they will be resumed.
     queue: VecDeque<Tracee>,
-    /// The same as a set, without those that have been killed since.
+    /// The threads in `queue` that have not been killed since they stopped.
     stopped: HashSet<Tracee>,
     counted: Option<Instant>,
 }
 
 impl LoadControl {
-    /// Takes note of a stop, and says whether the thread had been asked for it.
+    /// Records that a thread has stopped, and returns whether load control had interrupted it.
     pub fn was_asked(&mut self, id: Tracee) -> bool {
         self.stopped.remove(&id);
         self.asked.remove(&id)
@@ -45,7 +46,7 @@ impl LoadControl {
 }
 
 impl Tracer {
-    /// Stops threads or lets them go, and returns how long that stays right.
+    /// Stops or resumes threads according to how many are waiting, and returns how soon to call again.
     pub(super) fn control_load(&mut self) -> Duration {
         if self.load_control.counted.is_some_and(|counted| counted.elapsed() < TICK) {
             return TICK;

@@ -1,7 +1,9 @@
-//! The tracer: follows the tenant's threads, and tells the tables what userfaultfd events cannot.
+//! The tracer: follows the program's threads with ptrace, and tells the page tables what userfaultfd events do not.
 //!
-//! It never blocks. A stop that cannot be dealt with yet is put on a list and tried again, so the tenant can be
+//! The tracer never blocks. A stop that cannot be handled yet goes on a list and is retried, so the program can be
 //! frozen or killed at any moment.
+//!
+//! Each child module adds the handling of one concern to [`Tracer`]. A traced system call starts in [`entry`].
 
 mod attach;
 mod blocking;
@@ -37,18 +39,19 @@ use crate::memory::space::Space;
 use crate::pager::Pager;
 use crate::{Failure, Privilege};
 
-/// A new thread whose parent has not reported it by now has lost its parent to a SIGKILL. It never ran.
+/// If a new thread's parent has not reported it within this time, the parent was killed by SIGKILL. The new thread,
+/// which has never run, is killed too.
 const ORPHAN_WAIT: Duration = Duration::from_secs(10);
 
-/// Whoever kills processes by name kills a process's evictor too, and perhaps first. It is a failure only if the
-/// process outlives it by this long.
+/// How long a process may outlive its evictor before the task fails. A command such as `pkill -f` matches both, and may
+/// kill the evictor first.
 const LOST_EVICTOR_WAIT: Duration = Duration::from_millis(200);
 
 pub struct Tracer {
     pager: Arc<Pager>,
     privilege: Box<dyn Privilege>,
     threads: HashMap<Tracee, Thread>,
-    /// By their spaces' places.
+    /// The address spaces, keyed by [`Space::place`].
     images: HashMap<u32, Image>,
     /// Stops to try again, at most one for each thread.
     waiting: VecDeque<(Tracee, Stop)>,
@@ -57,13 +60,13 @@ pub struct Tracer {
     /// The threads that may be inside an exec, each with the first thread of its process.
     execing: HashMap<Tracee, Tracee>,
     reaper_pause: Option<reapers::ReaperPause>,
-    /// Whether descriptors are watched as they arrive. See [`arrivals`].
+    /// Whether received descriptors are checked. See [`file_io::arrivals`].
     watches_arrivals: bool,
-    /// The device numbers of the task's mapped files. See [`asynchronous`].
+    /// The device numbers of the task's mapped files. See [`file_io::asynchronous`].
     mapped_devices: Vec<u64>,
     /// The spaces whose evictors have been killed, and when.
     lost_evictors: Vec<(u32, Instant)>,
-    /// The spaces whose discarding threads are held back for the pager's sake, and since when.
+    /// The starved spaces, whose unmapping threads are paused, and since when. See [`memory::starvation`].
     starved: HashMap<u32, Instant>,
     /// The pages that are kept local for each thread's call.
     accesses: HashMap<Tracee, memory_file::Access>,
@@ -73,17 +76,17 @@ pub struct Tracer {
     helpers: helpers::Helpers,
     shared: shmem::Shared,
     pub unpaged: unpaged::Unpaged,
-    /// Where debuggers call, unless someone else has taken its name.
+    /// The socket on which debuggers connect. It is `None` if another process has taken its name.
     debug_listener: Option<OwnedFd>,
     session: Option<debug::Session>,
-    /// When the calls that are being finished time out, with their threads' ids.
+    /// The deadlines of the blocking calls that are being resumed, each with its thread's id.
     deadlines: BTreeSet<(Instant, i32)>,
     sampler: sleepers::Sampler,
     load_control: load_control::LoadControl,
     shrink: Option<lower_cap::Shrink>,
     pub frozen: bool,
     dying: bool,
-    /// Whether a stop that waits has come nearer to its end, so that it is worth trying again soon.
+    /// Whether a waiting stop has made progress, so that it is worth retrying soon.
     pub progressed: bool,
     /// Whether the first process has begun its command.
     pub started: bool,
@@ -91,15 +94,15 @@ pub struct Tracer {
 
 struct Thread {
     leads_process: bool,
-    /// `None` until the stub has attached to its program, and in a process that is not paged.
+    /// The place of the thread's address space. It is `None` while the process is small or unpaged.
     image: Option<u32>,
-    /// What stands for its image while its process is small.
+    /// The record of the address space while the process is small.
     small: Option<Arc<small::Small>>,
     cloning: small::Cloning,
     phase: Phase,
-    /// How it goes on once the tenant is thawed.
+    /// How to resume the thread when the program is thawed.
     parked: Option<Resume>,
-    /// The word that the kernel clears when the thread exits, or zero.
+    /// The thread's `clear_child_tid` address, which the kernel writes when the thread exits, or zero.
     exit_word: u64,
     /// The pages kept local on its behalf.
     kept: Vec<u64>,
@@ -107,39 +110,40 @@ struct Thread {
     peeked: HashMap<u64, u64>,
     confinement: confinement::Confinement,
     broadcast: Option<Box<kill::Broadcast>>,
-    /// Since when its stop has waited for pages that may never come.
+    /// When the thread's current stop started waiting for pages that may never arrive.
     waits_since: Option<Instant>,
-    /// Since when its stop has waited for another thread to take a signal.
+    /// When the thread's current stop started waiting for another thread to take an ignored signal.
     yields_since: Option<Instant>,
     sleep: Option<sleepers::Sleep>,
     forced_attach: Option<lower_cap::ForcedAttach>,
 }
 
 enum Phase {
-    /// It has stopped before its parent reported it.
+    /// The thread is new, and stopped before its parent reported it.
     Unclaimed(Instant),
-    /// Its parent has reported it, and its first stop is still to be dealt with.
+    /// The thread's parent has reported it, and its first stop has not been handled yet.
     Starting {
         forked: bool,
     },
-    /// It is the stub's launcher of an evictor.
+    /// The thread is the process that launches an evictor.
     Launcher,
-    /// It is a thread of the evictor of the space in this place. It is traced only so that it dies with the pager.
+    /// The thread belongs to the evictor of the space with this place. It is traced only so that it dies with the
+    /// pager.
     Evictor(u32),
     Running,
-    /// It is inside a call whose result matters.
+    /// The thread is in a system call whose result the tracer needs.
     Calling(calls::Call),
-    /// It is finishing a call that the tracing cut short.
+    /// The thread is resuming a blocking call that tracing cut short.
     Finishing(Box<finish::Rest>),
-    /// It is about to dump core, once the pages last asked for and all after them are local.
+    /// The thread will dump core once all pages are local. `asked` are the pages that were requested last.
     Dumping {
         asked: Vec<u64>,
     },
-    /// It is making a call of the tracer's in place of its own, and then goes on with these registers.
+    /// The thread is making a call of the tracer's in place of its own, and then continues with these registers.
     Substituting(Box<Registers>),
-    /// It is installing a seccomp filter.
+    /// The thread is installing a seccomp filter.
     Confining,
-    /// It is running the stub.
+    /// The thread is running the stub.
     InStub(Box<inject::Injection>),
 }
 
@@ -147,24 +151,24 @@ enum Phase {
 struct Image {
     space: Arc<Space>,
     users: usize,
-    /// The one thread that is inside a traced call or the stub.
+    /// The thread that is in an exclusive traced call or in the stub. The traced calls of other threads wait for it.
     owner: Option<Tracee>,
     /// The program break.
     heap_end: u64,
     has_had_evictor: bool,
-    /// Its share of [`Tracer::unevictable`].
+    /// This space's part of [`Tracer::unevictable`].
     unevictable: u64,
-    /// Its [`Space::unpaged_pages`] when its relocations were last looked for, or since then if fewer.
+    /// The lowest value of [`Space::unpaged_pages`] since the last search for RELRO pages to copy.
     unpaged_when_copied: i64,
-    /// Whether a fork may leave out some of its memory.
+    /// Whether the space has used `MADV_DONTFORK` or `MADV_WIPEONFORK`, so that a fork may leave out some memory.
     hides_from_forks: bool,
     /// Whether `mlockall` may make the kernel fill a mapping before it is registered.
     locks_new_mappings: bool,
-    /// Whether it has ever registered buffers with an io_uring.
+    /// Whether the space has ever registered buffers with an io_uring.
     has_registered: Arc<AtomicBool>,
 }
 
-/// Why a stop was not dealt with.
+/// Why a stop was not handled. With `Wait`, it is retried later.
 enum Unhandled {
     Wait,
     /// A step failed, which matters only if the thread has not been killed meanwhile.
@@ -253,9 +257,11 @@ impl Tracer {
 
     /// Deals with a stop, now or later.
     pub fn handle(&mut self, id: Tracee, stop: Stop) {
-        // A thread reports again only if it was killed, or its id was taken over by an exec.
+        // A thread with a waiting stop reports another only if it was killed, or if an exec took over its id. Either
+        // way the old stop is void.
         self.waiting.retain(|(waiter, _)| *waiter != id);
-        // A thread that is in a call is not held, since it has not stopped at a fault.
+        // Load control keeps a thread stopped only if it was interrupted in a fault. One that is in a system call
+        // continues.
         if self.load_control.was_asked(id)
             && stop == Stop::Paused
             && !self.dying
@@ -291,7 +297,7 @@ impl Tracer {
             || !self.starved.is_empty()
     }
 
-    /// Makes sure that no thread runs any more of its own code until [`Tracer::thaw`].
+    /// Ensures that no thread runs any more user code until [`Tracer::thaw`].
     pub fn freeze(&mut self) {
         if !std::mem::replace(&mut self.frozen, true) {
             // An interrupt fails only for a thread that has gone.
@@ -307,13 +313,14 @@ impl Tracer {
         }
     }
 
-    /// Kills the evictors of a killed tenant, whose threads then exit after them.
+    /// Kills the evictors of a program that has been killed. The program's threads are kept in their exit stops until
+    /// the evictors have gone.
     pub fn begin_teardown(&mut self) {
         let evictors = self.threads.iter().filter(|(_, thread)| matches!(thread.phase, Phase::Evictor(_)));
         self.first_to_go.extend(evictors.map(|(id, _)| *id).filter(|id| id.signal_process(libc::SIGKILL).is_ok()));
     }
 
-    /// Sends a signal to every process. After SIGKILL, any that is being born is killed too.
+    /// Sends a signal to every process. After SIGKILL, any process that is still being created is killed too.
     pub fn signal_all(&mut self, signal: i32) {
         self.dying |= signal == libc::SIGKILL;
         let processes = self.program_threads().filter(|(_, thread)| thread.leads_process);
@@ -452,7 +459,8 @@ impl Tracer {
         }
     }
 
-    /// The thread has ended or begun another program.
+    /// Detaches a thread that has exited or called exec from its address space, and removes the space if that was its
+    /// last user.
     fn leave_image(&mut self, id: Tracee) {
         self.abandon_call(id);
         self.forget_shared_holds(id);
@@ -468,7 +476,7 @@ impl Tracer {
             self.images.remove(&space.place);
             self.pager.remove_space(&space);
             self.close_shared(&space);
-            // It may be waiting on the userfaultfd, which nobody will read again.
+            // Kill the space's evictor. It may be blocked on the userfaultfd, which nobody will read again.
             let is_its_evictor =
                 |_: &Tracee, thread: &mut Thread| matches!(thread.phase, Phase::Evictor(place) if place == space.place);
             self.threads.extract_if(is_its_evictor).for_each(|(id, _)| drop(id.signal_process(libc::SIGKILL)));

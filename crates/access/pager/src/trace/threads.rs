@@ -1,4 +1,4 @@
-//! The start and end of threads.
+//! Follows the creation of threads and processes.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,8 +11,8 @@ use super::{Handled, Phase, Thread, Tracer, Unhandled};
 use crate::memory::space::Space;
 
 impl Tracer {
-    /// Each address space by its place, with one of its threads. That is not the first if there is another, since the
-    /// first may have exited long before its process.
+    /// One thread of each address space, with the space's count of charged pages, keyed by place. It prefers any thread
+    /// to the main one, which may have exited long before its process.
     pub fn spaces(&self) -> BTreeMap<u32, (Tracee, &AtomicI64)> {
         let mut spaces = BTreeMap::new();
         for (id, thread) in &self.threads {
@@ -36,8 +36,8 @@ impl Tracer {
         let flags = self.read_kept(id, space, registers.rdi)?;
         let exit_word = self.read_kept(id, space, registers.rdi.saturating_add(16))?;
         let call = match (flags, exit_word) {
-            // The process forbids inspection, or its child would escape the tracer. Its library falls back to
-            // `clone`, whose arguments are in registers.
+            // Either the arguments cannot be read, or the child would be untraced. `ENOSYS` makes the C library fall
+            // back to `clone`, whose arguments are in registers.
             _ if flags.is_none_or(|flags| has(flags, libc::CLONE_UNTRACED)) => {
                 refuse(id, registers, libc::ENOSYS).map(|()| None)?
             }
@@ -51,14 +51,15 @@ impl Tracer {
         Ok(call)
     }
 
-    /// With glibc, the page of the exit word also has the list of robust mutexes, which the kernel must find even when
-    /// the task has failed and no page can be fetched.
+    /// Records a thread's `clear_child_tid` address, and keeps its page local. With glibc that page also holds the list
+    /// of robust mutexes, which the kernel must be able to read even when the task has failed and no page can be
+    /// fetched.
     pub(super) fn set_exit_word(&mut self, id: Tracee, address: u64) {
         self.thread(id).exit_word = address;
         self.keep_only_exit_word(id);
     }
 
-    /// The thread has made another.
+    /// Registers the thread or process that `id` has just created.
     pub(super) fn claim_child(&mut self, id: Tracee) -> Handled {
         let child = id.other()?;
         let (mut place, mut forked) = (self.thread(id).image, false);
@@ -72,7 +73,7 @@ impl Tracer {
             _ => small_exit_word.unwrap_or(0),
         };
         let phase = Phase::Starting { forked };
-        // It may have been killed and collected already.
+        // The child may have been killed and reaped already.
         let exists = child.exists();
         let confinement = self.thread(id).confinement;
         self.threads.insert(child, Thread { confinement, small, ..Thread::new(child, phase) });

@@ -1,10 +1,11 @@
-//! Page frames carved from huge pages.
+//! An allocator of 4 KiB page frames, carved from 2 MiB blocks.
 //!
-//! A memory blade holds millions of pages for owners that come and go. Taking them from one pool of huge pages
-//! makes a first write cheap, wastes little, and lets the kernel tear a killed blade down quickly.
+//! A memory blade holds millions of pages for owners that come and go. Taking them from one pool of huge pages makes a
+//! first write cheap, wastes little, and lets the kernel tear down a killed blade quickly.
 //!
-//! A huge page's first touch cannot be cut into turns, and takes milliseconds in a virtual machine. So memory for
-//! somebody else's pages, which is announced by [`stock_up`], comes in small pages and is touched on every core in turn.
+//! Faulting in a huge page cannot be interrupted, and takes milliseconds in a virtual machine. So memory for bulk
+//! copies from other blades, which callers announce with [`stock_up`], uses small pages, and the prefaulting of those
+//! is spread over all cores.
 
 mod prefaulter;
 
@@ -22,30 +23,33 @@ use std::time::{Duration, Instant};
 const FRAME_BYTES: usize = 4096;
 const BLOCK_BYTES: usize = 2 << 20;
 const BLOCK_FRAMES: usize = BLOCK_BYTES / FRAME_BYTES;
-/// Blocks reserved with one system call, which may have to wait for a first touch.
+/// How many blocks of address space are reserved at once. It is large because the `mmap` may have to wait for another
+/// thread's huge page fault.
 const BLOCKS_PER_RESERVATION: usize = 512;
 
-/// One more toucher starts whenever they have fallen behind, up to one for this many cores, and this many in all.
+/// Another prefaulter starts whenever the existing ones fall behind, up to one for each `CORES_PER_PREFAULTER` cores
+/// and `PREFAULTERS_MAX` in all.
 const CORES_PER_PREFAULTER: u32 = 4;
 const PREFAULTERS_MAX: u32 = 4;
 
-/// For how long after [`stock_up`] new blocks are of small pages.
+/// New blocks use small pages for this long after a call to [`stock_up`].
 const STOCKING: Duration = Duration::from_millis(250);
 
-/// The pages behind a block.
+/// The size of the kernel pages that back a block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum PageSize {
     Huge,
     Small,
 }
 
-/// Address space is never unmapped, so an address from the pool stays valid for the life of the process.
+/// The process's pool of frames. It never unmaps address space, so its addresses stay valid for the life of the
+/// process.
 struct Pool {
     /// The free frames of each block that is partly in use, by the block's address.
     partial: BTreeMap<usize, Vec<usize>>,
-    /// For each grain, blocks with no frame in use and no memory behind them.
+    /// For each [`PageSize`], the blocks that have no frame in use and no memory behind them.
     unused: [Vec<usize>; 2],
-    /// The reservations of small pages.
+    /// The reserved address ranges that use small pages.
     small: Vec<Range<usize>>,
     stocking_until: Option<Instant>,
     prefaulters: Vec<Prefaulter>,
@@ -54,8 +58,8 @@ struct Pool {
 
 static POOL: Mutex<Pool> = Mutex::new(Pool::new());
 
-/// Whether a block's worth of frames can be had without a page fault. If not, more are being touched, in a way that
-/// delays no core's requests for long.
+/// Announces a bulk copy, and returns whether a block of frames is ready that will not cause page faults. If not, more
+/// blocks are being prefaulted in the background, in steps too short to delay any core's requests.
 pub fn stock_up() -> bool {
     let mut pool = Pool::lock();
     pool.stocking_until = Some(Instant::now() + STOCKING);
@@ -121,7 +125,7 @@ impl Pool {
         self.prefaulters.iter().filter(move |prefaulter| prefaulter.page_size == page_size)
     }
 
-    /// Says whether a touched block is ready, and adds a toucher if not.
+    /// Returns whether a prefaulted block is ready, and starts another prefaulter if none is.
     fn restock(&mut self, page_size: PageSize) -> bool {
         let stocked = self.prefaulters(page_size).any(Prefaulter::is_ready);
         if !stocked {
@@ -130,7 +134,8 @@ impl Pool {
         stocked
     }
 
-    /// If that fails, takers touch their own blocks, and meet any lack of address space themselves.
+    /// Starts another prefaulter, if the limit allows. Errors are ignored: callers of `take` then fault in their own
+    /// blocks, and see any lack of address space themselves.
     fn add_prefaulter(&mut self, page_size: PageSize) {
         let Ok(cores) = sched_getaffinity(Some(rustix::process::getpid())) else { return };
         if self.prefaulters(page_size).count()
@@ -166,7 +171,8 @@ impl Pool {
         }
     }
 
-    /// Returns the frame's block if it is now wholly free and another block can serve the next frame.
+    /// Frees a frame. If its block is now entirely free and another block has free frames, it removes the block from
+    /// the pool and returns it for [`release`].
     fn give(&mut self, frame: usize) -> Option<usize> {
         let block = frame - frame % BLOCK_BYTES;
         let free = self.partial.entry(block).or_default();

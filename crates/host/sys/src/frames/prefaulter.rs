@@ -1,7 +1,7 @@
-//! A thread that touches blocks ahead of need, since a first touch takes long in a virtual machine.
+//! A thread that faults in blocks before they are needed, because first touching memory is slow in a virtual machine.
 //!
-//! It gives way to whoever serves requests, so it may be off its core for long. Blocks therefore change hands through
-//! atomic words, and it takes the pool's lock only to end.
+//! The thread yields to threads that serve requests, so it may be descheduled for a long time. It must therefore hold
+//! no lock while it works: blocks are exchanged through atomic words, and it takes the pool's lock only to exit.
 
 use super::{BLOCK_BYTES, FRAME_BYTES, PageSize, Pool, release};
 use crate::cooperative::Yielder;
@@ -15,13 +15,14 @@ use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 use std::{io, ptr};
 
-/// The blocks that one thread keeps.
+/// How many blocks each prefaulter holds.
 pub const BLOCKS: usize = 4;
 
 /// A thread that has had nothing to touch for this long gives its blocks back, and ends.
 const IDLE: Duration = Duration::from_secs(1);
 
-/// Set in a block's address while the block is the thread's to touch. Without it, the block is the pool's to take.
+/// Set in a block's address while the prefaulter owns the block. When it is clear, the block is ready for the pool to
+/// take.
 const FRESH: usize = 1;
 
 pub struct Prefaulter {
@@ -31,7 +32,7 @@ pub struct Prefaulter {
 }
 
 impl Prefaulter {
-    /// Starts on `blocks`, which nobody else may use, and on any of `cores`.
+    /// Starts a thread that prefaults `blocks`, which nothing else may use. It may run on any of `cores`.
     pub fn start(blocks: &[usize], page_size: PageSize, cores: CpuSet) -> io::Result<Self> {
         let blocks: Arc<[_]> = blocks.iter().map(|block| AtomicUsize::new(block | FRESH)).collect();
         let own = blocks.clone();
@@ -43,7 +44,7 @@ impl Prefaulter {
         self.blocks.iter().any(|block| block.load(Acquire) & FRESH == 0)
     }
 
-    /// Gives a touched block for a fresh one, if it has any.
+    /// Exchanges the untouched block `fresh` for a prefaulted one, if any is ready.
     pub fn trade(&self, fresh: usize) -> Option<usize> {
         let place = self.blocks.iter().find(|block| block.load(Acquire) & FRESH == 0)?;
         let touched = place.swap(fresh | FRESH, Release);
@@ -52,8 +53,8 @@ impl Prefaulter {
     }
 }
 
-/// Moves to one of `cores`, by chance. Where all are busy, the kernel would leave every toucher on the core of the lane
-/// that wakes it, and together they would take most of that core.
+/// Pins the calling thread to a random one of `cores`. On a busy host the kernel would leave every prefaulter on the
+/// core of the lane that woke it, and together they would take most of that core.
 fn move_to_random_core(cores: &CpuSet) {
     let all: Vec<_> = (0..CpuSet::MAX_CPU).filter(|core| cores.is_set(*core)).collect();
     let [low, high, ..] = RandomState::new().hash_one(()).to_le_bytes();
@@ -65,7 +66,7 @@ fn move_to_random_core(cores: &CpuSet) {
 
 fn touch(block: usize, page_size: PageSize) {
     let mut yielder = (page_size == PageSize::Small).then(Yielder::begin);
-    // Asking the kernel to populate it would lock the whole address space against every lane's allocator.
+    // Touch each page. `MADV_POPULATE_WRITE` would hold the `mmap` lock, which blocks the allocator in every lane.
     for frame in (block..block + BLOCK_BYTES).step_by(FRAME_BYTES) {
         // SAFETY: the block is mapped, and nobody else uses it while it is marked as fresh.
         unsafe { ptr::with_exposed_provenance_mut::<u8>(frame).write_volatile(0) };
@@ -74,9 +75,11 @@ fn touch(block: usize, page_size: PageSize) {
 }
 
 fn run(blocks: &[AtomicUsize], page_size: PageSize, cores: &CpuSet) {
-    // It starts on its parent's one core, which is the core that it is meant to relieve. These are only hints.
+    // The thread inherits its parent's single core, which is the core that it is meant to relieve, so widen its
+    // affinity. This and the priority below are only hints.
     let _ = sched_setaffinity(None, cores);
-    // A yield gives up only the rest of a slice, so a thread that takes turns needs slices as long as its neighbours'.
+    // Ask for short slices only for huge pages. With small pages the thread yields, which gives up only the rest of a
+    // slice, so its slices must be as long as other threads'.
     if page_size == PageSize::Huge {
         let _ = priority::set(Priority::Prompt(Duration::from_micros(100)));
     }

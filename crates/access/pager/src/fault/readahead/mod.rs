@@ -1,8 +1,8 @@
-//! Which pages to bring in along with the one that a thread waits for.
+//! Read-ahead: choosing which pages to bring in along with the one that faulted.
 //!
-//! There is no table of streams. Each page remembers when it was last brought in, and how far into a run of faults
-//! that was, so a fault learns its stream from its neighbours, however many streams there are. Each wrong guess costs
-//! an eviction, so a guess is made only while [`Trials`] find that its kind pays.
+//! There is no table of streams. Each page records when it was last fetched, and its *streak*: how many sequential
+//! faults led up to it. A fault finds its stream by looking at its neighbours, so any number of streams can be
+//! followed. Each wrong guess costs an eviction, so a kind of guess is made only while [`Trials`] shows that it pays.
 
 mod trials;
 
@@ -15,32 +15,33 @@ use crate::evict::clock::{self, Moment};
 use crate::fault::fill::RUN_PAGES_MAX;
 use crate::memory::table::{CHUNK_PAGES, Entry, State, Table, index};
 
-/// A window doubles with each fault of a stream after the second, until the streak is this long.
+/// The longest streak that is counted. Up to this, the window doubles with each fault of a stream after the second.
 const STREAK_MAX: i8 = 9;
-/// A window of untouched pages quadruples, up to two to this power.
+/// For pages that were never touched, the window quadruples with each fault, up to `2^ZERO_POWER_MAX` pages.
 const ZERO_POWER_MAX: u8 = 7;
-/// A stream with this streak is long. If it only reads, it is a scan.
+/// A stream with at least this streak is *long*. A long stream of reads is a *scan*.
 const LONG_STREAK: u8 = 4;
-/// The most streak with which a stream begins where a scan has been before.
+/// A stream over pages that were scanned before starts with their earlier streak, up to this.
 const RESUMED_STREAK_MAX: i8 = 6;
-/// A page was brought in lately if that was within this many faults.
+/// A page counts as recently fetched for this many faults.
 const RECENT_FAULTS: u16 = 256;
-/// The largest block around a fault has two to this power pages.
+/// The largest aligned block that is fetched around a fault has `2^BLOCK_POWER_MAX` pages.
 const BLOCK_POWER_MAX: u8 = 7;
-/// How much lower than the page that was wanted a guess ranks. A wrong one should not stay.
+/// Guessed pages rank this much lower than the page that faulted, so that wrong guesses are evicted soon.
 const GUESS_PENALTY: u8 = 6;
-/// A smaller window is not worth a further fault.
+/// The smallest window that gets a marker page (see [`get_ahead`]). For a smaller one, the extra fault costs more than
+/// it saves.
 const MARKER_WINDOW_MIN: u64 = 32;
-/// How many pages a stream may skip.
+/// How far from a fault its stream's previous page may be.
 const GAP_MAX: u64 = 2;
 
 /// How a page was last brought in.
 #[derive(Clone, Copy, Debug, Default)]
 #[repr(C, packed)]
 pub struct FetchHistory {
-    /// The table's count of faults at the time.
+    /// The value of [`Table::faults`] when the page was fetched.
     fault: u16,
-    /// How many faults of a stream came before. Negative if it runs downwards.
+    /// How many faults of the same stream came before. It is negative for a stream that runs towards lower addresses.
     streak: i8,
 }
 
@@ -104,7 +105,8 @@ pub fn plan(table: &mut Table, address: u64, write: bool, most: usize, now: Mome
         }
     }
     table.trials = trials;
-    // Runs are filled upwards, and the nearest goes first.
+    // The pages below the fault are in descending order. Keep the nearest run first, but put each run in ascending
+    // order, as fills need.
     if let Some(first) = pages.iter().position(|other| *other < page) {
         pages[first..].chunks_mut(RUN_PAGES_MAX).for_each(<[u64]>::reverse);
     }
@@ -125,8 +127,8 @@ fn streak(table: &Table, page: u64, entry: Entry) -> i8 {
     streak.clamp(-STREAK_MAX, STREAK_MAX)
 }
 
-/// The window of at most `most` pages that begins or ends with the one at `address`. `judge` says whether a guess pays,
-/// given the pages that it adds.
+/// The window of at most `most` pages that starts, or for a downward stream ends, at `address`. `judge` is given each
+/// candidate guess with the pages that it would add, and returns whether it pays.
 fn stream(address: u64, entry: Entry, streak: i8, most: u64, judge: &mut impl Judge) -> Range<u64> {
     let (page, length) = (address / PAGE, streak.unsigned_abs());
     let between = |near: u64, far: u64| {
@@ -150,8 +152,9 @@ fn stream(address: u64, entry: Entry, streak: i8, most: u64, judge: &mut impl Ju
 trait Judge: FnMut(Guess, Range<u64>) -> bool {}
 impl<T: FnMut(Guess, Range<u64>) -> bool> Judge for T {}
 
-/// Moves a long stream's window past the pages that have come already, and picks one in it to leave out. The thread's
-/// fault on that page asks for the next window, while it still has this one to work through.
+/// Extends a long stream's window past the pages that are already fetched, and picks a marker page in it to leave
+/// absent. The fault on the marker triggers the next window while the thread still has the rest of this one to work
+/// through.
 fn get_ahead(table: &Table, page: u64, window: Range<u64>) -> (Range<u64>, Option<u64>) {
     let (length, is_upwards) = (window.end - window.start, window.start == page);
     let at = |distance: u64| if is_upwards { page + distance } else { page.saturating_sub(distance) };
@@ -164,7 +167,8 @@ fn is_recent(table: &Table, entry: &Entry) -> bool {
     entry.state() != State::Absent && table.faults.wrapping_sub(entry.history.fault) < RECENT_FAULTS
 }
 
-/// The streak that a fault continues, upwards or downwards, or zero.
+/// The streak that a fault on `page` continues, judging by its recently fetched neighbours. It is negative for a
+/// downward stream, and zero for none.
 fn streak_of_neighbours(table: &Table, page: u64) -> i8 {
     let recent = |neighbour: u64| {
         let entry = table.get(neighbour);
@@ -175,8 +179,8 @@ fn streak_of_neighbours(table: &Table, page: u64) -> i8 {
     if up >= -down { up } else { down }
 }
 
-/// The largest aligned block around a page of which half has been brought in lately or, for a page that has never
-/// been touched, a quarter is in use.
+/// The largest aligned block around `page` that is worth fetching whole. For a remote page, half of the block must have
+/// been fetched recently. For a page that was never touched, a quarter of it must be in use.
 fn dense_block(table: &Table, page: u64, is_remote: bool, judge: &mut impl Judge) -> Range<u64> {
     let Some(chunk) = table.chunk(page / CHUNK_PAGES) else { return page..page };
     let is_crowded = |block: &Range<u64>| {
@@ -209,7 +213,7 @@ mod tests {
         table
     }
 
-    /// Returns the pages that this brings in.
+    /// Simulates a read of `address`, and returns the pages that it brings in.
     fn touch(table: &mut Table, address: u64) -> Vec<u64> {
         if table.get(address / PAGE).state() != State::Absent {
             return Vec::new();

@@ -1,19 +1,20 @@
-//! Learning which kinds of guess are right often enough to pay.
+//! Learns which kinds of read-ahead guess are right often enough to pay.
 //!
-//! The pager cannot see whether a page that it brought in early is ever used. So now and then it leaves one of the pages
-//! that it would guess where it is, and watches whether a thread soon faults on it. A kind of guess that is not being made
-//! is tried in the same way, which costs nothing.
+//! The pager cannot see whether a prefetched page is ever used. So it occasionally runs a *trial*: it leaves out one
+//! page that it would have prefetched, and watches whether a thread soon faults on it. Kinds of guess that are
+//! currently turned off get trials too, and those cost nothing.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 
 use crate::evict::clock::{MOMENTS_PER_CAP, Moment};
 
-/// A guess is right if its page is wanted within this time. Any page is wanted eventually.
+/// A trial succeeds if its page faults within this time. Without a limit, almost every page would be wanted eventually.
 const SOON: Moment = MOMENTS_PER_CAP / 64;
-/// A wrong guess costs about as much as a right one saves, since some other page has to be evicted for it.
+/// The lowest score, out of 255, at which a kind of guess is made. It is near half, because the eviction that a wrong
+/// guess causes costs about as much as a right guess saves.
 const SCORE_MIN: u8 = 140;
-/// Each trial moves a score by its distance from the outcome, divided by this.
+/// Scores are moving averages, in which each trial has a weight of `1 / SMOOTHING`.
 const SMOOTHING: u8 = 8;
 /// One in this many guesses has a trial. A trial that succeeds costs a fault.
 const GUESSES_PER_TRIAL: u8 = 8;
@@ -21,18 +22,20 @@ const OPEN_MAX: usize = 32;
 /// Each rule has at most this many variants.
 const VARIANTS: usize = 16;
 
-/// A reason to guess, with the variant that is judged by itself.
+/// A kind of guess: a rule, and a variant of that rule. Each has its own score.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Guess(pub Rule, pub u8);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rule {
-    /// An access runs on into the next page, as it does through a large object. The variant is the sixteenth of its page.
+    /// The access continues into the next page, as in a large object. The variant says in which sixteenth of its page
+    /// the fault was.
     Spill,
-    /// A stream goes on through remote pages. The window has two to the power of the variant pages, as for the next three.
+    /// A sequential stream continues through remote pages. For this rule and the next three, the window or block has
+    /// `2^variant` pages.
     RemoteStream,
     UntouchedStream,
-    /// The rest of a block is wanted, since much of it has been.
+    /// Much of an aligned block has faulted recently, so the rest will too.
     RemoteBlock,
     UntouchedBlock,
 }
@@ -52,7 +55,7 @@ struct Trial {
 
 pub struct Trials {
     records: [[Record; VARIANTS]; 5],
-    /// The oldest first.
+    /// The trials in progress, oldest first.
     open: VecDeque<Trial>,
 }
 
@@ -73,12 +76,12 @@ impl Trials {
         self.record(guess).score >= SCORE_MIN
     }
 
-    /// Whether a page has to stay where it is.
+    /// Whether `page` is the subject of a trial, and so must not be prefetched.
     pub fn is_on_trial(&self, page: u64) -> bool {
         self.open.iter().any(|trial| trial.page == page)
     }
 
-    /// Ends the trial of a page that a thread wants, and those whose time is up.
+    /// Records a fault on `page`, whose trial succeeds if it has one. Trials that have timed out fail.
     pub fn note_fault(&mut self, page: u64, now: Moment) {
         while let Some(trial) = self.open.pop_front_if(|trial| now.wrapping_sub(trial.began) > SOON) {
             let record = self.record(trial.guess);
@@ -90,12 +93,13 @@ impl Trials {
         }
     }
 
-    /// Counts a guess of these pages. If its turn has come, one of them that `is_absent` is put on trial.
+    /// Counts a guess of `pages`. Every [`GUESSES_PER_TRIAL`]th time, it starts a trial on one of them for which
+    /// `is_absent` holds.
     pub fn consider(&mut self, guess: Guess, pages: Range<u64>, now: Moment, is_absent: impl Fn(u64) -> bool) {
         let record = self.record(guess);
         record.guesses = record.guesses.wrapping_add(1);
         let count = record.guesses;
-        // Until something has been evicted, a wrong guess displaces nothing.
+        // No trial starts while `now` is zero: nothing has been evicted yet, so a wrong guess displaces nothing.
         if count.is_multiple_of(GUESSES_PER_TRIAL) && now != 0 && self.open.len() < OPEN_MAX && !pages.is_empty() {
             let start = pages.start + u64::from(count / GUESSES_PER_TRIAL) * 37 % (pages.end - pages.start);
             let mut candidates = (start..pages.end).chain(pages.start..start);

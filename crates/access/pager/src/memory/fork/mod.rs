@@ -1,8 +1,8 @@
-//! Pages that the two sides of a fork share.
+//! Accounting and eviction for pages that are shared copy-on-write after a fork.
 //!
-//! Each address space's table has such a page, and the budget takes off the count of those extra entries, so that the
-//! page is charged once. Evicting it from one side would free nothing. So only the clock of the oldest space that has it
-//! chooses it, and it is then taken from all of them and stored once.
+//! Such a page appears in the table of every space that maps it. The budget subtracts the duplicates, so the page is
+//! charged once. Evicting it from only one space would free nothing. So only the clock of the oldest space may choose
+//! it, and it is then removed from all the spaces and stored once.
 
 mod sharing;
 
@@ -20,17 +20,18 @@ use crate::pager::Pager;
 use crate::remote::slots::Slot;
 use crate::threads::lock;
 
-/// How much faster the hand turns in a child that crowds its parent. A child that saves a snapshot reads all of memory
-/// once, and at the usual rate it would replace all that its parent has local.
+/// How much faster the clock turns in a snapshot child that is displacing its parent's pages. Such a child, like the
+/// one that Redis forks to save, reads all memory once, and at the normal rate it would push out the parent's whole
+/// working set.
 const SPEEDUP: u64 = 32;
-/// A child crowds its parent once the pages that are only its own are more than the cap divided by this.
+/// A child counts as displacing its parent once it has more than `cap / CHILD_SHARE` unshared local pages.
 const CHILD_SHARE: i64 = 4;
-/// A child is taken for a snapshot while it shares more than its local pages divided by this.
+/// A child counts as a snapshot while more than `1 / SNAPSHOT_SHARE` of its local pages are shared.
 const SNAPSHOT_SHARE: i64 = 16;
-/// For this long a snapshot's fault leaves the last free pages to others.
+/// When free pages are scarce, a snapshot child's fault waits this long, so that other processes get them first.
 const SNAPSHOT_BACK_OFF: Duration = Duration::from_millis(2);
 
-/// The address spaces that come from one exec, oldest first.
+/// The address spaces that descend by fork from one exec, oldest first.
 #[derive(Default)]
 pub struct Family(Mutex<Vec<Weak<Space>>>);
 
@@ -47,7 +48,8 @@ impl Family {
         child.inherited.store(child.local_pages.load(Relaxed), Relaxed);
     }
 
-    /// Takes note that a space shares this many of its pages. The oldest space has inherited none of them.
+    /// Records that `space` shares `shared` pages. For the oldest space it records zero, since that one inherited
+    /// nothing.
     fn set_shared(&self, space: &Space, shared: i64) {
         let oldest = lock(&self.0).iter().find(|member| member.strong_count() > 0).map(Weak::as_ptr);
         space.inherited.store(if oldest == Some(&raw const *space) { 0 } else { shared }, Relaxed);
@@ -62,13 +64,14 @@ fn is_snapshot(space: &Space, budget: &Budget) -> bool {
     budget.shared() > 0 && space.inherited.load(Relaxed) * SNAPSHOT_SHARE > space.local_pages.load(Relaxed)
 }
 
-/// How many pages a fault that was heard at this time may bring in. The parent of a snapshot need not wait for room.
+/// How many pages a fault received at `heard` may bring in. A snapshot child backs off when memory is short, so that
+/// its parent need not wait.
 pub fn room(space: &Space, budget: &Budget, heard: Instant) -> i64 {
     let defers = is_snapshot(space, budget) && heard.elapsed() < SNAPSHOT_BACK_OFF;
     if defers && budget.free() < budget.reserve() / 2 { 0 } else { budget.free() }
 }
 
-/// The other spaces of one's family from which pages can be evicted.
+/// The other spaces in one space's [`Family`] from which pages can be evicted.
 pub struct Relatives {
     older: Vec<Arc<Space>>,
     younger: Vec<Arc<Space>>,
@@ -92,11 +95,12 @@ impl Relatives {
         Self { older, younger, speedup: if crowds { SPEEDUP } else { 1 } }
     }
 
-    /// Removes the victims that an older space shares, and gives them a new life. They are in order.
+    /// Removes from `victims`, which must be sorted, the pages that an older space shares, and renews their lifetime.
     pub fn leave_to_older(&self, space: &Space, victims: &mut Vec<Victim>) {
         for older in &self.older {
             let shared: Vec<u64> = shared_pages(victims).collect();
-            // With one relative, there is nobody else to share a page with, and its table says enough.
+            // With only one relative, a shared page must be shared with that one, so its table is enough and `pagemap`
+            // need not be read.
             let theirs: Vec<u64> = if self.older.len() + self.younger.len() == 1 {
                 let table = older.table();
                 shared.into_iter().filter(|page| table.get(*page).is_local()).collect()
@@ -113,7 +117,7 @@ impl Relatives {
         }
     }
 
-    /// Has `evict` take the victims from the space, and before that the shared ones from its younger relatives.
+    /// Calls `evict` on each younger relative for the victims that it shares, and then on `space` for all of `victims`.
     pub fn evict_together(
         &self,
         pager: &Pager,
@@ -122,7 +126,8 @@ impl Relatives {
         mut evict: impl FnMut(&Space, &[Victim]) -> Result<(), Failure>,
     ) -> Result<(), Failure> {
         let shared: Vec<u64> = shared_pages(victims).collect();
-        // All are observed first, since a page stops being shared when the last but one lets go of it.
+        // Read every relative's `pagemap` before evicting from any. A page no longer shows as shared once only one
+        // space maps it.
         let theirs: Vec<_> = self.younger.iter().map(|other| (other, other.observe_each(&shared))).collect();
         let mut stored = SharedSlots { pager, slots: Vec::new() };
         for (other, mut victims) in theirs {
@@ -138,14 +143,14 @@ impl Relatives {
     }
 }
 
-/// The slots in which relatives have stored shared pages, in the order of the pages, with a reference to each.
+/// The slots to which relatives have already evicted shared pages, sorted by page. It holds a reference to each slot.
 struct SharedSlots<'a> {
     pager: &'a Pager,
     slots: Vec<(u64, Slot)>,
 }
 
 impl SharedSlots<'_> {
-    /// Returns how many of the victims have left that space.
+    /// Records the slots to which `space` has just evicted `victims`, and returns how many of them it evicted.
     fn learn_from(&mut self, space: &Space, victims: &[Victim]) -> i64 {
         let table = space.table();
         let (mut slots, mut gone) = (lock(&self.pager.slots), 0);
@@ -159,7 +164,8 @@ impl SharedSlots<'_> {
         gone
     }
 
-    /// Makes these slots the victims' former ones. A victim is then written only if its digest is another.
+    /// Points each victim at the slot that a relative stored it in. The victim is then written again only if its digest
+    /// differs.
     fn offer_to(&self, space: &Space, victims: &[Victim]) {
         if self.slots.is_empty() {
             return;

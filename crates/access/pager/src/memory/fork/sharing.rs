@@ -1,8 +1,8 @@
-//! Measures how many pages are charged more than once, because forked processes share them.
+//! Measures how many pages are charged more than once because forked processes share them.
 //!
-//! The kernel copies a shared page at the first write and tells nobody. Its proportional set sizes show what is still
-//! shared, but reading one walks the process's page tables. So a thread of its own does that, and only while the task
-//! would be over its cap without sharing.
+//! The kernel copies a shared page on the first write, and does not report it. The proportional set size in
+//! `smaps_rollup` shows what is still shared, but reading it walks the process's page tables. So a background thread
+//! does that, and only while the task would be over its cap without sharing.
 
 use std::io::{self, ErrorKind};
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
@@ -16,27 +16,29 @@ use crate::pager::Pager;
 use crate::proc;
 use crate::threads::lock;
 
-/// Most forks are followed by an exec within the shortest period, and need no measurement.
+/// The shortest time between measurements. Most forks are followed by an exec within this time, and are never measured.
 const PERIOD_MIN: Duration = Duration::from_millis(20);
 const PERIOD_MAX: Duration = Duration::from_secs(1);
-/// The period is at least this many times as long as a measurement takes, and may grow to ten times that.
+/// The period is at least this many times the duration of a measurement. While the count is steady, it may grow
+/// tenfold, or to [`PERIOD_MAX`].
 const PERIOD_PER_COST: u32 = 10;
-/// The count may be wrong by the cap divided by this before it is measured more often.
+/// Measurements become more frequent when the count is off by about `cap / ERROR_SHARE`.
 const ERROR_SHARE: i64 = 64;
 
 #[derive(Default)]
 pub struct Sharing {
-    /// The count after the last measurement.
+    /// [`Budget::shared`] as it was after the last measurement.
     count: AtomicI64,
-    /// Whether the thread is about to measure, and so need not be called.
+    /// Whether the thread is about to measure, so that nobody needs to wake it.
     is_called: AtomicBool,
-    /// Whether it waits for a call, however long that takes.
+    /// Whether the thread is parked with no timeout.
     is_resting: AtomicBool,
     thread: Mutex<Option<Thread>>,
 }
 
 impl Sharing {
-    /// Has the count measured soon, if it matters and nobody is following it, or forks and exits have moved it.
+    /// Starts or wakes the measuring thread, if sharing affects the cap and either the thread is idle or forks and
+    /// exits have changed the count a lot.
     pub fn keep_up(&self, pager: &Arc<Pager>) {
         let has_moved = (pager.budget.shared() - self.count.load(Relaxed)).abs() > error_max(&pager.budget);
         let is_due = (has_moved || self.is_resting.load(Relaxed)) && self.matters(&pager.budget);
@@ -50,11 +52,11 @@ impl Sharing {
         let pager = Arc::clone(pager);
         let started = std::thread::Builder::new().name("sharing".into()).spawn(move || pager.sharing.follow(&pager));
         *thread = started.ok().map(|started| started.thread().clone());
-        // If no thread can be had, the next call tries again.
+        // If the thread could not be spawned, the next call tries again.
         self.is_called.fetch_and(thread.is_some(), Relaxed);
     }
 
-    /// Wakes the thread, so that it ends with the servers.
+    /// Wakes the measuring thread, which exits once the servers have been shut down.
     pub fn shut_down(&self) {
         lock(&self.thread).as_ref().inspect(|thread| thread.unpark());
     }
@@ -92,14 +94,15 @@ fn error_max(budget: &Budget) -> i64 {
     budget.cap() / ERROR_SHARE
 }
 
-/// Counts each shared page once for every sharer but one. `None` if a large process is coming or going.
+/// Counts each shared page once for every sharer after the first. Returns `None` if a large process could not be read
+/// because it is starting or exiting.
 fn measure(pager: &Pager) -> Option<i64> {
     let mut kib = 0;
     for space in pager.all_spaces() {
         let Some(family) = space.family.get().filter(|family| family.has_several()) else { continue };
         let sizes = match sizes(&space) {
             Ok(sizes) => sizes,
-            // The pages of a process that forbids inspection are charged in full.
+            // A non-dumpable process cannot be measured, so its pages are charged in full.
             Err(error) if error.kind() == ErrorKind::PermissionDenied => continue,
             Err(_) if space.local_pages.load(Relaxed) <= error_max(&pager.budget) => continue,
             Err(_) => return None,
@@ -108,11 +111,11 @@ fn measure(pager: &Pager) -> Option<i64> {
         kib += size("Anonymous:") - size("Pss_Anon:");
         family.set_shared(&space, size("Shared_Dirty:") / 4);
     }
-    // Locked pages may be among them, and were never charged.
+    // The shared pages may include pinned ones, which were never charged and so must not be subtracted.
     Some((kib / 4 - pager.budget.pinned()).max(0))
 }
 
-/// Reads `smaps_rollup`. A process's first thread may have exited long before the others.
+/// Reads the space's `smaps_rollup`. It falls back to another thread if the process's main thread has exited.
 fn sizes(space: &Space) -> io::Result<String> {
     let process = *space.process.get().ok_or(ErrorKind::NotFound)?;
     let read = |thread| proc::read(thread, "smaps_rollup");

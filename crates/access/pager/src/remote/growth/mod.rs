@@ -1,4 +1,4 @@
-//! Growing the private region ahead of need, and shrinking it when the need has passed.
+//! Grows the private region before it fills up. [`shrink`] gives it back when it is no longer needed.
 
 pub mod shrink;
 
@@ -11,35 +11,42 @@ use crate::pager::{Pager, RECLAIMERS_MAX};
 use crate::remote::{LANES_MAX, NoRoom};
 use crate::threads::lock;
 
-/// The region's first size, and the least that it grows by while it may.
+/// The region's initial size, and the smallest growth that is requested unless the rack refuses it.
 pub const GROWTH_PAGES_MIN: u32 = 4096;
-/// The region grows by multiples of this, so a discard that stays within one stays within one extent.
+/// The region grows by multiples of this size, so a discard within one aligned block of this size never crosses an
+/// extent.
 pub const GRAIN_PAGES: u32 = 256;
-/// With less room than this, reclaimers wait for more. Each may be about to store a batch when the last of them looks.
+/// With fewer free slots than this, reclaimers block until the region has grown. It is enough for every reclaimer to
+/// store a full batch.
 const SPARE_PAGES_MIN: usize = RECLAIMERS_MAX * BATCH_PAGES;
 const _: () = assert!(SPARE_PAGES_MIN <= GROWTH_PAGES_MIN as usize / 2, "growth is due before it is urgent");
-/// The lanes for a lone thread's faults: enough to halve the wait behind writes, and few enough to stay warm.
+/// The lanes requested for a program that faults on one thread. Two halve the time that a read waits behind writes, and
+/// are few enough for each to keep polling.
 const LANES_MIN: u16 = 2;
-/// A lane in use polls on up to three cores, so most cores must be left to the tenant.
+/// A busy lane polls on up to three cores, so lanes are limited to one for this many cores, which leaves most to the
+/// program.
 const CORES_PER_LANE: usize = 16;
-/// How long a refusal is believed. The tenant's other tasks may give room back.
+/// How long to wait after a refusal before asking again. The tenant's other tasks may free some quota meanwhile.
 const REFUSAL_STANDS: Duration = Duration::from_millis(100);
-/// How long a task that is refused room at its last slots waits for the tenant's other tasks to give freed memory back.
+/// How long a task that is nearly out of slots keeps retrying a refused growth, in case the tenant's other tasks free
+/// some quota.
 const ROOM_WAIT: Duration = Duration::from_secs(3);
 const RETRY: Duration = Duration::from_millis(50);
 
-/// What is known of the region's limit.
+/// The recent refusals to grow the region.
 #[derive(Default)]
 pub struct Growth {
     /// The last refusal, and when it came.
     refusal: Option<(String, Instant)>,
-    /// When it last failed to grow around a stall, which says nothing of a smaller step.
+    /// When [`grow_around_stall`] was last refused. It is separate from `refusal`, because a smaller request might
+    /// still succeed.
     stall_refusal: Option<Instant>,
-    /// Since when it has been nearly full, and has been refused more.
+    /// When the region was first both nearly full and refused growth.
     full_since: Option<Instant>,
 }
 
-/// How much the faults of different threads have been mixed since the region last grew.
+/// Measures how often consecutive faults come from different threads, which decides how many lanes the next growth asks
+/// for.
 #[derive(Default)]
 pub struct Parallelism {
     faults: AtomicU64,
@@ -60,7 +67,8 @@ impl Parallelism {
     }
 }
 
-/// Grows the region well before it is full. One thread asks, and the others wait only if they are nearly out of room.
+/// Grows the region well before it is full. One reclaimer makes the request, and the others wait for it only if slots
+/// have nearly run out.
 pub fn grow_ahead(pager: &Pager) {
     let capacity = || lock(&pager.slots).capacity();
     let spare = || {
@@ -106,8 +114,9 @@ pub fn grow_ahead(pager: &Pager) {
     }
 }
 
-/// Grows the region if the stripes that are not stalled are about to be full. New stripes may stall too, so this stops
-/// once half of the region is free. It is for a thread that no fault waits for, since the controller may be slow too.
+/// Grows the region if the stripes that are not stalled are about to fill. New stripes may stall too, so it stops once
+/// half of the region is free. The controller may be slow as well, so call it only on a thread that no fault depends
+/// on.
 pub fn grow_around_stall(pager: &Pager) {
     let Ok(mut growth) = pager.growth.try_lock() else { return };
     let slots = lock(&pager.slots);
@@ -129,7 +138,7 @@ pub fn out_of_room(pager: &Pager) -> Failure {
     Failure::Quota(refusal.map_or_else(|| "its private region is full".into(), |(cause, _)| cause))
 }
 
-/// Whether so many freed slots still take up the blades' memory that they should be discarded.
+/// Whether enough freed slots still occupy memory on the blades that a reclaimer should discard them.
 pub fn has_stale_slots(pager: &Pager) -> bool {
     let slots = lock(&pager.slots);
     slots.stale() > GROWTH_PAGES_MIN.max(slots.used())

@@ -1,8 +1,9 @@
-//! Giving back the end of the private region once the tenant has freed memory, to its quota and to the blades.
+//! Shrinks the private region after the program has freed memory, which returns the space to the tenant's quota and to
+//! the blades.
 //!
-//! The pages that are left lie anywhere in the region. So its last stripes are closed to new pages, those that they still
-//! hold are copied to lower slots, and the stripes that have become empty are dropped. A slot is never dropped while
-//! anything refers to it, so a page that the copying misses only keeps its stripe.
+//! The remaining pages are scattered over the region. So the last stripes are closed to new pages, their pages are
+//! copied to lower slots, and the stripes that end up empty are dropped. A slot that still has a reference is never
+//! dropped, so if the copy misses a page, its stripe simply stays.
 
 use std::sync::Arc;
 use std::thread::JoinHandle;
@@ -23,13 +24,14 @@ const DELAY_MIN: Duration = Duration::from_millis(500);
 /// The delay doubles, up to this, each time that the region has had to grow again soon after it shrank.
 const DELAY_MAX: Duration = Duration::from_secs(16);
 const SOON: Duration = Duration::from_secs(60);
-/// How often an attempt that fell short is made again. A late write ends one, and so does a page that cannot be moved.
+/// How many times a shrink that fell short of its target is retried. A late write, or a page that cannot be moved,
+/// makes one fall short.
 const RETRIES_MAX: u8 = 4;
-/// Pages that are being fetched or written are passed over, so the copying has a few goes.
+/// The most passes over the closed stripes. Each pass skips pages that are being fetched or written.
 const PASSES_MAX: usize = 8;
 const PASS_PAUSE: Duration = Duration::from_millis(20);
 const PAGES_AT_ONCE: usize = 32;
-/// The page tables are searched about this many times in a pass, which bounds the list of copied slots.
+/// The page tables are updated about this many times in each pass, which bounds the size of [`Mover::moved`].
 const SEARCHES: u32 = 16;
 const RETRY: Duration = Duration::from_millis(500);
 
@@ -59,11 +61,11 @@ impl Shrinker {
         let mut slots = lock(&pager.slots);
         let recent = slots.take_peak();
         if self.worker.take().is_some() {
-            // That peak includes the copies that the last attempt made.
+            // The peak just taken includes the last attempt's temporary copies, so ignore it.
             return;
         }
         self.peak = self.peak.max(recent);
-        // This leaves more room than makes the region grow again.
+        // This leaves more free room than the threshold at which the region grows, so that it does not oscillate.
         let wanted = recent.saturating_add(recent / 4).saturating_add(GROWTH_PAGES_MIN);
         if recent <= self.peak - self.peak / 8 {
             self.retries_left = RETRIES_MAX;
@@ -87,7 +89,7 @@ impl Shrinker {
 }
 
 fn shrink(pager: &Pager) -> Result<(), Failure> {
-    // A task that has no port to spare still gives back the stripes that are empty already.
+    // If the task has no port to spare, nothing is copied, but stripes that are already empty are still dropped.
     if let Ok(link) = pager.remote.link() {
         let mut mover = Mover { pager, link, moved: HashMap::default() };
         for _ in 0..PASSES_MAX {
@@ -116,7 +118,7 @@ fn shrink(pager: &Pager) -> Result<(), Failure> {
 struct Mover<'a> {
     pager: &'a Pager,
     link: Box<dyn Link>,
-    /// Each slot that has been copied, and its copy. The mover has a reference to both, so neither is overwritten.
+    /// Maps each copied slot to its copy. The mover holds a reference to both, so neither can be overwritten.
     moved: HashMap<Slot, Slot>,
 }
 
@@ -176,7 +178,7 @@ impl Mover<'_> {
         Ok(())
     }
 
-    /// Waits for so many answers, and passes each on with its token. Returns false if the tenant has ended first.
+    /// Waits for `answers` answers, and passes each to `answered` with its token. Returns false if the task ends first.
     fn finish(&mut self, mut answers: usize, mut answered: impl FnMut(usize, &[u8])) -> Result<bool, Failure> {
         while !self.pager.reclaimers.is_shut_down() {
             let mut take = |token: u64, data: &[u8]| {
@@ -209,7 +211,8 @@ impl Mover<'_> {
         }
     }
 
-    /// Does that for the first chunk from `next` on, and moves `next` past it. Returns false if there is none.
+    /// Redirects the entries of the first chunk at or after `next`, and advances `next` past it. Returns false if no
+    /// chunk is left.
     fn redirect_chunk(&self, table: &mut Table, next: &mut u64) -> bool {
         let Some(number) = table.next_chunk(*next) else { return false };
         let mut replaced = Vec::new();

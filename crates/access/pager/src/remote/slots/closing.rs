@@ -8,9 +8,10 @@ use super::{Digest, RECORDS_PER_BLOCK, Slot, Slots, Stored};
 
 /// The stripes that are closed.
 pub struct Closed {
-    /// Where the first of them begins.
+    /// The first slot of the first closed stripe.
     start: u32,
-    /// Their free slots, which count as room, since they are opened again when nothing else is left.
+    /// The free slots in the closed stripes. They still count as room, because the stripes are reopened when no other
+    /// slot is free.
     free: RangeSet<u32>,
     free_count: u32,
 }
@@ -37,7 +38,7 @@ impl Slots {
         Some(start)
     }
 
-    /// Keeps the part of these free slots that is closed, and returns the rest.
+    /// Records the part of a free `range` that lies in closed stripes, and returns the rest.
     fn set_aside(&mut self, range: Range<u32>) -> Option<Range<u32>> {
         let Some(closed) = self.closed.as_mut().filter(|closed| range.end > closed.start) else { return Some(range) };
         let cut = range.start.max(closed.start);
@@ -77,8 +78,8 @@ impl Slots {
         (record.references > 0 && !record.is_being_written).then(|| Slot::at(page)).inspect(|slot| self.share(*slot))
     }
 
-    /// Finds a home for the copy of a closed slot. If that would leave the open stripes fewer than `spare` free slots,
-    /// the tenant has grown again, and every stripe is opened instead.
+    /// Allocates a slot in an open stripe for the copy of a closed slot. If the open stripes have no more than `spare`
+    /// free slots, the program has grown again, so it reopens all stripes and returns `None`.
     pub fn store_copy(&mut self, digest: Digest, spare: u32) -> Option<Stored> {
         if self.capacity - self.used - self.closed.as_ref()?.free_count <= spare {
             self.reopen();

@@ -1,4 +1,5 @@
-//! Which pages of the private region are in use, by how many address spaces, and with what contents.
+//! The allocator of *slots*, the pages of the private region. It keeps each slot's reference count and the digest of
+//! its contents.
 
 mod closing;
 
@@ -30,7 +31,7 @@ impl Slot {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Digest([u8; 12]);
 
-/// The key of the digests, which the tenant and its clients cannot know.
+/// The random key of the digests. The program and its clients cannot know it, so they cannot craft collisions.
 pub struct DigestKey([u8; 1024]);
 
 impl DigestKey {
@@ -47,7 +48,7 @@ impl DigestKey {
 #[derive(Clone, Copy, Default)]
 struct Record {
     digest: Digest,
-    /// A task has too few address spaces and servers for more.
+    /// Sixteen bits are enough, because the numbers of address spaces and of fetches in flight are both bounded.
     references: u16,
     is_being_written: bool,
 }
@@ -64,23 +65,24 @@ pub enum Stored {
 /// The allocator of slots.
 #[derive(Default)]
 pub struct Slots {
-    /// In blocks, since the stripes fill up side by side and their ends may never be used.
+    /// One record for each slot. They are allocated in blocks on demand, because stripes fill in parallel and the end
+    /// of each may never be used.
     records: Vec<Option<Box<[Record; RECORDS_PER_BLOCK]>>>,
     /// Free slots that still take up a blade's memory. They are reused first.
     stale: RangeSet<u32>,
     stale_count: u32,
-    /// Free slots that take up none, as parts of stripes.
+    /// Free slots that use no memory on the blades, as ranges that each lie within one stripe.
     empty: VecDeque<Range<u32>>,
     /// Where each stripe ends.
     ends: Vec<u32>,
-    /// The contents of slots whose writes are late. A stripe that has one is *stalled*, and gets no write if that can
-    /// be helped.
+    /// Copies of the pages whose writes are late, by slot. A stripe with a late write is *stalled*, and new writes
+    /// avoid it if they can.
     late: BTreeMap<u32, Box<[u8]>>,
     /// The links that have been left to wait for late answers.
     pub late_links: usize,
     capacity: u32,
     used: u32,
-    /// The most that `used` has been lately.
+    /// The highest value of `used` since the last [`Slots::take_peak`].
     peak: u32,
     closed: Option<closing::Closed>,
 }
@@ -98,7 +100,7 @@ impl Slots {
         self.stale_count
     }
 
-    /// Takes in the stripes that end beyond the present capacity.
+    /// Adds the stripes in `ends` that lie beyond the current capacity.
     pub fn extend(&mut self, ends: impl IntoIterator<Item = u32>) {
         for end in ends {
             if end > self.capacity {
@@ -148,7 +150,8 @@ impl Slots {
         self.late.get(&slot.page()).map(Box::as_ref)
     }
 
-    /// Takes a few adjacent slots from each stripe in turn, so that a batch of writes holds up no lane for long.
+    /// Allocates an empty slot. It takes a few adjacent slots from each stripe in turn, so that one batch of writes
+    /// does not occupy any lane for long.
     fn take_empty(&mut self) -> Option<u32> {
         let mut stripe = self.empty.pop_front()?;
         let page = stripe.next()?;
@@ -160,7 +163,8 @@ impl Slots {
         Some(page)
     }
 
-    /// Finds a home for an evicted page, and takes over its reference to `former`. `None` if the region is full.
+    /// Chooses the slot for an evicted page, and takes over the page's reference to `former`. Returns `None` if the
+    /// region is full.
     pub fn store(&mut self, former: Option<Slot>, digest: Digest) -> Option<Stored> {
         let slot = match former {
             Some(slot) if self.digest(slot) == digest => return Some(Stored::Unchanged(slot)),
@@ -237,7 +241,8 @@ impl Slots {
         is_free
     }
 
-    /// Takes up to `most` adjacent stale slots out of use, until [`Slots::discarded`]. They never cross a multiple of `most`.
+    /// Reserves up to `most` adjacent stale slots for a discard, until [`Slots::discarded`]. The range never crosses a
+    /// multiple of `most`.
     pub fn take_stale(&mut self, most: u32) -> Option<Range<u32>> {
         let last = self.stale.last()?;
         let range = last.start.max((last.end - 1) / most * most)..last.end;

@@ -1,4 +1,5 @@
-//! Borrowing a stopped thread to run the stub: once when its program is no longer small, and once more if the space needs an evictor.
+//! Runs the stub on a stopped thread of the program, and then restores the thread. The stub attaches the pager to a
+//! process that has outgrown being small, starts evictors, and does a few lesser jobs.
 
 use std::fs::File;
 use std::io::{self, IoSlice, IoSliceMut};
@@ -36,27 +37,29 @@ const _: () = assert!(STUB.len() as u64 <= area::CODE_END);
 
 /// `xchg eax, ebp; syscall; xchg rax, rbx; syscall`: makes the call in `ebp`, then traps with its result in `rbx`.
 const BOOTSTRAP: u64 = u64::from_le_bytes([0x95, 0x0F, 0x05, 0x48, 0x93, 0x0F, 0x05, 0xCC]);
-/// Under a lower limit on address space or data, the stub's area could be what makes the program fail.
+/// A process with a lower limit on address space or data is not paged, because mapping the stub's area could make it
+/// exceed that limit.
 const MEMORY_LIMIT_MIN: u64 = 16 << 20;
-/// Small processes, and spaces that have no evictor, together map less than the cap divided by this.
+/// Small processes and spaces without an evictor may together map at most `cap / UNEVICTABLE_SHARE` pages.
 pub(in crate::trace) const UNEVICTABLE_SHARE: u64 = 8;
 
-/// What a borrowed thread is owed, and how far its job has come.
+/// The saved state of a thread that is running the stub, and the progress of its job.
 pub struct Injection {
     registers: Registers,
-    /// Its state when it was borrowed, for the sake of the SSE registers, which the stub changes and a call does not.
+    /// The thread's [`Tracee::state`], which is saved for the SSE registers. The stub changes those, and the program
+    /// expects a system call to preserve them.
     state: Vec<u8>,
     signal_mask: u64,
-    /// Whether it has been let out of a group stop, to which it must return.
+    /// Whether the thread was taken out of a group stop, to which it must return.
     group_stopped: bool,
     step: Step,
-    /// The limit on open files, if it has been lifted for the job: as it was, and as it was made.
+    /// The original and the raised limit on open files, if the limit was raised for this job.
     files: Option<[Rlimit; 2]>,
 }
 
 enum Step {
-    /// It is mapping the stub's area, with a word of the vDSO replaced. Reading the program's own code could mean
-    /// waiting for a file system.
+    /// The thread is running [`BOOTSTRAP`] to map the stub's area. That code overwrites the word `code` of the vDSO,
+    /// because touching the program's own code could block on a file system.
     Bootstrap {
         code: u64,
         layout: Layout,
@@ -77,14 +80,14 @@ enum Step {
     StartEvictor,
     EnableRing,
     MapShared,
-    /// It is copying the last of these runs of relocated pages.
+    /// The stub is copying the last of these runs of RELRO pages.
     Copy(Vec<Range<u64>>),
 }
 
 impl Tracer {
-    /// The thread has begun a new program, in a new address space.
+    /// Handles an exec, after which the thread has a new address space.
     pub(in crate::trace) fn begin_image(&mut self, id: Tracee) -> Handled {
-        // A thread other than the first takes over the first one's id.
+        // If a thread other than the main one called exec, it now has the main thread's id. `former` is its old id.
         let former = id.other()?;
         let confinement = self.threads.get(&former).map(|thread| thread.confinement).unwrap_or_default();
         let was_unpaged = self.threads.get(&former).is_none_or(Thread::is_unpaged);
@@ -100,7 +103,7 @@ impl Tracer {
             if !self.watches_arrivals {
                 self.pager.inhibitor.watch_mounts();
             }
-            // No eviction can be under way, so there is none to wait for.
+            // The task has only just started, so there is no eviction to wait for.
             let _ = self.check_foreign_descriptors(id);
         }
         let saved = Registers { rax: 0, ..id.registers()? };
@@ -119,8 +122,8 @@ impl Tracer {
         self.resume(id, Resume::Run(0))
     }
 
-    /// Has a thread attach to its program, and then go on with the registers `saved`. Returns false, with the thread
-    /// still stopped and its process left unpaged, if that cannot be tried.
+    /// Makes a thread run the stub to attach the pager to its address space, and then continue with the registers
+    /// `saved`. If that cannot be attempted, it returns false, with the thread still stopped and its process unpaged.
     pub(in crate::trace) fn begin_attaching(&mut self, id: Tracee, saved: Registers) -> Result<bool, Unhandled> {
         let patch = |layout: Layout| Ok((id.swap_word(layout.vdso, BOOTSTRAP)?, layout));
         let patched = match self.obstacle_to_attaching(id) {
@@ -154,7 +157,7 @@ impl Tracer {
         self.redirect(id, mapping).map(|()| true)
     }
 
-    /// What is known to keep the stub out of a process at present, before it is tried.
+    /// Any reason, known in advance, why the stub cannot attach to this thread's process.
     fn obstacle_to_attaching(&self, id: Tracee) -> Option<Obstacle> {
         let mut limits = proc::limits(id, ["Max address space", "Max data size"]).into_iter().flatten();
         if self.is_full() {
@@ -164,7 +167,7 @@ impl Tracer {
         }
     }
 
-    /// The same for an evictor that this thread would start.
+    /// Any reason, known in advance, why this thread cannot start an evictor.
     fn obstacle_to_evicting(&self, id: Tracee) -> Option<Obstacle> {
         let elsewhere = || proc::sends_children_elsewhere(id).then_some(Obstacle::OtherNamespace);
         self.threads[&id].confinement.against_evicting().or_else(elsewhere)
@@ -187,13 +190,15 @@ impl Tracer {
         self.threads.values().any(|thread| thread.image == place && is_starter(thread))
     }
 
-    /// Lets a thread go on from a stop at which no call is under way, after starting an evictor if one is due.
+    /// Resumes a thread that is not inside a system call. If its space has grown enough to need an evictor, the thread
+    /// starts one first.
     pub(in crate::trace) fn go_on(&mut self, id: Tracee, group_stopped: bool) -> Handled {
         let how = if group_stopped { Resume::Listen } else { Resume::Run(0) };
         let Some(image) = self.threads[&id].image.and_then(|place| self.images.get_mut(&place)) else {
             return self.resume(id, how);
         };
-        // A call that is to be restarted has to return through the kernel's handling of signals.
+        // Do not inject into a thread whose call is to be restarted. The restart happens only if the thread returns
+        // through the kernel's signal handling.
         let registers = id.registers()?;
         let is_restarting = (-516..=-512).contains(&registers.rax.cast_signed());
         if image.has_had_evictor || image.owner.is_some() || is_restarting {
@@ -224,7 +229,8 @@ impl Tracer {
         let forbids_reclaiming = self.threads[&id].confinement.forbids_reclaiming;
         if let Some(image) = self.image(id) {
             image.space.must_move_pages.fetch_or(forbids_reclaiming, SeqCst);
-            // The launcher closes its copies of the descriptors, which may wait for a file system that another thread serves.
+            // Let other threads make traced calls meanwhile. The launcher closes its copies of the descriptors, which
+            // can block on a FUSE file system that one of those threads serves.
             image.owner = None;
         }
         self.redirect(id, entering(stub, job::START_EVICTOR, registers))
@@ -237,7 +243,8 @@ impl Tracer {
         self.redirect(id, Registers { rdx: registers.rax, ..entering(stub, job::ENABLE_RING, registers) })
     }
 
-    /// Has a thread make a shared mapping from a descriptor of the pager's. If it cannot, it goes on with `registers`.
+    /// Makes a thread run the stub to create a shared mapping of a descriptor that the pager sends. If that fails, the
+    /// thread continues with `registers`.
     pub(in crate::trace) fn begin_mapping(&mut self, id: Tracee, registers: Registers) -> Handled {
         let Some(space) = self.image(id).map(|image| Arc::clone(&image.space)) else { return Ok(()) };
         self.begin_injection(id, registers, false, Step::MapShared)?;
@@ -308,7 +315,8 @@ impl Tracer {
             }
             Stop::GroupStop(_) => injection.group_stopped = true,
             Stop::Signal(libc::SIGSTOP) => return self.resume(id, Resume::Run(libc::SIGSTOP)),
-            // Every other signal is blocked, so this one comes from a fault or from a filter that the pager is under too.
+            // All other signals are blocked, so this one comes from a fault in the stub, or from a seccomp filter that
+            // the pager itself inherited.
             Stop::Signal(signal) => return self.end_job(id, Some(Obstacle::Signal(signal))),
             _ => {}
         }
@@ -364,7 +372,8 @@ impl Tracer {
                 if !uffd.is_enabled() {
                     return Err(Unhandled::Wait);
                 }
-                // This thread owns no space, so forks may have taken the last place since it began to attach.
+                // The thread's space does not have a place yet, so forks may have taken the last one since attaching
+                // began.
                 if self.is_full() {
                     return self.end_job(id, Some(Obstacle::TooManyProcesses(self.pager.places)));
                 }
@@ -398,16 +407,18 @@ impl Tracer {
         }
     }
 
-    /// Ends a job that has failed for a reason, or else that of starting an evictor.
+    /// Ends a stub job that failed with `obstacle`, or ends the job of starting an evictor, whatever its result.
     fn end_job(&mut self, id: Tracee, obstacle: Option<Obstacle>) -> Handled {
         let Phase::InStub(injection) = &self.thread(id).phase else { return Ok(()) };
         if let Step::Bootstrap { code, layout } = &injection.step {
             id.swap_word(layout.vdso, *code)?;
         }
         if let Some(image) = self.image(id) {
-            // A launcher may fail after it has handed over a channel, on which nobody would ever answer.
+            // The launcher may have failed after handing over its channel. Drop that channel, because nobody would ever
+            // answer on it.
             threads::write(&image.space.evictor).take_if(|evictor| !evictor.has_process());
-            // Without an evictor, the clock counts the space's cold pages as pinned.
+            // Put the space under the clock even if it has no evictor. Its cold pages then become `Pinned`, and stop
+            // counting against the cap.
             image.space.under_clock.store(true, SeqCst);
             self.pager.make_room();
             obstacle.inspect(|obstacle| self.explain(id, obstacle));
@@ -423,7 +434,7 @@ impl Tracer {
         let space = self.pager.add_space(uffd, origin.into(), Table::default()).map_err(Unhandled::Fatal)?;
         let place = self.add_image(space, heap_end).space.place;
         if self.watches_arrivals {
-            // The evictions that it would wait for are in other address spaces.
+            // Any eviction in progress is in another address space, so there is no need to wait for it.
             let _ = self.check_all_descriptors(id);
         }
         let has_run = self.thread(id).small.is_some();
@@ -441,7 +452,8 @@ impl Tracer {
         id.set_registers(&Registers { orig_rax: u64::MAX, ..injection.registers })?;
         id.swap_signal_mask(injection.signal_mask)?;
         if let Some([former, lifted]) = injection.files {
-            // Another process may have set the limit meanwhile, and then its choice stands.
+            // Restore the limit, unless another process has changed it meanwhile. In that case keep that process's
+            // value.
             let _ = set_files(id, former).map(|found| (found != lifted).then(|| set_files(id, found)));
         }
         if injection.group_stopped || matches!(self.thread(id).forced_attach, Some(ForcedAttach::Taken(..))) {
@@ -451,7 +463,8 @@ impl Tracer {
         if may_need_evictor { self.go_on(id, false) } else { self.resume(id, Resume::Run(0)) }
     }
 
-    /// Takes the evictor's channel from its launcher, and then the evictor itself.
+    /// Handles a stop of an evictor's launcher. The launcher first hands over the evictor's channel, and then spawns
+    /// the evictor.
     pub(in crate::trace) fn follow_launcher(&mut self, id: Tracee, stop: Stop) -> Handled {
         match stop {
             Stop::Signal(signal) if signal == libc::SIGSYS || id.has_faulted() => id.signal_process(libc::SIGKILL)?,
@@ -480,12 +493,13 @@ impl Tracer {
 /// The registers with which the stub begins a job.
 fn entering(stub: u64, job: u64, registers: Registers) -> Registers {
     const TRAP_AND_DIRECTION_FLAGS: u64 = 0x500;
-    // As if it had been called, with a return address on the stack.
+    // The stack is aligned as if a `call` had just pushed a return address.
     let rsp = stub + if job == job::START_EVICTOR { area::STARTER_STACK } else { area::INJECTED_STACK } - 8;
     Registers { rip: stub, rsp, rdi: job, rsi: stub, eflags: registers.eflags & !TRAP_AND_DIRECTION_FLAGS, ..registers }
 }
 
-/// Takes the userfaultfd from a stub that has attached, or else says why it has not. `result` is what it reported.
+/// Receives the userfaultfd from a stub that has finished attaching, or returns why attaching failed. `result` is the
+/// error number that the stub reported.
 fn conclude_attaching(
     handover: Option<io::Result<(OwnedFd, KeepAliveRing)>>,
     result: u64,
@@ -501,7 +515,8 @@ fn conclude_attaching(
     Ok((receive_descriptor(&socket).map_err(step)?.into(), keep_alive))
 }
 
-/// Makes room for the stub's descriptors, which past the hard limit takes privilege. Returns the limit before and after.
+/// Raises the limit on open files so that the stub can open its descriptors. Exceeding the hard limit needs privilege.
+/// Returns the old and the new limit.
 fn lift_limit_on_files(id: Tracee) -> Option<[Rlimit; 2]> {
     let [soft, hard] = proc::limits(id, ["Max open files"])[0]?;
     let most = Some(hard.max(soft.saturating_add(3)));

@@ -1,8 +1,9 @@
-//! Making processes pageable after the cap has been lowered.
+//! Makes processes pageable after the cap has been lowered.
 //!
-//! Small processes, and address spaces without an evictor, may together map an eighth of the cap. They become pageable
-//! at the call that would take them past that, but under a lower cap they may be past it already and never make such a
-//! call. So a thread of each is interrupted wherever it is, runs the stub, and is put back as it was.
+//! Small processes and spaces without an evictor may together map an eighth of the cap. Normally a process becomes
+//! pageable at the system call that would exceed that share. Under a lower cap the share may already be exceeded, and
+//! no such call may ever come. So the tracer interrupts one thread of each such process, makes it run the stub, and
+//! restores it.
 
 use std::cmp::Reverse;
 use std::sync::atomic::Ordering::Relaxed;
@@ -14,39 +15,40 @@ use foldhash::HashSet;
 use super::inject::UNEVICTABLE_SHARE;
 use crate::trace::{Handled, Phase, Thread, Tracer, Unhandled};
 
-/// The time between attempts to get below the share.
+/// The time between attempts to bring unevictable memory below its share.
 const PERIOD: Duration = Duration::from_millis(50);
 
-/// A cap that is waiting for processes to become pageable.
+/// A requested cap that is waiting for processes to become pageable.
 pub struct Shrink {
     cap: i64,
     due: Instant,
 }
 
-/// Where a thread stands in being made pageable.
+/// The progress of a thread that has been interrupted to make its process pageable.
 pub enum ForcedAttach {
-    /// It has been interrupted for that.
+    /// The thread has been interrupted, and has not stopped yet.
     Asked,
-    /// It is running the stub, and gets these registers back at its next stop afterwards. If it was in a call, that had
-    /// begun by this time.
+    /// The thread is running the stub, and gets these registers back at its first stop afterwards. If it was in a
+    /// blocking call, that call had started by this time.
     Taken(Box<Registers>, Instant),
 }
 
 impl Tracer {
-    /// Changes the cap, to so many pages.
+    /// Changes the cap to `cap` pages.
     pub fn resize(&mut self, cap: i64) {
         self.shrink = Some(Shrink { cap, due: Instant::now() });
         self.keep_shrinking();
     }
 
-    /// Brings the cap as near to the wanted one as it can be, and returns how soon this must be called again.
+    /// Lowers the cap as far towards the requested one as is safe now, and returns how soon to call again.
     pub fn keep_shrinking(&mut self) -> Duration {
         let now = Instant::now();
         let Some(Shrink { cap, due }) = self.shrink else { return Duration::MAX };
         if now < due {
             return due - now;
         }
-        // Under a cap that eviction cannot reach, faults would wait for room for ever.
+        // Keep the cap well above the unevictable memory. Otherwise faults would wait for ever for room that eviction
+        // cannot make.
         let unevictable = self.unevictable_pages().cast_signed();
         self.pager.resize(cap.max(2 * unevictable));
         let excess = unevictable - cap / UNEVICTABLE_SHARE.cast_signed();
@@ -57,14 +59,15 @@ impl Tracer {
         PERIOD
     }
 
-    /// Interrupts one thread in each of the largest unevictable processes, as many as have `excess` pages.
+    /// Interrupts one thread in each of the largest unevictable processes, until those processes add up to `excess`
+    /// pages.
     fn interrupt_largest(&mut self, mut excess: i64) {
         let pages = |thread: &Thread| match (&thread.small, thread.image.and_then(|place| self.images.get(&place))) {
             (Some(small), _) => small.pages.load(Relaxed),
             (None, image) => image.map_or(0, |image| image.unevictable.cast_signed()),
         };
         let running = self.threads.iter().filter(|(_, thread)| matches!(thread.phase, Phase::Running));
-        // A first thread comes last, since it may have exited long before its process.
+        // Prefer any thread to the main one, which may have exited long before its process.
         let mut all: Vec<_> = running.map(|(id, it)| (Reverse(pages(it)), it.leads_process, it.image, id.0)).collect();
         all.sort_unstable();
         let mut images = HashSet::default();
@@ -82,7 +85,8 @@ impl Tracer {
         }
     }
 
-    /// Gives a thread that has run the stub its registers back, so that this stop is dealt with as its first would have been.
+    /// Restores the registers of a thread that has finished a forced run of the stub, so that this stop is handled as
+    /// the original interruption would have been.
     pub(in crate::trace) fn end_forced_attach(&mut self, id: Tracee, stop: Stop) -> Handled {
         if !matches!(stop, Stop::Exiting | Stop::Exited(_) | Stop::Killed(_) | Stop::Exec)
             && let Some(ForcedAttach::Taken(registers, asleep_since)) =
@@ -102,14 +106,15 @@ impl Tracer {
         self.threads.get_mut(&id).filter(|thread| matches!(thread.phase, Phase::Running))?.forced_attach.take_if(is_it)
     }
 
-    /// Sends a thread that was interrupted for that to run the stub, and says whether it has.
+    /// Makes a thread that [`Tracer::interrupt_largest`] interrupted run the stub. Returns whether it did.
     pub(in crate::trace) fn begin_forced_attach(&mut self, id: Tracee, stop: Stop) -> Result<bool, Unhandled> {
         if self.take_forced_attach(id, |_| true).is_none() || stop != Stop::Paused || self.session.is_some() {
             return Ok(false);
         }
         let registers = id.registers()?;
         let asleep_since = self.asleep_since(id, registers.orig_rax.cast_signed());
-        // The thread stops again before it runs with these, and they ask the kernel for no restart meanwhile.
+        // Clear `rax` so that the kernel does not restart the interrupted call yet. The thread stops again, and gets
+        // its real registers back, before it runs user code.
         let meanwhile = Registers { rax: 0, ..registers };
         let is_sent = if self.thread(id).small.is_some() {
             self.begin_attaching(id, meanwhile)?

@@ -1,9 +1,10 @@
-//! Small processes, which run without a userfaultfd until they grow.
+//! *Small* processes, which run without a userfaultfd until they grow.
 //!
-//! Most processes are small and short-lived, and attaching to one costs more than all of its other stops. So a new
-//! program only has its requests for memory counted, each in full and for good, against the cap. It is attached to
-//! before any call that would take the small processes past their share, and before any that is not listed here.
-//! Starting a thread is one of those, so a small process is always attached to while nothing else runs in its memory.
+//! Most processes are small and short-lived, and attaching to one costs more than all of its other ptrace stops
+//! together. So at first the tracer only charges a new program's memory requests to the cap, in full and with no refund
+//! for unmapping. It attaches before any call that would take the small processes over their share of the cap, and
+//! before any traced call that [`Tracer::enter_small_call`] does not list. Creating a thread is such a call, so
+//! attaching always happens while only one thread runs in the address space.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
@@ -21,20 +22,21 @@ use crate::trace::file_io::arrivals::may_pass_descriptors;
 use crate::trace::memory::calls::has;
 use crate::trace::{Handled, Tracer};
 
-/// A process with more than this part of the share leaves the last quarter of it to others. Otherwise a build's
-/// compilers would fill it, and its shells would be attached to, which slows every one of their forks.
+/// A process larger than `1 / TINY_SHARE` of the small processes' share may not use the last quarter of that share.
+/// Otherwise a build's compilers would fill it, and the tracer would have to attach to its shells, which slows each of
+/// their forks.
 const TINY_SHARE: i64 = 32;
 
 /// A small process's address space. Its `vfork` child shares it.
 pub struct Small {
     pager: Arc<Pager>,
-    /// No fewer pages than its private anonymous mappings have. They are charged to the cap.
+    /// An upper bound on the size of its private anonymous mappings. These pages are charged to the cap.
     pub pages: AtomicI64,
     /// The highest program break that it has asked for, or zero.
     heap_end: AtomicU64,
 }
 
-/// What a small process's thread has asked of the clone that it began last.
+/// The parameters of the clone that a small process's thread started last.
 #[derive(Clone, Copy, Default)]
 pub struct Cloning {
     shares_memory: bool,
@@ -56,7 +58,7 @@ impl Drop for Small {
 }
 
 impl Tracer {
-    /// Lets a new program run as a small process if it fits, and says whether it does.
+    /// Lets a new program run as a small process if it fits in the share, and returns whether it does.
     pub(in crate::trace) fn begin_small(&mut self, id: Tracee) -> bool {
         let pages = proc::data_pages(id).filter(|pages| self.has_room(0, *pages));
         self.thread(id).small = pages.map(|pages| self.add_small(pages, 0));
@@ -134,7 +136,8 @@ impl Tracer {
         self.claim(small, wanted.saturating_sub(end))
     }
 
-    /// Whether a clone with these flags leaves the process small. Its child is then small too.
+    /// Records the parameters of a clone, and returns whether the process can stay small through it. If so, the child
+    /// is small too.
     fn allow_clone(&mut self, id: Tracee, small: &Small, flags: u64, exit_word: u64) -> bool {
         let shares_memory = has(flags, libc::CLONE_VM);
         let exit_word = if has(flags, libc::CLONE_CHILD_CLEARTID) { exit_word } else { 0 };
@@ -153,7 +156,8 @@ impl Tracer {
         Some((if shares_memory { Arc::clone(small) } else { copy() }, exit_word))
     }
 
-    /// Makes a thread, and the `vfork` parents that share its memory, users of its new image.
+    /// Turns a small process into a paged one: the thread, and any `vfork` parents that share its memory, join the
+    /// space at `place`.
     pub(in crate::trace) fn outgrow(&mut self, id: Tracee, place: u32) {
         let small = self.thread(id).small.take();
         let shares = |other: &Arc<Small>| small.as_ref().is_some_and(|small| Arc::ptr_eq(small, other));
@@ -165,7 +169,7 @@ impl Tracer {
     }
 }
 
-/// Reads a word of a process that has no image, unless that could mean waiting for a file system.
+/// Reads a word from a process that is not paged, unless the read could block on a file system.
 pub(in crate::trace) fn read_if_present(id: Tracee, address: u64) -> Option<u64> {
     (proc::is_present(id, address) && proc::is_present(id, address.saturating_add(7)))
         .then(|| id.read_word(address).ok())?

@@ -16,7 +16,7 @@ use crate::trace::memory::calls::refuse;
 use crate::trace::seccomp::filter::{ARCHITECTURE_X86_64, X32_CALLS};
 use crate::trace::{Handled, Thread, Tracer, Unhandled};
 
-/// How often their memory is measured.
+/// How often the memory of unpaged processes is measured.
 const COUNT_PERIOD: Duration = Duration::from_millis(500);
 /// How many pages are asked for at a time before a fork.
 const FETCH_PAGES: usize = 256;
@@ -55,11 +55,12 @@ pub enum Obstacle {
 
 #[derive(Default)]
 pub struct Unpaged {
-    /// The reasons that have been given. Each is given once, since a build may meet it in thousands of processes.
+    /// The reasons that have been reported. Each is reported once, because a build may hit the same one in thousands of
+    /// processes.
     given: HashSet<String>,
     /// Lines for the user.
     pub notices: Vec<String>,
-    /// When their memory is next measured, once there has been one.
+    /// When to measure the unpaged processes next. It is `None` until there has been one.
     due: Option<Instant>,
     /// What that measurement found last.
     counted: PageCounts,
@@ -81,7 +82,7 @@ impl Tracer {
         }
     }
 
-    /// The thread's program goes without an address space of the pager's, and so do its forks.
+    /// Gives up on paging the thread's process, and any process that it forks, and tells the user why.
     pub(in crate::trace) fn leave_unpaged(&mut self, id: Tracee, obstacle: &Obstacle) {
         self.explain(id, obstacle);
         self.thread(id).small = None;
@@ -89,7 +90,7 @@ impl Tracer {
         self.started = true;
     }
 
-    /// Counts their memory as pinned, if that is due.
+    /// Measures the memory of unpaged processes and counts it as pinned, if that is due.
     pub(in crate::trace) fn count_unpaged(&mut self) {
         if self.unpaged.due.is_none_or(|due| due > Instant::now()) {
             return;
@@ -103,11 +104,13 @@ impl Tracer {
         self.unpaged.due = Some(Instant::now() + COUNT_PERIOD);
     }
 
-    /// Lets a call of an unpaged process run, unless it would make a child that escapes the tracer and so its fate.
+    /// Handles a traced call of an unpaged process. It only prevents untraced children, which would escape the task's
+    /// fate.
     pub(in crate::trace) fn enter_unpaged_call(&mut self, id: Tracee) -> Handled {
         let mut call = id.registers()?;
         match call.orig_rax.cast_signed() & !i64::from(X32_CALLS) {
-            // Its flags are in memory. Libraries fall back to `clone`.
+            // The flags of `clone3` are in memory, where they cannot be checked safely. C libraries fall back to
+            // `clone`.
             libc::SYS_clone3 => return self.answer(id, call, -libc::ENOSYS),
             libc::SYS_clone => {
                 call.rdi &= !u64::from(libc::CLONE_UNTRACED.cast_unsigned());
@@ -118,7 +121,7 @@ impl Tracer {
         self.resume(id, Resume::Run(0))
     }
 
-    /// The same for a call by the numbers of i386 or x32.
+    /// Like [`Tracer::enter_unpaged_call`], for an i386 or x32 system call.
     pub(in crate::trace) fn enter_foreign_call(&mut self, id: Tracee, architecture: u32) -> Handled {
         const CLONE: i32 = 120;
         const PRCTL: i32 = 172;
@@ -148,7 +151,8 @@ impl Tracer {
             && id.registers().is_ok_and(|now| now.cs != CODE_SEGMENT_64_BIT)
     }
 
-    /// Lets such a thread go on from a signal or a freeze. A call that this broke off starts again, unless a handler runs.
+    /// Resumes a 32-bit thread after a signal or a freeze. A call that was interrupted is restarted, unless a signal
+    /// handler runs.
     pub(in crate::trace) fn resume_32_bit(&mut self, id: Tracee, signal: i32) -> Handled {
         const CLOSE: i32 = 6;
         const RESTART_UNLESS_HANDLED: i64 = -514;
@@ -186,7 +190,8 @@ impl Tracer {
         if remote.is_empty() { Ok(()) } else { Err(Unhandled::Wait) }
     }
 
-    /// Whether the anchors may have no place for another address space. Each owner of one may be forking.
+    /// Whether the task may have no place for another address space. It assumes that every space with a call in
+    /// progress is forking.
     pub(in crate::trace) fn is_full(&self) -> bool {
         // A space with shared memory has two more descriptors, so it counts as one and a half.
         let spaces = self.images.len() + self.pager.objects.mapper_count().div_ceil(2);

@@ -1,4 +1,4 @@
-//! What a tenant's descriptor refers to, as far as that decides when a blocking call on it returns.
+//! Inspects a program's descriptor, to learn when a blocking call on it would return.
 
 use std::io::IoSliceMut;
 use std::os::fd::OwnedFd;
@@ -21,7 +21,7 @@ pub enum Descriptor {
     Pipe,
     /// A socket that blocks.
     Socket(Socket),
-    /// A terminal, whose reads wait for `least` bytes, or until no byte has come for `timeout`.
+    /// A terminal. A read returns once it has `least` bytes, or once no byte has arrived for `timeout`.
     Terminal {
         least: u64,
         timeout: Option<Duration>,
@@ -47,7 +47,7 @@ impl Descriptor {
     }
 
     fn inspect(id: Tracee, fd: u64) -> Option<Self> {
-        // The file system must not be asked, since the tenant itself may be its server.
+        // Use cached attributes, because the file system's server may be a process that the tracer has stopped.
         let (path, wanted) = (format!("/proc/{}/fd/{}", id.0, number(fd)?), StatxFlags::TYPE | StatxFlags::INO);
         let file = rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, wanted).ok()?;
         match (FileType::from_raw_mode(file.stx_mode.into()), file.stx_rdev_major, file.stx_rdev_minor) {
@@ -55,7 +55,7 @@ impl Descriptor {
             (FileType::Fifo, ..) => Some(Self::Pipe),
             (FileType::Socket, ..) => socket(&copy(id, fd)?).map(Self::Socket),
             (FileType::CharacterDevice, 1, 5 | 7..=9) => Some(Self::Generator),
-            // The master of a pseudoterminal reports the other side's settings.
+            // `tcgetattr` on a pseudoterminal's master would return the slave's settings, which do not apply.
             (FileType::CharacterDevice, 5, 2) => Some(Self::Terminal { least: 1, timeout: None }),
             // These are consoles, pseudoterminals and serial lines.
             (FileType::CharacterDevice, 4 | 5 | 136..=143 | 166 | 188 | 204 | 229, _) => terminal(&copy(id, fd)?),
@@ -64,7 +64,8 @@ impl Descriptor {
     }
 }
 
-/// How many bytes, up to `most`, wait in a socket. `None` at its end, or if control data comes with them.
+/// How many bytes, up to `most`, are ready in a socket. Returns `None` at end of file, or if control data is attached
+/// to them.
 pub fn plain_bytes(id: Tracee, fd: u64, most: u64) -> Option<u64> {
     let mut bytes = vec![0; usize::try_from(most.min(PEEK_BYTES_MAX)).ok()?];
     let (buffers, flags) = (&mut [IoSliceMut::new(&mut bytes)], RecvFlags::PEEK | RecvFlags::DONTWAIT);

@@ -1,6 +1,9 @@
-//! Finishing a blocking call that a freeze or an ignored signal has cut short, so that the tenant cannot tell.
+//! Resumes a blocking system call that a freeze or an ignored signal has cut short, so that the program does not
+//! notice.
 //!
-//! The tracer keeps the time: it interrupts the call at its deadline, and gives it the result of a timeout.
+//! The tracer makes the thread issue further calls for whatever is left (see [`super::remainder`]), and merges their
+//! results. It also enforces the original timeout: it interrupts the call at the deadline, and gives it the result that
+//! a timeout would have.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -12,9 +15,9 @@ use super::signals::{SignalSets, again};
 use crate::trace::attach::small::read_if_present;
 use crate::trace::{Handled, Phase, Tracer, Unhandled};
 
-/// A call that is being made again for the rest of its bytes or of its time.
+/// A blocking call that is being resumed for the rest of its bytes or of its timeout.
 pub struct Rest {
-    /// As the tenant will find them, with the result so far.
+    /// The registers that the program will see when the call returns, with the result so far in `rax`.
     registers: Registers,
     remainder: Remainder,
     cursor: Cursor,
@@ -24,20 +27,21 @@ pub struct Rest {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
-    /// The remainder is about to be called.
+    /// The thread is about to issue the remainder.
     Due,
     Entered,
-    /// It was called after the deadline, so it takes only what is ready.
+    /// The remainder was issued after the deadline, so it is interrupted at once and takes only what is ready.
     Last,
-    /// It has returned and more may be left, which cannot be worked out until a page has come.
+    /// The remainder has returned and there may be more to do, but working that out has to wait for a remote page.
     Returned,
 }
 
 impl Tracer {
-    /// Sets about the rest of the call from which a stopped thread is returning, and says whether there is any.
+    /// Starts resuming the call that a stopped thread is returning from. Returns false if there is nothing to resume.
     pub(in crate::trace) fn begin_rest(&mut self, id: Tracee, registers: Registers) -> Result<bool, Unhandled> {
         let call = registers.orig_rax.cast_signed();
-        // The `syscall` instruction leaves its return address in rcx. The two differ once a handler has been set up.
+        // The `syscall` instruction leaves its return address in rcx. If rip differs, the kernel has already set up a
+        // signal handler, and the call is over.
         if call < 0 || registers.rcx != registers.rip {
             return Ok(false);
         }
@@ -81,11 +85,12 @@ impl Tracer {
         if let Phase::Finishing(rest) = &mut self.threads.get_mut(&id)?.phase { Some(rest) } else { None }
     }
 
-    /// The call ends as it would have natively: when it is done, at an error, or at a signal that has an effect.
+    /// Handles a stop of a thread whose call is being resumed. The call ends when it would have without tracing: when
+    /// it is complete, on an error, or at a signal that is not ignored.
     pub(in crate::trace) fn follow_rest(&mut self, id: Tracee, stop: Stop) -> Handled {
         let Some(stage) = self.rest(id).map(|rest| rest.stage) else { return Ok(()) };
         let goes_on = match stop {
-            // The kernel reports this call's entry in the same way as its exit.
+            // `PTRACE_SYSCALL` reports the remainder's entry with the same kind of stop as an exit.
             Stop::CallExit if stage == Stage::Due => self.enter_remainder(id).map(|()| true)?,
             Stop::CallExit => (stage == Stage::Returned || self.merge_remainder(id)?) && self.repeat_remainder(id)?,
             Stop::Signal(signal) => self.is_unseen(id, signal)?,
@@ -96,7 +101,8 @@ impl Tracer {
             return self.resume(id, Resume::UntilCallExit);
         }
         let Some(&mut Rest { mut registers, .. }) = self.rest(id) else { return Ok(()) };
-        // The kernel acts on its own request for a restart only if it still has the call's number.
+        // If the result asks the kernel for a restart, keep the call's number, which the restart needs. Otherwise clear
+        // it.
         if registers.rax.cast_signed() == INTERRUPTED || !is_interruption(registers.rax.cast_signed()) {
             registers.orig_rax = u64::MAX;
         }
@@ -107,7 +113,7 @@ impl Tracer {
     }
 
     fn enter_remainder(&mut self, id: Tracee) -> Handled {
-        // The time that is left is known only once the thread can go on.
+        // Wait for the thaw, because the time left cannot be computed until the thread can run.
         if self.frozen {
             return Err(Unhandled::Wait);
         }
@@ -116,7 +122,7 @@ impl Tracer {
         let Some((deadline, timeout)) = rest.deadline.zip(rest.remainder.timeout) else { return Ok(()) };
         let left = deadline.saturating_duration_since(Instant::now());
         if let Expiry::Stored { address, unit } = timeout.kind {
-            // If the tenant has unmapped it, the call fails by itself.
+            // Write the time left into the call's argument. If the program has unmapped that, the call fails by itself.
             let _ = id.swap_word(address, left.as_secs());
             let _ = id.swap_word(address.wrapping_add(8), (left.subsec_nanos() / unit).into());
         } else if left.is_zero() {
@@ -128,7 +134,7 @@ impl Tracer {
         Ok(())
     }
 
-    /// Takes the result of the remainder, and says whether more may be left.
+    /// Merges the remainder's result into the original call's, and returns whether there may be more to do.
     fn merge_remainder(&mut self, id: Tracee) -> Result<bool, Unhandled> {
         let (result, is_frozen) = (id.registers()?.rax.cast_signed(), self.frozen);
         let Some(rest) = self.rest(id) else { return Ok(false) };
@@ -137,18 +143,19 @@ impl Tracer {
         let is_last = std::mem::replace(&mut rest.stage, Stage::Returned) == Stage::Last;
         let is_late = deadline.is_some_and(|deadline| deadline <= Instant::now());
         let mut merged = match *merge {
-            // A second call that times out says that the first is still under way.
+            // A repeated `connect` that times out returns `EALREADY`, where the original would have returned
+            // `EINPROGRESS`.
             _ if call == libc::SYS_connect && result == -i64::from(libc::EALREADY) => -i64::from(libc::EINPROGRESS),
             Merge::Replace if so_far <= 0 || result > 0 => result,
             Merge::Add if result > 0 => so_far + result,
             Merge::AddAt(address) if result > 0 => {
-                // Either step fails only if the tenant has unmapped a message that it is still using.
+                // Either step fails only if the program has unmapped a message that it is still using.
                 let _ = id.read_word(address).and_then(|word| id.swap_word(address, word + result.cast_unsigned()));
                 so_far
             }
             _ => so_far,
         };
-        // A wait for completions, or a peek, gives the same result whether it was interrupted or is over.
+        // `io_uring_enter` and `MSG_PEEK` return the same result whether they were interrupted or finished.
         let is_ambiguous = call == libc::SYS_io_uring_enter || (so_far > 0 && matches!(merge, Merge::Replace));
         let goes_on = if result > 0 && !is_ambiguous {
             if let Some(timeout) = timeout.filter(|timeout| matches!(timeout.kind, Expiry::Idle(_))) {
@@ -180,7 +187,8 @@ impl Tracer {
         let Some(rest) = self.rest(id) else { return Ok(false) };
         match found {
             Some(found) => (rest.remainder, rest.cursor) = found,
-            // The kernel would restart it, but only on its way to a signal, and there may be none.
+            // The result asks for a restart, but the kernel restarts a call only while delivering a signal, and there
+            // may be none. So repeat the previous remainder.
             None if is_interruption(registers.rax.cast_signed()) => {}
             None => return Ok(false),
         }

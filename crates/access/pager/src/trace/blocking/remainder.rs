@@ -1,6 +1,8 @@
-//! What is left of a blocking call that was interrupted, as a further call that differs only in its registers.
+//! Computes the *remainder* of an interrupted blocking call: another system call that does what is left, and that needs
+//! only different registers.
 //!
-//! Where the rest cannot be asked for safely there is no remainder, and the call returns as it does after SIGSTOP.
+//! If the rest cannot be requested safely, there is no remainder. The call then returns early, as it would after
+//! SIGSTOP and SIGCONT.
 #![allow(non_upper_case_globals, reason = "libc names the calls so")]
 
 use std::time::Duration;
@@ -45,13 +47,13 @@ pub struct Remainder {
     pub timeout: Option<Timeout>,
 }
 
-/// How a remainder's result becomes part of the tenant's.
+/// How a remainder's result is combined with the result so far.
 #[derive(Clone, Copy)]
 pub enum Merge {
     Replace,
     Discard,
     Add,
-    /// It is added to the 32 bits at this address.
+    /// The result is added to the 32-bit count at this address.
     AddAt(u64),
 }
 
@@ -63,15 +65,17 @@ pub struct Timeout {
 
 #[derive(Clone, Copy)]
 pub enum Expiry {
-    /// The call waits for this long in all. If it has done nothing by then, it fails with this error, or returns zero.
+    /// The timeout covers the whole call. If the call has done nothing by then, it fails with this error, or returns
+    /// zero if that is zero.
     Total(i32),
-    /// The same, but the time starts again whenever the call makes progress.
+    /// Like `Total`, but the timeout restarts whenever the call makes progress.
     Idle(i32),
-    /// The kernel has left the time that remains at this address, as seconds and then units of so many nanoseconds.
+    /// The kernel has written the remaining time to `address`, as seconds followed by a count of `unit` nanoseconds.
     Stored { address: u64, unit: u32 },
 }
 
-/// How far a vector has been searched, so that finishing a long one takes linear time.
+/// The position reached in an `iovec` array. Keeping it between remainders makes finishing a long array take linear
+/// time.
 #[derive(Clone, Copy, Default)]
 pub struct Cursor {
     message: u64,
@@ -99,7 +103,8 @@ pub struct InterruptedCall<'a> {
     pub read: &'a mut dyn FnMut(u64) -> Result<Option<u64>, Unhandled>,
 }
 
-/// Why there is no remainder: none is needed or possible, or a page must be waited for.
+/// Why no remainder was produced: `None` if none is needed or possible, or `Some` if computing it has to wait for a
+/// page.
 type Nothing = Option<Unhandled>;
 
 pub fn is_interruption(result: i64) -> bool {
@@ -163,7 +168,7 @@ impl InterruptedCall<'_> {
         if let Descriptor::Socket(socket) = Descriptor::of(self.id, fd) { Some(socket) } else { None }
     }
 
-    /// A call that has done nothing is made again as it was, and only its timeout needs care.
+    /// The remainder of a call that has done nothing yet: the same call again, with its timeout.
     fn whole(&mut self) -> Result<Remainder, Nothing> {
         let call = self.registers;
         let has_failed = call.rax.cast_signed() == INTERRUPTED;
@@ -212,7 +217,8 @@ impl InterruptedCall<'_> {
         if is_one_send { total(socket.send_timeout, EAGAIN) } else { idle(socket.send_timeout, EAGAIN) }
     }
 
-    /// An interrupted wait for completions returns the number of submissions, as a finished one does.
+    /// The remainder of `io_uring_enter`. An interrupted wait for completions returns the number of submissions, just
+    /// as a finished one does.
     fn ring_wait(&mut self) -> Result<Remainder, Nothing> {
         let call = self.registers;
         let has_submitted_all = call.rax.cast_signed() < 0 || call.rax == low(call.rsi);
@@ -227,7 +233,7 @@ impl InterruptedCall<'_> {
         })
     }
 
-    /// A call that has done part of its work is made again for the rest.
+    /// The remainder of a call that has done part of its work.
     fn rest(&mut self) -> Result<Remainder, Nothing> {
         let (call, done) = (self.registers, self.registers.rax);
         let left = |whole: u64| whole.min(TRANSFER_MAX).checked_sub(done).filter(|left| *left > 0).ok_or(None);
@@ -248,7 +254,8 @@ impl InterruptedCall<'_> {
             SYS_sendmmsg | SYS_recvmmsg => self.messages(),
             SYS_sendfile => Ok(adding(Registers { r10: left(call.r10)?, ..call }, self.sink(call.rdi)?)),
             SYS_copy_file_range => Ok(adding(Registers { r8: left(call.r8)?, ..call }, None)),
-            // It returns once its pipe is empty, and the flag makes the rest do the same.
+            // A splice that has moved some bytes returns when its pipe is empty. `SPLICE_F_NONBLOCK` makes the
+            // remainder do the same.
             SYS_splice => {
                 let rest = Registers { r8: left(call.r8)?, r9: call.r9 | u64::from(SPLICE_F_NONBLOCK), ..call };
                 Ok(adding(rest, self.sink(call.rdx)?))
@@ -261,7 +268,8 @@ impl InterruptedCall<'_> {
         }
     }
 
-    /// The timeout of a splice to this descriptor. One to a pipe has no remainder, since it returns when that is full.
+    /// The timeout of a splice or `sendfile` to `fd`. A splice to a pipe has no remainder, because it normally returns
+    /// when the pipe is full.
     fn sink(&self, fd: u64) -> Result<Option<Timeout>, Nothing> {
         match Descriptor::of(self.id, fd) {
             Descriptor::Socket(socket) if socket.is_stream => Ok(self.send_timeout(socket)),
@@ -290,23 +298,27 @@ impl InterruptedCall<'_> {
             }
         }
         let count = if sends { low(call.rdx).min(VECTOR_MAX) } else { low(call.rdx) };
-        // The kernel has left the time that remains to `recvmmsg` in its argument.
+        // The kernel has written `recvmmsg`'s remaining time back to its argument, so zero there means that it timed
+        // out.
         require(done < count && !wants_one && (sends || self.time(call.r8, 1)? != Some(Duration::ZERO)))?;
-        // A stream's messages are received one by one, or the kernel would go on past one that was cut short.
+        // On a stream, receive one message at a time. Otherwise the kernel would move on to the next message after one
+        // that was cut short.
         let rdx = if socket.is_stream && !sends { 1 } else { count - done };
         let call = Registers { rsi: last + MESSAGE_BYTES, rdx, ..call };
         let timeout = idle(if sends { socket.send_timeout } else { socket.receive_timeout }, EAGAIN);
         Ok(Remainder { call, merge: Merge::Add, timeout })
     }
 
-    /// `flags` is `None` for `write` and its kin.
+    /// The remainder of a send that has transferred `done` bytes. `flags` is `None` for the `write` family.
     fn send(&mut self, buffers: Buffers, done: u64, flags: Option<u64>) -> Result<Remainder, Nothing> {
-        // Each zero-copy send has a number, and the tenant would not expect another.
+        // `MSG_ZEROCOPY` is excluded because the kernel numbers each such send, and the program would not expect an
+        // extra notification.
         require(!has(flags.unwrap_or(0), MSG_DONTWAIT | MSG_OOB | MSG_ZEROCOPY))?;
         let (rsi, rdx) = self.locate(buffers, done)?.ok_or(None)?;
         let timeout = match Descriptor::of(self.id, self.registers.rdi) {
             Descriptor::Socket(socket) if socket.is_stream => {
-                // Descriptors went with the first byte, but other families' control data may apply to every byte.
+                // On a Unix socket, any descriptors went with the first byte. In other families control data may apply
+                // to every byte, and the remainder cannot carry it.
                 if let (Buffers::Message(header), false) = (buffers, socket.is_unix) {
                     require(self.word(header + MESSAGE_CONTROL_BYTES)? == 0)?;
                 }
@@ -329,7 +341,7 @@ impl InterruptedCall<'_> {
         Ok(Remainder { call, merge: Merge::Add, timeout })
     }
 
-    /// `flags` is `None` for `read` and its kin.
+    /// The remainder of a receive that has transferred `done` bytes. `flags` is `None` for the `read` family.
     fn receive(&mut self, buffers: Buffers, done: u64, flags: Option<u64>) -> Result<Remainder, Nothing> {
         let (fd, given) = (self.registers.rdi, flags.unwrap_or(0) & !bits(MSG_CMSG_CLOEXEC));
         require(!has(given, MSG_DONTWAIT | MSG_OOB | MSG_ERRQUEUE))?;
@@ -345,7 +357,8 @@ impl InterruptedCall<'_> {
         require(done < least)?;
         let (rsi, bytes) = self.locate(buffers, done)?.ok_or(None)?;
         let call = Registers { rsi, rdx: bytes.min(least - done), ..self.registers };
-        // The kernel has replaced the size of a control buffer with what it used, so no later call can use that buffer.
+        // The kernel has overwritten `msg_controllen` with the length that it used, so the remainder cannot use the
+        // control buffer.
         let control = match buffers {
             Buffers::Message(header) if self.word(header + MESSAGE_CONTROL)? != 0 => {
                 Some(self.word(header + MESSAGE_CONTROL_BYTES)?)
@@ -355,7 +368,8 @@ impl InterruptedCall<'_> {
         let (call, merge) = match (flags, control) {
             (None, _) => (Registers { orig_rax: SYS_read.cast_unsigned(), ..call }, Merge::Add),
             _ if has(given, MSG_PEEK) => require(control.is_none()).map(|()| (self.registers, Merge::Replace))?,
-            // Descriptors would be lost. So the call waits for bytes, and takes them only if they come alone.
+            // Without a control buffer, any descriptors that arrived would be lost. So peek until bytes are ready, and
+            // take them only if no control data is attached.
             (_, Some(used)) if is_unix => {
                 match require(used == 0).and(plain_bytes(self.id, fd, call.rdx).ok_or(None))? {
                     0 => (
@@ -372,7 +386,8 @@ impl InterruptedCall<'_> {
 
     /// A `sendto` or `recvfrom` with no address.
     fn with_flags(&self, call: Registers, number: i64, flags: u64, buffers: Buffers) -> Result<Registers, Nothing> {
-        // A filter of the tenant's own might kill it for a call that it never makes itself.
+        // This changes the call's number. Do that only if the program has no seccomp filter of its own, which might
+        // kill it for a call that it never makes itself.
         let filters = |id| proc::status_field(id, "Seccomp_filters").and_then(|count| count.parse::<u32>().ok());
         let has_only_ours = || filters(self.id) == filters(Tracee(std::process::id().cast_signed())).map(|own| own + 1);
         require(matches!(buffers, Buffers::One(..)) || has_only_ours())?;

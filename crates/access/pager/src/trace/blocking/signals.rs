@@ -1,4 +1,7 @@
-//! Signals and freezes. Tracing lets both interrupt a call that they otherwise would not, and the tenant must not see that.
+//! Resumes threads after signals and freezes, and prepares core dumps.
+//!
+//! Under ptrace, a freeze or an ignored signal interrupts a blocking call that would otherwise have continued. The
+//! program must not see that.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -19,9 +22,9 @@ const SIGNAL_WAIT: Duration = Duration::from_millis(2);
 
 /// A thread's signals, as sets with a bit for each.
 pub(in crate::trace) struct SignalSets {
-    /// Those of which an untraced process would never hear.
+    /// The signals that would be discarded if the process were not traced.
     ignored: u64,
-    /// Those that are pending and not blocked, for the thread and for its process.
+    /// The pending, unblocked signals of the thread (`own`) and of its process (`shared`).
     own: u64,
     shared: u64,
     is_alone: bool,
@@ -46,7 +49,7 @@ impl SignalSets {
     }
 }
 
-/// The registers with which a thread that is stopped in a call makes it again.
+/// Rewinds the registers of a thread that is stopped in a system call, so that it makes the same call again.
 pub(in crate::trace) fn again(registers: Registers) -> Registers {
     Registers { rip: registers.rip - CALL_BYTES, rax: registers.orig_rax, orig_rax: u64::MAX, ..registers }
 }
@@ -61,7 +64,8 @@ impl Tracer {
     pub(in crate::trace) fn resume_interrupted(&mut self, id: Tracee, signal: i32) -> Handled {
         if dumps_core(signal) && proc::leaves_to_default(id, signal) {
             match proc::leads_namespace(id) {
-                // The kernel shields it from signals, and while it is traced even from a fault, which would recur for ever.
+                // The kernel does not deliver fatal signals to pid 1 of a namespace, and while it is traced that
+                // includes faults. The fault would recur for ever, so kill the process.
                 true if id.has_faulted() => return Ok(id.signal_process(libc::SIGKILL)?),
                 false if proc::core_limit(id) > 0 => return self.dump_core(id, signal),
                 _ => {}
@@ -82,10 +86,11 @@ impl Tracer {
         self.resume(id, Resume::Run(signal))
     }
 
-    /// Whether an untraced thread would never have heard of this signal.
+    /// Whether `signal` is ignored, so that an untraced thread would never have seen it.
     ///
-    /// An ignored signal that comes during this thread's stop interrupts another thread. If this one went on and took
-    /// that signal first, the other would return from its call without a stop. So this one waits a little.
+    /// An ignored signal that arrives during this thread's stop interrupts another thread's call. If this thread
+    /// resumed and took that signal first, the other would return early with no stop at which to resume its call. So
+    /// this thread waits briefly.
     pub(in crate::trace) fn is_unseen(&mut self, id: Tracee, signal: i32) -> Result<bool, Unhandled> {
         let signals = SignalSets::of(id);
         let is_contested = !self.frozen && !signals.is_alone && signals.shared & signals.ignored != 0;
@@ -97,8 +102,9 @@ impl Tracer {
         Ok(signals.ignored >> (signal - 1) & 1 == 1)
     }
 
-    /// The kernel does not wait for a page while it dumps core. So the other threads are stopped and all pages are
-    /// brought in first, past the cap, unless they exceed the limit on cores or half of the machine's free memory.
+    /// Prepares a core dump. The kernel does not wait for remote pages while it dumps, so the other threads are stopped
+    /// and every page is fetched first, beyond the cap. That is skipped if the pages exceed the core size limit or half
+    /// of the host's available memory.
     fn dump_core(&mut self, id: Tracee, signal: i32) -> Handled {
         let Some(image) = self.image(id) else { return self.resume(id, Resume::Run(signal)) };
         if image.owner.is_some_and(|owner| owner != id) {

@@ -1,7 +1,8 @@
-//! Since when each thread has been asleep, which the kernel does not tell of a call that it has interrupted.
+//! Estimates when each thread's blocking call started, so that an interrupted call can be resumed with the right
+//! timeout. The kernel does not report that.
 //!
-//! Stopping every timed call to note its start would slow event loops. So the threads are sampled, and a thread that
-//! has not given up its core between a sample and its stop was already in the same sleep at that sample.
+//! Stopping every timed call to record its start would slow down event loops. So threads are sampled periodically. If a
+//! thread has had no context switch between a sample and its stop, it was already in the same sleep at that sample.
 
 use std::time::{Duration, Instant};
 
@@ -10,17 +11,19 @@ use fatewire_sys::ptrace::Tracee;
 use crate::proc::{self, word_after};
 use crate::trace::Tracer;
 
-/// The least time between rounds, and so about the most by which an interrupted timeout is late.
+/// The shortest time between sampling rounds. An interrupted timeout expires late by at most about this much.
 const INTERVAL: Duration = Duration::from_millis(50);
-/// The time between rounds grows to this while nothing runs, by one part in [`IDLE_SHARE`] of that time.
+/// While the task is idle, the time between rounds is `1 / IDLE_SHARE` of the idle time so far, up to this.
 const IDLE_INTERVAL: Duration = Duration::from_millis(500);
 const IDLE_SHARE: u32 = 100;
-/// A task with many threads has this long between rounds for each, which is about 50 times what a sample takes.
+/// In a task with many threads, the time between rounds is this much for each thread, which is about 50 times the cost
+/// of a sample.
 const INTERVAL_PER_THREAD: Duration = Duration::from_millis(1);
 /// The most threads that are sampled at a time, since the tracer must stay ready to freeze.
 const BATCH: usize = 32;
 
-/// A sleep in which a thread was seen.
+/// A sample of a sleeping thread: when it was taken, and the thread's counts of context switches and of reads and
+/// writes.
 #[derive(Clone, Copy)]
 pub struct Sleep {
     seen: Instant,
@@ -39,7 +42,7 @@ pub struct Sampler {
 }
 
 impl Tracer {
-    /// Samples some threads if that is due, and returns when it next is.
+    /// Samples a batch of threads if that is due, and returns when the next batch is.
     pub(in crate::trace) fn sample_sleepers(&mut self) -> Instant {
         let began = Instant::now();
         if let Some(due) = self.sampler.due.filter(|due| *due > began) {
@@ -48,7 +51,7 @@ impl Tracer {
         if self.sampler.left.is_empty() {
             let processes = self.program_threads().filter(|(_, thread)| thread.leads_process);
             let spent = processes.filter_map(|(id, _)| id.process_time().ok()).sum();
-            // A task in which nothing has run costs no more than this.
+            // If the task has used no CPU time, no thread has woken, so skip the round.
             if std::mem::replace(&mut self.sampler.spent, spent) != spent {
                 self.sampler.left = self.program_threads().map(|(id, _)| *id).collect();
                 self.sampler.idle_since = None;
@@ -60,7 +63,8 @@ impl Tracer {
         for id in self.sampler.left.split_off(self.sampler.left.len().saturating_sub(BATCH)) {
             let is_execing = self.is_execing(id);
             let Some(thread) = self.threads.get_mut(&id).filter(|_| !is_execing) else { continue };
-            // A thread that is awake keeps its record, since it may be on its way to the stop that needs it.
+            // Keep the old sample of a thread that is awake. It may have been woken by the very interruption that needs
+            // the sample.
             if let Some((switches, true)) = switches(id)
                 && thread.sleep.is_none_or(|sleep| sleep.switches != switches)
             {
@@ -74,22 +78,24 @@ impl Tracer {
         *self.sampler.due.insert(Instant::now() + INTERVAL.max(INTERVAL_PER_THREAD * threads))
     }
 
-    /// Takes note that this stopped thread's call had begun by `seen`, although the thread has run the stub since.
+    /// Records that this stopped thread's call had started by `seen`. Running the stub has changed the thread's counts,
+    /// which would otherwise invalidate its sample.
     pub(in crate::trace) fn backdate_sleep(&mut self, id: Tracee, seen: Instant) {
         let before_this_stop = |(switches, _): (u64, bool)| switches.saturating_sub(1);
         self.thread(id).sleep =
             switches(id).map(before_this_stop).map(|switches| Sleep { seen, switches, transfers: transfers(id) });
     }
 
-    /// A time by which the call that this stopped thread was in had begun.
+    /// The earliest time at which this stopped thread is known to have been in its current call.
     pub(in crate::trace) fn asleep_since(&self, id: Tracee, call: i64) -> Instant {
         use libc::{SYS_preadv2, SYS_pwritev2, SYS_read, SYS_readv, SYS_write, SYS_writev};
         let own_transfers = match call {
             libc::SYS_sendfile => 2,
             _ => [SYS_read, SYS_readv, SYS_preadv2, SYS_write, SYS_writev, SYS_pwritev2].contains(&call).into(),
         };
-        // The stop is one switch. A thread that woke, and was interrupted in its next call before it could sleep, has
-        // the same count. But it has usually read or written something in between.
+        // The ptrace stop itself adds one context switch. A thread that woke, and was interrupted in its next call
+        // before sleeping, shows the same count. But it has usually read or written something in between, which
+        // `transfers` reveals.
         let is_same = |sleep: &Sleep| {
             switches(id).is_some_and(|(switches, _)| switches == sleep.switches + 1)
                 && transfers(id) <= sleep.transfers.map(|transfers| transfers + own_transfers)

@@ -1,7 +1,8 @@
-//! Descriptors that reach a task without an `open`, on a host where one could be for direct I/O without pins.
+//! Watches for descriptors that a task receives over a Unix socket, because one could be open for unpinned direct I/O.
+//! See [`super::direct`].
 //!
-//! Watching for them costs a stop for each `recvmsg`, so it is done only where such a file system is mounted when the
-//! task begins. If one is mounted later, nothing is evicted while the task has a Unix socket or a ring.
+//! Watching costs a ptrace stop for each `recvmsg`, so it is done only if a file system with such I/O is mounted when
+//! the task starts. If one is mounted later, eviction stops for as long as the task has a Unix socket or an io_uring.
 
 use fatewire_sys::ptrace::{Registers, Tracee};
 use rustix::net::{AddressFamily, sockopt};
@@ -10,7 +11,7 @@ use crate::trace::attach::inject::take_descriptor;
 use crate::trace::attach::small::read_if_present;
 use crate::trace::memory::calls::Call;
 
-/// Whether this host has such a file system mounted.
+/// Whether this host has a file system mounted whose direct I/O does not pin its buffers.
 pub fn must_watch() -> bool {
     !crate::evict::inhibit::unpinned_devices().is_empty()
 }
@@ -20,7 +21,7 @@ pub(in crate::trace) fn enter_receive(id: Tracee, call: &Registers) -> Option<Ca
     may_pass_descriptors(id, call.rdi).then_some(Call::Receive)
 }
 
-/// Whether a socket is a Unix socket, or cannot be looked at.
+/// Whether `socket` could deliver descriptors: it is a Unix socket, or it cannot be inspected.
 pub(in crate::trace) fn may_pass_descriptors(id: Tracee, socket: u64) -> bool {
     let family = take_descriptor(id, socket).and_then(|socket| Ok(sockopt::socket_domain(socket)?));
     family.map_or(true, |family| family == AddressFamily::UNIX)

@@ -1,9 +1,12 @@
-//! AIO, io_uring and splicing in a task that has mapped files.
+//! Restricts AIO, io_uring and splicing in a task that has mapped files (`run --map`), so that each page of such a file
+//! is read and written atomically.
 //!
-//! FUSE cuts a call after 256 pages of its buffers, and the file's server keeps pages whole by looking at the caller's
-//! system call. A thread that makes an asynchronous call is not waiting in it. So an AIO request on a mapped file is
-//! refused if FUSE could end a piece of it within a page. A ring's requests cannot be seen, so the task has no rings.
-//! The kernel cuts a splice wherever its pipe fills, so none may touch a mapped file.
+//! FUSE splits a call after every 256 pages of its buffers. The file's server keeps pages whole by inspecting the
+//! system call that the caller is blocked in, but a thread that submits asynchronous I/O is not blocked in one. So:
+//!
+//! - An AIO request on a mapped file is refused if FUSE could split it in the middle of a page.
+//! - The task cannot use io_uring, whose requests the tracer cannot see.
+//! - A splice may not involve a mapped file, because the kernel splits it wherever its pipe fills.
 
 use std::io::ErrorKind;
 use std::sync::Arc;
@@ -21,7 +24,8 @@ use crate::trace::{Handled, Phase, Tracer, Unhandled};
 const REQUEST_PAGES: u64 = 256;
 /// The kernel takes no more buffers than this in one request.
 const BUFFERS_MAX: u64 = 1024;
-/// A batch is ended after the request that takes the tracer past this many reads, so that other stops do not wait long.
+/// An `io_submit` batch is cut short once checking it has read this many words, so that other threads' stops do not
+/// wait long.
 const WORDS_MAX: usize = 16_384;
 
 /// Whether the call sets up or submits asynchronous requests that the tracer cannot check.
@@ -34,14 +38,14 @@ pub(in crate::trace) fn is_uncheckable(architecture: u32, number: i64) -> bool {
     matches!(number, libc::SYS_io_uring_setup | libc::SYS_io_uring_enter) || foreign.contains(&number)
 }
 
-/// Why a request is not submitted yet.
+/// Why an AIO request cannot be submitted now.
 enum Rejection {
     Refused(i32),
     Unhandled(Unhandled),
 }
 
 impl Tracer {
-    /// Deals with the entry to `io_submit`. As in the kernel, a bad request ends the batch, and gives an error only if
+    /// Handles the entry to `io_submit`. As in the kernel, a refused request ends the batch, and the call fails only if
     /// it is the first.
     pub(in crate::trace) fn enter_submit(&mut self, id: Tracee) -> Handled {
         let call = id.registers()?;
@@ -67,8 +71,8 @@ impl Tracer {
         self.resume(id, Resume::UntilCallExit)
     }
 
-    /// Deals with the entry to `sendfile`, `splice` or `copy_file_range`. Programs take `EINVAL` from these to mean
-    /// that they should read and write instead.
+    /// Handles the entry to `sendfile`, `splice` or `copy_file_range`. On a mapped file they fail with `EINVAL`, which
+    /// makes programs fall back to `read` and `write`.
     pub(in crate::trace) fn enter_splice(&mut self, id: Tracee) -> Handled {
         let call = id.registers()?;
         let second = if call.orig_rax.cast_signed() == libc::SYS_sendfile { call.rsi } else { call.rdx };
@@ -85,14 +89,14 @@ impl Tracer {
         }
     }
 
-    /// Gives the program back the count of a batch that was shortened.
+    /// Restores the count register after a batch was shortened.
     pub(in crate::trace) fn exit_submit(&mut self, id: Tracee, count: u64) -> Handled {
         id.set_registers(&Registers { rsi: count, ..id.registers()? })?;
         self.release(id);
         self.resume(id, Resume::Run(0))
     }
 
-    /// Checks the `iocb` whose address is stored at `slot`, and returns how many words that took.
+    /// Checks the `iocb` whose address is stored at `slot`, and returns how many words of the program's memory it read.
     fn check_request(&mut self, id: Tracee, slot: u64, is_mapped: &mut HashMap<u64, bool>) -> Result<usize, Rejection> {
         const READ: u64 = 0;
         const WRITE: u64 = 1;
@@ -129,13 +133,14 @@ impl Tracer {
         match device_number(format!("/proc/{}/fd/{fd}", id.0)) {
             Ok(device) => Ok(self.mapped_devices.contains(&device)),
             Err(error) if error.kind() == ErrorKind::NotFound => Err(Rejection::Refused(libc::EBADF)),
-            // A mapped file always answers a tracer that may inspect the thread.
+            // `statx` on a mapped file never fails if the tracer may inspect the thread, so this is some other file.
             Err(_) if may_inspect(id) => Ok(false),
             Err(_) => Err(Rejection::Refused(libc::EPERM)),
         }
     }
 
-    /// Reads a word of an array. The words are remembered, so the check makes progress even if their pages leave again.
+    /// Reads word `index` of `array` from the program's memory. Words are cached in `peeked`, so a retried check makes
+    /// progress even if their pages have been evicted again.
     fn peek(&mut self, id: Tracee, array: u64, index: u64) -> Result<u64, Rejection> {
         let address = array.wrapping_add(8 * index);
         if let Some(word) = self.thread(id).peeked.get(&address) {
@@ -153,12 +158,12 @@ impl Tracer {
     }
 }
 
-/// Whether every FUSE request for these buffers, each an address and a length, ends where a page of the file ends.
+/// Whether every FUSE request for `buffers`, each an address and a length, would end on a page boundary of the file.
 fn ends_pieces_with_pages(offset: u64, buffers: &[(u64, u64)]) -> bool {
     let (mut position, mut pages, mut is_in_step) = (offset, 0_u64, true);
     for &(address, length) in buffers.iter().filter(|(_, length)| *length > 0) {
         let touched = (address % PAGE).saturating_add(length).div_ceil(PAGE);
-        // A cut can fall after the buffer, and wherever a page of memory ends within it.
+        // FUSE can split after any buffer, and at any page boundary in memory within one.
         is_in_step &= touched == 1 || address % PAGE == position % PAGE;
         position = position.wrapping_add(length);
         is_in_step &= position.is_multiple_of(PAGE);

@@ -1,8 +1,10 @@
-//! Direct I/O on file systems that do not pin their buffers, such as NFS and CephFS.
+//! Stops eviction while the task could be doing direct I/O on a file system that does not pin its buffers, such as NFS
+//! or CephFS.
 //!
-//! They hold a buffer's pages by plain references, which `UFFDIO_MOVE` cannot see, so a read could land in a page that
-//! has been evicted. Nothing is evicted while such a read is possible: while any process of the task has such a
-//! descriptor, or could get one unseen, and for as long as a read of a closed one may last.
+//! Those file systems hold a buffer's pages by plain references, which `UFFDIO_MOVE` does not notice. A read could then
+//! land in a page that has been evicted, and be lost. So nothing is evicted while any process of the task has such a
+//! descriptor, could get one without the tracer seeing it, or may still have a read in progress on one that it has
+//! closed.
 
 use std::fs;
 use std::thread::JoinHandle;
@@ -24,12 +26,12 @@ const PINNING: &[&str] = &[
     "bcachefs", "btrfs", "devtmpfs", "erofs", "exfat", "ext2", "ext3", "ext4", "f2fs", "overlay", "tmpfs", "vfat",
     "xfs",
 ];
-/// These pin from Linux 6.9.
+/// The FUSE file systems, which pin their buffers from Linux 6.9 on.
 const FUSE: &[&str] = &["fuse", "fuseblk", "virtiofs"];
-/// The least time between two looks at all of the task's descriptors.
+/// The shortest time between two scans of all the task's descriptors.
 const SCAN_INTERVAL: Duration = Duration::from_millis(500);
-/// Eviction goes on after this many scans in a row have found nothing. One scan can miss a descriptor that is being
-/// passed from one process to another.
+/// Eviction resumes after more than this many consecutive scans have found nothing. A single scan can miss a descriptor
+/// that is in transit between two processes.
 const CLEAN_SCANS: u8 = 2;
 
 /// A file's device and inode numbers.
@@ -44,38 +46,41 @@ enum Risk {
     Read,
 }
 
-/// The scans that notice when the risk is over, or has come by a way that is not watched.
+/// The state of the periodic descriptor scans. They detect that a risk has ended, or that one has arisen by a route
+/// that is not traced.
 #[derive(Default)]
 pub(in crate::trace) struct Scans {
-    /// The scan under way, which says what it found and how long it took.
+    /// The scan in progress, which returns what it found and how long it took.
     running: Option<JoinHandle<(Option<Risk>, Duration)>>,
     due: Option<Instant>,
     clean_in_a_row: u8,
-    /// How often the bar had been set when those scans began.
+    /// [`inhibit::Inhibitor::times_set`] when the current run of clean scans began.
     times_set: u64,
-    /// The files that may be open outside the task through the same descriptor, which can get `O_DIRECT` from there.
+    /// Files whose open file description a process outside the task may share. That process could set `O_DIRECT` on it
+    /// unseen.
     shared: HashSet<FileId>,
     may_have_read: bool,
-    /// Whether the task has made an AIO context or a ring. No scan can show that their reads have ended.
+    /// Whether the task has created an AIO context. No scan can show that asynchronous reads have finished.
     pub has_aio: bool,
-    /// A ring can also open and receive descriptors.
+    /// Whether the task has created an io_uring, which can also open and receive descriptors unseen.
     pub has_ring: bool,
-    /// Whether a process that no scan can see into may have such a descriptor.
+    /// Whether a non-dumpable process, which scans cannot inspect, may have a risky descriptor.
     has_hidden: bool,
 }
 
 impl Tracer {
-    /// Stops eviction if the descriptor, which has or is about to get `O_DIRECT`, is on such a file system.
+    /// Stops eviction if `fd`, which has or is about to get `O_DIRECT`, is on a file system that does not pin its
+    /// buffers.
     pub(in crate::trace) fn check_direct_descriptor(&mut self, id: Tracee, fd: u64) -> Handled {
         if pins_buffers(id, &fd.to_string()) { Ok(()) } else { self.inhibit_and_await_evictions(Risk::Read) }
     }
 
-    /// The same for a descriptor that has just been opened, perhaps without that flag.
+    /// Checks a descriptor that has just been opened, with or without `O_DIRECT`.
     pub(in crate::trace) fn check_opened_descriptor(&mut self, id: Tracee, fd: u64) -> Handled {
         if is_direct(id, &fd.to_string()) { self.check_direct_descriptor(id, fd) } else { self.check_hidden(id) }
     }
 
-    /// The same for every descriptor of a thread that may have just got some from outside the task.
+    /// Checks every descriptor of a thread that may just have got some from outside the task.
     pub(in crate::trace) fn check_foreign_descriptors(&mut self, id: Tracee) -> Handled {
         let devices = inhibit::unpinned_devices();
         let shared = descriptors(id).filter(|_| !devices.is_empty()).filter_map(|fd| readable_file(id, &fd));
@@ -83,7 +88,7 @@ impl Tracer {
         self.check_all_descriptors(id)
     }
 
-    /// The same for descriptors that may have been opened unseen.
+    /// Checks every descriptor of a thread that may have opened some without being traced.
     pub(in crate::trace) fn check_all_descriptors(&mut self, id: Tracee) -> Handled {
         match self.search().in_process(id) {
             Some(risk) => self.inhibit_and_await_evictions(risk),
@@ -102,7 +107,8 @@ impl Tracer {
         self.check_new_socket()
     }
 
-    /// Assumes the worst of a paged process that forbids inspection, on a host that has such a file system.
+    /// Stops eviction for good if a paged process is non-dumpable, so that its descriptors cannot be checked, and the
+    /// host has a file system that does not pin.
     fn check_hidden(&mut self, id: Tracee) -> Handled {
         let may_be_mounted = self.watches_arrivals || self.pager.inhibitor.has_late_mount();
         if !may_be_mounted || self.image(id).is_none() || may_inspect(id) || proc::is_dying(id) {
@@ -127,7 +133,8 @@ impl Tracer {
         Search { shared: self.direct_scans.shared.clone(), late_devices }
     }
 
-    /// Starts or collects a scan. It runs on a thread of its own, since a task may have a million descriptors.
+    /// Starts a descriptor scan if one is due, or collects its result. Scans run on their own thread, because a task
+    /// may have a million descriptors.
     pub(in crate::trace) fn scan_descriptors(&mut self) {
         let (scans, times_set) = (&mut self.direct_scans, self.pager.inhibitor.times_set());
         if let Some(scan) = scans.running.take_if(|scan| scan.is_finished()) {
@@ -167,7 +174,7 @@ impl Tracer {
             }
             return;
         };
-        // Nothing here depends on the end of the evictions that are under way.
+        // No system call is waiting here, so there is no need to wait for the evictions in progress.
         let _ = self.inhibit_and_await_evictions(risk);
         if self.pager.budget.pinned() > 0 {
             self.say_once(risk.explanation().into(), "its memory stays local, past the cap, since ");
@@ -190,10 +197,10 @@ impl Risk {
     }
 }
 
-/// What makes a descriptor a risk, besides its own flags.
+/// What a scan needs to know, apart from a descriptor's own flags, to decide whether it is a risk.
 struct Search {
     shared: HashSet<FileId>,
-    /// Such file systems as were mounted after the task began.
+    /// The devices of non-pinning file systems that were mounted after the task started.
     late_devices: Vec<u64>,
 }
 
@@ -229,7 +236,8 @@ fn readable_file(id: Tracee, fd: &str) -> Option<FileId> {
     is_regular.then(|| (makedev(file.stx_dev_major, file.stx_dev_minor), file.stx_ino))
 }
 
-/// Whether a thread of the process waits for storage in a read, whose descriptor another thread may have closed.
+/// Whether any thread of the process is blocked on storage in a read. Another thread may have closed that read's
+/// descriptor, which hides it from a scan.
 fn waits_in_read(process: Tracee) -> bool {
     const READS: [i64; 5] = [libc::SYS_read, libc::SYS_readv, libc::SYS_pread64, libc::SYS_preadv, libc::SYS_preadv2];
     let call = |id| proc::read(id, "syscall").ok()?.split(' ').next()?.parse().ok();
@@ -249,7 +257,8 @@ fn is_direct(id: Tracee, fd: &str) -> bool {
 }
 
 fn pins_buffers(id: Tracee, fd: &str) -> bool {
-    // On a pipe the flag only keeps packets apart. A descriptor that is not open does no I/O.
+    // A relative link is a pipe or the like, on which `O_DIRECT` only selects packet mode. A descriptor that is not
+    // open does no I/O.
     match fs::read_link(format!("/proc/{}/fd/{fd}", id.0)) {
         Ok(path) if path.is_relative() => return true,
         Err(error) if error.kind() == std::io::ErrorKind::NotFound => return true,

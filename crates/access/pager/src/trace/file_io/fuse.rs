@@ -1,7 +1,7 @@
-//! Keeping the tracer from waiting for a FUSE server that is in the task, and so may be waiting for the tracer.
+//! Avoids deadlock with a FUSE server that runs inside the task, and so may be stopped waiting for the tracer.
 //!
-//! The kernel waits for such a server under two locks that the tracer needs. It holds an address space's lock while it
-//! writes back a shared mapping, and a process's exec lock while an exec closes files.
+//! The kernel waits for a FUSE server while holding two locks that the tracer needs: an address space's `mmap` lock
+//! while it writes back a shared mapping, and a process's exec lock while an exec closes files.
 
 use std::fs;
 
@@ -14,8 +14,8 @@ use crate::trace::memory::calls::has;
 use crate::trace::{Handled, Tracer};
 
 impl Tracer {
-    /// Deals with a writable shared mapping of a file. It fails, as it does where a FUSE server forbids caching, if the
-    /// file is on FUSE and the task has a server.
+    /// Handles a writable shared mapping of a file. If the file is on FUSE and the task contains a FUSE server, the
+    /// call fails with `ENODEV`, as it does when a server forbids caching.
     pub(in crate::trace) fn enter_shared_mmap(&mut self, id: Tracee, call: Registers) -> Handled {
         let is_on_fuse = || file_system_of(id, &int(call.r8).to_string()).is_some_and(|kind| kind.starts_with("fuse"));
         let mut processes = self.program_threads().filter(|(_, thread)| thread.leads_process);
@@ -33,7 +33,8 @@ impl Tracer {
         self.execing.insert(id, leader);
     }
 
-    /// Whether this id may be that of a thread inside an exec. Its `stat`, `io` and `syscall` must then not be read.
+    /// Whether `id` may belong to a thread that is inside an exec. Reading its `stat`, `io` or `syscall` in `/proc`
+    /// could then block.
     pub(in crate::trace) fn is_execing(&self, id: Tracee) -> bool {
         self.execing.iter().any(|(thread, leader)| [*thread, *leader].contains(&id))
     }

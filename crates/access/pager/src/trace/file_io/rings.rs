@@ -1,10 +1,10 @@
-//! The tenant's io_urings, whose requests no seccomp filter sees.
+//! Restricts the program's io_urings, whose requests no seccomp filter can see.
 //!
-//! Advice that came through a ring could change memory behind the pager's back. So each ring starts disabled, and is
+//! `madvise` through a ring could change memory without the pager knowing. So each ring is created disabled, and is
 //! enabled only after `IORING_OP_MADVISE` has been forbidden on it. That request then fails with `EACCES`.
 //!
-//! Any other ring is kept away from paged memory. A program that inherits one stays local, `pidfd_getfd` is refused for
-//! rings, and the kernel passes none through a socket.
+//! Unrestricted rings are kept away from paged memory: a program that inherits one is not paged, `pidfd_getfd` is
+//! refused for rings, and the kernel does not pass rings over sockets.
 
 use std::fs;
 use std::path::Path;
@@ -43,7 +43,7 @@ impl Tracer {
         }
         let error = match flags {
             Ok(flags) if flags & SETUP_WITHOUT_DESCRIPTOR != 0 => libc::EINVAL,
-            // The program will enable the ring itself, with a call that stops.
+            // The program will enable this ring itself. That call is traced, and the ring is restricted then.
             Ok(flags) if flags & SETUP_DISABLED != 0 => return Ok(None),
             Ok(flags) if id.swap_word(address, flags | SETUP_DISABLED).is_ok() => {
                 return Ok(Some(Call::SetUpRing { flags }));
@@ -54,8 +54,8 @@ impl Tracer {
         refuse(id, registers, error).map(|()| None)
     }
 
-    /// Puts the program's flags back, and has the thread enable the ring. Only the thread can do that, since a ring
-    /// may belong to whoever enabled it.
+    /// Restores the program's flags, restricts the new ring, and makes the thread enable it. The tracer cannot enable
+    /// it, because a single-issuer ring belongs to the thread that does.
     pub(in crate::trace) fn exit_ring_setup(&mut self, id: Tracee, registers: Registers, flags: u64) -> Handled {
         id.swap_word(registers.rsi + FLAGS_OFFSET, flags)?;
         if registers.rax.cast_signed() >= 0 && self.restrict(id, registers.rax) {
@@ -78,13 +78,15 @@ impl Tracer {
         Ok(())
     }
 
-    /// Fails for a ring that is enabled already, or that has restrictions of its own.
+    /// Forbids the unsafe requests on a ring. Returns false if the ring is already enabled, or already has
+    /// restrictions.
     fn restrict(&self, id: Tracee, fd: u64) -> bool {
         let arrivals = if self.watches_arrivals { ring::ARRIVALS } else { &[] };
         take_descriptor(id, fd).and_then(|ring| ring::forbid(&ring, &[ring::ADVICE, arrivals].concat())).is_ok()
     }
 
-    /// A ring writes to the pages that it has pinned without marking them dirty, so reclaiming one could lose a write.
+    /// Makes the space evict only by moving pages. A ring writes to its pinned pages without marking them dirty, so
+    /// kernel reclaim could lose a write.
     fn stop_reclaiming(&mut self, id: Tracee, space: &Space) -> Handled {
         space.must_move_pages.store(true, SeqCst);
         self.pause_eviction(id, space)

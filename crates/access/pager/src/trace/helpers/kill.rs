@@ -1,7 +1,7 @@
-//! Keeping the tenant's `kill` away from the pager's helper processes.
+//! Hides the pager's helper processes from the program's `kill` calls.
 //!
-//! A helper blocks every signal, and the tracer discards its SIGSTOP. So only SIGKILL could harm it. But `kill(-1)`
-//! with any signal would also tell that it exists.
+//! A helper blocks every signal, and the tracer discards SIGSTOP for it, so only SIGKILL could harm it. However,
+//! `kill(-1)` with any signal would reveal that a helper exists by succeeding.
 
 use fatewire_sys::ptrace::{Registers, Resume, Tracee};
 use foldhash::HashSet;
@@ -11,12 +11,13 @@ use crate::trace::blocking::signals::again;
 use crate::trace::entry::int;
 use crate::trace::{Handled, Tracer};
 
-/// A `kill(-1, SIGKILL)` that its thread is making for one process at a time. The kernel still checks each permission.
+/// A `kill(-1, SIGKILL)` that the tracer has turned into one `kill` for each process, so as to skip the helpers. The
+/// program's thread makes those calls, so the kernel still checks its permissions.
 #[derive(Default)]
 pub struct Broadcast {
     /// The processes that have been found, by their ids in the caller's namespace.
     found: HashSet<u32>,
-    /// Those that are still to be killed.
+    /// The processes in `found` that have not been killed yet.
     left: Vec<u32>,
 }
 
@@ -27,7 +28,7 @@ impl Tracer {
         let caller = proc::PidView::of(id);
         let broadcast = self.thread(id).broadcast.take();
         if target != -1 {
-            // A helper leads a process group of its own.
+            // A helper leads its own process group, so a negative target can name it too.
             let is_target =
                 |helper: &Tracee| self.is_helper(*helper) && caller.id_of(*helper) == Some(target.unsigned_abs());
             if self.threads.keys().any(is_target) {

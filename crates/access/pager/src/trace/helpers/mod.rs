@@ -1,11 +1,12 @@
-//! Hiding the pager's helper processes, evictors and their launchers, from the tenant's waits and from SIGCHLD.
+//! Hides the pager's *helpers*, which are evictors and the processes that launch them, from the program's `wait` calls
+//! and SIGCHLD.
 //!
-//! An evictor is an orphan. If a subreaper or the first process of a pid namespace is among the tenant's processes, the
-//! kernel makes the evictor its child. The tracer then keeps three rules:
+//! An evictor is an orphan. If one of the program's processes is a subreaper or pid 1 of a namespace, the kernel makes
+//! the evictor its child. The tracer then enforces three rules:
 //!
 //! - A wait that only helpers could satisfy fails with `ECHILD`.
-//! - A helper stays stopped at its exit until none of its parent's threads is inside a wait.
-//! - The parent's next wait first reaps that helper, and then starts again.
+//! - An exiting helper is kept in its exit stop until none of its parent's threads is in a wait.
+//! - The parent's next wait first reaps that helper, and is then restarted.
 
 pub mod kill;
 pub mod reapers;
@@ -20,21 +21,22 @@ use super::memory::calls::has;
 use super::{Handled, Phase, Tracer, Unhandled};
 use crate::proc;
 
-/// How many SIGCHLDs from helpers are remembered. One that merged with another is never delivered, and ages out.
+/// How many SIGCHLDs from helpers are remembered. The bound is needed because a signal that merged with another is
+/// never delivered.
 const SIGNALS_MAX: usize = 256;
 
 #[derive(Default)]
 pub struct Helpers {
-    /// The helpers that are, or may become, children of the tenant's processes.
+    /// The helpers that are, or may become, children of the program's processes.
     children: HashMap<Tracee, HelperState>,
-    /// Those of them that are evictors.
+    /// The entries of `children` that are evictors.
     evictors: HashSet<Tracee>,
     /// The evictor of each launcher that has yet to exit.
     launched: HashMap<Tracee, Tracee>,
-    /// The threads whose last stop was the entry to a wait. If a thread had a helper for a child then, this has the
-    /// wait's options, and the thread stops again when the wait returns.
+    /// The threads whose last stop was the entry to a wait. The value is the wait's options if the thread had a helper
+    /// child at the time, and the thread then stops again when the wait returns.
     waiters: HashMap<Tracee, Option<u64>>,
-    /// The tenant's processes that were made with another exit signal than SIGCHLD, and have not execed.
+    /// The program's processes that were created with an exit signal other than SIGCHLD, and have not called exec.
     clone_children: HashSet<Tracee>,
     /// For each helper that has ended, its parent and the id by which the parent knows it.
     signals: VecDeque<(Tracee, u32)>,
@@ -48,7 +50,7 @@ enum HelperState {
 }
 
 impl Helpers {
-    /// Takes note of a process of the tenant's that has yet to run.
+    /// Records a new process of the program, before it has run.
     pub fn add_process(&mut self, id: Tracee) {
         if proc::is_clone_child(id) {
             self.clone_children.insert(id);
@@ -81,7 +83,7 @@ impl Tracer {
         }
     }
 
-    /// Takes note of a stop of any thread, before it is dealt with.
+    /// Updates the record of helpers at any thread's stop, before the stop is handled.
     pub(super) fn watch_helpers(&mut self, id: Tracee, stop: Stop) -> Handled {
         let has_waited = self.helpers.waiters.remove(&id).flatten().is_some();
         let has_ended = matches!(stop, Stop::Exited(_) | Stop::Killed(_));
@@ -104,7 +106,8 @@ impl Tracer {
             _ => {}
         }
         if has_waited || has_ended {
-            // The kernel would leave these threads asleep for as long as the helpers live.
+            // Interrupt each wait that now has only helpers left to wait for. The kernel would leave it blocked for as
+            // long as they live, where it should fail with `ECHILD`.
             for (waiter, options) in &self.helpers.waiters {
                 if options.is_some_and(|options| !self.has_own_child(&children(*waiter, options), options)) {
                     let _ = waiter.interrupt();
@@ -114,7 +117,7 @@ impl Tracer {
         Ok(())
     }
 
-    /// Makes the waits of a helper's parent start again, and says whether any may still be under way.
+    /// Interrupts the waits of a helper's parent, so that they restart. Returns whether any may still be in progress.
     fn interrupt_waits_of_parent(&self, helper: Tracee) -> bool {
         let Some(parent) = self.adopter(helper) else { return false };
         let is_its_thread = |id: &&Tracee| {
@@ -122,12 +125,13 @@ impl Tracer {
                 || (self.threads.get(id).is_some_and(|thread| !thread.leads_process)
                     && proc::is_thread_of(**id, parent))
         };
-        // The first process of a pid namespace does not report its end until every helper in it has gone.
+        // Skip threads that are exiting. Pid 1 of a namespace does not report its exit until every helper in it has
+        // gone, so waiting for it would deadlock.
         let waiters = self.helpers.waiters.keys().filter(is_its_thread).filter(|id| !self.is_leaving(**id));
         waiters.filter(|id| id.interrupt().is_ok()).count() > 0
     }
 
-    /// The helper's parent, if that is a process of the tenant.
+    /// The helper's parent, if that is a process of the program.
     fn adopter(&self, helper: Tracee) -> Option<Tracee> {
         proc::parent(helper).filter(|parent| self.threads.contains_key(parent))
     }
@@ -153,7 +157,7 @@ impl Tracer {
 
     /// Whether a wait with these options could return one of these children that is not a helper.
     fn has_own_child(&self, children: &[Tracee], options: u64) -> bool {
-        // Adoption turns a clone child into an ordinary one.
+        // A clone child that has been reparented signals SIGCHLD like any other, so check again.
         let is_clone = |child: &Tracee| {
             self.helpers.clone_children.contains(child) && (self.is_execing(*child) || proc::is_clone_child(*child))
         };
@@ -177,7 +181,8 @@ impl Tracer {
             return Err(Unhandled::Wait);
         }
         if let Some(zombie) = first_that_is(HelperState::Zombie) {
-            // The stub reaps its own launcher, whose status it needs.
+            // Wait while the stub is starting an evictor. It must reap the launcher itself, because it needs the exit
+            // status.
             if self.is_launching(id) {
                 return Err(Unhandled::Wait);
             }
@@ -198,13 +203,13 @@ impl Tracer {
         self.resume(id, if is_followed { Resume::UntilCallExit } else { Resume::Run(0) })
     }
 
-    /// Whether the SIGCHLD that a thread is about to get tells only of a helper.
+    /// Whether the SIGCHLD that a thread is about to receive is only about a helper.
     pub(super) fn is_signal_from_helper(&mut self, id: Tracee) -> bool {
-        // The signal of a child that has ended or stopped may have merged with this one.
+        // A SIGCHLD from a real child that has exited or stopped may have merged with the helper's.
         self.was_sent_by_helper(id) && !self.has_own_child_in(id, &['Z', 'T', 't'])
     }
 
-    /// Whether that signal names a helper. It says so only once.
+    /// Whether the pending SIGCHLD names a helper as its sender. It returns true only once for each helper.
     pub(super) fn was_sent_by_helper(&mut self, id: Tracee) -> bool {
         let is_this = |(parent, sender): &(Tracee, u32)| {
             id.signal_sender().ok() == Some(*sender) && proc::is_thread_of(id, *parent)
@@ -213,8 +218,8 @@ impl Tracer {
         self.helpers.signals.remove(index).is_some()
     }
 
-    /// Whether the thread's process has a child, other than a helper, in one of these states. A stop that only the
-    /// tracer knows of does not count.
+    /// Whether the thread's process has a child, other than a helper, in one of these `/proc` states. A ptrace stop
+    /// counts only if job control caused it.
     pub(super) fn has_own_child_in(&self, id: Tracee, states: &[char]) -> bool {
         let is_so = |child: &Tracee| {
             proc::state(*child)
@@ -229,7 +234,7 @@ impl Tracer {
 enum Target {
     Any,
     Process(u32),
-    /// A process group or a pidfd. A helper has a session of its own.
+    /// A process group or a pidfd. Neither can match a helper, which has its own session.
     Other,
 }
 
@@ -250,7 +255,8 @@ fn read_wait(registers: &Registers) -> (u64, Target) {
     }
 }
 
-/// Turns a wait into one that reaps this child. It stays the same call, which the tenant's own filter allows.
+/// Rewrites a wait so that it reaps `child`. It keeps the same system call, which the program's own seccomp filter
+/// evidently allows.
 fn reaping(wait: Registers, child: u32) -> Registers {
     let options = |more: i32| u64::from((libc::__WALL | libc::WNOHANG | more).cast_unsigned());
     if is_wait4(&wait) {

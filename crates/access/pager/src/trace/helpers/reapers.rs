@@ -1,8 +1,9 @@
-//! Taking back the SIGCHLD that an evictor's end sends to a reaper of the tenant's.
+//! Removes the SIGCHLD that an evictor's exit sends to a *reaper*: a process of the program that has adopted the
+//! evictor.
 //!
-//! The reaper may read it with `signalfd` or `sigwait`, which the tracer does not see. So all of the reaper's threads
-//! stay stopped while the evictor ends. One of them then runs with only SIGCHLD unblocked, which stops it again at once
-//! for that signal, before any of its own code has run.
+//! The reaper may read signals with `signalfd` or `sigwait`, which the tracer does not see. So all of the reaper's
+//! threads are kept stopped while the evictor exits. One of them is then resumed with only SIGCHLD unblocked. It stops
+//! for that signal before it runs any user code, and the tracer discards the signal.
 
 use std::time::{Duration, Instant};
 
@@ -12,17 +13,18 @@ use crate::proc;
 use crate::trace::blocking::signals::again;
 use crate::trace::{Handled, Phase, Tracer, Unhandled};
 
-/// The longest that a reaper is held. The evictor's end may have to free all of a process's memory.
+/// The longest that a reaper is kept stopped. It is generous because the evictor's exit may have to free all of a
+/// process's memory.
 const PAUSE_MAX: Duration = Duration::from_secs(5);
 
-/// A reaper that is held for the end of one evictor.
+/// A reaper that is kept stopped while one evictor exits.
 pub struct ReaperPause {
     evictor: Tracee,
     reaper: Tracee,
     threads: Vec<Tracee>,
     since: Instant,
     stage: Stage,
-    /// Whether a child of its own has ended meanwhile, so that the two signals may have merged.
+    /// Whether a real child of the reaper has exited meanwhile, so that its SIGCHLD may have merged with the evictor's.
     has_news: bool,
 }
 
@@ -30,14 +32,16 @@ pub struct ReaperPause {
 enum Stage {
     /// The evictor has yet to end.
     Ending,
-    /// The signal has been sent. This thread, once one is chosen, is let on to a stop at which it can take signals.
+    /// The signal has been sent. Once a thread has been chosen to take it, that thread is advanced to a stop at which
+    /// it can.
     Sent(Option<Tracee>),
-    /// This thread is about to take the signal, and then gets this mask back.
+    /// This thread is about to take the signal, after which this signal mask is restored.
     Taking(Tracee, u64),
 }
 
 impl Tracer {
-    /// Waits until no thread of the reaper can read a signal, so that the evictor may leave its exit stop.
+    /// Stops the reaper's threads, and waits until none of them can read a signal. The evictor may then leave its exit
+    /// stop.
     pub(in crate::trace) fn pause_reaper(&mut self, reaper: Tracee, evictor: Tracee) -> Handled {
         self.reaper_pause.take_if(|pause| pause.since.elapsed() > PAUSE_MAX && pause.evictor != evictor);
         if self.dying || self.is_leaving(reaper) {
@@ -54,7 +58,7 @@ impl Tracer {
         Ok(())
     }
 
-    /// Looks at a stop of any thread while a reaper is held, and says whether it has dealt with that stop.
+    /// Examines any thread's stop while a reaper is paused, and returns whether it has handled that stop.
     pub(in crate::trace) fn follow_reaper(&mut self, id: Tracee, stop: Stop) -> Result<bool, Unhandled> {
         let Some(pause) = &mut self.reaper_pause else { return Ok(false) };
         let has_ended = matches!(stop, Stop::Exited(_) | Stop::Killed(_));
@@ -68,7 +72,7 @@ impl Tracer {
         }
         let is_gone = has_ended || matches!(stop, Stop::Exiting | Stop::Exec);
         match pause.stage {
-            // A thread that was interrupted while it was stopped stops once more, before it looks at signals.
+            // A thread that was interrupted while already stopped reports one more stop before it checks for signals.
             Stage::Taking(taker, _)
                 if taker == id && stop == Stop::Paused && proc::is_pending_for_process(id, libc::SIGCHLD) =>
             {
@@ -98,7 +102,8 @@ impl Tracer {
             self.reaper_pause = None;
         } else if stop != Stop::Paused {
             id.interrupt()?;
-            // A call that is being made again could read the signal before the interrupt stops it, so it starts later.
+            // The thread is entering a resumed blocking call, which could read the signal before the interrupt takes
+            // effect. So rewind it, and it makes the call later.
             let call = id.registers()?;
             if is_finishing && stop == Stop::CallExit && call.rax.cast_signed() == -i64::from(libc::ENOSYS) {
                 id.set_registers(&again(call))?;
@@ -112,7 +117,8 @@ impl Tracer {
         Ok(false)
     }
 
-    /// Drops the signal if it tells only of the evictor. Otherwise the kernel queues it again, if it is blocked.
+    /// Restores the signal mask, and discards the SIGCHLD if it is only about the evictor. Otherwise the signal is
+    /// delivered, or queued again if the mask blocks it.
     fn take_signal(&mut self, id: Tracee, stop: Stop, mask: u64, has_news: bool) -> Result<bool, Unhandled> {
         id.swap_signal_mask(mask)?;
         if stop != Stop::Signal(libc::SIGCHLD) {
@@ -122,7 +128,8 @@ impl Tracer {
         if !is_dropped && mask >> (libc::SIGCHLD - 1) & 1 == 0 {
             return Ok(false);
         }
-        // The thread's interrupted call is dealt with at the stop that this brings.
+        // Interrupt the thread, so that it stops once more. Any blocking call that was cut short is resumed from that
+        // stop.
         id.interrupt()?;
         Ok(id.resume(Resume::Run(if is_dropped { 0 } else { libc::SIGCHLD })).map(|()| true)?)
     }

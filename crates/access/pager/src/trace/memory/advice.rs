@@ -1,6 +1,7 @@
-//! Advice that changes memory, of which the userfaultfd reports nothing.
+//! Handles `madvise` advice that changes memory without any userfaultfd event.
 //!
-//! It can come by `madvise` or by `process_madvise`. The third route, io_uring, is closed in [`crate::trace::file_io::rings`].
+//! Such advice can come through `madvise` or `process_madvise`. The third route, io_uring, is blocked in
+//! [`crate::trace::file_io::rings`].
 
 use std::sync::Arc;
 
@@ -23,8 +24,9 @@ impl Tracer {
         let (pages, given) = (span(registers.rdi, registers.rsi), registers.rdx);
         match int(given) {
             libc::MADV_DONTNEED | libc::MADV_DONTNEED_LOCKED => self.enter_discard(id, space, registers),
-            // The kernel could drop the pages at any later time. Discarding them at once is one thing that it allows,
-            // and doing nothing is the other.
+            // With `MADV_FREE` the kernel could drop the pages at any later time, unseen. Both discarding them now and
+            // keeping them are valid results. So the advice becomes `MADV_DONTNEED` if the whole range is paged, and
+            // `MADV_COLD` otherwise.
             libc::MADV_FREE => {
                 let table = space.table();
                 if pages.is_empty() || !table.mapped.overlaps(&pages) {
@@ -53,7 +55,8 @@ impl Tracer {
         }
     }
 
-    /// The ranges are in memory, where another thread could change them, so only a discard depends on them.
+    /// Handles the entry to `process_madvise`. Its ranges are in memory that another thread could change, so they are
+    /// read only for a discard.
     pub(in crate::trace) fn enter_process_madvise(
         &mut self,
         id: Tracee,
@@ -80,7 +83,8 @@ impl Tracer {
     }
 }
 
-/// Takes new guard pages out of the table. They have lost their contents, and some kernels let a fill overwrite one.
+/// Removes newly installed guard pages from the table. They have lost their contents, and some kernels would let a fill
+/// overwrite the guard.
 pub(in crate::trace) fn exit_guard(space: &Space, registers: &Registers) {
     let pages = span(registers.rdi, registers.rsi);
     // `ENOMEM` means that the range has holes, and that the advice was applied to the rest.

@@ -1,4 +1,5 @@
-//! The calls that make, move or copy memory. In each address space they run one at a time.
+//! Handles the entry to and exit from system calls that create, move or copy memory. Only one such call runs at a time
+//! in each address space.
 
 use std::fs::File;
 use std::ops::Range;
@@ -19,10 +20,10 @@ use crate::trace::file_io::arrivals::{enter_receive, may_have_received};
 use crate::trace::file_io::rings::enter_taking_descriptor;
 use crate::trace::{Handled, Image, Phase, Tracer, Unhandled, to};
 
-/// A call between its entry and its exit.
+/// What the tracer remembers about a system call between its entry and its exit.
 #[derive(Clone)]
 pub enum Call {
-    /// An `mmap`, with the flags that the tenant gave.
+    /// An `mmap`, with the flags that the program gave.
     Map {
         flags: u64,
     },
@@ -33,35 +34,35 @@ pub enum Call {
         source: Range<u64>,
         unregistered: bool,
     },
-    /// A `madvise` whose advice has been replaced, with the advice that the tenant gave.
+    /// A `madvise` whose advice has been replaced, with the advice that the program gave.
     Advise {
         advice: u64,
     },
-    /// The same for `process_madvise`.
+    /// A `process_madvise` whose advice has been replaced, with the advice that the program gave.
     AdviseProcess {
         advice: u64,
     },
     Discard(Discard),
     /// A `madvise` that installs guard pages.
     Guard,
-    /// An `io_uring_setup`, with the word of flags that the tenant gave.
+    /// An `io_uring_setup`, with the word of flags that the program gave.
     SetUpRing {
         flags: u64,
     },
     /// A call that may open a file for direct I/O.
     Open,
-    /// A call that may receive such a descriptor.
+    /// A call that may receive a descriptor that is open for direct I/O.
     Receive,
     /// A call that reads or writes through `/proc/PID/mem`.
     MemoryFile,
-    /// An `io_submit` whose batch has been shortened, with the count that the tenant gave.
+    /// An `io_submit` whose batch has been shortened, with the count that the program gave.
     Submit {
         count: u64,
     },
     Fork,
     /// An `execve`, which comes back only if it fails.
     Exec,
-    /// A clone that shares the address space, with the new thread's exit word.
+    /// A clone that shares the address space. `exit_word` is the new thread's `clear_child_tid` address.
     Clone {
         exit_word: u64,
     },
@@ -75,7 +76,7 @@ pub(in crate::trace) fn span(address: u64, bytes: u64) -> Range<u64> {
     pages(address..address.saturating_add(bytes))
 }
 
-/// Makes the call at whose entry the thread is stopped fail with `error`.
+/// Makes the system call that the thread is about to enter fail with `error`.
 pub(in crate::trace) fn refuse(id: Tracee, registers: &Registers, error: i32) -> Handled {
     Ok(id.set_registers(&Registers { orig_rax: u64::MAX, rax: i64::from(-error).cast_unsigned(), ..*registers })?)
 }
@@ -100,7 +101,8 @@ impl Tracer {
             libc::SYS_mmap => self.enter_mmap(id, &space, &mut registers)?,
             libc::SYS_brk => Some(Call::Break),
             libc::SYS_mremap => Some(self.enter_mremap(id, &space, &registers)?),
-            // An eviction that was ordered for an earlier mapping at these addresses would take an unwritable one.
+            // Wait for evictions in progress. One that was ordered for an earlier mapping at these addresses could take
+            // pages from this one once it is read-only.
             libc::SYS_mprotect | libc::SYS_pkey_mprotect => {
                 self.pause_eviction(id, &space)?;
                 space.caught_up().map(|_| None).ok_or(Unhandled::Wait)?
@@ -118,7 +120,8 @@ impl Tracer {
             libc::SYS_io_uring_setup => self.enter_ring_setup(id, &space, &registers)?,
             libc::SYS_fork => self.enter_fork(id, &space)?,
             libc::SYS_clone => {
-                // A thread that escaped the tracer would have its memory calls refused.
+                // Clear `CLONE_UNTRACED`. With no tracer, the seccomp filter would fail every memory call of the new
+                // thread.
                 registers.rdi &= !u64::from(libc::CLONE_UNTRACED.cast_unsigned());
                 let exit_word = if has(registers.rdi, libc::CLONE_CHILD_CLEARTID) { registers.r10 } else { 0 };
                 if has(registers.rdi, libc::CLONE_VM) {
@@ -165,7 +168,8 @@ impl Tracer {
         if is_full && !self.prepare_unpaged_fork(id, space)? {
             return Ok(None);
         }
-        // Only the child's mappings say which pages the fork wiped. If they cannot be read, none may be remote.
+        // Only the child's `smaps` shows which pages the fork wiped or left out. If that cannot be read, make every
+        // page local first.
         if self.image(id).is_some_and(|image| image.hides_from_forks) && !may_inspect(id) {
             self.fetch_everything(space)?;
         }
@@ -196,7 +200,8 @@ impl Tracer {
                     self.check_foreign_descriptors(id)?;
                 }
                 self.release(id);
-                // A call that has been cut short is finished at the stop that this brings.
+                // Interrupt the thread, so that it stops once more. If tracing cut this call short, it is resumed from
+                // that stop.
                 id.interrupt()?;
                 return self.resume(id, Resume::Run(0));
             }
@@ -204,18 +209,20 @@ impl Tracer {
             _ => {}
         }
         let Some(image) = self.image(id) else { return Ok(()) };
-        // A fork that failed will report nothing, so other threads' events must no longer be held back for it.
+        // A failed fork sends no event, so stop holding back the other threads' events for it.
         if let Call::Fork = call {
             space.exclusive().forker = None;
         }
-        // An unmapping by another thread may have made room for this call, and its event must not be applied later.
+        // This call may reuse addresses that another thread has just unmapped. Apply that unmap first, or it would
+        // remove the new mapping from the table.
         let events = space.caught_up().ok_or(Unhandled::Wait)?;
         let new = match (&call, result) {
             (Call::Map { .. }, Some(address)) => span(address, registers.rsi),
             (Call::Break, Some(end)) => image.heap_end.div_ceil(PAGE)..end.div_ceil(PAGE),
             _ => 0..0,
         };
-        // The evictor may be about to touch a page of the former mapping here, and must not find it registered and missing.
+        // The evictor may be about to touch a page of the previous mapping at these addresses. It would block if it
+        // found that page registered and missing.
         if is_evicting(&space, new.clone()) {
             return Err(Unhandled::Wait);
         }
@@ -245,7 +252,7 @@ impl Tracer {
         if relocations.is_empty() { self.go_on(id, false) } else { self.copy_relocations(id, registers, relocations) }
     }
 
-    /// Makes an image of the address space that this thread's fork has copied.
+    /// Creates an [`Image`] for the address space that this thread's fork has made, and returns its place.
     pub(in crate::trace) fn adopt_forked_space(&mut self, id: Tracee) -> Option<u32> {
         let parent = self.image(id)?;
         let (heap_end, hides_from_forks) = (parent.heap_end, parent.hides_from_forks);
@@ -278,7 +285,7 @@ impl Tracer {
         self.go_on(id, group_stopped)
     }
 
-    /// Waits until no page of the space is being evicted, and lets none be until [`Tracer::release`].
+    /// Stops evictions in the space until [`Tracer::release`], and waits for those in progress to finish.
     pub(in crate::trace) fn pause_eviction(&mut self, id: Tracee, space: &Space) -> Handled {
         self.own(id);
         let mut table = space.table();
@@ -292,7 +299,7 @@ impl Tracer {
         }
     }
 
-    /// Ends the thread's call, and lets the space's other threads make theirs.
+    /// Ends the thread's traced call, so that eviction and the traced calls of the space's other threads can continue.
     pub(in crate::trace) fn release(&mut self, id: Tracee) {
         let was = std::mem::replace(&mut self.thread(id).phase, Phase::Running);
         self.accesses.remove(&id);
@@ -316,12 +323,13 @@ impl Tracer {
         }
     }
 
-    /// The thread has been killed, perhaps in the middle of a call.
+    /// Cleans up after a thread that has been killed, perhaps in the middle of a traced call.
     pub(in crate::trace) fn abandon_call(&mut self, id: Tracee) {
         let Some(thread) = self.threads.get(&id) else { return };
         let is_lost =
             |image: &Image| image.space.table().unsettled.as_ref().is_some_and(|call| call.risks_unreported_move);
-        // Where its pages went is not known, so no other process that shares them may run on.
+        // The thread died in an `mremap` that may have moved remote pages without an event. The table can no longer be
+        // trusted, so kill every other process that uses this address space.
         if let (Phase::Calling(Call::Remap { .. }), Some(place)) = (&thread.phase, thread.image)
             && self.images.get(&place).is_some_and(is_lost)
         {

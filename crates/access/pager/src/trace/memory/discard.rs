@@ -1,6 +1,7 @@
-//! Discards: `MADV_DONTNEED`, by `madvise` or `process_madvise`.
+//! Follows discards: `MADV_DONTNEED`, through `madvise` or `process_madvise`.
 //!
-//! The userfaultfd could report them, but it would report each page that the evictor frees in the same way.
+//! They are traced because userfaultfd's remove events are turned off. Those events would also fire for every page that
+//! the evictor frees.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -24,7 +25,7 @@ const RANGE_BYTES: u64 = 16;
 pub struct Discard {
     /// The address and the length of each range.
     ranges: Vec<[u64; 2]>,
-    /// The advice that the tenant gave, which the tracer may have replaced.
+    /// The advice that the program gave, which the tracer may have replaced.
     advice: u64,
     is_vector: bool,
 }
@@ -43,7 +44,7 @@ impl Tracer {
         )
     }
 
-    /// Deals with the entry of a `process_madvise`. The kernel allows a discard only of the caller's own memory.
+    /// Handles the entry to a `process_madvise` that discards. The kernel allows that only on the caller's own memory.
     pub(in crate::trace) fn enter_discards(
         &mut self,
         id: Tracee,
@@ -63,7 +64,7 @@ impl Tracer {
         }
     }
 
-    /// Keeps evictions and remote contents away from the pages until the call ends.
+    /// Keeps the affected pages from being evicted, or filled with their remote contents, until the call ends.
     fn begin_discard(&mut self, id: Tracee, space: &Space, discard: Discard) -> Result<Option<Call>, Unhandled> {
         let spans = discard.ranges.iter().map(|[address, bytes]| span(*address, *bytes));
         let all = spans.filter(|pages| !pages.is_empty()).reduce(|a, b| a.start.min(b.start)..a.end.max(b.end));
@@ -77,7 +78,7 @@ impl Tracer {
 }
 
 impl Discard {
-    /// Takes out of the table what the call has discarded, and gives the tenant its advice back.
+    /// Removes the discarded pages from the table, and restores the register that held the program's advice.
     pub(in crate::trace) fn finish(self, id: Tracee, space: &Space, registers: &mut Registers) {
         *(if self.is_vector { &mut registers.r10 } else { &mut registers.rdx }) = self.advice;
         let result = registers.rax.cast_signed();
@@ -89,8 +90,9 @@ impl Discard {
                 forget(space, range);
                 continue;
             }
-            // The call ended at this range. `ENOMEM` means that it has holes, and that the rest of it was discarded.
-            // A vector that has done earlier ranges does not give its error.
+            // The call stopped in this range, so work out how much of it was discarded. `ENOMEM` means that the range
+            // has holes and that all its mapped parts were discarded. `process_madvise` hides the error if it completed
+            // any earlier range.
             let end = match result {
                 _ if !address.is_multiple_of(PAGE) || address.checked_add(bytes).is_none() => None,
                 _ if result == -i64::from(libc::ENOMEM) => Some(range.end),
@@ -105,7 +107,8 @@ impl Discard {
     }
 }
 
-/// The page at which the kernel stops a discard of these pages, having dealt with those before it.
+/// The first page in `range` whose mapping refuses the discard. The kernel stops there, having discarded the pages
+/// before it.
 fn first_refusal(id: Tracee, range: &Range<u64>, advice: u64) -> Option<u64> {
     let spares_locked = int(advice) != libc::MADV_DONTNEED_LOCKED;
     let mut mappings = proc::mapping_flags(id).ok()?.into_iter().map(|(addresses, flags)| (pages(addresses), flags));
@@ -117,7 +120,7 @@ fn first_refusal(id: Tracee, range: &Range<u64>, advice: u64) -> Option<u64> {
     refusing.map(|(mapping, _)| mapping.start.max(range.start))
 }
 
-/// Makes these pages read as zeros, but for those that another thread has touched again since the kernel dropped them.
+/// Makes `range` read as zeros, except for pages that another thread has touched again since the kernel dropped them.
 fn forget(space: &Space, range: Range<u64>) {
     let is_local = |(page, entry): (u64, crate::memory::table::Entry)| entry.is_local().then_some(page);
     let local: Vec<u64> = space.table().used_pages(range.clone()).filter_map(is_local).collect();

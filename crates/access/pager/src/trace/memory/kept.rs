@@ -1,6 +1,7 @@
-//! The pages that are kept local for a thread, because the kernel or the tracer will touch them and cannot wait.
+//! Keeps pages local for a thread when the kernel or the tracer is about to access them and cannot wait for a fault.
 //!
-//! The kernel does not wait for a userfaultfd when it writes to a futex, or in a thread that is exiting.
+//! The kernel does not wait for a userfaultfd when it writes to a futex word, or when it cleans up after an exiting
+//! thread.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -21,7 +22,8 @@ const WAIT_MAX: Duration = Duration::from_secs(10);
 
 /// The bits of the second argument of `futex` that name the operation.
 pub const FUTEX_OPERATION: u32 = 0x7F;
-/// The operations in which the kernel writes to a futex, each with that futex's address.
+/// The futex operations in which the kernel writes to a futex word, each with a function that returns the word's
+/// address.
 pub const FUTEX_WRITES: [(i32, Argument); 7] = [
     (libc::FUTEX_LOCK_PI, |call| call.rdi),
     (libc::FUTEX_LOCK_PI2, |call| call.rdi),
@@ -34,8 +36,8 @@ pub const FUTEX_WRITES: [(i32, Argument); 7] = [
 type Argument = fn(&Registers) -> u64;
 
 impl Tracer {
-    /// Deals with the entry of a call if it writes to a futex. The page stays until the thread needs another, which
-    /// saves a second stop when the call returns.
+    /// Handles the entry to a `futex` call that writes to its word, and returns `None` for any other call. The page
+    /// stays local until the thread needs another one, which saves a second stop when the call returns.
     pub(in crate::trace) fn enter_futex(&mut self, id: Tracee) -> Option<Handled> {
         let call = id.registers().ok().filter(|call| call.orig_rax.cast_signed() == libc::SYS_futex)?;
         let is_asked = |operation: i32| call.rsi & u64::from(FUTEX_OPERATION) == u64::from(operation.cast_unsigned());
@@ -53,12 +55,13 @@ impl Tracer {
         Some(self.resume(id, Resume::Run(0)))
     }
 
-    /// Lets a thread go from its exit stop, once the kernel can wake its joiner and the waiters for its mutexes.
+    /// Resumes a thread from its exit stop, once the pages are local that the kernel needs to wake the thread's joiner
+    /// and the waiters on its robust mutexes.
     pub(in crate::trace) fn finish_exit(&mut self, id: Tracee) -> Handled {
         if let Some(thread) = self.threads.get_mut(&id) {
             thread.parked = None;
         }
-        // A task that is being killed may have lost its pages, and must not wait for them.
+        // A task that is being killed may have lost its remote pages, so it must not wait for them.
         let space = self.image(id).map(|image| Arc::clone(&image.space)).filter(|_| !self.dying);
         if space.is_some_and(|space| self.prepare_exit(id, &space).is_err()) && (self.frozen || self.is_patient(id)) {
             return Err(Unhandled::Wait);
@@ -70,7 +73,8 @@ impl Tracer {
         self.thread(id).waits_since.get_or_insert_with(Instant::now).elapsed() < WAIT_MAX
     }
 
-    /// Brings in what the kernel touches when a thread exits or begins another program.
+    /// Brings in the pages that the kernel accesses when a thread exits or calls exec: its `clear_child_tid` word and
+    /// its list of robust mutexes.
     pub(in crate::trace) fn prepare_exit(&mut self, id: Tracee, space: &Arc<Space>) -> Handled {
         let exit_word = self.thread(id).exit_word;
         self.keep(id, space, exit_word / PAGE)?;
@@ -92,7 +96,8 @@ impl Tracer {
         Ok(())
     }
 
-    /// Reads a word of the tenant's without blocking, and keeps its page local. `None` if it cannot be read.
+    /// Reads a word of the program's memory without blocking, and keeps its page local. Returns `None` if it cannot be
+    /// read.
     pub(in crate::trace) fn read_kept(
         &mut self,
         id: Tracee,
@@ -103,7 +108,8 @@ impl Tracer {
             if !self.keep(id, space, page)? {
                 return Ok(Some(0));
             }
-            // Reading would wait for a file system, whose server may be a process that the tracer has stopped.
+            // This is a file page that is not resident. Reading it would wait for a file system, whose server may be a
+            // process that the tracer has stopped.
             if !is_present(space, page) && self.windows(id, page..page + 1)?.is_empty() {
                 return Ok(None);
             }
@@ -111,7 +117,8 @@ impl Tracer {
         Ok(id.read_word(address).ok())
     }
 
-    /// Keeps a page local, and waits until its contents are. Returns false if the tenant has never touched it.
+    /// Keeps a page local for this thread, and waits until its contents have been fetched. Returns false if the program
+    /// has never touched the page.
     fn keep(&mut self, id: Tracee, space: &Arc<Space>, page: u64) -> Result<bool, Unhandled> {
         self.hold_shared_of(id, space, page..page + 1, Hold::pages)?;
         let mut table = space.table();
@@ -136,7 +143,7 @@ impl Tracer {
         self.keep_only(id, None);
     }
 
-    /// Lets go of every page but that of the exit word and `also`.
+    /// Stops keeping the thread's pages local, except for the page of its exit word and the page `also`.
     fn keep_only(&mut self, id: Tracee, also: Option<u64>) {
         self.release_shared(id);
         let Some(space) = self.image(id).map(|image| Arc::clone(&image.space)) else { return };

@@ -24,19 +24,23 @@ impl Tracer {
         if !has(flags, libc::MAP_ANONYMOUS) && !proc::is_zero_device(id, registers.r8) {
             return Ok(None);
         }
-        // Such a mapping grows with no call and no event, so the table could not follow it. It stays local.
+        // A `MAP_GROWSDOWN` mapping grows without a system call or an event, so the table could not follow it. It is
+        // not paged.
         if has(flags, libc::MAP_GROWSDOWN) {
             space.has_unregistered.store(true, SeqCst);
             return self.pause_eviction(id, space).map(|()| None);
         }
-        // It would be filled before it could be registered, however large it is.
+        // With `MAP_POPULATE`, the kernel would fill the whole mapping before it could be registered, however large it
+        // is.
         registers.r10 &= !u64::from(libc::MAP_POPULATE.cast_unsigned());
-        // The kernel would register a mapping of the device, and then refuse to fill it.
+        // Turn a mapping of /dev/zero into an anonymous one. The kernel would let the device's mapping be registered,
+        // and then refuse to fill it.
         registers.r10 |= u64::from(libc::MAP_ANONYMOUS.cast_unsigned());
         Ok(Some(Call::Map { flags }))
     }
 
-    /// The table learns of a move from its event. This only keeps the pager away from the pages until then.
+    /// Handles the entry to `mremap`. The userfaultfd's event updates the table, so this only keeps evictions and fills
+    /// away from the pages until then.
     pub(in crate::trace) fn enter_mremap(
         &mut self,
         id: Tracee,
@@ -47,7 +51,7 @@ impl Tracer {
         self.pause_eviction(id, space)?;
         self.pause_shared_eviction(id)?;
         let is_shared = self.image(id).is_some_and(|image| image.users > 1) && self.processes_sharing(id) > 1;
-        // A move of shared memory is reported to the other userfaultfd, and has no place in this table.
+        // A move of shared memory is reported on the other userfaultfd, and must not change this table.
         let is_object = !self.windows(id, source.start..source.start + 1)?.is_empty();
         let _events = space.caught_up().ok_or(Unhandled::Wait)?;
         let mut table = space.table();
@@ -62,8 +66,9 @@ impl Tracer {
             risks_unreported_move: is_shared && (moves_remote_pages || is_fixed),
             length_after_move: if is_object { 0 } else { in_place.end - in_place.start },
         });
-        // The kernel fills the growth of a locked mapping before it reports the move, and until then no fault can be
-        // answered. Such a mapping is wholly local, so it can do without the pager for the length of the call.
+        // When a locked mapping grows, the kernel fills the new part before it reports the move, and no fault can be
+        // answered until that report. To avoid the deadlock, unregister a growing mapping for the duration of the call
+        // if none of its pages is remote, as is always true of a locked one.
         let unregistered = in_place.end > source.end
             && !moves_remote_pages
             && !source.is_empty()
@@ -79,7 +84,7 @@ impl Tracer {
     }
 }
 
-/// Records what an `mremap` did without an event. `target` is the mapping that it returned, if it succeeded.
+/// Records the effects of an `mremap` that no event reported. `target` is the resulting mapping, if the call succeeded.
 pub(in crate::trace) fn exit_mremap(space: &Space, source: Range<u64>, target: Option<Range<u64>>, unregistered: bool) {
     let target = target.unwrap_or(source.clone());
     let growth = (target.start + (source.end - source.start)).min(target.end)..target.end;
@@ -111,7 +116,7 @@ pub(in crate::trace) fn adopt(image: &Image, pages: Range<u64>) {
     }
 }
 
-/// Begins to page a mapping that a small process has made, with the pages that it has touched.
+/// Starts paging an existing mapping. With `may_be_used`, the pages that are already present are recorded as local.
 pub(in crate::trace) fn adopt_used(space: &Space, pages: Range<u64>, may_be_used: bool) {
     if !register(space, pages.clone()) {
         return;
@@ -120,14 +125,16 @@ pub(in crate::trace) fn adopt_used(space: &Space, pages: Range<u64>, may_be_used
     for first in pages.clone().step_by(PAGES_PER_LOOK).take_while(|_| may_be_used) {
         let seen = space.observe(first..pages.end.min(first + PAGES_PER_LOOK as u64));
         let mut table = space.table();
-        // A small process has no guard pages, so what looks like one is in swap.
+        // `pagemap` shows guard pages and swapped pages alike. A small process cannot have guard pages, so these are in
+        // swap.
         for (page, _) in (first..).zip(seen).filter(|(_, seen)| seen.is_present() || seen.is_guard()) {
             table.set(page, State::Resident);
         }
     }
 }
 
-/// Registration fails if another thread has replaced the mapping already, or for a kind that cannot be paged.
+/// Registers `pages` with the userfaultfd. That fails if another thread has already replaced the mapping, or if its
+/// kind cannot be paged.
 fn register(space: &Space, pages: Range<u64>) -> bool {
     let is_registered = space.uffd.register(addresses(pages)).is_ok();
     if !is_registered {

@@ -1,7 +1,8 @@
-//! Reads and writes through `/proc/PID/mem`, for which the kernel does not wait for a missing page.
+//! Brings in remote pages before a read or write through `/proc/PID/mem`, which fails on a missing page and does not
+//! wait for it.
 //!
-//! The filter cannot see a descriptor's file. It stops the calls whose offsets are as large as addresses, and
-//! practically no other file has such offsets.
+//! The seccomp filter cannot tell which file a descriptor refers to. It stops the calls whose offset is as large as an
+//! address, which is true of practically no other file.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -48,11 +49,12 @@ impl Tracer {
         if is_ready { Ok(()) } else { Err(Unhandled::Wait) }
     }
 
-    /// The address space that a descriptor shows, if it is a `mem` file.
+    /// The address space that `fd` gives access to, if it is a `/proc/PID/mem` file.
     fn space_behind(&mut self, id: Tracee, fd: u64) -> Option<Arc<Space>> {
         let path = std::fs::read_link(format!("/proc/{}/fd/{fd}", id.0)).ok()?;
         let owner = Tracee(path.parent()?.file_name()?.to_str()?.parse().ok()?);
-        // In a pid namespace the number means nothing here, and most programs open their own memory.
+        // If the pid is unknown, it may be from another pid namespace. Assume the caller's own memory, which is what
+        // most programs open.
         let owner = if self.threads.contains_key(&owner) { owner } else { id };
         self.image(owner).filter(|_| path.ends_with("mem")).map(|image| Arc::clone(&image.space))
     }
@@ -74,7 +76,7 @@ impl Access {
         Self { space, pages }
     }
 
-    /// Returns true if no page is missing.
+    /// Requests the pages that are not local, and returns true if there are none.
     fn request_missing_pages(&self, tracer: &Tracer) -> bool {
         let mut is_ready = true;
         for (page, seen) in self.pages.clone().zip(self.space.observe(self.pages.clone())) {

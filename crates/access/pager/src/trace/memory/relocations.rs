@@ -1,9 +1,9 @@
-//! Paging the tables that the dynamic loader has relocated and then made read-only (RELRO).
+//! Pages the tables that the dynamic loader has relocated and then made read-only (RELRO).
 //!
-//! They are written pages of a private file mapping, which a userfaultfd cannot govern. Under a compiler that is built
-//! from shared libraries they take 10 MiB in each process, and few of them are used. So once the task is short of room,
-//! the stub puts anonymous copies in their place. Only a process with one thread is treated so, since another thread
-//! could map something else there meanwhile.
+//! They are dirty pages of a private file mapping, which cannot be registered with a userfaultfd. In a compiler built
+//! from shared libraries they take 10 MiB in each process, and few of them are used. So once the task has started
+//! evicting, the stub replaces them with anonymous copies. This is done only in single-threaded processes, because
+//! another thread could map something else at those addresses meanwhile.
 
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
@@ -17,15 +17,15 @@ use crate::memory::table::State;
 use crate::proc;
 use crate::trace::Tracer;
 
-/// A process is looked at again once it has this many more pages that are not paged.
+/// A process is searched for RELRO pages again once its unpaged memory has grown by this many pages.
 const GROWTH_PAGES_MIN: i64 = 512;
 /// A shorter run is not worth a mapping of its own.
 const RUN_PAGES_MIN: usize = 32;
-/// The flags of a read-only private mapping that has had no advice, lock or seal, all of which a copy would lose.
+/// The `VmFlags` of a read-only private mapping with no advice, lock or seal. A copy would lose any of those.
 const PLAIN_FLAGS: [&str; 6] = ["rd", "mr", "mw", "me", "ac", "sd"];
 
 impl Tracer {
-    /// The runs of pages that this thread should copy now. Each is short, since it exists twice for a moment.
+    /// The runs of pages that this thread should copy now. Runs are kept short, because each briefly exists twice.
     pub(in crate::trace) fn relocations_to_copy(&mut self, id: Tracee) -> Vec<Range<u64>> {
         let is_due = self.pager.budget.has_evicted() && !self.threads[&id].confinement.forbids_copying;
         let Some(image) = self.image(id).filter(|image| is_due && image.users == 1 && !image.locks_new_mappings) else {
@@ -48,7 +48,7 @@ impl Tracer {
     }
 }
 
-/// Begins to page a copy. Its pages are the clock's next victims.
+/// Starts paging a copy. Its pages get no lifetime, so the clock evicts them first.
 pub(in crate::trace) fn adopt_copy(space: &Space, pages: Range<u64>) {
     adopt_used(space, pages.clone(), true);
     let mut table = space.table();

@@ -1,7 +1,8 @@
-//! Holding back threads that discard or unmap memory without a pause.
+//! Pauses threads that discard or unmap memory so continuously that they starve the pager.
 //!
-//! The kernel refuses every fill while such a change is under way, and it ends only when its thread runs again. A
-//! thread that begins the next at once leaves a gap of a microsecond, which a pager that shares its core never sees.
+//! The kernel refuses every fill while a mapping change is in progress, and the change ends only when its thread runs
+//! again. A thread that starts the next change at once leaves a gap of about a microsecond, which a pager on the same
+//! core never sees.
 
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
@@ -11,11 +12,13 @@ use fatewire_sys::ptrace::Tracee;
 use crate::proc;
 use crate::trace::{Phase, Tracer};
 
-/// The longest that threads are held at a time, since what the pager waited for may no longer be wanted.
+/// The longest that threads are paused at a time. The step that the pager deferred may no longer be needed, and then
+/// nothing else would end the pause.
 const PAUSE_MAX: Duration = Duration::from_millis(50);
 
 impl Tracer {
-    /// Interrupts the threads that change the mappings of each space that has starved, and ends the holds that have done their work.
+    /// Interrupts the threads that are changing the mappings of each starved space, and ends the pauses of spaces that
+    /// are no longer starved.
     pub(in crate::trace) fn relieve_starvation(&mut self) {
         let before = self.starved.len();
         self.starved.retain(|place, since| {
@@ -26,7 +29,8 @@ impl Tracer {
             image.space.is_starved()
         });
         self.progressed |= self.starved.len() < before;
-        // Only a thread that is caught in the act can be told from others, so this looks for as long as a space starves.
+        // The responsible threads can be identified only while they are inside such a call, so keep looking for as long
+        // as any space is starved.
         if !self.pager.has_starved.swap(false, SeqCst) && self.starved.is_empty() {
             return;
         }
@@ -45,7 +49,7 @@ impl Tracer {
         }
     }
 
-    /// Whether this thread, which has been interrupted, must stay stopped for now.
+    /// Whether this interrupted thread must stay stopped because its space is starved.
     pub(in crate::trace) fn is_throttled(&self, id: Tracee) -> bool {
         self.threads.get(&id).and_then(|thread| thread.image).is_some_and(|place| self.starved.contains_key(&place))
     }

@@ -1,4 +1,5 @@
-//! An interpreter of classic BPF, as far as seccomp allows it.
+//! An interpreter for the subset of classic BPF that seccomp allows. [`super::confinement`] runs the program's own
+//! filters on it.
 
 use libc::{
     BPF_ABS, BPF_ADD, BPF_ALU, BPF_AND, BPF_DIV, BPF_IMM, BPF_JA, BPF_JEQ, BPF_JGE, BPF_JGT, BPF_JMP, BPF_JSET, BPF_LD,
@@ -6,7 +7,7 @@ use libc::{
     BPF_X, BPF_XOR,
 };
 
-/// The bytes of a `sock_filter`, as one word.
+/// One `sock_filter`, read as a little-endian word.
 pub type Instruction = u64;
 
 const RETURN_A: u32 = 0x10;
@@ -15,7 +16,7 @@ const X_TO_A: u32 = 0x80;
 /// Runs a program on `data`. Returns `None` if it does something that seccomp does not allow, or divides by zero.
 pub fn run(program: &[Instruction], data: &[u8]) -> Option<u32> {
     let (mut a, mut x, mut memory, mut next) = (0_u32, 0_u32, [0_u32; 16], 0);
-    // Every jump is forwards, so this ends.
+    // The loop terminates because classic BPF can only jump forwards.
     loop {
         let [low, high, if_so, if_not, k @ ..] = program.get(next)?.to_le_bytes();
         let (code, k) = (u32::from(u16::from_le_bytes([low, high])), u32::from_le_bytes(k));

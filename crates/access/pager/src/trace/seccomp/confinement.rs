@@ -1,7 +1,7 @@
-//! The tenant's own seccomp filters, which also bind the stub.
+//! Works out what the program's own seccomp filters allow the stub to do, since they apply to the stub too.
 //!
-//! A filter may kill for a call, so the stub cannot simply try. The tracer reads each filter as it is installed, and
-//! runs it on the calls that the stub would make.
+//! A filter may kill the process for a forbidden call, so the stub cannot just try one. The tracer reads each filter as
+//! it is installed, and evaluates it on every call that the stub might make.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -24,13 +24,13 @@ use crate::trace::{Handled, Phase, Tracer};
 #[derive(Clone, Copy, Default)]
 pub struct Confinement {
     is_unknown: bool,
-    /// The first call that is forbidden, of those that attach to a new program.
+    /// The name of the first forbidden call among those that attaching needs.
     attach: Option<&'static str>,
-    /// The same of those that an evictor needs.
+    /// The name of the first forbidden call among those that an evictor needs.
     evict: Option<&'static str>,
     /// Whether an evictor could only move pages, and not have the kernel reclaim them.
     pub forbids_reclaiming: bool,
-    /// Whether the stub could not put copies in the place of relocated pages.
+    /// Whether the stub may not replace RELRO pages with anonymous copies.
     pub forbids_copying: bool,
 }
 
@@ -89,7 +89,7 @@ pub(in crate::trace) fn installs_filter(call: &Registers) -> bool {
     }
 }
 
-/// Reads a filter that the kernel has just copied, so that its pages are present.
+/// Reads a filter from the program's memory. The kernel has just copied it, so its pages are local.
 fn read_filter(id: Tracee, address: u64) -> Option<Vec<bpf::Instruction>> {
     let memory = File::open(format!("/proc/{}/mem", id.0)).ok()?;
     // This is laid out as `sock_fprog`.
@@ -102,7 +102,7 @@ fn read_filter(id: Tracee, address: u64) -> Option<Vec<bpf::Instruction>> {
 
 impl Tracer {
     pub(in crate::trace) fn enter_seccomp(&mut self, id: Tracee) -> Handled {
-        // The filter may forbid all that starting an evictor takes.
+        // Start the evictor first, because the new filter may forbid the calls that starting one needs.
         if self.may_start_evictor(id)? {
             return self.start_evictor(id, again(id.registers()?), false);
         }
@@ -128,7 +128,8 @@ impl Tracer {
         self.resume(id, Resume::Run(0))
     }
 
-    /// Records a new filter, or one that is not known, for a thread or for all the threads of its process.
+    /// Records a newly installed filter, or with `None` one that could not be read. With `is_for_all` it applies to
+    /// every thread of the process.
     pub(in crate::trace) fn confine(&mut self, id: Tracee, filter: Option<&[bpf::Instruction]>, is_for_all: bool) {
         let new = filter.map_or(Confinement { is_unknown: true, ..Confinement::default() }, Confinement::of);
         let all = self.thread(id).confinement.and(new);

@@ -1,4 +1,4 @@
-//! The seccomp filter, which picks the few calls that the tracer must see.
+//! Builds the seccomp filter that stops the program for the few system calls that the tracer must see.
 
 use fatewire_sys::child::Instruction;
 
@@ -9,7 +9,8 @@ use crate::trace::shmem::FUTEX2_CALLS;
 pub const MADV_GUARD_INSTALL: i32 = 102;
 pub const ARCHITECTURE_X86_64: u32 = 0xC000_003E;
 pub const X32_CALLS: u32 = 0x4000_0000;
-/// The data in this filter's verdicts, which tells its stops from those that a tenant's filter asks for.
+/// The `SECCOMP_RET_DATA` of this filter's verdicts. It distinguishes its stops from those that a filter of the
+/// program's asks for.
 pub const TAG: u32 = 0xFA7E;
 
 // Offsets in `seccomp_data`.
@@ -19,14 +20,15 @@ const fn argument(index: u32) -> u32 {
     16 + 8 * index
 }
 
-/// A condition on the 32 bits at an offset: these of them equal this value, or do not.
+/// A condition `(offset, mask, value)` on a 32-bit word of `seccomp_data`: the masked word equals the value, or does
+/// not.
 #[derive(Clone, Copy)]
 enum Test {
     Is(u32, i32, i32),
     IsNot(u32, i32, i32),
 }
 
-/// A call stops if it passes all the tests of any of its rows.
+/// The traced calls. A call stops if it passes all the tests in any row that has its number.
 const TRACED: &[(i64, &[Test])] = {
     use Test::{Is, IsNot};
     use libc::*;
@@ -35,10 +37,12 @@ const TRACED: &[(i64, &[Test])] = {
     const REGISTER_BUFFERS2: i32 = 15;
     const REGISTER_PBUF_RING: i32 = 22;
     const KIND: i32 = MAP_TYPE | MAP_DENYWRITE | MAP_HUGETLB;
-    /// In the upper half of an offset, the bits that make it 64 TiB or more. Nearly every address has one.
+    /// The bits in the upper half of a file offset that make it at least 64 TiB. Nearly every address is that large,
+    /// which identifies accesses to `/proc/PID/mem`.
     const ADDRESS: i32 = 0x7FFF_C000;
     &[
-        // Only the dynamic linker sets MAP_DENYWRITE, and only on files. Another file might be /dev/zero.
+        // Private file mappings are traced too, because the file might be /dev/zero. Those with MAP_DENYWRITE are not:
+        // only the dynamic linker and the stub set it.
         (SYS_mmap, &[Is(argument(3), KIND | MAP_ANONYMOUS, MAP_PRIVATE | MAP_ANONYMOUS)]),
         (SYS_mmap, &[Is(argument(3), KIND, MAP_PRIVATE)]),
         (SYS_mmap, &[Is(argument(3), MAP_SHARED | MAP_ANONYMOUS, MAP_SHARED), IsNot(argument(2), PROT_WRITE, 0)]),
@@ -62,7 +66,7 @@ const TRACED: &[(i64, &[Test])] = {
         (SYS_brk, &[IsNot(argument(0) + 4, -1, 0)]),
         (SYS_mremap, &[]),
         (SYS_mprotect, &[Is(argument(2), PROT_WRITE, 0)]),
-        // Another key can make a page unwritable too.
+        // Changing the protection key can make a page unwritable, whatever the protection bits say.
         (SYS_pkey_mprotect, &[]),
         (SYS_madvise, &[Is(argument(2), -1, MADV_DONTNEED)]),
         (SYS_madvise, &[Is(argument(2), -1, MADV_DONTNEED_LOCKED)]),
@@ -115,16 +119,17 @@ const TRACED: &[(i64, &[Test])] = {
     ]
 };
 
-/// These stop too if descriptors are watched as they arrive.
+/// Calls that are also traced if the task watches for received descriptors.
 const RECEIVING: &[(i64, &[Test])] = &[(libc::SYS_recvmsg, &[]), (libc::SYS_recvmmsg, &[])];
 
-/// These stop in their place otherwise, since a file system that is mounted later makes a Unix socket a risk.
+/// Calls that are traced in place of [`RECEIVING`] otherwise. If a non-pinning file system is mounted later, any Unix
+/// socket becomes a risk.
 const UNIX_SOCKETS: &[(i64, &[Test])] = {
     const IS_UNIX: &[Test] = &[Test::Is(argument(0), -1, libc::AF_UNIX)];
     &[(libc::SYS_socket, IS_UNIX), (libc::SYS_socketpair, IS_UNIX)]
 };
 
-/// These stop too if the task has mapped files.
+/// Calls that are also traced if the task has mapped files.
 const SUBMITTING: &[(i64, &[Test])] = &[
     (libc::SYS_io_submit, &[]),
     (libc::SYS_io_uring_enter, &[]),
@@ -149,11 +154,12 @@ fn branch(code: u16, k: u32, skip_if_so: usize, skip_if_not: usize) -> Instructi
     Instruction { code, k, jt: near(skip_if_so), jf: near(skip_if_not) }
 }
 
-/// Assembles the filter. No other call's arguments are looked at, so the kernel caches their verdicts.
+/// Assembles the filter. It reads the arguments only of calls that have rows, so the kernel can cache the verdict for
+/// every other call and skip the filter.
 pub fn program(watches_arrivals: bool, has_maps: bool) -> Vec<Instruction> {
     let unknown = step(RETURN, libc::SECCOMP_RET_TRACE | TAG);
     let mut program = vec![
-        // The 32-bit calls have other numbers, and would get past the rows. So they all stop.
+        // The i386 and x32 calls have different numbers, which the rows would miss. So they all stop.
         step(LOAD, ARCHITECTURE),
         branch(IF_EQUAL, ARCHITECTURE_X86_64, 1, 0),
         unknown,
@@ -161,7 +167,7 @@ pub fn program(watches_arrivals: bool, has_maps: bool) -> Vec<Instruction> {
         branch(IF_AT_LEAST, X32_CALLS, 0, 1),
         unknown,
     ];
-    // Waits and wakes are among the most frequent calls, so they get their verdict first.
+    // `futex` is among the most frequent calls and cannot be cached, so it is decided first.
     let (verdicts, futex) = (FUTEX_WRITES.len() + 2, u32::try_from(libc::SYS_futex).expect("call numbers are small"));
     program.extend([branch(IF_EQUAL, futex, 0, verdicts + 5), step(LOAD, argument(2))]);
     program.push(branch(IF_EQUAL, UNTRACED, FUTEX_WRITES.len() + 3, 0));

@@ -1,11 +1,11 @@
-//! The system calls that the code in `stub/` makes, for checking against a tenant's seccomp filter.
+//! The system calls that the code in `stub/` makes, for checking against a program's seccomp filter.
 
 use crate::abi::{PAGE, UNTRACED, area};
 
 /// A call's name, its number, and its first arguments.
 pub type Call = (&'static str, i64, &'static [u64]);
 
-/// Stands for any pointer.
+/// A placeholder for any pointer argument.
 pub const ADDRESS: u64 = 0x7F00_0000_0000;
 const NONE: u64 = u64::MAX;
 const OWN_THREAD: u64 = (-10_000_i64).cast_unsigned();
@@ -15,7 +15,7 @@ const SOCKETPAIR: Call = ("socketpair", libc::SYS_socketpair, &[1, 1, 0, ADDRESS
 const CLOSE: Call = ("close", libc::SYS_close, &[3]);
 const MAKE_WRITABLE: Call = ("mprotect", libc::SYS_mprotect, &[ADDRESS, area::BUFFER_BYTES, 3]);
 
-/// Those that attach to a new program.
+/// The calls that attach the pager to a program.
 pub const ATTACH: &[Call] = &[
     ("io_uring_setup", libc::SYS_io_uring_setup, &[1, ADDRESS]),
     ("mmap", libc::SYS_mmap, &[0, area::BYTES, 5, 0x822, NONE, 0]),
@@ -29,7 +29,7 @@ pub const ATTACH: &[Call] = &[
     TRAP,
 ];
 
-/// Those that start an evictor, and those that it makes.
+/// The calls that start an evictor, and those that the evictor makes.
 pub const EVICT: &[Call] = &[
     ("userfaultfd", libc::SYS_userfaultfd, &[1]),
     ("clone", libc::SYS_clone, &[0x4100, ADDRESS]),
@@ -66,7 +66,7 @@ pub const EVICT: &[Call] = &[
     TRAP,
 ];
 
-/// Those with which an evictor has the kernel reclaim pages, and starts threads. It can do without them.
+/// The calls with which an evictor uses kernel reclaim and starts threads. It can work without them.
 pub const RECLAIM: &[Call] = &[
     ("process_madvise", libc::SYS_process_madvise, &[OWN_THREAD, ADDRESS, 1, 8, 0]),
     ("process_madvise", libc::SYS_process_madvise, &[OWN_THREAD, ADDRESS, 1, 23, 0]),
@@ -80,7 +80,7 @@ pub const RECLAIM: &[Call] = &[
     ("clone", libc::SYS_clone, &[crate::abi::THREAD_FLAGS, ADDRESS]),
 ];
 
-/// Those that put a copy in the place of relocated pages.
+/// The calls that replace RELRO pages with a copy.
 pub const COPY: &[Call] = &[
     ("mmap", libc::SYS_mmap, &[0, PAGE, 3, 0x8822, NONE, 0]),
     ("mprotect", libc::SYS_mprotect, &[ADDRESS, PAGE, 1]),
@@ -89,5 +89,5 @@ pub const COPY: &[Call] = &[
     TRAP,
 ];
 
-/// The call with which an evictor takes executable pages. It may fail, as it does under rules against writable code.
+/// The call with which an evictor takes executable pages. It is allowed to fail, as it does under a W^X policy.
 pub const MAKE_EXECUTABLE: Call = ("mprotect", libc::SYS_mprotect, &[ADDRESS, area::BUFFER_BYTES, 7]);
