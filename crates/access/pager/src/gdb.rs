@@ -281,10 +281,11 @@ impl MultiThreadBase for Debuggee {
 
     fn write_registers(&mut self, registers: &Bytes, tid: Tid) -> TargetResult<(), Self> {
         let mut state = self.state(tid, None)?;
-        offsets()
-            .zip(&registers.0)
-            .filter_map(|(offset, byte)| offset.zip(*byte))
-            .for_each(|(at, byte)| state[at] = byte);
+        for (offset, byte) in offsets().zip(&registers.0) {
+            if let (Some(offset), Some(byte)) = (offset, byte) {
+                state[offset] = *byte;
+            }
+        }
         self.state(tid, Some(state)).map(drop)
     }
 
@@ -317,7 +318,8 @@ impl MultiThreadResume for Debuggee {
     }
 
     fn clear_resume_actions(&mut self) -> Result<(), Error> {
-        (self.step, self.alone) = (None, false);
+        self.step = None;
+        self.alone = false;
         Ok(())
     }
 

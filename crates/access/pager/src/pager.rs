@@ -221,7 +221,9 @@ impl Pager {
             let (mut slots, mut freed) = (lock(&self.slots), std::mem::take(released));
             freed.retain(|slot| slots.release(*slot));
             drop(slots);
-            freed.into_iter().for_each(|slot| self.cache.forget(slot, &self.budget));
+            for slot in freed {
+                self.cache.forget(slot, &self.budget);
+            }
         }
     }
 

@@ -103,7 +103,9 @@ impl ProcessTree {
         remote: Arc<dyn Remote>,
         privilege: Box<dyn Privilege>,
     ) -> Result<Self, Failure> {
-        uffd::can_move_pages().map_err(Failure::NoUserfaultfd)?.then_some(()).ok_or(Failure::OldKernel)?;
+        if !uffd::can_move_pages().map_err(Failure::NoUserfaultfd)? {
+            return Err(Failure::OldKernel);
+        }
         kernel::require(&[kernel::IO_URING_CALLS]).map_err(Failure::NoIoUring)?;
         let signals = Signals::catch_all().map_err(Failure::step("catch signals"))?;
         let watches_arrivals = arrivals::must_watch();
@@ -301,7 +303,10 @@ impl ProcessTree {
         self.forwarded |= 1 << signal;
         match signal {
             libc::SIGTSTP | libc::SIGTTIN | libc::SIGTTOU => self.stop_asked = true,
-            libc::SIGCONT => (self.stop_asked, self.stopped) = (false, None),
+            libc::SIGCONT => {
+                self.stop_asked = false;
+                self.stopped = None;
+            }
             _ => {}
         }
         // A terminal signals the whole process group, so kernel signals are not forwarded. The exceptions are an
@@ -325,7 +330,8 @@ impl ProcessTree {
     /// frozen first, because nobody checks the lease while the pager is stopped.
     fn follow_job_control(&mut self) {
         if let Some(signal) = self.stopped.filter(|_| self.stop_asked) {
-            (self.stop_asked, self.stopped) = (false, None);
+            self.stop_asked = false;
+            self.stopped = None;
             self.tracer.freeze();
             act_on_signal(signal);
         }

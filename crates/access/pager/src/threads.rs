@@ -107,7 +107,9 @@ fn spin<T>(attempt: impl Fn() -> Option<T>) -> Option<T> {
     (0..SPINS_MAX).find_map(|_| {
         attempt().or_else(|| {
             // Pause between attempts, because each attempt takes the lock's cache line away from the holder.
-            (0..4).for_each(|_| std::hint::spin_loop());
+            for _ in 0..4 {
+                std::hint::spin_loop();
+            }
             None
         })
     })

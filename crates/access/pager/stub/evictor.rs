@@ -262,9 +262,14 @@ fn take(pages: &[u64], buffer: u64, outcomes: &mut [u8; BATCH_PAGES]) {
                 Err(kernel::ENOENT) => (1, outcome::ABSENT),
                 _ => (1, outcome::REFUSED),
             };
-            outcomes.iter_mut().skip(index).take(count).for_each(|place| set(place, outcome));
-            (index, source, left) = (index + count, source + count as u64 * PAGE, left - count);
-            (span, attempts) = (if outcome == outcome::REFUSED { 1 } else { left }, 0);
+            for place in outcomes.iter_mut().skip(index).take(count) {
+                set(place, outcome);
+            }
+            index += count;
+            source += count as u64 * PAGE;
+            left -= count;
+            span = if outcome == outcome::REFUSED { 1 } else { left };
+            attempts = 0;
         }
     });
 }

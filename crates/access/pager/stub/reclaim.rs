@@ -19,10 +19,16 @@ type Range = [u64; 2];
 /// Lazily frees a prefix of `pages`, and sends one byte with a pipe from which those pages can be read.
 pub fn free(channel: u64, pages: &[u64], outcomes: &mut [u8; BATCH_PAGES]) -> Result<()> {
     match hold(pages).and_then(|(held, _holder)| lend(channel, first(pages, held))) {
-        Ok(lent) => outcomes.iter_mut().take(lent).for_each(|place| set(place, outcome::TAKEN)),
+        Ok(lent) => {
+            for place in outcomes.iter_mut().take(lent) {
+                set(place, outcome::TAKEN);
+            }
+        }
         Err(error) => {
             if matches!(error, kernel::EPERM | kernel::EBADF | kernel::EACCES | kernel::ENOSYS) {
-                outcomes.iter_mut().for_each(|place| set(place, outcome::UNSUPPORTED));
+                for place in &mut *outcomes {
+                    set(place, outcome::UNSUPPORTED);
+                }
             }
             transfer(kernel::WRITE, channel, outcomes.as_ptr() as u64, 1)?;
         }
@@ -41,7 +47,9 @@ fn lend(channel: u64, pages: &[u64]) -> Result<usize> {
     let lent = lent.and_then(|lent| kernel::pass_descriptor(kernel::SENDMSG, channel, output.0).map(|_| lent));
     // The program may have just unmapped or locked part of a run. Dirty the pages that were not sent, so that the
     // kernel cannot drop them without a copy.
-    pages.iter().skip(lent.unwrap_or(0)).for_each(|page| _ = dirty(*page));
+    for page in pages.iter().skip(lent.unwrap_or(0)) {
+        let _ = dirty(*page);
+    }
     lent
 }
 

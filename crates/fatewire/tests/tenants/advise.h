@@ -1,4 +1,4 @@
-/* The three routes by which advice about memory reaches the kernel. */
+/* Gives `madvise` advice by each of its three routes to the kernel: madvise, process_madvise and io_uring. */
 #include <linux/io_uring.h>
 #include <sys/uio.h>
 
@@ -29,7 +29,8 @@ static inline int ask_ring(Ring *ring, struct io_uring_sqe request) {
     return result;
 }
 
-/* Returns zero, or -1 with errno set. Before Linux 6.13 a pidfd takes only advice that changes no contents. */
+/* Returns zero, or -1 with errno set. Before Linux 6.13, process_madvise accepts only advice that changes no
+ * contents. */
 static inline int advise_by(int route, void *start, size_t bytes, int advice) {
     if (route == BY_MADVISE) return madvise(start, bytes, advice);
     int error;

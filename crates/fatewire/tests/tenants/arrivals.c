@@ -45,10 +45,10 @@ static int receive_and_read(void) {
     int file = pass(SOCKET, -1);
     MUST(pread(file, target, COUNT * PAGE, 0) == COUNT * PAGE);
     for (int i = 0; i < COUNT; i++) expect(target + i * PAGE, i + 1, "after a direct read");
-    /* Where a ring could open such a descriptor unseen, it may open nothing. */
+    /* On a host with NFS mounted, a ring could open a file for direct I/O unseen, so the pager must forbid opening. */
     int opened = ask_ring(&ring, (struct io_uring_sqe){.opcode = IORING_OP_OPENAT, .fd = AT_FDCWD, .addr = (uintptr_t)"/"});
     MUST(!getenv("FATEWIRE_TEST_NFS") || opened == -EACCES);
-    /* Nor may it receive one. The request names no socket, so elsewhere it fails for that reason. */
+    /* The pager must then forbid receiving too. The request names no socket, so on other hosts it fails with EBADF. */
     struct msghdr message = {0};
     int received = ask_ring(&ring, (struct io_uring_sqe){.opcode = IORING_OP_RECVMSG, .fd = -1, .addr = (uintptr_t)&message});
     MUST(received == (opened == -EACCES ? -EACCES : -EBADF));

@@ -21,7 +21,7 @@ static long submit(struct iocb **calls, long count) {
     return taken < 0 ? -errno : taken;
 }
 
-/* A call from outside the task is taken, and may then be refused by the file's server. */
+/* Maps a refusal to zero bytes. Outside the task no tracer checks a request, so the file's server refuses it later. */
 static long unless_refused(long done) { return done == -EINVAL && getenv("OUTSIDE") ? 0 : done; }
 
 static long result(void) {
@@ -46,7 +46,7 @@ static long transfer(int fd, int writes, struct iovec *pieces, int count, size_t
     return unless_refused(ask_ring(&ring, call));
 }
 
-/* The file holds `done` bytes of this value, and then zeros. */
+/* Checks that the file holds `done` bytes of `value`, followed by zeros. */
 static void expect_written(int value, long done) {
     char *got = map(BYTES, 0);
     MUST(pread(file, got, BYTES, 0) == BYTES);
@@ -85,7 +85,7 @@ static void many_buffers_tear_no_page(void) {
     MUST(!status);
 }
 
-/* The server of the file must not take the call that the thread makes next for the rest of the write. */
+/* The file's server inspects the caller's current system call. It must not mistake the `read` for part of the write. */
 static void a_later_call_adds_nothing_to_a_write(void) {
     char *data = memset(map(PAGE, 0), 7, PAGE), *unrelated = memset(map(PAGE, 0), 9, PAGE);
     int ends[2];
@@ -122,7 +122,8 @@ static void safe_calls_are_served(void) {
     MUST(submit(&(struct iocb *){&plain}, 1) == -EBADF && submit(NULL, 1) == -EFAULT && submit(NULL, 0) == 0);
 }
 
-/* Each request has a page to itself, and together they exceed the cap. As for any bad request, those before it are taken. */
+/* Each request is on its own page, and together they exceed the cap. The requests before the unsafe one are
+ * submitted. */
 static void a_batch_ends_before_its_first_unsafe_request(void) {
     char *data = memset(map(PAGE, 0), 7, PAGE), *requests = map(PIECES * PAGE, 0);
     struct iovec whole = {data, PAGE}, part = {data, 512};

@@ -32,7 +32,7 @@ static void begin(void) {
     began = micros();
 }
 
-/* A handled signal must end the call with a short count, or with EINTR, long before its time. */
+/* Checks a call's result. In `handled` mode, the signal must have ended the call well before its timeout. */
 static void check(long result, long expected, int error) {
     if (is_handled && micros() - began < seconds * 0.9e6) {
         ended++;
@@ -41,7 +41,7 @@ static void check(long result, long expected, int error) {
     if (is_handled || result != expected || (result < 0 && errno != error)) WRONG("%s gave %ld (%m)", name, result);
 }
 
-/* A timeout that began again at a disturbance after half of its time would be late by at least that half. */
+/* Also checks the duration. Signals start halfway through, so a timeout that restarted would take 1.5 times as long. */
 static void check_timeout(long result, long expected, int error) {
     double taken = (micros() - began) / 1e6;
     check(result, expected, error);
@@ -57,7 +57,7 @@ static void *run_job(void *job) {
     return NULL;
 }
 
-/* Does the other side's work once the time is up. */
+/* Starts a thread that calls `work(fd)` after SECONDS, which unblocks the call under test. */
 static pthread_t later(void (*work)(int), int fd) {
     struct job *job = malloc(sizeof *job);
     pthread_t thread;
@@ -76,16 +76,16 @@ static int listener(struct sockaddr_in *address, int backlog) {
 
 enum { UNIX, TCP, PIPE, TERMINAL };
 
-/* Bytes go from the second end to the first. */
+/* Opens a channel of this kind. Bytes written to `ends[1]` can be read from `ends[0]`. */
 static void connect_ends(int kind, int ends[2]) {
     struct sockaddr_in address;
     struct termios raw;
     if (kind == UNIX) MUST(!socketpair(AF_UNIX, SOCK_STREAM, 0, ends));
     if (kind == PIPE) MUST(!pipe(ends));
     if (kind == TCP) {
-        int door = listener(&address, 1);
+        int listening = listener(&address, 1);
         MUST(!setsockopt(ends[1] = socket(AF_INET, SOCK_STREAM, 0), SOL_SOCKET, SO_SNDBUF, &(int){1 << 16}, sizeof(int)));
-        MUST(!connect(ends[1], (void *)&address, sizeof address) && (ends[0] = accept(door, NULL, NULL)) >= 0);
+        MUST(!connect(ends[1], (void *)&address, sizeof address) && (ends[0] = accept(listening, NULL, NULL)) >= 0);
     }
     if (kind == TERMINAL) {
         char path[64];
@@ -102,7 +102,7 @@ static void drain(int fd) {
     MUST(!memcmp(copy, data, BYTES));
 }
 
-/* Three uneven buffers and an empty one. */
+/* Splits `bytes` into a vector of three uneven buffers and an empty one. */
 static struct iovec *split(char *bytes) {
     struct iovec *vector = (void *)map(PAGE, 0);
     vector[0] = (struct iovec){bytes, 7}, vector[1] = (struct iovec){bytes + 7, THIRD - 7};
@@ -178,7 +178,7 @@ static void awaiting_eight(int kind, int how) {
     MUST(!memcmp(copy, data, 8));
 }
 
-/* With `is_batch` one call waits for both. Otherwise MSG_WAITALL must not join them. */
+/* Receives two datagrams. With `is_batch`, one recvmmsg waits for both. Otherwise MSG_WAITALL must not merge them. */
 static void datagrams(int is_batch, int unused) {
     char copy[2][64];
     struct iovec vector[] = {{copy[0], 64}, {copy[1], 64}};
@@ -208,11 +208,11 @@ static void timing_out(int call, int unused) {
     struct termios settings;
     sigset_t set;
     char copy[8];
-    int ends[2], poller = epoll_create1(0), door = listener(&address, 0), caller = socket(AF_INET, SOCK_STREAM, 0);
+    int ends[2], poller = epoll_create1(0), listening = listener(&address, 0), caller = socket(AF_INET, SOCK_STREAM, 0);
     int semaphore = call == SEMAPHORE && !is_handled ? semget(IPC_PRIVATE, 1, 0600) : -1;
     connect_ends(call == KEY ? TERMINAL : UNIX, ends);
     for (int i = 0; call != KEY && i < 4; i++) {
-        MUST(!setsockopt((int[]){ends[0], door, ends[1], caller}[i], SOL_SOCKET, i < 2 ? SO_RCVTIMEO : SO_SNDTIMEO, &time, sizeof time));
+        MUST(!setsockopt((int[]){ends[0], listening, ends[1], caller}[i], SOL_SOCKET, i < 2 ? SO_RCVTIMEO : SO_SNDTIMEO, &time, sizeof time));
     }
     if (call == KEY) MUST(!tcgetattr(ends[0], &settings)), settings.c_cc[VMIN] = 0, settings.c_cc[VTIME] = 10 * seconds;
     if (call == KEY) MUST(!tcsetattr(ends[0], TCSANOW, &settings));
@@ -233,7 +233,7 @@ static void timing_out(int call, int unused) {
     case READ: check_timeout(read(ends[0], copy, 8), -1, EAGAIN); break;
     case SHORT_READ: check_timeout(recv(ends[0], copy, 8, MSG_WAITALL), 4, 0); break;
     case FULL: check_timeout(send(ends[1], data, PAGE, 0), -1, EAGAIN); break;
-    case ACCEPT: check_timeout(accept(door, NULL, NULL), -1, EAGAIN); break;
+    case ACCEPT: check_timeout(accept(listening, NULL, NULL), -1, EAGAIN); break;
     case CONNECT: check_timeout(connect(caller, (void *)&address, sizeof address), -1, EINPROGRESS); break;
     case KEY: check_timeout(read(ends[0], copy, 8), 0, 0); break;
     default: {
@@ -246,7 +246,8 @@ static void timing_out(int call, int unused) {
 
 static void ring_doorbell(int fd) { MUST(!eventfd_write(fd, 1)); }
 
-/* It waits for two completions. `ready` of them are there at once, and the second comes only if `is_timed` is not set. */
+/* Waits for two io_uring completions. With `ready`, the first is there at once. With `is_timed`, the second never
+ * comes. */
 static void ring(int ready, int is_timed) {
     struct io_uring_params ring = {.flags = IORING_SETUP_SINGLE_ISSUER};
     int fd = syscall(SYS_io_uring_setup, 2, &ring), doorbell = eventfd(0, 0), count = 2 * ready;
@@ -319,7 +320,7 @@ int main(int count, char **arguments) {
     for (size_t i = 0; i < CALLS; i++) MUST(!pthread_create(&threads[i], NULL, play, (void *)i));
     while (begun < CALLS) usleep(1000);
     double half_time = micros() + seconds * 0.5e6;
-    /* The vectors and the timeouts are to be remote when the calls are interrupted. */
+    /* Use up the cap, so that the calls' vectors and timeouts are on remote pages when the calls are interrupted. */
     char *other = map(16 * MIB, 0);
     for (size_t at = 0; at < 16 * MIB; at += PAGE) stamp(other + at, at + 1);
     if (!strcmp(arguments[1], "outside")) {

@@ -43,7 +43,7 @@ static char *put_value(char *at, long key) {
 
 struct exchange { char reply[TEXT_MAX]; long length, due; };
 
-/* Appends a request, and notes its reply. A connection has keys of its own, so it knows their versions. */
+/* Appends a request, and records the expected reply. Connections share no keys, so each knows its keys' versions. */
 static char *put_request(char *at, long number, struct exchange *exchange) {
     double draw = mix(number + 1) / 0x1p64, cube = draw * draw * draw;
     long share = keys / CONNECTIONS, rank = cube * cube * share;

@@ -33,7 +33,7 @@ static double mean(void (*call)(void), int times) {
     return (micros() - began) / times;
 }
 
-/* The pager has gone to sleep by then. */
+/* The median time of `call` when it follows a 2 ms pause, during which the tracer stops polling and sleeps. */
 static double median_after_a_pause(void (*call)(void)) {
     float times[201];
     for (int i = 0; i < 201; i++) {

@@ -1,4 +1,4 @@
-/* One way to change or touch an address space that userfaultfd reports wrongly, or not at all. Usage: changes NAME [FILE]
+/* Each scene changes or touches memory in a way that userfaultfd misreports or omits. Usage: changes NAME [FILE]
  * Each is written for 4 MiB of local memory, and prints "right" if the program saw only its own latest data. */
 #include "check.h"
 #include "advise.h"
@@ -19,10 +19,10 @@ static void verify(const char *memory, size_t from, size_t to, const char *when)
     for (size_t i = from; i < to; i++) expect(memory + i * PAGE, i + 1, when);
 }
 
-static void push(void) { MUST(!munmap(fill(map(LARGE, 0), LARGE / PAGE), LARGE)); }
+static void apply_pressure(void) { MUST(!munmap(fill(map(LARGE, 0), LARGE / PAGE), LARGE)); }
 
 static void *push_for_ever(void *unused) {
-    for (;;) push();
+    for (;;) apply_pressure();
     return unused;
 }
 
@@ -37,13 +37,13 @@ static int is_local(void *address) {
     return state & 1;
 }
 
-/* Pushes everything else out, until the page at `address` has gone. */
-static char *chill(char *address) {
-    for (int attempt = 0; is_local(address); attempt++) MUST(attempt < 50), push();
+/* Applies memory pressure until the page at `address` has been evicted. */
+static char *force_out(char *address) {
+    for (int attempt = 0; is_local(address); attempt++) MUST(attempt < 50), apply_pressure();
     return address;
 }
 
-/* Lets the address space grow by only so much. */
+/* Sets RLIMIT_AS so that the address space can grow by at most `bytes`. */
 static void limit_growth(size_t bytes) {
     char text[64] = "";
     int file = open("/proc/self/statm", O_RDONLY);
@@ -58,7 +58,7 @@ static void a_refused_replacement_leaves_the_old_pages(void) {
     char *memory = fill(map(1024 * MIB, 0) + 1024 * MIB - BYTES, PAGES);
     MUST(!munmap(memory + BYTES - 1024 * MIB, 1024 * MIB - BYTES));
     for (int route = 0; route < 3; route++) {
-        chill(memory);
+        force_out(memory);
         limit_growth(0);
         void *result = route == 0   ? mmap(memory - 64 * MIB, 64 * MIB + BYTES, RW, ANON | MAP_FIXED, -1, 0)
                        : route == 1 ? mmap(memory - 64 * MIB, 64 * MIB + BYTES, RW, MAP_SHARED | MAP_FIXED, file, 0)
@@ -72,14 +72,14 @@ static void a_refused_replacement_leaves_the_old_pages(void) {
 static void an_unmapping_that_meets_a_seal_leaves_every_page(void) {
     char *memory = fill(map(BYTES, 0), PAGES);
     if (syscall(CALL_MSEAL, memory + BYTES - PAGE, PAGE, 0)) return MUST(errno == ENOSYS);
-    chill(memory);
+    force_out(memory);
     MUST(munmap(memory, BYTES) && errno == EPERM);
     MUST(mremap(map(BYTES, 0), BYTES, BYTES, MREMAP_MAYMOVE | MREMAP_FIXED, memory) == MAP_FAILED);
     verify(memory, 0, PAGES, "after a refused unmapping");
 }
 
 static void a_child_cannot_escape_the_tracer(void) {
-    char *memory = chill(fill(map(BYTES, 0), PAGES));
+    char *memory = force_out(fill(map(BYTES, 0), PAGES));
     struct clone_args arguments = {.flags = CLONE_UNTRACED, .exit_signal = SIGCHLD};
     pid_t child = syscall(SYS_clone3, &arguments, sizeof arguments);
     if (child < 0 && errno == ENOSYS) child = syscall(SYS_clone, CLONE_UNTRACED | SIGCHLD, 0, 0, 0, 0);
@@ -87,12 +87,13 @@ static void a_child_cannot_escape_the_tracer(void) {
     reap(child);
 }
 
-/* Gives the advice in a new process for each route, since a process is watched more closely after any such advice. */
+/* Gives the advice by each route, each in a new process, because the pager watches a process more closely
+ * afterwards. */
 static void by_every_route(int advice, void (*check)(char *memory, int applied)) {
     for (int route = 0; route < ROUTES; route++) {
         pid_t child = fork();
         if (!child) {
-            char *memory = chill(fill(map(BYTES, 0), PAGES));
+            char *memory = force_out(fill(map(BYTES, 0), PAGES));
             int applied = !advise_by(route, memory, BYTES / 2, advice);
             MUST(applied || errno == EINVAL || (route == BY_RING && errno == EACCES));
             check(memory, applied);
@@ -117,14 +118,14 @@ static void expect_in_child(char *memory, int applied) {
 static void a_wipe_by_any_route_hides_remote_pages(void) { by_every_route(MADV_WIPEONFORK, expect_in_child); }
 
 static void a_wipe_hides_remote_pages_of_a_process_that_forbids_inspection(void) {
-    char *memory = chill(fill(map(BYTES, 0), PAGES));
+    char *memory = force_out(fill(map(BYTES, 0), PAGES));
     MUST(!madvise(memory, BYTES / 2, MADV_WIPEONFORK) && !prctl(PR_SET_DUMPABLE, 0));
     expect_in_child(memory, 1);
 }
 
 /* The kernel reads only the lower half of a call's number. */
 static void a_call_counts_whatever_the_upper_half_of_its_number(void) {
-    char *memory = chill(fill(map(BYTES, 0), PAGES));
+    char *memory = force_out(fill(map(BYTES, 0), PAGES));
     MUST(!syscall(1L << 32 | SYS_madvise, memory, BYTES / 2, MADV_WIPEONFORK));
     expect_in_child(memory, 1);
 }
@@ -133,13 +134,13 @@ static void a_discard_by_any_route_reaches_remote_pages(void) { by_every_route(M
 
 static void a_discard_is_followed_as_far_as_it_gets(void) {
     char *memory = fill(map(BYTES, 0), PAGES), *middle = memory + BYTES / 2;
-    MUST(!mlock(middle, PAGE) && madvise(chill(memory) + 1, BYTES / 2, MADV_DONTNEED) && errno == EINVAL);
+    MUST(!mlock(middle, PAGE) && madvise(force_out(memory) + 1, BYTES / 2, MADV_DONTNEED) && errno == EINVAL);
     expect_first_half(memory, 0);
-    MUST(madvise(chill(memory), BYTES, MADV_DONTNEED) && errno == EINVAL);
+    MUST(madvise(force_out(memory), BYTES, MADV_DONTNEED) && errno == EINVAL);
     expect_first_half(memory, 1);
     verify(memory, PAGES / 2, PAGES, "past a refused discard");
-    /* A hole is reported, and the pages past it are discarded all the same. */
-    chill(fill(memory, PAGES));
+    /* With a hole in the range the call fails with ENOMEM, but it still discards the pages on both sides. */
+    force_out(fill(memory, PAGES));
     MUST(!munmap(middle, PAGE) && madvise(memory, BYTES, MADV_DONTNEED) && errno == ENOMEM);
     for (int i = 0; i < PAGES; i += 1 + (i == PAGES / 2 - 1)) expect(memory + i * PAGE, 0, "beside a hole");
 }
@@ -147,7 +148,7 @@ static void a_discard_is_followed_as_far_as_it_gets(void) {
 static void a_vector_of_discards_is_followed_as_far_as_it_gets(void) {
     char *memory = fill(map(BYTES, 0), PAGES);
     MUST(!mlock(memory + 40 * PAGE, PAGE));
-    struct iovec ranges[] = {{chill(memory), 10 * PAGE}, {memory + 30 * PAGE, 20 * PAGE}, {memory + 60 * PAGE, PAGE}};
+    struct iovec ranges[] = {{force_out(memory), 10 * PAGE}, {memory + 30 * PAGE, 20 * PAGE}, {memory + 60 * PAGE, PAGE}};
     long done = syscall(SYS_process_madvise, syscall(SYS_pidfd_open, getpid(), 0), ranges, 3, MADV_DONTNEED, 0);
     MUST(done == 10 * PAGE || (done < 0 && errno == EINVAL));
     for (int i = 0; i < PAGES; i++)
@@ -167,7 +168,7 @@ static void expect_guards(char *memory, int applied) {
 static void guard_pages_stay_guards_and_lose_their_contents(void) { by_every_route(GUARD_INSTALL, expect_guards); }
 
 static void guards_are_followed_when_the_call_fails_halfway(void) {
-    char *memory = chill(fill(map(BYTES, 0), PAGES)), *probe = map(PAGE, 0);
+    char *memory = force_out(fill(map(BYTES, 0), PAGES)), *probe = map(PAGE, 0);
     if (madvise(probe, PAGE, GUARD_INSTALL)) return;
     MUST(!mlock(memory + BYTES / 2, PAGE) && madvise(memory, BYTES, GUARD_INSTALL) && errno == EINVAL);
     expect_guards(memory, 1);
@@ -214,7 +215,7 @@ static void a_mapping_that_grew_downwards_moves_and_grows_again(void) {
     MUST(!munmap(top - 16 * MIB, 16 * MIB));
     MUST(mmap(top - PAGE, PAGE, RW, ANON | MAP_FIXED | MAP_GROWSDOWN, -1, 0) == top - PAGE);
     for (int i = 4 * PAGES; i-- > 0;) stamp(bottom + i * PAGE, i + 1);
-    for (int attempt = 0; attempt < 12 && is_local(bottom); attempt++) push();
+    for (int attempt = 0; attempt < 12 && is_local(bottom); attempt++) apply_pressure();
     char *moved = mremap(bottom, BYTES, BYTES, MREMAP_MAYMOVE | MREMAP_FIXED, elsewhere);
     MUST(moved != MAP_FAILED);
     verify(moved, 0, PAGES, "after a stack moved");
@@ -227,7 +228,7 @@ static void *discard_first_half(void *memory) { return MUST(!madvise(memory, BYT
 
 static void a_discard_counts_while_another_thread_resizes(void) {
     for (int round = 0; round < 8; round++) {
-        char *memory = chill(fill(map(2 * BYTES, 0), PAGES));
+        char *memory = force_out(fill(map(2 * BYTES, 0), PAGES));
         pthread_t thread;
         MUST(!pthread_create(&thread, NULL, discard_first_half, memory));
         while (pthread_tryjoin_np(thread, NULL)) MUST(mremap(memory, 2 * BYTES, 2 * BYTES, 0) == memory);
@@ -258,7 +259,7 @@ static void an_exec_survives_a_thread_that_dies_in_mremap(void) {
 static void the_memory_file_reaches_fresh_and_remote_pages(void) {
     static const unsigned char returns_42[] = {0xB8, 42, 0, 0, 0, 0xC3};
     int file = open("/proc/self/mem", O_RDWR);
-    char *code = mmap(NULL, BYTES, PROT_READ | PROT_EXEC, ANON, -1, 0), *data = chill(fill(map(BYTES, 0), PAGES));
+    char *code = mmap(NULL, BYTES, PROT_READ | PROT_EXEC, ANON, -1, 0), *data = force_out(fill(map(BYTES, 0), PAGES));
     for (char *page = code; page < code + BYTES; page += 8 * PAGE) {
         MUST(pwrite(file, returns_42, sizeof returns_42, (off_t)page) == sizeof returns_42);
         MUST(((int (*)(void))page)() == 42);
@@ -266,9 +267,9 @@ static void the_memory_file_reaches_fresh_and_remote_pages(void) {
     char *copy = map(BYTES, 0);
     MUST(pread(file, copy, BYTES, (off_t)data) == BYTES);
     verify(copy, 0, PAGES, "through the memory file");
-    MUST(lseek(file, (off_t)chill(data), SEEK_SET) == (off_t)data && read(file, copy + PAGE, PAGE) == PAGE);
+    MUST(lseek(file, (off_t)force_out(data), SEEK_SET) == (off_t)data && read(file, copy + PAGE, PAGE) == PAGE);
     expect(copy + PAGE, 1, "after a seek in the memory file");
-    MUST(((int (*)(void))chill(code))() == 42);
+    MUST(((int (*)(void))force_out(code))() == 42);
 }
 
 static void direct_reads_land_in_the_programs_pages(void) {
@@ -282,7 +283,7 @@ static void direct_reads_land_in_the_programs_pages(void) {
         MUST(pread(file, target, COUNT * PAGE, 0) == COUNT * PAGE);
         verify(target, 0, COUNT, "after a direct read");
     }
-    /* Whatever the file system, pages are evicted again once the file is closed. */
+    /* On any file system, eviction must resume once the file is closed. */
     MUST(!close(file));
     for (double end = micros() + 120e6; is_local(target); usleep(10000)) MUST(micros() < end);
 }

@@ -1,4 +1,4 @@
-/* What the self-checking tenants share. A wrong byte ends the process with status 99 and a line that starts "WRONG". */
+/* Helpers for the self-checking test programs. A failed check prints a line that starts "WRONG", and exits with 99. */
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
@@ -28,7 +28,7 @@ static inline uint64_t mix(uint64_t x) {
     return x ^ x >> 32;
 }
 
-/* A page's contents follow from its tag. Tag 0 is zeros. */
+/* Fills a page with a pattern derived from `tag`, which `expect` checks. Tag 0 gives zeros. */
 static inline void stamp(void *page, uint64_t tag) {
     for (int i = 0; i < WORDS; i++) ((uint64_t *)page)[i] = tag * (2 * i + 1);
 }
@@ -54,7 +54,7 @@ static inline char *map(size_t bytes, int flags) {
     return memory;
 }
 
-/* Gives `verdict` on one call, and on any whose number is past the last allowed. */
+/* Installs a seccomp filter that returns `verdict` for the call `forbidden`, and for all above `last_allowed`. */
 static inline void filter(unsigned last_allowed, unsigned forbidden, unsigned verdict) {
     struct sock_filter steps[] = {
         BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0), BPF_JUMP(BPF_JMP | BPF_JGT, last_allowed, 1, 0),
@@ -70,12 +70,12 @@ static inline void reap(pid_t child) {
     if (status) WRONG("a child ended with wait status %#x", status);
 }
 
-/* A program lists its scenes, and its first argument names the one to play. An unnamed scene ends the public list. */
+/* A scene is one test case, chosen by the program's first argument. Those after a {NULL, NULL} entry are not listed. */
 struct scene { const char *name; void (*play)(void); };
 #define SCENE(name) {#name, name}
 #define PLAY(scenes, name) play_scene(scenes, sizeof scenes / sizeof *scenes, name)
 
-/* Plays the named scene and returns 1. Without a name it prints the public list and returns 0. */
+/* Runs the named scene and returns 1. Without a name, it prints the listed scenes and returns 0. */
 static inline int play_scene(const struct scene *scenes, size_t count, const char *name) {
     for (size_t i = 0; !name && i < count && scenes[i].name; i++) puts(scenes[i].name);
     for (size_t i = 0; name && i < count; i++)

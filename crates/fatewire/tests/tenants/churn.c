@@ -28,7 +28,7 @@ int main(int count, char **arguments) {
         pass(memory, pages, version);
         if (child == 0) _exit(0);
         int status;
-        /* A kill takes the child and then this process, and is no wrong read. */
+        /* When the task is killed, the child may die before this process does. That is not a failed check. */
         MUST(waitpid(child, &status, 0) == child && (status == 0 || WIFSIGNALED(status)));
     }
     dprintf(1, "right\n");

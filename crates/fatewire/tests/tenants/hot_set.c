@@ -1,4 +1,4 @@
-/* A tenant whose use of memory the test directs. It ends with "right" when its input does.
+/* A program whose working set the test controls. It ends with "right" when its input does.
  *
  *   hot_set MIB         fills that much, and then checks its first N MiB at random, where N is the last number on its input
  *   hot_set MIB spin    fills it, and then computes in registers, without a system call, until SIGTERM
@@ -30,7 +30,7 @@ static void follow_input(char *memory) {
     }
 }
 
-/* Every SSE register holds the same count as a general one. */
+/* Counts in a general register and in eight SSE registers until SIGTERM, and then checks that they all agree. */
 static void spin(void) {
     uint64_t count = 0, sum;
 #define EACH(F) F(0) F(1) F(2) F(3) F(4) F(5) F(6) F(7)

@@ -4,8 +4,8 @@
 #include <linux/futex.h>
 #include <sched.h>
 
-/* Pushes out the page at `address`, unless something keeps it local. */
-static void chill(void *address) {
+/* Applies memory pressure to evict the page at `address`. It gives up quietly if the pager keeps the page local. */
+static void force_out(void *address) {
     unsigned char is_local = 1;
     for (int attempt = 0; attempt < 6 && is_local & 1; attempt++) {
         char *other = map(16 * MIB, 0);
@@ -42,7 +42,7 @@ static void a_signal_restarts_a_wait_for_a_priority_mutex(void) {
     MUST(signal(SIGUSR1, nothing) != SIG_ERR && !pthread_mutex_lock(mutex));
     MUST(!pthread_create(&thread, NULL, lock_and_unlock, mutex));
     while (!(*(volatile unsigned *)mutex & FUTEX_WAITERS)) usleep(1000);
-    chill(mutex);
+    force_out(mutex);
     MUST(!pthread_kill(thread, SIGUSR1) && !usleep(100000));
     MUST(!pthread_mutex_unlock(mutex) && !pthread_join(thread, NULL));
 }
@@ -52,13 +52,13 @@ static void futex_operations_write_to_cold_and_untouched_pages(void) {
     for (int is_cold = 0; is_cold < 2; is_cold++) {
         for (int i = 0; i < 4; i++) {
             int *word = lone_page();
-            if (is_cold) word[1] = 7, chill(word);
+            if (is_cold) word[1] = 7, force_out(word);
             if (i == 3) {
                 MUST(!futex(&other, FUTEX_WAKE_OP, 1, 1, word, FUTEX_OP(FUTEX_OP_ADD, 5, FUTEX_OP_CMP_EQ, 0)) && *word == 5);
             } else {
                 MUST(!futex(word, locks[i], 0, 0, NULL, 0) && *word == gettid());
                 MUST(!futex(&other, FUTEX_TRYLOCK_PI, 0, 0, NULL, 0) && !futex(&other, FUTEX_UNLOCK_PI, 0, 0, NULL, 0));
-                chill(word);
+                force_out(word);
                 MUST(!futex(word, FUTEX_UNLOCK_PI, 0, 0, NULL, 0) && *word == 0);
             }
             MUST(word[1] == 7 * is_cold);
@@ -80,7 +80,7 @@ static void a_waiter_is_requeued_to_a_cold_lock(void) {
     long moved = 0;
     word[1] = 7;
     MUST(!pthread_create(&thread, NULL, await_requeue, word));
-    while (!moved) chill(word), moved = futex(&condition, FUTEX_CMP_REQUEUE_PI, 1, 1, word, 0);
+    while (!moved) force_out(word), moved = futex(&condition, FUTEX_CMP_REQUEUE_PI, 1, 1, word, 0);
     MUST(moved == 1 && !pthread_join(thread, NULL));
 }
 
@@ -96,13 +96,14 @@ static void die(void) {
     _exit(0);
 }
 
-/* The kernel reaches the shared mutex only through the private ones, which were locked later. */
+/* Locks `shared` and then two private mutexes, so the kernel's walk of the robust list must cross their evicted
+ * pages. */
 static void *hold(void *unused) {
     MUST(!pthread_mutex_lock(shared));
     pthread_mutex_t *plain = mutex_in(lone_page(), PTHREAD_PRIO_NONE, PTHREAD_MUTEX_ROBUST);
     pthread_mutex_t *inheriting = mutex_in(lone_page(), PTHREAD_PRIO_INHERIT, PTHREAD_MUTEX_ROBUST);
     MUST(!pthread_mutex_lock(plain) && !pthread_mutex_lock(inheriting));
-    chill(plain), chill(inheriting);
+    force_out(plain), force_out(inheriting);
     if (!is_by_other_thread) die();
     for (is_holding = 1;;) pause();
     return unused;
@@ -135,19 +136,19 @@ static int linger(void *word) {
 static void a_child_sets_and_clears_its_id_in_a_cold_page(void) {
     for (int is_killed = 0; is_killed < 2; is_killed++) {
         volatile int *word = lone_page();
-        word[1] = 7, chill((void *)word);
+        word[1] = 7, force_out((void *)word);
         int flags = CLONE_VM | CLONE_CHILD_SETTID | CLONE_CHILD_CLEARTID | SIGCHLD;
         pid_t child = clone(linger, map(MIB, 0) + MIB, flags, (void *)word, NULL, NULL, word);
         MUST(child > 0);
         while (*word != child) usleep(1000);
-        chill((void *)word);
+        force_out((void *)word);
         if (is_killed) MUST(!kill(child, SIGKILL));
         else word[PAGE] = 1;
         MUST(waitpid(child, NULL, 0) == child && word[0] == 0 && word[1] == 7);
     }
 }
 
-/* The C library has registered no area for a raw child, so it can have one far from its other data. */
+/* The C library registers no rseq area for a raw clone, so this child can put one on a page that it never touches. */
 static int sleep_with_rseq(void *area) {
     if (syscall(SYS_rseq, area, 32, 0, 0x53053053)) return 1;
     for (volatile int *flags = (int *)area + PAGE; flags[0] = 1, !flags[1];) syscall(SYS_poll, NULL, 0, 50);
@@ -158,7 +159,7 @@ static void the_kernel_updates_a_cold_rseq_area(void) {
     volatile int *area = lone_page();
     pid_t child = clone(sleep_with_rseq, map(MIB, 0) + MIB, CLONE_VM | SIGCHLD, (void *)area);
     MUST(child > 0 && !usleep(50000));
-    chill((void *)area);
+    force_out((void *)area);
     MUST(!kill(child, SIGSTOP) && !usleep(10000) && !kill(child, SIGCONT));
     area[PAGE + 1] = 1;
     reap(child);

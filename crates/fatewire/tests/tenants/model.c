@@ -22,7 +22,7 @@ static char *at(Region *region, int page) { return region->base + (size_t)page *
 static void check(Region *region, int index, const char *when) {
     Page *page = &region->pages[index];
     if (!(page->protection & PROT_READ)) return;
-    /* After MADV_FREE a page may turn to zeros at any moment, so only one word can be judged. */
+    /* After MADV_FREE a page may turn to zeros at any moment, so only a single word can be checked consistently. */
     if (page->flags & FREED) {
         uint64_t word = *(volatile uint64_t *)at(region, index);
         MUST(word == 0 || word == page->tag);
@@ -31,7 +31,7 @@ static void check(Region *region, int index, const char *when) {
     }
 }
 
-/* The more low bits a tag lacks, the further its page compresses. */
+/* A random tag. Tags with more low zero bits give pages that compress better. */
 static uint64_t new_tag(Model *model) {
     static const int shifts[] = {0, 0, 0, 40, 48, 55, 56, 57};
     int shift = shifts[below(model, 8)];
@@ -128,7 +128,7 @@ static void advise(Model *model, Region *region, int from, int to) {
     }
 }
 
-/* Calls that the kernel refuses, some only after it has reported them. None may change a page. */
+/* Makes a random call that the kernel refuses, in some cases after sending an event. No page may change. */
 static void fail(Model *model, Region *region, int from, int to) {
     char *start = at(region, from);
     size_t bytes = (to - from) * PAGE, too_many = (size_t)1 << 47;
@@ -143,7 +143,7 @@ static void fail(Model *model, Region *region, int from, int to) {
     }
 }
 
-/* The kernel reads one cold page and writes another, through a pipe or past the page cache. */
+/* Has the kernel read and write pages that may be remote, through a pipe or by direct I/O. */
 static void transfer(Model *model, Region *region, int from, int to) {
     int target = below(model, region->count);
     if (!all_writable(region, from, to) || !all_writable(region, target, target + 1) || any(region, from, to, FREED)) return;
@@ -242,7 +242,7 @@ static void step(Model *model) {
     }
 }
 
-/* Faults with no call between them, from every thread at once, so that the threads are held awake. */
+/* Faults from all threads at once with no system calls in between, so that the pager turns on spin-waiting. */
 static void storm(Model *model) {
     pthread_barrier_wait(&together);
     for (long i = 0; i < 8 * steps; i++) {

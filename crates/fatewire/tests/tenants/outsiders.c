@@ -9,7 +9,7 @@
 enum { COUNT = 1024 };
 static const char *path;
 
-/* Writes fresh pages and pushes others after them, and says whether any has left within this many tenths of a second. */
+/* Writes fresh pages and applies memory pressure. Returns whether any is evicted within `tenths` tenths of a second. */
 static int evicts_within(int tenths) {
     char *memory = memset(map(COUNT * PAGE, 0), 1, COUNT * PAGE);
     unsigned char is_local[COUNT];
@@ -23,12 +23,13 @@ static int evicts_within(int tenths) {
 
 static void expect_eviction(void) { MUST(evicts_within(1200)); }
 
-/* This outlasts the scans after which eviction would resume. */
+/* Three seconds is longer than the descriptor scans after which eviction would wrongly resume. */
 static void expect_no_eviction(void) { MUST(!evicts_within(30)); }
 
 static void expect_eviction_unless_on_nfs(void) { getenv("FATEWIRE_TEST_NFS") ? expect_no_eviction() : expect_eviction(); }
 
-/* No mount of the new namespace has the file, so its file system is not known to pin buffers. */
+/* After the unshare, the descriptor's mount is not in mountinfo, so the pager must assume that it does not pin
+ * buffers. */
 static void make_direct_and_close(void) {
     int file = open(path, O_RDONLY);
     MUST(!unshare(CLONE_NEWNS) && !fcntl(file, F_SETFL, O_DIRECT) && !close(file));
@@ -40,7 +41,7 @@ static void an_asynchronous_read_may_outlive_its_descriptor(void) {
     make_direct_and_close(), expect_no_eviction();
 }
 
-/* The file is its standard input. */
+/* The test passes FILE as standard input. "The flag" is O_DIRECT. */
 static void an_inherited_descriptor_may_get_the_flag_from_outside(void) {
     expect_eviction_unless_on_nfs();
     MUST(!close(0));
@@ -60,7 +61,7 @@ static void a_received_descriptor_may_get_the_flag_from_outside(void) {
     expect_eviction_unless_on_nfs();
 }
 
-/* It runs in a mount namespace of its own that has no such mount, and FILE is an empty folder. */
+/* The test runs this in its own mount namespace, which has no NFS mount, and FILE is an empty folder. */
 static void a_descriptor_may_arrive_from_a_later_mount(void) {
     int ends[2];
     MUST(!socketpair(AF_UNIX, SOCK_STREAM, 0, ends));

@@ -11,7 +11,7 @@ static long kib(pid_t process, const char *label) {
     return atol(strstr(text, label) + strlen(label));
 }
 
-/* The parent is the pager. */
+/* The memory that this process and the pager, which is its parent, use together. */
 static long task_kib(void) {
     long own = kib(getpid(), "RssAnon:") + kib(getpid(), "VmPTE:");
     return own + kib(getppid(), "RssAnon:") + kib(getppid(), "RssShmem:") + kib(getppid(), "VmPTE:");
@@ -38,7 +38,8 @@ int main(int count, char **arguments) {
 
     char *memory = map(pages * PAGE, 0);
     for (size_t i = 0; i < pages; i++) stamp(memory + i * PAGE, i + 1);
-    /* The pager may be kept from its core for a while, so the best of several rounds counts. */
+    /* On a busy host the pager may fall behind for a while, so the check passes if any of eight rounds stays in
+     * bounds. */
     long allowed = cap / 1024 * 21 / 20 + 4096, peak = allowed + 1;
     for (int round = 0; peak > allowed; round++) {
         if (round == 8) WRONG("the task takes %ld KiB, and may take %ld", peak, allowed);

@@ -23,7 +23,7 @@ static void verify(char *memory, size_t bytes) {
     for (size_t at = 0; at < bytes; at += PAGE) expect(memory + at, mix(at + 1), "verify");
 }
 
-/* Uses more than the cap. If the test says that it is paged, most of that must have left. */
+/* Uses three times the cap. If the test has set PAGED, at most two thirds of that may still be local. */
 static void grow(void) {
     char *memory = grow_by(LARGE);
     unsigned char present[LARGE / PAGE];
@@ -64,7 +64,8 @@ static volatile int signals;
 static void count_signal(int number) { signals += number == SIGCHLD; }
 static void pause_after_growing(void) { grow(), raise(SIGSTOP); }
 
-/* The caller adopts orphans. It must hear of each of its own children once, and of nothing else. */
+/* For a caller that adopts orphans: checks that it gets one SIGCHLD and one wait result for each child, and no
+ * others. */
 static void supervise(void) {
     grow();
     expect_no_child();
@@ -97,7 +98,7 @@ static void the_first_process_of_a_namespace_does_too(void) { reap(spawn(supervi
 
 static void *sleep_for_ever(void *unused) { return pause(), unused; }
 
-/* It reads the signal without a handler, by each of the two ways in turn. */
+/* Reads SIGCHLD without a handler, alternating between signalfd and sigwaitinfo. */
 static void a_subreaper_that_reads_signals_gets_one_for_each_child(void) {
     sigset_t set;
     pthread_t other;
@@ -123,14 +124,14 @@ static void *wait_for_all(void *reaped) {
 
 static void wait_in_threads(void) {
     pthread_t threads[3];
-    int reaped = 0, control_page[2];
-    MUST(!pipe(control_page));
+    int reaped = 0, release[2];
+    MUST(!pipe(release));
     for (int i = 0; i < 3; i++) {
-        if (fork() == 0) close(control_page[1]), MUST(read(control_page[0], &reaped, 1) == 0), grow(), _exit(0);
+        if (fork() == 0) close(release[1]), MUST(read(release[0], &reaped, 1) == 0), grow(), _exit(0);
     }
     for (int i = 0; i < 3; i++) MUST(!pthread_create(&threads[i], NULL, wait_for_all, &reaped));
     grow();
-    close(control_page[1]);
+    close(release[1]);
     for (int i = 0; i < 3; i++) MUST(!pthread_join(threads[i], NULL));
     MUST(reaped == 3);
     /* With the signal ignored, a wait lasts until the last child has gone. */
@@ -143,7 +144,7 @@ static void every_waiting_thread_learns_that_no_child_is_left(void) { reap(spawn
 
 static void kill_all(void) {
     int status;
-    /* Anywhere else, this would kill the machine's processes. */
+    /* Outside a new pid namespace, the calls below would kill the host's processes. */
     MUST(getpid() == 1);
     char *memory = grow_by(LARGE);
     MUST(kill(-1, 0) == -1 && errno == ESRCH && kill(-1, SIGKILL) == -1 && errno == ESRCH);
@@ -204,14 +205,15 @@ static void a_filter_kills_for_a_call_that_paging_does_not_need(void) {
 
 static useconds_t flush_delay;
 
-/* Serves one file, with this program's contents. Each answer needs the tracer, and none may be cached. */
+/* A FUSE server for one file, a copy of this program. It makes a traced call before each answer, and allows no
+ * caching. */
 static void *serve_file(void *descriptor) {
     int device = (intptr_t)descriptor;
     _Alignas(8) char in[1 << 14], data[1 << 17];
     struct stat self;
     int source = open("/proc/self/exe", O_RDONLY);
     MUST(!fstat(source, &self) && !prctl(PR_SET_PDEATHSIG, SIGKILL));
-    /* If the tracer hangs, only this process's end can free it. */
+    /* If the tracer blocks on this server, only the server's death can unblock it. So die after a minute. */
     MUST(!timer_create(CLOCK_MONOTONIC, &(struct sigevent){.sigev_signo = SIGKILL}, (timer_t *)data));
     MUST(!timer_settime(*(timer_t *)data, 0, &(struct itimerspec){.it_value.tv_sec = 60}, NULL));
     while (read(device, in, sizeof in) > 0) {
@@ -255,7 +257,7 @@ static void *mount_file(void) {
 static void a_program_grows_with_a_file_open_that_its_own_thread_serves(void) {
     pthread_t server;
     pthread_attr_t small;
-    /* With a larger stack it would have an evictor before it opened the file. */
+    /* With the default stack size, the process would be large enough to get its evictor before it opened the file. */
     MUST(!pthread_attr_init(&small) && !pthread_attr_setstacksize(&small, 200 << 10));
     MUST(!pthread_create(&server, &small, serve_file, mount_file()));
     int file = open("served", O_RDONLY);
@@ -310,7 +312,7 @@ static void exec_slowly(void) {
     exec_scene("nothing");
 }
 
-/* The exec waits for the server to close the file, and holds a lock that some of its files in /proc need. */
+/* An exec waits for the server to close the file, while it holds a lock that some of the process's /proc files need. */
 static void an_exec_closes_a_file_that_the_task_serves_slowly(void) {
     void *device = mount_file();
     flush_delay = 300000;
@@ -350,7 +352,7 @@ static void an_unpaged_process_waits(void) {
     exec_scene("hold_local_memory");
 }
 
-/* Fills the pipe, and then gives `run` something to say there. */
+/* Fills the pipe on standard error, and then makes `run` print a notice to it. */
 static void standard_error_is_full(void) {
     char page[PAGE] = {0};
     for (int room = fcntl(2, F_GETPIPE_SZ); room > 0; room -= PAGE) MUST(write(2, page, PAGE) == PAGE);
@@ -363,7 +365,7 @@ static void read_only_memory(void) {
     verify(memory, 2 * MIB);
 }
 
-/* Prints how a program ends under a filter that kills for each call in turn. Play it with 1 MiB local. */
+/* Forbids each system call in turn, and prints those whose filter ends a program. Run it with 1 MiB local. */
 static void each_call_is_forbidden_in_turn(void) {
     limit(RLIMIT_CORE, 0, 0);
     for (int call = 0; call < 470; call += call == 334 ? 90 : 1) {
@@ -375,20 +377,21 @@ static void each_call_is_forbidden_in_turn(void) {
     }
 }
 
-/* Keeps as many children as it can get, up to a number, and then checks them all. It has the given MiB itself. */
+/* Forks up to words[2] children that all stay alive, and then checks each. The parent first fills words[3] MiB. */
 static void many_children(void) {
-    int control_page[2], count = 0;
+    int release[2], count = 0;
     size_t bytes = atoi(words[3]) * MIB;
     char *memory = grow_by(bytes);
-    MUST(!pipe(control_page));
+    MUST(!pipe(release));
     for (pid_t child; count < atoi(words[2]) && (child = fork()) >= 0; count++) {
-        if (child == 0) close(control_page[1]), MUST(read(control_page[0], control_page, 1) == 0), verify(memory, MIB), _exit(0);
+        if (child == 0) close(release[1]), MUST(read(release[0], release, 1) == 0), verify(memory, MIB), _exit(0);
     }
-    printf("%d children\n", count), close(control_page[1]);
+    printf("%d children\n", count), close(release[1]);
     for (int status; count--;) MUST(wait(&status) > 0 && !status);
 }
 
-/* Fills memory with a protection key, makes it read-only and pushes it out. A machine may have no keys. */
+/* Gives memory a protection key, makes it read-only and evicts it. Without protection keys, `key` is -1, which is
+ * allowed. */
 static void keyed_memory_is_made_read_only(void) {
     char *memory = grow_by(MIB);
     int key = pkey_alloc(0, 0);

@@ -12,9 +12,9 @@ static char *memory;
 static uint64_t tags[PAGES];
 static int file;
 static pid_t owner;
-static const struct sockaddr_un door = {AF_UNIX, "scattered.socket"};
+static const struct sockaddr_un helper_address = {AF_UNIX, "scattered.socket"};
 
-/* Each route gives the pages the tags from `first` on. The file has the pages tagged 1 to TAGS, in order. */
+/* A route writes the tags from `first` on into the pages. The file holds pages tagged 1 to TAGS, in order. */
 typedef void Route(struct iovec *pages, uint64_t first);
 
 static void store(struct iovec *pages, uint64_t first) {
@@ -42,7 +42,7 @@ static void read_by_ring(struct iovec *pages, uint64_t first) {
     MUST(ask_ring(own_ring(), request) == AT_ONCE * PAGE);
 }
 
-/* The kernel marks no page dirty on this route. */
+/* The kernel does not mark pages dirty when it reads into registered buffers. */
 static void read_into_registered_buffers(struct iovec *pages, uint64_t first) {
     Ring *ring = own_ring();
     MUST(!syscall(SYS_io_uring_register, ring->fd, IORING_REGISTER_BUFFERS, pages, AT_ONCE));
@@ -54,7 +54,7 @@ static void read_into_registered_buffers(struct iovec *pages, uint64_t first) {
     MUST(!syscall(SYS_io_uring_register, ring->fd, IORING_UNREGISTER_BUFFERS, NULL, 0));
 }
 
-/* The helper uses this route. */
+/* The route of the helper, which writes into the task's memory from outside. */
 static void write_to_owner(struct iovec *pages, uint64_t first) {
     static __thread uint64_t source[AT_ONCE][WORDS];
     for (int i = 0; i < AT_ONCE; i++) stamp(source[i], first + i);
@@ -70,7 +70,7 @@ static void check(int page) {
 
 static Route *route;
 
-/* A thread has every fourth page, and takes them in no order, so that read-ahead and victims are not runs. */
+/* Each thread owns every fourth page and visits them at random, so that neither read-ahead nor victims form runs. */
 static void *hammer(void *number) {
     uint64_t random = (uintptr_t)number + 1;
     for (int round = 0; round < ROUNDS; round++) {
@@ -95,7 +95,7 @@ static void run(Route *chosen) {
     for (int page = 0; page < PAGES; page++) check(page);
 }
 
-/* This does to the pages what memory pressure would. */
+/* Keeps asking the kernel to reclaim the pages, as memory pressure on the host would. */
 static void *page_out_for_ever(void *unused) {
     for (;; usleep(50)) MUST(!madvise(memory, PAGES * PAGE, MADV_PAGEOUT));
     return unused;
@@ -120,11 +120,11 @@ static void pass_file(int stream, int sends) {
     memcpy(&file, CMSG_DATA(&control.header), sizeof file);
 }
 
-/* Gives each caller the file, and writes to its memory if it sends an address. */
+/* The helper's loop: sends the file to each caller, and writes to the caller's memory if it sends an address. */
 static void help(const char *name) {
     int listener = socket(AF_UNIX, SOCK_STREAM, 0);
     file = open_tagged_file(name);
-    MUST(!bind(listener, (const struct sockaddr *)&door, sizeof door) && !listen(listener, 1));
+    MUST(!bind(listener, (const struct sockaddr *)&helper_address, sizeof helper_address) && !listen(listener, 1));
     for (int stream; (stream = accept(listener, NULL, NULL)) >= 0; close(stream)) {
         struct ucred caller;
         MUST(!getsockopt(stream, SOL_SOCKET, SO_PEERCRED, &caller, &(socklen_t){sizeof caller}));
@@ -138,7 +138,7 @@ static void help(const char *name) {
 
 static int call_helper(void) {
     int stream = socket(AF_UNIX, SOCK_STREAM, 0);
-    for (int attempt = 0; connect(stream, (const struct sockaddr *)&door, sizeof door); attempt++) MUST(attempt < 6000), usleep(10000);
+    for (int attempt = 0; connect(stream, (const struct sockaddr *)&helper_address, sizeof helper_address); attempt++) MUST(attempt < 6000), usleep(10000);
     pass_file(stream, 0);
     return stream;
 }

@@ -1,4 +1,4 @@
-/* One awkward thing that a program may do with memory that has been evicted. Usage: scenes NAME
+/* Each scene does one awkward thing with memory that has been evicted. Usage: scenes NAME
  * Each is written for 4 MiB of local memory, and prints "right" if all is as it would be natively. */
 #include "check.h"
 #include <glob.h>
@@ -15,7 +15,7 @@
 #include <sys/uio.h>
 
 enum { CAP = 4 * MIB, LARGE = 8 * CAP, PAGES = LARGE / PAGE };
-/* What is local besides the cap: the stack, the libraries' data, and the pages on their way out. */
+/* Local memory allowed beyond the cap, for the stack, the libraries' data, and pages that are being evicted. */
 enum { SLACK = 3 * MIB / 2 };
 
 static char zeroed_segment[LARGE] __attribute__((aligned(PAGE)));
@@ -40,14 +40,14 @@ static void expect_cap(void) {
     if (local_bytes() > CAP + SLACK) WRONG("%ld KiB are local", local_bytes() / 1024);
 }
 
-static void push(void) { MUST(!munmap(fill(map(LARGE, 0), PAGES), LARGE)); }
+static void apply_pressure(void) { MUST(!munmap(fill(map(LARGE, 0), PAGES), LARGE)); }
 
-/* Pushes everything else out, until the page at `address` has gone. */
-static void chill(void *address) {
+/* Applies memory pressure until the page at `address` has been evicted. */
+static void force_out(void *address) {
     unsigned char is_local = 1;
     for (int attempt = 0; is_local & 1; attempt++) {
         MUST(attempt < 50);
-        push();
+        apply_pressure();
         MUST(!mincore((void *)((uintptr_t)address & -PAGE), PAGE, &is_local));
     }
 }
@@ -79,7 +79,7 @@ static void cold_code_runs(void) {
     char *code = map(PAGE, 0);
     memcpy(code, "\xb8\x2a\0\0\0\xc3", 6); /* mov eax, 42; ret */
     MUST(!mprotect(code, PAGE, PROT_READ | PROT_EXEC));
-    chill(code);
+    force_out(code);
     MUST(((int (*)(void))code)() == 42);
 }
 
@@ -87,19 +87,19 @@ static void locked_pages_stay(void) {
     char *memory = fill(map(LARGE, 0), PAGES);
     unsigned char is_local[MIB / PAGE];
     MUST(!mlock(memory, MIB));
-    push(), push();
+    apply_pressure(), apply_pressure();
     MUST(!mincore(memory, MIB, is_local) && !memchr(is_local, 0, sizeof is_local) && !munlock(memory, MIB));
-    chill(memory), verify(memory, PAGES);
+    force_out(memory), verify(memory, PAGES);
     MUST(!mlockall(MCL_CURRENT | MCL_FUTURE));
     char *later = mremap(fill(map(CAP, 0), CAP / PAGE), CAP, 2 * CAP, MREMAP_MAYMOVE);
     MUST(later != MAP_FAILED && !munlockall());
-    chill(later), verify(later, CAP / PAGE), verify(memory, PAGES);
+    force_out(later), verify(later, CAP / PAGE), verify(memory, PAGES);
 }
 
 static void a_wiped_page_reaches_a_child_as_zeros(void) {
     char *memory = fill(map(2 * PAGE, 0), 2);
     MUST(!madvise(memory + PAGE, PAGE, MADV_WIPEONFORK));
-    chill(memory + PAGE);
+    force_out(memory + PAGE);
     pid_t child = fork();
     if (child == 0) expect(memory, 1, "in a child"), expect(memory + PAGE, 0, "in a child"), _exit(0);
     reap(child), verify(memory, 2);
@@ -107,7 +107,7 @@ static void a_wiped_page_reaches_a_child_as_zeros(void) {
 
 static void a_vfork_child_writes_its_parents_cold_page(void) {
     char *volatile memory = fill(map(PAGE, 0), 1);
-    chill(memory);
+    force_out(memory);
     pid_t child = vfork();
     if (child == 0) stamp(memory, 9), _exit(0);
     reap(child), expect(memory, 9, "after a vfork");
@@ -126,13 +126,13 @@ static void a_daemon_detaches_closes_everything_and_drops_root(void) {
 }
 
 static void a_process_has_no_children_that_it_did_not_make(void) {
-    push();
+    apply_pressure();
     MUST(waitpid(-1, NULL, WNOHANG | __WALL) == -1 && errno == ECHILD);
 }
 
 static void *hold_and_exit(void *mutex) {
     MUST(!pthread_mutex_lock(mutex));
-    chill(mutex);
+    force_out(mutex);
     return NULL;
 }
 
@@ -153,9 +153,9 @@ static void *await_change(void *word) {
 static void a_futex_in_a_cold_page_wakes(void) {
     int *word = (int *)fill(map(PAGE, 0), 1);
     pthread_t thread;
-    chill(word);
+    force_out(word);
     MUST(!pthread_create(&thread, NULL, await_change, word));
-    chill(word);
+    force_out(word);
     *word = 2;
     MUST(syscall(SYS_futex, word, FUTEX_WAKE_PRIVATE, 1) >= 0 && !pthread_join(thread, NULL));
 }
@@ -168,7 +168,7 @@ static void io_uring_reads_into_cold_and_registered_buffers(void) {
     MUST(fd >= 0 && !pipe(ends));
     MUST(!syscall(SYS_io_uring_register, fd, IORING_REGISTER_BUFFERS, &(struct iovec){memory + PAGE, PAGE}, 1));
     for (unsigned i = 0; i < 2; i++) {
-        chill(memory), push();
+        force_out(memory), apply_pressure();
         requests[i] = (struct io_uring_sqe){.opcode = i ? IORING_OP_READ_FIXED : IORING_OP_READ, .fd = ends[0],
                                             .addr = (uintptr_t)memory + i * PAGE, .len = PAGE, .flags = IOSQE_ASYNC};
         ((unsigned *)(queues + ring.sq_off.array))[i] = i;
@@ -187,7 +187,7 @@ static void a_pinned_page_that_is_made_read_only_still_gets_its_writes(void) {
     MUST(fd >= 0 && !pipe(ends) && write(ends[1], memory + PAGE, PAGE) == PAGE);
     MUST(!syscall(SYS_io_uring_register, fd, IORING_REGISTER_BUFFERS, &(struct iovec){memory, PAGE}, 1));
     MUST(!mprotect(memory, PAGE, PROT_READ));
-    chill(memory + PAGE), push(), push();
+    force_out(memory + PAGE), apply_pressure(), apply_pressure();
     *request = (struct io_uring_sqe){.opcode = IORING_OP_READ_FIXED, .fd = ends[0], .addr = (uintptr_t)memory, .len = PAGE};
     __atomic_store_n((unsigned *)(queues + ring.sq_off.tail), 1, __ATOMIC_RELEASE);
     MUST(syscall(SYS_io_uring_enter, fd, 1, 1, IORING_ENTER_GETEVENTS, NULL, 0) == 1);
@@ -195,7 +195,7 @@ static void a_pinned_page_that_is_made_read_only_still_gets_its_writes(void) {
 }
 
 static void *push_for_ever(void *unused) {
-    for (;;) push();
+    for (;;) apply_pressure();
     return unused;
 }
 
@@ -230,7 +230,7 @@ static void a_handler_runs_on_a_cold_stack(void) {
     char *stack = fill(map(16 * PAGE, 0), 16);
     MUST(!sigaltstack(&(stack_t){.ss_sp = stack, .ss_size = 16 * PAGE}, NULL));
     MUST(!sigaction(SIGUSR1, &(struct sigaction){.sa_handler = count_signal, .sa_flags = SA_ONSTACK}, NULL));
-    chill(stack + 15 * PAGE);
+    force_out(stack + 15 * PAGE);
     MUST(!raise(SIGUSR1) && handled == 1);
 }
 
@@ -244,7 +244,7 @@ static void only_a_handled_signal_interrupts_a_wait(void) {
     MUST(!sigaction(SIGALRM, &(struct sigaction){.sa_handler = count_signal}, NULL));
     ualarm(10000, 10000);
     MUST(epoll_wait(poller, &event, 1, -1) == -1 && errno == EINTR);
-    /* The calls that the pager stops must not fail for a signal. */
+    /* The system calls that the pager traces must not fail with EINTR. */
     ualarm(500, 500);
     for (int i = 0; i < 500; i++) MUST(!munmap(fill(map(PAGE, 0), 1), PAGE));
     ualarm(0, 0);
@@ -278,7 +278,8 @@ static void the_first_process_of_a_namespace_dies_only_of_a_fault(void) {
     MUST(waitpid(first, &status, 0) == first && WIFSIGNALED(status));
 }
 
-/* A child's end is an ignored signal, which a traced writer would feel. A handled one ends the write. */
+/* SIGCHLD is ignored, but would interrupt a traced write unless the pager resumed it. A handled signal must end the
+ * write. */
 static void only_a_handled_signal_cuts_a_write_short(void) {
     char *memory = fill(map(MIB, 0), MIB / PAGE), *copy = map(MIB, 0);
     int ends[2];
@@ -347,9 +348,9 @@ static void a_thread_that_faults_keeps_its_cores(void) {
     void *cores = count_cores(NULL), *inherited;
     pthread_t thread;
     for (int i = 0; i < 4; i++) {
-        push();
+        apply_pressure();
         MUST(count_cores(NULL) == cores);
-        push();
+        apply_pressure();
         MUST(!pthread_create(&thread, NULL, count_cores, NULL) && !pthread_join(thread, &inherited) && inherited == cores);
     }
 }
@@ -362,7 +363,7 @@ static void *replace_process(void *unused) {
 static void a_second_thread_execs(void) {
     pthread_t thread;
     MUST(!pthread_create(&thread, NULL, replace_process, NULL));
-    for (;;) push();
+    for (;;) apply_pressure();
 }
 
 static void *discard_for_ever(void *page) {
@@ -454,7 +455,7 @@ static double reclaimers_micros(void) {
 
 static void no_reclaimer_spins_during_a_long_fork(void) {
     char *memory = fill(map(LARGE, 0), PAGES), *shared = mmap(NULL, PAGE, RW, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-    /* A fork lasts until its report to a userfaultfd has been read. */
+    /* A fork blocks until its userfaultfd event has been read, so a userfaultfd of our own can make it last. */
     int uffd = syscall(SYS_userfaultfd, O_NONBLOCK);
     struct uffdio_register page = {.range = {(uintptr_t)shared, PAGE}, .mode = UFFDIO_REGISTER_MODE_MISSING};
     MUST(!ioctl(uffd, UFFDIO_API, &(struct uffdio_api){.api = UFFD_API, .features = UFFD_FEATURE_EVENT_FORK}));
@@ -471,13 +472,14 @@ static void no_reclaimer_spins_during_a_long_fork(void) {
     if ((spent += reclaimers_micros()) > waited * 0.7) WRONG("reclaimers ran for %.0f of %.0f us", spent, waited);
 }
 
-/* A page at which a call waits until its userfaultfd fills it. */
+/* A page that is registered with our own userfaultfd, `trap`. A system call that touches it blocks until
+ * `open_trap`. */
 static char *trap_page;
 static int trap;
 
 static pthread_barrier_t all_started;
 
-/* Lets the trapped call go on after a while. That takes a new page, as a call that holds up eviction may. */
+/* Unblocks the trapped call after 200 ms. It first faults on a new page, as a call that blocks eviction might. */
 static void *open_trap(void *fresh) {
     pthread_barrier_wait(&all_started), pthread_barrier_wait(&all_started);
     usleep(200000);
@@ -501,13 +503,14 @@ static void fill_while_eviction_waits_for(void *(*call)(void *), void *argument)
     for (size_t at = 0; at < LARGE; at += 16 * PAGE) {
         fill(memory + at, 16);
         long local = local_bytes();
-        /* On a very busy host eviction may wait for a second, after which the cap is not promised. */
+        /* Once eviction has been blocked for a second, as it may be on a very busy host, the cap is no longer
+         * promised. */
         if (local > CAP + SLACK && micros() - began < 1e6) WRONG("%ld KiB are local", local / 1024);
     }
     MUST(!pthread_join(caller, NULL) && !pthread_join(opener, NULL));
 }
 
-/* The kernel pins the source of this copy until the target has taken it. */
+/* The kernel pins the source page of this copy until it has written the target, which blocks in the trap. */
 static void *copy_to_trap(void *page) {
     MUST(process_vm_readv(getpid(), &(struct iovec){trap_page, PAGE}, 1, &(struct iovec){page, PAGE}, 1, 0) == PAGE);
     return expect(trap_page, 1, "in a copy"), NULL;
@@ -519,7 +522,7 @@ static void the_cap_holds_while_the_evictor_waits_for_a_read_only_page(void) {
     fill_while_eviction_waits_for(copy_to_trap, page), verify(page, 1);
 }
 
-/* The kernel stores the descriptor for the child in the middle of the fork. */
+/* The kernel writes the child's pidfd in the middle of the fork, so the fork blocks in the trap. */
 static void *fork_into_trap(void *unused) {
     pid_t child = syscall(SYS_clone, CLONE_PIDFD | SIGCHLD, 0, trap_page, 0, 0);
     if (child == 0) _exit(0);

@@ -26,7 +26,8 @@ static void run_round(uint64_t seed, char **arguments) {
     setpgid(child, child);
     int status;
     for (uint64_t random = mix(seed); !waitpid(child, &status, WNOHANG); usleep(mix(++random) % 3000)) {
-        /* The harmless ones go to the whole group, since its spawned programs have no handler. */
+        /* Signals that are ignored or only stop go to the whole group. The others would kill the programs that the
+         * model spawns. */
         int number = (int[]){SIGUSR1, SIGRTMIN, SIGUSR2, SIGCHLD, SIGWINCH, SIGURG, SIGCONT, SIGSTOP}[mix(++random) % 8];
         kill(number == SIGUSR1 || number == SIGRTMIN ? child : -child, number);
         if (number == SIGSTOP) usleep(mix(++random) % 2000), kill(-child, SIGCONT);

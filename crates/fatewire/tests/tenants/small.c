@@ -32,7 +32,7 @@ static size_t local_bytes(char *memory, size_t bytes) {
     return local * PAGE;
 }
 
-/* Grows until these pages have been evicted, and then checks them. */
+/* Applies memory pressure until these pages have been evicted, and then checks them. */
 static void expect_paged(char *memory, size_t bytes) {
     char *large = map(2 * CAP, 0);
     for (int pass = 0; local_bytes(memory, bytes); pass++) MUST(pass < 100), fill(large, 2 * CAP);
@@ -90,20 +90,20 @@ static void a_reservation_that_is_made_writable_is_capped(void) {
 
 static void many_small_processes_are_capped_together(void) {
     enum { CHILDREN = 96, EACH = 512 << 10 };
-    int ready[2], control_page[2];
+    int ready[2], release[2];
     size_t *local = mmap(NULL, PAGE, RW, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
     char byte;
-    MUST(!pipe(ready) && !pipe(control_page));
+    MUST(!pipe(ready) && !pipe(release));
     for (int i = 0; i < CHILDREN; i++) {
         if (fork() == 0) {
             char *memory = fill(map(EACH, 0), EACH);
-            MUST(write(ready[1], "", 1) == 1 && !close(control_page[1]) && !read(control_page[0], &byte, 1));
+            MUST(write(ready[1], "", 1) == 1 && !close(release[1]) && !read(release[0], &byte, 1));
             __atomic_add_fetch(local, local_bytes(memory, EACH), __ATOMIC_RELAXED);
             _exit(0);
         }
         MUST(read(ready[0], &byte, 1) == 1);
     }
-    close(control_page[1]);
+    close(release[1]);
     for (int i = 0, status; i < CHILDREN; i++) MUST(wait(&status) > 0 && !status);
     MUST(*local <= CAP + CAP / 8);
 }
@@ -172,7 +172,8 @@ static void lend_ring(void) {
     MUST(dup2(channel[0], 0) == 0 && dup2(ring.fd, 9) == 9 && !execvp(words[2], words + 2));
 }
 
-/* No tracer sees this discard, so a page that had been evicted would come back. */
+/* The tracer cannot see this discard. If the process were paged, evicted pages would come back with their old
+ * contents. */
 static void advice_comes_through_an_inherited_ring(void) {
     Ring ring;
     MUST(read(0, &ring, sizeof ring) == sizeof ring);

@@ -1,4 +1,4 @@
-/* Calls on a mapped file from programs that are hard to look into.
+/* Calls on a mapped file from programs whose system calls the file's server cannot easily inspect.
  *   unseen FILE              forbids inspection, and finds that a call which could tear a page is refused
  *   unseen FILE COMMAND...   checks that the file's first page is whole for as long as the command writes to it */
 #include "check.h"

@@ -1,4 +1,5 @@
-/* whole_pages FILE: reads and writes of a mapped file, in shapes that the kernel cuts in mid-page, keep pages whole. */
+/* whole_pages FILE: checks that reads and writes of a mapped file keep pages whole, even if FUSE splits them in mid-
+ * page. */
 #include "check.h"
 #include <sys/uio.h>
 
@@ -7,7 +8,7 @@ enum { BYTES = 2 * MIB, PIECES_MAX = 1024, ROUNDS = 150 };
 struct shape {
     /* Where the buffer starts within its page, where the call starts in the file, and its length. */
     size_t skew, offset, bytes;
-    /* The buffers that it is divided into, and whether it uses the descriptor's own position. */
+    /* How many buffers the call has, and whether it uses the descriptor's position in place of an explicit offset. */
     int pieces, seeks;
 };
 
@@ -34,7 +35,7 @@ static void expect_whole(const char *data, size_t offset, size_t bytes) {
         if ((offset + i) % PAGE && data[i] != data[i - 1]) WRONG("the page changes at byte %zu", offset + i);
 }
 
-/* The page in which the kernel first cuts a call of this shape. */
+/* The file offset of the page in which FUSE first splits a call of this shape. */
 static size_t cut_page(struct shape shape) {
     size_t cut = shape.pieces == 1 ? MIB - shape.skew : 0;
     for (size_t pages = 0, each = shape.bytes / shape.pieces; shape.pieces > 1 && pages < 256; cut += each)
@@ -42,7 +43,7 @@ static size_t cut_page(struct shape shape) {
     return (shape.offset + cut) / PAGE * PAGE;
 }
 
-/* One process makes calls of this shape, while another reads or writes just the page in which they are cut. */
+/* One process makes calls of this shape, while another reads or writes only the page in which FUSE splits them. */
 static void race(const char *path, struct shape shape, int writes) {
     int file = open(path, O_RDWR);
     char *buffer = map(BYTES + PAGE, 0), page[PAGE];
@@ -65,7 +66,7 @@ static void race(const char *path, struct shape shape, int writes) {
     MUST(!status && !close(file) && !munmap(buffer, BYTES + PAGE));
 }
 
-/* Every byte arrives where it belongs. */
+/* Checks that a write and a read of this shape put every byte at the right offset. */
 static void round_trip(const char *path, struct shape shape) {
     int file = open(path, O_RDWR);
     char *sent = map(BYTES + PAGE, 0), *got = map(BYTES + PAGE, 0);

@@ -94,7 +94,8 @@ impl Cache {
         let (cap, room) = (cap_bytes(budget) / self.shards.len(), self.room_per_shard(budget));
         for index in (0..).take(self.shards.len()) {
             self.change(Slot::at(index), budget, |shard| {
-                (shard.margin, shard.limits) = (cap / MARGIN_SHARE, (SHARD_BYTES_MIN.min(room), room));
+                shard.margin = cap / MARGIN_SHARE;
+                shard.limits = (SHARD_BYTES_MIN.min(room), room);
                 shard.limit = shard.limit.clamp(shard.limits.0, room);
                 // The tracer calls this, and dropping pages one by one would block it for too long. So empty the shard.
                 if shard.classes.filled() > room + room / 8 {
@@ -206,13 +207,16 @@ impl Shard {
 
     fn insert(&mut self, slot: Slot, page: &Packed) {
         self.clock = self.clock.wrapping_add(1);
-        self.spent.drain(..).for_each(|slot| self.classes.remove(slot));
+        for slot in self.spent.drain(..) {
+            self.classes.remove(slot);
+        }
         self.remove_ghost(slot);
         // If the allocation fails, the page is not cached, and a fault fetches it from the rack.
         let _ = self.classes.insert(slot, self.clock, &page.0);
         let lack = self.classes.filled().min(self.limits.1).saturating_sub(self.limit);
         if page.0.len() <= PAGE_BYTES / 3 && lack <= self.credit {
-            (self.limit, self.credit) = (self.limit + lack, self.credit - lack);
+            self.limit += lack;
+            self.credit -= lack;
         }
         while self.classes.filled() > self.limit {
             self.drop_one();
@@ -235,7 +239,9 @@ impl Shard {
 
     fn take(&mut self, slot: Slot, miss_cost: Option<u64>) -> Option<Packed> {
         let taken = self.classes.get(slot);
-        self.spent.extend(taken.as_ref().map(|_| slot).filter(|_| self.spent.len() < SPENT_MAX));
+        if taken.is_some() && self.spent.len() < SPENT_MAX {
+            self.spent.push(slot);
+        }
         let is_new = |handle: &Handle| (self.clock.wrapping_sub(handle.stamp) as usize) < self.margin / PAGE_BYTES;
         let was_needless = taken.as_ref().is_some_and(|(handle, _)| is_new(handle));
         match (miss_cost, self.remove_ghost(slot)) {
@@ -252,7 +258,9 @@ impl Shard {
     }
 
     fn remove_ghost(&mut self, ghost: Slot) -> Option<usize> {
-        self.ghosts.pop(&ghost).inspect(|bytes| self.ghost_bytes -= bytes)
+        let bytes = self.ghosts.pop(&ghost)?;
+        self.ghost_bytes -= bytes;
+        Some(bytes)
     }
 }
 
@@ -320,7 +328,9 @@ mod tests {
     fn it_leaves_room_for_faults_when_the_cap_falls() {
         let (cache, budget) =
             (Cache::new(16 * CAP_PAGES * PAGE_BYTES), Budget::new(16 * CAP_PAGES.cast_signed() as i64));
-        (0..10_000).for_each(|number| cache.insert(Slot::at(number), &Packed::new(&page(number, 800)), &budget));
+        for number in 0..10_000 {
+            cache.insert(Slot::at(number), &Packed::new(&page(number, 800)), &budget);
+        }
         budget.set_cap(1024);
         assert!(budget.cached() > budget.cap());
         cache.follow_cap(&budget);

@@ -191,7 +191,8 @@ impl Budget {
     pub fn share(&self, change: i64) {
         if change > 0 || self.shared() > 0 {
             let before = self.shared.update(Relaxed, Relaxed, |shared| (shared + change).max(0));
-            if change > 0 { &self.forked } else { &self.unshared }.fetch_add(change.max(-before).abs(), Relaxed);
+            let total = if change > 0 { &self.forked } else { &self.unshared };
+            total.fetch_add(change.max(-before).abs(), Relaxed);
         }
     }
 

@@ -60,7 +60,9 @@ impl Meter {
             let paged = || charged.load(Relaxed);
             let (before, status) = (paged(), proc::read(thread, "status").unwrap_or_default());
             let unpaged = (pages(&status, "RssAnon:") - before.max(paged())).max(0);
-            pager.space(place).inspect(|space| space.unpaged_pages.store(unpaged, Relaxed));
+            if let Some(space) = pager.space(place) {
+                space.unpaged_pages.store(unpaged, Relaxed);
+            }
             self.spaces.insert(place, unpaged + kernel_pages(&status) + SPACE_PAGES);
             self.next = place + 1;
         }

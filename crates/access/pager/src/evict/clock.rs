@@ -58,11 +58,13 @@ impl Recency {
         let steps = u32::from(RANKS_PER_DOUBLING);
         let power = if rank == SCANNED { RANKS_PER_DOUBLING } else { rank };
         let lifetime = ((steps + u32::from(power) % steps) << (power / RANKS_PER_DOUBLING)) / steps;
-        (self.rank, self.lifetime) = (rank, u8::try_from(lifetime).unwrap_or(u8::MAX).min(!SURVIVED));
+        self.rank = rank;
+        self.lifetime = u8::try_from(lifetime).unwrap_or(u8::MAX).min(!SURVIVED);
     }
 
     pub fn leave(&mut self, now: Moment, is_unwritable: bool) {
-        (self.evicted, self.rank) = (now, if is_unwritable { UNWRITABLE } else { self.rank.min(RANK_MAX) });
+        self.evicted = now;
+        self.rank = if is_unwritable { UNWRITABLE } else { self.rank.min(RANK_MAX) };
     }
 
     /// Whether the page was evicted so recently that it would have fitted under the cap, even if it is part of a scan.
@@ -179,7 +181,9 @@ mod tests {
     #[test]
     fn the_hand_stops_within_a_chunk_once_the_batch_is_full() {
         let (mut table, mut victims) = (Table::default(), Vec::new());
-        [3, 5, 9, 11].into_iter().for_each(|page| _ = table.set(page, State::Resident));
+        for page in [3, 5, 9, 11] {
+            table.set(page, State::Resident);
+        }
         assert_eq!((pass(&mut table, 0, &mut victims, 2), &*victims), ((9, 2), &[3, 5][..]));
         assert_eq!((pass(&mut table, 9, &mut victims, 8), &*victims), ((CHUNK_PAGES, 2), &[3, 5, 9, 11][..]));
     }

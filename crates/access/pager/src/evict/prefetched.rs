@@ -50,6 +50,8 @@ impl Queue {
     }
 
     fn pop(&mut self) -> Option<(Weak<Space>, Range<u64>)> {
-        self.runs.pop_front().inspect(|(_, run)| self.pages -= run.end - run.start)
+        let (space, run) = self.runs.pop_front()?;
+        self.pages -= run.end - run.start;
+        Some((space, run))
     }
 }

@@ -26,7 +26,11 @@ pub fn divide(table: &Table, victims: &[Victim]) -> (Vec<Vec<u64>>, Vec<u64>) {
     };
     let (mut suitable, mut moved, mut spans) = (Vec::new(), Vec::new(), Vec::new());
     for victim in victims {
-        if is_suitable(victim) { &mut suitable } else { &mut moved }.push(victim.page);
+        if is_suitable(victim) {
+            suitable.push(victim.page);
+        } else {
+            moved.push(victim.page);
+        }
     }
     for span in suitable.chunk_by(|a, b| are_near(table, *a, *b)) {
         let runs = span.chunk_by(|a, b| a + 1 == *b).count();

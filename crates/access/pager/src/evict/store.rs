@@ -69,8 +69,12 @@ impl Reclaimer<'_> {
             };
             let (Stored::Unchanged(slot) | Stored::Write(slot)) = verdict;
             table.set(page, State::Moving).slot = Some(slot);
-            writes.extend(matches!(verdict, Stored::Write(_)).then_some((slot, data)));
-            stored.extend(caches.then_some((slot, data)));
+            if let Stored::Write(_) = verdict {
+                writes.push((slot, data));
+            }
+            if caches {
+                stored.push((slot, data));
+            }
         }
         drop(slots);
         drop(table);

@@ -179,7 +179,11 @@ impl Reclaimer<'_> {
                     table.set(page, State::Absent).recency.leave(now, claim.action == action::REMAP);
                 } else {
                     table.set(page, former);
-                    if outcome == outcome::BUSY { &mut left.busy } else { &mut left.refused }.push(page);
+                    if outcome == outcome::BUSY {
+                        left.busy.push(page);
+                    } else {
+                        left.refused.push(page);
+                    }
                 }
             }
         } else {

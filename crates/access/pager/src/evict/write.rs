@@ -1,8 +1,8 @@
-//! A reclaimer's writes and discards, and going on without the answers when those are late.
+//! Sends a reclaimer's writes and discards to the rack, and keeps eviction going when their answers are late.
 //!
-//! A write to a stripe waits for every copy, so it waits for a second or so if a blade has gone silent. The reclaimer
-//! then leaves its link to a thread that waits in its place, and opens another. Meanwhile [`Slots`] keeps the pages, so
-//! that faults can have them, and hands out slots on other stripes.
+//! A write is answered only when every replica has it, so a silent blade delays it for about a second. The reclaimer
+//! then hands its link to a background thread, which waits for the answers, and opens a new link. Meanwhile [`Slots`]
+//! keeps a copy of each late page for faults to read, and allocates slots from other stripes.
 //!
 //! [`Slots`]: crate::remote::slots::Slots
 

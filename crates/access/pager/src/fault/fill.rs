@@ -49,7 +49,8 @@ impl Run {
     pub fn all(space: &Arc<Space>, table: &Table, slots: &mut Slots, plan: &Plan) -> Vec<Self> {
         let is_remote = |page: &u64| table.get(*page).slot.is_some();
         let mut source = |page: &u64| {
-            let slot = table.get(*page).slot.inspect(|slot| slots.share(*slot))?;
+            let slot = table.get(*page).slot?;
+            slots.share(slot);
             let (digest, is_readable) = (slots.digest(slot), slots.is_readable(slot));
             Some(Source { slot, digest, is_awaited: plan.awaited == Some(*page), is_readable })
         };
@@ -139,7 +140,8 @@ fn fill_adjacent(space: &Space, mut page: u64, mut data: &[u8], states: &mut Vec
             Err(FillError::Present | FillError::Unmapped | FillError::Gone) => (PAGE_BYTES, State::Absent),
         };
         states.extend(std::iter::repeat_n(state, bytes / PAGE_BYTES));
-        (page, data) = (page + (bytes / PAGE_BYTES) as u64, &data[bytes..]);
+        page += (bytes / PAGE_BYTES) as u64;
+        data = &data[bytes..];
         span = if state == State::Absent { PAGE_BYTES.min(data.len()) } else { data.len() };
     }
 }

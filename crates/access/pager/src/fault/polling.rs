@@ -51,7 +51,8 @@ impl Polling {
         if self.backlog > BACKLOG_MAX {
             let is_still_crowded = now - self.paused_until < PROBATION;
             self.pause = if is_still_crowded { (2 * self.pause).min(PAUSE_MAX) } else { PAUSE_MIN };
-            (self.paused_until, self.backlog) = (now + self.pause, BACKLOG_MAX / 2);
+            self.paused_until = now + self.pause;
+            self.backlog = BACKLOG_MAX / 2;
         }
     }
 }

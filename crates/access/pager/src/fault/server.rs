@@ -76,7 +76,8 @@ pub fn run(pager: &Arc<Pager>) -> Result<(), Failure> {
         } else if !server.polling.is_worthwhile(now) {
             server.sleep();
             now = Instant::now();
-            (server.listened, server.tried) = (now - LISTEN_PERIOD, now - TRY_PERIOD);
+            server.listened = now - LISTEN_PERIOD;
+            server.tried = now - TRY_PERIOD;
         }
         now = server.share_load(now);
         if server.polling.is_worthwhile(now) && now - server.yielded >= YIELD_PERIOD {

@@ -371,7 +371,9 @@ impl Space {
         let table = self.table();
         let child = table.fork();
         let mut slots = lock(&self.pager.slots);
-        child.slots().for_each(|slot| slots.share(slot));
+        for slot in child.slots() {
+            slots.share(slot);
+        }
         drop((slots, table));
         let child = self.pager.add_space(uffd, Arc::clone(&self.origin), child)?;
         Family::add_child(self, &child);

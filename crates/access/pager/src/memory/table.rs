@@ -293,7 +293,9 @@ impl Table {
             let first = number * CHUNK_PAGES;
             for page in pages.start.max(first)..pages.end.min(first + CHUNK_PAGES) {
                 let entry = std::mem::take(&mut chunk.entries[index(page)]);
-                removed.extend((!entry.is_blank()).then_some((page, entry)));
+                if !entry.is_blank() {
+                    removed.push((page, entry));
+                }
             }
             chunk.entries.iter().all(Entry::is_blank)
         });

@@ -42,7 +42,9 @@ impl Remote for Heap {
 
     fn shrink(&self, pages: u32) -> bool {
         lock(&self.stripes).retain(|end| *end <= pages);
-        self.pages.iter().for_each(|shard| lock(shard).retain(|page, _| *page < pages));
+        for shard in self.pages.iter() {
+            lock(shard).retain(|page, _| *page < pages);
+        }
         true
     }
 
@@ -88,7 +90,11 @@ impl Link for HeapLink {
             match action {
                 Action::Read => data = shard(page).get(&page).cloned(),
                 Action::Write(data) => drop(shard(page).insert(page, data)),
-                Action::Discard(count) => (page..page + count).for_each(|page| drop(shard(page).remove(&page))),
+                Action::Discard(count) => {
+                    for page in page..page + count {
+                        shard(page).remove(&page);
+                    }
+                }
             }
             answer(token, data.as_deref().unwrap_or_default());
         }

@@ -140,7 +140,8 @@ impl Link for RackLink {
     fn submit(&mut self, token: u64, page: u32, request: Request<'_>) -> Result<(), String> {
         let (changes, port) = (self.latest.changes.load(Acquire), self.port.pipelined());
         if changes != self.changes {
-            (self.changes, self.layout) = (changes, lock(&self.latest.layout).clone());
+            self.changes = changes;
+            self.layout = lock(&self.latest.layout).clone();
             port.attach(&self.layout.attachment).map_err(|error| error.to_string())?;
         }
         let page = self.layout.locate(page).ok_or("a page lies outside the private region")?;
@@ -167,7 +168,9 @@ impl Link for RackLink {
     }
 
     fn visit_writes(&mut self, visit: &mut dyn FnMut(u64, &[u8])) {
-        self.port.pipelined().unanswered_writes().for_each(|(token, data)| visit(token, data));
+        for (token, data) in self.port.pipelined().unanswered_writes() {
+            visit(token, data);
+        }
     }
 
     fn wait(&mut self, also: BorrowedFd<'_>, limit: Duration) {

@@ -152,9 +152,13 @@ impl Tracer {
                 }
             }
             Some(Request::Run { step, alone }) => {
-                (session.suspending, session.step, session.alone) = (false, step.map(Tracee), alone);
+                session.suspending = false;
+                session.step = step.map(Tracee);
+                session.alone = alone;
                 // Resuming fails only for a thread that has been killed.
-                std::mem::take(&mut session.suspended).into_iter().for_each(|(id, how)| drop(self.resume(id, how)));
+                for (id, how) in std::mem::take(&mut session.suspended) {
+                    let _ = self.resume(id, how);
+                }
             }
             Some(Request::State { thread, new }) => {
                 let id = Some(Tracee(thread)).filter(|id| session.suspended.contains_key(id));
@@ -167,7 +171,8 @@ impl Tracer {
     /// Interrupts the process's running threads, and returns how many have yet to stop.
     fn suspend(&mut self) -> usize {
         let Some(session) = &mut self.session else { return 0 };
-        (session.suspending, session.step) = (true, None);
+        session.suspending = true;
+        session.step = None;
         let others = self.threads.keys().filter(|id| !session.suspended.contains_key(id) && session.covers(**id));
         others.filter(|id| !proc::is_dying(**id) && id.interrupt().is_ok()).count()
     }
@@ -222,7 +227,9 @@ impl Tracer {
     /// SIGTRAP is delivered when the thread resumes.
     pub(super) fn trap(&mut self, id: Tracee, signal: i32) -> Option<Handled> {
         let session = self.session.as_mut().filter(|session| dumps_core(signal) && session.covers(id))?;
-        matches!(self.threads[&id].phase, Phase::Running).then_some(())?;
+        if !matches!(self.threads[&id].phase, Phase::Running) {
+            return None;
+        }
         let is_late = session.suspending;
         if !is_late {
             session.tell(&Report::Trapped { thread: id.0, signal });
@@ -247,7 +254,9 @@ fn owner(memory: OwnedFd, socket: &OwnedFd, threads: &HashMap<Tracee, super::Thr
     let id = Tracee(path.to_str()?.strip_prefix("/proc/")?.strip_suffix("/mem")?.parse().ok()?);
     let thread = threads.get(&id).filter(|thread| thread.leads_process && !thread.is_unpaged() && is_writable)?;
     let (real, caller) = (std::fs::metadata(path).ok()?, net::sockopt::socket_peercred(socket).ok()?);
-    (caller.uid.is_root() || (caller.uid.as_raw(), caller.gid.as_raw()) == (real.uid(), real.gid())).then_some(())?;
+    if !caller.uid.is_root() && (caller.uid.as_raw(), caller.gid.as_raw()) != (real.uid(), real.gid()) {
+        return None;
+    }
     let given = File::from(memory).metadata().ok()?;
     ((given.dev(), given.ino()) == (real.dev(), real.ino()) && !matches!(thread.phase, Phase::Launcher)).then_some(id)
 }

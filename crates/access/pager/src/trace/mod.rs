@@ -301,14 +301,18 @@ impl Tracer {
     pub fn freeze(&mut self) {
         if !std::mem::replace(&mut self.frozen, true) {
             // An interrupt fails only for a thread that has gone.
-            self.program_threads().for_each(|(id, _)| drop(id.interrupt()));
+            for (id, _) in self.program_threads() {
+                let _ = id.interrupt();
+            }
         }
     }
 
     pub fn thaw(&mut self) {
         if std::mem::replace(&mut self.frozen, false) {
             for (id, thread) in &mut self.threads {
-                thread.parked.take().inspect(|how| drop(id.resume(*how)));
+                if let Some(how) = thread.parked.take() {
+                    let _ = id.resume(how);
+                }
             }
         }
     }
@@ -324,7 +328,9 @@ impl Tracer {
     pub fn signal_all(&mut self, signal: i32) {
         self.dying |= signal == libc::SIGKILL;
         let processes = self.program_threads().filter(|(_, thread)| thread.leads_process);
-        processes.for_each(|(id, _)| drop(id.signal_process(signal)));
+        for (id, _) in processes {
+            let _ = id.signal_process(signal);
+        }
     }
 
     fn program_threads(&self) -> impl Iterator<Item = (&Tracee, &Thread)> {
@@ -395,7 +401,9 @@ impl Tracer {
             (Phase::Finishing(_), _) => self.follow_rest(id, stop),
             (&Phase::Evictor(place), Stop::Spawned) => {
                 let thread = id.other()?;
-                self.threads.extend(thread.exists().then(|| (thread, Thread::new(thread, Phase::Evictor(place)))));
+                if thread.exists() {
+                    self.threads.insert(thread, Thread::new(thread, Phase::Evictor(place)));
+                }
                 Ok(id.resume(Resume::Run(0))?)
             }
             (Phase::Evictor(_), _) => Ok(id.resume(Resume::Run(0))?),
@@ -467,7 +475,9 @@ impl Tracer {
         let Some(thread) = self.threads.get_mut(&id) else { return };
         let kept = std::mem::take(&mut thread.kept);
         let Some(image) = thread.image.take().and_then(|place| self.images.get_mut(&place)) else { return };
-        kept.into_iter().for_each(|page| image.space.table().let_go(page));
+        for page in kept {
+            image.space.table().let_go(page);
+        }
         image.users -= 1;
         image.space.threads.store(image.users, Relaxed);
         if image.users == 0 {
@@ -479,7 +489,9 @@ impl Tracer {
             // Kill the space's evictor. It may be blocked on the userfaultfd, which nobody will read again.
             let is_its_evictor =
                 |_: &Tracee, thread: &mut Thread| matches!(thread.phase, Phase::Evictor(place) if place == space.place);
-            self.threads.extract_if(is_its_evictor).for_each(|(id, _)| drop(id.signal_process(libc::SIGKILL)));
+            for (id, _) in self.threads.extract_if(is_its_evictor) {
+                let _ = id.signal_process(libc::SIGKILL);
+            }
             self.lost_evictors.retain(|(place, _)| *place != space.place);
         }
     }

@@ -67,7 +67,8 @@ impl Tracer {
         let exit_word = match self.thread(id).phase {
             Phase::Calling(Call::Clone { exit_word }) => exit_word,
             Phase::Calling(Call::Fork) => {
-                (place, forked) = (self.adopt_forked_space(id), true);
+                place = self.adopt_forked_space(id);
+                forked = true;
                 self.thread(id).exit_word
             }
             _ => small_exit_word.unwrap_or(0),
@@ -83,7 +84,9 @@ impl Tracer {
         if let Some(place) = place.filter(|_| forked && exists) {
             self.inherit_shared(id, child, place)?;
         }
-        place.inspect(|place| self.join_image(child, *place));
+        if let Some(place) = place {
+            self.join_image(child, place);
+        }
         self.set_exit_word(child, exit_word);
         if !exists {
             self.dispatch(child, Stop::Killed(libc::SIGKILL))?;

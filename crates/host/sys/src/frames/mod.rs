@@ -99,8 +99,9 @@ impl Pool {
         // SAFETY: the advice changes no contents. A kernel without huge pages refuses it, which costs only speed.
         let _ = unsafe { madvise(start, bytes, advice) };
         let first = start.expose_provenance().next_multiple_of(BLOCK_BYTES);
-        self.small
-            .extend((page_size == PageSize::Small).then_some(first..first + BLOCKS_PER_RESERVATION * BLOCK_BYTES));
+        if page_size == PageSize::Small {
+            self.small.push(first..first + BLOCKS_PER_RESERVATION * BLOCK_BYTES);
+        }
         self.unused[page_size as usize]
             .extend((0..BLOCKS_PER_RESERVATION).rev().map(|index| first + index * BLOCK_BYTES));
         Ok(())
@@ -218,7 +219,9 @@ impl DerefMut for Frame {
 impl Drop for Frame {
     fn drop(&mut self) {
         let emptied = Pool::lock().give(self.0.get());
-        emptied.into_iter().for_each(release);
+        if let Some(block) = emptied {
+            release(block);
+        }
     }
 }
 

@@ -70,7 +70,9 @@ fn touch(block: usize, page_size: PageSize) {
     for frame in (block..block + BLOCK_BYTES).step_by(FRAME_BYTES) {
         // SAFETY: the block is mapped, and nobody else uses it while it is marked as fresh.
         unsafe { ptr::with_exposed_provenance_mut::<u8>(frame).write_volatile(0) };
-        yielder.iter_mut().for_each(Yielder::yield_if_due);
+        if let Some(yielder) = &mut yielder {
+            yielder.yield_if_due();
+        }
     }
 }
 
@@ -100,7 +102,9 @@ fn run(blocks: &[AtomicUsize], page_size: PageSize, cores: &CpuSet) {
         }
     }
     Pool::lock().prefaulters.retain(|prefaulter| prefaulter.thread.id() != thread::current().id());
-    blocks.iter().for_each(|block| release(block.load(Acquire) & !FRESH));
+    for block in blocks {
+        release(block.load(Acquire) & !FRESH);
+    }
 }
 
 #[cfg(test)]

@@ -108,7 +108,9 @@ pub fn plan(table: &mut Table, address: u64, write: bool, most: usize, now: Mome
     // The pages below the fault are in descending order. Keep the nearest run first, but put each run in ascending
     // order, as fills need.
     if let Some(first) = pages.iter().position(|other| *other < page) {
-        pages[first..].chunks_mut(RUN_PAGES_MAX).for_each(<[u64]>::reverse);
+        for run in pages[first..].chunks_mut(RUN_PAGES_MAX) {
+            run.reverse();
+        }
     }
     Plan { pages, is_scan, awaited: (!is_long).then_some(page) }
 }
@@ -209,7 +211,9 @@ mod tests {
     fn remote_table() -> Table {
         let mut table = Table::default();
         table.map(0..PAGES);
-        (0..PAGES).for_each(|page| table.set(page, State::Absent).slot = Some(Slot::at(0)));
+        for page in 0..PAGES {
+            table.set(page, State::Absent).slot = Some(Slot::at(0));
+        }
         table
     }
 
@@ -220,7 +224,9 @@ mod tests {
         }
         let pages = plan(table, address, false, 256, 1000).pages;
         assert_eq!(pages[0], address / PAGE);
-        pages.iter().for_each(|page| _ = table.set(*page, State::Resident));
+        for page in &pages {
+            table.set(*page, State::Resident);
+        }
         pages
     }
 
@@ -263,7 +269,9 @@ mod tests {
             for address in (0..5).map(|index| start / PAGE / 64 * 64 + index).map(|page| page * PAGE) {
                 if table.get(address / PAGE).state() == State::Absent {
                     let pages = plan(&mut table, address, false, 256, time).pages;
-                    pages.iter().for_each(|page| _ = table.set(*page, State::Resident));
+                    for page in &pages {
+                        table.set(*page, State::Resident);
+                    }
                     fetched.extend(pages.into_iter().filter(|_| time > 500));
                 }
             }

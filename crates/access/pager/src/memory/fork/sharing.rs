@@ -58,7 +58,9 @@ impl Sharing {
 
     /// Wakes the measuring thread, which exits once the servers have been shut down.
     pub fn shut_down(&self) {
-        lock(&self.thread).as_ref().inspect(|thread| thread.unpark());
+        if let Some(thread) = lock(&self.thread).as_ref() {
+            thread.unpark();
+        }
     }
 
     fn matters(&self, budget: &Budget) -> bool {

@@ -78,7 +78,8 @@ impl Shrinker {
         drop(slots);
         let has_regrown = self.last.is_some_and(|(at, end)| at.elapsed() < SOON && self.peak > end);
         self.delay = if has_regrown { (self.delay * 2).min(DELAY_MAX) } else { DELAY_MIN };
-        (self.peak, self.last) = (recent, Some((self.looked, end)));
+        self.peak = recent;
+        self.last = Some((self.looked, end));
         let owner = Arc::clone(pager);
         let work = move || shrink(&owner).unwrap_or_else(|failure| owner.fail(failure));
         match std::thread::Builder::new().name("shrink".into()).spawn(work) {
@@ -172,7 +173,9 @@ impl Mover<'_> {
             }
         }
         if self.finish(copies.len(), |_, _| ())? {
-            copies.iter().for_each(|(_, new)| lock(&pager.slots).written(*new));
+            for (_, new) in &copies {
+                lock(&pager.slots).written(*new);
+            }
             self.moved.extend(copies);
         }
         Ok(())

@@ -61,7 +61,10 @@ impl Slots {
 
     /// Opens the closed stripes again.
     pub fn reopen(&mut self) {
-        self.closed.take().into_iter().flat_map(|closed| closed.free).for_each(|range| self.put_stale(range));
+        let Some(closed) = self.closed.take() else { return };
+        for range in closed.free {
+            self.put_stale(range);
+        }
     }
 
     /// The first page from `from` on that is in a closed stripe and not free.
@@ -75,7 +78,11 @@ impl Slots {
     pub fn share_if_readable(&mut self, page: u32) -> Option<Slot> {
         let block = self.records.get(page as usize / RECORDS_PER_BLOCK)?.as_ref()?;
         let record = block[page as usize % RECORDS_PER_BLOCK];
-        (record.references > 0 && !record.is_being_written).then(|| Slot::at(page)).inspect(|slot| self.share(*slot))
+        if record.references == 0 || record.is_being_written {
+            return None;
+        }
+        self.share(Slot::at(page));
+        Some(Slot::at(page))
     }
 
     /// Allocates a slot in an open stripe for the copy of a closed slot. If the open stripes have no more than `spare`
@@ -118,7 +125,9 @@ mod tests {
             let Some(Stored::Write(slot)) = slots.store(None, Digest::default()) else { panic!("no write") };
             slots.written(slot);
         }
-        (0..12).filter(|page| !pages.contains(page)).for_each(|page| _ = slots.release(Slot::at(page)));
+        for page in (0..12).filter(|page| !pages.contains(page)) {
+            slots.release(Slot::at(page));
+        }
         slots
     }
 

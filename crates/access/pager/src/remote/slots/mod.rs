@@ -171,7 +171,9 @@ impl Slots {
             // Going back to the same slot keeps neighbouring pages in one extent.
             Some(slot) if self.record(slot).references == 1 && !self.is_stalled(slot.page()) => slot,
             _ => {
-                former.inspect(|slot| _ = self.release(*slot));
+                if let Some(slot) = former {
+                    self.release(slot);
+                }
                 self.take_free()?
             }
         };
@@ -190,7 +192,9 @@ impl Slots {
             self.empty.rotate_left(empty.unwrap_or(0));
             stale = self.unstalled_stale().next().map(|range| range.start).or(stale.filter(|_| empty.is_none()));
         }
-        stale.inspect(|page| self.stale.remove(*page..page + 1));
+        if let Some(page) = stale {
+            self.stale.remove(page..page + 1);
+        }
         let page = stale.or_else(|| self.take_empty())?;
         self.stale_count -= u32::from(stale.is_some());
         self.used += 1;

@@ -310,7 +310,9 @@ impl Tracer {
                 if launcher.exists() {
                     self.threads.insert(launcher, Thread::new(launcher, Phase::Launcher));
                     self.helpers.add_launcher(launcher);
-                    place.inspect(|place| self.join_image(launcher, *place));
+                    if let Some(place) = place {
+                        self.join_image(launcher, place);
+                    }
                 }
             }
             Stop::GroupStop(_) => injection.group_stopped = true,
@@ -421,7 +423,9 @@ impl Tracer {
             // counting against the cap.
             image.space.under_clock.store(true, SeqCst);
             self.pager.make_room();
-            obstacle.inspect(|obstacle| self.explain(id, obstacle));
+            if let Some(obstacle) = obstacle {
+                self.explain(id, &obstacle);
+            }
         } else if let Some(obstacle) = obstacle {
             self.leave_unpaged(id, &obstacle);
         }
@@ -442,7 +446,9 @@ impl Tracer {
         let space = &self.images[&place].space;
         open_page_map(id, space);
         space.uffd.register(space.sentinel()).map_err(to("register a program's memory"))?;
-        layout.segments.into_iter().for_each(|segment| adopt_used(space, pages(segment), has_run));
+        for segment in layout.segments {
+            adopt_used(space, pages(segment), has_run);
+        }
         Ok(())
     }
 
@@ -454,7 +460,11 @@ impl Tracer {
         if let Some([former, lifted]) = injection.files {
             // Restore the limit, unless another process has changed it meanwhile. In that case keep that process's
             // value.
-            let _ = set_files(id, former).map(|found| (found != lifted).then(|| set_files(id, found)));
+            if let Ok(found) = set_files(id, former)
+                && found != lifted
+            {
+                let _ = set_files(id, found);
+            }
         }
         if injection.group_stopped || matches!(self.thread(id).forced_attach, Some(ForcedAttach::Taken(..))) {
             id.interrupt()?;
@@ -481,7 +491,9 @@ impl Tracer {
                 if let Some(place) = self.thread(id).image.filter(|_| evictor.exists()) {
                     self.threads.insert(evictor, Thread::new(evictor, Phase::Evictor(place)));
                     self.helpers.add_evictor(evictor, id);
-                    self.images[&place].space.evictor().iter().for_each(|end| end.set_process(evictor));
+                    if let Some(end) = &*self.images[&place].space.evictor() {
+                        end.set_process(evictor);
+                    }
                 }
             }
             _ => {}

@@ -193,7 +193,8 @@ impl Tracer {
             None => return Ok(false),
         }
         let fresh = || Instant::now().checked_add(rest.remainder.timeout?.length);
-        (rest.deadline, rest.stage) = (rest.deadline.or_else(fresh), Stage::Due);
+        rest.deadline = rest.deadline.or_else(fresh);
+        rest.stage = Stage::Due;
         id.set_registers(&again(rest.remainder.call))?;
         Ok(true)
     }

@@ -119,7 +119,9 @@ impl Tracer {
             }
             let sharers =
                 self.threads.iter().filter(|(other, thread)| **other != id && thread.image == Some(space.place));
-            sharers.for_each(|(other, _)| drop(other.interrupt()));
+            for (other, _) in sharers {
+                let _ = other.interrupt();
+            }
             self.thread(id).phase = Phase::Dumping { asked: Vec::new() };
         }
         self.pause_eviction(id, &space)?;
@@ -136,7 +138,9 @@ impl Tracer {
         if wanted.is_empty() {
             return self.resume(id, Resume::Run(signal));
         }
-        wanted.into_iter().for_each(|page| self.pager.request(&space, page));
+        for page in wanted {
+            self.pager.request(&space, page);
+        }
         self.progressed = true;
         Err(Unhandled::Wait)
     }

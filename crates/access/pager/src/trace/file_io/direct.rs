@@ -170,7 +170,9 @@ impl Tracer {
         let Some(risk) = found.or((lasts && inhibitor.times_set() > 0).then_some(Risk::Read)) else {
             scans.clean_in_a_row = scans.clean_in_a_row.saturating_add(1);
             if scans.clean_in_a_row > CLEAN_SCANS && inhibitor.clear(scans.times_set) {
-                (scans.may_have_read, scans.times_set, scans.clean_in_a_row) = (false, 0, 0);
+                scans.may_have_read = false;
+                scans.times_set = 0;
+                scans.clean_in_a_row = 0;
             }
             return;
         };

@@ -111,7 +111,9 @@ impl Tracer {
             }
         } else if is_free {
             let mask = id.swap_signal_mask(!(1 << (libc::SIGCHLD - 1)))?;
-            self.reaper_pause.iter_mut().for_each(|pause| pause.stage = Stage::Taking(id, mask));
+            if let Some(pause) = &mut self.reaper_pause {
+                pause.stage = Stage::Taking(id, mask);
+            }
             return Ok(id.resume(Resume::Run(0)).map(|()| true)?);
         }
         Ok(false)

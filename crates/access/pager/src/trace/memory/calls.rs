@@ -310,7 +310,8 @@ impl Tracer {
             return;
         }
         let mut table = image.space.table();
-        (table.overcommit.paused, table.unsettled) = (None, None);
+        table.overcommit.paused = None;
+        table.unsettled = None;
         drop(table);
         if let Phase::Calling(Call::Fork) = was {
             let mut events = image.space.exclusive();
@@ -319,7 +320,9 @@ impl Tracer {
             // A fork can still fail after its copy has been reported.
             let unused = events.forked_space.take();
             drop(events);
-            unused.inspect(|space| self.pager.remove_space(space));
+            if let Some(space) = unused {
+                self.pager.remove_space(&space);
+            }
         }
     }
 

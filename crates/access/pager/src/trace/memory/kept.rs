@@ -149,7 +149,11 @@ impl Tracer {
         let Some(space) = self.image(id).map(|image| Arc::clone(&image.space)) else { return };
         let (mut table, thread) = (space.table(), self.thread(id));
         let pages: Vec<u64> = std::iter::once(thread.exit_word / PAGE).chain(also).collect();
-        pages.iter().for_each(|page| table.keep(*page));
-        std::mem::replace(&mut thread.kept, pages).into_iter().for_each(|page| table.let_go(page));
+        for page in &pages {
+            table.keep(*page);
+        }
+        for page in std::mem::replace(&mut thread.kept, pages) {
+            table.let_go(page);
+        }
     }
 }
