@@ -5,16 +5,17 @@
 //! port's requests. Traffic that is spread thin stays on one link, where it travels in batches.
 
 use crate::core::Options;
+use fatewire_wire::redial::{Backoff, Redial};
 use fatewire_wire::control_page::Switch;
 use fatewire_wire::{Endpoint, Io, Lane, LinkId, PipelineId, Time};
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
-/// The pause before a redial is a quarter of the trouble's age, within these bounds.
-const REDIAL: RangeInclusive<Duration> = Duration::from_millis(1)..=Duration::from_millis(250);
+/// The wait before a redial after a link has broken.
+const BACKOFF: Backoff = Backoff::Proportional { min: Duration::from_millis(1), max: BACKOFF_MAX };
 
-/// The least pause once nothing listens there. The next switch will be elsewhere, and the control page announces it.
-const REDIAL_REFUSED: Duration = Duration::from_millis(20);
+/// The wait after a refused dial. It starts longer, because the switch has gone and the control page will name the next.
+const BACKOFF_REFUSED: Backoff = Backoff::Proportional { min: Duration::from_millis(20), max: BACKOFF_MAX };
+const BACKOFF_MAX: Duration = Duration::from_millis(250);
 
 /// A link that has been unused for this long gives way to a pipeline in demand.
 const STALE: Duration = Duration::from_secs(1);
@@ -42,9 +43,8 @@ pub struct Links {
     /// For each pipeline, its requests that have crossed, among the last `routed`.
     crossed: Vec<u32>,
     routed: u32,
-    /// When the first link failed, of those since the last answer.
-    trouble: Option<Time>,
-    next_dial: Time,
+    /// One back-off for all the links, since they all go to the same switch.
+    redial: Redial,
 }
 
 impl Links {
@@ -86,7 +86,7 @@ impl Links {
         options: &Options,
         io: &mut impl Io<Mail>,
     ) -> Option<usize> {
-        let switch = self.switch.as_ref().filter(|_| now >= self.next_dial)?;
+        let switch = self.switch.as_ref().filter(|_| self.redial.is_due(now))?;
         if !self.links.is_empty() {
             let index = usize::from(pipeline.0);
             self.crossed.resize(self.crossed.len().max(index + 1), 0);
@@ -135,18 +135,16 @@ impl Links {
 
     /// Puts off the next dial after a link has failed.
     pub fn back_off(&mut self, now: Time, refused: bool) {
-        let age = now.since(*self.trouble.get_or_insert(now));
-        let least = if refused { REDIAL_REFUSED } else { *REDIAL.start() };
-        self.next_dial = now + (age / 4).clamp(least, *REDIAL.end());
+self.redial.failed(now, if refused { BACKOFF_REFUSED } else { BACKOFF });
     }
 
     #[inline]
     pub fn answered(&mut self) {
-        self.trouble = None;
+        self.redial.answered();
     }
 
     /// When a request that found no link should try again.
     pub fn next_dial(&self) -> Time {
-        if self.switch.is_some() { self.next_dial } else { Time::NEVER }
+        if self.switch.is_some() { self.redial.next_dial() } else { Time::NEVER }
     }
 }

@@ -7,6 +7,7 @@
 mod broadcast;
 
 use broadcast::Broadcast;
+use fatewire_wire::redial::{Backoff, Redial};
 use fatewire_wire::command::{Command, Join, Outcome, Refusal, Reply};
 use fatewire_wire::controller::{FromController, Interest, RequestId, ToController};
 use fatewire_wire::switch::ToSwitch;
@@ -18,7 +19,7 @@ use std::time::Duration;
 const PING_INTERVAL: Duration = Duration::from_secs(1);
 /// A replica that says nothing for this long is dialled afresh, in case the link alone is stuck.
 const SILENCE: Duration = Duration::from_secs(3);
-const REDIAL_DELAY: Duration = Duration::from_millis(100);
+const BACKOFF: Backoff = Backoff::Fixed(Duration::from_millis(100));
 /// A command that the supposed leader has not answered in this time goes to another replica.
 const ANSWER_WAIT: Duration = Duration::from_millis(150);
 const RETRY_DELAY: Duration = Duration::from_millis(5);
@@ -47,8 +48,7 @@ pub enum Heard {
 
 struct Replica {
     endpoint: Endpoint,
-    link: Option<LinkId>,
-    dial_at: Time,
+    redial: Redial,
     ping_at: Time,
     heard_at: Time,
     /// Unlike `heard_at`, a new link does not set it.
@@ -97,8 +97,7 @@ impl Uplink {
         assert!(!controllers.is_empty(), "a cluster has a controller");
         let replica = |endpoint| Replica {
             endpoint,
-            link: None,
-            dial_at: Time(0),
+            redial: Redial::default(),
             ping_at: Time(0),
             heard_at: Time(0),
             answered_at: Time(0),
@@ -167,7 +166,7 @@ impl Uplink {
     }
 
     fn tell_all<M>(&self, message: &ToController, io: &mut impl Io<M>) {
-        for link in self.replicas.iter().filter_map(|replica| replica.link) {
+        for link in self.replicas.iter().filter_map(|replica| replica.redial.link()) {
             io.say(link, message);
         }
     }
@@ -196,7 +195,8 @@ impl Uplink {
     /// silent until something is sent on it.
     pub fn ping_now(&mut self, now: Time) {
         for replica in &mut self.replicas {
-            (replica.ping_at, replica.dial_at) = (replica.ping_at.min(now), replica.dial_at.min(now));
+            replica.ping_at = replica.ping_at.min(now);
+ replica.redial.skip_wait(now);
         }
     }
 
@@ -215,7 +215,7 @@ impl Uplink {
     /// Takes the event if it is on one of the uplink's links, and says whether it was.
     pub fn handle<M>(&mut self, now: Time, event: &Event<'_, M>, io: &mut impl Io<M>) -> bool {
         let (Event::Frame(link, _) | Event::Closed { link, .. }) = *event else { return false };
-        let Some(index) = self.replicas.iter().position(|replica| replica.link == Some(link)) else { return false };
+        let Some(index) = self.replicas.iter().position(|replica| replica.redial.link() == Some(link)) else { return false };
         match event {
             Event::Frame(_, frame) if let Ok(message) = decode(frame) => self.receive(now, index, message, io),
             _ => self.hang_up(now, index, io),
@@ -225,8 +225,8 @@ impl Uplink {
 
     fn hang_up<M>(&mut self, now: Time, index: usize, io: &mut impl Io<M>) {
         let replica = &mut self.replicas[index];
-        replica.link.take().into_iter().for_each(|link| io.close(link));
-        replica.dial_at = now + REDIAL_DELAY;
+        replica.redial.close(io);
+replica.redial.failed(now, BACKOFF);
         for pending in self.pending.values_mut().filter(|pending| pending.sent_to == Some(index)) {
             (pending.send_at, self.pending_due) = (now, now);
         }
@@ -269,7 +269,7 @@ impl Uplink {
             }
             FromController::NotLeader(id, hint) => {
                 let named = |name: &String| self.replicas.iter().position(|other| other.endpoint.name == *name);
-                let leader = hint.leader().and_then(named).filter(|named| self.replicas[*named].link.is_some());
+                let leader = hint.leader().and_then(named).filter(|named| self.replicas[*named].redial.link().is_some());
                 self.leader = leader.unwrap_or((index + 1) % self.replicas.len());
                 let delay = if leader.is_some_and(|leader| leader != index) { Duration::ZERO } else { ELECTION_POLL };
                 self.retry(id, now + delay, hint.into_trouble().map(Refusal::NoMajority));
@@ -300,7 +300,7 @@ impl Uplink {
             Ok(Reply::Joined(me)) => {
                 self.me = Some(me);
                 self.heard.push_back(Heard::Joined(me));
-                self.replicas.iter().filter_map(|replica| replica.link).for_each(|link| self.subscribe(link, io));
+                self.replicas.iter().filter_map(|replica| replica.redial.link()).for_each(|link| self.subscribe(link, io));
             }
             Err(Refusal::Fenced(_)) => self.heard.push_back(Heard::Fenced),
             Err(refusal @ (Refusal::NoMajority(_) | Refusal::Busy(_) | Refusal::Stale(_))) => {
@@ -364,7 +364,7 @@ impl Uplink {
             self.send_pending(now, io);
         }
         if let Some(broadcast) = &mut self.broadcast {
-            let links = self.replicas.iter().map(|replica| replica.link);
+            let links = self.replicas.iter().map(|replica| replica.redial.link());
             due = due.min(broadcast.tick(now, links, ANSWER_WAIT + self.timing.slack(), io));
         }
         if self.heard.is_empty() && self.joining.is_some() { due.min(self.pending_due) } else { now }
@@ -372,11 +372,11 @@ impl Uplink {
 
     fn keep_link<M>(&mut self, now: Time, index: usize, io: &mut impl Io<M>) -> Time {
         let replica = &mut self.replicas[index];
-        match replica.link {
-            None if now < replica.dial_at => return replica.dial_at,
+        match replica.redial.link() {
             None => {
-                let link = io.dial(&replica.endpoint);
-                (replica.link, replica.heard_at, replica.ping_at) = (Some(link), now, now + PING_INTERVAL);
+                let Some(link) = replica.redial.dial(now, || replica.endpoint.clone(), io) else { return replica.redial.next_dial() };
+                replica.heard_at = now;
+                replica.ping_at = now + PING_INTERVAL;
                 io.say(link, &ToController::Attach(self.rack));
                 self.subscribe(link, io);
             }
@@ -384,7 +384,7 @@ impl Uplink {
             // Silence counts up to when the ping was due, so that this process's own pause is not held against a replica.
             Some(_) if replica.ping_at.since(replica.heard_at) > SILENCE + self.timing.slack() => {
                 self.hang_up(now, index, io);
-                return self.replicas[index].dial_at;
+                return self.replicas[index].redial.next_dial();
             }
             Some(link) => {
                 replica.heard_at = now.min(replica.heard_at + now.since(replica.ping_at));
@@ -415,7 +415,7 @@ impl Uplink {
         let count = self.replicas.len();
         let unanswered = self.pending.values().any(|it| it.send_at <= now && it.sent_to == Some(self.leader));
         let mut candidates = (0..count).map(|step| (self.leader + usize::from(unanswered) + step) % count);
-        let target = candidates.find_map(|index| Some((index, self.replicas[index].link?)));
+        let target = candidates.find_map(|index| Some((index, self.replicas[index].redial.link()?)));
         self.leader = target.map_or(self.leader, |(index, _)| index);
         self.pending_due = Time::NEVER;
         for (id, pending) in &mut self.pending {

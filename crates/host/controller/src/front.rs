@@ -10,6 +10,7 @@ mod feed;
 use crate::calls::CALL_TAG;
 use crate::log_types::ReplicaId;
 use fatewire_control_state::EarlyVerdict;
+use fatewire_wire::redial::{Backoff, Redial};
 use fatewire_wire::command::{Command, Refusal};
 use fatewire_wire::controller::{FromController, RequestId, ToController};
 use fatewire_wire::machine::Exit;
@@ -24,8 +25,9 @@ use tokio::sync::oneshot;
 /// If another replica leaves a call unanswered for this long, its link is closed and dialled again, in case only the
 /// link is stuck.
 const SILENCE: Duration = Duration::from_secs(3);
-const REDIAL_DELAY_MIN: Duration = Duration::from_millis(1);
-const REDIAL_DELAY_MAX: Duration = Duration::from_millis(100);
+/// The first redial is immediate, because only a refused dial tells a crash from a broken link. The next ones are quick,
+/// because a dying process may still accept a dial or two.
+const BACKOFF: Backoff = Backoff::Doubling { immediate: 1, min: Duration::from_millis(1), max: Duration::from_millis(100) };
 
 /// Parts ping every second, so a part that has sent nothing for this long counts as unreachable.
 const PART_SILENCE: Duration = Duration::from_millis(1500);
@@ -105,14 +107,18 @@ struct Caller {
 
 struct Peer {
     endpoint: Endpoint,
-    link: Option<LinkId>,
+    redial: Redial,
     /// Whether the replica has answered since it last refused a connection.
     alive: bool,
-    /// The wait before the next dial. It starts at zero, because only a refused dial distinguishes a crash from a
-    /// broken link, and a dying process may still accept one or two.
-    delay: Duration,
-    /// If there is a link, the time at which to close it for silence. Otherwise, the time at which to dial.
-    due: Time,
+    /// When to close the link, unless the peer has answered by then.
+    give_up_at: Time,
+}
+
+impl Peer {
+    /// When to give up on the link, or to dial if there is none.
+    fn due(&self) -> Time {
+        if self.redial.link().is_some() { self.give_up_at } else { self.redial.next_dial() }
+    }
 }
 
 /// The state of all of a replica's links.
@@ -129,21 +135,21 @@ impl<B: Backend> Front<B> {
     /// A front that keeps a link to each of the other replicas.
     pub fn new(backend: B, timing: Timing, others: impl IntoIterator<Item = (ReplicaId, Endpoint)>) -> Self {
         let peer =
-            |(id, endpoint)| (id, Peer { endpoint, link: None, alive: false, delay: Duration::ZERO, due: Time(0) });
+            |(id, endpoint)| (id, Peer { endpoint, redial: Redial::default(), alive: false, give_up_at: Time::NEVER });
         let peers = others.into_iter().map(peer).collect();
         Self { backend, timing, clients: BTreeMap::new(), feeds: BTreeMap::new(), peers, exit: None }
     }
 
     fn peer_on(&mut self, link: LinkId) -> Option<(ReplicaId, &mut Peer)> {
-        self.peers.iter_mut().find(|(_, peer)| peer.link == Some(link)).map(|(id, peer)| (*id, peer))
+        self.peers.iter_mut().find(|(_, peer)| peer.redial.link() == Some(link)).map(|(id, peer)| (*id, peer))
     }
 
     fn receive(&mut self, now: Time, link: LinkId, frame: &[u8], io: &mut impl Io<Mail>) -> Result<(), Malformed> {
         let Some(client) = self.clients.get_mut(&link) else {
             let (id, peer) = self.peer_on(link).ok_or(Malformed)?;
             peer.alive = true;
-            peer.delay = Duration::ZERO;
-            peer.due = Time::NEVER;
+peer.give_up_at = Time::NEVER;
+peer.redial.answered();
             self.backend.answered(id, frame);
             return Ok(());
         };
@@ -217,9 +223,7 @@ impl<B: Backend> Front<B> {
     fn forget(&mut self, now: Time, link: LinkId, refused: bool) {
         if let Some((id, peer)) = self.peer_on(link) {
             let crashed = peer.alive && refused;
-            peer.link = None;
-            peer.due = now + peer.delay;
-            peer.delay = (peer.delay * 2).clamp(REDIAL_DELAY_MIN, REDIAL_DELAY_MAX);
+            peer.redial.failed(now, BACKOFF);
             peer.alive &= !refused;
             self.backend.lost(id, crashed);
         } else if let Some(rack) = self.clients.remove(&link).and_then(|client| client.rack) {
@@ -236,13 +240,11 @@ impl<B: Backend> Front<B> {
     /// too early to dial again.
     fn ask(&mut self, now: Time, id: ReplicaId, frame: &[u8], io: &mut impl Io<Mail>) {
         let Some(peer) = self.peers.get_mut(&id) else { return };
-        if peer.link.is_none() && now < peer.due {
-            return self.backend.lost(id, false);
-        }
-        if peer.link.is_none() || peer.due == Time::NEVER {
-            peer.due = now + SILENCE + self.timing.slack();
-        }
-        let link = *peer.link.get_or_insert_with(|| io.dial(&peer.endpoint));
+let is_new = peer.redial.dial(now, || peer.endpoint.clone(), io).is_some();
+let Some(link) = peer.redial.link() else { return self.backend.lost(id, false) };
+if is_new || peer.give_up_at == Time::NEVER {
+peer.give_up_at = now + SILENCE + self.timing.slack();
+}
         io.send(link, frame, &[]);
     }
 
@@ -288,9 +290,9 @@ impl<B: Backend> Machine for Front<B> {
             Event::Accepted(link, identity) => {
                 let is_back =
                     |peer: &&mut Peer| matches!(&identity, Identity::Part(name) if *name == peer.endpoint.name);
-                if let Some(peer) = self.peers.values_mut().filter(|peer| peer.link.is_none()).find(is_back) {
-                    peer.due = now;
-                }
+if let Some(peer) = self.peers.values_mut().find(is_back) {
+peer.redial.skip_wait(now);
+}
                 self.clients.insert(link, Caller { identity, rack: None, owed: 0, heard_at: now });
             }
             Event::Frame(link, frame) => {
@@ -304,8 +306,8 @@ impl<B: Backend> Machine for Front<B> {
     }
 
     fn tick(&mut self, now: Time, io: &mut impl Io<Mail>) -> Time {
-        let due = self.peers.iter().filter(|(_, peer)| peer.due <= now);
-        for (id, link) in due.map(|(id, peer)| (*id, peer.link)).collect::<Vec<_>>() {
+        let due = self.peers.iter().filter(|(_, peer)| peer.due() <= now);
+        for (id, link) in due.map(|(id, peer)| (*id, peer.redial.link())).collect::<Vec<_>>() {
             match link {
                 Some(link) => self.close(now, link, io),
                 None => self.ask(now, id, &encode(&ToController::Ping), io),
@@ -317,7 +319,7 @@ impl<B: Backend> Machine for Front<B> {
             self.extend_other_deferrals(rack, now + DEFERRALS_APART);
         }
         let deferrals = self.feeds.values().map(Feed::deferral_ends);
-        deferrals.chain(self.peers.values().map(|peer| peer.due)).min().unwrap_or(Time::NEVER)
+        deferrals.chain(self.peers.values().map(Peer::due)).min().unwrap_or(Time::NEVER)
     }
 
     fn exit(&self) -> Option<Exit> {

@@ -17,6 +17,7 @@ pub mod local;
 pub mod machine;
 pub mod page;
 pub mod processor;
+pub mod redial;
 pub mod retry_table;
 pub mod service;
 pub mod stop;

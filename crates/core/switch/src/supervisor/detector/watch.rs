@@ -4,11 +4,12 @@
 use super::clock::DetectorClock;
 use super::liveness_link::LivenessLink;
 use crate::Mail;
+use fatewire_wire::redial::{Backoff, Redial};
 use fatewire_wire::blade::{FromBlade, ToBlade};
 use fatewire_wire::machine::StallProbe;
 use fatewire_wire::processor::{Answer, Question};
 use fatewire_wire::view::{OwnIds, PartKind, PartRow, PartState, View};
-use fatewire_wire::{Event, GroupId, Incarnation, Io, Lane, LinkId, PartId, SwitchEpoch, Time, decode};
+use fatewire_wire::{Event, GroupId, Incarnation, Io, Lane, PartId, SwitchEpoch, Time, decode};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -51,17 +52,15 @@ pub struct Peer {
     pub failed: Option<String>,
     /// Whether the part has sent a frame on the current link.
     greeted: bool,
-    /// The link for heartbeats, the time of the next heartbeat or dial, and the number of dials since the part was last
-    /// heard from.
-    link: Option<LinkId>,
+    /// The link for heartbeats, and the time of the next heartbeat or dial.
+    redial: Redial,
     due: Time,
-    dials: u32,
     sweep_at: Time,
-    /// Since when an answer on `link` has been outstanding, and whether a stale link has been replaced since the part
+    /// Since when an answer on that link has been outstanding, and whether a stale link has been replaced since the part
     /// was last heard from.
     asked_at: Option<Time>,
     stale: bool,
-    /// The send time of each unanswered heartbeat to a blade on `link`, and the round trip of the last answered one.
+    /// The send time of each unanswered heartbeat to a blade on that link, and the round trip of the last answered one.
     unanswered: VecDeque<Time>,
     round_trip: Duration,
 }
@@ -73,7 +72,7 @@ impl Peer {
     }
 
     fn close(self, io: &mut impl Io<Mail>) {
-        for link in [self.link, self.liveness_link.link].into_iter().flatten() {
+        for link in [self.redial.link(), self.liveness_link.redial.link()].into_iter().flatten() {
             io.close(link);
         }
     }
@@ -146,9 +145,7 @@ impl Watch {
             for peer in
                 self.peers.values_mut().filter(|peer| view.parts[&peer.incarnation.part].kind == PartKind::Processor)
             {
-                if let Some(link) = peer.link.take() {
-                    io.close(link);
-                }
+                peer.redial.close(io);
                 peer.greeted = false;
                 peer.asked_at = None;
             }
@@ -178,9 +175,8 @@ impl Watch {
             refused: false,
             failed: None,
             greeted: false,
-            link: None,
+redial: Redial::default(),
             due: Time(0),
-            dials: 0,
             sweep_at: Time(0),
             asked_at: None,
             stale: false,
@@ -239,7 +235,7 @@ impl Watch {
         let Some(peer) = self.peers.get_mut(&part) else { return };
         peer.heard_at = self.clock.now();
         peer.greeted = true;
-        peer.dials = 0;
+        peer.redial.answered();
         peer.hung_up = false;
         peer.refused = false;
         peer.asked_at = None;
@@ -303,11 +299,11 @@ impl Watch {
     /// Handles `event` if it is on a heartbeat link or a liveness link, and returns whether it was.
     pub fn handle(&mut self, now: Time, view: &View, event: &Event<'_, Mail>, io: &mut impl Io<Mail>) -> bool {
         let (Event::Frame(link, _) | Event::Closed { link, .. }) = *event else { return false };
-        if let Some(peer) = self.peers.values_mut().find(|peer| peer.liveness_link.link == Some(link)) {
+        if let Some(peer) = self.peers.values_mut().find(|peer| peer.liveness_link.redial.link() == Some(link)) {
             peer.liveness_link.handle(now, event);
             return true;
         }
-        let Some((&part, peer)) = self.peers.iter_mut().find(|(_, peer)| peer.link == Some(link)) else { return false };
+        let Some((&part, peer)) = self.peers.iter_mut().find(|(_, peer)| peer.redial.link() == Some(link)) else { return false };
         let row = &view.parts[&part];
         match event {
             Event::Frame(_, frame) if !is_blade(row) && decode(frame) == Ok(Answer::Pong(row.boot)) => self.heard(part),
@@ -334,10 +330,10 @@ impl Watch {
             }
             _ => {
                 io.close(link);
-                let delay = if peer.dials < QUICK_REDIALS { REDIAL_SOON } else { row.detect.heartbeat };
-                peer.link = None;
+                let delay = if peer.redial.dials() < QUICK_REDIALS { REDIAL_SOON } else { row.detect.heartbeat };
+                peer.redial.failed(now, Backoff::Fixed(delay));
                 peer.asked_at = None;
-                peer.due = now + delay;
+                peer.due = peer.redial.next_dial();
                 self.closed(part, matches!(event, Event::Closed { refused: true, .. }));
             }
         }
@@ -368,22 +364,18 @@ impl Watch {
                 let clock = self.clock.now();
                 if peer.asked_at.take_if(|at| clock.since(*at) >= self.stale_after).is_some() {
                     // The switch closes this link itself, so `hung_up` is not set.
-                    if let Some(link) = peer.link.take() {
-                        io.close(link);
-                    }
+                    peer.redial.close(io);
                     peer.greeted = false;
                     peer.stale = true;
                 }
                 peer.asked_at.get_or_insert(clock);
-                let link = *peer.link.get_or_insert_with(|| {
-                    let link = io.dial(&row.endpoint(Lane::Control));
+if let Some(link) = peer.redial.dial(now, || row.endpoint(Lane::Control), io) {
                     if is_blade(row) {
                         io.say(link, &ToBlade::Claim { boot: row.boot, switch: self.switch_epoch });
                     }
-                    peer.dials += 1;
                     peer.unanswered.clear();
-                    link
-                });
+}
+let link = peer.redial.link().expect("`due` is never before the next dial");
                 if is_blade(row) {
                     peer.unanswered.push_back(now);
                 }

@@ -9,6 +9,7 @@ use super::lease_length::{self, LeaseLength};
 use crate::Mail;
 use crate::supervisor::Base;
 use crate::supervisor::detector::second_opinion::SecondOpinion;
+use fatewire_wire::redial::{Backoff, Redial};
 use fatewire_wire::controller::RequestId;
 use fatewire_wire::switch::{Condition, Renewal, ToSwitch};
 use fatewire_wire::time::outlast;
@@ -19,7 +20,7 @@ use std::time::Duration;
 /// The number of renewals in each lease length, so that a few can be late without the lease expiring.
 const RENEWALS: u32 = 4;
 
-const REDIAL_DELAY: Duration = Duration::from_millis(50);
+const BACKOFF: Backoff = Backoff::Fixed(Duration::from_millis(50));
 
 /// The switch reports itself as slow when no grant has been timely for this many lease lengths. A grant is timely if it
 /// arrives within half a lease of its request.
@@ -51,7 +52,7 @@ pub struct Lease {
     published: Time,
     renew_at: Time,
     standby: Option<(Incarnation, LinkId)>,
-    dial_at: Time,
+    redial: Redial,
     /// The time of the latest request to the standby, until the standby grants it.
     owed: Option<Time>,
     probing: bool,
@@ -73,7 +74,7 @@ impl Lease {
             published: Time(0),
             renew_at: now,
             standby: None,
-            dial_at: now,
+            redial: Redial::default(),
             owed: None,
             probing: false,
             controller_granted: None,
@@ -154,7 +155,7 @@ impl Lease {
                 io.close(link);
                 base.watch.closed(standby.part, matches!(event, Event::Closed { refused: true, .. }));
                 self.standby = None;
-                self.dial_at = now + REDIAL_DELAY;
+                self.redial.failed(now, BACKOFF);
                 self.renew_at = now;
             }
         }
@@ -166,7 +167,7 @@ impl Lease {
         if let Some((_, link)) = self.standby.take_if(|(incarnation, _)| view.alive(*incarnation).is_none()) {
             io.close(link);
         }
-        if self.standby.is_none() && self.dial_at <= now {
+        if self.standby.is_none() && self.redial.is_due(now) {
             let other = base.watch.peers(view).find(|(_, row, _)| row.kind == PartKind::Switch);
             self.standby = other.map(|(peer, row, _)| (peer.incarnation, io.dial(&row.endpoint(Lane::Control))));
         }
