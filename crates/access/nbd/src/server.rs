@@ -13,6 +13,7 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, OnceLock, mpsc};
 use std::thread::Scope;
+use fatewire_wire::permit::Permits;
 use std::time::Duration;
 
 /// Each worker needs a port of its own, so the limit on a task's ports also limits the workers.
@@ -29,7 +30,7 @@ const SEND_BUFFER_BYTES: usize = 4 << 20;
 struct Worker {
     accepted: Option<mpsc::Sender<Accepted>>,
     waker: Mailbox<()>,
-    token: Arc<()>,
+    permits: Permits,
     thread: Arc<OnceLock<Pid>>,
 }
 
@@ -50,16 +51,16 @@ impl Worker {
             worker::work(port.pipelined(), task.control_page(), catalog, connection_counts, &queue);
         };
         std::thread::Builder::new().name("nbd".into()).spawn_scoped(scope, work)?;
-        Ok(Self { accepted: Some(accepted), waker, token: Arc::default(), thread })
+        Ok(Self { accepted: Some(accepted), waker, permits: Permits::default(), thread })
     }
 
     fn connections(&self) -> usize {
-        Arc::strong_count(&self.token) - 1
+        self.permits.held()
     }
 
     fn give(&self, socket: Socket) {
         if let Some(queue) = &self.accepted {
-            let _ = queue.send((socket, self.token.clone()));
+            let _ = queue.send((socket, self.permits.take()));
         }
         self.waker.wake();
     }

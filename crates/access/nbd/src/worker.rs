@@ -4,11 +4,11 @@ use crate::placement::Placement;
 use crate::{Catalog, Pages, Session, Tag};
 use fatewire_client::pipelined::{Error, Op, Port};
 use fatewire_net::{Interest, now};
+use fatewire_wire::permit::Permit;
 use fatewire_wire::control_page::{ControlPage, State};
 use fatewire_wire::{MapId, Time};
 use socket2::Socket;
 use std::io::{self, ErrorKind, Read};
-use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::mpsc::{Receiver, TryRecvError};
 use std::time::Duration;
@@ -26,9 +26,8 @@ const WITHHOLDING_TIME: Duration = Duration::from_secs(30);
 /// How long commands in progress may take once the server is stopping.
 const CLOSING_TIME: Duration = Duration::from_secs(3);
 
-/// A newly accepted socket, and a clone of the worker's token. The server counts the token's clones to know how many
-/// connections the worker has.
-pub type Accepted = (Socket, Arc<()>);
+/// A newly accepted socket, and the permit by which the server counts it among the worker's connections.
+pub type Accepted = (Socket, Permit);
 
 struct Connection {
     socket: Socket,
@@ -45,7 +44,7 @@ struct Connection {
 struct ConnectionSlot {
     connection: Option<Connection>,
     unanswered: usize,
-    taken: Option<Arc<()>>,
+    taken: Option<Permit>,
 }
 
 /// Submits one session's page requests to the worker's port, with the index of its slot in each token.
@@ -83,11 +82,11 @@ pub fn work(
         let time = now();
         loop {
             match accepted.try_recv() {
-                Ok((socket, token)) => {
+                Ok((socket, permit)) => {
                     let slot = slots.iter_mut().find(|slot| slot.taken.is_none()).expect("the server counts slots");
                     let (session, drop_at) = (Session::default(), time + HANDSHAKE_TIME);
                     slot.connection = Some(Connection { socket, session, interest: None, readable: false, drop_at });
-                    slot.taken = Some(token);
+                    slot.taken = Some(permit);
                 }
                 Err(TryRecvError::Disconnected) => break stop_at = stop_at.min(time + CLOSING_TIME),
                 Err(TryRecvError::Empty) => break,

@@ -3,6 +3,7 @@
 //! Each tenant's requests wait in a separate queue, and only a few of them run at once. So tenants take turns, and the
 //! rack's own requests, such as a promotion or a declaration, find a short queue whatever tenants do.
 
+use fatewire_wire::permit::{Permit, Permits};
 use fatewire_wire::command::DEFAULT_TENANT;
 use parking_lot::Mutex;
 use std::collections::HashMap;
@@ -53,15 +54,19 @@ pub struct AdmissionQueue {
     limits: Limits,
     reserved: Arc<Semaphore>,
     running: Arc<Semaphore>,
-    /// Each tenant's semaphore. Every request holds a reference to it, so the reference count is the number of
-    /// requests.
-    tenants: Mutex<HashMap<String, Arc<Semaphore>>>,
+    tenants: Mutex<HashMap<String, TenantQueue>>,
+}
+
+struct TenantQueue {
+    /// Each of the tenant's requests holds a permit, whether it is waiting or running.
+    places: Permits,
+    running: Arc<Semaphore>,
 }
 
 /// Permission for one request to run, until this is dropped.
-pub struct Permit {
+pub struct Admitted {
     _shared: OwnedSemaphorePermit,
-    _own: Option<OwnedSemaphorePermit>,
+    _own: Option<(OwnedSemaphorePermit, Permit)>,
 }
 
 impl AdmissionQueue {
@@ -71,30 +76,30 @@ impl AdmissionQueue {
     }
 
     /// Waits until a request for `tenant` may run. If the queue is full, it fails at once with the reason.
-    pub async fn admit(&self, tenant: Option<&str>) -> Result<Permit, String> {
+    pub async fn admit(&self, tenant: Option<&str>) -> Result<Admitted, String> {
         let Limits { noun, reserved, .. } = self.limits;
         let Some(tenant) = tenant else {
             let permit = self.reserved.clone().try_acquire_owned();
             let permit = permit.map_err(|_| format!("{reserved} {noun} already wait for the controller"))?;
-            return Ok(Permit { _shared: permit, _own: None });
+            return Ok(Admitted { _shared: permit, _own: None });
         };
-        let own = self.queue_of(tenant)?.acquire_owned().await.expect("nothing closes a queue");
+        let (place, running) = self.join_queue(tenant)?;
+let own = running.acquire_owned().await.expect("nothing closes a queue");
         let shared = self.running.clone().acquire_owned().await.expect("nothing closes a queue");
-        Ok(Permit { _shared: shared, _own: Some(own) })
+        Ok(Admitted { _shared: shared, _own: Some((own, place)) })
     }
 
-    fn queue_of(&self, tenant: &str) -> Result<Arc<Semaphore>, String> {
+    fn join_queue(&self, tenant: &str) -> Result<(Permit, Arc<Semaphore>), String> {
         let Limits { noun, running_per_tenant, held_per_tenant, held_by_default_tenant, .. } = self.limits;
         let mut tenants = self.tenants.lock();
         if !tenants.contains_key(tenant) {
-            tenants.retain(|_, queue| Arc::strong_count(queue) > 1);
-            tenants.insert(tenant.to_owned(), Arc::new(Semaphore::new(running_per_tenant)));
+            tenants.retain(|_, queue| queue.places.held() > 0);
+            let running = Arc::new(Semaphore::new(running_per_tenant));
+tenants.insert(tenant.to_owned(), TenantQueue { places: Permits::default(), running });
         }
         let (queue, most) =
             (&tenants[tenant], if tenant == DEFAULT_TENANT { held_by_default_tenant } else { held_per_tenant });
-        if Arc::strong_count(queue) > most {
-            return Err(format!("tenant {tenant} already has {most} {noun} waiting for the controller"));
-        }
-        Ok(queue.clone())
+let full = || format!("tenant {tenant} already has {most} {noun} waiting for the controller");
+Ok((queue.places.try_take(most).ok_or_else(full)?, queue.running.clone()))
     }
 }

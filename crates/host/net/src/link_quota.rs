@@ -1,8 +1,8 @@
 //! Limits the number of links that one task or tenant may hold, so that no caller can use up a part's descriptors.
 
+use fatewire_wire::permit::{Permit, Permits};
 use fatewire_wire::{Identity, PortId};
 use std::collections::HashMap;
-use std::sync::Arc;
 
 /// The most links that one task may hold, over all of its ports.
 const TASK_LINKS_MAX: usize = 1024;
@@ -10,29 +10,25 @@ const TASK_LINKS_MAX: usize = 1024;
 /// The most links that one tenant's commands may hold.
 const TENANT_LINKS_MAX: usize = 1024;
 
-/// The permit for one link. It counts against its caller's limit until it is dropped.
-pub type LinkPermit = Arc<()>;
-
 #[derive(Default)]
 pub struct LinkQuota {
-    /// One reference-counted permit for each caller. Every further reference to it is one of that caller's links.
-    callers: HashMap<Identity, LinkPermit>,
+    /// Each link holds one of its caller's permits.
+    callers: HashMap<Identity, Permits>,
     sweep_at: usize,
 }
 
 impl LinkQuota {
-    pub fn take(&mut self, peer: &Identity) -> Option<LinkPermit> {
+    pub fn take(&mut self, peer: &Identity) -> Option<Permit> {
         let (caller, limit) = match peer {
             Identity::Port(rack, port) => (Identity::Port(*rack, PortId { index: 0, ..*port }), TASK_LINKS_MAX),
             Identity::Tenant(_) => (peer.clone(), TENANT_LINKS_MAX),
-            Identity::Part(_) | Identity::Operator => return Some(LinkPermit::default()),
+            Identity::Part(_) | Identity::Operator => return Some(Permits::default().take()),
         };
         if self.callers.len() >= self.sweep_at {
-            self.callers.retain(|_, permit| Arc::strong_count(permit) > 1);
+            self.callers.retain(|_, permits| permits.held() > 0);
             self.sweep_at = 2 * self.callers.len();
         }
-        let permit = self.callers.entry(caller).or_default();
-        (Arc::strong_count(permit) <= limit).then(|| permit.clone())
+        self.callers.entry(caller).or_default().try_take(limit)
     }
 }
 

@@ -2,7 +2,7 @@
 
 use crate::carrier::{Carrier, progress};
 use crate::error::LinkError;
-use crate::link_quota::LinkPermit;
+use fatewire_wire::permit::Permit;
 use crate::local;
 use crate::queue::{Queue, prefix};
 use crate::socket::LinkSocket;
@@ -33,7 +33,7 @@ pub struct Stream {
     pub output: Queue,
     awaits_room: bool,
     /// Counts the link against its peer's share for as long as it lives.
-    pub permit: Option<LinkPermit>,
+    pub permit: Option<Permit>,
 }
 
 /// A thread's read buffer. One is enough for all of its links, because frames are handled in place before the next

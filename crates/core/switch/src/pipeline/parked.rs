@@ -6,9 +6,9 @@
 //! it.
 
 use crate::mail::Origin;
+use fatewire_wire::permit::{Permit, Permits};
 use fatewire_wire::page::Request;
 use fatewire_wire::view::TableSizes;
-use std::sync::Arc;
 
 /// A pipeline may keep the data of one parked write for each so many rows of the admission table. That is 1 MiB by
 /// default.
@@ -20,7 +20,7 @@ pub struct Parked {
     pub request: Request,
     pub rounds: u32,
     body: Option<Vec<u8>>,
-    _counted: Option<Arc<()>>,
+    _counted: Option<Permit>,
 }
 
 impl Parked {
@@ -32,20 +32,20 @@ impl Parked {
 
 /// Limits the number of bodies that one pipeline's parked requests keep.
 pub struct BodyQuota {
-    kept: Arc<()>,
+    kept: Permits,
     kept_max: usize,
 }
 
 impl BodyQuota {
     pub fn new(sizes: TableSizes) -> Self {
-        Self { kept: Arc::default(), kept_max: (sizes.tasks / TASKS_PER_PAGE) as usize }
+        Self { kept: Permits::default(), kept_max: (sizes.tasks / TASKS_PER_PAGE) as usize }
     }
 
     /// Makes a parked request, which keeps `body` if the quota allows. If `must_keep` is true, the body is always kept
     /// and does not count against the quota.
     pub fn park(&self, origin: Origin, request: Request, body: &[u8], must_keep: bool) -> Parked {
         let free = body.is_empty() || must_keep;
-        let counted = (!free && Arc::strong_count(&self.kept) <= self.kept_max).then(|| self.kept.clone());
+        let counted = if free { None } else { self.kept.try_take(self.kept_max) };
         let body = (free || counted.is_some()).then(|| body.to_vec());
         Parked { origin, request, rounds: 0, body, _counted: counted }
     }

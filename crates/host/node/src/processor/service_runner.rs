@@ -6,6 +6,7 @@ use fatewire_net::{Authority, Mailbox};
 use fatewire_processor::{BlockingJob, HostEvent};
 use fatewire_sys::account;
 use fatewire_sys::workers::Workers;
+use fatewire_wire::permit::Permits;
 use fatewire_wire::processor::Answer;
 use fatewire_wire::service::{Account, ServiceRow, User};
 use fatewire_wire::{RackId, ServiceId};
@@ -43,8 +44,8 @@ pub(super) struct ServiceRunner {
     authority: Authority,
     logs: Logs,
     mailbox: Mailbox<HostEvent>,
-    /// Each running attempt holds a reference to its tenant's entry.
-    attempts: Mutex<BTreeMap<String, Arc<()>>>,
+    /// Each running attempt holds one of its tenant's permits.
+    attempts: Mutex<BTreeMap<String, Permits>>,
 }
 
 impl ServiceRunner {
@@ -77,8 +78,8 @@ impl ServiceRunner {
         };
         let failure = HostEvent::Exited { service, attempt: row.attempt, status: CANNOT_START };
         let mut attempts = self.attempts.lock().unwrap_or_else(PoisonError::into_inner);
-        let permit = attempts.entry(row.tenant.clone()).or_default().clone();
-        let has_room = Arc::strong_count(&permit) - 1 <= ATTEMPTS_PER_TENANT_MAX;
+        let permit = attempts.entry(row.tenant.clone()).or_default().try_take(ATTEMPTS_PER_TENANT_MAX);
+        let has_room = permit.is_some();
         let work = move || {
             let ended = service_runner.perform(blocking_job);
             drop(permit);
