@@ -5,6 +5,7 @@ use crate::worker::{self, Accepted, CONNECTIONS_MAX};
 use fatewire_client::{Error, Event, Task};
 use fatewire_net::Mailbox;
 use fatewire_wire::page::PORTS_PER_TASK_MAX;
+use fatewire_wire::permit::Permits;
 use rustix::event::{PollFd, PollFlags};
 use rustix::process::Pid;
 use socket2::Socket;
@@ -13,7 +14,6 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, OnceLock, mpsc};
 use std::thread::Scope;
-use fatewire_wire::permit::Permits;
 use std::time::Duration;
 
 /// Each worker needs a port of its own, so the limit on a task's ports also limits the workers.

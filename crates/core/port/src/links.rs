@@ -5,8 +5,8 @@
 //! port's requests. Traffic that is spread thin stays on one link, where it travels in batches.
 
 use crate::core::Options;
-use fatewire_wire::redial::{Backoff, Redial};
 use fatewire_wire::control_page::Switch;
+use fatewire_wire::redial::{Backoff, Redial};
 use fatewire_wire::{Endpoint, Io, Lane, LinkId, PipelineId, Time};
 use std::time::Duration;
 
@@ -135,7 +135,7 @@ impl Links {
 
     /// Puts off the next dial after a link has failed.
     pub fn back_off(&mut self, now: Time, refused: bool) {
-self.redial.failed(now, if refused { BACKOFF_REFUSED } else { BACKOFF });
+        self.redial.failed(now, if refused { BACKOFF_REFUSED } else { BACKOFF });
     }
 
     #[inline]

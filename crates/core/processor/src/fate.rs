@@ -7,28 +7,22 @@ use crate::host::{Host, Signal};
 use crate::task::{Stage, Task};
 use fatewire_wire::control_page::State;
 use fatewire_wire::local::FromProcessor;
+use fatewire_wire::stop::{PAGER_KILL_WAIT, TEARDOWN_DELAY_MAX, TEARDOWN_SPAN_MAX, TEARDOWN_STEPS_PER_PROGRAM};
 use fatewire_wire::{TaskId, Time};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-/// A pager that has not done as it was told by now may be stopped, while its program runs on.
+/// A pager that has not obeyed a hold or a notice in this time is sent SIGCONT. Somebody may have stopped the pager while
+/// its program keeps running.
 const WAKE_AFTER: Duration = Duration::from_millis(100);
 
-/// A pager that has still not done so, this long after its grace, is killed with its program.
-const KILL_AFTER: Duration = Duration::from_secs(5);
-
-/// A process's exit costs tens of times more than its notice. So failed tasks put theirs off, by this much for each
-/// other task of this processor that must hear first. That and the step below suit a processor with a core to itself,
-/// and are as many times longer as there are processors on each.
+/// A process's exit costs tens of times more CPU than its notice. Failed tasks therefore delay their exits, by this much
+/// for each other task on this processor that is owed a notice. This value and `TEARDOWN_STEP` suit a processor that has
+/// a core to itself, and are multiplied by `processors_per_core`.
 const TEARDOWN_DELAY_EACH: Duration = Duration::from_millis(1);
-const TEARDOWN_DELAY_MAX: Duration = Duration::from_millis(100);
 
-/// Then they leave one by one, which keeps cores free for the survivors.
+/// After that delay the tasks exit one by one, at this interval, which keeps cores free for the surviving tasks.
 const TEARDOWN_STEP: Duration = Duration::from_millis(5);
-const TEARDOWN_SPAN_MAX: Duration = Duration::from_millis(900);
-
-/// A program takes its pager and its evictor with it, so programs leave this many times more slowly.
-const STEPS_PER_PROGRAM: u32 = 3;
 
 impl<H: Host> Processor<H> {
     /// Makes exactly these tasks held. The switch gets its confirmation once every program among them is frozen.
@@ -80,7 +74,8 @@ impl<H: Host> Processor<H> {
             now + (TEARDOWN_DELAY_EACH * self.processors_per_core).saturating_mul(others).min(TEARDOWN_DELAY_MAX);
         let step = (TEARDOWN_STEP * self.processors_per_core).min(TEARDOWN_SPAN_MAX / others.max(1));
         for (turn, (id, cause)) in (0..).zip(notices) {
-            let steps = if self.tasks.get(&id).is_some_and(Task::runs_program) { STEPS_PER_PROGRAM } else { 1 };
+            let steps =
+                if self.tasks.get(&id).is_some_and(Task::runs_program) { TEARDOWN_STEPS_PER_PROGRAM } else { 1 };
             self.notify(now, id, cause, first + step * turn * steps);
         }
     }
@@ -113,7 +108,7 @@ impl<H: Host> Processor<H> {
     pub(crate) fn on_signalled(&mut self, now: Time, id: TaskId) {
         if self.unsignalled.remove(&id) {
             self.last_signal = now;
-            self.schedule_signal(id, now + self.tasks[&id].grace + KILL_AFTER, Signal::Kill);
+            self.schedule_signal(id, now + self.tasks[&id].grace + PAGER_KILL_WAIT, Signal::Kill);
             self.confirm_notice(now, id);
         }
     }
@@ -168,7 +163,7 @@ impl<H: Host> Processor<H> {
             if let Some((_, signal)) = task.pending_signal.take_if(|(at, _)| *at <= now) {
                 self.host.signal(client, signal);
                 task.pending_signal =
-                    (signal == Signal::Continue).then_some((now + task.grace + KILL_AFTER, Signal::Kill));
+                    (signal == Signal::Continue).then_some((now + task.grace + PAGER_KILL_WAIT, Signal::Kill));
             }
             due = due.min(task.pending_signal.map_or(Time::NEVER, |(at, _)| at));
         }

@@ -2,16 +2,17 @@
 //!
 //! The switch takes a closed link for a death, so this end closes one only for a later switch epoch or a malformed frame.
 
-use fatewire_wire::redial::{Backoff, Redial};
 use fatewire_wire::control_page::Switch;
 use fatewire_wire::domain::Touch;
+use fatewire_wire::redial::{Backoff, Redial};
 use fatewire_wire::switch::{ToProcessor, ToSwitch};
 use fatewire_wire::{Endpoint, Incarnation, Io, Lane, LinkId, Time};
 use std::time::Duration;
 
 /// The first redial is quick, because the switch may learn of its own promotion, or of this incarnation, a moment after
 /// the processor does, and closes the link until then.
-const BACKOFF: Backoff = Backoff::Doubling { immediate: 0, min: Duration::from_millis(1), max: Duration::from_millis(50) };
+const BACKOFF: Backoff =
+    Backoff::Doubling { immediate: 0, min: Duration::from_millis(1), max: Duration::from_millis(50) };
 
 #[derive(Default)]
 pub(crate) struct SwitchLink {
@@ -49,7 +50,7 @@ impl SwitchLink {
             self.leased = *asked;
         }
         self.redial.answered();
-self.unanswered = false;
+        self.unanswered = false;
     }
 
     /// Whether a dial or a beat is due, and the last went unanswered. The switch may then have a successor.
@@ -59,7 +60,7 @@ self.unanswered = false;
 
     pub fn lost(&mut self, now: Time) {
         self.redial.failed(now, BACKOFF);
-self.owed = None;
+        self.owed = None;
     }
 
     pub fn owe_confirmation(&mut self, serial: u64) {

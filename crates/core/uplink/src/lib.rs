@@ -7,22 +7,20 @@
 mod broadcast;
 
 use broadcast::Broadcast;
-use fatewire_wire::redial::{Backoff, Redial};
 use fatewire_wire::command::{Command, Join, Outcome, Refusal, Reply};
 use fatewire_wire::controller::{FromController, Interest, RequestId, ToController};
+use fatewire_wire::redial::{Backoff, Redial};
 use fatewire_wire::switch::ToSwitch;
+use fatewire_wire::timeouts::{LEADER_SILENCE, LINK_SILENCE, PING_INTERVAL};
 use fatewire_wire::view::{Change, PartKind, PartState, Update, View};
 use fatewire_wire::{Endpoint, Event, Incarnation, Io, LinkId, RackId, SwitchEpoch, TaskId, Time, Timing, decode};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-const PING_INTERVAL: Duration = Duration::from_secs(1);
-/// A replica that says nothing for this long is dialled afresh, in case the link alone is stuck.
-const SILENCE: Duration = Duration::from_secs(3);
 const BACKOFF: Backoff = Backoff::Fixed(Duration::from_millis(100));
-/// A command that the supposed leader has not answered in this time goes to another replica.
-const ANSWER_WAIT: Duration = Duration::from_millis(150);
+/// The wait before a command that was refused as busy is sent again.
 const RETRY_DELAY: Duration = Duration::from_millis(5);
+/// The wait before a command is sent again while no leader is known.
 const ELECTION_POLL: Duration = Duration::from_millis(25);
 
 /// What the controller has said.
@@ -196,7 +194,7 @@ impl Uplink {
     pub fn ping_now(&mut self, now: Time) {
         for replica in &mut self.replicas {
             replica.ping_at = replica.ping_at.min(now);
- replica.redial.skip_wait(now);
+            replica.redial.skip_wait(now);
         }
     }
 
@@ -215,7 +213,9 @@ impl Uplink {
     /// Takes the event if it is on one of the uplink's links, and says whether it was.
     pub fn handle<M>(&mut self, now: Time, event: &Event<'_, M>, io: &mut impl Io<M>) -> bool {
         let (Event::Frame(link, _) | Event::Closed { link, .. }) = *event else { return false };
-        let Some(index) = self.replicas.iter().position(|replica| replica.redial.link() == Some(link)) else { return false };
+        let Some(index) = self.replicas.iter().position(|replica| replica.redial.link() == Some(link)) else {
+            return false;
+        };
         match event {
             Event::Frame(_, frame) if let Ok(message) = decode(frame) => self.receive(now, index, message, io),
             _ => self.hang_up(now, index, io),
@@ -226,7 +226,7 @@ impl Uplink {
     fn hang_up<M>(&mut self, now: Time, index: usize, io: &mut impl Io<M>) {
         let replica = &mut self.replicas[index];
         replica.redial.close(io);
-replica.redial.failed(now, BACKOFF);
+        replica.redial.failed(now, BACKOFF);
         for pending in self.pending.values_mut().filter(|pending| pending.sent_to == Some(index)) {
             (pending.send_at, self.pending_due) = (now, now);
         }
@@ -269,7 +269,8 @@ replica.redial.failed(now, BACKOFF);
             }
             FromController::NotLeader(id, hint) => {
                 let named = |name: &String| self.replicas.iter().position(|other| other.endpoint.name == *name);
-                let leader = hint.leader().and_then(named).filter(|named| self.replicas[*named].redial.link().is_some());
+                let leader =
+                    hint.leader().and_then(named).filter(|named| self.replicas[*named].redial.link().is_some());
                 self.leader = leader.unwrap_or((index + 1) % self.replicas.len());
                 let delay = if leader.is_some_and(|leader| leader != index) { Duration::ZERO } else { ELECTION_POLL };
                 self.retry(id, now + delay, hint.into_trouble().map(Refusal::NoMajority));
@@ -300,7 +301,10 @@ replica.redial.failed(now, BACKOFF);
             Ok(Reply::Joined(me)) => {
                 self.me = Some(me);
                 self.heard.push_back(Heard::Joined(me));
-                self.replicas.iter().filter_map(|replica| replica.redial.link()).for_each(|link| self.subscribe(link, io));
+                self.replicas
+                    .iter()
+                    .filter_map(|replica| replica.redial.link())
+                    .for_each(|link| self.subscribe(link, io));
             }
             Err(Refusal::Fenced(_)) => self.heard.push_back(Heard::Fenced),
             Err(refusal @ (Refusal::NoMajority(_) | Refusal::Busy(_) | Refusal::Stale(_))) => {
@@ -365,7 +369,7 @@ replica.redial.failed(now, BACKOFF);
         }
         if let Some(broadcast) = &mut self.broadcast {
             let links = self.replicas.iter().map(|replica| replica.redial.link());
-            due = due.min(broadcast.tick(now, links, ANSWER_WAIT + self.timing.slack(), io));
+            due = due.min(broadcast.tick(now, links, LEADER_SILENCE + self.timing.slack(), io));
         }
         if self.heard.is_empty() && self.joining.is_some() { due.min(self.pending_due) } else { now }
     }
@@ -374,7 +378,9 @@ replica.redial.failed(now, BACKOFF);
         let replica = &mut self.replicas[index];
         match replica.redial.link() {
             None => {
-                let Some(link) = replica.redial.dial(now, || replica.endpoint.clone(), io) else { return replica.redial.next_dial() };
+                let Some(link) = replica.redial.dial(now, || replica.endpoint.clone(), io) else {
+                    return replica.redial.next_dial();
+                };
                 replica.heard_at = now;
                 replica.ping_at = now + PING_INTERVAL;
                 io.say(link, &ToController::Attach(self.rack));
@@ -382,7 +388,7 @@ replica.redial.failed(now, BACKOFF);
             }
             Some(_) if now < replica.ping_at => {}
             // Silence counts up to when the ping was due, so that this process's own pause is not held against a replica.
-            Some(_) if replica.ping_at.since(replica.heard_at) > SILENCE + self.timing.slack() => {
+            Some(_) if replica.ping_at.since(replica.heard_at) > LINK_SILENCE + self.timing.slack() => {
                 self.hang_up(now, index, io);
                 return self.replicas[index].redial.next_dial();
             }
@@ -421,7 +427,7 @@ replica.redial.failed(now, BACKOFF);
         for (id, pending) in &mut self.pending {
             if pending.send_at <= now {
                 pending.sent_to = target.map(|(index, _)| index);
-                pending.send_at = now + target.map_or(ELECTION_POLL, |_| ANSWER_WAIT + self.timing.slack());
+                pending.send_at = now + target.map_or(ELECTION_POLL, |_| LEADER_SILENCE + self.timing.slack());
                 if let Some((_, link)) = target {
                     io.say(link, &ToController::Propose(*id, pending.command.clone()));
                 }

@@ -3,6 +3,7 @@
 use super::{BLADE_BYTES, CONTROLLERS_MAX, COUNT_MAX, holds_pages};
 use anyhow::{Context, anyhow, bail, ensure};
 use fatewire_config::{Config, Folder, Part, check_name};
+use fatewire_wire::timeouts::ROUND_TRIP_MAX;
 use fatewire_wire::view::{PartKind, TableSizes};
 use fatewire_wire::{RackId, Timing};
 use serde::{Deserialize, Deserializer};
@@ -14,7 +15,6 @@ use std::time::Duration;
 
 const PORTS: RangeInclusive<u16> = 7400..=7999;
 const ROUND_TRIP: Duration = Duration::from_millis(2);
-const ROUND_TRIP_MAX: Duration = Duration::from_secs(1);
 /// Every host must use the same number, so it cannot follow from any one host's cores.
 const PIPELINES: u16 = 8;
 

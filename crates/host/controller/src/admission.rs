@@ -3,8 +3,8 @@
 //! Each tenant's requests wait in a separate queue, and only a few of them run at once. So tenants take turns, and the
 //! rack's own requests, such as a promotion or a declaration, find a short queue whatever tenants do.
 
-use fatewire_wire::permit::{Permit, Permits};
 use fatewire_wire::command::DEFAULT_TENANT;
+use fatewire_wire::permit::{Permit, Permits};
 use parking_lot::Mutex;
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -84,7 +84,7 @@ impl AdmissionQueue {
             return Ok(Admitted { _shared: permit, _own: None });
         };
         let (place, running) = self.join_queue(tenant)?;
-let own = running.acquire_owned().await.expect("nothing closes a queue");
+        let own = running.acquire_owned().await.expect("nothing closes a queue");
         let shared = self.running.clone().acquire_owned().await.expect("nothing closes a queue");
         Ok(Admitted { _shared: shared, _own: Some((own, place)) })
     }
@@ -95,11 +95,11 @@ let own = running.acquire_owned().await.expect("nothing closes a queue");
         if !tenants.contains_key(tenant) {
             tenants.retain(|_, queue| queue.places.held() > 0);
             let running = Arc::new(Semaphore::new(running_per_tenant));
-tenants.insert(tenant.to_owned(), TenantQueue { places: Permits::default(), running });
+            tenants.insert(tenant.to_owned(), TenantQueue { places: Permits::default(), running });
         }
         let (queue, most) =
             (&tenants[tenant], if tenant == DEFAULT_TENANT { held_by_default_tenant } else { held_per_tenant });
-let full = || format!("tenant {tenant} already has {most} {noun} waiting for the controller");
-Ok((queue.places.try_take(most).ok_or_else(full)?, queue.running.clone()))
+        let full = || format!("tenant {tenant} already has {most} {noun} waiting for the controller");
+        Ok((queue.places.try_take(most).ok_or_else(full)?, queue.running.clone()))
     }
 }

@@ -10,10 +10,11 @@ mod feed;
 use crate::calls::CALL_TAG;
 use crate::log_types::ReplicaId;
 use fatewire_control_state::EarlyVerdict;
-use fatewire_wire::redial::{Backoff, Redial};
 use fatewire_wire::command::{Command, Refusal};
 use fatewire_wire::controller::{FromController, RequestId, ToController};
 use fatewire_wire::machine::Exit;
+use fatewire_wire::redial::{Backoff, Redial};
+use fatewire_wire::timeouts::{LINK_SILENCE, PART_SILENCE};
 use fatewire_wire::view::{Update, View};
 use fatewire_wire::*;
 use feed::Feed;
@@ -22,15 +23,10 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::oneshot;
 
-/// If another replica leaves a call unanswered for this long, its link is closed and dialled again, in case only the
-/// link is stuck.
-const SILENCE: Duration = Duration::from_secs(3);
 /// The first redial is immediate, because only a refused dial tells a crash from a broken link. The next ones are quick,
 /// because a dying process may still accept a dial or two.
-const BACKOFF: Backoff = Backoff::Doubling { immediate: 1, min: Duration::from_millis(1), max: Duration::from_millis(100) };
-
-/// Parts ping every second, so a part that has sent nothing for this long counts as unreachable.
-const PART_SILENCE: Duration = Duration::from_millis(1500);
+const BACKOFF: Backoff =
+    Backoff::Doubling { immediate: 1, min: Duration::from_millis(1), max: Duration::from_millis(100) };
 
 /// The least time between the ends of two racks' deferrals (see [`feed`]). Sending a full rack's rows takes about half
 /// this long, so an early verdict waits behind the rows of at most one rack.
@@ -148,8 +144,8 @@ impl<B: Backend> Front<B> {
         let Some(client) = self.clients.get_mut(&link) else {
             let (id, peer) = self.peer_on(link).ok_or(Malformed)?;
             peer.alive = true;
-peer.give_up_at = Time::NEVER;
-peer.redial.answered();
+            peer.give_up_at = Time::NEVER;
+            peer.redial.answered();
             self.backend.answered(id, frame);
             return Ok(());
         };
@@ -240,11 +236,11 @@ peer.redial.answered();
     /// too early to dial again.
     fn ask(&mut self, now: Time, id: ReplicaId, frame: &[u8], io: &mut impl Io<Mail>) {
         let Some(peer) = self.peers.get_mut(&id) else { return };
-let is_new = peer.redial.dial(now, || peer.endpoint.clone(), io).is_some();
-let Some(link) = peer.redial.link() else { return self.backend.lost(id, false) };
-if is_new || peer.give_up_at == Time::NEVER {
-peer.give_up_at = now + SILENCE + self.timing.slack();
-}
+        let is_new = peer.redial.dial(now, || peer.endpoint.clone(), io).is_some();
+        let Some(link) = peer.redial.link() else { return self.backend.lost(id, false) };
+        if is_new || peer.give_up_at == Time::NEVER {
+            peer.give_up_at = now + LINK_SILENCE + self.timing.slack();
+        }
         io.send(link, frame, &[]);
     }
 
@@ -290,9 +286,9 @@ impl<B: Backend> Machine for Front<B> {
             Event::Accepted(link, identity) => {
                 let is_back =
                     |peer: &&mut Peer| matches!(&identity, Identity::Part(name) if *name == peer.endpoint.name);
-if let Some(peer) = self.peers.values_mut().find(is_back) {
-peer.redial.skip_wait(now);
-}
+                if let Some(peer) = self.peers.values_mut().find(is_back) {
+                    peer.redial.skip_wait(now);
+                }
                 self.clients.insert(link, Caller { identity, rack: None, owed: 0, heard_at: now });
             }
             Event::Frame(link, frame) => {

@@ -1,11 +1,11 @@
 //! One controller process. It starts a Raft group for each rack, and authorizes and answers the calls that arrive.
 
-use crate::admission::{self, AdmissionQueue, Permit};
+use crate::admission::{self, AdmissionQueue, Admitted};
 use crate::calls::{self, Call, Clocks, Report};
 use crate::front::{Backend, Mail, Outbox, Submission};
 use crate::log_types::ReplicaId;
 use crate::raft::disk::{Disk, DiskError};
-use crate::raft::group::{Group, HEARTBEAT, Waiter};
+use crate::raft::group::{Group, Waiter};
 use crate::raft::peers::Peers;
 use crate::{Error, LOG_FILE, Reading, Reports, Unreached, switch};
 use fatewire_config::{Config, Part};
@@ -16,6 +16,7 @@ use fatewire_wire::command::{Command, Join, Outcome, Refusal};
 use fatewire_wire::controller::{FromController, NotLeader, RequestId};
 use fatewire_wire::domain::Seeds;
 use fatewire_wire::switch::{self as to_switch, Question};
+use fatewire_wire::timeouts::RAFT_HEARTBEAT;
 use fatewire_wire::{Identity, LinkId, Malformed, RackId, Version, encode};
 use futures_util::future::join_all;
 use parking_lot::Mutex;
@@ -114,7 +115,7 @@ impl Replica {
     /// Sends every group's heartbeats from one timer, so that they share wake-ups and packets.
     async fn beat(self: Arc<Self>) {
         loop {
-            sleep(HEARTBEAT).await;
+            sleep(RAFT_HEARTBEAT).await;
             join_all(self.groups().values().map(|group| group.beat())).await;
         }
     }
@@ -161,7 +162,7 @@ impl Replica {
     }
 
     /// Waits until a query of `caller` may run. If the queue is full it fails, and the client retries.
-    pub async fn admit_query(&self, caller: &Identity) -> Result<Permit, String> {
+    pub async fn admit_query(&self, caller: &Identity) -> Result<Admitted, String> {
         self.reads.admit(if let Identity::Tenant(tenant) = caller { Some(tenant) } else { None }).await
     }
 

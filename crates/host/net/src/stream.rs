@@ -2,11 +2,11 @@
 
 use crate::carrier::{Carrier, progress};
 use crate::error::LinkError;
-use fatewire_wire::permit::Permit;
 use crate::local;
 use crate::queue::{Queue, prefix};
 use crate::socket::LinkSocket;
 use fatewire_wire::PAGE_SIZE;
+use fatewire_wire::permit::Permit;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use socket2::{Domain, Socket, TcpKeepalive, Type};
 use std::io::{self, BufRead, ErrorKind, Write};

@@ -27,13 +27,15 @@ pub mod switch;
 #[cfg(test)]
 mod tests;
 pub mod time;
+pub mod timeouts;
 pub mod usage;
 pub mod view;
 pub mod watermarks;
 
 pub use ids::*;
 pub use machine::{Endpoint, Event, Identity, Io, Lane, LinkId, Machine, Malformed, decode, encode};
-pub use time::{Time, Timing};
+pub use time::Time;
+pub use timeouts::Timing;
 
 /// The version of every message in this crate. Handshakes refuse any other.
 pub const PROTOCOL_VERSION: u16 = 2;

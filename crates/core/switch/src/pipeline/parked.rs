@@ -6,8 +6,8 @@
 //! it.
 
 use crate::mail::Origin;
-use fatewire_wire::permit::{Permit, Permits};
 use fatewire_wire::page::Request;
+use fatewire_wire::permit::{Permit, Permits};
 use fatewire_wire::view::TableSizes;
 
 /// A pipeline may keep the data of one parked write for each so many rows of the admission table. That is 1 MiB by

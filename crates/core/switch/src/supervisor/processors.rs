@@ -2,7 +2,7 @@
 
 use crate::Mail;
 use fatewire_wire::switch::ToProcessor;
-use fatewire_wire::time::outlast;
+use fatewire_wire::timeouts::outlast;
 use fatewire_wire::view::{Change, Detect, PartKind, RegionState, TaskState, Update, View};
 use fatewire_wire::{Incarnation, Io, LinkId, PartId, TaskId, Time};
 use std::collections::{BTreeMap, BTreeSet};

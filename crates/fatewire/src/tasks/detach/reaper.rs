@@ -10,6 +10,7 @@
 
 use crate::cli;
 use anyhow::{Context, bail};
+use fatewire_wire::stop::LEAVE_WAIT;
 use rustix::fs::FlockOperation;
 use rustix::io::Errno;
 use rustix::process::{self, FlockType, Pid, PidfdFlags, Signal, WaitOptions};
@@ -21,9 +22,6 @@ use std::time::{Duration, Instant};
 
 /// The signal that tells the holder of the lock to check the number in the lock file.
 const LOOK: Signal = Signal::USR1;
-
-/// The time that a failed task gets to exit by itself, in addition to its class's grace.
-const LEAVE_WAIT: Duration = Duration::from_secs(1);
 
 /// How often a waiting reaper tries the lock.
 const LOCK_POLL: Duration = Duration::from_millis(10);

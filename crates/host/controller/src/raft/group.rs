@@ -18,6 +18,7 @@ use crate::front::{Mail, Outbox};
 use fatewire_control_state::{RULES, Rack};
 use fatewire_wire::command::{Command, Outcome, Refusal};
 use fatewire_wire::controller::{NotLeader, RequestId};
+use fatewire_wire::timeouts::{ELECTION_MAX, RAFT_HEARTBEAT};
 use fatewire_wire::{Identity, RackId};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant, LogIdOptionExt, RaftMetrics, ReadPolicy, SnapshotPolicy};
@@ -28,14 +29,6 @@ use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
-
-/// How often [`Group::beat`] must be called.
-pub const HEARTBEAT: Duration = Duration::from_millis(150);
-/// A follower that hears no leader waits for `ELECTION_MAX`, and then for a random time between the two, before it
-/// starts an election. Two cases are detected sooner: a crash closes the leader's link, and a command that is kept
-/// waiting triggers a probe.
-pub const ELECTION_MIN: Duration = Duration::from_millis(400);
-const ELECTION_MAX: Duration = Duration::from_millis(650);
 
 /// The number of entries between snapshots on the first replica. Each further replica waits a tenth longer, so that
 /// they seldom write snapshots at the same time and a majority stays free to commit.
@@ -115,11 +108,10 @@ impl Group {
 
     fn settings(&self) -> openraft::Config {
         let millis = |span: Duration| u64::try_from(span.as_millis()).unwrap_or(u64::MAX);
-        let slack = self.peers.timing.slack();
         openraft::Config {
-            heartbeat_interval: millis(HEARTBEAT),
-            election_timeout_min: millis(ELECTION_MIN + slack),
-            election_timeout_max: millis(ELECTION_MAX + slack * 2),
+            heartbeat_interval: millis(RAFT_HEARTBEAT),
+            election_timeout_min: millis(self.peers.timing.election_min()),
+            election_timeout_max: millis(self.peers.timing.election_max()),
             install_snapshot_timeout: millis(super::peers::CALL_DEADLINE),
             snapshot_policy: SnapshotPolicy::LogsSinceLast(SNAPSHOT_ENTRIES + SNAPSHOT_ENTRIES / 10 * self.peers.me),
             max_in_snapshot_log_to_keep: KEPT_ENTRIES,
@@ -143,7 +135,8 @@ impl Group {
         self.raft.get()?.metrics().borrow_watched().current_leader.filter(|leader| *leader != self.peers.me)
     }
 
-    /// If this replica is the leader, sends heartbeats and checks whether the set of voters should change.
+    /// If this replica is the leader, sends heartbeats and checks whether the set of voters should change. It must be
+    /// called every [`RAFT_HEARTBEAT`].
     pub async fn beat(self: &Arc<Self>) {
         if let Some(raft) = self.raft.get().filter(|raft| raft.is_leader()) {
             drop(raft.trigger().heartbeat().await);
@@ -238,7 +231,9 @@ impl Group {
         // a leader that has missed a round of heartbeats first confirms its majority. That covers every case in which
         // `status` already reports stale figures.
         let heard = self.leading()?.metrics().borrow_watched().last_quorum_acked;
-        if self.peers.count() > 1 && heard.is_some_and(|at| at.elapsed() > 2 * HEARTBEAT + self.peers.timing.slack()) {
+        if self.peers.count() > 1
+            && heard.is_some_and(|at| at.elapsed() > 2 * RAFT_HEARTBEAT + self.peers.timing.slack())
+        {
             self.confirm().await?;
         }
         // The leader may have changed while the command waited for its turn.
@@ -255,7 +250,7 @@ impl Group {
         // A leader that has lost its majority does not step down. Check for that while waiting, so that the sender is
         // told why the commit is stuck.
         let committed = loop {
-            match timeout(HEARTBEAT, &mut commit).await {
+            match timeout(RAFT_HEARTBEAT, &mut commit).await {
                 Ok(committed) => break committed,
                 Err(_) => self.leading()?,
             };
@@ -299,7 +294,7 @@ impl Group {
         let Some(applied) = applied.filter(|_| self.log.take_growth(COMPACTION_BYTES)) else { return };
         // Raft ignores the request while it is building an older snapshot, so repeat it.
         while raft.metrics().borrow_watched().snapshot < Some(applied) && raft.trigger().snapshot().await.is_ok() {
-            sleep(HEARTBEAT).await;
+            sleep(RAFT_HEARTBEAT).await;
         }
         drop(raft.trigger().purge_log(applied.index).await);
     }

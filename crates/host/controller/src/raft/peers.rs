@@ -1,6 +1,5 @@
 //! Makes calls to the other replicas, and implements Raft's network with them.
 
-use super::group::ELECTION_MIN;
 use super::log::Log;
 use super::reach::Reachability;
 use super::{EncodedState, LogId, ReplicaId, Snapshot, Types, Vote, voters};
@@ -264,7 +263,7 @@ impl Network {
 
     /// The time limit for a small call: the one that `openraft` suggests, plus time for a busy peer and the round trip.
     fn limit(&self, option: &RPCOption) -> Duration {
-        option.soft_ttl() + ELECTION_MIN + self.peers.timing.slack()
+        option.soft_ttl() + self.peers.timing.election_min()
     }
 }
 

@@ -12,7 +12,7 @@ use super::peers::Peers;
 use super::{Entry, LogId, Record, ReplicaId, Vote};
 use crate::calls::PeerCall;
 use fatewire_wire::RackId;
-use fatewire_wire::time::outlast;
+use fatewire_wire::timeouts::outlast;
 use futures_util::future::join_all;
 use openraft::vote::RaftLeaderId;
 use openraft::{EntryPayload, LogIdOptionExt};

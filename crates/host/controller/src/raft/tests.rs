@@ -1,7 +1,7 @@
 //! Tests the Raft log and state machine, with `openraft`'s storage suite and with damaged files.
 
 use super::disk::{Disk, DiskError, Edit, RecordKind};
-use super::group::{Group, HEARTBEAT};
+use super::group::Group;
 use super::log::{Image, Log};
 use super::machine::{Reader, StateMachine};
 use super::peers::{CALL_DEADLINE, Network, Peers};
@@ -11,6 +11,7 @@ use crate::front::{Mail, Outbox};
 use fatewire_control_state::{Rack, Settings};
 use fatewire_wire::command::Command;
 use fatewire_wire::controller::RequestId;
+use fatewire_wire::timeouts::RAFT_HEARTBEAT;
 use fatewire_wire::{Identity, RackId, Timing};
 use openraft::network::RPCOption;
 use openraft::raft::AppendEntriesRequest;
@@ -218,7 +219,7 @@ async fn an_unanswered_heartbeat_is_given_up_long_before_other_calls() {
         Network::new(peers, RACK, Log::load(&disk, RACK).unwrap()).new_client(1, &openraft::EmptyNode {}).await;
     let vote = Vote::new_committed(1, 0);
     let heartbeat = AppendEntriesRequest { vote, prev_log_id: None, entries: Vec::new(), leader_commit: None };
-    let sent = mute.append_entries(heartbeat, RPCOption::new(HEARTBEAT));
+    let sent = mute.append_entries(heartbeat, RPCOption::new(RAFT_HEARTBEAT));
     assert!(tokio::time::timeout(CALL_DEADLINE / 2, sent).await.expect("it holds up the next one").is_err());
 }
 
@@ -235,7 +236,7 @@ async fn a_replica_that_was_dropped_from_the_voters_asks_for_no_vote() {
         let peers = Peers::new(0, names, Timing::LOOPBACK, Arc::new(move |mail| calls.send(mail).unwrap()));
         let mut network = Network::new(Arc::new(peers), RACK, log).new_client(1, &openraft::EmptyNode {}).await;
         let request = openraft::raft::VoteRequest::new(Vote::new(2, 0), None);
-        drop(futures_util::FutureExt::now_or_never(network.vote(request, RPCOption::new(HEARTBEAT))));
+        drop(futures_util::FutureExt::now_or_never(network.vote(request, RPCOption::new(RAFT_HEARTBEAT))));
         assert_eq!(sent.try_recv().is_ok(), asks);
     }
 }

@@ -2,8 +2,8 @@
 //! crash much sooner than missed heartbeats do.
 
 use crate::Mail;
-use fatewire_wire::redial::{Backoff, Redial};
 use fatewire_wire::blade::ToBlade;
+use fatewire_wire::redial::{Backoff, Redial};
 use fatewire_wire::switch::ToSwitch;
 use fatewire_wire::view::{PartKind, PartRow};
 use fatewire_wire::{Event, Io, Lane, SwitchEpoch, Time};
@@ -24,7 +24,7 @@ pub struct LivenessLink {
 impl LivenessLink {
     /// Dials the part if there is no link and the redial delay has passed.
     pub fn keep(&mut self, now: Time, part: &PartRow, switch_epoch: SwitchEpoch, io: &mut impl Io<Mail>) {
-let Some(link) = self.redial.dial(now, || part.endpoint(Lane::Control), io) else { return };
+        let Some(link) = self.redial.dial(now, || part.endpoint(Lane::Control), io) else { return };
         if part.kind == PartKind::Switch {
             io.say(link, &ToSwitch::LivenessLink);
         } else {
@@ -36,9 +36,9 @@ let Some(link) = self.redial.dial(now, || part.endpoint(Lane::Control), io) else
     /// Handles an event on the link. Any frame means that the link is established.
     pub fn handle(&mut self, now: Time, event: &Event<'_, Mail>) {
         if let Event::Closed { .. } = event {
-self.redial.failed(now, BACKOFF);
-self.cut |= self.established;
-self.established = false;
+            self.redial.failed(now, BACKOFF);
+            self.cut |= self.established;
+            self.established = false;
         } else {
             self.established = true;
             self.cut = false;

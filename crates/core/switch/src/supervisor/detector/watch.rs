@@ -4,10 +4,10 @@
 use super::clock::DetectorClock;
 use super::liveness_link::LivenessLink;
 use crate::Mail;
-use fatewire_wire::redial::{Backoff, Redial};
 use fatewire_wire::blade::{FromBlade, ToBlade};
 use fatewire_wire::machine::StallProbe;
 use fatewire_wire::processor::{Answer, Question};
+use fatewire_wire::redial::{Backoff, Redial};
 use fatewire_wire::view::{OwnIds, PartKind, PartRow, PartState, View};
 use fatewire_wire::{Event, GroupId, Incarnation, Io, Lane, PartId, SwitchEpoch, Time, decode};
 use std::collections::{BTreeMap, VecDeque};
@@ -175,7 +175,7 @@ impl Watch {
             refused: false,
             failed: None,
             greeted: false,
-redial: Redial::default(),
+            redial: Redial::default(),
             due: Time(0),
             sweep_at: Time(0),
             asked_at: None,
@@ -303,7 +303,9 @@ redial: Redial::default(),
             peer.liveness_link.handle(now, event);
             return true;
         }
-        let Some((&part, peer)) = self.peers.iter_mut().find(|(_, peer)| peer.redial.link() == Some(link)) else { return false };
+        let Some((&part, peer)) = self.peers.iter_mut().find(|(_, peer)| peer.redial.link() == Some(link)) else {
+            return false;
+        };
         let row = &view.parts[&part];
         match event {
             Event::Frame(_, frame) if !is_blade(row) && decode(frame) == Ok(Answer::Pong(row.boot)) => self.heard(part),
@@ -369,13 +371,13 @@ redial: Redial::default(),
                     peer.stale = true;
                 }
                 peer.asked_at.get_or_insert(clock);
-if let Some(link) = peer.redial.dial(now, || row.endpoint(Lane::Control), io) {
+                if let Some(link) = peer.redial.dial(now, || row.endpoint(Lane::Control), io) {
                     if is_blade(row) {
                         io.say(link, &ToBlade::Claim { boot: row.boot, switch: self.switch_epoch });
                     }
                     peer.unanswered.clear();
-}
-let link = peer.redial.link().expect("`due` is never before the next dial");
+                }
+                let link = peer.redial.link().expect("`due` is never before the next dial");
                 if is_blade(row) {
                     peer.unanswered.push_back(now);
                 }
