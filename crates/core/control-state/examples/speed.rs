@@ -1,4 +1,5 @@
 //! Times the state machine alone, at full size: `cargo run --release -p fatewire-control-state --example speed`.
+#![allow(clippy::disallowed_types, clippy::disallowed_macros, reason = "a benchmark reads the clock and prints")]
 
 #[allow(dead_code, reason = "the tests use the rest")]
 #[path = "../tests/control_state/rig.rs"]

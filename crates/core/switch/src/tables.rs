@@ -262,6 +262,7 @@ impl Tables {
 }
 
 #[cfg(test)]
+#[allow(clippy::disallowed_types, clippy::disallowed_methods, reason = "a test of memory order needs real threads")]
 mod tests {
     use super::*;
     use fatewire_wire::view::RegionState;

@@ -1,4 +1,5 @@
 //! Tests the specification language through the texts that users write and the errors that they get.
+#![allow(clippy::disallowed_types, clippy::disallowed_methods, reason = "these tests read the shipped examples")]
 
 use fatewire_spec::{BUILTIN, CLASSES_MAX, builtin, check, compile, describe, parse, schema};
 use fatewire_wire::class::{DependsOn, DiesOn, FailsOn};

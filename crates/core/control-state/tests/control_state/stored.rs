@@ -1,4 +1,5 @@
 //! Tests that the Raft logs and snapshots of earlier releases open in this release.
+#![allow(clippy::disallowed_methods, reason = "these tests read stored snapshots")]
 
 use crate::departures::{spares, visited};
 use crate::rig::*;
