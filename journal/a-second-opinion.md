@@ -42,6 +42,10 @@ Giving way does nothing if the standby is down, or if the slow host is the one r
 The row is a count, and the command names the count that it changes. So a proposal that is committed late cannot shorten the wait
 for a lease that was taken after it.
 
+The switch first asked for long leases after a fixed 500 ms of late grants, on the guess that a better standby had taken over by then.
+But it calls itself slow only after five leases, which grow with the round trip. At 8 ms the simulator (seed 7079) committed the long
+leases 18 ms before the promotion, so the successor waited 1.1 s and not 93 ms. The wait is now six leases and 350 ms, still 500 ms on one host.
+
 ## A killed switch
 
 The stall is the lease, 5% more for the clocks, and about 12 ms. Starting the wait at each grantor's last grant would save 3 to 10 ms

@@ -22,9 +22,9 @@ impl Fixture {
             |durable| rig.create(Class::MIRRORED, (0..PAGES).collect(), |it| it.durable = durable).unwrap();
         let stores = [create(false), create(true)];
         let task = rig.start_task(TaskSpec { program: true, ..TaskSpec::on(rig.part("proc0"), &stores) });
-        let mut story = Self { rig, task, stores };
-        story.use_everything();
-        story
+        let mut fixture = Self { rig, task, stores };
+        fixture.use_everything();
+        fixture
     }
 
     /// Reads, writes and flushes every page.
@@ -61,28 +61,28 @@ impl Fixture {
 #[test]
 fn one_host_s_absence_and_then_the_other_s_destruction_lose_nothing() {
     for (seed, fault) in (0..).zip([Fault::PowerLoss, Fault::Reboot, Fault::DisksLost]) {
-        let mut story = Fixture::new(seed);
-        story.rebuild_on_one_host(fault);
-        story.rig.run_for(60 * SECOND);
-        let destroyed = Fault::DisksLost(story.rig.host("blades0"));
-        story.rig.inject(&destroyed);
-        story.use_everything();
-        story.rig.lift(&destroyed);
-        story.finish();
+        let mut fixture = Fixture::new(seed);
+        fixture.rebuild_on_one_host(fault);
+        fixture.rig.run_for(60 * SECOND);
+        let destroyed = Fault::DisksLost(fixture.rig.host("blades0"));
+        fixture.rig.inject(&destroyed);
+        fixture.use_everything();
+        fixture.rig.lift(&destroyed);
+        fixture.finish();
     }
 }
 
 #[test]
 fn a_move_to_another_host_outlives_a_second_fault_on_any_part_that_it_needs() {
     for (seed, victim) in (0..).zip(["mem0", "mem1", "mem2", "mem3", "disk0", "disk1", "disk2", "disk3", "switch0"]) {
-        let mut story = Fixture::new(seed);
-        story.rebuild_on_one_host(Fault::PowerLoss);
-        story.rig.run_until_sent(30 * SECOND, "Export").expect("a copy starts to move");
-        let second = Fault::PowerLoss(vec![story.rig.part(victim)]);
-        story.rig.inject(&second);
-        story.use_everything();
-        story.rig.lift(&second);
-        story.finish();
+        let mut fixture = Fixture::new(seed);
+        fixture.rebuild_on_one_host(Fault::PowerLoss);
+        fixture.rig.run_until_sent(30 * SECOND, "Export").expect("a copy starts to move");
+        let second = Fault::PowerLoss(vec![fixture.rig.part(victim)]);
+        fixture.rig.inject(&second);
+        fixture.use_everything();
+        fixture.rig.lift(&second);
+        fixture.finish();
     }
 }
 

@@ -4,8 +4,10 @@
 use fatewire_check::oracle::Class;
 use fatewire_check::record::{NEVER, Nanos, RegionIndex, TaskIndex};
 use fatewire_sim::{Fault, Layout, MILLISECOND, PartIndex, Rig, SECOND, Shape, TaskSpec, Verb};
+use fatewire_wire::Timing;
 use fatewire_wire::switch::{Answer, Question};
 use fatewire_wire::view::PartKind;
+use std::time::Duration;
 
 /// A rack with three `run` tasks: two on the first processor, and one on the second.
 struct Fixture {
@@ -19,29 +21,33 @@ struct Fixture {
 }
 
 fn play(script: impl Fn(&mut Fixture)) {
+    play_with(Timing::LOOPBACK, script);
+}
+
+fn play_with(timing: Timing, script: impl Fn(&mut Fixture)) {
     let _printing =
         std::env::var("FATEWIRE_TRACE").ok().map(|level| fatewire_sim::trace::print(level.parse().unwrap()));
     for seed in 0..6 {
-        let mut story = Fixture::new(seed);
-        script(&mut story);
-        story.heal();
-        let tally = story.rig.finish().tally;
+        let mut fixture = Fixture::new(seed, timing);
+        script(&mut fixture);
+        fixture.heal();
+        let tally = fixture.rig.finish().tally;
         assert_eq!(tally.broken(), [], "with seed {seed}:\n{tally}");
     }
 }
 
 impl Fixture {
-    fn new(seed: u64) -> Self {
-        let mut rig = Rig::new(Shape { memory: 4, layout: Layout::Dedicated(2), ..Shape::default() }, seed);
+    fn new(seed: u64, timing: Timing) -> Self {
+        let mut rig = Rig::new(Shape { memory: 4, layout: Layout::Dedicated(2), timing, ..Shape::default() }, seed);
         let region = rig.create(Class::MIRRORED, vec![0], |_| {}).unwrap();
         let tasks = ["proc0", "proc1", "proc0"]
             .map(|name| rig.start_task(TaskSpec { program: true, ..TaskSpec::on(rig.part(name), &[region]) }));
         let standby = rig.parts(PartKind::Switch).into_iter().find(|it| *it != rig.active_switch()).unwrap();
         let (active, standby) = (rig.host_of(rig.active_switch()), rig.host_of(standby));
-        let mut story = Self { rig, region, tasks, active, standby, faults: Vec::new() };
-        story.all_write_within(SECOND);
-        story.rig.run_for((200 + 17 * seed) * MILLISECOND);
-        story
+        let mut fixture = Self { rig, region, tasks, active, standby, faults: Vec::new() };
+        fixture.all_write_within(SECOND);
+        fixture.rig.run_for((200 + 17 * seed) * MILLISECOND);
+        fixture
     }
 
     fn fault(&mut self, fault: Fault) {
@@ -110,6 +116,20 @@ fn a_switch_whose_renewals_come_late_gives_way() {
             it.slow_down(it.active.clone(), delay);
             it.rig.run_for(1400 * MILLISECOND);
             it.all_write_within(100 * MILLISECOND);
+            it.settles_after(1);
+        });
+    }
+}
+
+/// If the slow switch got long leases first, its successor would have to wait for one before it served.
+#[test]
+fn a_slow_switch_is_replaced_before_it_takes_long_leases_whatever_the_round_trip() {
+    for round_trip in [0, 8, 20, 50] {
+        let timing = Timing { round_trip: Duration::from_millis(round_trip) };
+        play_with(timing, |it| {
+            it.slow_down(it.active.clone(), timing.switch_lease().as_millis().try_into().unwrap());
+            it.rig.require("a takeover", |rig| rig.view().active.unwrap().epoch.0 > 1);
+            assert!(!it.rig.view().active.unwrap().has_long_leases(), "with a round trip of {round_trip} ms");
             it.settles_after(1);
         });
     }

@@ -24,7 +24,7 @@ const BACKOFF: Backoff = Backoff::Fixed(Duration::from_millis(50));
 
 /// The switch reports itself as slow when no grant has been timely for this many lease lengths. A grant is timely if it
 /// arrives within half a lease of its request.
-const LEASES_UNTIL_SLOW: u32 = 5;
+pub const LEASES_UNTIL_SLOW: u32 = 5;
 
 /// A switch that gets no grant at all for this long assumes that it was itself cut off from the network.
 const ISOLATION_MIN: Duration = Duration::from_millis(400);

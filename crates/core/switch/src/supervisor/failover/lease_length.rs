@@ -4,6 +4,7 @@
 //! ones. It has the controller record that before it uses a long lease, and has the record cleared only after the last
 //! one has expired. A successor therefore knows from the rows how long it must wait.
 
+use super::lease::LEASES_UNTIL_SLOW;
 use crate::supervisor::Base;
 use fatewire_wire::command::Command;
 use fatewire_wire::controller::RequestId;
@@ -11,9 +12,8 @@ use fatewire_wire::view::Active;
 use fatewire_wire::{Time, Timing};
 use std::time::Duration;
 
-/// The switch asks for long leases when all grants have been late for this long. A faster standby would have taken over
-/// by then.
-const LENGTHEN_AFTER: Duration = Duration::from_millis(500);
+/// The time that a standby gets to replace a switch that has reported itself as slow. See [`lengthen_after`].
+const TAKEOVER_ALLOWANCE: Duration = Duration::from_millis(350);
 
 /// The switch returns to short leases when timely grants have been arriving for this long.
 const SHORTEN_AFTER: Duration = Duration::from_secs(3);
@@ -58,6 +58,14 @@ pub fn longest(active: Active, timing: Timing) -> Duration {
     if active.has_long_leases() { timing.long_switch_lease() } else { timing.switch_lease() }
 }
 
+/// How long all grants must have been late before the switch asks for long leases. It is 500 ms on one host.
+///
+/// A faster standby must take over first, or it would have to wait for a long lease. The switch reports itself as slow
+/// after [`LEASES_UNTIL_SLOW`] leases, and one more lease covers the wait for the next renewal, which carries that report.
+fn lengthen_after(timing: Timing) -> Duration {
+    timing.switch_lease() * (LEASES_UNTIL_SLOW + 1) + TAKEOVER_ALLOWANCE
+}
+
 impl LeaseLength {
     /// Records a grant. It is `timely` if it arrived soon enough for a short lease.
     pub fn granted(&mut self, now: Time, timely: bool) {
@@ -91,7 +99,7 @@ impl LeaseLength {
             }
             self.given_up == Some(active.lease_changes) && self.long_until <= now
         } else {
-            self.late.length(now) >= LENGTHEN_AFTER
+            self.late.length(now) >= lengthen_after(base.timing)
         };
         if is_due && self.in_flight.is_none() {
             let command = Command::ChangeLeaseLength { switch: active.epoch, changes: active.lease_changes };
