@@ -1,19 +1,19 @@
-//! What can go wrong for a task.
+//! The library's error type.
 
 use fatewire_wire::command::Refusal;
 use std::io;
 
-/// Why something that a task asked for did not happen. Each is one line that names the cause.
+/// Why a task's request did not succeed. Each error displays as one line that names the cause.
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
 pub enum Error {
     /// The cluster's folder cannot be used.
     #[error(transparent)]
     Config(#[from] fatewire_config::Error),
-    /// No processor blade could be asked, or the one that was did not answer.
+    /// No processor blade could be reached, or the one that was reached did not answer.
     #[error("{0}")]
     Unreachable(String),
-    /// The processor blade or the controller said no.
+    /// The processor blade or the controller refused the request.
     #[error(transparent)]
     Refused(#[from] Refusal),
     /// The failure notice, with its cause. The task gets no more answers.
@@ -22,7 +22,7 @@ pub enum Error {
     /// The task has been closed or stopped.
     #[error("the task has ended")]
     Ended,
-    /// The region is tainted or lost. The task itself may live on, if its class says so.
+    /// The region is tainted or lost. The task itself may keep running, if its class allows that.
     #[error("{0}")]
     Broken(String),
     /// The request does not fit the mapping, or the mapping has ended.
@@ -31,10 +31,10 @@ pub enum Error {
     /// No copy of a volume's page passes its checksum.
     #[error("{0}")]
     Corrupt(String),
-    /// The request waited for thirty seconds, for this reason.
+    /// The request had no answer by its deadline, which is thirty seconds by default. The text says what it waited for.
     #[error("no answer in time: {0}")]
     TimedOut(String),
-    /// This process has run out of something.
+    /// A system call failed, usually because this process has run out of descriptors or memory.
     #[error("cannot keep a task open: {0}")]
     Io(#[from] io::Error),
 }

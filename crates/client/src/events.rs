@@ -1,4 +1,4 @@
-//! What a task hears without asking.
+//! The events that a task receives without asking, such as its failure notice.
 
 use crate::session::Waiter;
 use crate::{Error, Task};
@@ -13,13 +13,13 @@ pub enum Event {
     Failed(String),
     /// The task has been closed or stopped. Nothing follows it. [`Task::close`] says when the rack has recorded that.
     Ended,
-    /// A region that the task maps has broken, as the text says, and the task's class lets it live.
+    /// A region that the task maps is tainted or lost, as the text explains, and the task's class lets it keep running.
     Advice(String),
     /// `fatewire stop` asks a `run` task or an export to close within its stop timeout. A library task just ends.
     Stop,
     /// The task may be about to fail, and its answers wait. Only a `run` task is woken for this.
     Held(u32),
-    /// The hold has ended, and the task lives.
+    /// The hold has ended, and the task has not failed.
     Released,
 }
 
@@ -58,7 +58,7 @@ impl Events {
                 return self.try_next();
             }
             self.waiter.wait(left);
-            // A notice is in the control page, and need not wait for the ring to be read.
+            // A failure is visible in the control page, so it is reported without first reading the socket.
             if self.task.control_page().state() != State::Failed {
                 self.task.session().drain_doorbell();
             }

@@ -1,4 +1,4 @@
-//! What a task is to be, and the search for a processor blade that takes it.
+//! The options of a new task, and the search for a processor blade that admits it.
 
 use crate::Error;
 use crate::session::Session;
@@ -11,34 +11,34 @@ use fatewire_wire::{PAGE_SIZE, RackId};
 use rand::seq::SliceRandom;
 use std::time::{Duration, Instant};
 
-/// How much longer than the controller's own deadline a call waits for its processor.
+/// A call waits for its processor for the controller's command deadline plus this margin.
 const ANSWER_MARGIN: Duration = Duration::from_secs(2);
 
-/// The pause before asking again processors that were about to be ready.
+/// The pause before trying again the processors that answered `Busy`.
 const BUSY_PAUSE: Duration = Duration::from_millis(20);
 
 /// How to open a task. The default is a library task of the default tenant and class, on any processor blade.
 #[derive(Clone, Debug, Default)]
 pub struct Options {
-    /// Its name. The controller makes one up if there is none.
+    /// The task's name. The controller generates one if there is none.
     pub name: Option<String>,
-    /// Whose it is. With none, the tenant of `FATEWIRE_CREDENTIALS`, or else `default`.
+    /// The task's tenant. With `None`, it is the tenant of `FATEWIRE_CREDENTIALS`, or else `default`.
     pub tenant: Option<String>,
-    /// Its fate class.
+    /// The task's fate class.
     pub class: Option<String>,
-    /// Its declared group, whose tasks fail together.
+    /// The task's declared group, whose tasks fail together.
     pub group: Option<String>,
     /// The processor blade to run on, which must be on this host.
     pub on: Option<String>,
-    /// Its rack, unless `on` settles that.
+    /// The task's rack. It is not needed if `on` is set.
     pub rack: Option<RackId>,
-    /// How it reaches its memory.
+    /// How the task reaches its memory.
     pub kind: TaskKind,
-    /// The first size of its private region. Zero for none.
+    /// The initial size of the task's private region, or zero for no private region.
     pub private_bytes: u64,
-    /// Memory blades that must each hold a copy of its private region. The controller picks the rest.
+    /// Memory blades that must each hold a copy of the private region. The controller places the other copies.
     pub memory_on: Vec<String>,
-    /// Regions and volumes to map in the same step.
+    /// Regions and volumes to map as part of the admission.
     pub maps: Vec<String>,
     /// For a `run` task: its cap on local memory, for which its processor blade and its tenant must have room.
     pub local_bytes: u64,
@@ -103,7 +103,8 @@ pub(crate) fn first_to_accept(config: &Config, processors: &[&Part], call: &Call
                 Err(error @ Error::Refused(Refusal::NoLocalRoom(_))) => full = Some(error),
                 settled => return settled,
             }
-            // One processor that is paused must not use up the time of all the others, but two may.
+            // A paused processor uses up one whole call timeout. This limit lets the search go on after one such
+            // processor, but not after two.
             if Instant::now() > deadline + 2 * ANSWER_MARGIN {
                 break;
             }

@@ -17,17 +17,20 @@ pub use fatewire_wire::Time;
 #[doc(hidden)]
 pub use fatewire_wire::control_page::Gauge;
 
-/// The token of the control page's doorbell, above any of the owner's.
+/// The token under which the port watches the session's socket. The tokens of [`Port::watch`] are below it.
 const DOORBELL: u64 = 1 << 62;
 
-/// A scattered port with more requests in flight sleeps at once. Each yield would put it a whole slice behind its
-/// core's lane, which other ports keep busy. A port's own lane runs dry without it, and so gives the core back.
+/// A port whose requests are spread over many pipelines (`Core::is_scattered`) sleeps without polling when it has more
+/// than this many in flight. Polling yields the core, and each yield would cost it a whole time slice behind that
+/// core's lane, which other ports keep busy. A port that uses its own core's lane has no such cost, because that lane
+/// goes idle and gives the core back.
 const POLLED_REQUESTS_MAX: usize = 64;
 
 /// One thread's path to the switch. Only [`Port::poll`] ever waits.
 ///
-/// To share a thread with other work, either give the port those descriptors ([`Port::watch`]), or wait elsewhere
-/// until the port's own descriptor is readable or [`Port::deadline`] comes, having called [`Port::flush`] first.
+/// There are two ways to share a thread with other work. Either give the port that work's descriptors
+/// ([`Port::watch`]), or call [`Port::flush`] and then wait elsewhere until the port's descriptor is readable or
+/// [`Port::deadline`] comes.
 pub struct Port {
     core: Core,
     driver: Driver,
@@ -38,8 +41,8 @@ pub struct Port {
 }
 
 impl Port {
-    /// Port `index` of the task that holds `ticket`. No two ports of a task may have one index at the same time.
-    /// It dials when it gets its first request.
+    /// Creates port `index` of the task that holds `ticket`. Two ports of a task must not have the same index at the
+    /// same time. The port dials when it gets its first request.
     pub(crate) fn new(
         control_page: ControlPage,
         session: Arc<Session>,
@@ -53,38 +56,38 @@ impl Port {
         Ok(Self { core, driver, session, ready: Vec::new(), next_tick: Time::NEVER, spin })
     }
 
-    /// See [`Core::attach`].
+    /// Makes a mapping available to requests, or updates its extents. The call is cheap if nothing has changed.
     pub fn attach(&mut self, attachment: &Attachment) -> Result<(), Error> {
         self.core.attach(attachment)
     }
 
-    /// See [`Core::detach`].
+    /// Forgets a mapping. Its requests in flight still complete.
     pub fn detach(&mut self, mapping: MapId) {
         self.core.detach(mapping);
     }
 
-    /// See [`Core::outstanding`].
+    /// The number of requests that have been submitted and have not completed.
     pub fn outstanding(&self) -> usize {
         self.core.outstanding()
     }
 
-    /// See [`Core::unanswered_writes`].
+    /// The token and the data of each outstanding write.
     pub fn unanswered_writes(&self) -> impl Iterator<Item = (u64, &[u8])> {
         self.core.unanswered_writes()
     }
 
-    /// See [`Core::room`].
+    /// How many more requests the port can take.
     pub fn room(&self) -> usize {
         self.core.room()
     }
 
-    /// See [`Core::waiting`].
+    /// Why requests are waiting, once one has waited for a second.
     pub fn waiting(&self) -> Option<&str> {
         self.core.waiting()
     }
 
-    /// Queues a request and copies its data. It leaves at the next [`Port::flush`] or [`Port::poll`], and then gets
-    /// exactly one completion with `token`. After an error it gets none.
+    /// Queues a request and copies its data. The request is sent at the next [`Port::flush`] or [`Port::poll`], and
+    /// gets exactly one completion with `token`. If this call returns an error, there is no completion.
     pub fn submit(&mut self, token: u64, mapping: MapId, op: Op<'_>) -> Result<(), Error> {
         self.submit_queued(Time::NEVER, token, mapping, op)
     }
@@ -96,15 +99,15 @@ impl Port {
         self.core.submit_queued(now, queued, token, mapping, op, &mut self.driver)
     }
 
-    /// Sends what is queued, and makes the descriptor report all that happens until the next [`Port::poll`].
+    /// Sends the queued requests. Until the next [`Port::poll`], any event then makes the port's descriptor readable.
     pub fn flush(&mut self) {
         self.driver.flush();
     }
 
     /// Sends what is queued, waits until something happens or `until` comes, and gives `done` each completion.
     ///
-    /// It returns how many there were, which may be none. `Time::default()` does not wait at all. On links
-    /// in shared memory it then makes no system call, except once in 50 µs, so a caller may spin on it.
+    /// It returns the number of completions, which may be zero. With `Time::default()` it does not wait at all. On
+    /// links in shared memory it then makes at most one system call in 50 µs, so a caller may spin on it.
     pub fn poll(&mut self, until: Time, mut done: impl FnMut(Completion<'_>)) -> usize {
         let Self { core, driver, .. } = self;
         let (before, start) = (core.outstanding(), now());
@@ -114,7 +117,7 @@ impl Port {
         }
         let next_tick = core.tick(start, driver, &mut done);
         let until = if core.outstanding() < before { Time::default() } else { until.min(next_tick) };
-        // A wait that ends within the window is polled all the same, since arming a timer would cost more.
+        // A wait that is shorter than `spin` is polled anyway, because arming a timer would cost more.
         let sleeps = before > POLLED_REQUESTS_MAX && core.is_scattered() && until > now() + self.spin;
         driver.spin(if sleeps { Duration::ZERO } else { self.spin });
         driver.poll(until, |now, event, io| {
@@ -131,12 +134,12 @@ impl Port {
         before - core.outstanding()
     }
 
-    /// When [`Port::poll`] is due even if the descriptor stays quiet.
+    /// The time by which [`Port::poll`] must be called, even if the port's descriptor has not become readable.
     pub fn deadline(&mut self) -> Time {
         self.next_tick.min(self.driver.deadline())
     }
 
-    /// Makes [`Port::poll`] return when one of the owner's descriptors is ready. `token` is below `2^62`.
+    /// Makes [`Port::poll`] return when the caller's descriptor `fd` is ready. `token` must be below `2^62`.
     pub fn watch(&self, fd: impl AsFd, token: u64, interest: Interest) -> io::Result<()> {
         self.driver.watch(fd, token, interest)
     }
@@ -158,7 +161,7 @@ impl Port {
 }
 
 impl AsFd for Port {
-    /// After [`Port::flush`], readable whenever [`Port::poll`] has something to do.
+    /// After [`Port::flush`], this descriptor is readable whenever [`Port::poll`] has something to do.
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.driver.as_fd()
     }

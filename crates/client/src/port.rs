@@ -1,4 +1,4 @@
-//! Reads and writes of byte ranges.
+//! The blocking port, which reads and writes ranges of bytes.
 
 use crate::{Attachment, Error, PAGE_SIZE, Task, pipelined};
 use fatewire_port::{Op, split};
@@ -7,15 +7,15 @@ use std::ops::Range;
 
 /// One thread's path to a task's memory. Each call waits for its answer, and sends all its pages at once.
 ///
-/// What a call does within one page is atomic. Its pages take effect in any order, and after an error each of
-/// them has taken effect once or not at all. A failover shows only as delay.
+/// A call is atomic within each page. Its pages take effect in any order, and after an error each page has taken effect
+/// once or not at all. A failover shows only as delay.
 pub struct Port {
     pipelined: pipelined::Port,
-    // Dropped last, so that the next port with this index starts after this one's links have closed.
+    // This field is dropped last, so that the index is reused only after this port's links have closed.
     port_index: PortIndex,
 }
 
-/// A port's index among its task's.
+/// A port's index among the ports of its task. Dropping it frees the index.
 pub(crate) struct PortIndex {
     pub task: Task,
     pub index: u16,
@@ -38,7 +38,7 @@ impl Port {
         Self { pipelined, port_index }
     }
 
-    /// Its task.
+    /// The port's task.
     pub fn task(&self) -> &Task {
         &self.port_index.task
     }
@@ -94,7 +94,8 @@ impl Port {
         Ok(blank)
     }
 
-    /// Keeps the port full until every request has its answer. After an error it sends no more, and returns the first.
+    /// Submits `ops` as slots become free, and waits for all their answers. After an error it submits no more, and
+    /// returns the first error.
     fn perform<'a>(
         &mut self,
         attachment: &Attachment,
@@ -105,7 +106,7 @@ impl Port {
         if port.outstanding() > 0 {
             return Err(Error::Invalid("the port has pipelined requests in flight; let them complete first".into()));
         }
-        self.port_index.task.session().verdict().map_or(Ok(()), Err)?;
+        self.port_index.task.session().final_error().map_or(Ok(()), Err)?;
         port.attach(attachment)?;
         let (mut ops, mut failure) = ((0..).zip(ops), None);
         loop {

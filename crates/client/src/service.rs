@@ -1,7 +1,7 @@
-//! What `fatewire run --detach` does, and a mount whose class restarts it.
+//! Starts a service. `fatewire run --detach` uses this, and so does a mount whose class restarts it.
 
 use crate::options::first_to_accept;
-use crate::task::garbled;
+use crate::task::unusable_answer;
 use crate::{Error, Options};
 use fatewire_config::Config;
 use fatewire_wire::PROTOCOL_VERSION;
@@ -9,7 +9,7 @@ use fatewire_wire::command::TaskKind;
 use fatewire_wire::local::{Answer, Call};
 use fatewire_wire::service::{Launch, NewService, Placed};
 
-/// Has the controller place a service in the rack of `options`, on any host.
+/// Asks the controller to place a service on any host of the rack that `options` names.
 ///
 /// The request goes through a processor blade of this host, which learns from the kernel who is asking.
 pub fn detach(config: &Config, options: &Options, launch: Launch) -> Result<Placed, Error> {
@@ -23,6 +23,6 @@ pub fn detach(config: &Config, options: &Options, launch: Launch) -> Result<Plac
     );
     match first_to_accept(config, &near, &Call::Detach { version: PROTOCOL_VERSION, credential, service })? {
         (_, Answer::Placed(placed)) => Ok(placed),
-        (session, _) => Err(garbled(&session)),
+        (session, _) => Err(unusable_answer(&session)),
     }
 }

@@ -1,7 +1,8 @@
 //! A task's connection to its processor blade, which any of its threads may read.
 //!
-//! There is no thread to read it. Instead each waiter has its own edge-triggered [`Waiter`], and after a wake moves
-//! whatever has arrived to the inbox before it looks for what it wants.
+//! The library has no thread of its own to read the connection. Instead, each waiting thread has an edge-triggered
+//! [`Waiter`]. When it wakes, it moves every packet that has arrived to the shared inbox, and then looks there for the
+//! one that it wants.
 
 use crate::Error;
 use fatewire_sys::control_page;
@@ -20,21 +21,22 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::{Duration, Instant};
 
-/// Advice that nobody has read. Beyond this the oldest is dropped.
+/// The most unread advice that is kept. Beyond this, the oldest is dropped.
 const ADVICE_MAX: usize = 256;
 
 pub(crate) struct Session {
     socket: PacketSocket,
     pub processor: String,
-    /// How long a call waits. The processor refuses sooner, unless it is itself paused.
-    patience: Duration,
+    /// How long a call waits for its answer. The processor refuses a call sooner than this, unless it is paused.
+    call_timeout: Duration,
     control_page: OnceLock<ControlPage>,
     /// The channel of [`FromTask::PrivilegedChannel`].
     privileged_channel: OnceLock<PacketSocket>,
     /// Held by the thread that waits for an answer on that channel.
     checking_pins: Mutex<()>,
     inbox: Mutex<Inbox>,
-    /// Held for the length of a call. It says whether an earlier call gave up on an answer that is still to come.
+    /// This lock is held during a call. Its value is true if an earlier call timed out, so that its answer may still
+    /// arrive.
     calling: Mutex<bool>,
 }
 
@@ -47,7 +49,7 @@ struct Inbox {
 }
 
 impl Session {
-    pub fn new(socket: PacketSocket, processor: &str, patience: Duration) -> Self {
+    pub fn new(socket: PacketSocket, processor: &str, call_timeout: Duration) -> Self {
         let inbox = Inbox {
             buffer: vec![0; PACKET_BYTES_MAX],
             answer: None,
@@ -59,7 +61,7 @@ impl Session {
         Self {
             socket,
             processor: processor.into(),
-            patience,
+            call_timeout,
             control_page,
             privileged_channel,
             inbox: Mutex::new(inbox),
@@ -68,32 +70,34 @@ impl Session {
         }
     }
 
-    /// The control page, which arrives with the welcome.
+    /// The control page, once the `Welcome` answer has brought it.
     pub fn control_page(&self) -> Option<&ControlPage> {
         self.control_page.get()
     }
 
-    /// Sends something that has no answer. If the processor has gone, the control page will say so.
+    /// Sends a message that gets no answer. Errors are ignored, because the next read notices a dead processor and
+    /// fails the task.
     pub fn say(&self, message: &FromTask) {
         let _ = self.socket.send(&encode(message), None);
     }
 
     pub fn call(&self, call: Call) -> Result<Answer, Error> {
-        self.ask(call)?.map_err(|refusal| self.verdict().unwrap_or(refusal.into()))
+        self.ask(call)?.map_err(|refusal| self.final_error().unwrap_or(refusal.into()))
     }
 
-    /// The processor's own answer to a call.
+    /// Makes a call, and returns the processor's refusal as it is. [`Session::call`] replaces a refusal with the task's
+    /// failure, if it has failed.
     pub fn ask(&self, call: Call) -> Result<Result<Answer, Refusal>, Error> {
         let packet = encode(&FromTask::Call(call));
         if packet.len() > PACKET_BYTES_MAX {
             return Err(Refusal::Invalid(format!("a request holds at most {PACKET_BYTES_MAX} bytes")).into());
         }
         let mut owed = lock(&self.calling);
-        let (waiter, deadline) = (Waiter::new(self)?, Instant::now() + self.patience);
+        let (waiter, deadline) = (Waiter::new(self)?, Instant::now() + self.call_timeout);
         if *owed {
             let _ = self.await_mail(&waiter, deadline, |inbox| inbox.answer.take())?;
         }
-        // Unread rings must not leave the answer without room.
+        // The socket is drained first, so that unread rings do not leave the answer without buffer space.
         self.read()?;
         *owed = self.socket.send(&packet, None).is_ok();
         let answer = self.await_mail(&waiter, deadline, |inbox| inbox.answer.take())?;
@@ -101,12 +105,12 @@ impl Session {
         Ok(answer)
     }
 
-    /// Opens the channel of [`FromTask::PrivilegedChannel`], and returns the device that comes first on it.
+    /// Opens the channel of [`FromTask::PrivilegedChannel`], and returns the `/dev/userfaultfd` from its first packet.
     pub fn borrow_device(&self) -> Result<Option<OwnedFd>, Error> {
         let waiter = Waiter::new(self)?;
         self.read()?;
         self.socket.send(&encode(&FromTask::PrivilegedChannel), None)?;
-        let done = self.await_mail(&waiter, Instant::now() + self.patience, |inbox| inbox.channel_answer.take())?;
+        let done = self.await_mail(&waiter, Instant::now() + self.call_timeout, |inbox| inbox.channel_answer.take())?;
         let Some(channel) = done.map_err(Refusal::Invalid)? else { return Ok(None) };
         match self.privileged_channel.get_or_init(|| channel.into()).receive(&mut [0]) {
             Received::Packet(_, device) => Ok(device),
@@ -114,13 +118,14 @@ impl Session {
         }
     }
 
-    /// Sends a userfaultfd to be enabled, and says whether it went. [`Session::borrow_device`] must come first.
+    /// Sends a userfaultfd to the processor blade to be enabled, and returns whether it was sent. Call
+    /// [`Session::borrow_device`] first.
     pub fn send_userfaultfd(&self, userfaultfd: BorrowedFd<'_>, is_for_shared: bool) -> bool {
         let step = encode(&PrivilegedStep::Enable { is_for_shared });
         self.privileged_channel.get().is_some_and(|channel| channel.send(&step, Some(userfaultfd)).is_ok())
     }
 
-    /// Has the processor blade check pages for pins, and waits for as long as the blade lives.
+    /// Asks the processor blade to check pages for pins. The wait ends only with the answer or the blade's death.
     pub fn find_unpinned(&self, file: BorrowedFd<'_>, pages: &[u64]) -> io::Result<Vec<bool>> {
         let channel = self.privileged_channel.get().ok_or(io::ErrorKind::NotConnected)?;
         let _turn = lock(&self.checking_pins);
@@ -132,7 +137,7 @@ impl Session {
                     let found: Unpinned = decode(&packet[..length]).map_err(io::Error::other)?;
                     return found.map_err(io::Error::from_raw_os_error);
                 }
-                // Giving up after an error would leave this answer for the next question.
+                // A failed `poll` is retried, because returning now would leave this answer to be read as the next one.
                 Received::Nothing => _ = poll(&mut [PollFd::new(channel, PollFlags::IN)], None),
                 Received::End => return Err(io::ErrorKind::NotConnected.into()),
             }
@@ -148,7 +153,7 @@ impl Session {
             match take(&mut inbox) {
                 Some(answer) => return Ok(answer),
                 None if inbox.ended => {
-                    let failure = self.verdict().filter(|verdict| matches!(verdict, Error::Failed(_)));
+                    let failure = self.final_error().filter(|final_error| matches!(final_error, Error::Failed(_)));
                     return Err(failure.unwrap_or_else(|| gone("closed the connection")));
                 }
                 None if late => return Err(gone("does not answer")),
@@ -158,8 +163,8 @@ impl Session {
         }
     }
 
-    /// Why the task gets no more answers, if it does not.
-    pub fn verdict(&self) -> Option<Error> {
+    /// The error for a task that has failed or ended, or `None` for one that is still running.
+    pub fn final_error(&self) -> Option<Error> {
         let control_page = self.control_page()?;
         match control_page.state() {
             State::Failed => Some(Error::Failed(control_page.cause())),
@@ -183,7 +188,7 @@ impl Session {
         let _ = self.read();
     }
 
-    /// Moves what has arrived to the inbox. Only the mapping of the control page can fail.
+    /// Moves the packets that have arrived to the inbox. It fails only if the control page cannot be mapped.
     fn read(&self) -> io::Result<()> {
         let inbox = &mut *lock(&self.inbox);
         while !inbox.ended {
@@ -200,7 +205,7 @@ impl Session {
                         (Ok(Answer::Welcome(welcome)), None, Some(file)) => {
                             drop(self.control_page.set(control_page::open(file, &welcome.admission.maps)?));
                         }
-                        // If the watermarks cannot be mapped, the caller finds none and gives the volume back.
+                        // If the watermarks cannot be mapped, `Task::attach` finds none and unmaps the volume.
                         (Ok(Answer::Attached(volume)), Some(control_page), Some(file)) => {
                             if let Ok(watermarks) = control_page::open_watermarks(file, volume.extents.len()) {
                                 control_page.keep_watermarks(volume.mapping, watermarks);
@@ -217,7 +222,9 @@ impl Session {
                 None => {
                     inbox.ended = true;
                     let cause = format!("its processor blade {} died", self.processor);
-                    self.control_page().into_iter().for_each(|control_page| control_page.fail(&cause));
+                    if let Some(control_page) = self.control_page() {
+                        control_page.fail(&cause);
+                    }
                 }
             }
         }
@@ -231,7 +238,7 @@ impl AsFd for Session {
     }
 }
 
-/// One thread's way to sleep until the session has had a packet. See [`Session::drain_doorbell`].
+/// Lets one thread sleep until a packet has arrived on the session. See [`Session::drain_doorbell`].
 pub(crate) struct Waiter(OwnedFd);
 
 impl Waiter {
@@ -242,7 +249,7 @@ impl Waiter {
         Ok(Self(poller))
     }
 
-    /// It may return early, as it does for a signal.
+    /// Waits for a packet or for `timeout`. It may return early, for example after a signal.
     pub fn wait(&self, timeout: Option<Duration>) {
         let timeout = timeout.and_then(|timeout| Timespec::try_from(timeout).ok());
         let _ = epoll::wait(&self.0, &mut [MaybeUninit::uninit()], timeout.as_ref());
@@ -255,7 +262,7 @@ impl AsFd for Waiter {
     }
 }
 
-/// Nothing behind these locks is ever half changed, so another thread's panic is no reason to stop.
+/// Locks `mutex` and ignores poisoning, since the data behind the library's locks is never left half changed.
 pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

@@ -1,4 +1,4 @@
-//! A task: what dies as one.
+//! The handle of a task, which is the unit that fails as a whole.
 
 use crate::options::first_to_accept;
 use crate::port::PortIndex;
@@ -28,7 +28,7 @@ struct Shared {
     control_page: ControlPage,
     welcome: Welcome,
     kind: TaskKind,
-    /// The indexes of its ports.
+    /// The port indexes that are in use.
     port_indexes: Mutex<BTreeSet<u16>>,
 }
 
@@ -57,28 +57,28 @@ impl Task {
         let open = Call::Open { version: PROTOCOL_VERSION, credential, task: options.new_task(tenant) };
         let (session, answer) = first_to_accept(config, &options.processors(config)?, &open)?;
         let (Answer::Welcome(welcome), Some(control_page)) = (answer, session.control_page().cloned()) else {
-            return Err(garbled(&session));
+            return Err(unusable_answer(&session));
         };
         let (session, welcome, port_indexes) = (Arc::new(session), *welcome, Mutex::default());
         Ok(Self(Arc::new(Shared { session, control_page, welcome, kind: options.kind, port_indexes })))
     }
 
-    /// Its name.
+    /// The task's name.
     pub fn name(&self) -> &str {
         &self.admission().name
     }
 
-    /// The name of its processor blade.
+    /// The name of the task's processor blade.
     pub fn processor(&self) -> &str {
         &self.session().processor
     }
 
-    /// Its rack.
+    /// The task's rack.
     pub fn rack(&self) -> RackId {
         self.0.welcome.rack
     }
 
-    /// Its cluster's timeouts.
+    /// The cluster's timeouts.
     pub fn timing(&self) -> Timing {
         self.0.welcome.timing
     }
@@ -88,7 +88,7 @@ impl Task {
         &self.0.welcome.admission
     }
 
-    /// Its private region as it was at first, if it asked for one.
+    /// The task's private region at its initial size, if the task asked for one.
     pub fn private(&self) -> Option<&Attachment> {
         self.admission().private.as_ref()
     }
@@ -110,12 +110,12 @@ impl Task {
         Ok(())
     }
 
-    /// Grows the private region to at least this many pages, and returns it as it now is.
+    /// Grows the private region to at least `pages` pages, and returns its new attachment.
     pub fn grow(&self, pages: u64) -> Result<Attachment, Error> {
         self.grow_across(pages, 1)
     }
 
-    /// The same, with the new pages spread over this many pipelines, which can then serve them in parallel.
+    /// Like [`Task::grow`], but spreads the new pages over `lanes` pipelines, which can then serve them in parallel.
     pub fn grow_across(&self, pages: u64, lanes: u16) -> Result<Attachment, Error> {
         self.attach(Call::Grow { pages, lanes })
     }
@@ -131,7 +131,7 @@ impl Task {
         self.port_with(self.port_options())
     }
 
-    /// The options with which [`Task::port`] makes one.
+    /// The options that [`Task::port`] gives a new port.
     pub fn port_options(&self) -> pipelined::Options {
         let deadline = (self.0.kind != TaskKind::Run).then(|| self.0.welcome.timing.request_deadline());
         pipelined::Options { deadline, ..Default::default() }
@@ -156,11 +156,13 @@ impl Task {
 
     /// Ends the task cleanly, which harms nobody, and waits until that is committed.
     ///
-    /// It fails with [`Error::Failed`] if the task failed first. If it is refused for want of a controller
-    /// majority, the task has stopped but can still fail. Its processor blade keeps trying, and a later call says how
-    /// that went. After [`Error::Unreachable`] only `fatewire status` can tell.
+    /// It fails with [`Error::Failed`] if the task failed first. If it is refused because the controller has no
+    /// majority, the task has stopped but can still fail. Its processor blade then keeps trying to commit the end, and
+    /// calling `close` again returns the result. After [`Error::Unreachable`], only `fatewire status` can tell how the
+    /// task ended.
     pub fn close(&self, status: i32) -> Result<(), Error> {
-        // The control page says that the task has ended from the moment of asking, so only the answer can be believed.
+        // The control page shows the task as ended as soon as the call arrives, even if it then fails. So this uses
+        // `ask`, which returns the processor's answer without consulting the control page.
         self.session().ask(Call::Close(status))?.map(drop).map_err(|refusal| match refusal {
             Refusal::Fenced(cause) => Error::Failed(cause),
             other => other.into(),
@@ -175,8 +177,9 @@ impl Task {
     /// If the task failed along with many others, waits for its turn to exit: at most a second, or three for
     /// a `run` task.
     ///
-    /// Thousands of exits would otherwise take the cores that the last notices and the survivors need. Dropping a port, its events or the task's last
-    /// handle does this too, so only a program that exits without dropping them needs to call it.
+    /// Thousands of simultaneous exits would otherwise take the cores that the remaining notices and the surviving
+    /// tasks need. Dropping a port, an [`Events`] or the task's last handle also waits, so only a program that exits
+    /// without dropping them needs to call this.
     pub fn make_way(&self) {
         self.0.make_way();
     }
@@ -187,7 +190,7 @@ impl Task {
         &self.0.control_page
     }
 
-    /// For a mount: says that its file system is now in place, or is about to be unmounted.
+    /// For a mount: reports that its file system is now mounted, or is about to be unmounted.
     #[doc(hidden)]
     pub fn set_mounted(&self, mounted: bool) -> Result<(), Error> {
         self.session().call(Call::SetMounted(mounted)).map(drop)
@@ -199,7 +202,8 @@ impl Task {
         self.session().call(Call::UseMount(pid)).map(drop)
     }
 
-    /// For a `run` task whose cap is automatic: asks for room for so many bytes. [`ControlPage::cap`] shows what it gets.
+    /// For a `run` task with an automatic cap: asks for `bytes` of local memory. [`ControlPage::cap`] shows how much it
+    /// gets.
     #[doc(hidden)]
     pub fn reserve_local(&self, bytes: u64) {
         self.session().say(&FromTask::ReserveLocal(bytes));
@@ -220,17 +224,19 @@ impl Task {
     /// For a `run` task without privilege: borrows the processor blade's `/dev/userfaultfd`.
     #[doc(hidden)]
     pub fn userfaultfd_device(&self) -> Result<OwnedFd, Error> {
-        self.session().borrow_device()?.ok_or_else(|| garbled(self.session()))
+        self.session().borrow_device()?.ok_or_else(|| unusable_answer(self.session()))
     }
 
-    /// For a `run` task without privilege: asks the processor blade to enable a userfaultfd. It does not wait, since
-    /// the caller has a lease to watch. Returns false if it must be asked again.
+    /// For a `run` task without privilege: asks the processor blade to enable a userfaultfd. The call does not wait,
+    /// because the caller must keep watching its lease. It returns false if the request was not sent and must be
+    /// repeated.
     #[doc(hidden)]
     pub fn enable_userfaultfd(&self, userfaultfd: BorrowedFd<'_>, is_for_shared: bool) -> bool {
         self.session().send_userfaultfd(userfaultfd, is_for_shared)
     }
 
-    /// For a `run` task without privilege: has the processor blade say which pages of a shared memory file have no pin.
+    /// For a `run` task without privilege: asks the processor blade which of these pages of a shared memory file are
+    /// unpinned.
     #[doc(hidden)]
     pub fn find_unpinned(&self, file: BorrowedFd<'_>, pages: &[u64]) -> std::io::Result<Vec<bool>> {
         self.session().find_unpinned(file, pages)
@@ -245,7 +251,9 @@ impl Task {
     }
 
     fn attach(&self, call: Call) -> Result<Attachment, Error> {
-        let Answer::Attached(attachment) = self.session().call(call)? else { return Err(garbled(self.session())) };
+        let Answer::Attached(attachment) = self.session().call(call)? else {
+            return Err(unusable_answer(self.session()));
+        };
         if attachment.durable && self.control_page().watermarks(attachment.mapping).is_none() {
             self.unmap(&attachment)?;
             let text = format!(
@@ -259,6 +267,6 @@ impl Task {
     }
 }
 
-pub(crate) fn garbled(session: &Session) -> Error {
+pub(crate) fn unusable_answer(session: &Session) -> Error {
     Error::Unreachable(format!("{} gave no usable answer; is this process out of descriptors?", session.processor))
 }

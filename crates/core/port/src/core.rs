@@ -1,4 +1,5 @@
-//! A port's logic, with no I/O.
+//! The state machine of a port. It tracks each request in a slot, sends it again when needed, and checks every answer
+//! against the task's control page before it returns the answer.
 
 use crate::links::Links;
 use crate::op::{Completion, Error, Op};
@@ -14,22 +15,23 @@ use std::sync::Arc;
 use std::time::Duration;
 use zerocopy::IntoBytes;
 
-/// The least time between two looks at the requests' ages.
+/// The shortest interval between two runs of [`Core::review`], which checks how long requests have waited.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
 
-/// A request that has waited this long says why.
-const PATIENCE: Duration = Duration::from_secs(1);
+/// When a request has waited this long, the port publishes the reason.
+const EXPLAIN_AFTER: Duration = Duration::from_secs(1);
 
-/// How a port behaves.
+/// The settings of a port.
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
-    /// How long a request may wait before it ends in [`Error::TimedOut`]. With none, it waits for its answer.
+    /// How long a request may wait before it ends in [`Error::TimedOut`]. With `None`, requests never time out.
     pub deadline: Option<Duration>,
-    /// The most pipelines that it dials. Requests for the others cross inside the switch.
+    /// The most pipelines that the port has links to. The switch forwards requests for the other pipelines internally.
     pub links_max: usize,
-    /// How many requests cross to a pipeline, in close succession, before it is dialled directly. With zero, none does.
+    /// How many requests the switch must forward to a pipeline, in close succession, before the port dials that
+    /// pipeline directly. With zero, the port dials it for the first request.
     pub direct_after: u32,
-    /// How long a wait polls before it sleeps, while answers come quickly and the core is free.
+    /// How long a wait polls before it sleeps. The port polls only while answers come quickly and its core is free.
     pub spin: Duration,
 }
 
@@ -42,46 +44,47 @@ impl Default for Options {
 struct Mapping {
     cell: Cell,
     attached: Vec<Extent>,
-    /// The same, with the moves that the switch has told of since.
+    /// The extents of `attached`, updated with the moves between pipelines that the switch has reported since.
     extents: Vec<Extent>,
-    /// A volume's. Each request shares this handle, whose count no other port touches.
+    /// The watermarks, if the mapping is of a volume. Each request clones this `Arc`, which is private to the port, so
+    /// that ports do not contend for one reference count.
     watermarks: Option<Arc<Watermarks>>,
 }
 
-/// Where a request to a volume leaves its watermark.
+/// The place where the answer to a volume's request records its watermark.
 struct WatermarkTarget {
     watermarks: Arc<Watermarks>,
     extent: usize,
-    /// The extent's watermark when the request began.  See [`Watermark::merge`].
+    /// The extent's watermark when the request was submitted. See [`Watermark::merge`].
     before: Watermark,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Stage {
+enum SlotState {
     Free,
-    /// It waits for a link, or for a hold to end.
+    /// The request waits for a link, or for a hold to end.
     Unsent,
     Sent(LinkId),
 }
 
 struct Slot {
-    stage: Stage,
+    stage: SlotState,
     token: u64,
     request: Request,
-    /// How often it has been sent under its serial.
+    /// How many times the request has been sent with its current serial.
     sendings: u8,
-    /// Kept for sending again.
+    /// A write's data, kept in case the request must be sent again.
     body: Vec<u8>,
     cell: Cell,
     watermark_target: Option<WatermarkTarget>,
     owner: PipelineId,
     since: Time,
-    /// The switch's word on why it waits.
+    /// The reason that the switch has given for the request's wait.
     reason: Option<String>,
 }
 
-/// The last serial that a port has used. It starts at the clock's nanoseconds, which rise faster than any port begins
-/// requests, so it is above the serials of an earlier port with the same index.
+/// The last serial that a port has used. It starts at the clock's reading in nanoseconds, which rises faster than any
+/// port starts requests. A new port's serials are therefore above those of an earlier port with the same index.
 struct Serials(u64);
 
 impl Serials {
@@ -108,26 +111,28 @@ impl Slot {
 
 /// The state machine of one port.
 ///
-/// Give it requests with [`Core::submit`] and its links' events with [`Core::handle`]. Call [`Core::tick`] after
-/// those, whenever the control page may have changed, and by the time that it last returned.
+/// Pass requests to [`Core::submit`] and link events to [`Core::handle`]. Call [`Core::tick`] after those calls,
+/// whenever the control page may have changed, and no later than the time that `tick` last returned.
 pub struct Core {
     control_page: ControlPage,
     options: Options,
     mappings: BTreeMap<MapId, Mapping>,
-    /// Made as needed, and reused newest first, which keeps blades' retry records few.
+    /// Slots are created on demand, and the one freed last is reused first. Using few slots keeps the retry tables
+    /// small.
     slots: Vec<Slot>,
     free: Vec<u16>,
     any_unsent: bool,
     serials: Serials,
     links: Links,
     next_review: Time,
-    /// No request needs a review before this, so the port does not wake for one. On a crowded host, where every answer
-    /// is late, such wake-ups would take the cores from the answers.
+    /// No request needs a review before this time, so the port does not wake up for one. On an overloaded host, where
+    /// every answer is late, such wake-ups would take CPU time from the answers.
     needs_review_at: Time,
     waiting: Option<String>,
-    /// When a request last passed its deadline, and why.
+    /// When a request last timed out, and the reason for its wait.
     gave_up: (Time, String),
-    /// When a switch was replaced, and its name, until its successor has had time to answer or to say why it does not.
+    /// When the last switch was replaced, and its name. This explains waits until the new switch has had time to answer
+    /// or to give its own reason.
     replaced: Option<(Time, String)>,
 }
 
@@ -151,14 +156,14 @@ impl Core {
         }
     }
 
-    /// Lets requests use a mapping, or takes in its new extents. It costs little when nothing is new.
+    /// Makes a mapping available to requests, or updates its extents. The call is cheap if nothing has changed.
     pub fn attach(&mut self, attachment: &Attachment) -> Result<(), Error> {
         if self.mappings.get(&attachment.mapping).is_none_or(|known| known.attached != attachment.extents) {
             self.check_open()?;
             let cell = self.control_page.cell(attachment.mapping).ok_or_else(|| unmapped(attachment.mapping))?;
             let (attached, extents) = (attachment.extents.clone(), attachment.extents.clone());
             let watermarks = self.control_page.watermarks(attachment.mapping).map(Arc::new);
-            // The processor blade speaks for a volume by its watermarks, so no request may pass them by.
+            // The processor blade reports a volume's watermarks after a failure, so every answer must update them.
             if attachment.durable && watermarks.is_none() {
                 return Err(unmapped(attachment.mapping));
             }
@@ -172,12 +177,12 @@ impl Core {
         self.mappings.remove(&mapping);
     }
 
-    /// Requests that have been taken and have not completed.
+    /// The number of requests that have been submitted and have not completed.
     pub fn outstanding(&self) -> usize {
         self.slots.len() - self.free.len()
     }
 
-    /// The token and the data of each of those that writes.
+    /// The token and the data of each outstanding write.
     pub fn unanswered_writes(&self) -> impl Iterator<Item = (u64, &[u8])> {
         self.taken()
             .filter(|(_, slot)| slot.request.op == page::Op::Write)
@@ -189,17 +194,19 @@ impl Core {
         self.links.is_scattered(&self.options)
     }
 
-    /// How many more it would take.
+    /// How many more requests the port can take.
     pub fn room(&self) -> usize {
         SLOTS_PER_PORT - self.outstanding()
     }
 
-    /// Why requests wait, once one has waited for a second. The control page gets the same text, for `status`.
+    /// Why requests are waiting, once one has waited for a second. The port also writes this text to the control page,
+    /// for `fatewire status`.
     pub fn waiting(&self) -> Option<&str> {
         self.waiting.as_deref()
     }
 
-    /// Takes a request, which then gets exactly one completion with `token`. After an error it gets none.
+    /// Submits a request, which then gets exactly one completion with `token`. If this call returns an error, there is
+    /// no completion.
     pub fn submit<Mail>(
         &mut self,
         now: Time,
@@ -211,8 +218,9 @@ impl Core {
         self.submit_queued(now, now, token, mapping, op, io)
     }
 
-    /// The same, for a request that has waited for room since `queued`. If another has passed its deadline meanwhile,
-    /// this one's counts from then. A wait behind requests that all get their answers never counts.
+    /// Like [`Core::submit`], for a request that has waited for a free slot since `queued`. If another request has
+    /// timed out since then, this request's deadline counts from `queued`. Otherwise it counts from `now`, so that a
+    /// wait behind requests that are being answered never causes a timeout.
     pub fn submit_queued<Mail>(
         &mut self,
         now: Time,
@@ -233,7 +241,7 @@ impl Core {
         let misfit = || Error::Invalid("the request is empty, or longer than one request may be".into());
         let (op, page, arg, data) = op.fields().ok_or_else(misfit)?;
         let Mapping { cell, extents, watermarks, .. } = self.mappings.get(&mapping).ok_or_else(|| unmapped(mapping))?;
-        // Whether a page beyond the known extents exists is for the switch to say.
+        // A page beyond the known extents is sent anyway, because only the switch knows whether it exists.
         let extent = extents.partition_point(|extent| extent.first <= page).saturating_sub(1);
         let owner = extents.get(extent).map(|extent| extent.pipeline).unwrap_or_default();
         let generation = self.control_page.touch(*cell).0;
@@ -249,7 +257,7 @@ impl Core {
         let index = usize::from(number);
         let mut body = self.slots.get_mut(index).map(|slot| std::mem::take(&mut slot.body)).unwrap_or_default();
         data.clone_into(&mut body);
-        let (stage, cell) = (Stage::Unsent, *cell);
+        let (stage, cell) = (SlotState::Unsent, *cell);
         let slot =
             Slot { stage, token, request, sendings: 0, body, cell, watermark_target, owner, since, reason: None };
         match self.slots.get_mut(index) {
@@ -261,7 +269,7 @@ impl Core {
         Ok(())
     }
 
-    /// Takes an event of one of its links, and returns the request that this completes, if any.
+    /// Handles an event on one of the port's links, and returns the request that the event completes, if any.
     pub fn handle<'a, Mail>(
         &mut self,
         now: Time,
@@ -283,16 +291,17 @@ impl Core {
         None
     }
 
-    /// Sends what can now be sent, gives `done` what has failed, and returns when it must next be called.
+    /// Sends the requests that can now be sent, passes failed requests to `done`, and returns when to call again.
     pub fn tick<Mail>(&mut self, now: Time, io: &mut impl Io<Mail>, mut done: impl FnMut(Completion<'_>)) -> Time {
         if let Err(error) = self.check_open() {
-            // Closing links is teardown, which must not get ahead of other tasks' notices.
+            // Closing links costs CPU time, so it waits for the teardown time, to let other tasks get their notices
+            // first.
             let teardown = Some(self.control_page.teardown()).filter(|at| now < *at);
             if teardown.is_none() {
                 self.links.retarget(None, io);
             }
             for index in 0..self.slots.len() {
-                if self.slots[index].stage != Stage::Free {
+                if self.slots[index].stage != SlotState::Free {
                     done(self.complete(now, index, Err(error.clone())));
                 }
             }
@@ -307,7 +316,7 @@ impl Core {
         if self.any_unsent && self.control_page.state() == State::Open {
             self.any_unsent = false;
             for index in 0..self.slots.len() {
-                if self.slots[index].stage == Stage::Unsent {
+                if self.slots[index].stage == SlotState::Unsent {
                     self.send(now, index, io);
                 }
             }
@@ -327,7 +336,8 @@ impl Core {
         }
     }
 
-    /// Leaves a switch as soon as the control page names another, without waiting for its links to fail.
+    /// Closes the links to the old switch as soon as the control page names a new one, without waiting for them to
+    /// fail.
     #[inline]
     fn follow_switch_epoch<Mail>(&mut self, now: Time, io: &mut impl Io<Mail>) {
         if self.links.switch().map(|switch| switch.switch_epoch).unwrap_or_default() != self.control_page.switch_epoch()
@@ -347,15 +357,21 @@ impl Core {
         match self.links.route(now, slot.owner, &self.options, io) {
             Some(link) => {
                 io.send(link, slot.request.as_bytes(), &slot.body);
-                (slot.stage, slot.sendings) = (Stage::Sent(link), slot.sendings.saturating_add(1));
+                slot.stage = SlotState::Sent(link);
+                slot.sendings = slot.sendings.saturating_add(1);
             }
-            None => (slot.stage, self.any_unsent) = (Stage::Unsent, true),
+            None => {
+                slot.stage = SlotState::Unsent;
+                self.any_unsent = true;
+            }
         }
     }
 
     fn unsend(&mut self, lost: impl Fn(LinkId) -> bool) {
-        for slot in self.slots.iter_mut().filter(|slot| matches!(slot.stage, Stage::Sent(link) if lost(link))) {
-            (slot.stage, slot.reason, self.any_unsent) = (Stage::Unsent, None, true);
+        for slot in self.slots.iter_mut().filter(|slot| matches!(slot.stage, SlotState::Sent(link) if lost(link))) {
+            slot.stage = SlotState::Unsent;
+            slot.reason = None;
+            self.any_unsent = true;
         }
     }
 
@@ -381,7 +397,7 @@ impl Core {
         }
         let (reply, body) = Reply::parse(frame)?;
         let index = usize::from(reply.slot.get());
-        let asked = |slot: &&mut Slot| slot.stage == Stage::Sent(link) && slot.request.serial == reply.serial;
+        let asked = |slot: &&mut Slot| slot.stage == SlotState::Sent(link) && slot.request.serial == reply.serial;
         let Some(slot) = self.slots.get_mut(index).filter(asked) else { return Ok(None) };
         self.links.answered();
         let watermark = Watermark(reply.watermark.get());
@@ -411,7 +427,7 @@ impl Core {
                 slot.reason = Some(text());
                 return Ok(None);
             }
-            // A fence is final, whichever switch tells of it. The control page may know more of the cause.
+            // A fence is final, so it is accepted from any switch. The control page may have a more precise cause.
             Status::Fenced => {
                 let error = self.check_open().err().unwrap_or_else(|| Error::Failed(text()));
                 return Ok(Some(self.complete(now, index, Err(error))));
@@ -425,7 +441,8 @@ impl Core {
             (Ok(_), page::Op::Write | page::Op::Discard) => Edge::WROTE,
             (Ok(_), page::Op::Flush) | (Err(_), _) => Edge::NONE,
         };
-        // An answer that is known to come too late will be dropped, and its watermark may be of a history that was lost.
+        // An answer from a replaced switch is dropped below. Its watermark is not recorded, because it may count writes
+        // that the new switch has discarded.
         if let Some(WatermarkTarget { watermarks, extent, before }) = &slot.watermark_target
             && edge != Edge::NONE
             && self.control_page.switch_epoch() == switch_epoch
@@ -437,20 +454,27 @@ impl Core {
         {
             return Ok(Some(self.complete(now, index, result)));
         }
-        // The answer is dropped. The tick asks again if the control page reopens, and a write is not applied twice.
-        (slot.stage, self.any_unsent) = (Stage::Unsent, true);
+        // The answer is dropped. `tick` sends the request again if the control page reopens, and the retry table keeps
+        // a write from being applied twice.
+        slot.stage = SlotState::Unsent;
+        self.any_unsent = true;
         Ok(None)
     }
 
-    /// Notes which pipeline has a request's extent now, and hangs up on one that is left with nothing of this port's.
+    /// Records that a request's extent has moved to pipeline `owner`. Closes the link to the old pipeline if that has
+    /// none of this port's extents left.
     fn learn_owner<Mail>(&mut self, index: usize, owner: PipelineId, io: &mut impl Io<Mail>) {
         let Request { mapping, page, .. } = self.slots[index].request;
         let Some(known) = self.mappings.get_mut(&MapId(mapping.get())) else { return };
         let Some(&moved) = Extent::find(&known.extents, page.get()).filter(|it| it.pipeline != owner) else { return };
-        known.extents.iter_mut().filter(|extent| **extent == moved).for_each(|extent| extent.pipeline = owner);
-        let deserted = self.mappings.values().flat_map(|it| &it.extents).all(|it| it.pipeline != moved.pipeline);
-        if deserted && let Some(link) = self.links.to(moved.pipeline) {
-            self.slots.iter_mut().filter(|slot| slot.owner == moved.pipeline).for_each(|slot| slot.owner = owner);
+        for extent in known.extents.iter_mut().filter(|extent| **extent == moved) {
+            extent.pipeline = owner;
+        }
+        let is_unused = self.mappings.values().flat_map(|it| &it.extents).all(|it| it.pipeline != moved.pipeline);
+        if is_unused && let Some(link) = self.links.to(moved.pipeline) {
+            for slot in self.slots.iter_mut().filter(|slot| slot.owner == moved.pipeline) {
+                slot.owner = owner;
+            }
             self.drop_link(link, io);
         }
     }
@@ -458,32 +482,33 @@ impl Core {
     #[inline]
     fn complete<'a>(&mut self, now: Time, index: usize, result: Result<&'a [u8], Error>) -> Completion<'a> {
         let slot = &mut self.slots[index];
-        (slot.stage, slot.watermark_target) = (Stage::Free, None);
+        slot.stage = SlotState::Free;
+        slot.watermark_target = None;
         self.free.push(slot.request.slot.get());
         Completion { token: slot.token, at: now, result }
     }
 
-    /// Ends requests that are past their deadline, and says why the oldest of the rest waits.
+    /// Fails the requests that are past their deadline, and publishes why the oldest remaining request is waiting.
     fn review<Mail>(&mut self, now: Time, io: &mut impl Io<Mail>, done: &mut impl FnMut(Completion<'_>)) {
         self.next_review = now + REVIEW_INTERVAL;
-        self.replaced.take_if(|(at, _)| now.since(*at) >= PATIENCE * 2);
+        self.replaced.take_if(|(at, _)| now.since(*at) >= EXPLAIN_AFTER * 2);
         let late = self.taken().filter(|(_, slot)| self.is_late(now, slot.since));
         for (index, reason) in late.map(|(index, slot)| (index, self.reason(slot))).collect::<Vec<_>>() {
-            // The switch counts the slot as taken for as long as that link lives.
-            if let Stage::Sent(link) = self.slots[index].stage {
+            // The switch treats the slot as busy for as long as that link is open, so the link must be closed.
+            if let SlotState::Sent(link) = self.slots[index].stage {
                 self.drop_link(link, io);
             }
             self.gave_up = (now, reason.clone());
             done(self.complete(now, index, Err(Error::TimedOut(reason))));
         }
         if let Some(link) = self.links.stale(now, &self.options)
-            && self.slots.iter().all(|slot| slot.stage != Stage::Sent(link))
+            && self.slots.iter().all(|slot| slot.stage != SlotState::Sent(link))
         {
             self.drop_link(link, io);
         }
         let oldest = self.taken().map(|(_, slot)| slot).min_by_key(|slot| slot.since);
-        let waiting = oldest.filter(|slot| now.since(slot.since) >= PATIENCE).map(|slot| self.reason(slot));
-        let quiet_for = self.options.deadline.map_or(PATIENCE, |deadline| deadline.min(PATIENCE));
+        let waiting = oldest.filter(|slot| now.since(slot.since) >= EXPLAIN_AFTER).map(|slot| self.reason(slot));
+        let quiet_for = self.options.deadline.map_or(EXPLAIN_AFTER, |deadline| deadline.min(EXPLAIN_AFTER));
         self.needs_review_at = oldest.map_or(now, |slot| slot.since) + quiet_for;
         self.publish(waiting);
     }
@@ -492,7 +517,8 @@ impl Core {
         self.options.deadline.is_some_and(|deadline| now.since(since) >= deadline)
     }
 
-    /// Writes a reason each time, since another port of the task may have cleared it.
+    /// Writes the reason to the control page. It does so even if the reason is unchanged, because another port of the
+    /// task may have cleared it.
     fn publish(&mut self, waiting: Option<String>) {
         if waiting.is_some() || self.waiting.is_some() {
             self.control_page.set_waiting(waiting.as_deref().unwrap_or_default());
@@ -501,7 +527,7 @@ impl Core {
     }
 
     fn taken(&self) -> impl Iterator<Item = (usize, &Slot)> {
-        self.slots.iter().enumerate().filter(|(_, slot)| slot.stage != Stage::Free)
+        self.slots.iter().enumerate().filter(|(_, slot)| slot.stage != SlotState::Free)
     }
 
     fn reason(&self, slot: &Slot) -> String {

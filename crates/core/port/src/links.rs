@@ -1,8 +1,9 @@
-//! Which link carries a request.
+//! Chooses the link that carries each request, and dials the switch's pipelines.
 //!
-//! Any pipeline takes any request, but one that must cross to its owner costs the switch a second thread. A link costs
-//! the switch a descriptor. So a port starts with one link, and a pipeline earns its own by taking a good share of the
-//! port's requests. Traffic that is spread thin stays on one link, where it travels in batches.
+//! Any pipeline accepts any request, but forwarding a request to the pipeline that owns its extent involves a second
+//! thread of the switch. Each link costs the switch a descriptor. So a port starts with one link, and dials another
+//! pipeline only when that pipeline owns a large share of its requests. Traffic that is spread over many pipelines
+//! stays on one link, where it travels in batches.
 
 use crate::core::Options;
 use fatewire_wire::control_page::Switch;
@@ -17,14 +18,15 @@ const BACKOFF: Backoff = Backoff::Proportional { min: Duration::from_millis(1), 
 const BACKOFF_REFUSED: Backoff = Backoff::Proportional { min: Duration::from_millis(20), max: BACKOFF_MAX };
 const BACKOFF_MAX: Duration = Duration::from_millis(250);
 
-/// A link that has been unused for this long gives way to a pipeline in demand.
+/// A link that has been unused for this long is closed when the port has no room for another link.
 const STALE: Duration = Duration::from_secs(1);
 
-/// A pipeline earns a link with one request in this many.
+/// The port dials a pipeline that owns at least one in this many of its requests.
 const SHARE: u32 = 6;
 
-/// The same for a port that uses more pipelines than it could dial. The one with the hottest page gets a sixth of all
-/// requests on a small switch, and it is the last that should have to serve a link from everyone.
+/// The value of `SHARE` for a port that uses more pipelines than it may dial. On a small switch, the pipeline with the
+/// hottest page gets a sixth of every port's requests. That pipeline is the busiest, and should not also have to serve
+/// a link from every port.
 const SHARE_WHEN_SCATTERED: u32 = 2;
 
 struct Link {
@@ -34,14 +36,14 @@ struct Link {
     used: Time,
 }
 
-/// A port's links, all to the switch of one switch epoch.
+/// A port's links. They all go to the switch of one switch epoch.
 #[derive(Default)]
 pub struct Links {
     switch: Option<Switch>,
-    /// The first carries whatever has no link of its own.
+    /// The first link carries the requests for every pipeline that has no link of its own.
     links: Vec<Link>,
-    /// For each pipeline, its requests that have crossed, among the last `routed`.
-    crossed: Vec<u32>,
+    /// For each pipeline, how many of the last `routed` requests the switch had to forward to it.
+    forwarded: Vec<u32>,
     routed: u32,
     /// One back-off for all the links, since they all go to the same switch.
     redial: Redial,
@@ -52,13 +54,16 @@ impl Links {
         self.switch.as_ref()
     }
 
-    /// Closes every link, and aims new ones at `switch`.
+    /// Closes every link. New links will go to `switch`.
     pub fn retarget<Mail>(&mut self, switch: Option<Switch>, io: &mut impl Io<Mail>) {
-        self.links.iter().for_each(|link| io.close(link.id));
+        for link in &self.links {
+            io.close(link.id);
+        }
         *self = Self { switch, ..Self::default() };
     }
 
-    /// The link for a request to the extent that `owner` has, if one can be had now.
+    /// The link for a request to an extent of pipeline `owner`. Returns `None` if there is no link and it is too early
+    /// to dial.
     #[inline]
     pub fn route<Mail>(
         &mut self,
@@ -70,16 +75,16 @@ impl Links {
         self.routed += 1;
         if self.routed > options.direct_after.saturating_add(1).saturating_mul(SHARE) {
             self.routed = 1;
-            self.crossed.fill(0);
+            self.forwarded.fill(0);
         }
         let direct = self.links.iter().position(|link| link.pipeline == owner);
-        let index = direct.or_else(|| self.dial_if_earned(now, owner, options, io)).unwrap_or(0);
+        let index = direct.or_else(|| self.dial_if_worthwhile(now, owner, options, io)).unwrap_or(0);
         let link = self.links.get_mut(index)?;
         link.used = now;
         Some(link.id)
     }
 
-    fn dial_if_earned<Mail>(
+    fn dial_if_worthwhile<Mail>(
         &mut self,
         now: Time,
         pipeline: PipelineId,
@@ -89,13 +94,13 @@ impl Links {
         let switch = self.switch.as_ref().filter(|_| self.redial.is_due(now))?;
         if !self.links.is_empty() {
             let index = usize::from(pipeline.0);
-            self.crossed.resize(self.crossed.len().max(index + 1), 0);
-            self.crossed[index] += 1;
-            if self.crossed[index] <= options.direct_after {
+            self.forwarded.resize(self.forwarded.len().max(index + 1), 0);
+            self.forwarded[index] += 1;
+            if self.forwarded[index] <= options.direct_after {
                 return None;
             }
             let needed = if self.is_scattered(options) { self.routed / SHARE_WHEN_SCATTERED } else { 0 };
-            if std::mem::take(&mut self.crossed[index]) < needed || self.links.len() >= options.links_max {
+            if std::mem::take(&mut self.forwarded[index]) < needed || self.links.len() >= options.links_max {
                 return None;
             }
         }
@@ -104,18 +109,18 @@ impl Links {
         Some(self.links.len() - 1)
     }
 
-    /// Whether recent requests have crossed to more pipelines than it could dial.
+    /// Whether recent requests were forwarded to more pipelines than the port may dial.
     pub fn is_scattered(&self, options: &Options) -> bool {
-        self.crossed.iter().filter(|count| **count > 0).count() > options.links_max
+        self.forwarded.iter().filter(|count| **count > 0).count() > options.links_max
     }
 
-    /// A link that nothing has used lately, while there is no room for another.
+    /// A link that has been unused for `STALE`, if the port has no room for another link.
     pub fn stale(&self, now: Time, options: &Options) -> Option<LinkId> {
         let stale = self.links.iter().find(|link| now.since(link.used) > STALE)?;
         (self.links.len() >= options.links_max.max(2)).then_some(stale.id)
     }
 
-    /// Whether the link has had its greeting. `None` if it is not one of these.
+    /// Whether the switch's greeting has arrived on link `id`, or `None` if that is not one of the port's links.
     #[inline]
     pub fn greeted(&mut self, id: LinkId) -> Option<&mut bool> {
         self.links.iter_mut().find(|link| link.id == id).map(|link| &mut link.greeted)
@@ -133,7 +138,7 @@ impl Links {
         self.links.retain(|link| link.id != id);
     }
 
-    /// Puts off the next dial after a link has failed.
+    /// Delays the next dial after a link has failed.
     pub fn back_off(&mut self, now: Time, refused: bool) {
         self.redial.failed(now, if refused { BACKOFF_REFUSED } else { BACKOFF });
     }
@@ -143,7 +148,7 @@ impl Links {
         self.redial.answered();
     }
 
-    /// When a request that found no link should try again.
+    /// When a request that found no link should be tried again.
     pub fn next_dial(&self) -> Time {
         if self.switch.is_some() { self.redial.next_dial() } else { Time::NEVER }
     }

@@ -1,4 +1,4 @@
-//! What goes into a port, and what comes out.
+//! The requests that a port takes, and the completions and errors that it returns.
 
 use fatewire_wire::page::{self, PROBE_PAGES_MAX};
 use fatewire_wire::{PAGE_SIZE, Page, Time};
@@ -20,7 +20,7 @@ pub enum Op<'a> {
 }
 
 impl<'a> Op<'a> {
-    /// The wire's op, page, argument and body. `None` where the switch would call it malformed.
+    /// The request's op, page, argument and body on the wire, or `None` if the switch would reject it as malformed.
     #[inline]
     pub(crate) fn fields(self) -> Option<(page::Op, u64, u32, &'a [u8])> {
         match self {
@@ -36,10 +36,11 @@ impl<'a> Op<'a> {
     }
 }
 
-/// How one request ended. Act on it at once: the control page was checked just before it was handed over.
+/// The result of one request. Act on it at once, because the control page was checked just before it was returned and
+/// the task may be held at any moment.
 #[derive(Debug)]
 pub struct Completion<'a> {
-    /// As given with the request.
+    /// The token that was submitted with the request.
     pub token: u64,
     /// A time after the answer arrived and before the control page was checked.
     pub at: Time,
@@ -54,7 +55,7 @@ impl<'a> Completion<'a> {
     }
 }
 
-/// Why a request was not taken, or has no answer. A write that was taken takes effect once or not at all.
+/// Why a request was refused or did not succeed. A write that the port accepted takes effect once or not at all.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
     /// The task has failed, for this reason.
@@ -63,7 +64,8 @@ pub enum Error {
     /// The task has ended.
     #[error("the task has ended")]
     Ended,
-    /// The region is tainted or lost. Or a write had no answer, and nothing is left that knows if it took effect.
+    /// The region is tainted or lost. This error also ends an unanswered write when no record remains of whether it
+    /// took effect.
     #[error("{0}")]
     Broken(String),
     /// There is no such mapping, or the request does not fit it.
@@ -72,10 +74,10 @@ pub enum Error {
     /// No copy of the page passes its checksum.
     #[error("{0}")]
     Corrupt(String),
-    /// The deadline passed while the request waited for this reason.
+    /// The deadline passed. The text says what the request was waiting for.
     #[error("no answer in time: {0}")]
     TimedOut(String),
-    /// Every slot is taken.
+    /// The port already has as many requests in flight as it can hold.
     #[error("the port is full; wait for a completion first")]
     Full,
 }

@@ -1,4 +1,4 @@
-//! Cuts ranges into requests that a port takes.
+//! Splits ranges of bytes or pages into single requests.
 
 use crate::Op;
 use fatewire_wire::PAGE_SIZE;
@@ -7,12 +7,12 @@ use fatewire_wire::view::Extent;
 use std::iter;
 use std::ops::Range;
 
-/// The share of a range of bytes that lies in one page.
+/// The part of a byte range that lies in one page.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Piece {
     /// The page.
     pub page: u64,
-    /// Its bytes, counted from the start of the page.
+    /// The piece's bytes, counted from the start of the page.
     pub in_page: Range<usize>,
     /// The same bytes, counted from the start of the range.
     pub in_range: Range<usize>,
@@ -41,12 +41,12 @@ pub fn bytes(offset: u64, length: usize) -> impl Iterator<Item = Piece> + Clone 
     })
 }
 
-/// The requests that discard `pages`. What lies beyond the extents is left out.
+/// The requests that discard `pages`. Pages beyond the extents are skipped.
 pub fn discards(extents: &[Extent], pages: Range<u64>) -> impl Iterator<Item = Op<'static>> {
     runs(extents, pages, u32::MAX).map(|(page, pages)| Op::Discard { page, pages })
 }
 
-/// The requests that probe `pages`. What lies beyond the extents is left out.
+/// The requests that probe `pages`. Pages beyond the extents are skipped.
 pub fn probes(extents: &[Extent], pages: Range<u64>) -> impl Iterator<Item = Op<'static>> {
     runs(extents, pages, PROBE_PAGES_MAX).map(|(page, pages)| Op::Probe { page, pages })
 }
@@ -56,7 +56,8 @@ pub fn flushes(extents: &[Extent], pages: Range<u64>) -> impl Iterator<Item = Op
     runs(extents, pages, u32::MAX).map(|(page, _)| Op::Flush { page })
 }
 
-/// Runs of at most `longest` pages, each within one extent.
+/// Splits `pages` into runs of at most `longest` pages, each within one extent. Yields each run's first page and
+/// length.
 fn runs(extents: &[Extent], mut pages: Range<u64>, longest: u32) -> impl Iterator<Item = (u64, u32)> {
     iter::from_fn(move || {
         let extent = Extent::find(extents, pages.start).filter(|_| !pages.is_empty())?;

@@ -1,4 +1,4 @@
-//! The port's state machine against a scripted switch.
+//! Tests of the port's state machine against a scripted switch.
 
 use fatewire_port::{Core, Error, Op, Options, split};
 use fatewire_wire::command::Attachment;
@@ -100,7 +100,7 @@ impl Scene {
         self.event(Event::Frame(link, &encode(&Greeting { switch: SwitchEpoch(switch_epoch) })));
     }
 
-    /// Answers the frame that was sent `nth`.
+    /// Answers the `nth` frame that the port has sent.
     fn answer(&mut self, nth: usize, status: Status, body: &[u8]) {
         self.answer_at(nth, status, Watermark::default(), body);
     }
@@ -131,7 +131,9 @@ fn an_answer_from_a_volume_raises_its_watermark_and_a_retry_does_not() {
     scene.port.attach(&volume).unwrap();
     let (all, watermark) = (|| (0..3).map(|extent| watermarks.get(extent)).max().unwrap(), Watermark::at(7));
 
-    [1, 2].into_iter().for_each(|token| scene.submit(token, WRITE).unwrap());
+    for token in [1, 2] {
+        scene.submit(token, WRITE).unwrap();
+    }
     scene.greet(1);
     scene.answer_at(0, Status::Ok, watermark, b"");
     assert_eq!(all(), watermark);
@@ -270,21 +272,27 @@ fn a_port_takes_no_more_than_its_credits_and_nothing_malformed() {
     ] {
         assert!(matches!(scene.submit(0, op), Err(Error::Invalid(_))), "{op:?}");
     }
-    (0..SLOTS_PER_PORT).for_each(|_| scene.submit(0, WRITE).unwrap());
+    for _ in 0..SLOTS_PER_PORT {
+        scene.submit(0, WRITE).unwrap();
+    }
     assert_eq!(scene.submit(0, WRITE), Err(Error::Full));
 }
 
 #[test]
 fn a_pipeline_in_demand_earns_a_link_within_the_bound() {
     let mut scene = Scene::new(Options { links_max: 2, direct_after: 1, ..Options::default() });
-    [0, 10, 10, 20, 20, 20, 10].into_iter().for_each(|page| scene.submit(0, Op::Read { page }).unwrap());
+    for page in [0, 10, 10, 20, 20, 20, 10] {
+        scene.submit(0, Op::Read { page }).unwrap();
+    }
     assert_eq!(scene.io.sent.iter().map(|(link, _)| link.0).collect::<Vec<_>>(), [1, 1, 2, 1, 1, 1, 2]);
 }
 
 #[test]
 fn a_pipeline_with_a_thin_share_never_earns_a_link() {
     let mut scene = Scene::new(Options { direct_after: 4, ..Options::default() });
-    (0..250).for_each(|nth| scene.submit(0, Op::Read { page: if nth % 10 == 9 { 10 } else { 0 } }).unwrap());
+    for nth in 0..250 {
+        scene.submit(0, Op::Read { page: if nth % 10 == 9 { 10 } else { 0 } }).unwrap();
+    }
     assert_eq!(scene.io.dialled.len(), 1);
 }
 
@@ -335,7 +343,9 @@ fn a_port_follows_an_extent_to_its_new_pipeline_whatever_it_is_attached_with() {
     scene.pass(0);
     let (mapping, region) = (CELL.mapping, RegionId(4));
     scene.port.attach(&Attachment { mapping, region, bytes: 30 << 12, durable: false, extents: extents() }).unwrap();
-    (0..200).for_each(|_| scene.submit(0, WRITE).unwrap());
+    for _ in 0..200 {
+        scene.submit(0, WRITE).unwrap();
+    }
     let lanes: Vec<_> = scene.io.dialled.iter().map(|to| to.lane).collect();
     assert_eq!((lanes, &scene.io.closed), ([0, 7].map(|id| Lane::Data(PipelineId(id))).into(), &vec![LinkId(1)]));
     assert_eq!(scene.io.sent[1], (LinkId(2), scene.io.sent[0].1.clone()), "the write is sent again under its name");

@@ -1,9 +1,9 @@
-//! What tasks ask for: admission, mappings, and their own end.
+//! Handles the calls of tasks: admission, changes to their mappings, and their own end.
 
 use crate::Processor;
 use crate::host::{ClientId, Host, HostEvent};
 use crate::machine::Proposal;
-use crate::resize::Sizing;
+use crate::resize::CapState;
 use crate::task::{Stage, Task};
 use fatewire_wire::class::FailsOn;
 use fatewire_wire::command::{Command, NewTask, Outcome, Refusal, Reply, TaskEnd};
@@ -15,11 +15,11 @@ use fatewire_wire::view::PartState;
 use fatewire_wire::{Incarnation, MapId, TaskId, Time};
 use std::sync::atomic::Ordering::Relaxed;
 
-/// The most that a task may say about its own crash.
+/// The longest cause that a task may give for its own crash.
 const CAUSE_CHARACTERS_MAX: usize = 300;
 
-/// The tasks and services that one tenant may have asked for, and that the controller has yet to answer. Those whose
-/// clients have hung up count too.
+/// The most unanswered admissions of tasks and services that one tenant may have. Those whose clients have disconnected
+/// count too.
 const ADMISSIONS_PER_TENANT_MAX: usize = 256;
 
 /// An admission that the controller has yet to answer.
@@ -118,7 +118,8 @@ impl<H: Host> Processor<H> {
         Ok(())
     }
 
-    /// Checks a client's first call, and returns this incarnation. `Busy` and `Fenced` say that another processor may do better.
+    /// Checks a client's first call, and returns this processor's incarnation. The refusals `Busy` and `Fenced` tell
+    /// the client to try another processor.
     fn check_first_call(&mut self, client: ClientId, tenant: &str, credential: &[u8]) -> Result<Incarnation, Refusal> {
         let name = &self.name;
         self.host.authenticate(client, tenant, credential).map_err(Refusal::Invalid)?;
@@ -187,7 +188,8 @@ impl<H: Host> Processor<H> {
         let id = admission.task;
         let failure = self.unclaimed_rows.claim(id);
         if !self.callers.contains(&client) {
-            // Its client left before it could touch anything, so it ends cleanly and harms no declared group.
+            // The client disconnected before the task could touch any memory. The task therefore ends cleanly, and its
+            // task group does not fail.
             return self.ends.add(now, (id, TaskEnd::Confirmed));
         }
         let control_page = match self.host.new_control_page(client, &admission.maps) {
@@ -205,7 +207,7 @@ impl<H: Host> Processor<H> {
             kind: asked.kind,
             grace: admission.mitigation.grace,
             fails_on: admission.mitigation.fails_on,
-            sizing: Sizing::new(&control_page, asked.local_bytes, admission.cap),
+            cap_state: CapState::new(&control_page, asked.local_bytes, admission.cap),
             control_page,
             cells: Vec::new(),
             has_private: admission.private.is_some(),
@@ -218,13 +220,17 @@ impl<H: Host> Processor<H> {
             killed: None,
             stop_waiters: Vec::new(),
         };
-        admission.private.iter().chain(&admission.maps).for_each(|attachment| task.attach(attachment.mapping));
+        for attachment in admission.private.iter().chain(&admission.maps) {
+            task.attach(attachment.mapping);
+        }
         for attachment in &admission.maps {
             if let Some(watermarks) = task.control_page.watermarks(attachment.mapping) {
                 self.volumes.attach(&task.tenant, attachment, watermarks);
             }
         }
-        self.link.switch().into_iter().for_each(|switch| task.control_page.set_switch(switch));
+        if let Some(switch) = self.link.switch() {
+            task.control_page.set_switch(switch);
+        }
         task.control_page.set_lease(self.lease);
         self.tasks.insert(id, task);
         self.clients.insert(client, id);
@@ -240,7 +246,7 @@ impl<H: Host> Processor<H> {
         self.answer(client, Ok(Answer::Welcome(Box::new(welcome))));
     }
 
-    /// Passes on the outcome of a `Map`, a `Grow`, a `Shrink`, or the `Unmap` of `unmapped`.
+    /// Answers a task's `Map`, `Grow` or `Shrink`, or its `Unmap` of the mapping `unmapped`.
     pub(crate) fn mapping_answered(&mut self, id: TaskId, unmapped: Option<MapId>, outcome: Outcome) {
         let Some(task) = self.tasks.get_mut(&id) else { return };
         let answer = match (outcome, unmapped) {
@@ -263,11 +269,14 @@ impl<H: Host> Processor<H> {
             }
             (other, _) => Err(refusal_in(other)),
         };
-        task.client.into_iter().for_each(|client| self.answer(client, answer.clone()));
+        if let Some(client) = task.client {
+            self.answer(client, answer);
+        }
     }
 
-    /// Ends a running task, or fails it if its class counts this status as a failure. At an end its control page shuts first,
-    /// since its edges are about to go.
+    /// Ends a running task, or fails it if its class counts `status` as a failure. For a clean end, the control page is
+    /// shut before the command is proposed, because the command removes the task's edges and later touches would not
+    /// count.
     pub(crate) fn close(&mut self, now: Time, id: TaskId, status: i32) {
         if self.tasks[&id].control_page.gauge(Gauge::Pid).load(Relaxed) == 0 {
             self.services.task_closed_early(id, status);
@@ -296,7 +305,7 @@ impl<H: Host> Processor<H> {
         if task.stage != Stage::Running {
             return;
         }
-        // The words are the task's own, and reach other tenants' operators.
+        // The task chose this text, and other tenants will see it as the cause of their failures, so it is sanitised.
         let plain = |text: &str| text.chars().filter(|it| !it.is_control()).take(CAUSE_CHARACTERS_MAX).collect();
         let cause = match cause {
             Cause::Quota(text) => Cause::Quota(plain(&text)),
@@ -321,7 +330,7 @@ fn too_many_mappings() -> Refusal {
     Refusal::Full(format!("a task maps at most {MAPPINGS_PER_TASK_MAX} regions and volumes; unmap one first"))
 }
 
-/// The refusal in an outcome that is not the expected reply.
+/// Turns an outcome that is not the expected reply into a refusal.
 pub(crate) fn refusal_in(outcome: Outcome) -> Refusal {
     outcome.map_or_else(|refusal| refusal, |reply| Refusal::Invalid(format!("the controller answered {reply:?}")))
 }

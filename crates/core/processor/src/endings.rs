@@ -1,4 +1,5 @@
-//! Crashes, clean ends and confirmed notices on their way to the controller, in batches, until they are committed.
+//! Reports crashes, clean ends and delivered notices to the controller. They are sent in batches, and repeated until
+//! they are committed.
 
 use crate::Processor;
 use crate::host::Host;
@@ -9,12 +10,13 @@ use fatewire_wire::local::Answer;
 use fatewire_wire::{TaskId, Time};
 use std::time::Duration;
 
-/// Confirmations are in no hurry, and the commits that they cause must not compete with other tasks' notices.
+/// The delay before a delivered notice is confirmed. Confirmations are not urgent, and their commits must not compete
+/// with the notices of other tasks.
 const CONFIRM_DELAY: Duration = Duration::from_millis(50);
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
-/// Items that leave together, no later than the earliest of them asks.
+/// Items that are sent together, at the earliest of their deadlines.
 pub(crate) struct Batch<T> {
     items: Vec<T>,
     due: Time,
@@ -34,9 +36,11 @@ impl<T> Batch<T> {
         self.due
     }
 
-    /// Takes back items that were refused.
+    /// Adds items that the controller refused, to be sent again after `RETRY_DELAY`.
     pub fn retry(&mut self, now: Time, items: impl IntoIterator<Item = T>) {
-        items.into_iter().for_each(|item| self.add(now + RETRY_DELAY, item));
+        for item in items {
+            self.add(now + RETRY_DELAY, item);
+        }
     }
 
     pub fn take(&mut self, now: Time) -> Option<Vec<T>> {
@@ -45,17 +49,18 @@ impl<T> Batch<T> {
 }
 
 impl<H: Host> Processor<H> {
-    /// Tells the controller, soon, that a task has had its notice.
+    /// Schedules the message that tells the controller that a task has had its notice.
     pub(crate) fn confirm_notice(&mut self, now: Time, id: TaskId) {
         self.ends.add(now + CONFIRM_DELAY, (id, TaskEnd::Confirmed));
     }
 
-    /// Proposes what is due, and returns when more will be.
+    /// Proposes the batches that are due, and returns when the next one will be.
     pub(crate) fn propose_endings(&mut self, now: Time) -> Time {
         for orphan in self.unclaimed_rows.orphans() {
             self.ends.add(now + CONFIRM_DELAY, (orphan, TaskEnd::Confirmed));
         }
-        // Each batch of crashes makes the switch compute a domain, so the next gathers until the last is committed.
+        // Each batch of crashes makes the switch compute a domain, so only one batch is in flight and later crashes
+        // accumulate.
         if !self.condemning
             && let Some(tasks) = self.crashes.take(now)
         {
@@ -92,16 +97,20 @@ impl<H: Host> Processor<H> {
             task.forgotten |= refusal.is_none();
             let closer = task.client.filter(|client| self.closers.remove(client));
             self.answer_stop_waiters(id, answer.as_ref().err());
-            closer.into_iter().for_each(|client| self.answer(client, answer.clone()));
+            if let Some(client) = closer {
+                self.answer(client, answer);
+            }
             self.drop_if_done(id);
         }
     }
 
-    /// Drops a task of which neither the controller nor a client knows any longer.
+    /// Drops a task's record once the controller has deleted its row and its client has disconnected.
     pub(crate) fn drop_if_done(&mut self, id: TaskId) {
         if self.tasks.get(&id).is_some_and(|task| task.forgotten && task.client.is_none()) {
             let task = self.tasks.remove(&id).expect("just looked up");
-            task.cells.into_iter().flatten().for_each(|mapping| self.volumes.end(&task.tenant, mapping));
+            for mapping in task.cells.into_iter().flatten() {
+                self.volumes.end(&task.tenant, mapping);
+            }
         }
     }
 }

@@ -1,6 +1,7 @@
-//! Holds, notices and leases: what the switch and the controller do to tasks.
+//! Applies the holds, failure notices and leases that the switch and the controller send for this processor's tasks.
 //!
-//! Each of them writes every control page first, and only then wakes anyone, because a woken task may take this core.
+//! Each operation writes all the affected control pages before it wakes any task, because a woken task may take over
+//! this thread's core.
 
 use crate::Processor;
 use crate::host::{Host, Signal};
@@ -25,17 +26,23 @@ const TEARDOWN_DELAY_EACH: Duration = Duration::from_millis(1);
 const TEARDOWN_STEP: Duration = Duration::from_millis(5);
 
 impl<H: Host> Processor<H> {
-    /// Makes exactly these tasks held. The switch gets its confirmation once every program among them is frozen.
+    /// Holds `tasks`, and releases every other held task. The hold is confirmed to the switch once all their programs
+    /// are frozen.
     pub(crate) fn on_hold(&mut self, now: Time, serial: u64, tasks: Vec<TaskId>) {
         let wanted: BTreeSet<_> = tasks.into_iter().collect();
         let before = std::mem::take(&mut self.held);
-        wanted.difference(&before).for_each(|id| self.hold(now, *id));
-        before.difference(&wanted).for_each(|id| self.release(*id));
+        for id in wanted.difference(&before) {
+            self.hold(now, *id);
+        }
+        for id in before.difference(&wanted) {
+            self.release(*id);
+        }
         self.held = wanted;
         self.link.owe_confirmation(serial);
     }
 
-    /// A library task is not woken: its ports find the control page shut if they have anything to hand over.
+    /// Holds one task. Only a `run` task is woken, to freeze its program. The ports of other tasks see the hold when
+    /// they next check an answer.
     pub(crate) fn hold(&mut self, now: Time, id: TaskId) {
         let Some(task) = self.tasks.get_mut(&id).filter(|task| matches!(task.stage, Stage::Running | Stage::Crashed))
         else {
@@ -67,7 +74,8 @@ impl<H: Host> Processor<H> {
         }
     }
 
-    /// Gives tasks their notices. The switch and each controller replica bring them, and only the first counts.
+    /// Delivers failure notices. The switch and each controller replica all send a task's notice, and only the first
+    /// copy counts.
     pub(crate) fn notify_all(&mut self, now: Time, notices: Vec<(TaskId, String)>) {
         let others = u32::try_from(notices.len().saturating_sub(1)).unwrap_or(u32::MAX);
         let first =
@@ -93,7 +101,8 @@ impl<H: Host> Processor<H> {
         task.control_page.set_teardown(teardown);
         task.control_page.fail(&cause);
         self.notified.extend([&task.name, " "]);
-        (task.stage, task.forgotten) = (Stage::Failed(cause), false);
+        task.stage = Stage::Failed(cause);
+        task.forgotten = false;
         self.unfrozen.remove(&id);
         self.services.task_ended(id, true);
         self.to_ring.push(id);
@@ -120,16 +129,19 @@ impl<H: Host> Processor<H> {
     }
 
     pub(crate) fn on_lease(&mut self, now: Time, asked: Time, length: Duration) {
-        // A pager sleeps until its lease runs out, so it needs waking only if it may have frozen its program.
+        // A pager wakes by itself when its lease runs out, so it needs a ring only if it may already have frozen its
+        // program.
         let lapsed = self.lease < now + length / 2;
         self.lease = self.lease.max(asked.min(now) + length);
         for (id, task) in self.tasks.iter().filter(|(id, task)| task.runs_program() && !self.held.contains(id)) {
             task.control_page.set_lease(self.lease);
-            self.to_ring.extend(lapsed.then_some(id));
+            if lapsed {
+                self.to_ring.push(*id);
+            }
         }
     }
 
-    /// This incarnation is over, and with it every task.
+    /// Fails every task, because this incarnation of the processor has been declared dead.
     pub(crate) fn fail_all(&mut self, now: Time) {
         let cause = format!("its processor blade {} was declared dead", self.name);
         self.notify_all(now, self.tasks.keys().map(|id| (*id, cause.clone())).collect());
@@ -144,7 +156,7 @@ impl<H: Host> Processor<H> {
         for client in self.to_ring.drain(..).filter_map(|id| self.tasks.get(&id)?.client) {
             self.host.send(client, FromProcessor::Ring);
         }
-        // The line's time tells a notice that the rack delivered late from one whose task was late to read it.
+        // The time of this log line shows whether a late notice was delivered late, or only read late by its task.
         if !self.notified.is_empty() {
             tracing::info!(tasks = std::mem::take(&mut self.notified).trim_end(), "delivered notices");
         }
@@ -155,7 +167,7 @@ impl<H: Host> Processor<H> {
         self.tasks_due = self.tasks_due.min(at);
     }
 
-    /// Signals the processes that are late, and returns when the next may be.
+    /// Sends each pending signal that is due, and returns when the next one will be.
     pub(crate) fn signal_late_tasks(&mut self, now: Time) -> Time {
         let mut due = Time::NEVER;
         for task in self.tasks.values_mut() {

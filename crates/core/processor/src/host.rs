@@ -1,4 +1,4 @@
-//! What a processor blade needs from the machine that its tasks run on.
+//! The interface between a processor blade's state machine and the host on which its tasks run.
 
 use fatewire_wire::command::Attachment;
 use fatewire_wire::control_page::ControlPage;
@@ -13,68 +13,69 @@ use std::time::Duration;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ClientId(pub u64);
 
-/// What happens on the host. It reaches the processor as mail.
+/// An event on the host. The processor receives it as mail.
 #[derive(Debug)]
 pub enum HostEvent {
-    /// A client said something. Its first message makes it known.
+    /// A client has sent a message. The processor first learns of a client from such a message.
     Message(ClientId, FromTask),
     /// A client's connection has ended.
     Gone(ClientId),
-    /// The processor is to stop every task, and then exit.
+    /// The process has received SIGTERM. The processor must stop every task, and then exit.
     Shutdown,
     /// A client that has shown the operator's credential has sent [`FromTask::Shutdown`], with this timeout.
     OperatorShutdown(ClientId, Option<Duration>),
-    /// A client has asked for [`Call::Detach`], and the kernel says that it is this user.
+    /// A client has sent [`Call::Detach`]. The account is the one that the kernel reports for the client's process.
     Detach(ClientId, Account, Call),
     /// The process of a [`BlockingJob::Launch`] has ended, or could not start.
     Exited {
         /// The service.
         service: ServiceId,
-        /// Which of its attempts.
+        /// The number of the attempt that has ended.
         attempt: u32,
-        /// The status of its `fatewire run`.
+        /// The exit status of the attempt's `fatewire run`.
         status: i32,
     },
     /// The result of a [`BlockingJob::ReadLog`].
     Reply(LinkId, Answer),
 }
 
-/// Work that may block, which the processor leaves to its host. Each ends in one [`HostEvent`].
+/// Work that may block, and that the host therefore does on another thread. Each job ends with one [`HostEvent`].
 #[derive(Debug)]
 pub enum BlockingJob {
     /// Runs an attempt of a service.
     Launch(ServiceId, ServiceRow),
-    /// Reads a service's output for whoever asked on this link.
+    /// Reads a service's output, to answer the question that arrived on this link.
     ReadLog(LinkId, LogRange),
 }
 
-/// What a processor may do to a client's process.
+/// A signal that a processor may send to a client's process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Signal {
-    /// Wakes it, in case it is stopped.
+    /// SIGCONT, in case the process has been stopped.
     Continue,
-    /// Kills it. A `run` task's whole tree dies with it.
+    /// SIGKILL. All the processes of a `run` task die with its pager.
     Kill,
 }
 
-/// The processor's effects on its host. Nothing blocks, and a client that has gone swallows whatever it is sent.
+/// The effects that a processor can have on its host. No call blocks, and a message to a client that has disconnected
+/// is dropped.
 pub trait Host {
     /// Checks that the client may act as `tenant`, or says in one line why not.
     fn authenticate(&mut self, client: ClientId, tenant: &str, credential: &[u8]) -> Result<(), String>;
 
-    /// Makes the control page of a task that was admitted with `maps`. It goes to the client with its welcome.
+    /// Creates the control page of a task that was admitted with `maps`. The client gets it with the `Welcome` answer.
     fn new_control_page(&mut self, client: ClientId, maps: &[Attachment]) -> Result<ControlPage, String>;
 
-    /// Makes watermarks for so many extents, which go to the client with its next answer.
+    /// Creates watermarks for a volume of `extents` extents. The client gets them with its next answer.
     fn new_watermarks(&mut self, client: ClientId, extents: usize) -> Result<Watermarks, String>;
 
-    /// What the task's ports show to the switch.
+    /// The credential with which the task's ports authenticate to the switch.
     fn ticket(&self, task: TaskId) -> Vec<u8>;
 
-    /// The client's process.
+    /// The id of the client's process.
     fn pid(&self, client: ClientId) -> u32;
 
-    /// Sends at once. Rings and advice may be dropped for a client that has left many unread.
+    /// Sends a message at once. `Ring` and `Advice` may be dropped if the client has left many messages unread.
     fn send(&mut self, client: ClientId, message: FromProcessor);
 
     /// Signals the client's process.

@@ -1,4 +1,5 @@
-//! The processor blade: it admits tasks, control pages them, and delivers their notices. Pages do not pass through it.
+//! The processor blade, which admits tasks, holds them, and delivers their failure notices. Pages do not pass through
+//! it.
 //!
 //! [`Processor`] is the protocol, with no I/O inside. It reaches other parts through [`fatewire_wire::Io`], and its own
 //! tasks through a [`Host`]. The crate `fatewire-node` drives it on real sockets.

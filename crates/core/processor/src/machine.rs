@@ -26,7 +26,7 @@ use fatewire_wire::{
 };
 use std::collections::{BTreeMap, BTreeSet};
 
-/// Why a command was proposed.
+/// What a proposed command is for, which says what to do with its outcome.
 pub(crate) enum Proposal {
     Admit(Box<Admitting>),
     Attach(TaskId),
@@ -35,7 +35,7 @@ pub(crate) enum Proposal {
     Unmap(TaskId, MapId),
     Condemn(Vec<(TaskId, Cause)>),
     End(Vec<(TaskId, TaskEnd)>),
-    /// It holds the client and its tenant.
+    /// A `Detach` call, with its client and the client's tenant.
     Detach(ClientId, String),
     EndAttempts(Vec<AttemptEnd>),
     Resize(TaskId, ResizeRequest),
@@ -49,9 +49,9 @@ pub struct Processor<H> {
     pub(crate) boot: Boot,
     pub(crate) rack: RackId,
     pub(crate) timing: Timing,
-    /// The processor blades that its host has for each core, and at least one.
+    /// The number of processor blades on this host for each core, rounded up.
     pub(crate) processors_per_core: u32,
-    /// Set once it has been asked to shut down.
+    /// The shutdown in progress, once one has been requested.
     pub(crate) shutdown: Option<Shutdown>,
     exit: Option<Exit>,
 
@@ -59,18 +59,18 @@ pub struct Processor<H> {
     pub(crate) proposals: BTreeMap<RequestId, Proposal>,
     pub(crate) unclaimed_rows: UnclaimedRows,
     pub(crate) crashes: Batch<(TaskId, Cause)>,
-    /// A batch of them is with the controller.
+    /// Whether a batch from `crashes` is waiting for the controller's answer.
     pub(crate) condemning: bool,
     pub(crate) ends: Batch<(TaskId, TaskEnd)>,
     pub(crate) pending: Pending,
 
     pub(crate) link: SwitchLink,
     pub(crate) lease: Time,
-    /// What the last hold named, whether or not those tasks are known here yet.
+    /// The tasks that the last hold named. Their admissions may not have been answered here yet.
     pub(crate) held: BTreeSet<TaskId>,
-    /// Held programs that may still be running.
+    /// Held `run` tasks whose pagers have not yet confirmed that the program is frozen.
     pub(crate) unfrozen: BTreeSet<TaskId>,
-    /// Failed programs that may not have had their signal.
+    /// Failed `run` tasks whose pagers have not yet confirmed that they have signalled the program.
     pub(crate) unsignalled: BTreeSet<TaskId>,
     pub(crate) last_signal: Time,
 
@@ -79,12 +79,12 @@ pub struct Processor<H> {
     /// No task's timer runs out before this.
     pub(crate) tasks_due: Time,
     pub(crate) to_ring: Vec<TaskId>,
-    /// The names of the tasks whose notices go out with the next ring, each followed by a space.
+    /// For the log: the names of the tasks whose notices the next ring delivers, each followed by a space.
     pub(crate) notified: String,
     pub(crate) clients: BTreeMap<ClientId, TaskId>,
-    /// Clients that are owed an answer.
+    /// The clients that are waiting for the answer to a call.
     pub(crate) callers: BTreeSet<ClientId>,
-    /// Those of them whose call was a close.
+    /// The clients in `callers` whose call is `Close`.
     pub(crate) closers: BTreeSet<ClientId>,
 
     pub(crate) services: Services,
@@ -134,22 +134,22 @@ impl<H: Host> Processor<H> {
         }
     }
 
-    /// Says that this is one of `processors` on a host with so many `cores`.
+    /// Tells the processor that its host has `processors` processor blades and `cores` cores.
     pub fn share_host(&mut self, processors: usize, cores: usize) {
         self.processors_per_core = u32::try_from(processors.div_ceil(cores)).unwrap_or(u32::MAX).max(1);
     }
 
-    /// Its host.
+    /// The host that was passed to [`Processor::new`].
     pub fn host(&mut self) -> &mut H {
         &mut self.host
     }
 
-    /// Takes the work that it wants done, after a turn.
+    /// Takes the jobs that the host must start. Call it after each turn.
     pub fn take_blocking_jobs(&mut self) -> Vec<BlockingJob> {
         std::mem::take(&mut self.blocking_jobs)
     }
 
-    /// How many tasks it has a record of, including those whose end is not yet committed.
+    /// The number of tasks that the processor has a record of, including those whose end is not yet committed.
     pub fn task_count(&self) -> usize {
         self.tasks.len()
     }
@@ -183,7 +183,7 @@ impl<H: Host> Processor<H> {
                 Change::Task(id, Some(row)) => match row.state {
                     TaskState::Failed(cause) => notices.push((id, cause)),
                     TaskState::Running if !self.tasks.contains_key(&id) => self.unclaimed_rows.saw(id, None),
-                    // Only a declaration ends a condemned task, and that will name it again.
+                    // A condemned task ends only by a declaration, which will change its row again.
                     TaskState::Running | TaskState::Condemned(_) => {}
                 },
                 Change::Service(id, row) => self.on_service_row(now, id, row),
@@ -197,10 +197,12 @@ impl<H: Host> Processor<H> {
         self.follow(Switch { switch_epoch: active.epoch, name: row.name.clone(), address: row.address }, io);
     }
 
-    /// Turns to a switch, if its switch epoch is the latest that has been heard of.
+    /// Moves the processor and all its tasks to `switch`, unless it already knows of that switch epoch or a later one.
     pub(crate) fn follow(&mut self, switch: Switch, io: &mut impl Io<HostEvent>) {
         if self.link.switch().is_none_or(|known| known.switch_epoch < switch.switch_epoch) {
-            self.tasks.values().for_each(|task| task.control_page.set_switch(&switch));
+            for task in self.tasks.values() {
+                task.control_page.set_switch(&switch);
+            }
             self.to_ring.extend(self.tasks.keys());
             self.link.follow(switch, io);
         }
@@ -277,7 +279,7 @@ impl<H: Host> Processor<H> {
         }
     }
 
-    /// This incarnation and its row, once the controller has told it both.
+    /// This incarnation and its row, once the controller has sent both.
     pub(crate) fn own_row(&self) -> Option<(Incarnation, &PartRow)> {
         self.uplink.me().and_then(|me| Some((me, self.uplink.view().alive(me)?)))
     }

@@ -1,6 +1,7 @@
-//! Ends and unmaps that the controller has taken in, and completes only after the switch's survey.
+//! Ends and unmaps that the controller has accepted, but completes only after the switch has reported on the task's
+//! writes and mounts.
 //!
-//! A processor blade does not hear that a row has gone, so it sends the command again until the answer is final.
+//! A processor blade is not told when a row is deleted, so it repeats the command until the answer is final.
 
 use crate::Processor;
 use crate::endings::Batch;
@@ -11,15 +12,16 @@ use fatewire_wire::{MapId, TaskId, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// A survey takes about one commit. Each further wait is as long as all the earlier ones, within these bounds.
+/// The bounds on the wait before a command is repeated. The switch's report takes about one commit, so the first wait
+/// is short. Each further wait is as long as all the earlier ones together.
 const ASK_AFTER_MIN: Duration = Duration::from_millis(1);
 const ASK_AFTER_MAX: Duration = Duration::from_millis(100);
 
-/// After this long, a caller is told what it waits for.
+/// After this long, the caller gets a refusal that says what the command is waiting for.
 const EXPLAIN_AFTER: Duration = Duration::from_secs(3);
 
 pub(crate) struct Pending {
-    /// When each task's step was first found pending.
+    /// When the controller first answered that each task's end or unmap was pending.
     since: BTreeMap<TaskId, Time>,
     unmaps: Batch<(TaskId, MapId)>,
 }
@@ -29,7 +31,8 @@ impl Pending {
         Self { since: BTreeMap::new(), unmaps: Batch::new() }
     }
 
-    /// When to ask again about a task's step, or else the final answer for its caller.
+    /// Interprets the outcome of a task's end or unmap. `Ok` holds the time at which to repeat the command. `Err` means
+    /// that the caller must be answered now, and holds the refusal, or `None` if the command succeeded.
     pub fn follow(&mut self, now: Time, task: TaskId, outcome: &Outcome) -> Result<Time, Option<Refusal>> {
         let since = self.since.remove(&task).unwrap_or(now);
         match outcome {
@@ -53,7 +56,7 @@ impl<H: Host> Processor<H> {
         }
     }
 
-    /// Asks again about the unmaps that are due, and returns when more will be.
+    /// Repeats the unmaps that are due, and returns when the next one will be.
     pub(crate) fn repeat_unmaps(&mut self, now: Time) -> Time {
         for (task, mapping) in self.pending.unmaps.take(now).unwrap_or_default() {
             self.propose(now, Command::Unmap { task, mapping }, Proposal::Unmap(task, mapping));

@@ -1,7 +1,9 @@
-//! Who asks questions on the control lane, and the share of the processor that each tenant's questions get.
+//! Tracks the peers that ask questions on the control lane, and limits the processor time that each tenant's questions
+//! take.
 //!
-//! A tenant has one question in flight on each link, and one queue over all its links. Each answer is charged to the
-//! tenant as time, and its queue waits while the charges run ahead of the clock. Parts and the operator never wait.
+//! A tenant may have one question in flight on each link, and has one queue for all its links. Each question is charged
+//! to the tenant as an amount of time, and the queue pauses while the charges are more than `BURST` ahead of the clock.
+//! Questions from parts and from the operator never wait.
 
 use fatewire_wire::processor::Question;
 use fatewire_wire::{Identity, LinkId, Time};
@@ -11,8 +13,8 @@ use std::time::Duration;
 /// How far a tenant's charges may run ahead of the clock.
 const BURST: Duration = Duration::from_millis(5);
 
-/// The charges, each several times what the work takes: for a question, for each task that `Tasks` looks at, and for
-/// each KiB of an answer.
+/// The charges for a question, for each task that `Question::Tasks` looks at, and for each KiB of an answer. Each is
+/// several times the real cost of the work.
 const QUESTION_COST: Duration = Duration::from_micros(200);
 const TASK_COST: Duration = Duration::from_micros(1);
 const KIB_COST: Duration = Duration::from_micros(8);
@@ -23,7 +25,7 @@ const QUESTION_BYTES_MAX: usize = 1024;
 #[derive(Default)]
 pub(crate) struct QuestionQueue {
     links: BTreeMap<LinkId, Peer>,
-    tenants: BTreeMap<String, Share>,
+    tenants: BTreeMap<String, TenantQueue>,
 }
 
 struct Peer {
@@ -32,7 +34,7 @@ struct Peer {
 }
 
 #[derive(Default)]
-struct Share {
+struct TenantQueue {
     waiting: VecDeque<(LinkId, Question)>,
     /// The time up to which the tenant has been charged.
     charged_until: Time,
@@ -40,8 +42,8 @@ struct Share {
     reading: Option<LinkId>,
 }
 
-impl Share {
-    /// The place of the first question that waits for nothing but its turn.
+impl TenantQueue {
+    /// The position of the first question that can be answered now. A log read must wait for the tenant's previous one.
     fn first_ready(&self) -> Option<usize> {
         self.waiting.iter().position(|(_, question)| self.reading.is_none() || !matches!(question, Question::Log(_)))
     }
@@ -72,7 +74,8 @@ impl QuestionQueue {
         self.links.get(&link).map(|peer| &peer.identity)
     }
 
-    /// Whether a link may ask a question of this size, given the bytes of earlier answers that it has left unread.
+    /// Whether `link` may ask a question of `bytes` bytes, while `unread` bytes of earlier answers are still queued on
+    /// it.
     pub fn may_ask(&self, link: LinkId, bytes: usize, unread: usize) -> bool {
         self.links.get(&link).is_some_and(|peer| match peer.identity {
             Identity::Tenant(_) => !peer.awaits_answer && unread == 0 && bytes <= QUESTION_BYTES_MAX,
@@ -80,7 +83,7 @@ impl QuestionQueue {
         })
     }
 
-    /// Queues a tenant's question. Anyone else's is given back, to be answered now.
+    /// Queues a tenant's question. A question from any other peer is returned, to be answered at once.
     pub fn queue(&mut self, link: LinkId, question: Question) -> Option<Question> {
         let Some(Peer { identity: Identity::Tenant(tenant), awaits_answer }) = self.links.get_mut(&link) else {
             return Some(question);
@@ -90,7 +93,7 @@ impl QuestionQueue {
         None
     }
 
-    /// Takes the questions whose turn has come, on a processor that has so many `tasks`.
+    /// Takes the questions whose turn has come. `tasks` is the number of tasks on this processor.
     pub fn take_due(&mut self, now: Time, tasks: usize) -> Vec<(LinkId, Question)> {
         let mut due = Vec::new();
         self.tenants.retain(|_, share| {
@@ -110,7 +113,7 @@ impl QuestionQueue {
         due
     }
 
-    /// Notes an answer of this size.
+    /// Records that an answer of `bytes` bytes was sent on `link`, and charges the tenant for it.
     pub fn answered(&mut self, now: Time, link: LinkId, bytes: usize) {
         let peer = self.links.get_mut(&link).map(|peer| {
             peer.awaits_answer = false;
@@ -127,6 +130,6 @@ impl QuestionQueue {
     /// When the next question's turn comes.
     pub fn due(&self) -> Time {
         let ready = self.tenants.values().filter(|share| share.first_ready().is_some());
-        ready.map(Share::next_turn).min().unwrap_or(Time::NEVER)
+        ready.map(TenantQueue::next_turn).min().unwrap_or(Time::NEVER)
     }
 }

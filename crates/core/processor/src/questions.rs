@@ -1,4 +1,4 @@
-//! What operators and tenants ask of a processor: how its tasks are doing, and to stop one.
+//! Answers the questions that parts, the operator and tenants ask on the processor's control lane.
 
 use crate::Processor;
 use crate::host::{BlockingJob, Host, HostEvent};
@@ -53,7 +53,8 @@ impl<H: Host> Processor<H> {
             {
                 Answer::Stopped
             }
-            // A shutdown has said how long it will take, so a caller can only make that shorter.
+            // A shutdown has already told its caller how long it will take, so during one a stop may only shorten the
+            // timeout.
             Question::Stop(id, timeout) => {
                 let left = |task: &Task| task.stop_at.map_or(Duration::ZERO, |at| at.since(now));
                 let allowed = |timeout: &Duration| self.shutdown.is_none() || *timeout < left(&self.tasks[&id]);
@@ -98,7 +99,7 @@ impl<H: Host> Processor<H> {
         Some(Usage {
             task: id,
             pid: if task.runs_program() { program.unwrap_or(0) } else { opener },
-            paging: task.sizing.amend(task.control_page.paging()),
+            paging: task.cap_state.amend(task.control_page.paging()),
             waiting,
         })
     }

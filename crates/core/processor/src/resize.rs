@@ -1,6 +1,7 @@
-//! Changes to a task's cap, which its user or its pager asks for and the controller admits.
+//! Changes to a task's cap on local memory. A user or the task's pager asks for one, and the controller decides.
 //!
-//! A task has one change with the controller at a time, so that both apply them in the same order.
+//! Each task has at most one change in flight, so that the processor and the controller apply changes in the same
+//! order.
 
 use crate::Processor;
 use crate::calls::refusal_in;
@@ -14,36 +15,36 @@ use fatewire_wire::processor::Answer;
 use fatewire_wire::usage::Paging;
 use fatewire_wire::{LinkId, TaskId, Time};
 
-/// A user's choice of a cap, and the link that waits for the answer, if one still does.
+/// The cap that a user has asked for, and the link that waits for the answer, unless it has been answered already.
 pub(crate) type ResizeRequest = (Cap, Option<LinkId>);
 
-/// What a processor keeps of one task's cap.
+/// A processor's record of one task's cap.
 #[derive(Default)]
-pub(crate) struct Sizing {
+pub(crate) struct CapState {
     /// The cap, if it is not the one that the task was started with.
     cap: Option<Cap>,
-    /// What the task may have, which is no more than what the controller charges it for.
+    /// The bytes of local memory that the task may use. The controller charges the task for at least as many.
     reserved_bytes: u64,
     is_with_controller: bool,
-    /// An order that waits for the change before it.
+    /// A user's request that waits for the change in flight.
     next: Option<ResizeRequest>,
-    /// The task has been told that it cannot grow, and has not grown since.
+    /// Whether the task has been told that its cap cannot grow, and has had no request granted in full since.
     knows_of_shortfall: bool,
 }
 
-impl Sizing {
-    /// For a task that asked for `asked_bytes`, and was admitted with that or with its service's `cap`.
+impl CapState {
+    /// The record of a new task that asked for `asked_bytes`. If its service has a `cap`, that applies instead.
     pub fn new(control_page: &ControlPage, asked_bytes: u64, cap: Option<Cap>) -> Self {
-        let sizing = Self { cap, reserved_bytes: cap.map_or(asked_bytes, Cap::first_bytes), ..Self::default() };
-        sizing.publish(control_page);
-        sizing
+        let cap_state = Self { cap, reserved_bytes: cap.map_or(asked_bytes, Cap::first_bytes), ..Self::default() };
+        cap_state.publish(control_page);
+        cap_state
     }
 
     fn publish(&self, control_page: &ControlPage) {
         control_page.set_cap(self.cap, self.reserved_bytes);
     }
 
-    /// The task's own figures, with a change that its pager may not have seen yet.
+    /// Returns the pager's figures, corrected for a change of cap that the pager may not have seen yet.
     pub fn amend(&self, paging: Paging) -> Paging {
         match self.cap {
             Some(Cap::Fixed(cap_bytes)) => Paging { cap_bytes, stall_budget: Default::default(), ..paging },
@@ -54,26 +55,32 @@ impl Sizing {
 }
 
 impl<H: Host> Processor<H> {
-    /// Takes a user's order for a running task. It is answered when the controller has decided.
+    /// Handles a user's request to resize a running task. The user is answered when the controller has decided.
     pub(crate) fn resize(&mut self, now: Time, id: TaskId, order: ResizeRequest) {
-        let sizing = &mut self.task(id).sizing;
-        if !std::mem::replace(&mut sizing.is_with_controller, true) {
+        let cap_state = &mut self.task(id).cap_state;
+        if !std::mem::replace(&mut cap_state.is_with_controller, true) {
             self.propose(now, Command::Resize { task: id, cap: order.0 }, Proposal::Resize(id, order));
-        } else if sizing.next.is_none() {
-            sizing.next = Some(order);
+        } else if cap_state.next.is_none() {
+            cap_state.next = Some(order);
         } else {
             self.tell(order, Answer::Refused("other changes to its cap are waiting for the controller".into()));
         }
     }
 
-    /// Takes the request of a pager whose cap is automatic. A pager asks again if nothing comes of it.
+    /// Handles a request for more or less memory from a pager with an automatic cap. The request may be ignored, since
+    /// the pager repeats it.
     pub(crate) fn reserve_local(&mut self, now: Time, id: TaskId, bytes: u64) {
         let task = self.task(id);
-        let sizing = &mut task.sizing;
-        if task.stage == Stage::Running && !sizing.is_with_controller && !matches!(sizing.cap, Some(Cap::Fixed(_))) {
-            // The command may take effect without an answer, so the task gives memory up first.
-            (sizing.is_with_controller, sizing.reserved_bytes) = (true, sizing.reserved_bytes.min(bytes));
-            sizing.publish(&task.control_page);
+        let cap_state = &mut task.cap_state;
+        if task.stage == Stage::Running
+            && !cap_state.is_with_controller
+            && !matches!(cap_state.cap, Some(Cap::Fixed(_)))
+        {
+            // The command may commit even if its answer is lost, so a reduction applies to the task before it is
+            // proposed.
+            cap_state.is_with_controller = true;
+            cap_state.reserved_bytes = cap_state.reserved_bytes.min(bytes);
+            cap_state.publish(&task.control_page);
             self.propose(now, Command::ReserveLocal { task: id, bytes }, Proposal::ReserveLocal(id));
         }
     }
@@ -83,12 +90,12 @@ impl<H: Host> Processor<H> {
             Ok(Reply::Done(_)) => {
                 self.tell(order, Answer::Resized);
                 let Some(task) = self.tasks.get_mut(&id) else { return };
-                task.sizing.cap = Some(cap);
+                task.cap_state.cap = Some(cap);
                 if let Cap::Fixed(bytes) = cap {
-                    task.sizing.reserved_bytes = bytes;
+                    task.cap_state.reserved_bytes = bytes;
                 }
             }
-            // The command may yet take effect, so it is sent until both sides know that it has.
+            // The command may still commit, so it is repeated until the processor knows its outcome.
             Err(refusal @ Refusal::NoMajority(_)) => {
                 self.tell(order, Answer::Refused(format!("{refusal}; the cap will change once there is one")));
                 if self.tasks.get(&id).is_some_and(|task| task.stage == Stage::Running) {
@@ -102,8 +109,8 @@ impl<H: Host> Processor<H> {
 
     pub(crate) fn reserve_answered(&mut self, now: Time, id: TaskId, outcome: Outcome) {
         if let (Some(task), Ok(Reply::Reserved { bytes, shortfall })) = (self.tasks.get_mut(&id), outcome) {
-            task.sizing.reserved_bytes = bytes;
-            let knew = std::mem::replace(&mut task.sizing.knows_of_shortfall, shortfall.is_some());
+            task.cap_state.reserved_bytes = bytes;
+            let knew = std::mem::replace(&mut task.cap_state.knows_of_shortfall, shortfall.is_some());
             if let Some(why) = shortfall.filter(|_| !knew) {
                 let text = format!("task {} needs more local memory to keep to its stall budget, but {why}", task.name);
                 self.on_advice(&[id], &text);
@@ -114,9 +121,9 @@ impl<H: Host> Processor<H> {
 
     fn finish_change(&mut self, now: Time, id: TaskId) {
         let Some(task) = self.tasks.get_mut(&id) else { return };
-        task.sizing.is_with_controller = false;
-        task.sizing.publish(&task.control_page);
-        let next = task.sizing.next.take();
+        task.cap_state.is_with_controller = false;
+        task.cap_state.publish(&task.control_page);
+        let next = task.cap_state.next.take();
         self.to_ring.push(id);
         if let Some(order) = next {
             self.resize(now, id, order);
@@ -124,6 +131,8 @@ impl<H: Host> Processor<H> {
     }
 
     fn tell(&mut self, (_, peer): ResizeRequest, answer: Answer) {
-        self.replies.extend(peer.map(|link| (link, answer)));
+        if let Some(link) = peer {
+            self.replies.push((link, answer));
+        }
     }
 }

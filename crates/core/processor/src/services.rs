@@ -1,7 +1,7 @@
-//! Detached tasks: the attempts that the controller gives this processor, and the word on how each ended.
+//! Runs the services (detached tasks) that the controller places on this processor, and reports how each attempt ended.
 //!
-//! The controller decides whether and where a service runs again. An attempt is a `fatewire run` like any other, whose
-//! task is known here by its tenant and name.
+//! The controller decides whether and where a service runs again. An attempt is one run of a service. It is an ordinary
+//! `fatewire run` process, and the processor recognises its task by tenant and name.
 
 use crate::Processor;
 use crate::endings::Batch;
@@ -18,10 +18,10 @@ use std::ops::RangeInclusive;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-/// Exits that are remembered for the commands that detached them.
+/// How many exits are remembered, so that `fatewire run --detach` can learn whether its program started.
 const EXITS_MAX: usize = 256;
 
-/// An attempt that lasts this long has run steadily.
+/// An attempt that fails sooner than this is reported as `Ending::FailedEarly`.
 const STEADY: Duration = Duration::from_secs(10);
 
 /// The statuses with which `fatewire run` says that it could not start its program.
@@ -41,12 +41,12 @@ struct Attempt {
     start_at: Time,
     launched: bool,
     task: Option<TaskId>,
-    /// Once its task has ended: whether it should run again.
+    /// Whether the service should run again. It is `None` until the attempt's task has ended.
     again: Option<bool>,
-    /// Its task could not start the program.
+    /// Whether the attempt's task could not start the program.
     unstarted: bool,
     exited: bool,
-    /// The controller has dropped the row, or has been told to.
+    /// Whether the controller has taken the attempt from this processor, or the attempt's end has been reported.
     withdrawn: bool,
 }
 
@@ -55,21 +55,22 @@ impl Services {
         Self { attempts: BTreeMap::new(), exits: VecDeque::new(), over: Batch::new() }
     }
 
-    /// Notes how a task ended, in case it is an attempt's.
+    /// If `task` belongs to an attempt, records that it has ended and whether its service should run again.
     pub fn task_ended(&mut self, task: TaskId, again: bool) {
         for attempt in self.attempts.values_mut().filter(|attempt| attempt.task == Some(task)) {
             attempt.again = Some(again || attempt.again == Some(true));
         }
     }
 
-    /// Notes that a task is closing with this status before its program has started, or its file system is mounted.
+    /// Records that `task` is closing with `status` before it has started its program or mounted its file system.
     pub fn task_closed_early(&mut self, task: TaskId, status: i32) {
         for attempt in self.attempts.values_mut().filter(|attempt| attempt.task == Some(task)) {
             attempt.unstarted = UNSTARTED.contains(&status);
         }
     }
 
-    /// Gives a new task to the attempt of its name, if one waits for it, and says whether that has been withdrawn.
+    /// Assigns a new task to the attempt with the same tenant and name, if that has no task yet. Returns true if there
+    /// is such an attempt and it has been withdrawn.
     pub fn adopt(&mut self, id: TaskId, task: &NewTask) -> bool {
         let named = |row: &ServiceRow| row.tenant == task.tenant && task.name.as_ref() == Some(&row.name);
         let waiting = self.attempts.values_mut().find(|attempt| attempt.task.is_none() && named(&attempt.row));
@@ -94,17 +95,25 @@ impl<H: Host> Processor<H> {
         match (row.filter(|row| Some(row.processor) == self.uplink.me()), known) {
             (Some(row), Some(known)) if row.attempt <= known.row.attempt => {}
             (Some(row), _) => {
-                let (start_at, (launched, task, again, exited, withdrawn)) = (now + row.backoff, Default::default());
-                let attempt = Attempt { row, start_at, launched, task, again, exited, withdrawn, unstarted: false };
+                let attempt = Attempt {
+                    start_at: now + row.backoff,
+                    row,
+                    launched: false,
+                    task: None,
+                    again: None,
+                    unstarted: false,
+                    exited: false,
+                    withdrawn: false,
+                };
                 self.services.attempts.insert(id, attempt);
             }
             (None, Some(known)) => {
                 known.withdrawn = true;
-                known
-                    .task
-                    .filter(|task| self.tasks.contains_key(task))
-                    .into_iter()
-                    .for_each(|it| self.stop(now, it, None));
+                if let Some(task) = known.task
+                    && self.tasks.contains_key(&task)
+                {
+                    self.stop(now, task, None);
+                }
             }
             (None, None) => {}
         }
@@ -127,7 +136,7 @@ impl<H: Host> Processor<H> {
     pub(crate) fn keep_services(&mut self, now: Time) -> Time {
         let (Services { attempts, over, .. }, mut due) = (&mut self.services, Time::NEVER);
         attempts.retain(|id, attempt| {
-            // What a processor that is leaving has not started goes elsewhere once it has been declared dead.
+            // A processor that is shutting down starts no attempts. The controller moves them once it is declared dead.
             if !attempt.launched && !attempt.withdrawn && self.shutdown.is_none() {
                 if attempt.start_at > now {
                     due = due.min(attempt.start_at);
@@ -137,11 +146,13 @@ impl<H: Host> Processor<H> {
                 self.blocking_jobs.push(BlockingJob::Launch(*id, attempt.row.clone()));
             }
             let verdict = match (attempt.task.filter(|_| !attempt.unstarted), attempt.again) {
-                // A first attempt that cannot start is its caller's mistake. A later one may find things mended.
+                // If the first attempt cannot start, the command is at fault and is not retried. A later attempt is
+                // retried, because the service has run before and the obstacle may be temporary.
                 (None, _) => attempt.exited.then_some(attempt.row.attempt > 0),
                 // A declaration can still overtake a close that has not been committed.
                 (Some(task), _) if self.tasks.get(&task).is_some_and(|task| task.stage == Stage::Closing) => None,
-                // The next attempt may want the same files and ports, so it waits for this one's process to go.
+                // The next attempt may need the same files and ports, so the report waits until this one's process has
+                // exited.
                 (Some(_), again) => again.filter(|again| !again || attempt.exited),
             };
             if let Some(again) = verdict.filter(|_| !std::mem::replace(&mut attempt.withdrawn, true)) {

@@ -1,4 +1,5 @@
-//! The processor's own end. It stops its programs first, and then the exports and mounts that they may save to.
+//! Shuts the processor down in two steps. It stops its programs first, and then the exports and mounts to which those
+//! programs may be saving their data.
 //!
 //! A program may use a mount on another processor of the host, so the operator can hold back the second step until
 //! every processor has finished the first.
@@ -17,13 +18,13 @@ const KILLS_LISTED_MAX: usize = 64;
 
 /// A shutdown that is under way.
 pub(crate) struct Shutdown {
-    /// The operator's connection, which hears of each step.
+    /// The operator's connection, which is told when each step begins and ends.
     caller: Option<ClientId>,
     timeout: Option<Duration>,
     /// Whether the second step may begin.
     released: bool,
     step: Step,
-    /// When the step stops waiting.
+    /// When the current step gives up waiting for its tasks.
     due: Time,
     killed: Vec<(String, String)>,
 }
@@ -58,7 +59,8 @@ impl Shutdown {
 }
 
 impl<H: Host> Processor<H> {
-    /// Begins a shutdown for the operator's connection. Without one it is SIGTERM, which also releases the second step.
+    /// Begins a shutdown for the operator's connection `caller`. `None` stands for SIGTERM, which also allows the
+    /// second step to begin.
     pub(crate) fn shut_down(&mut self, now: Time, caller: Option<ClientId>, timeout: Option<Duration>) {
         match (&mut self.shutdown, caller) {
             (Some(shutdown), None) => shutdown.released = true,
@@ -86,7 +88,7 @@ impl<H: Host> Processor<H> {
         }
     }
 
-    /// Takes a shutdown as far as it can go, and says whether it is over.
+    /// Advances the shutdown as far as possible, and returns whether it has finished.
     pub(crate) fn advance_shutdown(&mut self, now: Time) -> bool {
         let Some(shutdown) = &mut self.shutdown else { return false };
         let step = shutdown.step;
@@ -107,7 +109,8 @@ impl<H: Host> Processor<H> {
             if step == Step::Others {
                 return true;
             }
-            (shutdown.step, shutdown.due) = (Step::HeldBack, Time::NEVER);
+            shutdown.step = Step::HeldBack;
+            shutdown.due = Time::NEVER;
         }
         let Some(shutdown) = self.shutdown.take_if(|it| it.released) else { return false };
         self.begin_step(now, Shutdown { step: Step::Others, ..shutdown });

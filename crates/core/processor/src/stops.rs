@@ -1,4 +1,4 @@
-//! Ends that are asked for from outside a task. The task gets its timeout, and is killed if it lets that pass.
+//! Stops a task on request. The task has until its stop timeout to end, and is then killed.
 
 use crate::Processor;
 use crate::host::{Host, Signal};
@@ -10,10 +10,10 @@ use fatewire_wire::{TaskId, Time};
 use std::time::Duration;
 
 impl<H: Host> Processor<H> {
-    /// Asks a program, an export or a mount to close. A library task ends at once: its process may be doing much else,
-    /// and need not be listening.
+    /// Asks a program, an export or a mount to close. A library task is ended at once, because its process may have
+    /// other work and need not be listening for events.
     ///
-    /// A `timeout` counts from now, and replaces the class's and any earlier one.
+    /// A `timeout` counts from `now`, and replaces the class's timeout and any earlier one.
     pub(crate) fn stop(&mut self, now: Time, id: TaskId, timeout: Option<Duration>) {
         let task = self.task(id);
         if task.kind == TaskKind::Library {
@@ -31,7 +31,7 @@ impl<H: Host> Processor<H> {
         self.tell_stop_waiters(id, &answer);
     }
 
-    /// Kills the tasks that have let their timeout pass, and returns when the next will have.
+    /// Kills the tasks whose stop timeout has passed, and returns when the next timeout will.
     pub(crate) fn force_stops(&mut self, now: Time) -> Time {
         let stopping = self.tasks.iter().filter(|(_, task)| task.stage == Stage::Running);
         let (late, waiting): (Vec<_>, _) =
@@ -44,7 +44,7 @@ impl<H: Host> Processor<H> {
         waiting.into_iter().map(|(_, at)| at).min().unwrap_or(Time::NEVER)
     }
 
-    /// Ends a running task that was asked to stop, and that was late or died instead.
+    /// Ends a running task that was asked to stop, but missed its timeout or died while stopping.
     pub(crate) fn end_as_killed(&mut self, now: Time, id: TaskId, cause: String) {
         if let Some(shutdown) = &mut self.shutdown {
             shutdown.note_kill(&self.tasks[&id].name, &format!("it {cause}"));
@@ -53,7 +53,8 @@ impl<H: Host> Processor<H> {
         self.close(now, id, KILLED_STATUS);
     }
 
-    /// Says how the recording of a task's end went. Those who wait for a killed task hear once its process has gone.
+    /// Tells the links that wait for a task's stop whether its end was committed. For a killed task, they are told only
+    /// once its process has exited.
     pub(crate) fn answer_stop_waiters(&mut self, id: TaskId, refusal: Option<&Refusal>) {
         let task = &self.tasks[&id];
         let answer = match (&task.killed, refusal) {

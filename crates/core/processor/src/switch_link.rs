@@ -1,6 +1,8 @@
-//! The link to the active switch: the report, heartbeats, and the confirmation of holds.
+//! The processor's link to the active switch. It carries the report of the tasks' touches, heartbeats, and the
+//! confirmations of holds.
 //!
-//! The switch takes a closed link for a death, so this end closes one only for a later switch epoch or a malformed frame.
+//! The switch treats a closed link as a sign that the processor has died. So the processor closes the link only when a
+//! later switch has taken over, or after a malformed frame.
 
 use fatewire_wire::control_page::Switch;
 use fatewire_wire::domain::Touch;
@@ -20,11 +22,11 @@ pub(crate) struct SwitchLink {
     redial: Redial,
     /// When the next heartbeat is due, while there is a link.
     beat_at: Time,
-    /// The switch has not spoken since the last beat.
+    /// Whether the switch has sent nothing since the last heartbeat.
     unanswered: bool,
-    /// The last beat that a lease has answered.
+    /// The send time of the last heartbeat that the switch has answered with a lease.
     leased: Time,
-    /// The hold that has yet to be confirmed on this link.
+    /// The serial of the hold that has yet to be confirmed on this link.
     owed: Option<u64>,
 }
 
@@ -38,13 +40,14 @@ impl SwitchLink {
         self.redial.link() == Some(link)
     }
 
-    /// Leaves the old switch for this one. Every control page must name it by the next [`SwitchLink::tick`].
+    /// Closes the link to the old switch, and starts to use `switch`. Every control page must name `switch` before the
+    /// next [`SwitchLink::tick`], which reads the touches for the report.
     pub fn follow<M>(&mut self, switch: Switch, io: &mut impl Io<M>) {
         self.redial.close(io);
         *self = Self { switch: Some(switch), ..Self::default() };
     }
 
-    /// The switch has spoken, so it accepted the report.
+    /// Records a message from the switch, which shows that it has accepted the report.
     pub fn heard(&mut self, message: &ToProcessor) {
         if let ToProcessor::Lease { asked, .. } = message {
             self.leased = *asked;
@@ -53,7 +56,8 @@ impl SwitchLink {
         self.unanswered = false;
     }
 
-    /// Whether a dial or a beat is due, and the last went unanswered. The switch may then have a successor.
+    /// Whether a dial or a heartbeat is due while the last one is still unanswered. The switch may then have been
+    /// replaced.
     pub fn is_in_doubt(&self, now: Time) -> bool {
         self.due() <= now && self.unanswered
     }
@@ -74,7 +78,7 @@ impl SwitchLink {
         }
     }
 
-    /// Dials, reports and beats as is due, and returns when to call again.
+    /// Dials and reports, or sends a heartbeat, if that is due. Returns when to call again.
     pub fn tick<M>(
         &mut self,
         now: Time,

@@ -1,7 +1,7 @@
 //! The processor's own record of one task.
 
 use crate::host::{ClientId, Signal};
-use crate::resize::Sizing;
+use crate::resize::CapState;
 use fatewire_wire::class::FailsOn;
 use fatewire_wire::command::TaskKind;
 use fatewire_wire::control_page::{Cell, ControlPage, MAPPINGS_PER_TASK_MAX};
@@ -9,59 +9,61 @@ use fatewire_wire::domain::{Edge, Touch};
 use fatewire_wire::{LinkId, MapId, Time};
 use std::time::Duration;
 
-/// How far a task has come.
+/// The stage of a task's life, as its processor sees it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Stage {
     Running,
-    /// It failed by itself and has yet to be declared, so its touches still count.
+    /// The task has failed by itself and has not been declared dead yet, so its touches are still reported to the
+    /// switch.
     Crashed,
-    /// Its clean end has been proposed. A declaration may still get there first.
+    /// The task's clean end has been proposed. A declaration of its death may still commit first.
     Closing,
-    /// It has had its notice, with this cause.
+    /// The task has had its failure notice, with this cause.
     Failed(String),
-    /// Its clean end has been committed.
+    /// The task's clean end has been committed.
     Ended,
 }
 
 pub(crate) struct Task {
-    /// `None` once its connection has ended.
+    /// The task's connection, or `None` once that has ended.
     pub client: Option<ClientId>,
     pub name: String,
     pub tenant: String,
     pub kind: TaskKind,
-    /// The time from its signal to SIGKILL.
+    /// The time from the signal for the task's failure until SIGKILL.
     pub grace: Duration,
     pub fails_on: FailsOn,
     pub control_page: ControlPage,
     /// The mapping in each cell of the control page.
     pub cells: Vec<Option<MapId>>,
-    /// It was admitted with a private region, so growing takes no further cell.
+    /// Whether the task was admitted with a private region. If so, `Grow` needs no further cell.
     pub has_private: bool,
     pub stage: Stage,
-    /// How many times it has been held, which numbers its holds.
+    /// How many times the task has been held. This is also the number of its latest hold.
     pub holds: u32,
-    /// The controller has dropped its row.
+    /// Whether the controller has deleted the task's row.
     pub forgotten: bool,
-    /// What its process gets, and when, unless it does as it was told.
+    /// The signal that the task's process will get, and when, unless it first obeys its hold, notice or stop.
     pub pending_signal: Option<(Time, Signal)>,
-    /// The time from a stop to its kill: its class's, until a caller gives another.
+    /// The time from a stop request until the task is killed. It comes from the task's class, unless a caller overrides
+    /// it.
     pub stop_timeout: Duration,
-    /// When it is killed, once it has been asked to stop.
+    /// When the task will be killed, once it has been asked to stop.
     pub stop_at: Option<Time>,
-    /// What happened to it, as words that follow "it", if it was asked to stop and did not end by itself in time.
+    /// Why the task did not stop cleanly after it was asked to. The text is a phrase that can follow the word "it".
     pub killed: Option<String>,
-    /// Who waits for it to stop.
+    /// The links that are waiting for the task to stop.
     pub stop_waiters: Vec<LinkId>,
-    pub sizing: Sizing,
+    pub cap_state: CapState,
 }
 
 impl Task {
-    /// Whether it has a program to freeze and to signal.
+    /// Whether this is a `run` task, which has a program to freeze and to signal.
     pub fn runs_program(&self) -> bool {
         self.kind == TaskKind::Run
     }
 
-    /// Whether it was asked to stop, and has been neither late nor killed.
+    /// Whether the task was asked to stop, and has neither missed its timeout nor been killed.
     pub fn obeyed_stop(&self) -> bool {
         self.stop_at.is_some() && self.killed.is_none()
     }
@@ -88,7 +90,7 @@ impl Task {
         self.cells.iter_mut().any(|cell| cell.take_if(|it| *it == mapping).is_some())
     }
 
-    /// What its ports have recorded.
+    /// The touches that the task's ports have recorded in its control page.
     pub fn touches(&self) -> impl Iterator<Item = Touch> {
         self.cells.iter().enumerate().filter_map(|(index, mapping)| {
             let mapping = (*mapping)?;

@@ -1,7 +1,7 @@
-//! Task rows that name this processor, and that no client owns.
+//! Task rows that name this processor, but that belong to no client.
 //!
-//! A row can be heard of before the answer to its admission, and an admission that timed out can still commit. So a
-//! unclaimed row row is an orphan only once every admission that was open when it appeared has been answered.
+//! A task's row can arrive before the answer to its admission, and an admission that timed out can still commit. So an
+//! unclaimed row counts as an orphan only when every admission that was in flight at its arrival has been answered.
 
 use fatewire_wire::TaskId;
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,7 +14,7 @@ pub(crate) struct UnclaimedRows {
 }
 
 struct UnclaimedRow {
-    /// The last admission that may own it.
+    /// The serial of the last admission that may have created the row.
     barrier: u64,
     failure: Option<String>,
 }
@@ -28,14 +28,14 @@ impl UnclaimedRows {
         self.open.remove(&serial);
     }
 
-    /// Notes a row that no client owns, with its notice if it has had one.
+    /// Records a row that belongs to no client, with the cause of its failure if the task has failed.
     pub fn saw(&mut self, task: TaskId, failure: Option<String>) {
         let barrier = self.open.last().copied().unwrap_or(0);
         let unclaimed_row = self.rows.entry(task).or_insert(UnclaimedRow { barrier, failure: None });
         unclaimed_row.failure = unclaimed_row.failure.take().or(failure);
     }
 
-    /// Gives a row to its client, and returns the notice that came ahead of it.
+    /// Removes a row because its admission has been answered. Returns the cause if the task has already failed.
     pub fn claim(&mut self, task: TaskId) -> Option<String> {
         self.rows.remove(&task)?.failure
     }

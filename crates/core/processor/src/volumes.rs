@@ -1,4 +1,5 @@
-//! The watermarks of the volumes that tasks map, kept for a switch that has lost its own memory of them.
+//! Keeps the watermarks of the volumes that tasks map, for a new switch that must check whether the disks have lost
+//! writes.
 
 use fatewire_wire::command::Attachment;
 use fatewire_wire::switch::MappingWatermark;
@@ -6,15 +7,15 @@ use fatewire_wire::watermarks::Watermarks;
 use fatewire_wire::{GroupId, MapId};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-/// Each tenant's ended mappings whose watermarks are kept. They matter until the switch has flushed the volume, and the oldest
-/// goes first.
+/// How many ended mappings of each tenant keep their watermarks. Those are needed until the switch has flushed the
+/// volume. The oldest is dropped first.
 const ENDED_MAX: usize = 256;
 
-/// Mappings that have watermarks. Each may take one of the 65,530 areas that a process may map. A tenant gets no further area
-/// once it has as many mappings as are left.
+/// The limit on mappings with watermarks, since each may take one of the 65,530 memory areas that a process may have. A
+/// tenant gets no more once it has as many as remain free.
 const MAPPINGS_MAX: usize = 32_768;
 
-/// The most watermarks in one answer, which so fits in a frame. Nobody vouches for the rest.
+/// The most watermarks in one answer, so that it fits in a frame. Any further mappings go unreported.
 const REPORTED_MAX: usize = 1 << 20;
 
 #[derive(Default)]
@@ -41,7 +42,9 @@ impl Volumes {
 
     pub fn end(&mut self, tenant: &str, mapping: MapId) {
         let Some(Tenant { mappings, ended }) = self.0.get_mut(tenant) else { return };
-        ended.extend(mappings.contains_key(&mapping).then_some(mapping));
+        if mappings.contains_key(&mapping) {
+            ended.push_back(mapping);
+        }
         for oldest in ended.drain(..ended.len().saturating_sub(ENDED_MAX)) {
             mappings.remove(&oldest);
         }

@@ -1,17 +1,19 @@
-//! A command that goes to every replica at once, so that it never waits for a leader that has gone silent.
+//! Sends a command to every controller replica at once, so that the command never waits for a leader that has gone
+//! silent.
 
 use fatewire_wire::command::Command;
 use fatewire_wire::controller::{RequestId, ToController};
 use fatewire_wire::{Io, LinkId, Time};
 use std::time::Duration;
 
-/// A replica that could not commit the command is asked again this soon, since it may have just been elected.
+/// A replica that could not commit the command is asked again after this delay, because it may be about to become
+/// leader.
 const RETRY_DELAY: Duration = Duration::from_millis(8);
 
 pub struct Broadcast {
     pub id: RequestId,
     command: Command,
-    /// When to send it to each replica.
+    /// When to send the command to each replica.
     send_at: Vec<Time>,
 }
 
@@ -25,12 +27,13 @@ impl Broadcast {
         self.send_at[replica] = now + RETRY_DELAY;
     }
 
-    /// Sends it where that is due, and gives each of those replicas `patience` to answer. Returns when to call again.
+    /// Sends the command to each replica for which it is due, and repeats it if the replica has not answered within
+    /// `answer_timeout`. Returns when to call again.
     pub fn tick<M>(
         &mut self,
         now: Time,
         links: impl Iterator<Item = Option<LinkId>>,
-        patience: Duration,
+        answer_timeout: Duration,
         io: &mut impl Io<M>,
     ) -> Time {
         let mut due = Time::NEVER;
@@ -38,7 +41,7 @@ impl Broadcast {
             let Some(link) = link else { continue };
             if *send_at <= now {
                 io.say(link, &ToController::Propose(self.id, self.command.clone()));
-                *send_at = now + patience;
+                *send_at = now + answer_timeout;
             }
             due = due.min(*send_at);
         }

@@ -1,8 +1,8 @@
 //! A part's links to its rack's controller replicas, as a state machine that other machines embed.
 //!
-//! The uplink joins, follows the rows from whichever replica is furthest ahead, carries commands to the leader
-//! until they are answered or overdue, and gathers switch leases. Offer it every event through
-//! [`Uplink::handle`], drain [`Uplink::poll`] afterwards, and end each turn with [`Uplink::tick`].
+//! The uplink joins the rack, keeps a copy of the controller's rows from whichever replica is furthest ahead, sends
+//! commands to the leader until they are answered or time out, and collects grants of switch leases. Offer it every
+//! event through [`Uplink::handle`], drain [`Uplink::poll`] afterwards, and end each turn with [`Uplink::tick`].
 
 mod broadcast;
 
@@ -23,22 +23,24 @@ const RETRY_DELAY: Duration = Duration::from_millis(5);
 /// The wait before a command is sent again while no leader is known.
 const ELECTION_POLL: Duration = Duration::from_millis(25);
 
-/// What the controller has said.
+/// An event that the uplink reports to the machine that embeds it.
 #[derive(Debug)]
 pub enum Heard {
-    /// This process is now that incarnation of its part. Rows follow.
+    /// This process has joined as the given incarnation of its part. Updates follow.
     Joined(Incarnation),
-    /// [`Uplink::view`] has just taken this update. The first one holds every row.
+    /// This update has just been applied to [`Uplink::view`]. The first update holds every row.
     Update(Update),
-    /// These tasks of this processor blade have been declared dead. The leader says so, ahead of its update.
+    /// These tasks of this processor blade have been declared dead, each with its cause. The leader sends this ahead of
+    /// the update that records their deaths.
     Notices(Vec<(TaskId, String)>),
-    /// How a command ended. [`Refusal::Busy`] has already been retried until the deadline.
+    /// The result of a command. The uplink retries after [`Refusal::Busy`], and reports it only at the command's
+    /// deadline.
     Outcome(RequestId, Outcome),
-    /// A majority granted the lease of this switch epoch that was asked for at this time, or a later one.
+    /// A majority of replicas has granted this switch epoch a lease that was requested at this time or later.
     Lease(SwitchEpoch, Time),
-    /// A replica has passed on this message from the part of this name.
+    /// A replica has relayed this message from the part with this name.
     Relayed(String, ToSwitch),
-    /// This incarnation has been declared dead. It follows the update that says so.
+    /// This incarnation has been declared dead. If an update records that, the update is reported first.
     Fenced,
     /// The controller will never let this process join, for this reason.
     Rejected(String),
@@ -49,22 +51,22 @@ struct Replica {
     redial: Redial,
     ping_at: Time,
     heard_at: Time,
-    /// Unlike `heard_at`, a new link does not set it.
+    /// When the replica last sent a frame. `heard_at` is the same, except that a dial also sets it.
     answered_at: Time,
     /// The latest switch epoch that this replica is known to have applied.
     switch_epoch: SwitchEpoch,
     granted: (SwitchEpoch, Time),
-    /// The latest probe that it has answered.
+    /// The send time of the latest probe that the replica has answered.
     probed: Time,
 }
 
-struct Pending {
+struct PendingCommand {
     command: Command,
     deadline: Time,
     send_at: Time,
-    /// The replica that owes an answer.
+    /// The replica that the command was sent to, until it answers.
     sent_to: Option<usize>,
-    /// What to report at the deadline, if any replica has given a reason.
+    /// The refusal to report at the deadline, if any replica has given one.
     refusal: Option<Refusal>,
 }
 
@@ -78,7 +80,7 @@ pub struct Uplink {
     replicas: Vec<Replica>,
     leader: usize,
     serial: u64,
-    pending: BTreeMap<RequestId, Pending>,
+    pending: BTreeMap<RequestId, PendingCommand>,
     /// No pending command needs attention before this.
     pending_due: Time,
     broadcast: Option<Broadcast>,
@@ -122,12 +124,13 @@ impl Uplink {
         }
     }
 
-    /// The rows, as of the last [`Heard::Update`]. A blade gets only those of [`Interest::Part`].
+    /// The controller's rows, as of the last [`Heard::Update`]. A blade gets only the rows of [`Interest::Part`].
     pub fn view(&self) -> &View {
         &self.view
     }
 
-    /// Empties the view's task table. A blade never hears that a task's row has gone, so the table would only grow.
+    /// Empties the view's task table. A blade is never told that a task's row was deleted, so the table would otherwise
+    /// only grow.
     pub fn forget_tasks(&mut self) {
         self.view.tasks.clear();
     }
@@ -141,7 +144,7 @@ impl Uplink {
     pub fn propose(&mut self, now: Time, command: Command) -> RequestId {
         let id = self.next_id();
         let deadline = now + self.timing.command_deadline();
-        self.pending.insert(id, Pending { command, deadline, send_at: now, sent_to: None, refusal: None });
+        self.pending.insert(id, PendingCommand { command, deadline, send_at: now, sent_to: None, refusal: None });
         self.pending_due = now;
         id
     }
@@ -158,7 +161,7 @@ impl Uplink {
         id
     }
 
-    /// Stops sending that command. A leader that has taken it may still commit it.
+    /// Stops sending the command of [`Uplink::broadcast`]. A leader that has received the command may still commit it.
     pub fn withdraw_broadcast(&mut self) {
         self.broadcast = None;
     }
@@ -169,17 +172,17 @@ impl Uplink {
         }
     }
 
-    /// Has every replica pass a message to the rack's other switch.
+    /// Asks every replica to relay `message` to the rack's other switch.
     pub fn relay<M>(&self, message: ToSwitch, io: &mut impl Io<M>) {
         self.tell_all(&ToController::Relay(message), io);
     }
 
-    /// Times every replica, for [`Uplink::majority_is_quick`].
+    /// Sends a probe to every replica, to measure the round trip for [`Uplink::majority_is_quick`].
     pub fn probe<M>(&self, now: Time, io: &mut impl Io<M>) {
         self.tell_all(&ToController::Probe(now), io);
     }
 
-    /// Whether a majority has just answered a probe within a third of a switch's lease.
+    /// Whether a majority has recently answered a probe within a third of a switch's lease.
     pub fn majority_is_quick(&self, now: Time) -> bool {
         self.quick_at.is_some_and(|at| now.since(at) < self.timing.switch_lease() * 2)
     }
@@ -189,8 +192,8 @@ impl Uplink {
         self.tell_all(&ToController::Lease(switch_epoch, now), io);
     }
 
-    /// Tries every link at the next tick, for a part that needs news. An idle link to a host that lost power stays
-    /// silent until something is sent on it.
+    /// Pings or dials every replica at the next tick. A part calls this when it may be missing an update, because an
+    /// idle link to a host that has lost power shows no error until something is sent on it.
     pub fn ping_now(&mut self, now: Time) {
         for replica in &mut self.replicas {
             replica.ping_at = replica.ping_at.min(now);
@@ -198,7 +201,8 @@ impl Uplink {
         }
     }
 
-    /// Whether a majority has applied the promotion to `switch_epoch`, so that no earlier switch epoch can get another lease.
+    /// Whether a majority has applied the promotion to `switch_epoch`. After that, no earlier switch can renew its
+    /// lease.
     pub fn majority_knows(&self, switch_epoch: SwitchEpoch) -> bool {
         self.majority(|replica| replica.switch_epoch) >= switch_epoch
     }
@@ -210,7 +214,7 @@ impl Uplink {
         values[(values.len() - 1) / 2]
     }
 
-    /// Takes the event if it is on one of the uplink's links, and says whether it was.
+    /// Handles `event` if it is on one of the uplink's links, and returns whether it was.
     pub fn handle<M>(&mut self, now: Time, event: &Event<'_, M>, io: &mut impl Io<M>) -> bool {
         let (Event::Frame(link, _) | Event::Closed { link, .. }) = *event else { return false };
         let Some(index) = self.replicas.iter().position(|replica| replica.redial.link() == Some(link)) else {
@@ -228,13 +232,15 @@ impl Uplink {
         replica.redial.close(io);
         replica.redial.failed(now, BACKOFF);
         for pending in self.pending.values_mut().filter(|pending| pending.sent_to == Some(index)) {
-            (pending.send_at, self.pending_due) = (now, now);
+            pending.send_at = now;
+            self.pending_due = now;
         }
     }
 
     fn receive<M>(&mut self, now: Time, index: usize, message: FromController, io: &mut impl Io<M>) {
         let replica = &mut self.replicas[index];
-        (replica.heard_at, replica.answered_at) = (now, now);
+        replica.heard_at = now;
+        replica.answered_at = now;
         match message {
             FromController::Snapshot(ref view) => {
                 replica.switch_epoch = view.active.map_or(replica.switch_epoch, |active| active.epoch);
@@ -288,7 +294,8 @@ impl Uplink {
 
     fn retry(&mut self, id: RequestId, at: Time, refusal: Option<Refusal>) {
         let Some(pending) = self.pending.get_mut(&id) else { return };
-        (pending.send_at, pending.sent_to) = (at, None);
+        pending.send_at = at;
+        pending.sent_to = None;
         pending.refusal = refusal.or(pending.refusal.take());
         self.pending_due = self.pending_due.min(at);
     }
@@ -301,10 +308,9 @@ impl Uplink {
             Ok(Reply::Joined(me)) => {
                 self.me = Some(me);
                 self.heard.push_back(Heard::Joined(me));
-                self.replicas
-                    .iter()
-                    .filter_map(|replica| replica.redial.link())
-                    .for_each(|link| self.subscribe(link, io));
+                for link in self.replicas.iter().filter_map(|replica| replica.redial.link()) {
+                    self.subscribe(link, io);
+                }
             }
             Err(Refusal::Fenced(_)) => self.heard.push_back(Heard::Fenced),
             Err(refusal @ (Refusal::NoMajority(_) | Refusal::Busy(_) | Refusal::Stale(_))) => {
@@ -322,12 +328,13 @@ impl Uplink {
         io.say(link, &ToController::Subscribe(interest));
     }
 
-    /// The next thing that the controller has said.
+    /// Returns the next event from the controller, if there is one.
     pub fn poll(&mut self) -> Option<Heard> {
         if let Some(heard) = self.heard.pop_front() {
             return Some(heard);
         }
-        // Each replica's stream has no gaps, so whatever is newer than the view follows from it.
+        // Each replica sends its updates without gaps, so the first update that is newer than the view applies to it
+        // directly.
         let update = loop {
             match self.inbox.pop_front()? {
                 FromController::Snapshot(view) if view.version > self.view.version => break self.view.diff(&view),
@@ -355,7 +362,7 @@ impl Uplink {
 
     /// Dials, pings and sends what is due, and returns when to call again.
     ///
-    /// It may leave something to [`Uplink::poll`], and then returns `now`.
+    /// If the tick has produced an event for [`Uplink::poll`], it returns `now`.
     pub fn tick<M>(&mut self, now: Time, io: &mut impl Io<M>) -> Time {
         let mut due = Time::NEVER;
         for index in 0..self.replicas.len() {
@@ -387,7 +394,8 @@ impl Uplink {
                 self.subscribe(link, io);
             }
             Some(_) if now < replica.ping_at => {}
-            // Silence counts up to when the ping was due, so that this process's own pause is not held against a replica.
+            // Silence is counted only up to the time when the ping was due, so that a pause of this process does not
+            // make the replica look silent.
             Some(_) if replica.ping_at.since(replica.heard_at) > LINK_SILENCE + self.timing.slack() => {
                 self.hang_up(now, index, io);
                 return self.replicas[index].redial.next_dial();
@@ -401,7 +409,7 @@ impl Uplink {
         self.replicas[index].ping_at
     }
 
-    /// The refusal of a command for which no replica gave a reason.
+    /// The refusal for a command that timed out without any replica giving a reason.
     fn unanswered(&self, now: Time) -> Refusal {
         let is_silent = |replica: &&Replica| now.since(replica.answered_at) > PING_INTERVAL * 2 + self.timing.slack();
         let silent: Vec<_> = self.replicas.iter().filter(is_silent).map(|it| &it.endpoint.name[..]).collect();

@@ -1,4 +1,4 @@
-//! `fatewire part`: one part, in this process.
+//! `fatewire part`, which runs one part in this process and restarts it after it has been declared dead.
 
 use crate::cli::Global;
 use anyhow::{Context, bail};
@@ -45,8 +45,8 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
         Exit::Stopped => Ok(()),
         Exit::Failed(reason) => bail!(reason),
         Exit::Fenced => {
-            // A new image keeps the pid and the lock, and nothing else of the old incarnation. Going through /proc
-            // still works after an upgrade has replaced the file.
+            // `exec` keeps the pid and the lock, and discards all other state of the old incarnation. `/proc/self/exe`
+            // still works after an upgrade has replaced the binary.
             let error = process::part_command("/proc/self/exe".as_ref(), &config, &part.name).arg("--rejoin").exec();
             Err(error).context("cannot start afresh")
         }

@@ -1,8 +1,8 @@
-//! The lock that makes a process the only one of its part, and tells others which process that is.
+//! The lock file that lets only one process run each part, and that tells other processes which one it is.
 //!
-//! It is a POSIX record lock: the kernel drops it when the process ends, keeps it across `exec`, passes it to no
-//! child, and names its holder. The pid that the file holds is only for the next holder, which waits for that process
-//! if it is still exiting.
+//! The lock is a POSIX record lock. The kernel releases it when the process ends, keeps it across `exec`, does not pass
+//! it to children, and reports its holder. The file also holds a pid. Only the next holder reads that, to wait for the
+//! previous process if it is still exiting.
 
 use anyhow::{Context, bail};
 use fatewire_config::Folder;
@@ -11,7 +11,7 @@ use rustix::io::Errno;
 use rustix::process::{Flock, FlockType, Pid};
 use std::fs::File;
 
-/// Takes the part's lock for the rest of this process's incarnation.
+/// Takes the part's lock, and holds it until this process exits.
 pub fn take(folder: &Folder, part: &str) -> anyhow::Result<()> {
     let path = folder.lock(part);
     let file = File::options().read(true).append(true).create(true).open(&path);
@@ -33,13 +33,14 @@ pub fn take(folder: &Folder, part: &str) -> anyhow::Result<()> {
 fn replace_pid() -> Option<Pid> {
     let (file, mut last) = (std::io::stdin(), [0; 16]);
     let length = rustix::io::pread(&file, &mut last, 0).unwrap_or(0);
-    // A full disk must not keep the part from starting. Its successor then does not wait.
+    // Errors are ignored, because a full disk must not keep the part from starting. The next holder then does not wait.
     let pid = std::process::id().to_string();
     let _ = rustix::fs::ftruncate(&file, 0).and_then(|()| rustix::io::write(&file, pid.as_bytes()));
     Pid::from_raw(str::from_utf8(&last[..length]).ok()?.parse::<u32>().ok()?.try_into().ok()?)
 }
 
-/// The process that runs the part, if any does. The part itself must not ask.
+/// The process that runs the part, if any. That process must not call this, because closing the file would release its
+/// lock.
 pub fn holder(folder: &Folder, part: &str) -> anyhow::Result<Option<Pid>> {
     let path = folder.lock(part);
     let file = match File::open(&path) {
@@ -52,7 +53,8 @@ pub fn holder(folder: &Folder, part: &str) -> anyhow::Result<Option<Pid>> {
     lock.map(|lock| lock.pid.with_context(|| format!("{part} runs in another container; act on it there"))).transpose()
 }
 
-/// Every part that has ever run in the folder. This needs no description, so it works when that is damaged.
+/// The name of every part that has ever run in the folder. It does not read the cluster's configuration, so it works
+/// even if that is damaged.
 pub fn names(folder: &Folder) -> anyhow::Result<Vec<String>> {
     let path = folder.lock("");
     let entries = match path.read_dir() {

@@ -1,7 +1,8 @@
 //! A part's log: `tracing` events on stderr as JSON, one a line.
 //!
-//! A thread of its own writes them. A write can wait seconds for a busy disk or a full pipe, and a part that waited
-//! with it would be taken for dead.
+//! A dedicated thread writes the lines. A write can wait seconds for a busy disk or a full pipe, and a part that
+//! blocked in it would be declared dead. `tracing-appender` is not used because its final flush can block for good: see
+//! `journal/cores-without-io.md`.
 
 use std::io::{self, Write};
 use std::sync::OnceLock;
@@ -12,22 +13,22 @@ use tracing::Level;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
-/// Lines that may wait to be written. Further ones are dropped, and the log says how many.
+/// The most lines that may wait to be written. Further lines are dropped, and the log reports how many.
 const BACKLOG_MAX: usize = 4096;
 
 /// How long a part that is ending waits for its last lines.
-const FLUSH_PATIENCE: Duration = Duration::from_secs(1);
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 
 static BACKLOG: OnceLock<SyncSender<Entry>> = OnceLock::new();
 static DROPPED: AtomicU64 = AtomicU64::new(0);
 
 enum Entry {
     Line(Vec<u8>),
-    /// Is hung up when every earlier line has been written.
+    /// The writer drops this sender when it has written every earlier line.
     Barrier(mpsc::Sender<()>),
 }
 
-/// Takes one whole line in each write.
+/// A writer that queues lines for the log's thread. Each call of `write` must pass one whole line.
 struct Lines;
 
 impl Write for Lines {
@@ -51,7 +52,8 @@ pub fn start() -> io::Result<()> {
 
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
-        // The report would wait too, while the part's other threads went on.
+        // If the flush times out, stderr is blocked. Printing the panic would block too, while the part's other threads
+        // kept running, so the process aborts without it.
         if flush() { report(panic) } else { std::process::abort() }
     }));
 
@@ -62,11 +64,11 @@ pub fn start() -> io::Result<()> {
     Ok(())
 }
 
-/// Waits until all that has been logged is written, or for [`FLUSH_PATIENCE`]. Says which.
+/// Waits at most `FLUSH_TIMEOUT` for every logged line to be written, and returns whether they all were.
 pub fn flush() -> bool {
     let Some(backlog) = BACKLOG.get() else { return true };
     let (barrier, reached) = mpsc::channel();
-    let (mut entry, until) = (Entry::Barrier(barrier), Instant::now() + FLUSH_PATIENCE);
+    let (mut entry, until) = (Entry::Barrier(barrier), Instant::now() + FLUSH_TIMEOUT);
     while let Err(TrySendError::Full(back)) = backlog.try_send(entry) {
         if Instant::now() >= until {
             return false;
@@ -79,7 +81,7 @@ pub fn flush() -> bool {
 
 fn write_out(entries: Receiver<Entry>) {
     for entry in entries {
-        // Through `tracing`, this would be dropped too.
+        // This notice is written directly, because a `tracing` event could be dropped as well.
         if let lines @ 1.. = DROPPED.swap(0, Relaxed) {
             let notice = serde_json::json!({ "level": "WARN", "message": "dropped lines", "lines": lines });
             drop(io::stderr().write_all(format!("{notice}\n").as_bytes()));

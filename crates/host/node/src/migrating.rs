@@ -1,17 +1,17 @@
-//! A storage lane leaves its pipeline's core while it moves pages in bulk.
+//! Moves a storage blade's lane off its pipeline's core while the lane transfers pages in bulk.
 //!
-//! Sharing the core makes each hop cheap, which is what a lone flush needs. But a storage lane also checksums its pages
-//! and hands them to the disk, so in bulk that core is the limit.
+//! Sharing a core with the pipeline makes each message between them cheap, which suits a single flush. But a storage
+//! lane also checksums its pages and submits them to the disk, so in a bulk transfer the shared core is the bottleneck.
 
 use fatewire_wire::{Event, Io, Machine, Time};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use std::time::Duration;
 
-/// Bulk is this many frames in one window: 80 MiB of pages a second.
+/// A transfer counts as bulk at this many frames in one `WINDOW`, which is 80 MiB of pages a second.
 const BULK_FRAMES: u32 = 2048;
 const WINDOW: Duration = Duration::from_millis(100);
 
-/// A machine whose thread moves with its load.
+/// Wraps a machine, and changes its thread's affinity according to its load.
 pub struct Migrating<M> {
     machine: M,
     home: CpuSet,
@@ -22,10 +22,12 @@ pub struct Migrating<M> {
 }
 
 impl<M> Migrating<M> {
-    /// Call it on the lane's own thread, once that is on its core. `allowed` is where the process may run.
+    /// Must be called on the lane's own thread, after that is pinned to its core. `allowed` is the process's affinity.
     pub fn new(machine: M, allowed: CpuSet) -> Self {
         let (home, mut elsewhere) = (sched_getaffinity(None).unwrap_or_default(), allowed);
-        (0..CpuSet::MAX_CPU).filter(|core| home.is_set(*core)).for_each(|core| elsewhere.unset(core));
+        for core in (0..CpuSet::MAX_CPU).filter(|core| home.is_set(*core)) {
+            elsewhere.unset(core);
+        }
         Self { machine, home, elsewhere, away: false, frames: 0, window_ends: Time(0) }
     }
 
@@ -34,11 +36,13 @@ impl<M> Migrating<M> {
         let over = self.window_ends <= now;
         let away = self.frames >= BULK_FRAMES || self.away && !over;
         if std::mem::replace(&mut self.away, away) != away {
-            // With no other core this is refused, which costs speed and nothing else.
+            // The kernel refuses this if the process has no other core. The lane then stays where it is, and is only
+            // slower.
             let _ = sched_setaffinity(None, if away { &self.elsewhere } else { &self.home });
         }
         if over {
-            (self.frames, self.window_ends) = (0, now + WINDOW);
+            self.frames = 0;
+            self.window_ends = now + WINDOW;
         }
         if away { self.window_ends } else { Time::NEVER }
     }

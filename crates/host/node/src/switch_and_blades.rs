@@ -1,4 +1,4 @@
-//! Switches and blades are plain state machines. This gives them sockets and threads.
+//! Runs the state machines of a switch, a memory blade or a storage blade on real sockets and threads.
 
 use super::migrating::Migrating;
 use anyhow::Context;
@@ -18,7 +18,7 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use std::sync::Arc;
 
-/// What a part needs to listen and to join.
+/// Binds the part's listener, and builds its uplink and the options for its lanes.
 fn prepare(config: &Config, part: &Part) -> anyhow::Result<(Listener, Uplink, Boot, Options)> {
     fatewire_sys::heap::keep_slack();
     let listener = Listener::bind(part.bind).with_context(|| format!("cannot listen on {}", part.bind))?;
@@ -50,7 +50,8 @@ fn prepare(config: &Config, part: &Part) -> anyhow::Result<(Listener, Uplink, Bo
     ))
 }
 
-/// Whether a control group grants less processor time than the cores have. An idle core is then not free to use.
+/// Whether a cgroup's CPU quota is less than the process's cores could deliver. Polling on an idle core would then use
+/// up quota that real work needs.
 fn has_quota() -> bool {
     let cores = rustix::thread::sched_getaffinity(None).map_or(0, |cores| cores.count() as usize);
     std::thread::available_parallelism().is_ok_and(|granted| granted.get() < cores)
@@ -81,8 +82,9 @@ pub fn memory_blade(config: &Config, part: &Part, emulator: Arc<Emulator>) -> an
     Ok(fatewire_net::serve(listener, &config.authority()?.part(&part.name), control_lane, server, options))
 }
 
-/// A blade syncs and records a clean shutdown before it stops or starts afresh, so that neither `down` nor a pause loses writes
-/// that nobody flushed, or leaves the rack in doubt of them.
+/// Runs a storage blade. Before it stops or restarts, the blade syncs its disk and records a clean shutdown. So neither
+/// `fatewire down` nor a restart after a pause loses writes that nobody has flushed, and the rack knows that none was
+/// lost.
 pub fn storage_blade(config: &Config, part: &Part, emulator: Arc<Emulator>) -> anyhow::Result<Exit> {
     let folder = config.data_dir(part);
     let (store, mut signals) = (DiskStore::open(&folder)?, Signals::new([SIGINT, SIGTERM])?);

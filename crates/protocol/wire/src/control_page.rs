@@ -1,12 +1,13 @@
-//! The control page: memory that a processor blade shares with one task, and through which it stops the task's answers.
+//! The control page is memory that a processor blade shares with one task. The blade uses it to stop the task from
+//! acting on answers, even while the task's process is paused.
 //!
-//! Two orders make it work, and every access in them is sequentially consistent:
+//! Failover depends on two orderings, in which every access is sequentially consistent:
 //!
 //! - A port records a touch, *then* looks at the state and the switch epoch ([`ControlPage::check_delivery`]).
 //! - The processor writes the switch epoch ([`ControlPage::set_switch`]), *then* reads the touches ([`ControlPage::touch`]).
 //!
-//! So each answer from an old switch is either in the report to the new one, or is never handed over.
-//! The task can write anything here, so the processor keeps its own copy of all that it decides by.
+//! So an answer from an old switch is either in the processor's report to the new switch, or is never delivered. The
+//! task can write anything to this page, so the processor keeps its own copy of everything that it bases a decision on.
 
 use crate::cap::{Cap, Share};
 use crate::command::Attachment;
@@ -22,7 +23,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-/// The regions and volumes that one task may map at once.
+/// The most regions and volumes that one task may map at once.
 pub const MAPPINGS_PER_TASK_MAX: usize = 1024;
 
 // The layout, in words. The first cache line is read for every answer, so the task writes nothing there.
@@ -43,16 +44,16 @@ const CELLS: usize = 224;
 const _: () = assert!(PAGING + Paging::WORDS <= SWITCH.start);
 const WORDS: usize = CELLS + 2 * MAPPINGS_PER_TASK_MAX;
 
-// A cell is the mapping's id, and then a word of tag, generation and edge. The tag is the id's low bits, which keep a
-// late answer out of a cell that has since gone to another mapping.
+// A cell is two words: the mapping's id, and then a tag, a generation and an edge. The tag is the low bits of the id.
+// It keeps a late answer from being recorded in a cell that has since been given to another mapping.
 const EDGE_MASK: u64 = Edge::TOUCHED.0 as u64;
 const GENERATION_SHIFT: u32 = 2;
 const TAG_SHIFT: u32 = 34;
 
-/// Where a task stands. `Failed` and `Ended` are final.
+/// The state of a task. `Failed` and `Ended` are final.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum State {
-    /// Answers may be handed over.
+    /// Answers may be delivered.
     Open,
     /// The task may be about to fail: answers wait, and a `run` task freezes. Each hold has its own number.
     Held(u32),
@@ -65,11 +66,11 @@ pub enum State {
 /// What a port must do with an answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Delivery {
-    /// Hand it over.
+    /// Return the answer to the caller.
     Deliver,
-    /// Keep the request. The doorbell rings when the hold ends.
+    /// Drop the answer and keep the request. The doorbell rings when the hold ends.
     Held,
-    /// It came from a switch that is not the control page's. Send the request again, to [`ControlPage::switch`].
+    /// The answer came from a replaced switch. Send the request again, to [`ControlPage::switch`].
     OtherSwitchEpoch,
     /// The task has failed or ended, and gets no more answers.
     Shut,
@@ -78,18 +79,18 @@ pub enum Delivery {
 /// The active switch.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Switch {
-    /// Its switch epoch.
+    /// The epoch in which the switch is active.
     pub switch_epoch: SwitchEpoch,
-    /// Its name.
+    /// The switch's name.
     pub name: String,
-    /// Where it listens.
+    /// The switch's address.
     pub address: SocketAddr,
 }
 
-/// Where one mapping's touches are recorded.
+/// The place in the control page that records one mapping's touches, that is, whether the task has read or written it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Cell {
-    /// Below [`MAPPINGS_PER_TASK_MAX`].
+    /// The cell's position, below [`MAPPINGS_PER_TASK_MAX`].
     pub index: usize,
     /// The mapping.
     pub mapping: MapId,
@@ -113,7 +114,7 @@ pub(crate) fn on_heap(words: usize) -> Words {
 #[derive(Clone)]
 pub struct ControlPage {
     words: Words,
-    /// The watermarks of the task's volumes, as far as this process has mapped them.
+    /// The watermarks of the task's volumes that this process has mapped.
     watermarks: Arc<Mutex<BTreeMap<MapId, Watermarks>>>,
 }
 
@@ -134,12 +135,12 @@ impl ControlPage {
         Self { words, watermarks: Arc::new(Mutex::new(all)) }
     }
 
-    /// An open control page for one process, as in the simulator.
+    /// An open control page in private memory, for the simulator and for tests.
     pub fn on_heap(maps: &[Attachment]) -> Self {
         Self::new(on_heap(Self::words(maps)), maps)
     }
 
-    /// Records a touch (none for [`Edge::NONE`]), and says what to do with an answer that came from `switch_epoch`.
+    /// Records a touch, unless `edge` is [`Edge::NONE`], and then says what to do with an answer from `switch_epoch`.
     #[inline]
     pub fn check_delivery(
         &self,
@@ -163,7 +164,7 @@ impl ControlPage {
         }
     }
 
-    /// Where the task stands.
+    /// The task's state.
     #[inline]
     pub fn state(&self) -> State {
         match halves(self.word(STATE).load(SeqCst)) {
@@ -174,7 +175,7 @@ impl ControlPage {
         }
     }
 
-    /// Moves the task on, unless its state is final. [`ControlPage::fail`] also gives a cause.
+    /// Changes the task's state, unless it is final. To fail the task with a cause, use [`ControlPage::fail`].
     pub fn set_state(&self, state: State) {
         let word = match state {
             State::Open => 0,
@@ -193,18 +194,19 @@ impl ControlPage {
         }
     }
 
-    /// Why the task failed. Empty until it has.
+    /// Why the task failed. The text is empty until then.
     pub fn cause(&self) -> String {
         self.read_text(CAUSE).unwrap_or_default()
     }
 
-    /// The switch epoch whose answers may be handed over. Zero until there has been a switch.
+    /// The switch epoch whose answers may be delivered. It is zero until the rack has had an active switch.
     #[inline]
     pub fn switch_epoch(&self) -> SwitchEpoch {
         SwitchEpoch(halves(self.word(SWITCH_EPOCH).load(SeqCst)).1)
     }
 
-    /// The switch to dial. `None` while there is none or it is being changed; the doorbell rings when there is one.
+    /// The switch to dial, or `None` while there is none or the field is being written. The doorbell rings after each
+    /// change.
     pub fn switch(&self) -> Option<Switch> {
         let text = self.read_text(SWITCH)?;
         let mut fields = text.splitn(3, ' ');
@@ -212,7 +214,7 @@ impl ControlPage {
         Some(Switch { switch_epoch, address, name: fields.next()?.into() })
     }
 
-    /// Names the active switch. From here on, no answer from another switch epoch is handed over.
+    /// Names the active switch. From now on, no answer from another switch epoch is delivered.
     pub fn set_switch(&self, switch: &Switch) {
         self.write_text(SWITCH, &format!("{} {} {}", switch.switch_epoch, switch.address, switch.name));
         self.word(SWITCH_EPOCH).store(switch.switch_epoch.0.into(), SeqCst);
@@ -228,12 +230,12 @@ impl ControlPage {
         self.word(LEASE).store(until.0, SeqCst);
     }
 
-    /// The time before which a failed task should not start to exit, since others have yet to hear.
+    /// The time before which a failed task should not start to exit, so that other tasks get their notices first.
     pub fn teardown(&self) -> Time {
         Time(self.word(TEARDOWN).load(SeqCst))
     }
 
-    /// Sets that time, ahead of [`ControlPage::fail`].
+    /// Sets [`ControlPage::teardown`]. Call this before [`ControlPage::fail`].
     pub fn set_teardown(&self, at: Time) {
         self.word(TEARDOWN).store(at.0, SeqCst);
     }
@@ -255,39 +257,41 @@ impl ControlPage {
         (kind.checked_sub(1).map(cap), reserved)
     }
 
-    /// Sets both. A fixed cap has just as much reserved.
+    /// Sets the values that [`ControlPage::cap`] returns. For a fixed cap, `reserved_bytes` must equal the cap.
     pub fn set_cap(&self, cap: Option<Cap>, reserved_bytes: u64) {
         self.word(RESERVED).store(reserved_bytes, SeqCst);
         self.word(CAP).store(cap.map_or(0, |cap| 1 + cap.stall_budget().map_or(0, Share::ppm)), SeqCst);
     }
 
-    /// Finds the cell of a mapping. This is a search, so a port keeps the result.
+    /// Finds the cell of a mapping. The search is linear, so a port caches the result.
     pub fn cell(&self, mapping: MapId) -> Option<Cell> {
         let used = (halves(self.word(CELLS_USED).load(SeqCst)).1 as usize).min(MAPPINGS_PER_TASK_MAX);
         let index = (0..used).find(|index| self.word(CELLS + 2 * index).load(SeqCst) == mapping.0)?;
         Some(Cell { index, mapping })
     }
 
-    /// Gives a cell to its mapping, with no touches.
+    /// Assigns `cell` to its mapping, and clears the cell's touches.
     pub fn assign(&self, cell: Cell) {
         self.word(CELLS + 2 * cell.index + 1).store(cell.mapping.0 << TAG_SHIFT, SeqCst);
         self.word(CELLS + 2 * cell.index).store(cell.mapping.0, SeqCst);
         self.word(CELLS_USED).fetch_max(cell.index as u64 + 1, SeqCst);
     }
 
-    /// What has been done through a mapping, in the latest generation that its ports have seen.
+    /// The latest generation that the task's ports have seen of a mapping, and whether they have read or written it in
+    /// that generation.
     #[inline]
     pub fn touch(&self, cell: Cell) -> (Generation, Edge) {
         let word = self.word(CELLS + 2 * cell.index + 1).load(SeqCst);
         (Generation(halves(word >> GENERATION_SHIFT).1), Edge(word.to_le_bytes()[0] & Edge::TOUCHED.0))
     }
 
-    /// Adds the watermarks of a volume that was mapped after the admission. No port can attach it before that.
+    /// Adds the watermarks of a volume that was mapped after the admission. A port cannot attach the volume until this
+    /// is done.
     pub fn keep_watermarks(&self, mapping: MapId, watermarks: Watermarks) {
         self.kept_watermarks().insert(mapping, watermarks);
     }
 
-    /// Lets go of the watermarks of a mapping that has ended.
+    /// Drops the watermarks of a mapping that has ended.
     pub fn drop_watermarks(&self, mapping: MapId) {
         self.kept_watermarks().remove(&mapping);
     }
@@ -301,17 +305,17 @@ impl ControlPage {
         self.watermarks.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// One of the task's numbers, to set or to read.
+    /// The word that holds `gauge`, for reading or writing.
     pub fn gauge(&self, gauge: Gauge) -> &AtomicU64 {
         self.word(GAUGES + gauge as usize)
     }
 
-    /// What the task's pager last published.
+    /// The figures that the task's pager last published.
     pub fn paging(&self) -> Paging {
         Paging::from_words(std::array::from_fn(|index| self.word(PAGING + index).load(Relaxed)))
     }
 
-    /// Publishes the pager's figures. They order nothing, and a reader may see some of the last ones among them.
+    /// Publishes the pager's figures. The stores are relaxed, so a reader may see a mixture of old and new figures.
     pub fn set_paging(&self, paging: &Paging) {
         for (index, value) in (PAGING..).zip(paging.to_words()) {
             self.word(index).store(value, Relaxed);
@@ -323,7 +327,7 @@ impl ControlPage {
         self.read_text(WAITING).filter(|text| !text.is_empty())
     }
 
-    /// Says why the task waits, or with an empty text that it no longer does.
+    /// Publishes why the task is waiting. An empty text means that it no longer waits.
     pub fn set_waiting(&self, reason: &str) {
         self.write_text(WAITING, reason);
     }
@@ -333,8 +337,8 @@ impl ControlPage {
         &(*self.words).as_ref()[index]
     }
 
-    /// A text is a serial that is odd during a write, a length, and its bytes. Nobody waits for a writer, which may be
-    /// paused or hostile: a second writer gives way, and a reader gets nothing.
+    /// Writes a text field, which is a seqlock: a serial that is odd during a write, a length, and the bytes. Nobody
+    /// waits for a writer, since it may be paused or hostile. A second writer gives up, and a reader gets `None`.
     fn write_text(&self, field: Range<usize>, text: &str) {
         let text = &text[..text.floor_char_boundary((field.len() - 2) * 8)];
         let serial = self.word(field.start);

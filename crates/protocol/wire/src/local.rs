@@ -1,8 +1,8 @@
 //! Messages between a task and its processor blade, one to a packet on a Unix socket.
 //!
-//! A task sends one [`Call`] at a time and gets one [`FromProcessor::Answer`] to each. Whatever else it must know
-//! is in its control page, and [`FromProcessor::Ring`] only tells it to look. A connection that ends without
-//! [`Call::Close`] is a crash.
+//! A task sends one [`Call`] at a time and gets one [`FromProcessor::Answer`] to each. Everything else that the task
+//! must know is in its control page, and [`FromProcessor::Ring`] only tells it to read that page again. If the
+//! connection ends without [`Call::Close`], the task has crashed.
 
 use crate::command::{Admission, Attachment, NewTask, Refusal};
 use crate::domain::Cause;
@@ -15,47 +15,49 @@ use std::time::Duration;
 /// The largest packet in either direction.
 pub const PACKET_BYTES_MAX: usize = 128 << 10;
 
-/// From a task.
+/// A message from a task to its processor blade.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FromTask {
-    /// Something that has an answer.
+    /// A request that gets an answer.
     Call(Call),
-    /// No thread of this `run` task runs, and none will until the hold with this number ends.
+    /// The program of this `run` task is frozen, and stays frozen until the hold with this number ends.
     Frozen(u32),
-    /// This `run` task has had its signal.
+    /// The program of this `run` task has been sent the signal for its failure notice.
     Signalled,
-    /// The task has failed by itself, in this way.
+    /// The task reports that it has failed, with this cause.
     Crash(Cause),
-    /// A pager without privilege asks, once, for a channel for the steps that need it. It does not wait behind a call.
+    /// An unprivileged pager asks, once, for a channel on which to request the steps that need privilege. This is not a
+    /// [`Call`], so it does not wait for a call in flight.
     ///
     /// The channel's first packet carries an open `/dev/userfaultfd`. The pager then sends a [`PrivilegedStep`] in each
     /// packet. No other packet to a processor may carry a descriptor.
     PrivilegedChannel,
-    /// From the operator, in place of a task: stop every program. The other tasks are stopped at SIGTERM, or when this
-    /// connection ends, and then the processor exits. Each of the two steps sends `Stopping` and then `Stopped`.
+    /// The operator, who opens no task, asks the processor to shut down. The first step stops every program. The second
+    /// step starts at SIGTERM or when this connection ends, and stops the other tasks; then the processor exits. The
+    /// processor sends `Stopping` and then `Stopped` for each step.
     Shutdown {
         /// The operator's token.
         credential: Vec<u8>,
-        /// The timeout for every task, in place of its class's.
+        /// The stop timeout for every task, which overrides that of its class.
         timeout: Option<Duration>,
     },
-    /// A pager whose cap is automatic wants room for this many bytes. The control page shows what it gets.
+    /// A pager with an automatic cap asks for this many bytes of local memory. The control page shows how many it gets.
     ReserveLocal(u64),
 }
 
-/// What a pager without privilege asks its processor blade to do with the descriptor that comes in the same packet.
+/// What an unprivileged pager asks its processor blade to do with the descriptor that is sent in the same packet.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PrivilegedStep {
     /// Enables a userfaultfd. The pager gets a [`FromProcessor::Ring`] when that is done.
     Enable {
-        /// Whether it is for shared memory, and not private memory.
+        /// Whether the userfaultfd is for shared memory, as opposed to private memory.
         is_for_shared: bool,
     },
     /// Checks these pages of a shared memory file for pins. [`Unpinned`] comes back on the channel.
     FindUnpinned(Vec<u64>),
 }
 
-/// For each page, whether it has no pin; or else the kernel's error number.
+/// For each page, whether it is unpinned. An error is the kernel's error number.
 pub type Unpinned = Result<Vec<bool>, i32>;
 
 /// The largest packet on the channel of [`PrivilegedStep`]s.
@@ -81,7 +83,7 @@ impl FromTask {
 pub enum Call {
     /// The first message, with [`crate::PROTOCOL_VERSION`] and the tenant's credential. Answered by `Welcome`.
     Open { version: u16, credential: Vec<u8>, task: NewTask },
-    /// In place of `Open`: has a program run as a service. Answered by `Placed`.
+    /// A first message that opens no task, and asks for a program to be run as a service. Answered by `Placed`.
     Detach { version: u16, credential: Vec<u8>, service: Box<NewService> },
     /// Maps a named region or volume. Answered by `Attached`.
     Map(String),
@@ -99,34 +101,35 @@ pub enum Call {
     UseMount(u32),
 }
 
-/// To a task.
+/// A message from a processor blade to a task.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FromProcessor {
-    /// How its call ended.
+    /// The result of the task's call.
     Answer(Result<Answer, Refusal>),
     /// The control page has changed.
     Ring,
-    /// A region that it maps has broken, and its class lets it live.
+    /// A region that the task maps is tainted or lost, and the task's class lets it keep running.
     Advice(String),
-    /// How a [`FromTask::PrivilegedChannel`] ended. The packet carries the channel.
+    /// The result of [`FromTask::PrivilegedChannel`]. On success, the packet carries the channel's descriptor.
     PrivilegedChannel(Result<(), String>),
-    /// A step of a shutdown has begun, and its tasks have at most this long.
+    /// A step of a shutdown has begun, and its tasks have at most this long to end.
     Stopping(Duration),
-    /// That step is over. It lists the names of tasks that were killed, each with the cause.
+    /// A step of a shutdown has finished. The list has the name of each task that was killed, with the cause.
     Stopped(Vec<(String, String)>),
 }
 
-/// What a call yields.
+/// The result of a successful call.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {
     /// The task has been admitted. The packet carries the descriptor of its control page, with its volumes' watermarks.
     Welcome(Box<Welcome>),
-    /// The mapping as it is now. It has a cell in the control page. For a volume, the packet carries the descriptor of its
-    /// watermarks. If the processor blade had no room for those, the task must not use the mapping.
+    /// The current state of the mapping, which has a cell in the control page. For a volume, the packet carries the
+    /// descriptor of its watermarks. If that is missing, the processor blade had no room for them, and the task must
+    /// not use the mapping.
     Attached(Attachment),
-    /// Where the service went.
+    /// Where the controller placed the service.
     Placed(Placed),
-    /// It took effect.
+    /// The call took effect.
     Done,
 }
 
@@ -135,9 +138,9 @@ pub enum Answer {
 pub struct Welcome {
     /// What the controller committed.
     pub admission: Admission,
-    /// Its rack.
+    /// The task's rack.
     pub rack: RackId,
-    /// What its ports show to the switch.
+    /// The credential with which the task's ports authenticate to the switch.
     pub ticket: Vec<u8>,
     /// The cluster's timeouts.
     pub timing: Timing,

@@ -1,13 +1,14 @@
-//! The shape of every protocol state machine: events and time in, frames and a deadline out.
+//! The interface of every protocol state machine. A [`Machine`] takes events and the time, sends frames through [`Io`],
+//! and returns its next deadline.
 //!
-//! A process is one machine on its control lane and, for switches and blades, one more for each pipeline.
-//! Real sockets and the simulator drive the very same machines through [`Io`].
+//! A part's process runs one machine on its control lane. Switches and blades run one more for each pipeline. Real
+//! sockets and the simulator drive the same machines.
 
 use crate::{PipelineId, PortId, RackId, Time};
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 
-/// The largest frame between parts, which a snapshot of a full rack must fit.
+/// The largest frame between parts. A snapshot of a full rack must fit in one.
 pub const PART_FRAME_BYTES_MAX: usize = 64 << 20;
 
 /// One end of an ordered, authenticated stream of frames. A machine never sees the same id twice.
@@ -17,70 +18,71 @@ pub struct LinkId(pub u64);
 /// A thread of a part.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Lane {
-    /// Heartbeats, holds and notices, which never queue behind pages.
+    /// The thread for heartbeats, holds and notices, which must never queue behind pages.
     Control,
     /// A pipeline of a switch, or the blade thread that serves it.
     Data(PipelineId),
 }
 
-/// Who has proved to be at the other end of a link.
+/// The authenticated identity of the peer at the other end of a link.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Identity {
     /// A part, by name.
     Part(String),
-    /// A task's port, by the ticket from its processor blade.
+    /// A task's port, which has shown the ticket from its processor blade.
     Port(RackId, PortId),
-    /// The operator's credential.
+    /// A holder of the operator's credential.
     Operator,
-    /// A tenant's credential.
+    /// A holder of this tenant's credential.
     Tenant(String),
 }
 
-/// Where to dial.
+/// The destination of a dial.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Endpoint {
     /// The part that must answer.
     pub name: String,
-    /// Where it listens.
+    /// The part's address.
     pub address: SocketAddr,
     /// The thread that gets the link.
     pub lane: Lane,
 }
 
-/// What happens to a machine.
+/// An input to a machine.
 #[derive(Debug)]
 pub enum Event<'a, Mail> {
     /// A peer dialled this lane and proved who it is.
     Accepted(LinkId, Identity),
     /// A whole frame arrived.
     Frame(LinkId, &'a [u8]),
-    /// A link ended or could not be made. Frames sent on it may have been lost from some point on.
+    /// A link has closed, or a dial has failed. Any suffix of the frames sent on it may have been lost.
     Closed {
         /// The link.
         link: LinkId,
-        /// The address answered a dial, and the wanted part does not listen there.
+        /// Whether the dial reached the address, and found that the wanted part does not listen there.
         refused: bool,
     },
     /// Another lane of this process posted something.
     Mail(Mail),
 }
 
-/// What a machine can do. Nothing blocks: output is queued, and leaves by the end of the turn.
+/// The effects that a machine can have. No call blocks: output is queued, and is sent by the end of the turn.
 pub trait Io<Mail> {
     /// Starts a link. Frames may be sent at once; failure arrives as [`Event::Closed`].
     fn dial(&mut self, to: &Endpoint) -> LinkId;
 
-    /// Queues one frame, `head` followed by `body`. A link that has ended swallows it.
+    /// Queues one frame, which is `head` followed by `body`. A frame for a closed link is dropped.
     fn send(&mut self, link: LinkId, head: &[u8], body: &[u8]);
 
-    /// Ends a link, after trying to send what is queued. No further event names it.
+    /// Closes a link, after trying to send what is queued. The machine gets no further event for the link.
     fn close(&mut self, link: LinkId);
 
     /// Posts to another lane of this process, in order, and starts that lane if need be.
     fn post(&mut self, to: Lane, mail: Mail);
 
-    /// Sends what is queued on an accepted link, and then keeps it only so that it closes the moment this process dies,
-    /// sooner than its other links may. The machine has no more use for it.
+    /// Turns an accepted link into a liveness link. The queued frames are sent, and the link then stays open only so
+    /// that the peer sees it close the moment this process dies, which may be sooner than other links close. The
+    /// machine must not use the link again.
     fn liveness_link(&mut self, _: LinkId) {}
 
     /// The bytes that are queued on a link, and that the kernel has yet to take.
@@ -93,8 +95,8 @@ pub trait Io<Mail> {
         self.send(link, &encode(message), &[]);
     }
 
-    /// Sends a control message whose last field is a run of bytes, and has been left empty, with `bytes` in that place.
-    /// It spares a copy of them, and a buffer so large that the allocator would give it back to the kernel each time.
+    /// Sends `message` with `bytes` as its last field, which must be a byte string that was left empty. This avoids
+    /// copying `bytes` into a buffer so large that the allocator would return it to the kernel after each message.
     fn say_with(&mut self, link: LinkId, message: &impl Serialize, bytes: &[u8]) {
         let mut head = encode(message);
         assert_eq!(head.pop(), Some(0), "the message ends with the length of an empty field");
@@ -109,25 +111,27 @@ pub trait Machine {
     /// What the lanes of this process post to each other.
     type Mail;
 
-    /// Takes one event. Leases rely on `now` having been read *after* the event's bytes arrived.
+    /// Handles one event. Leases rely on `now` having been read *after* the event's bytes arrived.
     fn handle(&mut self, now: Time, event: Event<'_, Self::Mail>, io: &mut impl Io<Self::Mail>);
 
-    /// Sees a turn's mail before it is handled, so as to draw into the cache what other cores wrote.
+    /// Is shown a turn's mail before it is handled, so that the machine can prefetch memory that other cores have
+    /// written.
     fn preview(_mail: &[Self::Mail]) {}
 
-    /// Sees the frames that have come together on a link before they are handled, so as to draw into the cache what
-    /// they will need. It changes nothing.
+    /// Is shown the frames that arrived together on a link before they are handled, so that the machine can prefetch
+    /// the memory that they will need. It must not change any state.
     fn preview_frames<'a>(&self, _link: LinkId, _frames: impl Iterator<Item = &'a [u8]>) {}
 
     /// Ends a turn, and returns the latest time at which the next must begin.
     fn tick(&mut self, now: Time, io: &mut impl Io<Self::Mail>) -> Time;
 
-    /// Whether its thread may poll for the next event. Otherwise it sleeps, which shows the kernel that its core is free.
+    /// Whether the machine's thread may busy-poll for the next event. Otherwise the thread sleeps, which lets the
+    /// kernel see that its core is idle.
     fn may_poll(&self, _now: Time) -> bool {
         true
     }
 
-    /// Set on a control lane once its process must end.
+    /// Why the process must end, once it must. Only the machine of a control lane is asked.
     fn exit(&self) -> Option<Exit> {
         None
     }
@@ -135,10 +139,10 @@ pub trait Machine {
 
 /// A way to find out whether every core of this host can run a thread.
 pub trait StallProbe {
-    /// Asks every core, and does not wait.
+    /// Asks a thread on every core to respond, and does not wait for them.
     fn begin(&self);
 
-    /// Whether some core has yet to answer.
+    /// Whether some core has not responded yet.
     fn is_under_way(&self) -> bool;
 }
 
@@ -147,13 +151,13 @@ pub trait StallProbe {
 pub enum Exit {
     /// This incarnation was declared dead. The part starts afresh and joins again.
     Fenced,
-    /// It was asked to stop, and has.
+    /// The part was asked to stop, and has stopped.
     Stopped,
     /// The part cannot go on, for this reason.
     Failed(String),
 }
 
-/// A peer sent something that the protocol does not allow. Its link is closed, and nothing else.
+/// A peer sent something that the protocol does not allow. The receiver closes that link, and nothing else is affected.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("malformed frame")]
 pub struct Malformed;
@@ -161,12 +165,12 @@ pub struct Malformed;
 /// The first byte of every control message. Fixed-layout frames start with another.
 pub const CONTROL_TAG: u8 = 0;
 
-/// The frame for a control message.
+/// Encodes a control message as a frame.
 pub fn encode(message: &impl Serialize) -> Vec<u8> {
     postcard::to_extend(message, vec![CONTROL_TAG]).expect("messages have known lengths")
 }
 
-/// The control message in a frame.
+/// Decodes the control message in a frame.
 pub fn decode<'a, T: Deserialize<'a>>(frame: &'a [u8]) -> Result<T, Malformed> {
     match frame.strip_prefix(&[CONTROL_TAG]).map(postcard::take_from_bytes) {
         Some(Ok((message, []))) => Ok(message),

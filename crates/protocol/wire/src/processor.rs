@@ -1,4 +1,4 @@
-//! What a controller replica, an operator or a tenant can ask on a processor blade's control lane.
+//! The questions that a part, the operator or a tenant can ask on a processor blade's control lane, and their answers.
 //!
 //! Each [`Question`] but `Follow` gets exactly one [`Answer`]. A tenant sees only its own tasks, and must
 //! read each answer before it asks again on that link.
@@ -12,50 +12,53 @@ use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-/// To a processor blade.
+/// A question to a processor blade.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Question {
-    /// How its tasks are doing. Answered by `Tasks`.
+    /// Asks for the usage of the processor's tasks. Answered by `Tasks`.
     Tasks,
-    /// Asks a task to end, within this timeout or else its class's. Answered at once, by `Stopping` or as `AwaitStop` is.
+    /// Asks a task to end within this timeout, or within that of its class if there is none. The answer comes at once.
+    /// It is `Stopping`, or `Stopped` if the processor has no such task.
     Stop(TaskId, Option<Duration>),
-    /// Answered by `Stopped` or `Killed` once the task has ended, or by `Stopping` if its timeout is changed.
+    /// Waits for a stop. Answered by `Stopped` or `Killed` once the task has ended, or by `Stopping` if its timeout is
+    /// changed.
     AwaitStop(TaskId),
-    /// How far a service's attempt has come. Answered by `Progress`.
+    /// Asks whether a service's program has started. Answered by `Progress`.
     Progress(ServiceId),
-    /// What a detached task has printed on this host. Answered by `Output`.
+    /// Asks for what a detached task has printed on this host. Answered by `Output`.
     Log(LogRange),
-    /// For the operator: when a `run` task last confirmed the signal of its notice. Answered by `LastSignal`.
+    /// The operator asks when a `run` task last confirmed the signal for its failure notice. Answered by `LastSignal`.
     LastSignal,
-    /// From an active switch that has had no report. Answered by the report, or by `Joining` if it cannot make one yet.
+    /// A new active switch that has had no report from this processor announces itself. The processor dials it and
+    /// reports, or answers `Joining` if it does not know its own incarnation yet.
     Follow {
-        /// Its switch epoch.
+        /// The epoch in which the switch is active.
         switch_epoch: SwitchEpoch,
-        /// Where it listens.
+        /// The switch's address.
         address: SocketAddr,
     },
 
-    /// From the standby, which wants to know whether it hears this processor. Answered by `Pong`.
+    /// The standby switch tests whether it can reach this processor. Answered by `Pong`.
     Ping,
-    /// Gives a `run` task another cap. Answered by `Resized` once the controller has admitted that.
+    /// Changes the cap of a `run` task. Answered by `Resized` once the controller has accepted the new cap.
     Resize(TaskId, Cap),
 }
 
-/// Some of a detached task's output.
+/// Names the part of a detached task's output to read.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogRange {
-    /// Whose it is.
+    /// The task's tenant.
     pub tenant: String,
-    /// Its name.
+    /// The task's name.
     pub name: String,
     /// The first byte wanted.
     pub from: u64,
 }
 
-/// From a processor blade.
+/// A processor blade's answer to a [`Question`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {
-    /// Its tasks that still have a process.
+    /// The usage of each task that still has a process.
     Tasks(Vec<Usage>),
     /// The task is no longer running.
     Stopped,
@@ -63,32 +66,32 @@ pub enum Answer {
     Stopping(Duration),
     /// The task is no longer running, and did not end by itself, for this reason.
     Killed(String),
-    /// The attempt's progress.
+    /// Whether the service's program has started.
     Progress(Progress),
-    /// `None` if no detached task of that name has run on this host.
+    /// The output, or `None` if no detached task of that name has run on this host.
     Output(Option<Output>),
-    /// On the processor's own clock.
+    /// The time of the last confirmation, on the processor's own clock.
     LastSignal(Time),
-    /// One line that says why not.
+    /// The question was refused, for this one-line reason.
     Refused(String),
-    /// This process lives, and waits to hear from the controller that it has joined.
+    /// The processor's process is running, and is waiting for the controller to confirm its join.
     Joining(Boot),
 
-    /// This process lives.
+    /// The processor's process is running.
     Pong(Boot),
     /// The task has its new cap.
     Resized,
 }
 
-/// What a processor knows about a task, and the controller does not.
+/// The figures of a task that its processor blade knows and the controller does not.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Usage {
     /// The task.
     pub task: TaskId,
     /// A `run` task's first process, or zero while it has none. For another task, the process that opened it.
     pub pid: u32,
-    /// Where its memory is, and what paging costs it.
+    /// Where the task's memory is, and what paging costs it.
     pub paging: Paging,
-    /// Why it waits, if it does.
+    /// Why the task is waiting, if it is.
     pub waiting: Option<String>,
 }

@@ -1,12 +1,14 @@
-//! Watermarks: how far a task has been told that each extent of a volume has come.
+//! A task's watermarks. For each extent of a volume, the watermark is the latest position in the extent's sequence of
+//! writes that any answer to the task has carried.
 //!
-//! A switch and every copy can be lost at once. The watermarks then show whether the disks have all that anyone has seen.
-//! Like the [control page](crate::control_page), they are memory that the processor blade shares, so they can be read while the task is
-//! paused and after it has ended. They rely on the control page's two orders as well: a port raises a watermark and *then* passes the
-//! control page, and the processor writes the switch epoch and *then* reads the watermarks.
+//! The switch and every copy of a volume can fail at once. The watermarks then show whether the disks still hold every
+//! write that a task has seen. Like the [control page](crate::control_page), they are in memory that the processor
+//! blade shares, so the blade can read them while the task is paused and after it has ended. They use the control
+//! page's two orderings too: a port raises a watermark and *then* checks the control page, and the processor writes the
+//! switch epoch and *then* reads the watermarks.
 //!
-//! The watermarks of the volumes that a task is admitted with follow its control page, in the same file. A volume that it maps later
-//! comes with a file of its own.
+//! The watermarks of the volumes in a task's admission follow its control page, in the same file. Each volume that the
+//! task maps later has a file of its own.
 
 use crate::control_page::Words;
 use crate::page::Watermark;
@@ -16,12 +18,12 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 #[derive(Clone)]
 pub struct Watermarks {
     words: Words,
-    /// Where they start in `words`.
+    /// The index in `words` of the first extent's watermark.
     first: usize,
 }
 
 impl Watermarks {
-    /// The size, in words, of the watermarks for `extents` extents. Each extent has a watermark and then a generation.
+    /// The size, in words, of the watermarks for `extents` extents.
     pub const fn words(extents: usize) -> usize {
         extents
     }
@@ -31,7 +33,7 @@ impl Watermarks {
         Self { words, first }
     }
 
-    /// Watermarks for one process, as in the simulator.
+    /// Watermarks in private memory, for the simulator and for tests.
     pub fn on_heap(extents: usize) -> Self {
         Self::new(crate::control_page::on_heap(Self::words(extents)), 0)
     }
@@ -42,7 +44,8 @@ impl Watermarks {
         Watermark(self.word(extent).load(SeqCst))
     }
 
-    /// See [`Watermark::merge`]. Most answers of a batch have one watermark, and so write nothing.
+    /// Merges an answer's `watermark` into the extent's, as [`Watermark::merge`] describes. Most answers of a batch
+    /// carry the same watermark, and cause no store.
     #[inline]
     pub fn raise(&self, extent: usize, watermark: Watermark, before: Watermark) {
         let later = |old| Some(Watermark(old).merge(watermark, before).0).filter(|new| *new != old);

@@ -1,4 +1,4 @@
-//! One processor between a scripted controller, a scripted switch and scripted clients.
+//! The test bench: one processor, with a scripted controller, a scripted switch and scripted clients.
 
 use fatewire_processor::{ClientId, Host, HostEvent, Processor, Signal};
 use fatewire_wire::command::*;
@@ -193,7 +193,7 @@ impl Bench {
         self.take(self.switch_link())
     }
 
-    /// The commands sent since the last look, each once however often it was sent.
+    /// The commands that were sent since the last call of this function. A repeated command is listed once.
     pub fn proposals(&mut self) -> Vec<(RequestId, Command)> {
         let proposed =
             |message| if let ToController::Propose(id, command) = message { Some((id, command)) } else { None };
@@ -235,7 +235,7 @@ impl Bench {
         self.processor.host().control_pages[&ClientId(client)].clone()
     }
 
-    /// What clients have been sent since the last look.
+    /// The messages that were sent to clients since the last call of this function.
     pub fn heard(&mut self) -> Vec<(u64, FromProcessor)> {
         self.processor.host().sent.drain(..).map(|(client, message, _)| (client.0, message)).collect()
     }

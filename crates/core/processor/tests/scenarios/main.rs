@@ -1,4 +1,4 @@
-//! The processor's state machine through the orders of events that real processes rarely show.
+//! Tests of the processor's state machine, with orders of events that real processes rarely produce.
 
 mod bench;
 
@@ -101,7 +101,7 @@ fn an_admission_that_commits_after_its_refusal_leaves_no_row() {
     assert!(matches!(bench.heard()[..], [(10, FromProcessor::Answer(Err(Refusal::NoMajority(_))))]));
     bench.proposals();
 
-    // Either row may be the open admission's, so neither may be ended yet.
+    // Either row may belong to the admission in flight, so the processor must not end either yet.
     bench.ask_to_open(20, Library, "ann");
     bench.update(vec![task_row(10, TaskState::Running), task_row(20, TaskState::Running)]);
     bench.pass(SECOND);
@@ -208,8 +208,12 @@ fn a_few_tasks_make_way_for_those_of_processors_on_the_same_cores() {
 #[test]
 fn crashes_gather_while_a_batch_is_with_the_controller() {
     let mut bench = Bench::new();
-    [10, 20, 30].into_iter().for_each(|id| drop(bench.open(id, Library)));
-    [10, 20, 30].into_iter().for_each(|id| bench.vanish(id));
+    for id in [10, 20, 30] {
+        drop(bench.open(id, Library));
+    }
+    for id in [10, 20, 30] {
+        bench.vanish(id);
+    }
     let (first, _) = bench.proposal();
     bench.settle(first, Ok(Reply::Done(Version(1))));
     assert!(matches!(bench.proposal().1, Command::Condemn { tasks } if tasks.len() == 2));

@@ -1,4 +1,4 @@
-//! The connections of local processes, as a [`Host`].
+//! The connections of local processes to a processor blade. [`Clients`] implements [`Host`] on them.
 
 use super::privileged_helpers::PrivilegedHelpers;
 use fatewire_net::{Authority, Driver, Interest};
@@ -21,24 +21,25 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::time::Duration;
 
-/// Connections that have no task, and await none. Beyond this the oldest is closed, so strangers lock nobody out.
-const STRANGERS_MAX: usize = 1024;
+/// The most connections that neither have a task nor are waiting for one. Beyond this the oldest is closed, so that
+/// idle or unauthenticated connections cannot lock others out.
+const TASKLESS_MAX: usize = 1024;
 
-/// Descriptors that are kept for links, and those that each client may need: its socket, its process, and its control page
-/// or its channel for privileged helpers.
+/// The descriptors that are set aside for links, and the number that each client may need: its socket, its pidfd, and
+/// either its control page or its privileged channel.
 const DESCRIPTORS_RESERVED: u64 = 256;
 const DESCRIPTORS_PER_CLIENT: u64 = 3;
 
-/// How often to offer again an answer for which a client had no room.
+/// How often to retry an answer that did not fit in the client's socket buffer.
 const RESEND_INTERVAL: Duration = Duration::from_millis(10);
 
 struct Client {
     socket: Arc<PacketSocket>,
     peer: UCred,
-    /// Signals go through this, so that they never reach a later process with the same pid. Before Linux 6.5
-    /// there is none, and no `run` either, whose pagers are what needs chasing.
+    /// A pidfd, so that a signal never reaches a later process with the same pid. Linux gives none before 6.5, but
+    /// those kernels do not support `fatewire run` either, and only pagers need signals.
     process: Option<OwnedFd>,
-    /// Its control page or its latest watermarks, until that has been sent.
+    /// The descriptor of the client's control page or latest watermarks, until it has been sent.
     shared: Option<OwnedFd>,
     has_task: bool,
 }
@@ -56,7 +57,7 @@ pub(super) struct Clients {
     clients: BTreeMap<ClientId, Client>,
     clients_max: usize,
     last: ClientId,
-    strangers: BTreeSet<ClientId>,
+    taskless: BTreeSet<ClientId>,
     unsent: BTreeMap<ClientId, FromProcessor>,
     privileged_helpers: PrivilegedHelpers,
     /// The sockets of clients that have been removed, until they are no longer watched.
@@ -75,7 +76,7 @@ impl Clients {
             clients: BTreeMap::new(),
             clients_max: clients_max.try_into().unwrap_or(usize::MAX),
             last: ClientId(0),
-            strangers: BTreeSet::new(),
+            taskless: BTreeSet::new(),
             unsent: BTreeMap::new(),
             privileged_helpers: PrivilegedHelpers::default(),
             closing: Vec::new(),
@@ -83,26 +84,26 @@ impl Clients {
         }
     }
 
-    /// Takes a new connection, or tells it that there is no room.
+    /// Adds a new connection, or sends it a refusal if there is no room.
     pub fn add(
         &mut self,
         socket: PacketSocket,
         driver: &Driver<HostEvent>,
-        heard: &mut Vec<HostEvent>,
+        events: &mut Vec<HostEvent>,
     ) -> io::Result<()> {
         let socket = Arc::new(socket);
-        self.admit(socket.clone(), driver, heard).inspect_err(|_| untrusted::close(socket))
+        self.admit(socket.clone(), driver, events).inspect_err(|_| untrusted::close(socket))
     }
 
     fn admit(
         &mut self,
         socket: Arc<PacketSocket>,
         driver: &Driver<HostEvent>,
-        heard: &mut Vec<HostEvent>,
+        events: &mut Vec<HostEvent>,
     ) -> io::Result<()> {
         let full = self.clients.len() >= self.clients_max;
-        if let Some(&oldest) = self.strangers.first().filter(|_| full || self.strangers.len() >= STRANGERS_MAX) {
-            self.remove(oldest, heard);
+        if let Some(&oldest) = self.taskless.first().filter(|_| full || self.taskless.len() >= TASKLESS_MAX) {
+            self.remove(oldest, events);
         } else if full {
             let (name, most) = (&self.name, self.clients_max);
             let text = format!("{name} has its {most} tasks; add processors, or raise its limit on open files");
@@ -114,12 +115,12 @@ impl Clients {
         self.last.0 += 1;
         driver.watch(&socket, self.last.0, Interest::Read)?;
         self.clients.insert(self.last, Client { socket, peer, process, shared: None, has_task: false });
-        self.strangers.insert(self.last);
+        self.taskless.insert(self.last);
         Ok(())
     }
 
-    /// Takes up to `most` packets from a client. A malformed one ends its connection, and nothing else.
-    pub fn read(&mut self, id: ClientId, most: usize, heard: &mut Vec<HostEvent>) {
+    /// Reads up to `most` packets from a client. A malformed packet closes that client's connection.
+    pub fn read(&mut self, id: ClientId, most: usize, events: &mut Vec<HostEvent>) {
         for _ in 0..most {
             let Some(client) = self.clients.get(&id) else { return };
             match client.socket.receive_plain(&mut self.buffer) {
@@ -127,12 +128,12 @@ impl Clients {
                 Received::Packet(length, _) if let Err(other) = FromTask::check_version(&self.buffer[..length]) => {
                     let refusal = FromProcessor::Answer(Err(Refusal::Invalid(other.to_string())));
                     let _ = client.socket.send(&encode(&refusal), None);
-                    self.remove(id, heard);
+                    self.remove(id, events);
                 }
                 Received::Packet(length, _) if let Ok(message) = decode(&self.buffer[..length]) => match message {
                     FromTask::Call(call @ Call::Detach { .. }) => match client.account() {
-                        Ok(account) => heard.push(HostEvent::Detach(id, account, call)),
-                        Err(_) => self.remove(id, heard),
+                        Ok(account) => events.push(HostEvent::Detach(id, account, call)),
+                        Err(_) => self.remove(id, events),
                     },
                     FromTask::PrivilegedChannel if client.has_task => {
                         let is_connected = |other| self.clients.contains_key(&other);
@@ -140,15 +141,15 @@ impl Clients {
                     }
                     FromTask::Shutdown { credential, timeout } => match self.identify(&credential) {
                         Some(Identity::Operator) => {
-                            self.strangers.remove(&id);
-                            heard
+                            self.taskless.remove(&id);
+                            events
                                 .push(HostEvent::OperatorShutdown(id, timeout.map(|timeout| timeout.min(TIMEOUT_MAX))));
                         }
-                        _ => self.remove(id, heard),
+                        _ => self.remove(id, events),
                     },
-                    message => heard.push(HostEvent::Message(id, message)),
+                    message => events.push(HostEvent::Message(id, message)),
                 },
-                Received::Packet(..) | Received::End => self.remove(id, heard),
+                Received::Packet(..) | Received::End => self.remove(id, events),
             }
         }
     }
@@ -162,9 +163,11 @@ impl Clients {
         Ok(())
     }
 
-    /// Offers again the answers that found no room, and returns when to call again.
+    /// Retries the answers that did not fit in their sockets, and returns when to call again.
     pub fn resend(&mut self, now: Time) -> Time {
-        std::mem::take(&mut self.unsent).into_iter().for_each(|(id, answer)| self.send(id, answer));
+        for (id, answer) in std::mem::take(&mut self.unsent) {
+            self.send(id, answer);
+        }
         if self.unsent.is_empty() { Time::NEVER } else { now + RESEND_INTERVAL }
     }
 
@@ -181,10 +184,12 @@ impl Clients {
         self.authority.check_token(str::from_utf8(credential).ok()?)
     }
 
-    fn remove(&mut self, id: ClientId, heard: &mut Vec<HostEvent>) {
-        self.closing.extend(self.clients.remove(&id).map(|client| client.socket));
-        self.strangers.remove(&id);
-        heard.push(HostEvent::Gone(id));
+    fn remove(&mut self, id: ClientId, events: &mut Vec<HostEvent>) {
+        if let Some(client) = self.clients.remove(&id) {
+            self.closing.push(client.socket);
+        }
+        self.taskless.remove(&id);
+        events.push(HostEvent::Gone(id));
     }
 }
 
@@ -195,7 +200,7 @@ impl Host for Clients {
             Some(Identity::Tenant(name)) if name == tenant => {}
             _ => return Err(format!("that is not tenant {tenant:?}'s credential for this cluster; ask the operator")),
         }
-        self.strangers.remove(&client);
+        self.taskless.remove(&client);
         Ok(())
     }
 
@@ -230,9 +235,13 @@ impl Host for Clients {
                 self.unsent.insert(id, message);
             }
             (_, FromProcessor::Answer(_)) => {
-                (client.shared, client.has_task) = (None, client.has_task || welcomes);
-                // No quota counts a connection without a task, so a credential alone must not keep its place.
-                self.strangers.extend((!client.has_task).then_some(id));
+                client.shared = None;
+                client.has_task |= welcomes;
+                // No quota counts a connection without a task. So even an authenticated one may be closed again to make
+                // room.
+                if !client.has_task {
+                    self.taskless.insert(id);
+                }
             }
             _ => {}
         }

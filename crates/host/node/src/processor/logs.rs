@@ -1,6 +1,7 @@
-//! What detached tasks have printed on this host: `logs/tasks/RACK/TENANT/NAME/SERVICE`, shared by its processors.
+//! The output of detached tasks on this host. Each log is the file `logs/tasks/RACK/TENANT/NAME/SERVICE`, and all the
+//! host's processors share them.
 //!
-//! A task writes its file directly, so its last words are kept even when it is its processor that has died.
+//! A task writes to its file directly, so its last output is kept even if its processor has died.
 
 use fatewire_config::Folder;
 use fatewire_wire::processor::LogRange;
@@ -12,13 +13,13 @@ use std::io::{self, Read, Seek, SeekFrom};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Component, Path, PathBuf};
 
-/// How much of one log's end is kept.
+/// How many bytes are kept at the end of each log.
 const KEPT_BYTES: u64 = 16 << 20;
 
-/// The logs that one tenant keeps in one rack. Beyond this, those that were started longest ago go.
+/// The most logs that one tenant keeps in one rack. Beyond this, the logs that were started longest ago are deleted.
 const LOGS_PER_TENANT_MAX: usize = 2048;
 
-/// The most in one answer.
+/// The most bytes of a log in one answer.
 const ANSWER_BYTES_MAX: u64 = 256 << 10;
 
 pub(super) struct Logs(PathBuf);
@@ -28,7 +29,7 @@ impl Logs {
         Self(folder.task_logs().join(rack.to_string()))
     }
 
-    /// Opens a service's log for appending, in place of that of any earlier service with its name.
+    /// Opens a service's log for appending, and deletes the log of any earlier service with the same name.
     pub fn open(&self, service: ServiceId, row: &ServiceRow) -> io::Result<File> {
         let folder = self.folder(&row.tenant, &row.name)?;
         fs::create_dir_all(&folder)?;
@@ -40,17 +41,21 @@ impl Logs {
         let mut siblings: Vec<_> =
             siblings.filter_map(|it| Some((it.metadata().ok()?.modified().ok()?, it.path()))).collect();
         siblings.sort_unstable();
-        siblings.iter().rev().skip(LOGS_PER_TENANT_MAX).for_each(|(_, path)| drop(fs::remove_dir_all(path)));
+        for (_, path) in siblings.iter().rev().skip(LOGS_PER_TENANT_MAX) {
+            let _ = fs::remove_dir_all(path);
+        }
         Ok(log)
     }
 
-    /// Opens the file whose lock keeps a task's processes apart from those of its last start. It lies beside the log.
+    /// Opens the lock file that keeps an attempt from starting while processes of the previous attempt remain. It is in
+    /// the log's folder.
     pub fn open_lock(&self, row: &ServiceRow) -> io::Result<File> {
         let path = self.folder(&row.tenant, &row.name)?.join("lock");
         File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)
     }
 
-    /// Frees all but the end of a log. Offsets stay as they are, so a follower keeps its place.
+    /// Frees the disk space of all but the last `KEPT_BYTES` of a log. Offsets do not change, so `logs --follow` keeps
+    /// its position.
     pub fn trim(log: &File) {
         let Some(excess) = log.metadata().ok().and_then(|it| it.len().checked_sub(KEPT_BYTES + 1)) else { return };
         if let Err(error) = fallocate(log, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, 0, excess + 1) {
@@ -58,13 +63,13 @@ impl Logs {
         }
     }
 
-    /// The next piece of a log, if this host has one of that name.
+    /// Reads the requested part of a log. Returns `None` if this host has no log of that name.
     pub fn read(&self, wanted: &LogRange) -> io::Result<Option<Output>> {
         let folder = self.folder(&wanted.tenant, &wanted.name)?;
         let Some(service) = services_in(&folder).max() else { return Ok(None) };
         let mut log = File::open(folder.join(service.to_string()))?;
         let length = log.metadata()?.len();
-        // A place beyond the end means that the program has emptied its output and started again.
+        // An offset beyond the end means that the program has truncated its output and is writing from the start.
         let from = if wanted.from > length { 0 } else { wanted.from }.max(length.saturating_sub(KEPT_BYTES));
         let mut bytes = Vec::new();
         log.seek(SeekFrom::Start(from))?;

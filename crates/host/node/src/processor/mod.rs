@@ -1,7 +1,7 @@
-//! The processor on real sockets: one thread for its links and all its tasks' connections.
+//! Runs a processor blade on real sockets. One thread serves its links and the connections of all its tasks.
 //!
-//! That thread also sends the heartbeats, so it does nothing that a client could make block, and gives clients a
-//! bounded part of each turn.
+//! That thread also sends the heartbeats. So it makes no call that a client could cause to block, and it limits the
+//! time that clients get in each turn.
 
 mod clients;
 mod logs;
@@ -28,18 +28,19 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-/// The tokens of watched descriptors. Those of clients are their ids, which count from one.
+/// The tokens of watched descriptors. A client's token is its `ClientId`, and those count from one.
 const LISTENER: u64 = 0;
 const TERMINATION: u64 = 1 << 62;
 
-/// What one turn takes from the listener and from each client, so that neither delays a notice for long.
+/// The most connections that one turn accepts, and the most packets that it reads from one client. The limits keep
+/// clients from delaying a failure notice for long.
 const ACCEPTS_PER_TURN: usize = 32;
 const PACKETS_PER_TURN: usize = 4;
 
 /// How long one turn reads clients' packets. The next turn goes on with the next client.
 const READING_PER_TURN: Duration = Duration::from_millis(1);
 
-/// How long new connections wait while the closing of earlier ones is behind.
+/// How long the processor stops accepting connections while too many old ones are waiting to be closed.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(10);
 
 /// Runs one incarnation of the processor blade `name` on the calling thread.
@@ -51,7 +52,8 @@ pub fn run(config: &Config, name: &str, emulator: &Arc<Emulator>) -> anyhow::Res
     let join = config.join(part, links.address());
 
     let mut driver = Driver::new(&authority.part(name))?;
-    // Each task brings a socket and a pidfd, and heartbeats must not wait while the table grows.
+    // Each task needs a socket and a pidfd. Growing the descriptor table can stall this thread, so it is grown in
+    // advance.
     reserve_descriptors(2 * u64::from(config.tables.tasks), &driver);
     driver.listen(links)?;
     driver.watch(&listener, LISTENER, Interest::Read)?;
@@ -65,21 +67,25 @@ pub fn run(config: &Config, name: &str, emulator: &Arc<Emulator>) -> anyhow::Res
     let mut processor = Emulated::control(processor, emulator);
     driver.take_control();
 
-    let (mut heard, mut inherited) = (Vec::new(), true);
+    let (mut events, mut inherited) = (Vec::new(), true);
     let (mut readable, mut last_read, mut accept_again) = (BTreeSet::new(), ClientId(0), Time::NEVER);
     loop {
-        // After mail, a turn must not wait: its tick sends what the mail led to.
-        let until = if heard.is_empty() && readable.is_empty() {
+        // If there is mail, the turn must not sleep, because its tick sends the output that the mail causes.
+        let until = if events.is_empty() && readable.is_empty() {
             processor.host().resend(now()).min(accept_again)
         } else {
             now()
         };
-        heard.drain(..).for_each(|local| processor.handle(now(), Event::Mail(local), &mut driver));
+        for local in events.drain(..) {
+            processor.handle(now(), Event::Mail(local), &mut driver);
+        }
         driver.turn(&mut processor, until);
         if let Some(exit) = processor.exit() {
             return Ok(exit);
         }
-        processor.take_blocking_jobs().into_iter().for_each(|blocking_job| service_runner.start(blocking_job));
+        for job in processor.take_blocking_jobs() {
+            service_runner.start(job);
+        }
         inherited = inherited && service_runner::reap_inherited();
         for ready in driver.take_ready() {
             match ready.token {
@@ -87,10 +93,10 @@ pub fn run(config: &Config, name: &str, emulator: &Arc<Emulator>) -> anyhow::Res
                     driver.unwatch(&listener)?;
                     accept_again = now() + ACCEPT_PAUSE;
                 }
-                LISTENER => accept(&listener, processor.host(), &driver, &mut heard),
+                LISTENER => accept(&listener, processor.host(), &driver, &mut events),
                 TERMINATION => {
                     driver.unwatch(&termination)?;
-                    heard.push(HostEvent::Shutdown);
+                    events.push(HostEvent::Shutdown);
                 }
                 id => drop(readable.insert(ClientId(id))),
             }
@@ -105,13 +111,13 @@ pub fn run(config: &Config, name: &str, emulator: &Arc<Emulator>) -> anyhow::Res
         {
             readable.remove(&client);
             last_read = client;
-            processor.host().read(client, PACKETS_PER_TURN, &mut heard);
+            processor.host().read(client, PACKETS_PER_TURN, &mut events);
         }
         processor.host().close_removed(&driver)?;
     }
 }
 
-/// Listens for any local user, in place of the socket of an earlier incarnation.
+/// Binds the socket to which any local user may connect, replacing the socket of an earlier incarnation.
 fn listen(path: &Path) -> io::Result<PacketListener> {
     fs::remove_file(path).or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })?;
     let listener = socket::shortened(path, PacketListener::bind)?;
@@ -120,11 +126,11 @@ fn listen(path: &Path) -> io::Result<PacketListener> {
     Ok(listener)
 }
 
-fn accept(listener: &PacketListener, clients: &mut Clients, driver: &Driver<HostEvent>, heard: &mut Vec<HostEvent>) {
+fn accept(listener: &PacketListener, clients: &mut Clients, driver: &Driver<HostEvent>, events: &mut Vec<HostEvent>) {
     for _ in 0..ACCEPTS_PER_TURN {
         let admitted = match listener.accept() {
             Ok(None) => return,
-            Ok(Some(socket)) => clients.add(socket, driver, heard),
+            Ok(Some(socket)) => clients.add(socket, driver, events),
             Err(error) => Err(error),
         };
         if let Err(error) = admitted {

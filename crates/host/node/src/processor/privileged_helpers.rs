@@ -1,6 +1,7 @@
-//! The steps of an unprivileged pager that need root. See [`FromTask::PrivilegedChannel`].
+//! Performs the steps that need root for pagers that run without it. See [`FromTask::PrivilegedChannel`].
 //!
-//! A tenant chooses the descriptors that arrive here, and can make any use of one block. So each task gets a thread.
+//! A tenant chooses the descriptors that arrive here, and can make any call on one of them block. So each task gets its
+//! own helper thread.
 //!
 //! [`FromTask::PrivilegedChannel`]: fatewire_wire::local::FromTask::PrivilegedChannel
 
@@ -17,15 +18,17 @@ use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
-/// The threads that may outlast their tasks for one user, before that user's new tasks get none.
+/// The most helper threads of one user that may remain after their tasks have gone. At this limit, the user's new tasks
+/// get no helper.
 const BLOCKED_PER_USER_MAX: usize = 64;
 
-/// The threads, each with its client's user.
+/// The helper threads, each with the uid of its client.
 #[derive(Default)]
 pub(super) struct PrivilegedHelpers(BTreeMap<ClientId, (u32, JoinHandle<()>)>);
 
 impl PrivilegedHelpers {
-    /// Starts a client's thread, which answers it. `is_connected` says which clients are still there.
+    /// Starts a client's helper thread, which sends the answer. `is_connected` says whether a client is still
+    /// connected.
     pub fn start(
         &mut self,
         client: ClientId,
@@ -52,11 +55,12 @@ impl PrivilegedHelpers {
 }
 
 fn refuse(connection: &PacketSocket, error: &io::Error) {
-    // A client that has no room for this gives up waiting by itself.
+    // If the client's socket is full, the refusal is lost and the client times out.
     let _ = connection.send(&encode(&FromProcessor::PrivilegedChannel(Err(error.to_string()))), None);
 }
 
-/// Sends a channel, and takes each step that is asked for on it until either it or the connection ends.
+/// Sends the client a channel, and performs each step that it requests there until the channel or the connection
+/// closes.
 fn serve(connection: &PacketSocket) -> io::Result<()> {
     let (channel, far_end) = PacketSocket::pair()?;
     channel.send(&[0], Some(open_device()?.as_fd()))?;
@@ -72,7 +76,7 @@ fn serve(connection: &PacketSocket) -> io::Result<()> {
         };
         match decode(&packet[..length]) {
             Ok(PrivilegedStep::Enable { is_for_shared }) => {
-                // The pager finds out by using the userfaultfd whether this worked, and the ring only saves it a wait.
+                // The pager learns whether this worked by using the userfaultfd. The ring only shortens its wait.
                 let _ = Uffd::from(file).enable(if is_for_shared { MemoryKind::Shared } else { MemoryKind::Private });
                 let _ = connection.send(&encode(&FromProcessor::Ring), None);
             }

@@ -1,4 +1,5 @@
-//! The slow work behind detached tasks, on threads of its own: starting processes, waiting for them, reading logs.
+//! Does the blocking work for detached tasks, on separate threads: it starts their processes, waits for them, and reads
+//! their logs.
 
 use super::logs::Logs;
 use fatewire_config::{CREDENTIALS_VARIABLE, Config, Part};
@@ -29,7 +30,7 @@ const CANNOT_START: i32 = 125;
 /// The attempts that one tenant may have running at once. Each has a thread.
 const ATTEMPTS_PER_TENANT_MAX: usize = 2048;
 
-/// One thread reads each tenant's logs.
+/// Each tenant has one thread that reads its logs.
 static LOG_READERS: Workers<String> = Workers::new("logs");
 
 /// How often an attempt's log is cut down to size.
@@ -39,7 +40,7 @@ pub(super) struct ServiceRunner {
     processor: String,
     rack: RackId,
     cluster: PathBuf,
-    /// Where each attempt finds its tenant's credentials.
+    /// The folder that holds, for each attempt, a file with its tenant's credentials.
     keys: PathBuf,
     authority: Authority,
     logs: Logs,
@@ -66,13 +67,12 @@ impl ServiceRunner {
     }
 
     /// Starts a blocking job. Its result comes back as mail.
-    pub fn start(self: &Arc<Self>, blocking_job: BlockingJob) {
+    pub fn start(self: &Arc<Self>, job: BlockingJob) {
         let service_runner = self.clone();
-        let (service, row) = match &blocking_job {
+        let (service, row) = match &job {
             BlockingJob::ReadLog(_, wanted) => {
-                return LOG_READERS.run(wanted.tenant.clone(), move || {
-                    service_runner.mailbox.post(service_runner.perform(blocking_job))
-                });
+                return LOG_READERS
+                    .run(wanted.tenant.clone(), move || service_runner.mailbox.post(service_runner.perform(job)));
             }
             BlockingJob::Launch(service, row) => (*service, row),
         };
@@ -81,7 +81,7 @@ impl ServiceRunner {
         let permit = attempts.entry(row.tenant.clone()).or_default().try_take(ATTEMPTS_PER_TENANT_MAX);
         let has_room = permit.is_some();
         let work = move || {
-            let ended = service_runner.perform(blocking_job);
+            let ended = service_runner.perform(job);
             drop(permit);
             service_runner.mailbox.post(ended);
         };
@@ -91,8 +91,8 @@ impl ServiceRunner {
         }
     }
 
-    fn perform(&self, blocking_job: BlockingJob) -> HostEvent {
-        match blocking_job {
+    fn perform(&self, job: BlockingJob) -> HostEvent {
+        match job {
             BlockingJob::ReadLog(link, wanted) => {
                 let unreadable = |error| Answer::Refused(format!("{} cannot read the log: {error}", self.processor));
                 HostEvent::Reply(link, self.logs.read(&wanted).map_or_else(unreadable, Answer::Output))
@@ -100,7 +100,7 @@ impl ServiceRunner {
             BlockingJob::Launch(service, row) => {
                 let key = self.keys.join(format!("{service}-{}", row.attempt));
                 let status = self.logs.open(service, &row).and_then(|mut log| {
-                    self.attend(service, &row, &key, &log).or_else(|error| {
+                    self.run_attempt(service, &row, &key, &log).or_else(|error| {
                         let (name, folder) = (&row.name, Path::new(&row.launch.folder));
                         writeln!(log, "fatewire: cannot start {name} on {} in {folder:?}: {error}", self.processor)?;
                         Err(error)
@@ -114,10 +114,11 @@ impl ServiceRunner {
     }
 
     /// Runs one attempt to its end.
-    fn attend(&self, service: ServiceId, row: &ServiceRow, key: &Path, log: &File) -> io::Result<i32> {
+    fn run_attempt(&self, service: ServiceId, row: &ServiceRow, key: &Path, log: &File) -> io::Result<i32> {
         let Account { uid, gid, groups } = look_up(&row.user)?;
         self.authority.tenant(&row.tenant).save(key).map_err(io::Error::other)?;
-        // This image is the cluster's release, and any user can run it, wherever its file is or was.
+        // `/proc/self/exe` is the release that the cluster runs. Any user can execute it, even if the file is in a
+        // private folder or has been replaced.
         let mut command = Command::new("/proc/self/exe");
         command.arg0("fatewire").arg("attempt").arg("--dir").arg(&self.cluster);
         command.args([format!("--service={}", service.0), format!("--attempt={}", row.attempt)]);
@@ -168,8 +169,9 @@ fn look_up(user: &User) -> io::Result<Account> {
     Ok(Account { uid: found.uid.into(), gid: found.gid.into(), groups: groups.into_iter().map(Into::into).collect() })
 }
 
-/// Reaps the attempts of this process's earlier incarnation, and says whether any is left. They are the children of the main
-/// thread, and this incarnation's are those of other threads.
+/// Reaps an exited attempt that an earlier incarnation started before this process called `exec`, and returns whether
+/// any may be left. Those attempts are children of the main thread. This incarnation's attempts are children of other
+/// threads, so `__WNOTHREAD` leaves them alone.
 pub(super) fn reap_inherited() -> bool {
     let own_children = WaitOptions::from_bits_retain(nix::libc::__WNOTHREAD.cast_unsigned());
     process::wait(WaitOptions::NOHANG | own_children).is_ok()
