@@ -10,9 +10,9 @@ import socket
 import sys
 from pathlib import Path
 
-from auditor import hosts, keeper, selftest
-from auditor.ledger import Ledger
-from auditor.rack import Rack
+from auditor import checker, hosts, keeper, selftest
+from auditor.rack import AuditRack
+from auditor.scorecard import Scorecard
 
 
 def main() -> int:
@@ -31,13 +31,14 @@ def main() -> int:
     args = parser.parse_args()
 
     args.out.mkdir(parents=True, exist_ok=True)
-    rack, ledger = Rack(args.binary, args.out, args.dir), Ledger("hosts")
+    rack, score = AuditRack(args.binary, args.out, args.dir), Scorecard("hosts")
     if args.role == "keep":
         keeper.keep(rack, args.dir, socket.gethostbyname(args.address), args.others, args.port)
+    checker.locate(args.binary)
     print(f"the checkers rejected all {selftest.run()} wrong records")
-    hosts.record(rack, ledger, args.port, args.seconds, args.only)
-    print(ledger.report())
-    return 1 if ledger.failures else 0
+    hosts.record(rack, score, args.port, args.seconds, args.only)
+    print(score.report())
+    return 1 if score.failures else 0
 
 
 if __name__ == "__main__":

@@ -19,7 +19,7 @@ from typing import TypeVar
 
 from auditor.history import stamp, value_of
 from auditor.nbd import Disk
-from auditor.rack import Program, Rack
+from auditor.rack import AuditRack, Program
 from auditor.tenants import build
 
 T = TypeVar("T")
@@ -32,7 +32,7 @@ def note(what: str, began: float, **fields: object) -> None:
     sys.stdout.flush()
 
 
-def use(rack: Rack, habit: str, until: float) -> None:
+def use(rack: AuditRack, habit: str, until: float) -> None:
     """One client with one request in flight, so every read must give the last write."""
     name = f"{habit}-{secrets.token_hex(3)}"
     rack.must("volume" if habit == "flush" else "region", "create", name, "--size", "1MiB")
@@ -67,7 +67,7 @@ def use(rack: Rack, habit: str, until: float) -> None:
     rack.must("stop", name)
 
 
-def run_program(rack: Rack, kind: str, until: float) -> None:
+def run_program(rack: AuditRack, kind: str, until: float) -> None:
     """A stall is a time in which none of the program's threads began a round."""
     program = Program(rack, f"{kind}-{secrets.token_hex(3)}", command=build(rack.folder, kind), local="24MiB")
     while time.time() < until and program.process.poll() is None:
@@ -81,7 +81,7 @@ def run_program(rack: Rack, kind: str, until: float) -> None:
     note("done", time.time(), client=kind, rounds=len(rounds))
 
 
-def ask_status(rack: Rack, until: float) -> None:
+def ask_status(rack: AuditRack, until: float) -> None:
     while (began := time.time()) < until:
         done = rack.call("status", "--json")
         took, status = time.time() - began, json.loads(done.stdout or '{"parts": [], "racks": []}')
@@ -100,7 +100,7 @@ def main() -> int:
     parser.add_argument("--seconds", type=float, default=180)
     args = parser.parse_args()
     args.out.mkdir(parents=True, exist_ok=True)
-    rack, until = Rack(args.binary, args.out, args.dir), time.time() + args.seconds
+    rack, until = AuditRack(args.binary, args.out, args.dir), time.time() + args.seconds
     with ThreadPoolExecutor(6) as pool:
         clients = [pool.submit(use, rack, habit, until) for habit in ("read", "write", "flush")]
         clients += [pool.submit(run_program, rack, kind, until) for kind in ("threads", "forks")]

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Holds a Fatewire binary to its promises, from outside: through the command line, NBD and `fatewire run`.
 
-It shares no code with the rack or with `fatewire chaos`. Each scenario has a scratch rack of its own. Needs root,
-cc and redis-server. Exits with 1 if any check failed, and then keeps that scenario's folder.
+Each scenario starts a scratch rack, and records what its clients see. The checkers of `testing/check` judge the records.
+It needs root, cc and redis-server. If a check fails, it exits with 1 and keeps that scenario's folder.
 """
 
 import argparse
@@ -17,6 +17,7 @@ from pathlib import Path
 
 from auditor import (
     amnesia,
+    checker,
     crowds,
     disks,
     domains,
@@ -34,10 +35,10 @@ from auditor import (
     upgrade,
 )
 from auditor.clients import build_puppet
-from auditor.ledger import Ledger
-from auditor.rack import Rack
+from auditor.rack import AuditRack
+from auditor.scorecard import Scorecard
 
-Scenario = Callable[[Rack, Ledger, random.Random, float], None]
+Scenario = Callable[[AuditRack, Scorecard, random.Random, float], None]
 SCENARIOS: dict[str, Scenario] = {
     "storm": storm.play,
     "domains": domains.play,
@@ -57,27 +58,27 @@ SCENARIOS: dict[str, Scenario] = {
 UPGRADES = {f"upgrade-{stop}": stop for stop in upgrade.STOPS}
 
 
-def play(name: str, binary: str, seed: int, seconds: float, links: str, previous: str, library: Path | None) -> Ledger:
+def play(name: str, binary: str, seed: int, seconds: float, links: str, previous: str, library: Path | None) -> Scorecard:
     """Runs one scenario on a new rack. One that cannot go on has found a rack that did not resume."""
-    ledger = Ledger(name)
-    rack = Rack(previous if name in UPGRADES else binary, Path(tempfile.mkdtemp(prefix=f"fatewire-audit-{name}-")))
+    score = Scorecard(name)
+    rack = AuditRack(previous if name in UPGRADES else binary, Path(tempfile.mkdtemp(prefix=f"fatewire-audit-{name}-")))
     rack.library = library
     try:
         rack.up("--links", links, *(crowds.OPTIONS if name == "crowds" else []))
         draw = random.Random(f"{seed} {name}")
         if name in UPGRADES:
-            upgrade.play(rack, ledger, draw, binary, UPGRADES[name])
+            upgrade.play(rack, score, draw, binary, UPGRADES[name])
         else:
-            SCENARIOS[name](rack, ledger, draw, seconds)
+            SCENARIOS[name](rack, score, draw, seconds)
     except Exception:  # noqa: BLE001 - reported as a failure, so that the other scenarios' verdicts survive
-        ledger.check("10", False, f"the scenario could not go on: {traceback.format_exc(limit=-4)}")
+        score.check("10", False, f"the scenario could not go on: {traceback.format_exc(limit=-4)}")
     finally:
         rack.close()
-    if ledger.failures:
+    if score.failures:
         print(f"{name}: logs and records are in {rack.folder}", file=sys.stderr)
     else:
         shutil.rmtree(rack.folder)
-    return ledger
+    return score
 
 
 def main() -> int:
@@ -92,13 +93,14 @@ def main() -> int:
     parser.add_argument("--self-test", action="store_true", help="only show that the checkers reject wrong records")
     args = parser.parse_args()
 
+    checker.locate(args.binary)
     print(f"the checkers rejected all {selftest.run()} wrong records")
     if args.self_test:
         return 0
     binary = shutil.which(args.binary)
     if binary is None or shutil.which("redis-server") is None:
         parser.error(f"needs redis-server and {args.binary}; name another build with --binary")
-    total = Ledger("all")
+    total = Scorecard("all")
     names = args.only + list(UPGRADES) * bool(args.upgrade_from)
     library = build_puppet(args.library.resolve()) if args.library else None
     with ProcessPoolExecutor(len(names)) as pool:

@@ -17,7 +17,7 @@ import tempfile
 from pathlib import Path
 from xml.sax.saxutils import escape
 
-from auditor.rack import Json
+from driver import Json
 from tenancy import packages, systems
 from tenancy.jobs import JOBS, Failed, call, prepare
 from tenancy.runs import common_options, scratch_rack

@@ -35,15 +35,15 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import Any
 
 from auditor.nbd import PAGE, Disk
+from driver import Json, Rack
 from tenancy.jobs import Cache, Failed, call
 from tenancy.runs import is_listening
 
 CORES = len(os.sched_getaffinity(0))
 WARM_UP_SECONDS = 0.55
-WITNESS_SLEEP_SECONDS = 0.002
+PROBE_SLEEP_SECONDS = 0.002
 
 # A pause outlasts the silence after which a part is declared dead.
 PAUSE_SECONDS = 1.5
@@ -64,13 +64,11 @@ CACHE_SCALE = 0.3
 CACHE_LOCAL = "100MiB"
 CACHE_RATE = 10_000
 
-Json = dict[str, Any]
-
 # A mode gives rows: what happened, and its figures by name. More is better only for a name that ends in "/s".
 Rows = Iterator[tuple[str, dict[str, float]]]
 
 
-class Witnesses:
+class StallProbes:
     """A real-time process on each core, which sleeps and notes how late it wakes."""
 
     def __init__(self) -> None:
@@ -90,9 +88,9 @@ class Witnesses:
         os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(50))
         last = time.monotonic()
         while True:
-            time.sleep(WITNESS_SLEEP_SECONDS)
+            time.sleep(PROBE_SLEEP_SECONDS)
             now = time.monotonic()
-            self.latest[index] = max(self.latest[index], now - last - WITNESS_SLEEP_SECONDS)
+            self.latest[index] = max(self.latest[index], now - last - PROBE_SLEEP_SECONDS)
             last = now
 
     def take_ms(self) -> float | None:
@@ -102,32 +100,23 @@ class Witnesses:
         return longest
 
 
-class Rack:
+class LoadedRack(Rack):
     """A running rack, and the load that is offered to it."""
 
+    timeout = None  # `bench fate` and `drain` take longer as the rack grows.
+
     def __init__(self, binary: str, folder: str, rate: int, size: str, clients: int) -> None:
-        self.command = [binary, "--dir", folder]
+        super().__init__(binary, folder)
         self.load = ["bench", "pages", "--json", f"--size={size}", *([f"--rate={rate}"] if rate else [])]
         self.load += [f"--clients={clients}", f"--depth={min(128, 4096 // clients or 1)}"] if clients else []
-        self.witnesses: Witnesses | None = None
+        self.probes: StallProbes | None = None
         self.loaded: Json = {}
 
     @contextlib.contextmanager
-    def witnessed(self) -> Iterator[None]:
-        with contextlib.closing(Witnesses()) as self.witnesses:
+    def probing(self) -> Iterator[None]:
+        with contextlib.closing(StallProbes()) as self.probes:
             yield
-        self.witnesses = None
-
-    def run(self, *args: str) -> str:
-        return subprocess.run([*self.command, *args], check=True, stdout=subprocess.PIPE, text=True).stdout
-
-    def status(self) -> Json:
-        status: Json = json.loads(self.run("status", "--json"))
-        return status
-
-    def events(self, kind: str) -> list[Json]:
-        events = map(json.loads, self.run("events", "--json").splitlines())
-        return [event for event in events if event["event"] == kind]
+        self.probes = None
 
     @contextlib.contextmanager
     def following(self) -> Iterator[Iterator[Json]]:
@@ -159,11 +148,11 @@ class Rack:
             self.loaded = self.status()
             time.sleep(max(0, warm - time.monotonic()))
             end = time.monotonic() + seconds
-            if self.witnesses:
-                self.witnesses.take_ms()
+            if self.probes:
+                self.probes.take_ms()
             disturb()
             time.sleep(max(0, end - time.monotonic() - 0.05))
-            machine_ms = self.witnesses and self.witnesses.take_ms()
+            machine_ms = self.probes and self.probes.take_ms()
             if not seconds:
                 bench.send_signal(signal.SIGINT)
             output, errors = bench.communicate()
@@ -183,11 +172,12 @@ class Rack:
             for pid in pids:
                 os.kill(pid, signal.SIGCONT)
 
-    def heal(self) -> None:
+    def revive(self) -> None:
+        """Restarts the parts that have exited. Unlike `heal`, it needs no list of them, and waits for no rebuild."""
         while dead := [part for part in self.status()["parts"] if part["state"] != "live"]:
             for part in dead:
                 if not os.path.exists(f"/proc/{part['pid']}/exe"):
-                    self.run("start", part["name"])
+                    self.must("start", part["name"])
             time.sleep(0.1)
 
 
@@ -199,11 +189,11 @@ def faults(args: argparse.Namespace) -> list[str]:
     return [fault for fault in FAULTS if re.search(args.only, fault)]
 
 
-def stalls(rack: Rack, args: argparse.Namespace) -> Rows:
+def stalls(rack: LoadedRack, args: argparse.Namespace) -> Rows:
     # The reader's region lies on every blade, and each page that it reads holds its own number.
     pages = range(0, 1 << 16, 1 << 8)
-    rack.run("region", "create", "read", f"--size={pages.stop * PAGE}", "--spread")
-    disk = Disk(rack.run("export", "read", "--name=reader").strip())
+    rack.must("region", "create", "read", f"--size={pages.stop * PAGE}", "--spread")
+    disk = Disk(rack.must("export", "read", "--name=reader").strip())
     for page in pages:
         disk.write(page, page.to_bytes(PAGE, "little"))
 
@@ -218,7 +208,7 @@ def stalls(rack: Rack, args: argparse.Namespace) -> Rows:
             time.sleep(0.002)
         inflicting.join()
 
-    with rack.witnessed():
+    with rack.probing():
         for fault in faults(args):
             waits: list[float] = []
             silent_blade = fault == "blade silent"
@@ -226,12 +216,12 @@ def stalls(rack: Rack, args: argparse.Namespace) -> Rows:
             figures = rack.under_load(FAULTS[fault][2], act)
             reads = {"read": max(waits) * 1e3} if waits else {}
             yield f"{fault}, ms", {"longest": figures["longest_stall_ms"], **reads, **machine(figures)}
-            rack.heal()
-    rack.run("stop", "reader")
-    rack.run("region", "delete", "read")
+            rack.revive()
+    rack.must("stop", "reader")
+    rack.must("region", "delete", "read")
 
 
-def cache(rack: Rack, args: argparse.Namespace) -> Rows:
+def cache(rack: LoadedRack, args: argparse.Namespace) -> Rows:
     folder = Path(rack.command[-1], "cache")
     folder.mkdir()
     server = Cache("memcached", folder, CACHE_SCALE)
@@ -267,12 +257,12 @@ def cache(rack: Rack, args: argparse.Namespace) -> Rows:
             for fault in faults(args):
                 latencies = across(fault)
                 yield f"cache, {fault}, ms", {"p99": latencies["p99_us"] / 1e3, "longest": latencies["max_us"] / 1e3}
-                rack.heal()
+                rack.revive()
         finally:
             running.terminate()
 
 
-def rebuild(rack: Rack, args: argparse.Namespace) -> Rows:
+def rebuild(rack: LoadedRack, args: argparse.Namespace) -> Rows:
     blade: Json = {}
 
     def lose_blade(case: str, events: Iterator[Json]) -> None:
@@ -282,7 +272,7 @@ def rebuild(rack: Rack, args: argparse.Namespace) -> Rows:
             os.kill(blade["pid"], signal.SIGKILL)
         else:
             # `drain` would wait by asking for the whole status again and again, which costs the tenants too.
-            rack.run("drain", "--no-wait", blade["name"])
+            rack.must("drain", "--no-wait", blade["name"])
         next(event for event in events if event["event"] == "rebuilt" and event["unix_ns"] > began)
 
     for case in filter(lambda case: re.search(args.only, case), ["drained", "killed"]):
@@ -293,24 +283,24 @@ def rebuild(rack: Rack, args: argparse.Namespace) -> Rows:
         rate = blade["placed_bytes"] / 2**30 / seconds
         yield f"rebuild, {case}", {"GiB/s": rate, "p99 ms": during / 1e3, "ratio": during / before}
         if case == "drained":
-            rack.run("undrain", blade["name"])
-        rack.heal()
+            rack.must("undrain", blade["name"])
+        rack.revive()
 
 
-def notices(rack: Rack, args: argparse.Namespace) -> Rows:
+def notices(rack: LoadedRack, args: argparse.Namespace) -> Rows:
     for case, options in {"library": [], "programs": ["--programs"]}.items():
         if re.search(args.only, case):
-            report = json.loads(rack.run("bench", "fate", "--json", f"--tasks={args.tasks}", *options))
+            report = json.loads(rack.must("bench", "fate", "--json", f"--tasks={args.tasks}", *options))
             times = {"declared": report["declared_to_last_notice_ms"], "killed": report["kill_to_last_notice_ms"]}
             yield f"last notice, {case}, ms since", times
-            rack.heal()
+            rack.revive()
 
 
-def balance(rack: Rack, args: argparse.Namespace) -> Rows:
+def balance(rack: LoadedRack, args: argparse.Namespace) -> Rows:
     spec = os.path.join(rack.command[-1], "bench.toml")
     with open(spec, "w") as file:
         file.write('[class.fixed]\nplacement = "fixed"\n')
-    rack.run("fate", "apply", spec)
+    rack.must("fate", "apply", spec)
 
     def pair(fate: str, second: list[str]) -> dict[str, float]:
         """Regions take the pipelines in turn, so a short run in between brings the second round to the first."""
@@ -334,11 +324,11 @@ def balance(rack: Rack, args: argparse.Namespace) -> Rows:
             yield f"{name} neighbour, {fate}", pair(fate, second)
 
 
-def busy(rack: Rack, args: argparse.Namespace) -> Rows:
+def busy(rack: LoadedRack, args: argparse.Namespace) -> Rows:
     before = len(rack.events("declared"))
     hogs = [subprocess.Popen([sys.executable, "-c", "while True: pass"]) for _ in range(args.hogs)]
     try:
-        with rack.witnessed():
+        with rack.probing():
             figures = rack.under_load(args.seconds, lambda: None)
     finally:
         for hog in hogs:
@@ -356,18 +346,18 @@ MODES = {mode.__name__: mode for mode in (stalls, cache, rebuild, notices, busy,
 def measure(binary: str, args: argparse.Namespace) -> Rows:
     """Runs each mode once, on a fresh rack."""
     with tempfile.TemporaryDirectory(prefix="fatewire-") as folder:
-        rack = Rack(os.path.abspath(shutil.which(binary) or binary), folder, args.rate, args.size, args.clients)
-        rack.run("up", "--detach", f"--processors={CORES}", f"--memory={max(4, CORES // 2)}", *args.up)
+        rack = LoadedRack(os.path.abspath(shutil.which(binary) or binary), folder, args.rate, args.size, args.clients)
+        rack.must("up", "--detach", f"--processors={CORES}", f"--memory={max(4, CORES // 2)}", *args.up)
         try:
             for mode in args.modes or [mode for mode in MODES if mode != "balance"]:
                 yield from MODES[mode](rack, args)
-        except (SystemExit, Failed, subprocess.CalledProcessError):
+        except (SystemExit, Failed, RuntimeError, subprocess.CalledProcessError):
             kept = shutil.copytree(Path(folder, "logs"), tempfile.mkdtemp(prefix="fatewire-logs-"), dirs_exist_ok=True)
-            Path(kept, "events").write_text(rack.run("events"))
+            Path(kept, "events").write_text(rack.must("events"))
             print(f"the rack's events and logs are in {kept}", file=sys.stderr)
             raise
         finally:
-            rack.run("down")
+            rack.must("down")
 
 
 def number(value: float) -> str:

@@ -16,6 +16,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import namespaces
+from driver import Rack
 
 ROWS = {
     "lone": "paging --threads 1 --batch 0 --size 64MiB",
@@ -45,12 +46,12 @@ def rack(binary: str, carrier: str) -> Iterator[tuple[list[str], Path]]:
             yield hosts.command("tenant"), hosts.folder
         return
     with tempfile.TemporaryDirectory(prefix="fatewire-") as folder:
-        command = [binary, "--dir", folder]
-        namespaces.run([*command, "up", "--detach", "--links", carrier])
+        local = Rack(binary, folder)
+        local.must("up", "--detach", "--links", carrier)
         try:
-            yield command, Path(folder)
+            yield local.command, Path(folder)
         finally:
-            namespaces.run([*command, "down"])
+            local.must("down")
 
 
 def parts(folder: Path) -> list[Path]:

@@ -13,7 +13,8 @@ import subprocess
 import sys
 import tempfile
 import time
-from typing import Any
+
+from driver import Json, Rack
 
 CORES = len(os.sched_getaffinity(0))
 
@@ -27,10 +28,9 @@ def spin(seconds: int) -> subprocess.Popen[bytes]:
     return subprocess.Popen(["sh", "-c", spinners], start_new_session=True)
 
 
-def measure(binary: str, folder: str, args: argparse.Namespace) -> dict[str, Any]:
-    command = [binary, "--dir", folder, "--json"]
+def measure(rack: Rack, args: argparse.Namespace) -> Json:
     load = [f"--clients={args.tasks}", f"--rate={args.rate}", f"--seconds={args.seconds}", f"--depth={args.depth}"]
-    argv = [*command, "bench", "pages", "--size=256MiB", f"--warm-up={WARM_UP_SECONDS}", *load]
+    argv = [*rack.command, "bench", "pages", "--json", "--size=256MiB", f"--warm-up={WARM_UP_SECONDS}", *load]
     with subprocess.Popen(argv, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as bench:
         assert bench.stderr is not None
         if not (line := bench.stderr.readline()).startswith("measuring"):
@@ -45,13 +45,12 @@ def measure(binary: str, folder: str, args: argparse.Namespace) -> dict[str, Any
     if bench.returncode:
         sys.exit(f"the load failed: {output}{errors}")
     figures = json.loads(output)
-    events = map(json.loads, subprocess.check_output([*command, "events"]).splitlines())
     return {
-        "binary": binary,
+        "binary": rack.command[0],
         "ops_per_s": round(figures["ops_per_s"]),
         "longest_ms": round(figures["longest_stall_ms"]),
         "p50_ms": round(figures["p50_us"] / 1e3),
-        "deaths": sum(event["event"] == "declared" for event in events),
+        "deaths": len(rack.events("declared")),
     }
 
 
@@ -69,12 +68,12 @@ def main() -> None:
     for _ in range(args.repeats):
         for binary in args.binaries:
             with tempfile.TemporaryDirectory(prefix="fatewire-") as folder:
-                up = [binary, "--dir", folder, "up", "--detach", f"--processors={CORES}", "--memory=4"]
-                subprocess.run(up, check=True, stdout=subprocess.DEVNULL)
+                rack = Rack(binary, folder)
+                rack.must("up", "--detach", f"--processors={CORES}", "--memory=4")
                 try:
-                    print(json.dumps(measure(binary, folder, args)), flush=True)
+                    print(json.dumps(measure(rack, args)), flush=True)
                 finally:
-                    subprocess.run([binary, "--dir", folder, "down"], check=False, stdout=subprocess.DEVNULL)
+                    rack.call("down")
 
 
 if __name__ == "__main__":

@@ -7,7 +7,6 @@ clients use it. It prints a verdict for each check, and exits with 1 if any fail
 
 import argparse
 import contextlib
-import json
 import os
 import re
 import shutil
@@ -21,6 +20,8 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
+
+from driver import Rack
 
 MIB = 1 << 20
 PATIENCE = 100
@@ -79,21 +80,22 @@ def wait_for(what: str, look: Callable[[], object]) -> Any:
     return found
 
 
-class Rack:
-    def __init__(self, binary: Path, folder: Path) -> None:
-        self.folder = folder
-        self.command = (binary, "--dir", folder / "rack")
-        self.failures = 0
+class ServiceRack(Rack):
+    """A rack with services on it, and a count of the checks that have failed."""
 
-    def __call__(self, *args: str | Path) -> str:
-        return must(*self.command, *args)
+    timeout = None  # Stopping a large service may take as long as its class allows.
+
+    def __init__(self, binary: Path, folder: Path) -> None:
+        super().__init__(binary, folder / "rack")
+        self.folder = folder
+        self.failures = 0
 
     def verdict(self, passed: bool, text: str) -> None:
         self.failures += not passed
         print(f"{'ok    ' if passed else 'FAILED'}  {text}", flush=True)
 
     def find(self, table: str, name: str) -> dict[str, Any]:
-        rows: list[dict[str, Any]] = json.loads(self("status", "--json"))[table]
+        rows: list[dict[str, Any]] = self.status()[table]
         return next(row for row in rows if row["name"] == name)
 
     @contextlib.contextmanager
@@ -101,7 +103,7 @@ class Rack:
         """Fails a task's processor blade. A killed or paused one is brought back only after the block."""
         part = self.find("parts", self.find("tasks", task)["processor"])
         if fault == "declared dead":
-            self("declare-dead", part["name"])
+            self.must("declare-dead", part["name"])
         else:
             os.kill(part["pid"], signal.SIGKILL if fault == "killed" else signal.SIGSTOP)
         try:
@@ -110,15 +112,15 @@ class Rack:
             if fault == "paused":
                 os.kill(part["pid"], signal.SIGCONT)
         if fault == "killed":
-            self("start", part["name"])
+            self.must("start", part["name"])
         wait_for(f"{part['name']} to join again", lambda: self.find("parts", part["name"])["epoch"] > part["epoch"])
-        wait_for("a healthy rack", lambda: self("status").startswith("rack 0: healthy"))
+        wait_for("a healthy rack", lambda: self.must("status").startswith("rack 0: healthy"))
 
-    def comes_back(self, service: str, task: str, fault: str, life: Callable[[], str]) -> None:
-        """Fails a processor blade, and waits until `life` gets an answer from a new server."""
-        before, began = wait_for(f"{service} to answer", life), time.monotonic()
+    def comes_back(self, service: str, task: str, fault: str, instance: Callable[[], str]) -> None:
+        """Fails a processor blade, and waits until `instance` gets an answer from a new server."""
+        before, began = wait_for(f"{service} to answer", instance), time.monotonic()
         with self.failed(task, fault):
-            wait_for(f"{service} to come back", lambda: life() not in ("", before))
+            wait_for(f"{service} to come back", lambda: instance() not in ("", before))
             took = time.monotonic() - began
         self.verdict(True, f"{service} answered again {took:.1f} s after the processor blade of {task} was {fault}")
 
@@ -132,7 +134,7 @@ def client(*command: str | Path) -> Iterator["subprocess.Popen[str]"]:
             process.kill()
 
 
-def check_redis(rack: Rack, size: Size) -> None:
+def check_redis(rack: ServiceRack, size: Size) -> None:
     # The bound socket reserves the port. It never listens, and Redis too sets SO_REUSEADDR, so Redis can use the port.
     with socket.socket() as reserved:
         reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
@@ -140,15 +142,15 @@ def check_redis(rack: Rack, size: Size) -> None:
         port, keys = str(reserved.getsockname()[1]), size.redis * MIB // VALUE_BYTES
         cli = ("redis-cli", "-p", port)
 
-        def life() -> str:
+        def instance() -> str:
             return "".join(re.findall(r"run_id:(\w+)", call("timeout", "20", *cli, "info", "server").stdout))
 
         server = ("redis-server", "--bind", "127.0.0.1", "--port", port, "--save", "", "--enable-debug-command", "yes")
-        rack(
+        rack.must(
             "run", "--detach", "--fate", "cache", "--name", "redis", "--local", f"{size.redis_local}MiB", "--", *server
         )
         for fault in FAULTS:
-            wait_for("Redis to start", life)
+            wait_for("Redis to start", instance)
             must(*cli, "debug", "populate", str(keys), "key", str(VALUE_BYTES))
             right = all(must(*cli, "get", f"key:{n}").strip("\0") == f"value:{n}" for n in range(0, keys, keys // 20))
             remote = wait_for("Redis to be paged", lambda: rack.find("tasks", "redis")["remote_bytes"] // MIB)
@@ -156,12 +158,12 @@ def check_redis(rack: Rack, size: Size) -> None:
             with client(
                 "redis-benchmark", "-p", port, "-q", "-l", "-c", "4", "-r", str(keys), "get", "key:__rand_int__"
             ):
-                rack.comes_back("Redis", "redis", fault, life)
-        rack.verdict("Address already in use" not in rack("logs", "redis"), "no Redis found its port taken")
-        rack("stop", "redis")
+                rack.comes_back("Redis", "redis", fault, instance)
+        rack.verdict("Address already in use" not in rack.must("logs", "redis"), "no Redis found its port taken")
+        rack.must("stop", "redis")
 
 
-def check_postgres(rack: Rack, size: Size) -> None:
+def check_postgres(rack: ServiceRack, size: Size) -> None:
     tools = max(Path("/usr/lib/postgresql").glob("*/bin/postgres"), key=lambda path: float(path.parts[-3])).parent
     data, sockets = rack.folder / "mnt/data", rack.folder / "sockets"
     as_postgres = ("setpriv", "--reuid=postgres", "--regid=postgres", "--clear-groups")
@@ -169,7 +171,7 @@ def check_postgres(rack: Rack, size: Size) -> None:
     psql = (tools / "psql", *login, "-XAtc")
     amcheck = (tools / "pg_amcheck", *login, "--install-missing", "--heapallindexed", "--parent-check", "postgres")
 
-    def life() -> str:
+    def instance() -> str:
         return call("timeout", "20", *psql, "select pg_postmaster_start_time()").stdout
 
     def committed() -> int:
@@ -185,15 +187,15 @@ def check_postgres(rack: Rack, size: Size) -> None:
     def balances_agree() -> bool:
         return len(set(must(*psql, BALANCES).split("|"))) == 1
 
-    rack("volume", "create", "data", "--size", "4GiB")
-    rack("volume", "mount", "data", data.parent, "--name", "mount", "--fate", "database")
+    rack.must("volume", "create", "data", "--size", "4GiB")
+    rack.must("volume", "mount", "data", data.parent, "--name", "mount", "--fate", "database")
     must("install", "-d", "-o", "postgres", data, sockets)
     must(*as_postgres, tools / "initdb", "--data-checksums", "--no-sync", "--no-locale", data)
     must("sync", "--file-system", data)
     settings = ("-c", f"shared_buffers={size.shared_buffers}MB", "-c", "listen_addresses=", "-k", sockets)
     server = (*as_postgres, tools / "postgres", "-D", data, *settings)
-    rack("run", "--detach", "--fate", "database", "--name", "db", "--local", f"{size.postgres_local}MiB", "--", *server)
-    wait_for("PostgreSQL to start", life)
+    rack.must("run", "--detach", "--fate", "database", "--name", "db", "--local", f"{size.postgres_local}MiB", "--", *server)
+    wait_for("PostgreSQL to start", instance)
     must(tools / "pgbench", *login, "--initialize", "--quiet", "--scale", str(size.pgbench_scale), "postgres")
     must(*psql, "create extension pg_prewarm")
 
@@ -203,7 +205,7 @@ def check_postgres(rack: Rack, size: Size) -> None:
         with client(tools / "pgbench", *login, "--no-vacuum", "--client=4", "--time=3600", "postgres") as load:
             await_commits(before + size.transactions)
             usage = wait_for("shared_buffers to be paged", usage_if_paged)
-            rack.comes_back("PostgreSQL", task, fault, life)
+            rack.comes_back("PostgreSQL", task, fault, instance)
             acknowledged = int(re.findall(r"actually processed: (\d+)", load.communicate(timeout=PATIENCE)[0])[0])
         local, remote, found = usage["local_bytes"] // MIB, usage["remote_bytes"] // MIB, committed() - before
         print(f"          it had {size.shared_buffers} MiB of shared_buffers, {local} MiB local and {remote} remote")
@@ -215,7 +217,7 @@ def check_postgres(rack: Rack, size: Size) -> None:
     rack.verdict(
         not balances_agree() and call(*amcheck).returncode == 2, "both checks see damage that is done on purpose"
     )
-    rack("stop", "db")
+    rack.must("stop", "db")
 
 
 def main() -> None:
@@ -224,14 +226,14 @@ def main() -> None:
     parser.add_argument("--small", action="store_true", help="use tens of MiB in place of 4 GiB, and fewer faults")
     parser.add_argument("--only", choices=["redis", "postgres"])
     args = parser.parse_args()
-    rack = Rack(args.fatewire.resolve(), Path(tempfile.mkdtemp(prefix="fatewire-comebacks-")))
+    rack = ServiceRack(args.fatewire.resolve(), Path(tempfile.mkdtemp(prefix="fatewire-comebacks-")))
     rack.folder.chmod(0o755)
     os.chdir(rack.folder)
     Path("fate.toml").write_text(CLASSES)
-    rack("up", "--detach")
+    rack.must("up", "--detach")
     finished = False
     try:
-        rack("fate", "apply", "fate.toml")
+        rack.must("fate", "apply", "fate.toml")
         for name, check in [("redis", check_redis), ("postgres", check_postgres)]:
             if args.only in (None, name):
                 check(rack, SMALL if args.small else FULL)
@@ -239,9 +241,9 @@ def main() -> None:
     finally:
         if not finished:
             for report in [("events",), ("status",), ("logs", "redis"), ("logs", "db"), ("logs", "mount")]:
-                print(call(*rack.command, *report).stdout[-3000:], file=sys.stderr)
+                print(rack.call(*report).stdout[-3000:], file=sys.stderr)
             print(f"the rack's logs stay in {rack.folder}", file=sys.stderr)
-        call(*rack.command, "down")
+        rack.call("down")
         call("umount", "--lazy", rack.folder / "mnt")
     if not finished:
         sys.exit(1)

@@ -19,7 +19,7 @@ import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
-from namespaces import PATIENCE_SECONDS, Host, Rack, Status, both_ways, inside, run, signal_host, started
+from namespaces import PATIENCE_SECONDS, Host, Hosts, Status, both_ways, inside, run, signal_host, started
 
 HOSTS = {
     "a": Host("switches = 1", "ctl0"),
@@ -57,7 +57,7 @@ def part_on(status: Status, host: str, kind: str) -> Status:
     return dict(next(part for part in status["parts"] if part["host"] == host and part["kind"] == kind))
 
 
-def settled(rack: Rack) -> Status:
+def settled(rack: Hosts) -> Status:
     def apart(status: Status) -> bool:
         live = all(part["state"] == "live" for part in status["parts"])
         return live and host_with(status, "leader") not in ("", host_with(status, "active"))
@@ -65,17 +65,17 @@ def settled(rack: Rack) -> Status:
     return rack.wait_until("a leader off the active switch's host", apart)
 
 
-def standings(rack: Rack) -> list[Status]:
+def standings(rack: Hosts) -> list[Status]:
     return [
         standing for replica in json.loads(rack.ask("controller", "list", "--json")) for standing in replica["racks"]
     ]
 
 
-def term(rack: Rack) -> int:
+def term(rack: Hosts) -> int:
     return max(int(standing["term"]) for standing in standings(rack))
 
 
-def await_leader_off(rack: Rack, *hosts: str) -> None:
+def await_leader_off(rack: Hosts, *hosts: str) -> None:
     with timed("until another replica leads"):
         rack.wait_until("another leader", lambda status: host_with(status, "leader") not in ("", *hosts))
     before = term(rack)
@@ -83,7 +83,7 @@ def await_leader_off(rack: Rack, *hosts: str) -> None:
     check("the leader gives way, and the new one stays", term(rack) == before)
 
 
-def await_dropped(rack: Rack, host: str) -> None:
+def await_dropped(rack: Hosts, host: str) -> None:
     deadline = time.monotonic() + PATIENCE_SECONDS
     voters = " and ".join(name for other, name in REPLICAS.items() if other != host)
     while not any(f'"voters":"{voters}"' in log for log in logs(rack)):
@@ -92,15 +92,15 @@ def await_dropped(rack: Rack, host: str) -> None:
         time.sleep(0.1)
 
 
-def logs(rack: Rack) -> list[str]:
+def logs(rack: Hosts) -> list[str]:
     return [log.read_text() for log in rack.folder.glob("*/logs/ctl*.log")]
 
 
-def create(rack: Rack, region: str) -> None:
+def create(rack: Hosts, region: str) -> None:
     rack.ask("region", "create", region, "--size", "1MiB")
 
 
-def reboot(rack: Rack, host: str, wiped: bool) -> None:
+def reboot(rack: Hosts, host: str, wiped: bool) -> None:
     """Unlike `without_power`, it leaves alone the rules that keep another host silent."""
     run(inside(host, "ip", "link", "set", "wire", "down"))
     signal_host(host, signal.SIGKILL)
@@ -111,7 +111,7 @@ def reboot(rack: Rack, host: str, wiped: bool) -> None:
     rack.up(host)
 
 
-def placement(rack: Rack) -> None:
+def placement(rack: Hosts) -> None:
     """The leader keeps off the active switch's host, wherever takeovers put that."""
     spare = REPLICAS["e"]
     assert spare
@@ -123,7 +123,7 @@ def placement(rack: Rack) -> None:
         await_leader_off(rack, host_with(rack.await_health(), "active"), "e")
 
 
-def silent_with_leader(rack: Rack) -> None:
+def silent_with_leader(rack: Hosts) -> None:
     """The host of both the active switch and the leader goes silent."""
     active = host_with(settled(rack), "active")
     for host, replica in REPLICAS.items():
@@ -137,13 +137,13 @@ def silent_with_leader(rack: Rack) -> None:
     check("a probe and not a timeout began the election", any("does not answer a probe" in log for log in logs(rack)))
 
 
-def slow_leader(rack: Rack) -> None:
+def slow_leader(rack: Hosts) -> None:
     leader = host_with(settled(rack), "leader")
     with rack.delaying(leader, 60):
         await_leader_off(rack, leader)
 
 
-def leader_cut_from_a_replica(rack: Rack) -> None:
+def leader_cut_from_a_replica(rack: Hosts) -> None:
     status = settled(rack)
     leader, active = host_with(status, "leader"), host_with(status, "active")
     other = next(host for host in REPLICAS if host not in (leader, active))
@@ -152,7 +152,7 @@ def leader_cut_from_a_replica(rack: Rack) -> None:
         check("every replica keeps its vote", not any(standing["without_vote"] for standing in standings(rack)))
 
 
-def leader_cut_from_a_processor(rack: Rack) -> None:
+def leader_cut_from_a_processor(rack: Hosts) -> None:
     """A drain outweighs a cut, so the leader stays where it is while followers relay."""
     leader = host_with(settled(rack), "leader")
     followers = [replica for host, replica in REPLICAS.items() if host != leader]
@@ -172,7 +172,7 @@ def leader_cut_from_a_processor(rack: Rack) -> None:
         await_leader_off(rack, leader)
 
 
-def slow_disks(rack: Rack) -> None:
+def slow_disks(rack: Hosts) -> None:
     settled(rack)
     before, flag = term(rack), Path(os.environ["SLOW_FLUSH"])
     flag.touch()
@@ -187,7 +187,7 @@ def slow_disks(rack: Rack) -> None:
     check("slow disks cause no election", term(rack) == before)
 
 
-def loss_and_reboots(rack: Rack) -> None:
+def loss_and_reboots(rack: Hosts) -> None:
     """One replica's host is away while each of the others reboots, one of them with an empty disk."""
     settled(rack)
     with rack.without_power("e"):
@@ -209,7 +209,7 @@ def loss_and_reboots(rack: Rack) -> None:
         create(rack, "last")
 
 
-def status_in_partitions(rack: Rack) -> None:
+def status_in_partitions(rack: Hosts) -> None:
     def status_says(scene: str, *words: str) -> None:
         deadline = time.monotonic() + PATIENCE_SECONDS
         while True:
@@ -238,7 +238,7 @@ def status_in_partitions(rack: Rack) -> None:
         os.kill(pid, signal.SIGCONT)
 
 
-SCENES: dict[str, Callable[[Rack], None]] = {
+SCENES: dict[str, Callable[[Hosts], None]] = {
     "placement": placement,
     "silent-with-leader": silent_with_leader,
     "slow-leader": slow_leader,
@@ -251,7 +251,7 @@ SCENES: dict[str, Callable[[Rack], None]] = {
 
 
 @contextlib.contextmanager
-def checked_load(rack: Rack) -> Iterator[None]:
+def checked_load(rack: Hosts) -> Iterator[None]:
     argv = rack.command(CLIENT, "bench", "pages", "--json", "--size=4MiB", "--seconds=900", "--rate=500")
     load = subprocess.Popen(argv, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
     assert load.stderr

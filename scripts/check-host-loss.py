@@ -12,7 +12,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from namespaces import PATIENCE_SECONDS, Host, Rack, Status, run, started
+from namespaces import PATIENCE_SECONDS, Host, Hosts, Status, run, started
 
 HOSTS = {
     "a": Host("switches = 1", "ctl0"),
@@ -38,7 +38,7 @@ for turn, _ in enumerate(sys.stdin):
 class Tenant:
     """A program with most of its memory remote, and an exported volume."""
 
-    def __init__(self, rack: Rack) -> None:
+    def __init__(self, rack: Hosts) -> None:
         self.rack, self.dice, self.written = rack, random.Random(1), bytes(VOLUME_BYTES)
         rack.ask("volume", "create", "data", "--size", str(VOLUME_BYTES))
         self.uri = rack.ask("export", "data").strip()
@@ -77,7 +77,7 @@ def lie_on(status: Status, hosts: list[str]) -> bool:
     return bool(extents) and all(sorted(host[blade] for blade in extent["blades"]) == hosts for extent in extents)
 
 
-def play(rack: Rack) -> list[str]:
+def play(rack: Hosts) -> list[str]:
     """What went wrong. The steps go on after a failed check, to show what it leads to."""
     failures = []
 

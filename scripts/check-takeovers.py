@@ -19,7 +19,7 @@ from contextlib import AbstractContextManager
 from dataclasses import dataclass
 from pathlib import Path
 
-from namespaces import Host, Rack, Status, both_ways, run, started
+from namespaces import Host, Hosts, Status, both_ways, run, started
 
 HOSTS = {
     "a": Host("switches = 1", "ctl0"),
@@ -44,7 +44,7 @@ Fault = AbstractContextManager[object]
 class Cast:
     """The rack, and the hosts of its active switch and its standby."""
 
-    rack: Rack
+    rack: Hosts
     active: str
     standby: str
 
@@ -77,7 +77,7 @@ def host_with(status: Status, role: str) -> str:
     return next((str(part["host"]) for part in status["parts"] if part["role"] == role), "")
 
 
-def cast(rack: Rack, with_leader: bool) -> Cast:
+def cast(rack: Hosts, with_leader: bool) -> Cast:
     """For `with_leader`, it restarts parts until the leader shares the active switch's host, which may not last."""
     for _ in range(RESTARTS_MAX):
         status = rack.wait_until("every role to be filled", lambda it: all(host_with(it, role) for role in ROLES))
@@ -90,12 +90,12 @@ def cast(rack: Rack, with_leader: bool) -> Cast:
     sys.exit("the leader never shared the active switch's host")
 
 
-def load(rack: Rack, host: str, *options: str) -> subprocess.Popen[str]:
+def load(rack: Hosts, host: str, *options: str) -> subprocess.Popen[str]:
     argv = rack.command(host, "bench", "pages", "--json", *options)
     return subprocess.Popen(argv, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
 
 
-def play(rack: Rack, scene: str, args: argparse.Namespace) -> bool:
+def play(rack: Hosts, scene: str, args: argparse.Namespace) -> bool:
     """Prints one line, and says whether the scene passed."""
     loads = [load(rack, host, "--size=4MiB", "--seconds=600", f"--rate={args.rate}") for host in LOADED]
     for bench in loads:

@@ -13,7 +13,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from shutil import copytree, which
 
-from auditor.rack import Json, Rack
+from auditor.rack import AuditRack
+from driver import Json
 from tenancy.jobs import JOBS, Failed, Job, prepare
 from tenancy.runs import common_options, measure, measure_against, paged, scratch_rack
 
@@ -113,7 +114,7 @@ def suites(name: str, args: argparse.Namespace, scratch: Path) -> str:
     return f"{verdict[0]}{count}; {seconds:.0f} s with {local} MiB local and up to {remote / 2**20:.1f} MiB remote"
 
 
-def remote_bytes(rack: Rack) -> int:
+def remote_bytes(rack: AuditRack) -> int:
     return sum(task["remote_bytes"] for task in rack.status()["tasks"])
 
 

@@ -15,7 +15,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from namespaces import Host, Rack, Status, both_ways, signal_host, started
+from namespaces import Host, Hosts, Status, both_ways, signal_host, started
 
 SERVERS = {
     "a": Host("switches = 1, processors = 1, memory = 2, storage = 1", "ctl0"),
@@ -37,7 +37,7 @@ def lives(status: Status) -> dict[str, int]:
 class Faults:
     """Random faults, on one host at a time."""
 
-    def __init__(self, rack: Rack, dice: random.Random) -> None:
+    def __init__(self, rack: Hosts, dice: random.Random) -> None:
         self.rack, self.dice = rack, dice
 
     def linger(self) -> None:

@@ -17,6 +17,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from driver import Rack
+
 PATIENCE_SECONDS = 90
 
 Status = dict[str, Any]
@@ -59,7 +61,7 @@ def is_healthy(status: Status) -> bool:
     return whole and idle and all(part["state"] == "live" for part in status["parts"])
 
 
-class Rack:
+class Hosts:
     """The hosts' shares of a rack, and the faults that a host or the network can have. Commands run on `client`."""
 
     def __init__(self, binary: str, folder: Path, hosts: dict[str, Host], client: str, pipelines: int) -> None:
@@ -77,11 +79,15 @@ class Rack:
     def others(self, host: str) -> list[str]:
         return [other for other in self.address if other != host]
 
+    def seen_from(self, host: str) -> Rack:
+        """Returns a driver whose commands run in the host's namespace."""
+        return Rack(self.binary, self.folder / host, prefix=inside(host))
+
     def command(self, host: str, *args: str) -> list[str]:
-        return inside(host, self.binary, "--dir", str(self.folder / host), *args)
+        return [*self.seen_from(host).command, *args]
 
     def ask(self, *args: str) -> str:
-        return run(self.command(self.client, *args))
+        return self.seen_from(self.client).must(*args)
 
     def up(self, *hosts: str) -> None:
         starts = [self.command(host, "up", "--detach", f"--topology={self.topology}", "--host", host) for host in hosts]
@@ -93,8 +99,7 @@ class Rack:
         """The first status that a controller majority confirms and for which `holds` is true."""
         deadline = time.monotonic() + PATIENCE_SECONDS
         while True:
-            argv = self.command(self.client, "status", "--json")
-            answer = subprocess.run(argv, check=False, capture_output=True, text=True)
+            answer = self.seen_from(self.client).call("status", "--json")
             status: Status = json.loads(answer.stdout or '{"stale": true}')
             if not status.get("stale") and holds(status):
                 return status
@@ -169,13 +174,13 @@ class Rack:
 
 
 @contextlib.contextmanager
-def started(binary: str, hosts: dict[str, Host], client: str, keep: Path | None, pipelines: int = 2) -> Iterator[Rack]:
+def started(binary: str, hosts: dict[str, Host], client: str, keep: Path | None, pipelines: int = 2) -> Iterator[Hosts]:
     """A healthy rack. Each host has a namespace, on a bridge in one more, and nothing leaves them."""
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(143))
     with contextlib.ExitStack() as stack:
         folder = keep or Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="fatewire-")))
         folder.mkdir(exist_ok=True)
-        rack = Rack(binary, folder, hosts, client, pipelines)
+        rack = Hosts(binary, folder, hosts, client, pipelines)
         for host in [rack.hub, *hosts]:
             run(["ip", "netns", "add", namespace(host)])
             stack.callback(run, ["ip", "netns", "delete", namespace(host)])

@@ -15,6 +15,8 @@ import time
 import urllib.request
 from collections.abc import Iterator
 
+from driver import Rack
+
 # Each scene names the roles or parts that it pauses, and whether that happens after the call has begun.
 SCENES = [
     ("nothing", [], False),
@@ -42,18 +44,14 @@ def paused(pids: list[int]) -> Iterator[None]:
             os.kill(pid, signal.SIGCONT)
 
 
-class Cluster:
-    def __init__(self, binary: str, folder: str) -> None:
-        self.command = [binary, "--dir", folder]
-
-    def run(self, *args: str) -> str:
-        return subprocess.run([*self.command, *args], stdout=subprocess.PIPE, text=True, check=True, timeout=60).stdout
+class TimedRack(Rack):
+    timeout = 60
 
     def pids_once_healthy(self) -> dict[str, int]:
         """Each part's pid, by its name and by its role."""
-        while not self.run("status").startswith("rack 0: healthy"):
+        while not self.must("status").startswith("rack 0: healthy"):
             time.sleep(0.2)
-        parts = json.loads(self.run("status", "--json"))["parts"]
+        parts = self.status()["parts"]
         return {key: part["pid"] for part in parts for key in (part["name"], part["role"])}
 
     def time_status(self, victims: list[str], is_mid_call: bool) -> tuple[float, str]:
@@ -70,7 +68,7 @@ class Cluster:
         """The page is served by a replica that the scene spares."""
         pids = self.pids_once_healthy()
         with paused([pids[name] for name in victims]):
-            link = json.loads(self.run("page", "--json"))
+            link = json.loads(self.must("page", "--json"))
         worst = 0.0
         for path in ["fleet", "racks/0"]:
             address = f"{link['url'].partition('#')[0]}api/{path}"
@@ -89,15 +87,15 @@ def main() -> None:
     parser.add_argument("--repeats", type=int, default=3)
     args = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder:
-        cluster = Cluster(args.binary, f"{folder}/cluster")
-        cluster.run("up", "--detach")
+        cluster = TimedRack(args.binary, f"{folder}/cluster")
+        cluster.must("up", "--detach")
         try:
             for name, victims, is_mid_call in SCENES:
                 seconds, line = max(cluster.time_status(victims, is_mid_call) for _ in range(args.repeats))
                 page = "" if is_mid_call else f", page {cluster.time_page(victims):.2f} s"
                 print(f"{name}: status {seconds:.2f} s{page}\n    {line}", flush=True)
         finally:
-            cluster.run("down")
+            cluster.must("down")
 
 
 if __name__ == "__main__":

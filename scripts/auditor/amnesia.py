@@ -6,11 +6,13 @@ import random
 import shutil
 import time
 
+from driver import wait_for
+
 from .disks import Volume
 from .history import stamp
-from .ledger import Ledger
 from .nbd import Disk, Refused
-from .rack import EDGES, SIZE, Rack, wait_for
+from .rack import EDGES, SIZE, AuditRack
+from .scorecard import Scorecard
 
 REPLICAS = ["ctl0", "ctl1", "ctl2"]
 BLANK = stamp("", 0, 0)
@@ -27,8 +29,8 @@ def meddle(disk: Disk) -> list[int]:
     return wrong
 
 
-def lose_logs(rack: Rack, volume: Volume, draw: random.Random, running: bool) -> None:
-    ledger, parts, story = volume.ledger, rack.folder / "rack/parts", f"every log lost, {running=}"
+def lose_logs(rack: AuditRack, volume: Volume, draw: random.Random, running: bool) -> None:
+    score, parts, story = volume.score, rack.folder / "rack/parts", f"every log lost, {running=}"
     volume.advance()
     rack.must("region", "create", "memory", "--size", SIZE)
     _, old = rack.attach("memory")
@@ -42,7 +44,7 @@ def lose_logs(rack: Rack, volume: Volume, draw: random.Random, running: bool) ->
         rack.start(*REPLICAS)
         others = sorted(rack.pids.keys() - REPLICAS)
         for part in draw.sample(others, len(others)):
-            ledger.check("5", not meddle(old), f"{story}: an old task read another's page")
+            score.check("5", not meddle(old), f"{story}: an old task read another's page")
             rack.kill(part, settle=0)
             rack.start(part)
     rack.must("up", "--detach")
@@ -54,17 +56,17 @@ def lose_logs(rack: Rack, volume: Volume, draw: random.Random, running: bool) ->
         for kind, name in [("volume", "disk"), ("region", "memory")]:
             rack.must(kind, "create", name, "--size", SIZE)
             task, disk = rack.attach(name)
-            ledger.check(
+            score.check(
                 "9", all(disk.try_read(page) == BLANK for page in EDGES), f"{story}: a new {kind} is not blank"
             )
             for page in EDGES:
                 disk.write(page, stamp("new", page, round_ + 1))
             disk.flush()
-            ledger.check("5", not meddle(old), f"{story}: an old task read another's page")
+            score.check("5", not meddle(old), f"{story}: an old task read another's page")
             kept = all(disk.try_read(page) == stamp("new", page, round_ + 1) for page in EDGES)
-            ledger.check("5", kept, f"{story}: an old task changed a new {kind}")
+            score.check("5", kept, f"{story}: an old task changed a new {kind}")
             groups = [extent["group"] for extent in rack.rows(f"{kind}s")[name]["extents"]]
-            ledger.check("interface", max(groups) < 2**53, f"a double cannot hold the ids {groups}")
+            score.check("interface", max(groups) < 2**53, f"a double cannot hold the ids {groups}")
             rack.must("stop", task)
             rack.must(kind, "delete", name)
 
@@ -77,9 +79,9 @@ def lose_logs(rack: Rack, volume: Volume, draw: random.Random, running: bool) ->
     wait_for(lambda: not rack.call("region", "delete", "memory").returncode, 10)
 
 
-def play(rack: Rack, ledger: Ledger, draw: random.Random, seconds: float) -> None:
+def play(rack: AuditRack, score: Scorecard, draw: random.Random, seconds: float) -> None:
     deadline = time.monotonic() + seconds / 2
-    volume = Volume(rack, ledger)
+    volume = Volume(rack, score)
     for running in itertools.cycle(draw.sample([False, True], 2)):
         if time.monotonic() > deadline:
             return

@@ -6,8 +6,10 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from driver import wait_for
+
 from .nbd import Disk, Refused
-from .rack import Rack, wait_for
+from .rack import AuditRack
 
 HERE = Path(__file__).resolve().parent
 MANIFEST = """
@@ -33,7 +35,7 @@ class Client:
 
     pid: int
 
-    def __init__(self, rack: Rack, name: str, volumes: list[str], home: str) -> None:
+    def __init__(self, rack: AuditRack, name: str, volumes: list[str], home: str) -> None:
         self.rack, self.name, self.volumes, self.home = rack, name, volumes, home
         self.thread = ThreadPoolExecutor(1)
 
@@ -46,7 +48,7 @@ class Client:
 
 
 class Export(Client):
-    def __init__(self, rack: Rack, name: str, volumes: list[str], home: str, fate: str) -> None:
+    def __init__(self, rack: AuditRack, name: str, volumes: list[str], home: str, fate: str) -> None:
         super().__init__(rack, name, volumes, home)
         uris = rack.export(name, volumes, "--on", home, "--fate", fate)
         self.disks = {volume: Disk(uri) for volume, uri in uris.items()}
@@ -72,7 +74,7 @@ class Export(Client):
 class Puppet(Client):
     """A library task if it is given that program, and otherwise a program under `run`."""
 
-    def __init__(self, rack: Rack, name: str, volumes: list[str], home: str, fate: str, library: Path | None) -> None:
+    def __init__(self, rack: AuditRack, name: str, volumes: list[str], home: str, fate: str, library: Path | None) -> None:
         super().__init__(rack, name, volumes, home)
         if library:
             line = [str(library), rack.command[2], name, home, fate, *volumes]

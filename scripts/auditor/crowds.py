@@ -9,10 +9,12 @@ import time
 from concurrent.futures import Future, ProcessPoolExecutor
 from pathlib import Path
 
+from driver import send
+
 from .history import Op, late_acks, unfenced, unlinearizable
-from .ledger import Ledger
 from .racer import HOT, look, overlaps, race
-from .rack import PROCESSORS, Rack, send
+from .rack import PROCESSORS, AuditRack
+from .scorecard import Scorecard
 from .storm import strike
 
 OPTIONS = ["--busy-rate", "10", "--memory", "6"]
@@ -34,7 +36,7 @@ def client(task: str, region: str, uri: str, number: int, stop: Path) -> Record:
 
 
 class Crowd:
-    def __init__(self, rack: Rack, pool: ProcessPoolExecutor) -> None:
+    def __init__(self, rack: AuditRack, pool: ProcessPoolExecutor) -> None:
         self.rack, self.pool, self.stop = rack, pool, rack.folder / "stop"
         self.records: dict[str, Future[Record]] = {}
         self.seated: dict[int, str] = {}
@@ -64,7 +66,7 @@ class Crowd:
         self.rack.heal()
 
 
-def play(rack: Rack, ledger: Ledger, draw: random.Random, seconds: float) -> None:
+def play(rack: AuditRack, score: Scorecard, draw: random.Random, seconds: float) -> None:
     deadline = time.monotonic() + seconds
     # Regions take pipelines and blades in turn, so the unused ones between these make them meet.
     for name in ["hot", "gap0", "near", "gap1", "far"]:
@@ -80,29 +82,29 @@ def play(rack: Rack, ledger: Ledger, draw: random.Random, seconds: float) -> Non
                 if kind == "tasks":
                     crowd.crash_writers(draw)
                 else:
-                    strike(rack, ledger, draw, [kind], rack.rows("regions")["hot"]["blades"])
+                    strike(rack, score, draw, [kind], rack.rows("regions")["hot"]["blades"])
                 crowd.replenish()
                 time.sleep(draw.choice([0.3, 0.3, 4]))
                 scrub = rack.call("scrub")
-                ledger.check("1", scrub.returncode == 0, f"scrub: {scrub.stdout} {scrub.stderr}")
+                score.check("1", scrub.returncode == 0, f"scrub: {scrub.stdout} {scrub.stderr}")
         finally:
             crowd.stop.touch()
     ops = [op for record in crowd.records.values() for op in record.result()[0]]
     for region in sorted(set(SEATS)):
         task, disk = rack.attach(region)
         last = [op for page in set(HOT) for op in look(task, region, disk, page)]
-        ledger.tally("1", len(last), unlinearizable([op for op in ops if op.write and op.region == region] + last))
+        score.tally("1", len(last), unlinearizable([op for op in ops if op.write and op.region == region] + last))
         ops += last
 
     declared, events = rack.deaths(), rack.events("declared")
-    ledger.tally("3", len(ops), unlinearizable(ops))
-    ledger.tally("4", sum(op.task in declared for op in ops), late_acks(ops, declared))
-    ledger.tally("5", sum(op.task in declared and op.end == math.inf for op in ops), unfenced(ops, declared))
+    score.tally("3", len(ops), unlinearizable(ops))
+    score.tally("4", sum(op.task in declared for op in ops), late_acks(ops, declared))
+    score.tally("5", sum(op.task in declared and op.end == math.inf for op in ops), unfenced(ops, declared))
     for task, home in crowd.homes.items():
         doomed = task in crowd.crashed or any(task in event["tasks"] and event["part"] == home for event in events)
         got = (task in declared, bool(crowd.records[task].result()[1]))
-        ledger.check("7", got == (doomed, doomed), f"{task} (declared, got an error) = {got}")
-    ledger.seen["overlapping writes"] += overlaps(ops)
+        score.check("7", got == (doomed, doomed), f"{task} (declared, got an error) = {got}")
+    score.seen["overlapping writes"] += overlaps(ops)
     moves = [event["cause"] for event in rack.events("balanced")]
     for place in ("pipeline", "memory blade"):
-        ledger.seen[f"regions moved by the rack to a {place}"] += sum(f"to {place}" in move for move in moves)
+        score.seen[f"regions moved by the rack to a {place}"] += sum(f"to {place}" in move for move in moves)

@@ -6,16 +6,16 @@ import random
 import time
 
 from .history import stamp, value_of
-from .ledger import Ledger
 from .nbd import Refused
-from .rack import EDGES, SIZE, Rack
+from .rack import EDGES, SIZE, AuditRack
+from .scorecard import Scorecard
 
 
 class Volume:
     """A volume whose pages all hold the value last written."""
 
-    def __init__(self, rack: Rack, ledger: Ledger) -> None:
-        self.rack, self.ledger, self.value = rack, ledger, 0
+    def __init__(self, rack: AuditRack, score: Scorecard) -> None:
+        self.rack, self.score, self.value = rack, score, 0
         rack.must("volume", "create", "disk", "--size", SIZE)
 
     def advance(self, flush: bool = True) -> None:
@@ -33,17 +33,17 @@ class Volume:
         for page in EDGES:
             data = disk.try_read(page)
             seen = data and value_of("disk", page, data)
-            self.ledger.check(topic, seen == self.value, f"{story}: page {page} gave {seen}, not {self.value}")
+            self.score.check(topic, seen == self.value, f"{story}: page {page} gave {seen}, not {self.value}")
         self.rack.must("stop", task)
         scrub = self.rack.call("scrub")
-        self.ledger.check(topic, scrub.returncode == 0, f"{story}: {scrub.stdout} {scrub.stderr}")
-        self.ledger.seen[story] += 1
+        self.score.check(topic, scrub.returncode == 0, f"{story}: {scrub.stdout} {scrub.stderr}")
+        self.score.seen[story] += 1
 
     def copies(self, draw: random.Random) -> list[str]:
         return draw.sample(self.rack.rows("volumes")["disk"]["extents"][0]["blades"], 2)
 
 
-def only_the_old_disk(rack: Rack, volume: Volume, draw: random.Random, how: str) -> None:
+def only_the_old_disk(rack: AuditRack, volume: Volume, draw: random.Random, how: str) -> None:
     """Both copies stop, perhaps with the switch, and the one that has forgotten comes back first."""
     old, current = volume.copies(draw)
     rack.save(old)
@@ -56,14 +56,14 @@ def only_the_old_disk(rack: Rack, volume: Volume, draw: random.Random, how: str)
     seen = None
     with contextlib.suppress(TimeoutError, Refused, ConnectionError):
         seen = value_of("disk", 0, disk.read(0))
-    volume.ledger.check("9", seen in (None, volume.value), f"a folder that was {how} answered with {seen}")
+    volume.score.check("9", seen in (None, volume.value), f"a folder that was {how} answered with {seen}")
     state = rack.rows("volumes")["disk"]["state"]
-    volume.ledger.check("10", state == "unavailable", f"with only a {how} copy the volume is {state}")
+    volume.score.check("10", state == "unavailable", f"with only a {how} copy the volume is {state}")
     volume.verify("9", f"only a copy that is {how}")
     rack.call("stop", task)
 
 
-def everything_dies(rack: Rack, volume: Volume, draw: random.Random, how: str) -> None:
+def everything_dies(rack: AuditRack, volume: Volume, draw: random.Random, how: str) -> None:
     """Every part is killed, and one copy and one controller replica come back having forgotten."""
     forgetful = [volume.copies(draw)[0], rack.having(draw.choice(["leader", "follower"]))]
     for part in forgetful:
@@ -76,13 +76,13 @@ def everything_dies(rack: Rack, volume: Volume, draw: random.Random, how: str) -
     rack.must("up", "--detach")
     rack.killed.clear()
     volume.verify("2", f"whole rack killed, folders {how}")
-    volume.ledger.check("9", newer in rack.rows("regions"), f"a {how} replica made the rack forget {newer}")
+    volume.score.check("9", newer in rack.rows("regions"), f"a {how} replica made the rack forget {newer}")
     rack.call("region", "delete", newer)
 
 
-def down_and_up(rack: Rack, volume: Volume, draw: random.Random, how: str) -> None:
+def down_and_up(rack: AuditRack, volume: Volume, draw: random.Random, how: str) -> None:
     """Volumes keep even unflushed writes, and regions say that they are lost."""
-    ledger, old = volume.ledger, volume.copies(draw)[0]
+    score, old = volume.score, volume.copies(draw)[0]
     rack.must("region", "create", "memory", "--size", SIZE, "--fate", draw.choice(["mirrored", "tainted", "triple"]))
     rack.attach("memory")[1].write(0, stamp("memory", 0, 1))
     rack.save(old)
@@ -92,20 +92,20 @@ def down_and_up(rack: Rack, volume: Volume, draw: random.Random, how: str) -> No
     rack.must("up", "--detach")
     volume.verify("2", f"down and up, a folder {how}")
     state = rack.rows("regions")["memory"]["state"]
-    ledger.check("regions", state == "lost", f"after down and up a region is {state}")
+    score.check("regions", state == "lost", f"after down and up a region is {state}")
     task, disk = rack.attach("memory")
-    ledger.check("regions", not any(disk.try_read(page) for page in EDGES), "a lost region answered")
+    score.check("regions", not any(disk.try_read(page) for page in EDGES), "a lost region answered")
     rack.must("region", "reset", "memory")
-    ledger.check(
+    score.check(
         "regions", all(disk.try_read(page) == stamp("", 0, 0) for page in EDGES), "a reset region is not zeros"
     )
     rack.must("stop", task)
     rack.must("region", "delete", "memory")
 
 
-def play(rack: Rack, ledger: Ledger, draw: random.Random, seconds: float) -> None:
+def play(rack: AuditRack, score: Scorecard, draw: random.Random, seconds: float) -> None:
     deadline = time.monotonic() + seconds
-    volume = Volume(rack, ledger)
+    volume = Volume(rack, score)
     volume.advance()
     cases = list(itertools.product([only_the_old_disk, everything_dies, down_and_up], ["wiped", "earlier"]))
     for case, how in itertools.cycle(draw.sample(cases, len(cases))):

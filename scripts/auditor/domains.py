@@ -13,11 +13,13 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from driver import send, wait_for
+
+from .dependencies import TASK_CLASSES, Copies, Dependencies, Links, Task
 from .history import Op, late_acks, stamp, value_of
-from .ledger import Ledger
 from .nbd import Disk, Refused
-from .oracle import TASK_CLASSES, Links, Region, Task, after_clean_end, domain, is_failure, still_open
-from .rack import EDGES, MEMORY, PROCESSORS, SIZE, Rack, send, wait_for
+from .rack import EDGES, MEMORY, PROCESSORS, SIZE, AuditRack
+from .scorecard import Scorecard
 from .watcher import watching
 
 REGION_CLASSES = ["tainted", "tainted", "tainted", "mirrored", "unmirrored", "triple"]
@@ -26,14 +28,14 @@ BUSY_PAGE = 7  # The page that is in flight at a death, whose contents may fall 
 
 
 class Graph:
-    def __init__(self, rack: Rack, ledger: Ledger, draw: random.Random, label: str) -> None:
-        self.rack, self.ledger, self.draw, self.label = rack, ledger, draw, label
+    def __init__(self, rack: AuditRack, score: Scorecard, draw: random.Random, label: str) -> None:
+        self.rack, self.score, self.draw, self.label = rack, score, draw, label
         self.serial = itertools.count(1)
         self.fates = {f"{label}r{i}": draw.choice(REGION_CLASSES) for i in range(REGIONS)}
         self.contents = {name: dict.fromkeys(EDGES, 0) for name in self.fates}
-        self.tasks: dict[str, Task] = {}
-        self.links: Links = set()
         self.taintable = {name for name, fate in self.fates.items() if fate == "tainted"}
+        self.history = Dependencies(self.fates, self.taintable)
+        self.tasks = self.history.running
         self.uris: dict[str, dict[str, str]] = {}
         for name, fate in self.fates.items():
             where = draw.choice([[], ["--spread"], ["--on", draw.choice(MEMORY)]])
@@ -47,34 +49,34 @@ class Graph:
             task = Task(draw.choice(list(TASK_CLASSES)), draw.choice(PROCESSORS), group, set(mapped))
             options = ["--fate", task.fate, "--on", task.processor, *(["--group", group] if group else [])]
             self.uris[name] = self.rack.export(name, mapped, *options)
-            self.tasks[name] = task
-        for name, task in self.tasks.items():
+            self.history.start(name, task)
+        for name in self.tasks:
             for region, uri in self.uris[name].items():
                 page, action = draw.choice(EDGES), draw.choice(["", "", "", "read", "read", "write", "write", "trim"])
                 if action == "read":
                     self.compare(region, page, Disk(uri).try_read(page))
-                    task.read.add(region)
+                    self.history.touch(name, region, write=False)
                 elif action:
                     value = self.contents[region][page] = next(self.serial) if action == "write" else 0
                     Disk(uri).write(page, stamp(region, page, value)) if value else Disk(uri).trim(page)
-                    task.wrote.add(region)
+                    self.history.touch(name, region, write=True)
 
-    def regions(self) -> dict[str, Region]:
+    def copies(self) -> Copies:
         rows = self.rack.rows("regions").items()
-        return {name: Region(name in self.taintable, [set(e["blades"]) for e in row["extents"]]) for name, row in rows}
+        return {name: [set(extent["blades"]) for extent in row["extents"]] for name, row in rows}
 
     def check_links(self, story: str) -> None:
         def shown() -> Links:
             rows = self.rack.rows("regions").items()
             return {(source, name) for name, row in rows for source in row["derived_from"]}
 
-        right = wait_for(lambda: shown() == self.links, 5)
-        self.ledger.check("7", right, f"{story}: the links are {shown()}, not {self.links}")
+        links = self.history.links()
+        right = wait_for(lambda: shown() == links, 5)
+        self.score.check("7", right, f"{story}: the links are {shown()}, not {links}")
 
     def end_cleanly(self, name: str) -> None:
-        ended = self.tasks.pop(name)
-        self.links = after_clean_end(ended, self.tasks, self.taintable, self.links)
-        self.ledger.seen["clean ends that left derived output"] += bool(self.links)
+        ended = self.history.close(name)
+        self.score.seen["clean ends that left derived output"] += bool(self.history.links())
         self.check_links(f"after {name}, {ended}")
 
     def job(self) -> bool:
@@ -83,25 +85,25 @@ class Graph:
         name, status = f"{self.label}j{next(self.serial)}", draw.choice([0, 0, 3])
         source, output = draw.sample(sorted(self.taintable if len(self.taintable) > 1 else self.fates), 2)
         fate = draw.choice([*TASK_CLASSES, "tainted", "tainted"])
-        self.tasks[name] = Task(fate, PROCESSORS[0], None, {source, output}, {source}, {output})
-        failed, broken = domain(self.tasks, self.regions(), self.links, {name} if is_failure(fate, status) else set())
+        self.history.start(name, Task(fate, PROCESSORS[0], None, {source, output}, {source}, {output}))
+        failed, broken = self.history.domain(self.copies(), set(), exiting=(name, status))
         files = [rack.folder / "source", rack.folder / "output"]
         copy = f"dd if={files[0]} of={files[1]} bs=4096 count=1 seek={BUSY_PAGE} conv=notrunc; exit {status}"
         maps = ["--map", f"{source}:{files[0]}", "--map", f"{output}:{files[1]}"]
         done = rack.call("run", "--name", name, "--fate", fate, "--local", "16MiB", *maps, "--", "sh", "-c", copy)
         story = f"{name} of class {fate} exited with {status}"
-        self.ledger.check("interface", done.returncode == status, f"{story}, and `run` with {done.returncode}")
+        self.score.check("interface", done.returncode == status, f"{story}, and `run` with {done.returncode}")
         wait_for(lambda: failed <= rack.deaths(began).keys(), 5)
         events = rack.events("declared", began)
         if any(event["part"] in (*MEMORY, *PROCESSORS) for event in events):
             return False
         found = (set(rack.deaths(began)), {region for event in events for region in event["regions"]})
-        self.ledger.check("7", found == (failed, broken), f"{story}: {found} went down, not {(failed, broken)}")
+        self.score.check("7", found == (failed, broken), f"{story}: {found} went down, not {(failed, broken)}")
         if found != (failed, broken):
             return False
         if failed:
-            self.ledger.seen["jobs that failed by their status"] += 1
-            self.tasks = {other: task for other, task in self.tasks.items() if other not in failed}
+            self.score.seen["jobs that failed by their status"] += 1
+            self.history.declare(failed, broken)
             self.mend(broken, set())
         else:
             self.end_cleanly(name)
@@ -109,7 +111,7 @@ class Graph:
 
     def compare(self, region: str, page: int, data: bytes | None) -> None:
         seen, wanted = data and value_of(region, page, data), self.contents[region][page]
-        self.ledger.check("regions", seen == wanted, f"{region} page {page} gave {seen}, not {wanted}")
+        self.score.check("regions", seen == wanted, f"{region} page {page} gave {seen}, not {wanted}")
 
     def keep_busy(self, name: str, region: str, disk: Disk, stop: threading.Event) -> list[Op]:
         """Repeats an edge that is already there, so that the race cannot change the domain."""
@@ -125,7 +127,7 @@ class Graph:
 
     def death(self) -> bool:
         """One death, judged. False if a part died unprovoked, which the oracle cannot put in order."""
-        rack, ledger, draw = self.rack, self.ledger, self.draw
+        rack, score, draw = self.rack, self.score, self.draw
         for _ in range(JOBS):
             self.populate()
             if not self.job():
@@ -135,20 +137,22 @@ class Graph:
         rack.must("stop", stopped := draw.choice(list(tasks)))
         self.end_cleanly(stopped)
         if draw.random() < 0.5:
-            ledger.seen[f"domains after a {rack.rearrange(draw, list(self.fates))}"] += 1
+            score.seen[f"domains after a {rack.rearrange(draw, list(self.fates))}"] += 1
         failover = draw.choice(["none", "before", "during", "cold"])
         if failover in ("before", "cold"):
             rack.kill(rack.having("active"), *([rack.having("standby")] if failover == "cold" else []))
             rack.heal()
-        status, regions = rack.status(), self.regions()
+        status, regions = rack.status(), self.copies()
         cause = draw.choice(["memory", "two memory", "processor", "crash", "crash", "paused processor"])
         pool = list(tasks) if cause == "crash" else MEMORY if "memory" in cause else PROCESSORS
         dead = set(draw.sample(pool, 2 if cause == "two memory" else 1))
-        failed, broken = domain(tasks, regions, self.links, dead)
-        ledger.seen["domains that grew through derived output"] += broken != domain(tasks, regions, set(), dead)[1]
+        failed, broken = self.history.domain(regions, dead)
+        lost = {name for name, extents in regions.items() if any(blades <= dead for blades in extents)}
+        written = {region for name in failed for region in tasks[name].wrote}
+        score.seen["domains that grew through derived output"] += bool(broken - lost - written)
         story = f"{cause} {sorted(dead)}, failover {failover}"
-        rack.log(f"{story}: {tasks} {regions} {self.links}")
-        ledger.seen[f"domains, failover {failover}"] += 1
+        rack.log(f"{story}: {tasks} {regions} {self.history.links()}")
+        score.seen[f"domains, failover {failover}"] += 1
         guess = rack.what_if(*(["--task"] if cause == "crash" else []), *dead)
         switch = [rack.having("active")] if failover == "during" else []
 
@@ -178,7 +182,7 @@ class Graph:
                 def declared_dead() -> set[str]:
                     return {who for e in rack.events("declared", began) for who in [e["part"], *e["tasks"]]}
 
-                ledger.check("10", wait_for(lambda: dead <= declared_dead()), f"{story}: never declared")
+                score.check("10", wait_for(lambda: dead <= declared_dead()), f"{story}: never declared")
                 rack.resume()
                 wait_for(lambda: failed <= closed.keys(), 5)
                 rack.heal()
@@ -187,62 +191,57 @@ class Graph:
 
         events, declared = rack.events("declared", began), rack.deaths(began)
         if {event["part"] for event in events} & {*MEMORY, *PROCESSORS} - dead:
-            ledger.seen["domains spoiled by an unprovoked death"] += 1
+            score.seen["domains spoiled by an unprovoked death"] += 1
             return False
-        ledger.check("7", guess == (failed, broken), f"{story}: what-if said {guess}, not {(failed, broken)}")
+        score.check("7", guess == (failed, broken), f"{story}: what-if said {guess}, not {(failed, broken)}")
         broke = {region for event in events for region in event["regions"]}
         rows, states = rack.rows("tasks"), rack.rows("regions")
         for name in tasks:
             got = (name in declared, rows[name]["state"] == "failed", name in closed)
-            ledger.check("7", got == (name in failed,) * 3, f"{story}: {name} (declared, failed, closed) = {got}")
+            score.check("7", got == (name in failed,) * 3, f"{story}: {name} (declared, failed, closed) = {got}")
         for name in regions:
             found = (name in broke, states[name]["state"] in ("tainted", "lost"))
-            ledger.check("7", found == (name in broken,) * 2, f"{story}: {name} (declared, broken) = {found}")
+            score.check("7", found == (name in broken,) * 2, f"{story}: {name} (declared, broken) = {found}")
         ops = [op for future in busy for op in future.result()]
-        ledger.tally("4", sum(op.task in declared for op in ops), late_acks(ops, declared))
+        score.tally("4", sum(op.task in declared for op in ops), late_acks(ops, declared))
         delivered = rack.deliveries()
         for name, at in declared.items():
-            ledger.check("4", name in closed, f"{story}: {name} got no notice")
-            ledger.check("interface", name in rack.call("why", name).stdout, f"`why {name}` does not explain")
+            score.check("4", name in closed, f"{story}: {name} got no notice")
+            score.check("interface", name in rack.call("why", name).stdout, f"`why {name}` does not explain")
             if not (cause == "paused processor" and tasks[name].processor in dead):
-                ledger.notices_ms.append(delay := (closed.get(name, math.inf) - at) / 1e6)
+                score.notices_ms.append(delay := (closed.get(name, math.inf) - at) / 1e6)
                 timing = (
                     f"{name} heard after {delay:.0f} ms; the rack delivered the notice after "
                     f"{(delivered.get(name, math.nan) - at) / 1e6:.0f} ms, and the task waited "
                     f"{core_waits.get(name, math.nan) / 1e6:.0f} ms for a core"
                 )
                 rack.log(timing)
-                ledger.check("4t", delay <= 50, f"{story}: {timing}")
-            del tasks[name]
-        lost = {name for name, region in regions.items() if any(copies <= dead for copies in region.extents)}
+                score.check("4t", delay <= 50, f"{story}: {timing}")
+        self.history.declare(declared, broke)
         self.mend(broke, lost)
         return set(declared) == failed
 
     def mend(self, broken: set[str], lost: set[str]) -> None:
         """Brings broken regions back under a live export, and resets a sound one."""
-        rack, ledger = self.rack, self.ledger
+        rack, score = self.rack, self.score
         uris = rack.export(witness := f"{self.label}w{next(self.serial)}", list(self.fates), "--fate", "independent")
         extra = self.draw.choice(list(self.fates))
         for region, uri in uris.items():
             disk = Disk(uri)
             if region in broken:
                 answers = [disk.try_read(page) for page in EDGES]
-                ledger.check("regions", not any(answers), f"{region} is broken, and answered")
+                score.check("regions", not any(answers), f"{region} is broken, and answered")
             if region in lost:
-                ledger.check("regions", rack.call("region", "untaint", region).returncode, f"untainted lost {region}")
+                score.check("regions", rack.call("region", "untaint", region).returncode, f"untainted lost {region}")
             if region in broken or region == extra:
                 reset = region in lost or region == extra
                 rack.must("region", "reset" if reset else "untaint", region)
                 if reset:
                     self.contents[region] = dict.fromkeys(EDGES, 0)
-                for task in self.tasks.values():
-                    task.read.discard(region)
-                    task.wrote.discard(region)
-                self.links = {link for link in self.links if region not in link}
+                self.history.heal(region)
             for page in EDGES:
                 self.compare(region, page, disk.try_read(page))
         rack.must("stop", witness)
-        self.links = still_open(self.tasks, self.links)
         self.check_links(f"after mending {broken} and {extra}")
         rack.heal()
 
@@ -255,10 +254,10 @@ class Graph:
             self.rack.must("region", "delete", region)
 
 
-def play(rack: Rack, ledger: Ledger, draw: random.Random, seconds: float) -> None:
+def play(rack: AuditRack, score: Scorecard, draw: random.Random, seconds: float) -> None:
     deadline = time.monotonic() + seconds
     for number in itertools.count():
-        graph = Graph(rack, ledger, draw, f"g{number}")
+        graph = Graph(rack, score, draw, f"g{number}")
         for _ in range(ROUNDS):
             if time.monotonic() > deadline:
                 return
@@ -267,4 +266,4 @@ def play(rack: Rack, ledger: Ledger, draw: random.Random, seconds: float) -> Non
         began = time.time_ns()
         graph.dissolve()
         crashes = [event for event in rack.events("declared", began) if event["part"] is None]
-        ledger.check("7", not crashes, f"a clean stop was declared a crash: {crashes}")
+        score.check("7", not crashes, f"a clean stop was declared a crash: {crashes}")

@@ -6,9 +6,9 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from .ledger import Ledger
 from .nbd import Disk
-from .rack import EXTENT, PROCESSORS, SIZE, Rack
+from .rack import EXTENT, PROCESSORS, SIZE, AuditRack
+from .scorecard import Scorecard
 from .storm import strike
 
 TARGETS = [("region", "mirrored"), ("region", "triple"), ("volume", "mirrored")]
@@ -30,9 +30,9 @@ def differences(model: bytearray, ranges: list[tuple[int, int]], answers: list[b
     return [(start, end) for (start, end), data in zip(ranges, answers, strict=True) if data != model[start:end]]
 
 
-def flood(name: str, writer: Disk, reader: Disk, draw: random.Random, stop: threading.Event) -> Ledger:
+def flood(name: str, writer: Disk, reader: Disk, draw: random.Random, stop: threading.Event) -> Scorecard:
     """Writes through one processor blade, and reads through another."""
-    ledger, model, noise = Ledger("floods"), bytearray(SPAN), draw.randbytes(2 * SPAN)
+    score, model, noise = Scorecard("floods"), bytearray(SPAN), draw.randbytes(2 * SPAN)
     while not stop.wait(0.2):
         ranges, shift = pieces(draw), draw.randrange(SPAN)
         for start, end in ranges:
@@ -40,12 +40,12 @@ def flood(name: str, writer: Disk, reader: Disk, draw: random.Random, stop: thre
         writer.at_once([(FIRST + start, end - start, bytes(model[start:end])) for start, end in ranges])
         ranges = pieces(draw)
         answers = reader.at_once([(FIRST + start, end - start, b"") for start, end in ranges])
-        ledger.tally("3", len(ranges), [f"{name}: bytes {it} are wrong" for it in differences(model, ranges, answers)])
-        ledger.seen["MiB read in floods"] += sum(map(len, answers)) >> 20
-    return ledger
+        score.tally("3", len(ranges), [f"{name}: bytes {it} are wrong" for it in differences(model, ranges, answers)])
+        score.seen["MiB read in floods"] += sum(map(len, answers)) >> 20
+    return score
 
 
-def play(rack: Rack, ledger: Ledger, draw: random.Random, seconds: float) -> None:
+def play(rack: AuditRack, score: Scorecard, draw: random.Random, seconds: float) -> None:
     deadline, stop = time.monotonic() + seconds, threading.Event()
     with ThreadPoolExecutor() as threads:
         clients = []
@@ -68,11 +68,11 @@ def play(rack: Rack, ledger: Ledger, draw: random.Random, seconds: float) -> Non
                 elif kind == "move":
                     rack.rearrange(draw, ["flooded0", "flooded1"])
                 else:
-                    strike(rack, ledger, draw, [kind])
+                    strike(rack, score, draw, [kind])
                 rack.heal()
                 scrub = rack.call("scrub")
-                ledger.check("1", scrub.returncode == 0, f"scrub: {scrub.stdout} {scrub.stderr}")
+                score.check("1", scrub.returncode == 0, f"scrub: {scrub.stdout} {scrub.stderr}")
         finally:
             stop.set()
     for client in clients:
-        ledger.absorb(client.result())
+        score.absorb(client.result())

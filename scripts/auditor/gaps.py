@@ -14,11 +14,13 @@ import time
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, field
 
+from driver import send, wait_for
+
 from .clients import Client, Export, Puppet
 from .history import Op, late_acks, stamp, unlinearizable, value_of
-from .ledger import Ledger
 from .nbd import PAGE, Refused
-from .rack import EDGES, PROCESSORS, SIZE, Rack, send, wait_for
+from .rack import EDGES, PROCESSORS, SIZE, AuditRack
+from .scorecard import Scorecard
 
 VOLUMES = ["left", "right"]
 RACED = [page + 2 for page in EDGES[::2]]  # Only these are written during and after an outage, which may hide a gap.
@@ -51,7 +53,7 @@ class Record:
     leavers: set[str] = field(default_factory=set)  # They may have gone before a gap was found.
 
 
-def judge(record: Record, declared: dict[str, int], ledger: Ledger, story: str) -> None:
+def judge(record: Record, declared: dict[str, int], score: Scorecard, story: str) -> None:
     lost, in_flight = set(), set()
     for volume in {op.region for op in record.ops}:
         ops = [op for op in record.ops if op.region == volume]
@@ -59,36 +61,36 @@ def judge(record: Record, declared: dict[str, int], ledger: Ledger, story: str) 
         ends = [declared[task] for task in stayers & set(declared)]
         known = min(*ends, record.admitted.get(volume, math.inf)) if ends else 0
         told = [op for op in ops if op.task not in record.newcomers or op.end < known]
-        ledger.tally("3", len(told), [f"{story}: {why}" for why in unlinearizable(told)])
+        score.tally("3", len(told), [f"{story}: {why}" for why in unlinearizable(told)])
         flushed = record.flushed.get(volume, 0)
         kept = [op._replace(end=op.end if op.end <= flushed else math.inf) for op in ops if op.write]
         for task in record.newcomers:
             reads = [op for op in ops if op.task == task]
-            ledger.tally("2", len(reads), [f"{story}: {why}" for why in unlinearizable(kept + reads)])
+            score.tally("2", len(reads), [f"{story}: {why}" for why in unlinearizable(kept + reads)])
         if unlinearizable(ops):
             lost.add(volume)
         # That switch knows of a write that every copy applied and lost, even if its answer never left.
         seen = {op.value for op in ops if not op.write}
         if any(op.end == math.inf and op.start < record.outlived and op.value not in seen for op in ops):
             in_flight.add(volume)
-        ledger.seen["outages that left a gap" if volume in lost else "outages that left no gap"] += 1
-    ledger.tally("4", sum(op.task in declared for op in record.ops), late_acks(record.ops, declared))
+        score.seen["outages that left a gap" if volume in lost else "outages that left no gap"] += 1
+    score.tally("4", sum(op.task in declared for op in record.ops), late_acks(record.ops, declared))
     for task, maps in record.holders.items():
         if lost & set(maps):
-            ledger.check("7", task in declared or task in record.newcomers | record.leavers, f"{story}: {task} outlived a gap")
+            score.check("7", task in declared or task in record.newcomers | record.leavers, f"{story}: {task} outlived a gap")
         elif record.unheard & set(maps) and task in declared:
-            ledger.seen[f"tasks ended in doubt ({ledger.scenario})"] += 1
+            score.seen[f"tasks ended in doubt ({score.scenario})"] += 1
         elif in_flight & set(maps) and task in declared:
-            ledger.seen["tasks ended for a write in flight"] += 1
+            score.seen["tasks ended for a write in flight"] += 1
         else:
-            ledger.check("7", task not in declared, f"{story}: {task} failed, and no write was lost")
+            score.check("7", task not in declared, f"{story}: {task} failed, and no write was lost")
 
 
 class Stage:
     """Tasks stay from scene to scene, with all that they have been told, until something ends them."""
 
-    def __init__(self, rack: Rack, ledger: Ledger, draw: random.Random) -> None:
-        self.rack, self.ledger, self.draw = rack, ledger, draw
+    def __init__(self, rack: AuditRack, score: Scorecard, draw: random.Random) -> None:
+        self.rack, self.score, self.draw = rack, score, draw
         self.serial, self.record, self.pool = itertools.count(1), Record(), ThreadPoolExecutor(16)
         self.clients: list[Client] = []
         self.holes: dict[tuple[str, int], int] = {}  # The value that stands for a page's last trim.
@@ -362,13 +364,13 @@ class Stage:
         raise RuntimeError(f"the volumes cannot be read: {self.errors[-3:]}")
 
     def conclude(self, declared: dict[str, int], story: str, stock: list[Op]) -> None:
-        record, ledger = self.record, self.ledger
+        record, score = self.record, self.score
         with (self.rack.folder / "scenes.json").open("a") as file:
             print(json.dumps([story, vars(record), declared, self.errors], default=sorted), file=file)
-        judge(record, declared, ledger, story)
+        judge(record, declared, score, story)
         living = {each.name for each in self.clients} - set(declared)
         for task, verb, error in self.errors:
-            ledger.check("10", task not in living, f"{story}: {task} lives, and its {verb} gave {error}")
+            score.check("10", task not in living, f"{story}: {task} lives, and its {verb} gave {error}")
         for each in list(self.clients):
             if each.name in declared or len(self.clients) > TASKS:
                 self.clients.remove(each)
@@ -378,7 +380,7 @@ class Stage:
         self.record = Record([op._replace(task="", write=True) for op in stock] + open_writes)
         self.record.flushed = dict.fromkeys(VOLUMES, time.time_ns())
         self.errors = []
-        ledger.seen["scenes of gaps"] += 1
+        score.seen["scenes of gaps"] += 1
 
     def close(self) -> None:
         for client in self.clients:
@@ -388,8 +390,8 @@ class Stage:
                 send(client.pid, signal.SIGCONT)
 
 
-def play(rack: Rack, ledger: Ledger, draw: random.Random, seconds: float) -> None:
+def play(rack: AuditRack, score: Scorecard, draw: random.Random, seconds: float) -> None:
     deadline = time.monotonic() + seconds
-    with contextlib.closing(Stage(rack, ledger, draw)) as stage:
+    with contextlib.closing(Stage(rack, score, draw)) as stage:
         while time.monotonic() < deadline:
             stage.scene()

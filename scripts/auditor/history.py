@@ -2,15 +2,14 @@
 
 import hashlib
 import math
-from bisect import bisect_right
-from collections import defaultdict
 from collections.abc import Iterable
-from itertools import pairwise
 from typing import NamedTuple
 
+from . import checker
 from .nbd import PAGE
 
 GARBAGE = -1
+LINEARIZABLE, NO_LATE_ACKS, FENCED = 3, 4, 5  # The numbers of the promises in docs/promises.md.
 
 
 def stamp(region: str, page: int, value: int, size: int = PAGE) -> bytes:
@@ -37,53 +36,36 @@ class Op(NamedTuple):
     end: float
 
 
+def _violations(kind: str, ops: Iterable[Op], declared: dict[str, int], *promises: int) -> list[str]:
+    """Has the checker judge `ops`, and returns one line for each violation of these promises."""
+    tasks: dict[str, int] = {}
+    regions: dict[str, int] = {}
+    record = checker.record()
+    for op in ops:
+        task, region = tasks.setdefault(op.task, len(tasks)), regions.setdefault(op.region, len(regions))
+        end = checker.NEVER if op.end == math.inf else int(op.end)
+        record["ops"].append(checker.operation(task, region, op.page, op.write, op.value, int(op.start), end))
+    record["tasks"] = [checker.task(name) for name in tasks]
+    record["regions"] = [checker.region(name) for name in regions]
+    record["deaths"] = [checker.death(declared[name], [index]) for name, index in tasks.items() if name in declared]
+    findings, lines = checker.ask(kind, record), []
+    for promise in promises:
+        finding = findings[str(promise)]
+        # The checker describes only its first few violations, and counts the rest.
+        lines += finding["complaints"] + ["another violation"] * (finding["violations"] - len(finding["complaints"]))
+    return lines
+
+
 def unlinearizable(ops: Iterable[Op]) -> list[str]:
-    pages = defaultdict(list)
-    for op in ops:
-        pages[op.region, op.page].append(op)
-    return [f"{place}: {why}" for place, record in pages.items() if (why := _judge_page(record))]
-
-
-def _judge_page(ops: list[Op]) -> str | None:
-    """Values are unique, so each has a zone between its operations' first end and last start.
-
-    If the end comes first, the page held that value throughout. Otherwise it held it at some moment within.
-    """
-    written = {op.value: op.start for op in ops if op.write} | {0: 0.0}
-    first_end: dict[int, float] = {0: 0.0}
-    last_start: dict[int, float] = {0: 0.0}
-    for op in ops:
-        if written.get(op.value, math.inf) > op.end or op.value not in written:
-            return f"read what nobody had written: {op}"
-        first_end[op.value] = min(first_end.get(op.value, math.inf), op.end)
-        last_start[op.value] = max(last_start.get(op.value, 0.0), op.start)
-    held = sorted((end, last_start[value], value) for value, end in first_end.items() if end < last_start[value])
-    for (_, until, one), (since, _, other) in pairwise(held):
-        if since < until:
-            return f"held both {one} and {other} at {since}"
-    for value, end in first_end.items():
-        start = last_start[value]
-        at = bisect_right(held, (start,)) - 1
-        if start <= end and at >= 0 and end < held[at][1]:
-            return f"value {held[at][2]} was read after {value} had replaced it, by {end}"
-    return None
+    """Describes each page whose operations fit no sequential order."""
+    return _violations("Pages", ops, {}, LINEARIZABLE)
 
 
 def late_acks(ops: Iterable[Op], declared: dict[str, int]) -> list[str]:
-    """Requests that a task began after its declaration, and that were acknowledged."""
-    return [f"late answer: {op}" for op in ops if op.start > declared.get(op.task, math.inf) and op.end < math.inf]
+    """Describes each request that was acknowledged although it began after its task was declared dead."""
+    return _violations("Answers", (op for op in ops if op.task in declared), declared, NO_LATE_ACKS)
 
 
-def unfenced(ops: list[Op], declared: dict[str, int]) -> list[str]:
-    """Dead tasks' writes that took effect after their declarations."""
-    read = {(op.region, op.page, op.value) for op in ops if not op.write}
-    complaints, bounded = [], []
-    for op in ops:
-        death = declared.get(op.task)
-        if death is None or op.end < math.inf:
-            bounded.append(op)
-        elif (op.region, op.page, op.value) in read:
-            if op.start > death:
-                complaints.append(f"a write begun after the declaration was read: {op}")
-            bounded.append(op._replace(end=max(death, op.start)))
-    return complaints + unlinearizable(bounded)
+def unfenced(ops: Iterable[Op], declared: dict[str, int]) -> list[str]:
+    """Describes each page that is not linearizable if a task's writes must take effect before it is declared dead."""
+    return _violations("Pages", ops, declared, LINEARIZABLE, FENCED)

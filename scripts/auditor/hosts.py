@@ -14,14 +14,16 @@ from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from http.client import HTTPConnection, HTTPException
 
+from driver import Json
+
 from . import minorities, witnesses
 from .history import Op, late_acks, stamp, unfenced, unlinearizable, value_of
 from .keeper import TARGETS
-from .ledger import Ledger
 from .moments import WINDOW, Reading, place
 from .nbd import Disk, Refused
 from .racer import HOT, look, overlaps, race
-from .rack import Json, Rack
+from .rack import AuditRack
+from .scorecard import Scorecard
 from .watcher import watching
 
 TROUBLE = (RuntimeError, OSError, HTTPException, Refused, json.JSONDecodeError, subprocess.TimeoutExpired)
@@ -41,8 +43,8 @@ def is_ours(part: Json, kind: str) -> bool:
 class Flusher:
     """Writes and flushes a volume, and holds each new export of it to the last flush."""
 
-    def __init__(self, rack: Rack, ledger: Ledger, stop: threading.Event) -> None:
-        self.rack, self.ledger, self.stop = rack, ledger, stop
+    def __init__(self, rack: AuditRack, score: Scorecard, stop: threading.Event) -> None:
+        self.rack, self.score, self.stop = rack, score, stop
         self.name, self.flushed, self.written = f"flushed-{secrets.token_hex(4)}", 0, 0
         rack.must("volume", "create", self.name, "--size", "1MiB")
 
@@ -51,8 +53,8 @@ class Flusher:
         try:
             for page in range(FLUSHED_PAGES):
                 seen = value_of(self.name, page, disk.read(page))
-                self.ledger.check("2", self.flushed <= seen <= self.written, f"{seen} after flush {self.flushed}")
-                self.ledger.seen["unflushed pages that were dropped"] += seen < self.written - 1
+                self.score.check("2", self.flushed <= seen <= self.written, f"{seen} after flush {self.flushed}")
+                self.score.seen["unflushed pages that were dropped"] += seen < self.written - 1
             until = time.monotonic() + 3
             while time.monotonic() < until and not self.stop.is_set():
                 self.written += 1
@@ -61,14 +63,14 @@ class Flusher:
                 if self.written % 8 == 0:
                     disk.flush()
                     self.flushed = self.written
-                    self.ledger.seen["flushes"] += 1
+                    self.score.seen["flushes"] += 1
         finally:
             self.rack.call("stop", task)
 
 
 class Recorder:
-    def __init__(self, rack: Rack, ledger: Ledger, port: int) -> None:
-        self.rack, self.ledger, self.port = rack, ledger, port
+    def __init__(self, rack: AuditRack, score: Scorecard, port: int) -> None:
+        self.rack, self.score, self.port = rack, score, port
         self.stop, self.pool, self.numbers = threading.Event(), ThreadPoolExecutor(256), itertools.count(1)
         self.loops: list[Future[None]] = []
         self.records: list[tuple[str, Future[tuple[list[Op], list[str]]]]] = []
@@ -150,14 +152,14 @@ class Recorder:
         for name, (since, needs, heard) in self.sentinels.items():
             due = [event for event in events if event["seq"] > since and event["part"] in needs][:1]
             named = {event["seq"] for event in events if name in event["tasks"]}
-            self.ledger.check("7", named == {e["seq"] for e in due}, f"{name} needs {needs}, and was in {named}")
-            self.ledger.check("4", (heard < math.inf) == bool(named), f"{name} was in {named}, and heard at {heard}")
+            self.score.check("7", named == {e["seq"] for e in due}, f"{name} needs {needs}, and was in {named}")
+            self.score.check("4", (heard < math.inf) == bool(named), f"{name} was in {named}, and heard at {heard}")
             with_home = any(name in e["tasks"] and "-proc" in (e["part"] or "") and e["part"] in needs for e in events)
             if due and not with_home and (moment := self.moment(due[0])):
-                self.ledger.notices_ms.append(delay := (heard - moment[0]) / 1e6)
-                self.ledger.check("4t", delay <= 50, f"{name} heard of {due[0]['seq']} after {delay:.0f} ms")
+                self.score.notices_ms.append(delay := (heard - moment[0]) / 1e6)
+                self.score.check("4t", delay <= 50, f"{name} heard of {due[0]['seq']} after {delay:.0f} ms")
             else:
-                self.ledger.seen["notices that could not be timed"] += len(due)
+                self.score.seen["notices that could not be timed"] += len(due)
 
     def judge_minorities(self, parts: list[Json], ops: list[Op]) -> None:
         def hosts(kind: str = "") -> list[str]:
@@ -167,12 +169,12 @@ class Recorder:
         self.lives.enter(account)
         for host in account.hosts:
             heard = any(it["host"] == host for it in account.answers) and host in self.homes.values()
-            self.ledger.check("10", heard, f"{host} never told of an export and a probe: does `keep` run there?")
+            self.score.check("10", heard, f"{host} never told of an export and a probe: does `keep` run there?")
         (self.rack.folder / "probes.json").write_text(json.dumps([vars(account), self.homes], default=sorted))
-        minorities.judge(account, self.ledger, [op for op in ops if TARGETS[op.region] == "volume"], self.homes)
+        minorities.judge(account, self.score, [op for op in ops if TARGETS[op.region] == "volume"], self.homes)
 
     def judge(self, parts: list[Json]) -> None:
-        rack, ledger = self.rack, self.ledger
+        rack, score = self.rack, self.score
         ops = [op for _, record in self.records for op in record.result()[0]]
         self.judge_minorities(parts, ops)
         for region, kind in TARGETS.items():
@@ -180,10 +182,10 @@ class Recorder:
                 task, disk = rack.attach(region)
                 last = [op for page in set(HOT) for op in look(task, region, disk, page, now)]
             except TROUBLE as error:
-                ledger.check("10", False, f"{region} cannot be read back: {error!r}")
+                score.check("10", False, f"{region} cannot be read back: {error!r}")
                 continue
             writes = [op for op in ops if op.write and op.region == region]
-            ledger.tally("1" if kind == "region" else "2", len(last), unlinearizable(writes + last))
+            score.tally("1" if kind == "region" else "2", len(last), unlinearizable(writes + last))
             ops += last
         self.read_events()
         events = [event for event in rack.events("declared") if event["seq"] in self.first_seen]
@@ -191,10 +193,10 @@ class Recorder:
         latest = {e["seq"]: (self.moment(e) or (0, self.first_seen[e["seq"]]))[1] for e in events}
         declared = {task: latest[event["seq"]] for event in events for task in event["tasks"]}
         (rack.folder / "record.json").write_text(json.dumps([ops, declared, self.first_seen, self.sentinels]))
-        ledger.tally("3", len(ops), unlinearizable(ops))
-        ledger.tally("4", sum(op.task in declared for op in ops), late_acks(ops, declared))
-        ledger.tally("5", sum(op.task in declared and op.end == math.inf for op in ops), unfenced(ops, declared))
-        ledger.seen.update({"declarations": len(latest), "overlapping writes": overlaps(ops)})
+        score.tally("3", len(ops), unlinearizable(ops))
+        score.tally("4", sum(op.task in declared for op in ops), late_acks(ops, declared))
+        score.tally("5", sum(op.task in declared and op.end == math.inf for op in ops), unfenced(ops, declared))
+        score.seen.update({"declarations": len(latest), "overlapping writes": overlaps(ops)})
         self.judge_sentinels(events)
 
         rows = rack.rows("tasks")
@@ -204,23 +206,23 @@ class Recorder:
             # A host that loses power kills its processes in turn, so its processor blade may see a task crash.
             homeless = [latest[event["seq"]] for event in events if event["part"] == rows[task]["processor"]]
             crashed = dead == [None] and any(0 <= at - declared[task] < 5 * WINDOW for at in homeless)
-            ledger.check("7", not dead or crashed or rows[task]["processor"] in dead, f"{task} died with {dead} alone")
-            ledger.check("7", dead or task not in refused, f"{task} got an error, and was not declared")
+            score.check("7", not dead or crashed or rows[task]["processor"] in dead, f"{task} died with {dead} alone")
+            score.check("7", dead or task not in refused, f"{task} got an error, and was not declared")
         for name, end in self.programs.items():
-            ledger.tally("8", end["rounds"], [f"{name} read a wrong page"] * end["wrong"])
+            score.tally("8", end["rounds"], [f"{name} read a wrong page"] * end["wrong"])
             right = end["status"] == (123 if name in declared else 0) or (end["status"] == 125 and not end["rounds"])
-            ledger.check("8", right and (end["said"] or not end["status"]), f"{name}: {end}")
-            ledger.seen[f"programs that ended with {end['status']}"] += 1
-            ledger.seen["programs refused for want of a majority"] += end["status"] == 125 and "majority" in end["said"]
+            score.check("8", right and (end["said"] or not end["status"]), f"{name}: {end}")
+            score.seen[f"programs that ended with {end['status']}"] += 1
+            score.seen["programs refused for want of a majority"] += end["status"] == 125 and "majority" in end["said"]
 
 
-def record(rack: Rack, ledger: Ledger, port: int, seconds: float, only: str | None) -> None:
+def record(rack: AuditRack, score: Scorecard, port: int, seconds: float, only: str | None) -> None:
     rack.heal()
-    recorder, parts = Recorder(rack, ledger, port), rack.status()["parts"]
-    flusher = Flusher(rack, ledger, recorder.stop)
+    recorder, parts = Recorder(rack, score, port), rack.status()["parts"]
+    flusher = Flusher(rack, score, recorder.stop)
     # One volume's flush syncs a whole blade, which leaves the others little to lose.
     habits = [habit for habit in witnesses.PAUSES if (only, habit) != ("unflushed", "flushing")]
-    watch = [witnesses.Witness(rack, ledger, recorder.stop, habit) for habit in habits]
+    watch = [witnesses.Witness(rack, score, recorder.stop, habit) for habit in habits]
     for step in [witness.turn for witness in watch] + [flusher.turn] * (only != "unflushed"):
         recorder.repeat(0.1, step)
     if not only:
@@ -241,12 +243,12 @@ def record(rack: Rack, ledger: Ledger, port: int, seconds: float, only: str | No
         for witness in watch:
             witness.turn()
         scrub = rack.call("scrub")
-        ledger.check("1", scrub.returncode == 0, f"scrub: {scrub.stdout} {scrub.stderr}")
-        ledger.check("10", True, "")
+        score.check("1", scrub.returncode == 0, f"scrub: {scrub.stdout} {scrub.stderr}")
+        score.check("10", True, "")
     except TROUBLE as error:
-        ledger.check("10", False, f"the rack did not resume: {error!r}")
+        score.check("10", False, f"the rack did not resume: {error!r}")
     spells = [spell for witness in watch for spell in witness.spells]
     (rack.folder / "spells.json").write_text(json.dumps([vars(spell) for spell in spells]))
-    witnesses.judge(spells, rack.events("declared"), ledger)
+    witnesses.judge(spells, rack.events("declared"), score)
     if not only:
         recorder.judge(parts)

@@ -11,9 +11,11 @@ import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
+from driver import Json
+
 from .nbd import Disk
 from .probes import Probes
-from .rack import Json, Program, Rack
+from .rack import AuditRack, Program
 from .tenants import CAPS, build
 
 TARGETS = {"hot": "region", "disk": "volume"}
@@ -21,7 +23,7 @@ EXPORTS = 2
 PROGRAM_SECONDS = 20
 
 
-def keep_export(rack: Rack, address: str, port: int, exports: dict[str, dict[str, str]]) -> None:
+def keep_export(rack: AuditRack, address: str, port: int, exports: dict[str, dict[str, str]]) -> None:
     while True:
         task = f"export-{secrets.token_hex(4)}"
         with contextlib.suppress(RuntimeError, OSError, subprocess.TimeoutExpired):
@@ -33,7 +35,7 @@ def keep_export(rack: Rack, address: str, port: int, exports: dict[str, dict[str
         time.sleep(0.3)
 
 
-def keep_program(rack: Rack, ended: dict[str, Json]) -> None:
+def keep_program(rack: AuditRack, ended: dict[str, Json]) -> None:
     command = build(rack.folder)
     while True:
         program = Program(rack, f"threads-{secrets.token_hex(4)}", command=command, local=random.choice(CAPS))
@@ -49,7 +51,7 @@ def keep_program(rack: Rack, ended: dict[str, Json]) -> None:
         time.sleep(0.5)
 
 
-def keep(rack: Rack, cluster: Path, address: str, others: list[str], port: int) -> None:
+def keep(rack: AuditRack, cluster: Path, address: str, others: list[str], port: int) -> None:
     """Answers on `port` until it is killed. Its exports take the ports after that one, and knocks the next."""
     exports: dict[str, dict[str, str]] = {}
     ended: dict[str, Json] = {}

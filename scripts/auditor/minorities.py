@@ -9,9 +9,10 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 from itertools import pairwise
 
+from driver import Json
+
 from .history import Op
-from .ledger import Ledger
-from .rack import Json
+from .scorecard import Scorecard
 
 PROMPT = 10  # A refusal's limit, as on one host.
 SLACK = 0.1  # For the error in placing another host's times.
@@ -88,28 +89,28 @@ class Lives:
                 )
 
 
-def judge_refusals(account: Account, ledger: Ledger) -> None:
+def judge_refusals(account: Account, score: Scorecard) -> None:
     for it in account.answers:
         until = min(it["ended"], it["began"] + PROMPT)
         if it["kind"] in REFUSAL and (topic := account.lacks_majority(it["host"], it["began"], until)):
             named = it["status"] == REFUSAL[it["kind"]] and "majority" in it["said"]
-            ledger.check(topic, named and it["ended"] == until, f"with no majority: {it}")
-            ledger.seen[f"refusals due by promise {topic}"] += 1
+            score.check(topic, named and it["ended"] == until, f"with no majority: {it}")
+            score.seen[f"refusals due by promise {topic}"] += 1
 
 
-def judge_standstill(account: Account, ledger: Ledger) -> None:
+def judge_standstill(account: Account, score: Scorecard) -> None:
     """A minority says that it is stale, and commits nothing: no death, no dropped copy and no takeover."""
     for host in account.hosts:
         looks = [it for it in account.answers if it["host"] == host and "version" in it]
         for it in looks:
             if topic := account.lacks_majority(host, it["began"] - SETTLED, it["ended"]):
-                ledger.check(topic, it["stale"], f"with no majority, status was not stale: {it}")
+                score.check(topic, it["stale"], f"with no majority, status was not stale: {it}")
         for one, next_one in pairwise(it for it in looks if it["version"]):
             if topic := account.lacks_majority(host, one["began"] - SETTLED, next_one["ended"]):
-                ledger.check(topic, next_one["version"] <= one["version"], f"a minority went from {one} to {next_one}")
+                score.check(topic, next_one["version"] <= one["version"], f"a minority went from {one} to {next_one}")
 
 
-def judge_memory(account: Account, ledger: Ledger) -> None:
+def judge_memory(account: Account, score: Scorecard) -> None:
     """An answer that is not marked stale holds every command that was acknowledged before it, on any host."""
     times: dict[str, dict[str, float]] = defaultdict(dict)
     for it in account.answers:
@@ -123,10 +124,10 @@ def judge_memory(account: Account, ledger: Ledger) -> None:
             due = {name for name in made if it["ended"] + SLACK < times["doom"].get(name, math.inf)}
             wrong = (due - set(it["regions"])) | (gone & set(it["regions"]))
             topic = "9" if any(back < it["ended"] for _, back in account.forgot) else "6"
-            ledger.check(topic, not wrong, f"at {it['began']:.1f}, status on {it['host']} was wrong about {wrong}")
+            score.check(topic, not wrong, f"at {it['began']:.1f}, status on {it['host']} was wrong about {wrong}")
 
 
-def judge_volume(account: Account, ledger: Ledger, ops: list[Op], homes: dict[str, str]) -> None:
+def judge_volume(account: Account, score: Scorecard, ops: list[Op], homes: dict[str, str]) -> None:
     """A volume that is being written answers nothing while its only disk in reach is one that has forgotten."""
     for host, back in account.forgot:
         last = max((last for _, first, last in account.cuts if first < back < last), default=back)
@@ -137,13 +138,13 @@ def judge_volume(account: Account, ledger: Ledger, ops: list[Op], homes: dict[st
                 if side & account.storage == {host}:
                     # An earlier request's answer may have been on its way. Linearizability judges what that said.
                     kept = until < op.end / 1e9 or op.start / 1e9 < back
-                    ledger.check("9", kept, f"only {host}'s forgetful disk can have answered {op}")
-                    ledger.seen["requests with only a forgetful disk in reach"] += 1
+                    score.check("9", kept, f"only {host}'s forgetful disk can have answered {op}")
+                    score.seen["requests with only a forgetful disk in reach"] += 1
 
 
-def judge(account: Account, ledger: Ledger, volume: list[Op], homes: dict[str, str]) -> None:
-    judge_refusals(account, ledger)
-    judge_standstill(account, ledger)
-    judge_memory(account, ledger)
-    judge_volume(account, ledger, volume, homes)
-    ledger.seen["hosts that came back forgetful"] += len(account.forgot)
+def judge(account: Account, score: Scorecard, volume: list[Op], homes: dict[str, str]) -> None:
+    judge_refusals(account, score)
+    judge_standstill(account, score)
+    judge_memory(account, score)
+    judge_volume(account, score, volume, homes)
+    score.seen["hosts that came back forgetful"] += len(account.forgot)

@@ -13,14 +13,16 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from .rack import Json, Rack, wait_for
+from driver import Json, wait_for
+
+from .rack import AuditRack
 
 KNOCK_SECONDS = 0.25
 now = time.monotonic
 
 
 class Probes:
-    def __init__(self, rack: Rack, cluster: Path, peers: list[str], port: int) -> None:
+    def __init__(self, rack: AuditRack, cluster: Path, peers: list[str], port: int) -> None:
         """`port` is bound and closed on every host, so that its kernel answers a knock even while programs are paused."""
         self.rack, self.life, self.born = rack, secrets.token_hex(4), now()
         self.cuts: list[Json] = []

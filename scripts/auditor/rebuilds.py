@@ -6,10 +6,12 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from driver import wait_for
+
 from .history import stamp, value_of
-from .ledger import Ledger
 from .nbd import Disk, Refused
-from .rack import EXTENT, SIZE, Rack, wait_for
+from .rack import EXTENT, SIZE, AuditRack
+from .scorecard import Scorecard
 
 # About two seconds of copying in each of two extents, at the class's pace.
 PAGES = range(EXTENT - 512, EXTENT + 512)
@@ -31,7 +33,7 @@ def scribble(name: str, disk: Disk, allowed: dict[int, set[int]], stop: threadin
     return True
 
 
-def interrupt(rack: Rack, ledger: Ledger, draw: random.Random, kind: str, name: str) -> None:
+def interrupt(rack: AuditRack, score: Scorecard, draw: random.Random, kind: str, name: str) -> None:
     rack.must(kind, "create", name, "--size", SIZE, "--fate", "slow")
     task, disk = rack.attach(name)
     disk.write(PAGES[0], b"".join(stamp(name, page, 1) for page in PAGES))
@@ -53,7 +55,7 @@ def interrupt(rack: Rack, ledger: Ledger, draw: random.Random, kind: str, name: 
                 rack.must("drain", leaving, "--no-wait")
             else:
                 rack.kill(leaving)
-            ledger.check("10", wait_for(lambda: extent()["rebuilding_on"], 30), f"{story}: no rebuild began")
+            score.check("10", wait_for(lambda: extent()["rebuilding_on"], 30), f"{story}: no rebuild began")
             blades = {"source": source, "target": extent()["rebuilding_on"] or source, "leaving": leaving}
             victim = blades.get(second) or rack.having(second)
             time.sleep(draw.uniform(0, 1.5))
@@ -69,30 +71,30 @@ def interrupt(rack: Rack, ledger: Ledger, draw: random.Random, kind: str, name: 
             stop.set()
     if first == "drain":
         rack.must("undrain", leaving)
-    ledger.seen[f"{kind} rebuilds interrupted"] += 1
+    score.seen[f"{kind} rebuilds interrupted"] += 1
 
     # Only the death of memory's last copy may cost anything, and then the region must say so.
     last_copy = (first, fault, victim) == ("kill", "kill", source)
     topic = "1" if kind == "region" else "2"
     if rack.rows(f"{kind}s")[name]["state"] == "lost":
-        ledger.check(topic, last_copy and kind == "region", f"{story}: lost")
-        ledger.check("3", not any(disk.try_read(page) for page in PAGES[::64]), f"{story}: lost, and answers")
+        score.check(topic, last_copy and kind == "region", f"{story}: lost")
+        score.check("3", not any(disk.try_read(page) for page in PAGES[::64]), f"{story}: lost, and answers")
     else:
-        ledger.check("10", writer.result() or last_copy, f"{story}: a request failed")
+        score.check("10", writer.result() or last_copy, f"{story}: a request failed")
         reader, disk = rack.attach(name)
         seen = {page: value_of(name, page, disk.read(page)) for page in PAGES}
         wrong = [f"{story}: page {page} gave {value}" for page, value in seen.items() if value not in allowed[page]]
-        ledger.tally(topic, len(PAGES), wrong)
-        ledger.check(topic, rack.call("scrub").returncode == 0, f"{story}: the copies differ")
+        score.tally(topic, len(PAGES), wrong)
+        score.check(topic, rack.call("scrub").returncode == 0, f"{story}: the copies differ")
         rack.must("stop", reader)
     rack.call("stop", task)
     rack.must(kind, "delete", name)
 
 
-def play(rack: Rack, ledger: Ledger, draw: random.Random, seconds: float) -> None:
+def play(rack: AuditRack, score: Scorecard, draw: random.Random, seconds: float) -> None:
     deadline = time.monotonic() + seconds
     for number, kind in enumerate(itertools.cycle(["region", "volume", "region"])):
         if time.monotonic() > deadline:
             return
         rack.heal()
-        interrupt(rack, ledger, draw, kind, f"slow{number}")
+        interrupt(rack, score, draw, kind, f"slow{number}")

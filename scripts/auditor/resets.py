@@ -9,9 +9,9 @@ from bisect import bisect_left, bisect_right
 from concurrent.futures import ThreadPoolExecutor
 
 from .history import Op, unlinearizable
-from .ledger import Ledger
 from .racer import race
-from .rack import PROCESSORS, Rack
+from .rack import PROCESSORS, AuditRack
+from .scorecard import Scorecard
 
 
 def misplaced(ops: list[Op], resets: list[tuple[int, int]]) -> list[str]:
@@ -33,7 +33,7 @@ def misplaced(ops: list[Op], resets: list[tuple[int, int]]) -> list[str]:
     return complaints
 
 
-def play(rack: Rack, ledger: Ledger, draw: random.Random, seconds: float) -> None:
+def play(rack: AuditRack, score: Scorecard, draw: random.Random, seconds: float) -> None:
     deadline, stop, resets = time.monotonic() + seconds, threading.Event(), list[tuple[int, int]]()
     rack.must("region", "create", "board", "--size", "1MiB")
     with ThreadPoolExecutor(len(PROCESSORS)) as threads:
@@ -57,12 +57,12 @@ def play(rack: Rack, ledger: Ledger, draw: random.Random, seconds: float) -> Non
                 rack.must("region", "reset", "board")
                 resets.append((began, time.time_ns()))
                 rack.heal()
-                ledger.seen[f"resets after {fault}"] += 1
+                score.seen[f"resets after {fault}"] += 1
                 time.sleep(0.3)
         finally:
             stop.set()
     ops = [op for racer in racers for op in racer.result()[0]]
-    ledger.tally("3", len(ops), unlinearizable(op for op in ops if op.value) + misplaced(ops, resets))
-    ledger.check("10", not any("silent" in racer.result()[1] for racer in racers), "a request got no answer")
+    score.tally("3", len(ops), unlinearizable(op for op in ops if op.value) + misplaced(ops, resets))
+    score.check("10", not any("silent" in racer.result()[1] for racer in racers), "a request got no answer")
     events = rack.events("declared")
-    ledger.check("7", not any(e["tasks"] and e["part"] not in PROCESSORS for e in events), "a survivor was ended")
+    score.check("7", not any(e["tasks"] and e["part"] not in PROCESSORS for e in events), "a survivor was ended")

@@ -6,13 +6,13 @@ import random
 import time
 
 from .history import stamp, value_of
-from .ledger import Ledger
-from .rack import Rack
+from .rack import AuditRack
+from .scorecard import Scorecard
 
 PAGES, ROTTEN = 256, 8
 
 
-def flip(rack: Rack, blade: str, images: list[bytes]) -> int:
+def flip(rack: AuditRack, blade: str, images: list[bytes]) -> int:
     """Flips a bit in each of these page images, wherever the blade's file has it. Returns how many it found."""
     with (rack.folder / "rack/parts" / blade / "pages").open("r+b") as file, mmap.mmap(file.fileno(), 0) as data:
         places = [at for image in images if (at := data.find(image)) >= 0]
@@ -22,7 +22,7 @@ def flip(rack: Rack, blade: str, images: list[bytes]) -> int:
     return len(places)
 
 
-def play(rack: Rack, ledger: Ledger, draw: random.Random, seconds: float) -> None:
+def play(rack: AuditRack, score: Scorecard, draw: random.Random, seconds: float) -> None:
     deadline = time.monotonic() + seconds
     cases = list(itertools.product(["drain the good copy", "drain the rotten copy", "scrub"], [False, True]))
     for number, (move, fails_over) in enumerate(itertools.cycle(cases)):
@@ -34,7 +34,7 @@ def play(rack: Rack, ledger: Ledger, draw: random.Random, seconds: float) -> Non
         disk.flush()
         rotten, good = draw.sample(rack.rows("volumes")[name]["extents"][0]["blades"], 2)
         flipped = flip(rack, rotten, [stamp(name, page, 1) for page in draw.sample(range(PAGES), ROTTEN)])
-        ledger.check("2", flipped == ROTTEN, f"{rotten} has only {flipped} of {ROTTEN} flushed pages on its disk")
+        score.check("2", flipped == ROTTEN, f"{rotten} has only {flipped} of {ROTTEN} flushed pages on its disk")
         if fails_over:
             rack.kill(rack.having("active"))
             rack.heal()
@@ -46,7 +46,7 @@ def play(rack: Rack, ledger: Ledger, draw: random.Random, seconds: float) -> Non
         rack.heal()
         for page in range(PAGES):
             seen = (data := disk.try_read(page)) and value_of(name, page, data)
-            ledger.check("2", seen == 1, f"{move}: page {page} gave {seen}")
-        ledger.seen["flipped bits"] += flipped
+            score.check("2", seen == 1, f"{move}: page {page} gave {seen}")
+        score.seen["flipped bits"] += flipped
         rack.must("stop", task)
         rack.must("volume", "delete", name)

@@ -7,15 +7,17 @@ import tempfile
 import time
 from pathlib import Path
 
+from driver import Json, wait_for
+
 from . import gaps, minorities, witnesses
+from .dependencies import Copies, Dependencies, Task
 from .floods import differences
 from .history import GARBAGE, Op, late_acks, stamp, unfenced, unlinearizable, value_of
-from .ledger import Ledger
 from .moments import Reading, place
-from .oracle import Region, Task, after_clean_end, domain, is_failure, still_open
 from .racer import halves, image
-from .rack import PROGRAM, Json, wait_for
+from .rack import PROGRAM
 from .resets import misplaced
+from .scorecard import Scorecard
 from .surface import REGION, misfits
 from .tenants import build
 from .upgrade import keeps
@@ -60,23 +62,51 @@ def breaks(*answers: Json, ops: tuple[Op, ...] = ()) -> set[str]:
     """The promises broken while host a is cut off from second 10 to 60, and b comes back forgetful at 40."""
     cuts = [({"a", other}, 10.0, 60.0) for other in "bc"]
     account = minorities.Account(set("abc"), list("abc"), set("ab"), cuts, [("b", 40)], list(answers))
-    minorities.judge(account, ledger := Ledger("self-test"), list(ops), {"b": "c"})
-    return set(ledger.failures)
+    minorities.judge(account, score := Scorecard("self-test"), list(ops), {"b": "c"})
+    return set(score.failures)
 
 
 def misjudges(lost: int, *failed: str) -> bool:
     """Whether it is wrong for these of a volume's two tasks to fail, when so many of its pages lost a write."""
     spells, events = [witnesses.Spell(["a", "b"], [], lost)], [{"part": None, "tasks": failed}]
-    witnesses.judge(spells, events, ledger := Ledger("self-test"))
-    return bool(ledger.failures)
+    witnesses.judge(spells, events, score := Scorecard("self-test"))
+    return bool(score.failures)
 
 
 def gap(ops: list[Op], stock: int, flushed: float = 0, unheard: str = "", **declared: int) -> set[str]:
     """The promises broken by an outage under tasks `a` and `b`, after which a new task reads `stock`."""
     after = [read(stock, 20, 21)._replace(task="new")]
     record = gaps.Record(ops + after, {"new"}, {"a": ["r"], "b": ["r"]}, {"r": flushed}, set(unheard))
-    gaps.judge(record, declared, ledger := Ledger("self-test"), "")
-    return set(ledger.failures)
+    gaps.judge(record, declared, score := Scorecard("self-test"), "")
+    return set(score.failures)
+
+
+COPIES: Copies = {"r": [{"m0", "m1"}], "out": [{"m2", "m3"}], "log": [{"m2", "m3"}]}
+
+
+def graph(*steps: str) -> Dependencies:
+    """Four tasks around the taintable region `r`, followed by `steps`.
+
+    A step such as `r > out log` runs a job that reads `r`, writes `out` and `log`, and exits cleanly. Any other step
+    names a task that exits cleanly.
+    """
+    history = Dependencies(COPIES, set(COPIES))
+    history.start("writer", Task("process", "p", None, {"r"}, wrote={"r"}))
+    history.start("reader", Task("mirrored", "p", "g", {"r"}, read={"r"}))
+    history.start("mate", Task("independent", "p", "g", set()))
+    history.start("idle", Task("process", "p", None, {"r"}))
+    for step in steps:
+        source, _, rest = step.partition(" > ")
+        if outputs := set(rest.split()):
+            history.start(step, Task("mirrored", "p", None, {source} | outputs, read={source}, wrote=outputs))
+        history.close(step)
+    return history
+
+
+def fails_by_exit(fate: str, status: int) -> bool:
+    history = graph()
+    history.start("job", Task(fate, "p", None, set()))
+    return "job" in history.domain(COPIES, set(), exiting=("job", status))[0]
 
 
 def run() -> int:
@@ -84,13 +114,6 @@ def run() -> int:
     page = stamp("r", 0, 1)
     first, unanswered = write(1, 1, 2), write(2, 3, math.inf, "dead")
     landed_late = [first, unanswered, read(1, 6, 7), read(2, 8, 9)]
-    tasks = {
-        "writer": Task("process", "p", None, {"r"}, wrote={"r"}),
-        "reader": Task("mirrored", "p", "g", {"r"}, read={"r"}),
-        "mate": Task("independent", "p", "g", set()),
-        "idle": Task("process", "p", None, {"r"}),
-    }
-    regions = {"r": Region(True, [{"m0", "m1"}])}
     right = not (unlinearizable(landed_late) or unfenced(landed_late, {"dead": 10}) or value_of("r", 0, page) != 1)
     readings = [Reading(at, at + 1000, at + 2) for at in range(0, 4 * 10**9, 10**8)]
     jumped = [each._replace(theirs=each.theirs + 10**6 * (at > 20)) for at, each in enumerate(readings)]
@@ -101,19 +124,19 @@ def run() -> int:
     right &= not breaks(*fine, ops=(read(1, 30e9, 35e9), read(1, 45e9, 61e9)))
     right &= not (misjudges(0) or misjudges(1, "a", "b"))
     right &= not misplaced([first, read(0, 7, 8), unanswered, read(2, 9, 10)], [(5, 6)])
-    if not right or domain(tasks, regions, set(), {"m0"}) != ({"writer", "reader", "mate"}, {"r"}):
+    if not right or graph().domain(COPIES, {"m0"}) != ({"writer", "reader", "mate"}, {"r"}):
         raise AssertionError("a checker rejects a right record")
-    copier = Task("mirrored", "p", None, {"r", "out", "log"}, read={"r"}, wrote={"out", "log"})
-    regions |= {name: Region(True, [{"m2", "m3"}]) for name in ("out", "log")}
-    links, readers = after_clean_end(copier, tasks, set(regions), set()), {"reader": tasks["reader"]}
+    copy, circle = "r > out log", ["r > out", "out > log", "log > out"]
     rejected = {
-        "an error that passes for a clean end": is_failure("tainted", 2),
-        "an error that fails a task of another class": not is_failure("process", 2),
-        "derived output that stays healthy": domain(tasks, regions, links, {"writer"})[1] == {"r", "out", "log"},
-        "outputs that are derived from each other": links == {("r", "out"), ("r", "log")},
-        "a link to finished work": not after_clean_end(copier, readers, set(regions), set()),
-        "a link that outlives its source's writer": not still_open(readers, links),
-        "a circle of links that keeps itself open": not still_open(tasks, {("out", "log"), ("log", "out")}),
+        "an error that passes for a clean end": fails_by_exit("tainted", 2),
+        "an error that fails a task of another class": not fails_by_exit("process", 2),
+        "derived output that stays healthy": graph(copy).domain(COPIES, {"writer"})[1] == {"r", "out", "log"},
+        "outputs that are derived from each other": graph(copy).links() == {("r", "out"), ("r", "log")},
+        "a link to finished work": not graph("writer", copy).links(),
+        "a link that outlives its source's writer": not graph(copy, "writer").links(),
+        "a circle of links that keeps itself open": (
+            ("log", "out") in graph(*circle).links() and not graph(*circle, "writer").links()
+        ),
         "a torn page": value_of("r", 0, page[:2048] + stamp("r", 0, 2)[2048:]) == GARBAGE,
         "a foreign page": value_of("r", 1, page) == GARBAGE,
         "a read of garbage": unlinearizable([read(GARBAGE, 1, 2)]),

@@ -10,10 +10,12 @@ import threading
 import time
 from concurrent.futures import Future, ThreadPoolExecutor
 
+from driver import wait_for
+
 from .history import Op, late_acks, stamp, unfenced, unlinearizable, value_of
-from .ledger import Ledger
 from .nbd import PAGE, Disk, Refused
-from .rack import EDGES, MEMORY, PROCESSORS, SIZE, Program, Rack, wait_for
+from .rack import EDGES, MEMORY, PROCESSORS, SIZE, AuditRack, Program
+from .scorecard import Scorecard
 
 TARGETS = {"two": ("region", "mirrored"), "three": ("region", "triple"), "disk": ("volume", "mirrored")}
 KINDS = ["memory", "storage", "processor", "active", "leader", "standby", "follower"]
@@ -23,8 +25,8 @@ KEYS = 8000
 class Load:
     """Clients that record what they send and get back. Whatever fate ends is replaced."""
 
-    def __init__(self, rack: Rack, ledger: Ledger) -> None:
-        self.rack, self.ledger = rack, ledger
+    def __init__(self, rack: AuditRack, score: Scorecard) -> None:
+        self.rack, self.score = rack, score
         self.ops: list[Op] = []
         self.serial = itertools.count(1)
         self.stop = threading.Event()
@@ -52,7 +54,7 @@ class Load:
         processor = draw.choice(PROCESSORS)
         if not self.programs or self.programs[-1].process.poll() is not None:
             self.programs.append(Program(self.rack, self.name("program", processor), "--on", processor))
-        self.ledger.check("10", self.programs[-1].progresses(), "the program did not resume")
+        self.score.check("10", self.programs[-1].progresses(), "the program did not resume")
         if not self.redis or self.redis[1].done():
             name = self.name("redis", processor)
             path = str(self.rack.folder / f"{name}.sock")
@@ -112,18 +114,18 @@ class Load:
                         ask(b"SHUTDOWN NOSAVE")
                     key = turn if turn < KEYS else random.randrange(KEYS)
                     if key in model:
-                        self.ledger.check("8", ask(b"GET %d" % key) == model[key], f"{name}: key {key} is wrong")
+                        self.score.check("8", ask(b"GET %d" % key) == model[key], f"{name}: key {key} is wrong")
                     if key not in model or turn % 3 == 0:
                         model[key] = hashlib.shake_128(b"%d" % turn).hexdigest(1000).encode()
-                        self.ledger.check("8", ask(b"SET %d %s" % (key, model[key])) == b"+OK", f"{name}: SET")
+                        self.score.check("8", ask(b"SET %d %s" % (key, model[key])) == b"+OK", f"{name}: SET")
                     if turn % 2000 == 1999 and ask(b"BGSAVE").startswith(b"+"):
-                        self.ledger.seen["BGSAVEs"] += 1
+                        self.score.seen["BGSAVEs"] += 1
             except ConnectionError:
                 if not self.stop.is_set():
                     self.refused.add(name)
 
     def judge(self) -> None:
-        rack, ledger = self.rack, self.ledger
+        rack, score = self.rack, self.score
         for client in self.clients:
             client.result()
         for name, (kind, _) in TARGETS.items():
@@ -132,25 +134,25 @@ class Load:
                 start, value = time.time_ns(), value_of(name, page, disk.read(page))
                 self.ops.append(Op(task, name, page, False, value, start, time.time_ns()))
             mine = [op for op in self.ops if op.region == name and (op.write or op.task == task)]
-            ledger.tally("1" if kind == "region" else "2", len(EDGES), unlinearizable(mine))
+            score.tally("1" if kind == "region" else "2", len(EDGES), unlinearizable(mine))
         (rack.folder / "record.json").write_text(json.dumps(self.ops))
 
         declared = rack.deaths()
-        ledger.tally("3", len(self.ops), unlinearizable(self.ops))
-        ledger.tally("4", sum(op.task in declared for op in self.ops), late_acks(self.ops, declared))
+        score.tally("3", len(self.ops), unlinearizable(self.ops))
+        score.tally("4", sum(op.task in declared for op in self.ops), late_acks(self.ops, declared))
         unanswered = sum(op.task in declared and op.end == math.inf for op in self.ops)
-        ledger.tally("5", unanswered, unfenced(self.ops, declared))
+        score.tally("5", unanswered, unfenced(self.ops, declared))
         for program in self.programs:
-            program.judge(ledger, declared, program.name in self.stopped)
+            program.judge(score, declared, program.name in self.stopped)
         events = rack.events("declared")
         for task, home in self.homes.items():
             with_home = any(task in event["tasks"] and event["part"] == home for event in events)
-            ledger.check("7", with_home or task not in declared, f"{task} failed, though {home} did not die with it")
+            score.check("7", with_home or task not in declared, f"{task} failed, though {home} did not die with it")
             excused = task in declared or task in self.stopped
-            ledger.check("7", excused or task not in self.refused, f"{task} got an error, and was not declared")
+            score.check("7", excused or task not in self.refused, f"{task} got an error, and was not declared")
 
 
-def strike(rack: Rack, ledger: Ledger, draw: random.Random, kinds: list[str], memory: list[str] = MEMORY) -> None:
+def strike(rack: AuditRack, score: Scorecard, draw: random.Random, kinds: list[str], memory: list[str] = MEMORY) -> None:
     """Fails one part of each kind, close together, and brings them back."""
     began = time.time_ns()
     status = rack.status()
@@ -166,7 +168,7 @@ def strike(rack: Rack, ledger: Ledger, draw: random.Random, kinds: list[str], me
             rack.save(victim)
             time.sleep(0.5)
     for kind, victim, fault in zip(kinds, victims, faults, strict=True):
-        ledger.seen[f"{kind} {fault}"] += 1
+        score.seen[f"{kind} {fault}"] += 1
         if fault == "pause":
             rack.pause(victim)
         else:
@@ -177,20 +179,20 @@ def strike(rack: Rack, ledger: Ledger, draw: random.Random, kinds: list[str], me
         if fault in ("wiped", "earlier"):
             rack.forget(victim, fault)
     rack.heal()
-    ledger.check("10", True, "")
+    score.check("10", True, "")
     events, parts = rack.events("declared", began), rack.rows("parts")
     for event in events:
         if part := parts.get(event["part"]):
-            ledger.seen["unprovoked deaths"] += part["name"] not in victims
+            score.seen["unprovoked deaths"] += part["name"] not in victims
             fresh = part["state"] != "live" or part["epoch"] > event["epoch"]
-            ledger.check("5", fresh, f"{part['name']} is live in the epoch that was declared dead")
+            score.check("5", fresh, f"{part['name']} is live in the epoch that was declared dead")
 
 
-def play(rack: Rack, ledger: Ledger, draw: random.Random, seconds: float) -> None:
+def play(rack: AuditRack, score: Scorecard, draw: random.Random, seconds: float) -> None:
     deadline = time.monotonic() + seconds
     for name, (kind, fate) in TARGETS.items():
         rack.must(kind, "create", name, "--size", SIZE, "--fate", fate)
-    load = Load(rack, ledger)
+    load = Load(rack, score)
     try:
         for kind in itertools.cycle(draw.sample(KINDS, len(KINDS))):
             if time.monotonic() > deadline:
@@ -198,10 +200,10 @@ def play(rack: Rack, ledger: Ledger, draw: random.Random, seconds: float) -> Non
             load.replenish(draw)
             # The second fault never takes the other mirror, switch or replica that the first one counts on.
             others = KINDS[:3] if kind in KINDS[3:] else [other for other in KINDS[:5] if other != kind]
-            strike(rack, ledger, draw, [kind, draw.choice(others)][: draw.choice((1, 2, 2))])
-            ledger.seen[f"storm {rack.rearrange(draw, ['two', 'three'])}"] += 1
+            strike(rack, score, draw, [kind, draw.choice(others)][: draw.choice((1, 2, 2))])
+            score.seen[f"storm {rack.rearrange(draw, ['two', 'three'])}"] += 1
             scrub = rack.call("scrub")
-            ledger.check("1", scrub.returncode == 0, f"scrub: {scrub.stdout} {scrub.stderr}")
+            score.check("1", scrub.returncode == 0, f"scrub: {scrub.stdout} {scrub.stderr}")
     finally:
         load.stop.set()
     load.judge()

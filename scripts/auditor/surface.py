@@ -6,10 +6,12 @@ import signal
 import sys
 import time
 
+from driver import Json, send, wait_for
+
 from .history import stamp
-from .ledger import Ledger
 from .nbd import Disk
-from .rack import EDGES, SIZE, Json, Program, Rack, send, wait_for
+from .rack import EDGES, SIZE, AuditRack, Program
+from .scorecard import Scorecard
 
 # A field's type, or the set of its values.
 Shape = dict[str, object]
@@ -50,7 +52,7 @@ def misfits(row: Json, shape: Shape) -> list[str]:
     return [f"`{key}` in {row}" for key, wanted in shape.items() if key not in row or not fits(row[key], wanted)]
 
 
-def statuses(rack: Rack, ledger: Ledger) -> None:
+def statuses(rack: AuditRack, score: Scorecard) -> None:
     for wanted, args in [
         (7, [*RUN, "--", "sh", "-c", "exit 7"]),
         (-signal.SIGSEGV, [*RUN, "--", "sh", "-c", "kill -SEGV $$"]),
@@ -69,7 +71,7 @@ def statuses(rack: Rack, ledger: Ledger) -> None:
     ]:
         done = rack.call(*args)
         said = wanted in (7, -signal.SIGSEGV) or (done.stderr and "panicked" not in done.stderr)
-        ledger.check("interface", done.returncode == wanted and said, f"{args} gave {done.returncode}: {done.stderr}")
+        score.check("interface", done.returncode == wanted and said, f"{args} gave {done.returncode}: {done.stderr}")
     for line in [
         "volume create vol --size 1.5M",
         "export vol --name served",
@@ -80,13 +82,13 @@ def statuses(rack: Rack, ledger: Ledger) -> None:
         done = rack.call("--json", *line.split())
         try:
             json.loads(done.stdout)
-            ledger.check("interface", done.returncode == 0, f"{line}: {done.stderr}")
+            score.check("interface", done.returncode == 0, f"{line}: {done.stderr}")
         except ValueError:
-            ledger.check("interface", False, f"`{line} --json` printed {done.stdout!r} {done.stderr}")
+            score.check("interface", False, f"`{line} --json` printed {done.stdout!r} {done.stderr}")
     rack.heal()
 
 
-def isolation(rack: Rack, ledger: Ledger) -> None:
+def isolation(rack: AuditRack, score: Scorecard) -> None:
     ann, bob = rack.folder / "ann.key", rack.folder / "bob.key"
     for key in (ann, bob):
         rack.must("credentials", "--tenant", key.stem, "--out", str(key))
@@ -99,7 +101,7 @@ def isolation(rack: Rack, ledger: Ledger) -> None:
     rack.must(*RUN, "--detach", "--name", "ann-service", "--", "sh", "-c", "echo ann-secret; sleep 600", key=ann)
     for page in EDGES:
         disks[ann].write(page, stamp("same", page, 1))
-        ledger.check("tenants", disks[bob].try_read(page) == stamp("", 0, 0), "two tenants share a name's pages")
+        score.check("tenants", disks[bob].try_read(page) == stamp("", 0, 0), "two tenants share a name's pages")
     disks[bob].write(0, stamp("same", 0, 2))
     for line in [
         *[f"region {verb} ann-secret" for verb in ("reset", "delete", "untaint")],
@@ -109,22 +111,22 @@ def isolation(rack: Rack, ledger: Ledger) -> None:
         *["declare-dead r0-mem0", "drain r0-mem0", "tenant set bob --memory 1TiB", "tenant user bob root"],
         *[f"fate apply {rack.folder}/fate.toml", f"run --local 8MiB --map ann-secret:{rack.folder}/file -- true"],
     ]:
-        ledger.check("tenants", rack.call(*line.split(), key=bob).returncode, f"bob may `{line}`")
+        score.check("tenants", rack.call(*line.split(), key=bob).returncode, f"bob may `{line}`")
     send(rack.rows("tasks")["bob-task"]["pid"], signal.SIGKILL)
-    ledger.check("tenants", wait_for(lambda: "bob-task" in rack.deaths()), "a crash was not declared")
-    ledger.check("tenants", disks[ann].try_read(0) == stamp("same", 0, 1), "a domain crossed to another tenant")
+    score.check("tenants", wait_for(lambda: "bob-task" in rack.deaths()), "a crash was not declared")
+    score.check("tenants", disks[ann].try_read(0) == stamp("same", 0, 1), "a domain crossed to another tenant")
     for line in ["status", "region list", "events", "what-if r0-mem0 r0-mem1 r0-mem2 r0-mem3", "tenant list"]:
         for form in ([], ["--json"]):
             shown = rack.call(*line.split(), *form, key=bob).stdout
-            ledger.check("tenants", "ann-" not in shown, f"`{line}` shows bob what is ann's")
+            score.check("tenants", "ann-" not in shown, f"`{line}` shows bob what is ann's")
     rack.must("stop", "ann-task", key=ann)
     rack.must("region", "delete", "same", key=ann)
     rack.must("region", "create", "reused", "--size", SIZE, key=bob)
     fresh = Disk(rack.must("export", "reused", key=bob).strip())
-    ledger.check("tenants", all(fresh.try_read(page) == stamp("", 0, 0) for page in EDGES), "a freed page was shown")
+    score.check("tenants", all(fresh.try_read(page) == stamp("", 0, 0) for page in EDGES), "a freed page was shown")
 
 
-def quotas(rack: Rack, ledger: Ledger) -> None:
+def quotas(rack: AuditRack, score: Scorecard) -> None:
     rack.must("tenant", "set", "small", "--memory", "64MiB", "--storage", "8MiB", "--tasks", "1", "--regions", "3")
     for allowed, line in [
         (False, "region create a --size 65MiB"),
@@ -138,20 +140,20 @@ def quotas(rack: Rack, ledger: Ledger) -> None:
         (True, "region delete a"),
     ]:
         done = rack.call(*line.split(), "--tenant", "small")
-        ledger.check("tenants", done.returncode == 0 if allowed else "quota" in done.stderr, f"{line}: {done}")
+        score.check("tenants", done.returncode == 0 if allowed else "quota" in done.stderr, f"{line}: {done}")
     neighbour = Program(rack, "neighbour")
     neighbour.progresses()
     greedy = rack.call(*RUN, "--tenant", "small", "--", sys.executable, "-c", "b'1' * 200_000_000")
-    ledger.check("tenants", greedy.returncode == 123 and "quota" in greedy.stderr, f"over its quota: {greedy}")
+    score.check("tenants", greedy.returncode == 123 and "quota" in greedy.stderr, f"over its quota: {greedy}")
     again = ["region", "create", "a", "--size", "64MiB", "--tenant", "small"]
-    ledger.check("tenants", wait_for(lambda: rack.call(*again).returncode == 0, 10), "a dead task kept its quota")
+    score.check("tenants", wait_for(lambda: rack.call(*again).returncode == 0, 10), "a dead task kept its quota")
     row = rack.rows("tasks")["neighbour"]
     capped = row["remote_bytes"] > 0 and row["local_bytes"] > 0
-    ledger.check("interface", capped, f"a paged program's bytes are not in status: {row}")
-    neighbour.judge(ledger, rack.deaths())
+    score.check("interface", capped, f"a paged program's bytes are not in status: {row}")
+    neighbour.judge(score, rack.deaths())
 
 
-def mapped_files(rack: Rack, ledger: Ledger) -> None:
+def mapped_files(rack: AuditRack, score: Scorecard) -> None:
     """Taint passes from one unmodified program to another through a file, and a clean exit passes none."""
     rack.must("region", "create", "board", "--size", "1MiB", "--fate", "tainted")
     board = rack.folder / "board"
@@ -159,24 +161,24 @@ def mapped_files(rack: Rack, ledger: Ledger) -> None:
     rack.call(*RUN, *mapping, "--", "sh", "-c", f"echo first > {board}; exit 1")
     reader = Program(rack, "reader", *mapping, command=["sh", "-c", f"head -n 1 {board}; cat"])
     idler = Program(rack, "idler", *mapping, command=["sh", "-c", "echo ready; cat"])
-    ledger.check("3", wait_for(lambda: reader.out.read_text() == "first\n"), "a mapped file lost a write")
+    score.check("3", wait_for(lambda: reader.out.read_text() == "first\n"), "a mapped file lost a write")
     wait_for(idler.out.read_text)
     began = time.time_ns()
     rack.call(*RUN, *mapping, "--name", "writer", "--", "sh", "-c", f"echo second > {board}; kill -KILL $$")
     wait_for(lambda: reader.process.poll() is not None, 10)
     declared = rack.deaths(began)
-    ledger.check("7", set(declared) == {"writer", "reader"}, f"taint through a file ended {declared}")
-    reader.judge(ledger, declared)
-    idler.judge(ledger, declared)
+    score.check("7", set(declared) == {"writer", "reader"}, f"taint through a file ended {declared}")
+    reader.judge(score, declared)
+    idler.judge(score, declared)
 
 
-def play(rack: Rack, ledger: Ledger, _draw: random.Random, _seconds: float) -> None:
+def play(rack: AuditRack, score: Scorecard, _draw: random.Random, _seconds: float) -> None:
     # This comes first, since it refuses to kill a blade that others use.
     fate = json.loads(rack.must("bench", "fate", "--tasks", "20", "--json"))
     rack.must("up", "--detach")
     rack.heal()
     for part in (statuses, isolation, quotas, mapped_files):
-        part(rack, ledger)
+        part(rack, score)
     rack.kill("r0-proc2")
     status = rack.status()
     rack.heal()
@@ -184,4 +186,4 @@ def play(rack: Rack, ledger: Ledger, _draw: random.Random, _seconds: float) -> N
     rows += [(event, DECLARED) for event in rack.events("declared")]
     rows.append((json.loads(rack.must("bench", "pages", "--seconds", "1", "--size", "8MiB", "--json")), PAGES))
     for row, shape in [*rows, (fate, FATE)]:
-        ledger.tally("interface", len(shape), misfits(row, shape))
+        score.tally("interface", len(shape), misfits(row, shape))

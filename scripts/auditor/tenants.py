@@ -7,8 +7,10 @@ import subprocess
 import time
 from pathlib import Path
 
-from .ledger import Ledger
-from .rack import PROCESSORS, Program, Rack, send, wait_for
+from driver import send, wait_for
+
+from .rack import PROCESSORS, AuditRack, Program
+from .scorecard import Scorecard
 from .storm import strike
 
 CAPS = ["12MiB", "24MiB", "40MiB"]  # The program has 64 MiB.
@@ -20,7 +22,7 @@ def build(folder: Path, name: str = "threads") -> list[str]:
     return [str(binary)]
 
 
-def endings(rack: Rack, ledger: Ledger, draw: random.Random) -> None:
+def endings(rack: AuditRack, score: Scorecard, draw: random.Random) -> None:
     """`run` gives no status until the rack has recorded the end, and then the one that the rack has."""
     command = ["sh", "-c", "echo begun; read -r _; exit 7"]
     options = {
@@ -40,23 +42,23 @@ def endings(rack: Rack, ledger: Ledger, draw: random.Random) -> None:
     rack.kill("r0-mem0", "r0-proc1")
     time.sleep(4)
     for name, program in programs.items():
-        ledger.check("7", program.process.poll() != 7, f"{name} gave its status with no majority to record it")
-        ledger.check("10", program.err.read_text(), f"{name} waits for a majority, and does not say so")
+        score.check("7", program.process.poll() != 7, f"{name} gave its status with no majority to record it")
+        score.check("10", program.err.read_text(), f"{name} waits for a majority, and does not say so")
     signalled = programs.pop("signalled").process
     signalled.terminate()
-    ledger.check("10", wait_for(lambda: signalled.poll() is not None, 10), "a signal did not end the wait")
+    score.check("10", wait_for(lambda: signalled.poll() is not None, 10), "a signal did not end the wait")
     rack.heal()
     for name, program in programs.items():
         status, row = program.process.wait(60), rack.rows("tasks")[name]
         allowed = [(7, "exited")] + ([] if name == "plain" else [(123, "failed")])
-        ledger.check("7", (status, row["state"]) in allowed, f"{name} gave {status}, and the rack has {row}")
-    ledger.check("10", wait_for(lambda: rack.rows("tasks")["signalled"]["state"] == "exited"), "an end was dropped")
-    ledger.seen["ends without a majority"] += len(options)
+        score.check("7", (status, row["state"]) in allowed, f"{name} gave {status}, and the rack has {row}")
+    score.check("10", wait_for(lambda: rack.rows("tasks")["signalled"]["state"] == "exited"), "an end was dropped")
+    score.seen["ends without a majority"] += len(options)
 
 
-def play(rack: Rack, ledger: Ledger, draw: random.Random, seconds: float) -> None:
+def play(rack: AuditRack, score: Scorecard, draw: random.Random, seconds: float) -> None:
     deadline = time.monotonic() + seconds
-    endings(rack, ledger, draw)
+    endings(rack, score, draw)
     command, programs = build(rack.folder), list[Program]()
     for kind in itertools.cycle(["memory", "active", "pager", "memory", "processor", "move", "end"]):
         if time.monotonic() > deadline:
@@ -65,7 +67,7 @@ def play(rack: Rack, ledger: Ledger, draw: random.Random, seconds: float) -> Non
             name, home = f"threads{len(programs)}", draw.choice(PROCESSORS)
             programs.append(Program(rack, name, "--on", home, command=command, local=draw.choice(CAPS)))
         program = programs[-1]
-        ledger.check("10", program.progresses(), f"{program.name} did not resume")
+        score.check("10", program.progresses(), f"{program.name} did not resume")
         time.sleep(1)
         if kind == "pager":
             send(program.process.pid, signal.SIGSTOP)
@@ -76,10 +78,10 @@ def play(rack: Rack, ledger: Ledger, draw: random.Random, seconds: float) -> Non
         elif kind == "end":
             program.finish()
         else:
-            strike(rack, ledger, draw, [kind], rack.rows("tasks")[program.name]["blades"] or ["r0-mem0"])
+            strike(rack, score, draw, [kind], rack.rows("tasks")[program.name]["blades"] or ["r0-mem0"])
     declared = rack.deaths()
     for program in programs:
-        program.judge(ledger, declared)
+        program.judge(score, declared)
         causes = [event["part"] for event in rack.events("declared") if program.name in event["tasks"]]
-        ledger.check("7", set(causes) <= set(PROCESSORS), f"{program.name} died with {causes}")
-        ledger.seen["rounds of threads"] += len(program.rounds())
+        score.check("7", set(causes) <= set(PROCESSORS), f"{program.name} died with {causes}")
+        score.seen["rounds of threads"] += len(program.rounds())

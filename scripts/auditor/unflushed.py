@@ -9,16 +9,18 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from driver import send, wait_for
+
 from . import witnesses
-from .ledger import Ledger
 from .nbd import Refused
-from .rack import Rack, send, wait_for
+from .rack import AuditRack
+from .scorecard import Scorecard
 
 HABITS = ["busy", "idle", "clean"]
 SWITCH = ["first", "meanwhile", "afterwards", "never"]
 
 
-def strike(rack: Rack, draw: random.Random, how: str, switch: str) -> None:
+def strike(rack: AuditRack, draw: random.Random, how: str, switch: str) -> None:
     blades = [name for name, part in rack.rows("parts").items() if part["kind"] == "storage"]
     active = rack.having("active")
     if switch == "first":
@@ -44,9 +46,9 @@ def strike(rack: Rack, draw: random.Random, how: str, switch: str) -> None:
     rack.heal()
 
 
-def play(rack: Rack, ledger: Ledger, draw: random.Random, seconds: float) -> None:
+def play(rack: AuditRack, score: Scorecard, draw: random.Random, seconds: float) -> None:
     deadline, stop = time.monotonic() + seconds, threading.Event()
-    watch = [witnesses.Witness(rack, ledger, stop, habit) for habit in HABITS]
+    watch = [witnesses.Witness(rack, score, stop, habit) for habit in HABITS]
     cases = list(itertools.product(["paused", "stopped", "killed"], SWITCH))
 
     def keep(witness: witnesses.Witness) -> None:
@@ -68,8 +70,8 @@ def play(rack: Rack, ledger: Ledger, draw: random.Random, seconds: float) -> Non
                     break
                 rack.log(f"storage {how}, switch {switch}")
                 strike(rack, draw, how, switch)
-                ledger.check("10", all_have_read(), f"storage {how}, switch {switch}: a volume did not resume")
-                ledger.seen[f"all storage {how}"] += 1
+                score.check("10", all_have_read(), f"storage {how}, switch {switch}: a volume did not resume")
+                score.seen[f"all storage {how}"] += 1
         finally:
             stop.set()
     for keeper, witness in zip(keepers, watch, strict=True):
@@ -77,4 +79,4 @@ def play(rack: Rack, ledger: Ledger, draw: random.Random, seconds: float) -> Non
         witness.turn()
     spells = [spell for witness in watch for spell in witness.spells]
     (rack.folder / "spells.json").write_text(json.dumps([vars(spell) for spell in spells]))
-    witnesses.judge(spells, rack.events("declared"), ledger)
+    witnesses.judge(spells, rack.events("declared"), score)

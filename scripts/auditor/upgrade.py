@@ -3,9 +3,11 @@
 import json
 import random
 
+from driver import Json
+
 from .history import stamp, value_of
-from .ledger import Ledger
-from .rack import EXTENT, SIZE, Json, Rack
+from .rack import EXTENT, SIZE, AuditRack
+from .scorecard import Scorecard
 from .storm import TARGETS, Load, strike
 
 STOPS = ("old-down", "new-down", "killed")  # Which binary runs `down`, or every part is killed.
@@ -13,7 +15,7 @@ COLD = range(EXTENT - 1024, EXTENT + 1024)  # Written once, by the earlier relea
 VOLUMES = ("before-faults", "after-faults")
 
 
-def definitions(rack: Rack) -> Json:
+def definitions(rack: AuditRack) -> Json:
     rows = rack.rows("regions") | rack.rows("volumes")
     shapes = {name: [row["class"], row["bytes"], row["tenant"]] for name, row in rows.items()}
     ids = {volume["name"]: [extent["group"] for extent in volume["extents"]] for volume in rack.status()["volumes"]}
@@ -28,31 +30,31 @@ def keeps(new: object, old: object) -> bool:
     return new == old
 
 
-def fill(rack: Rack, name: str) -> None:
+def fill(rack: AuditRack, name: str) -> None:
     rack.must("volume", "create", name, "--size", SIZE)
     task, disk = rack.attach(name)
     disk.write(COLD[0], b"".join(stamp(name, page, 1) for page in COLD))
     rack.must("stop", task)
 
 
-def check_cold(rack: Rack, ledger: Ledger, name: str) -> None:
+def check_cold(rack: AuditRack, score: Scorecard, name: str) -> None:
     task, disk = rack.attach(name)
     wrong = [page for page in COLD if value_of(name, page, disk.read(page)) != 1]
-    ledger.tally("2", len(COLD), [f"page {page} of {name} did not survive the upgrade" for page in wrong])
+    score.tally("2", len(COLD), [f"page {page} of {name} did not survive the upgrade" for page in wrong])
     rack.must("stop", task)
 
 
-def play(rack: Rack, ledger: Ledger, draw: random.Random, binary: str, stop: str) -> None:
+def play(rack: AuditRack, score: Scorecard, draw: random.Random, binary: str, stop: str) -> None:
     """The rack runs the earlier release, and goes over to `binary` after one of the `STOPS`."""
     for name, (kind, fate) in TARGETS.items():
         rack.must(kind, "create", name, "--size", SIZE, "--fate", fate)
     fill(rack, VOLUMES[0])
     # The faults put deaths, rebuilds and a failover in the log, which this release must replay to the same rows.
-    load = Load(rack, ledger)
+    load = Load(rack, score)
     try:
         for kind in draw.sample(["leader", "active", "memory", "storage", "processor"], 5):
             load.replenish(draw)
-            strike(rack, ledger, draw, [kind])
+            strike(rack, score, draw, [kind])
     finally:
         load.stop.set()
     load.judge()
@@ -75,8 +77,8 @@ def play(rack: Rack, ledger: Ledger, draw: random.Random, binary: str, stop: str
         rack.must("up", "--detach")
         rack.heal()
         for name in VOLUMES:
-            check_cold(rack, ledger, name)
+            check_cold(rack, score, name)
         after = definitions(rack)
-        ledger.check("9", keeps(after, before), f"{before} became {after}")
+        score.check("9", keeps(after, before), f"{before} became {after}")
         scrub = rack.call("scrub")
-        ledger.check("2", scrub.returncode == 0, f"scrub: {scrub.stdout} {scrub.stderr}")
+        score.check("2", scrub.returncode == 0, f"scrub: {scrub.stdout} {scrub.stderr}")

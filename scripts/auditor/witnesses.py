@@ -6,10 +6,12 @@ import threading
 from collections import defaultdict
 from dataclasses import dataclass, field
 
+from driver import Json
+
 from .history import stamp, value_of
-from .ledger import Ledger
 from .nbd import Disk, Refused
-from .rack import Json, Rack
+from .rack import AuditRack
+from .scorecard import Scorecard
 
 PAGES = 16
 PAUSES = {"busy": 0.01, "idle": 4.0, "flushing": 0.02, "clean": 0.5}  # Seconds between rounds, for each habit.
@@ -44,8 +46,8 @@ class Model:
 class Witness:
     """One volume, with an export that writes and reads it, and another that only reads."""
 
-    def __init__(self, rack: Rack, ledger: Ledger, stop: threading.Event, habit: str) -> None:
-        self.rack, self.ledger, self.stop, self.habit = rack, ledger, stop, habit
+    def __init__(self, rack: AuditRack, score: Scorecard, stop: threading.Event, habit: str) -> None:
+        self.rack, self.score, self.stop, self.habit = rack, score, stop, habit
         self.name, self.model, self.spells = f"{habit}-{secrets.token_hex(4)}", Model(), [Spell()]
         self.rounds = 0
         rack.must("volume", "create", self.name, "--size", "1MiB")
@@ -57,7 +59,7 @@ class Witness:
             model.unanswered[page].add(value)
             disk.write(page, stamp(self.name, page, value))
             model.sees(page, value)
-            self.ledger.seen["witnesses' writes"] += 1
+            self.score.seen["witnesses' writes"] += 1
         if self.habit == "clean" or (self.habit == "flushing" and value % 8 == 0):
             disk.flush()
             model.flushed = model.latest.copy()
@@ -65,13 +67,13 @@ class Witness:
     def read_round(self, task: str, disk: Disk) -> None:
         for page in range(PAGES):
             due, value = self.model.latest[page], value_of(self.name, page, disk.read(page))
-            self.ledger.check("3", self.model.sees(page, value), f"{task} lived on, and read {value} after {due}")
+            self.score.check("3", self.model.sees(page, value), f"{task} lived on, and read {value} after {due}")
 
     def take_stock(self, tasks: list[str], disk: Disk) -> None:
         values = [value_of(self.name, page, disk.read(page)) for page in range(PAGES)]
         for page, value in enumerate(values):
             least = self.model.flushed[page]
-            self.ledger.check("2", least <= value <= self.model.written, f"{self.name}: {value} after flush {least}")
+            self.score.check("2", least <= value <= self.model.written, f"{self.name}: {value} after flush {least}")
             self.spells[-1].lost += not self.model.sees(page, value)
         self.spells[-1].latecomers = [task for task in self.spells[-1].latecomers if task not in tasks]
         self.spells.append(Spell(tasks))
@@ -102,13 +104,13 @@ class Witness:
                 self.rack.call("stop", task)
 
 
-def judge(spells: list[Spell], events: list[Json], ledger: Ledger) -> None:
+def judge(spells: list[Spell], events: list[Json], score: Scorecard) -> None:
     for spell in spells:
         ends = {task: event for event in events for task in event["tasks"] if task in spell.users + spell.latecomers}
         homeless = {task for event in events if "-proc" in (event["part"] or "") for task in event["tasks"]}
         blamed = {task: event for task, event in ends.items() if task not in homeless}
         if spell.lost:
-            ledger.check("7", set(spell.users) <= set(ends), f"{spell} lost writes, and only {list(ends)} failed")
-            ledger.seen["losses of unflushed writes"] += 1
+            score.check("7", set(spell.users) <= set(ends), f"{spell} lost writes, and only {list(ends)} failed")
+            score.seen["losses of unflushed writes"] += 1
         else:
-            ledger.check("7", not blamed, f"no write was lost: {list(blamed.values())[:1]}")
+            score.check("7", not blamed, f"no write was lost: {list(blamed.values())[:1]}")

@@ -14,7 +14,8 @@ from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from auditor.rack import Rack, send
+from auditor.rack import AuditRack
+from driver import send
 
 from .jobs import Failed, Job
 from .usage import anonymous_mib, family, read
@@ -119,10 +120,10 @@ def measure_against(native: Result, job: Job, prefix: Sequence[str], limit: floa
 
 
 @contextlib.contextmanager
-def scratch_rack(binary: Path, *options: str) -> Iterator[Rack]:
+def scratch_rack(binary: Path, *options: str) -> Iterator[AuditRack]:
     """A rack on the calling thread's cores."""
     with tempfile.TemporaryDirectory(prefix="fatewire-tenants-") as folder:
-        rack = Rack(str(binary.resolve()), Path(folder))
+        rack = AuditRack(str(binary.resolve()), Path(folder))
         try:
             rack.must("up", "--detach", "--storage", "0", *options)
             rack.heal()
@@ -131,5 +132,5 @@ def scratch_rack(binary: Path, *options: str) -> Iterator[Rack]:
             rack.call("down")
 
 
-def paged(rack: Rack, local_mib: float, *options: str) -> list[str]:
+def paged(rack: AuditRack, local_mib: float, *options: str) -> list[str]:
     return [*rack.command, "run", "--local", f"{max(1, int(local_mib))}MiB", *options, "--"]

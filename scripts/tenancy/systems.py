@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import namespaces
-from auditor.rack import Json
+from driver import Json
 
 from . import usage
 from .jobs import Job, call

@@ -5,7 +5,7 @@ import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
-from auditor.rack import wait_for
+from driver import wait_for
 
 EVICTOR = "fatewire-evict"
 

@@ -19,7 +19,7 @@ mod tasks;
 
 use clap::Parser;
 use fatewire_cluster::{faults, units};
-use fatewire_lab::{bench, chaos};
+use fatewire_lab::{bench, chaos, judge};
 use fatewire_sys::kernel::{self, LINK_CALLS, PAGER_CALLS, PART_CALLS};
 use std::process::ExitCode;
 
@@ -78,6 +78,7 @@ commands! {
     Inject(inject::Args) => inject::run,
     FaultAgent(faults::agent::Args) => faults::agent::run,
     Chaos(chaos::Args) => chaos::run,
+    Judge(judge::Args) => judge::run,
     Completions(completions::Args) => completions::run,
     Part(part::Args) => part::run,
 }
@@ -86,7 +87,7 @@ impl Command {
     /// Fails before the command has done anything, if it would need a system call that this host refuses.
     fn check_calls(&self) -> anyhow::Result<()> {
         Ok(kernel::require(match self {
-            Self::Doctor(_) | Self::Completions(_) => &[],
+            Self::Doctor(_) | Self::Completions(_) | Self::Judge(_) => &[],
             Self::Up(_) | Self::Start(_) | Self::Restart(_) | Self::Part(_) | Self::Demo(_) => {
                 &[LINK_CALLS, PART_CALLS]
             }

@@ -72,6 +72,12 @@ impl Links {
         }
     }
 
+    /// Each pair of a source and a derived region that is certainly linked at `now`.
+    pub fn in_force(&self, now: Span) -> Vec<(RegionIndex, RegionIndex)> {
+        let holds_now = |periods: &[Span]| periods.iter().any(|period| holds(Support::Certain, *period, now));
+        self.0.iter().filter(|(_, periods)| holds_now(periods)).map(|(pair, _)| *pair).collect()
+    }
+
     /// The regions that are derived from `source` at `now`, through any number of links, and `source` itself.
     pub fn downstream(&self, reading: Support, source: RegionIndex, now: Span) -> Vec<RegionIndex> {
         let (mut found, mut next) = (vec![source], 0);

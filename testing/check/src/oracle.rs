@@ -9,10 +9,12 @@ use crate::record::{
     Action, Clock, Death, Mapping, NEVER, Nanos, Op, Outcome, Record, RegionIndex, Span, Task, TaskIndex,
 };
 use crate::{Promise, Tally};
+use serde::{Deserialize, Deserializer, de};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Which regions a task depends on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
 pub enum DependsOn {
     /// None.
     Nothing,
@@ -55,6 +57,23 @@ impl Class {
     pub const UNMIRRORED: Self = Self { name: "unmirrored", ..Self::MIRRORED };
     pub const BUILT_IN: [Self; 6] =
         [Self::MIRRORED, Self::PROCESS, Self::TAINTED, Self::COMPLETE, Self::INDEPENDENT, Self::UNMIRRORED];
+}
+
+/// In JSON, a class is the name of a built-in class, or an object with the fields in which it differs from `mirrored`.
+impl<'de> Deserialize<'de> for Class {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        #[derive(Deserialize)]
+        #[serde(untagged)]
+        enum Written {
+            BuiltIn(String),
+            Custom { depends_on: DependsOn, any_copy: bool },
+        }
+        match Written::deserialize(from)? {
+            Written::BuiltIn(name) => (Self::BUILT_IN.into_iter().find(|class| class.name == name))
+                .ok_or_else(|| de::Error::custom(format!("{name:?} is not a built-in class"))),
+            Written::Custom { depends_on, any_copy } => Ok(Self { name: "custom", depends_on, any_copy, ..Self::MIRRORED }),
+        }
+    }
 }
 
 /// How well the record supports a fact.
@@ -110,14 +129,9 @@ struct Oracle<'a> {
 
 /// Checks every declaration. `ops` come in order of start.
 pub(crate) fn check(record: &Record, ops: &[&Op], tally: &mut Tally) {
-    let mut oracle = Oracle { record, touches: BTreeMap::new(), ended: BTreeMap::new(), links: Vec::new() };
-    for op in ops.iter().filter(|op| op.action != Action::Flush) {
-        oracle.touches.entry((op.task, op.region, !matches!(op.action, Action::Read(_)))).or_default().push(op);
-    }
-    oracle.links = [Support::Certain, Support::Possible].map(|reading| (reading, oracle.links(reading))).into();
+    let mut oracle = Oracle::new(record, ops);
     for death in &record.deaths {
-        let members = death.tasks.iter().copied().map(Member::Task);
-        let mut domain: BTreeSet<_> = members.chain(death.regions.iter().copied().map(Member::Region)).collect();
+        let mut domain: BTreeSet<_> = members(death).collect();
         domain.extend(oracle.lost_in_private(death).map(Member::Region));
         let complaint = oracle.compare(death, &domain).err();
         tally.expect(Promise::ExactDomain, complaint.is_none(), || {
@@ -134,14 +148,61 @@ pub(crate) fn check(record: &Record, ops: &[&Op], tally: &mut Tally) {
     }
 }
 
-impl Oracle<'_> {
+/// The tasks and the regions that must go down in `death`, which follows all the declarations of the record.
+///
+/// `death.tasks` are the tasks that crash. Only certain edges count, so the answer is exact if no request is in flight.
+pub(crate) fn predict(record: &Record, ops: &[&Op], death: &Death) -> (Vec<TaskIndex>, Vec<RegionIndex>) {
+    let mut oracle = Oracle::new(record, ops);
+    for earlier in &record.deaths {
+        oracle.ended.extend(members(earlier).map(|member| (member, earlier.declared)));
+    }
+    let mut domain: BTreeSet<_> = members(death).collect();
+    while let Some(missed) = oracle.implications(death, &domain).iter().find(|it| it.is_missed_by(&domain)) {
+        domain.insert(missed.to);
+    }
+    let (mut tasks, mut regions) = (Vec::new(), Vec::new());
+    for member in domain {
+        match member {
+            Member::Task(task) => tasks.push(task),
+            Member::Region(region) => regions.push(region),
+        }
+    }
+    (tasks, regions)
+}
+
+/// Each pair of a source region and a region that is certainly derived from it at `now`.
+pub(crate) fn links_at(record: &Record, ops: &[&Op], now: Nanos) -> Vec<(RegionIndex, RegionIndex)> {
+    Oracle::new(record, ops).links(Support::Certain).in_force(Span::at(now))
+}
+
+/// The tasks and regions that a declaration names.
+fn members(death: &Death) -> impl Iterator<Item = Member> {
+    death.tasks.iter().copied().map(Member::Task).chain(death.regions.iter().copied().map(Member::Region))
+}
+
+impl Implication {
+    /// Whether this implication certainly requires a member that `domain` lacks.
+    fn is_missed_by(&self, domain: &BTreeSet<Member>) -> bool {
+        self.support == Support::Certain
+            && self.from.is_none_or(|from| domain.contains(&from))
+            && !domain.contains(&self.to)
+    }
+}
+
+impl<'a> Oracle<'a> {
+    /// Indexes a record. `ops` are its operations, sorted by their start.
+    fn new(record: &'a Record, ops: &[&'a Op]) -> Self {
+    let mut oracle = Oracle { record, touches: BTreeMap::new(), ended: BTreeMap::new(), links: Vec::new() };
+    for op in ops.iter().filter(|op| op.action != Action::Flush) {
+        oracle.touches.entry((op.task, op.region, !matches!(op.action, Action::Read(_)))).or_default().push(op);
+    }
+    oracle.links = [Support::Certain, Support::Possible].map(|reading| (reading, oracle.links(reading))).into();
+oracle
+}
+
     fn compare(&self, death: &Death, domain: &BTreeSet<Member>) -> Result<(), String> {
         let implications = self.implications(death, domain);
-        let missed = implications.iter().find(|it| {
-            it.support == Support::Certain
-                && it.from.is_none_or(|from| domain.contains(&from))
-                && !domain.contains(&it.to)
-        });
+        let missed = implications.iter().find(|it| it.is_missed_by(domain));
         if let Some(Implication { from, to, why, .. }) = missed {
             let from = from.map(|from| self.name(from)).unwrap_or_default();
             return Err(format!("{} was missed: {why} {from}", self.name(*to)));

@@ -2,6 +2,7 @@
 
 use crate::oracle::Class;
 use crate::{Promise, Tally};
+use serde::Deserialize;
 use std::collections::BTreeMap;
 use std::fmt;
 
@@ -18,7 +19,7 @@ pub type TaskIndex = usize;
 pub type RegionIndex = usize;
 
 /// Something that happened at an unknown moment between two times.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 pub struct Span {
     /// Not before this.
     pub start: Nanos,
@@ -47,7 +48,7 @@ impl Span {
 }
 
 /// What an operation asks of a page.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 pub enum Action {
     /// Returned this value, if it was acknowledged. Zero is a hole.
     Read(u64),
@@ -60,7 +61,7 @@ pub enum Action {
 }
 
 /// How an operation ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 pub enum Outcome {
     /// It was acknowledged.
     Done,
@@ -75,7 +76,7 @@ pub enum Outcome {
 }
 
 /// One request about one page, or about a part of a page that is always written as a whole.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 pub struct Op {
     /// Who asked.
     pub task: TaskIndex,
@@ -108,7 +109,7 @@ impl Op {
 }
 
 /// One attachment of a task to a region.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Deserialize)]
 pub struct Mapping {
     /// The region.
     pub region: RegionIndex,
@@ -119,7 +120,7 @@ pub struct Mapping {
 }
 
 /// A task, as its own client knows it.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Deserialize)]
 pub struct Task {
     /// Its name.
     pub name: String,
@@ -178,7 +179,7 @@ impl Task {
 }
 
 /// A region or a volume.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Deserialize)]
 pub struct Region {
     /// Its name.
     pub name: String,
@@ -203,7 +204,7 @@ impl Region {
 }
 
 /// Where a region's copies were just before a death.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Deserialize)]
 pub struct Copies {
     /// For each extent, the blades with a whole copy.
     pub whole: Vec<Vec<String>>,
@@ -214,7 +215,7 @@ pub struct Copies {
 }
 
 /// One declaration.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Deserialize)]
 pub struct Death {
     /// When it was committed.
     pub declared: Span,
@@ -234,7 +235,7 @@ pub struct Death {
 }
 
 /// A time in which a processor blade's tasks could not hear from the rack.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Deserialize)]
 pub struct Outage {
     /// The processor blade. None if the controller itself was in trouble, which may delay notices and nothing else.
     pub processor: Option<String>,
@@ -243,7 +244,7 @@ pub struct Outage {
 }
 
 /// Everything that one run saw.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Deserialize)]
 pub struct Record {
     /// Every task.
     pub tasks: Vec<Task>,
@@ -256,6 +257,7 @@ pub struct Record {
     /// When processor blades were paused or cut off.
     pub outages: Vec<Outage>,
     /// What the recorder has checked by itself, such as a scrub or a program's exit.
+    #[serde(skip)]
     pub tally: Tally,
 }
 
@@ -263,6 +265,13 @@ impl Record {
     /// Counts one check by the recorder, which `complaint` describes if it failed.
     pub fn expect(&mut self, promise: Promise, holds: bool, complaint: impl FnOnce() -> String) {
         self.tally.expect(promise, holds, complaint);
+    }
+
+    /// The operations, sorted by their start.
+    pub(crate) fn ops_by_start(&self) -> Vec<&Op> {
+        let mut ops: Vec<_> = self.ops.iter().collect();
+        ops.sort_by_key(|op| op.start);
+        ops
     }
 
     /// One operation in words.

@@ -173,16 +173,20 @@ pub fn judge(record: &Record, limits: Limits) -> Verdict {
     let longest_notice = fence::check_notices(record, &declared, limits, &mut tally);
     fence::check_answers(record, &declared, limits, &mut tally);
 
-    let mut ops: Vec<_> = record.ops.iter().collect();
-    ops.sort_by_key(|op| op.start);
+    let ops = record.ops_by_start();
     oracle::check(record, &ops, &mut tally);
+    check_pages(record, ops, &declared, &mut tally);
+    Verdict { tally, longest_notice }
+}
+
+/// Checks each page's history for durability, linearizability and fencing. `ops` are sorted by their start.
+pub(crate) fn check_pages(record: &Record, mut ops: Vec<&Op>, declared: &[Span], tally: &mut Tally) {
     ops.sort_by_key(|op| (op.region, op.page));
     for page in ops.chunk_by(|a, b| (a.region, a.page) == (b.region, b.page)) {
         let region = &record.regions[page[0].region];
-        durable::check(record, region, page, &mut tally);
-        check_order(region, page, &declared, &mut tally);
+        durable::check(record, region, page, tally);
+        check_order(region, page, declared, tally);
     }
-    Verdict { tally, longest_notice }
 }
 
 /// Checks that a page is linearizable, and stays so if no failed task's write may take effect after its declaration.

@@ -4,4 +4,4 @@
 
 pub mod bench;
 pub mod chaos;
-mod nbd_client;
+pub mod judge;

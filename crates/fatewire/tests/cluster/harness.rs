@@ -346,9 +346,8 @@ impl Cluster {
 
     /// The process that holds the part's lock. Unlike `status`, this needs no controller and is never out of date.
     pub fn pid(&self, part: &str) -> Option<u32> {
-        let file = File::open(fatewire_config::Folder::at(&self.dir).unwrap().lock(part)).ok()?;
-        let lock = rustix::process::fcntl_getlk(file, &rustix::process::FlockType::WriteLock.into()).unwrap()?;
-        Some(lock.pid?.as_raw_nonzero().get().cast_unsigned())
+        let pid = fatewire_cluster::lock::holder(&fatewire_config::Folder::at(&self.dir).unwrap(), part).unwrap()?;
+        Some(pid.as_raw_nonzero().get().cast_unsigned())
     }
 
     /// Kills parts as nearly at once as it can, and returns when their processes have gone.

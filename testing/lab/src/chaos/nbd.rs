@@ -3,7 +3,7 @@
 use super::now;
 use super::scene::{Scene, place};
 use super::worker::{Client, Noticed, Wish};
-use crate::nbd_client::{self, FLUSH, READ, WRITE, WRITE_ZEROES, connect, take};
+use fatewire_nbd_client::{self as nbd_client, FLUSH, READ, WRITE, WRITE_ZEROES, connect, take};
 use fatewire_check::record::{Action, Op, Outcome};
 use fatewire_check::stamp;
 use fatewire_cluster::subcommand;

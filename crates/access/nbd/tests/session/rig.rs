@@ -14,13 +14,7 @@ pub const PAGE: u64 = 4096;
 const EXTENTS: [u32; 3] = [5, 11, 100_000];
 pub const BYTES: u64 = 100_016 * PAGE;
 
-pub const READ: u16 = 0;
-pub const WRITE: u16 = 1;
-pub const DISC: u16 = 2;
-pub const FLUSH: u16 = 3;
-pub const TRIM: u16 = 4;
-pub const ZEROES: u16 = 6;
-pub const STATUS: u16 = 7;
+pub use fatewire_nbd_client::{BLOCK_STATUS as STATUS, DISC, FLUSH, READ, TRIM, WRITE, WRITE_ZEROES as ZEROES};
 
 pub fn at(offset: u64) -> usize {
     usize::try_from(offset).unwrap()
@@ -217,11 +211,7 @@ impl Rig {
         if command == READ {
             self.reads.insert(self.cookie, (offset, length));
         }
-        let mut head = 0x25609513_u32.to_be_bytes().to_vec();
-        head.extend([flags, command].map(u16::to_be_bytes).as_flattened());
-        head.extend([self.cookie, offset].map(u64::to_be_bytes).as_flattened());
-        head.extend(length.to_be_bytes());
-        (head, self.cookie)
+        (fatewire_nbd_client::header(command, flags, self.cookie, offset, length).into(), self.cookie)
     }
 
     pub fn submit(&mut self, command: u16, flags: u16, offset: u64, length: u32, payload: &[u8]) -> u64 {

@@ -1,26 +1,20 @@
 //! What happens to commands when a client or its export goes away.
 
 use super::*;
+use fatewire_nbd_client::{DISC, WRITE, header};
 use std::io::{Read, Write};
 use std::os::unix::net::UnixStream;
 
-const WRITE: u16 = 1;
-const DISC: u16 = 2;
 const ESHUTDOWN: u32 = 108;
 
 /// A connection in its transmission phase, with simple replies.
 fn connect(cluster: &Cluster) -> UnixStream {
-    let mut socket = UnixStream::connect(cluster.scratch("socket")).unwrap();
-    socket.write_all(b"\0\0\0\x03IHAVEOPT\0\0\0\x01\0\0\0\x04data").unwrap();
-    socket.read_exact(&mut [0; 18 + 10]).unwrap();
-    socket
+    fatewire_nbd_client::connect(&cluster.scratch("socket"), "data").unwrap()
 }
 
 /// A command for one page, whose number is also its cookie.
 fn command(kind: u16, page: u64, payload: &[u8]) -> Vec<u8> {
-    let (offset, length) = (page * 4096, u32::try_from(payload.len()).unwrap());
-    let head = [&b"\x25\x60\x95\x13\0\0"[..], &kind.to_be_bytes(), &page.to_be_bytes(), &offset.to_be_bytes()];
-    [&head.concat(), &length.to_be_bytes()[..], payload].concat()
+    [&header(kind, 0, page, page * 4096, u32::try_from(payload.len()).unwrap()), payload].concat()
 }
 
 fn export_on_socket(cluster: &Cluster) -> String {

@@ -1,6 +1,6 @@
 //! One client of the benchmark, which keeps its way full of checked requests.
 
-use super::ledger::{Ledger, Write};
+use fatewire_check::online::{OnlineChecker, Write};
 use super::way::{Answer, Way};
 use fatewire_check::stamp;
 use fatewire_net::now;
@@ -96,8 +96,8 @@ pub enum Next {
 
 pub struct Client<'a, W> {
     pub way: W,
-    pub ledger: &'a Ledger,
-    /// The ledger's entries for the pages of its region.
+    pub checker: &'a OnlineChecker,
+    /// The checker's entries for the pages of its region.
     pub places: Range<u64>,
     pub depth: usize,
     pub stop: &'a AtomicBool,
@@ -136,7 +136,7 @@ impl<W: Way> Client<'_, W> {
 
     /// Sends what `next` offers until it finishes or something fails, and then waits for what is in flight.
     pub fn run(&mut self, measured: Range<Time>, mut next: impl FnMut(Time) -> Next) -> Tally {
-        let (way, ledger) = (&mut self.way, self.ledger);
+        let (way, checker) = (&mut self.way, self.checker);
         let mut requests = vec![Request { place: 0, due: Time::NEVER, intent: Intent::Read(0) }; self.depth];
         let (mut free, mut tally, mut image) = (Vec::from_iter(0..self.depth), Tally::new(), [0; PAGE_SIZE]);
         loop {
@@ -152,11 +152,11 @@ impl<W: Way> Client<'_, W> {
                 };
                 let page = place - self.places.start;
                 let (intent, written) = if writes {
-                    let write = ledger.begin_write(place);
+                    let write = checker.begin_write(place);
                     stamp::fill(&mut image, place, write.round);
                     (Intent::Write(write), Some(&image))
                 } else {
-                    (Intent::Read(ledger.floor(place)), None)
+                    (Intent::Read(checker.floor(place)), None)
                 };
                 requests[index] = Request { place, due, intent };
                 match way.submit(index, page, written) {
@@ -169,19 +169,19 @@ impl<W: Way> Client<'_, W> {
             }
             way.poll(until, |answer| {
                 free.push(answer.slot);
-                judge(requests[answer.slot], answer, ledger, &measured, &mut tally);
+                judge(requests[answer.slot], answer, checker, &measured, &mut tally);
             });
         }
     }
 }
 
-fn judge(request: Request, answer: Answer<'_>, ledger: &Ledger, measured: &Range<Time>, tally: &mut Tally) {
+fn judge(request: Request, answer: Answer<'_>, checker: &OnlineChecker, measured: &Range<Time>, tally: &mut Tally) {
     let Request { place, due, intent } = request;
     match (answer.result, intent) {
         (Err(error), _) => return tally.fail(error),
-        (Ok(_), Intent::Write(write)) => ledger.end_write(place, write),
+        (Ok(_), Intent::Write(write)) => checker.end_write(place, write),
         (Ok(image), Intent::Read(floor)) => {
-            let (value, allowed) = (stamp::read(image, place), floor..=ledger.ceiling(place));
+            let (value, allowed) = (stamp::read(image, place), floor..=checker.ceiling(place));
             if !allowed.contains(&value) {
                 tally.wrong += 1;
                 let found =

@@ -1,6 +1,6 @@
 //! What a run makes in the cluster. Each is removed again however the run ends.
 
-use crate::nbd_client;
+use fatewire_nbd_client as nbd_client;
 use anyhow::ensure;
 use fatewire_client::Task;
 use fatewire_cluster::cli::Global;

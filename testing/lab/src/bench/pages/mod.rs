@@ -2,7 +2,6 @@
 
 mod client;
 mod fixtures;
-mod ledger;
 pub mod paging;
 mod way;
 
@@ -15,7 +14,7 @@ use fatewire_config::Config;
 use fatewire_wire::PAGE_SIZE;
 use fatewire_wire::page::SLOTS_PER_PORT;
 use fixtures::{Closing, Export, Regions};
-use ledger::Ledger;
+use fatewire_check::online::{self, OnlineChecker};
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -107,7 +106,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
     ensure!(!processors.is_empty(), "this host has no processor blade in rack {rack}; choose another with --rack");
     let clients = args.clients.map_or(processors.len(), usize::from);
     ensure!(
-        clients as u64 * args.depth <= ledger::IN_FLIGHT_MAX,
+        clients as u64 * args.depth <= online::IN_FLIGHT_MAX,
         "too many requests in flight; lower --clients or --depth"
     );
     let share = args.size.unwrap_or_else(|| default_size(&config)).div_ceil((clients * PAGE_SIZE) as u64);
@@ -173,15 +172,15 @@ fn drive(
 ) -> anyhow::Result<(Tally, Tally, Duration)> {
     let (count, depth) = (ways.len() as u64, usize::try_from(args.depth)?);
     let quiet_count = neighbours.len() as u64;
-    let ledger = &Ledger::new(share * count + NEIGHBOUR_PAGES * quiet_count);
+    let checker = &OnlineChecker::new(share * count + NEIGHBOUR_PAGES * quiet_count);
     let busy = (0..).zip(ways).map(|(index, way)| {
         let own = index * share..(index + 1) * share;
         let places = if args.scattered { 0..count * share } else { own.clone() };
-        (index, own, Client { way, ledger, places, depth, stop })
+        (index, own, Client { way, checker, places, depth, stop })
     });
     let quiet = (0..).zip(neighbours).map(|(index, way)| {
         let first = count * share + index * NEIGHBOUR_PAGES;
-        (index, Client { way, ledger, places: first..first + NEIGHBOUR_PAGES, depth, stop })
+        (index, Client { way, checker, places: first..first + NEIGHBOUR_PAGES, depth, stop })
     });
     let (mut busy, mut quiet): (Vec<_>, Vec<_>) = (busy.collect(), quiet.collect());
     let filled = on_threads(&mut busy, |(_, own, client)| client.fill(own.clone()))?;

@@ -2,7 +2,7 @@
 
 use super::client::{Client, Next, Tally};
 use super::fixtures::Closing;
-use super::ledger::Ledger;
+use fatewire_check::online::OnlineChecker;
 use super::way::Library;
 use super::{host_memory, on_threads};
 use anyhow::ensure;
@@ -117,7 +117,7 @@ pub fn run(global: &Global, args: &Args) -> anyhow::Result<ExitCode> {
     let processors: Vec<_> = config.local_processors(rack).map(|part| part.name.clone()).collect();
     ensure!(!processors.is_empty(), "this host has no processor blade in rack {rack}; choose another with --rack");
 
-    let (ledger, stop) = (&Ledger::new(pages * u64::from(args.tasks)), &AtomicBool::new(false));
+    let (checker, stop) = (&OnlineChecker::new(pages * u64::from(args.tasks)), &AtomicBool::new(false));
     let counts: Vec<_> = (0..args.tasks).map(|_| AtomicU64::new(0)).collect();
     let (mut tasks, mut readers, mut writers) = (Vec::new(), Vec::new(), Vec::new());
     for ((index, reads), on) in (0..).zip(&counts).zip(processors.iter().cycle()) {
@@ -128,7 +128,7 @@ pub fn run(global: &Global, args: &Args) -> anyhow::Result<ExitCode> {
         let options = pipelined::Options { links_max: args.lanes.into(), direct_after: 16, ..task.0.port_options() };
         let role = |depth| {
             let way = Library::on(task.0.port_with(options)?, &region)?;
-            let client = Client { way, ledger, places: index * pages..(index + 1) * pages, depth, stop };
+            let client = Client { way, checker, places: index * pages..(index + 1) * pages, depth, stop };
             anyhow::Ok(Role { client, reads })
         };
         writers.push(role(args.batch.max(1).into())?);

@@ -1,6 +1,6 @@
 //! The ways in which a client's requests can reach the rack: a port of its own, or an NBD connection.
 
-use crate::nbd_client::{self, READ, REPLY_BYTES, WRITE};
+use fatewire_nbd_client::{self as nbd_client, READ, REPLY_BYTES, WRITE};
 use fatewire_client::pipelined::Op;
 use fatewire_client::{Attachment, Task};
 use fatewire_net::now;

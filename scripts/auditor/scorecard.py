@@ -21,7 +21,7 @@ TOPICS = {
 SHOWN = 6
 
 
-class Ledger:
+class Scorecard:
     def __init__(self, scenario: str) -> None:
         self.scenario = scenario
         self.checks: Counter[str] = Counter()
@@ -37,7 +37,7 @@ class Ledger:
         for complaint in complaints:
             self.failures.setdefault(topic, []).append(f"{self.scenario}: {complaint}")
 
-    def absorb(self, other: "Ledger") -> None:
+    def absorb(self, other: "Scorecard") -> None:
         self.checks += other.checks
         self.seen += other.seen
         self.notices_ms += other.notices_ms

@@ -1,4 +1,5 @@
-//! As much of an NBD client as `chaos` and `bench` need. It shares nothing with the server.
+//! The NBD client of `chaos`, `bench` and the tests. It is written from the protocol's text, and shares no code with the
+//! server, so that a mistake in the server's constants cannot cancel itself out.
 
 use rustix::process::PidfdFlags;
 use std::io::{self, Read, Write};
@@ -10,14 +11,25 @@ const FIXED_NEWSTYLE_AND_NO_ZEROES: u32 = 3;
 const OPTION_EXPORT_NAME: u32 = 1;
 const REQUEST_MAGIC: u32 = 0x2560_9513;
 
+/// `NBD_CMD_READ`.
 pub const READ: u16 = 0;
+/// `NBD_CMD_WRITE`.
 pub const WRITE: u16 = 1;
+/// `NBD_CMD_DISC`.
+pub const DISC: u16 = 2;
+/// `NBD_CMD_FLUSH`.
 pub const FLUSH: u16 = 3;
+/// `NBD_CMD_TRIM`.
+pub const TRIM: u16 = 4;
+/// `NBD_CMD_WRITE_ZEROES`.
 pub const WRITE_ZEROES: u16 = 6;
+/// `NBD_CMD_BLOCK_STATUS`.
+pub const BLOCK_STATUS: u16 = 7;
 
 /// The head of a reply. A read's data follows it, unless the read failed.
 pub const REPLY_BYTES: usize = 16;
 
+/// Reads exactly `BYTES` bytes.
 pub fn take<const BYTES: usize>(connection: &mut UnixStream) -> io::Result<[u8; BYTES]> {
     let mut bytes = [0; BYTES];
     connection.read_exact(&mut bytes).map(|()| bytes)
@@ -40,12 +52,22 @@ pub fn server(connection: &UnixStream) -> io::Result<OwnedFd> {
     Ok(rustix::process::pidfd_open(pid, PidfdFlags::empty())?)
 }
 
-/// Adds a request for `length` bytes at `offset` to `output`.
+/// Encodes the header of a request for `length` bytes at `offset`.
+pub fn header(command: u16, flags: u16, cookie: u64, offset: u64, length: u32) -> [u8; 28] {
+    let mut header = [0; 28];
+    header[..4].copy_from_slice(&REQUEST_MAGIC.to_be_bytes());
+    header[4..6].copy_from_slice(&flags.to_be_bytes());
+    header[6..8].copy_from_slice(&command.to_be_bytes());
+    header[8..16].copy_from_slice(&cookie.to_be_bytes());
+    header[16..24].copy_from_slice(&offset.to_be_bytes());
+    header[24..].copy_from_slice(&length.to_be_bytes());
+    header
+}
+
+/// Appends a request without flags, and its `body`, to `output`.
 pub fn request(output: &mut Vec<u8>, command: u16, cookie: u64, (offset, length): (u64, u32), body: &[u8]) {
-    let head = [REQUEST_MAGIC, command.into()].map(u32::to_be_bytes);
-    for field in [head.as_flattened(), &cookie.to_be_bytes(), &offset.to_be_bytes(), &length.to_be_bytes(), body] {
-        output.extend_from_slice(field);
-    }
+    output.extend_from_slice(&header(command, 0, cookie, offset, length));
+    output.extend_from_slice(body);
 }
 
 /// A reply's cookie, and whether its request succeeded.

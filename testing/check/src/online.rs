@@ -8,7 +8,7 @@
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 /// One entry for each page under load.
-pub struct Ledger(Vec<Entry>);
+pub struct OnlineChecker(Vec<Entry>);
 
 #[derive(Default)]
 #[repr(align(16))]
@@ -35,8 +35,8 @@ pub struct Write {
     supersedes: u64,
 }
 
-impl Ledger {
-    /// A ledger of holes.
+impl OnlineChecker {
+    /// A checker of holes.
     pub fn new(pages: u64) -> Self {
         Self((0..pages).map(|_| Entry::default()).collect())
     }
@@ -71,7 +71,7 @@ impl Ledger {
     }
 
     fn entry(&self, place: u64) -> &Entry {
-        &self.0[usize::try_from(place).expect("the ledger fits in memory")]
+        &self.0[usize::try_from(place).expect("the checker fits in memory")]
     }
 }
 
@@ -80,23 +80,23 @@ mod tests {
     use super::*;
     use rand::{Rng, SeedableRng, rngs::StdRng};
 
-    /// How many values of a register the ledger would refuse, when one in `lose` writes is acknowledged unapplied.
+    /// How many values of a register the checker would refuse, when one in `lose` writes is acknowledged unapplied.
     fn refusals(in_flight_max: usize, lose: Option<u32>) -> usize {
-        let (ledger, mut random) = (Ledger::new(1), StdRng::seed_from_u64(6));
+        let (checker, mut random) = (OnlineChecker::new(1), StdRng::seed_from_u64(6));
         let (mut held, mut in_flight, mut refused) = (0, Vec::<(Write, bool)>::new(), 0);
         for _ in 0..100_000 {
             let chosen = random.random_range(0..in_flight_max);
             match in_flight.get_mut(chosen) {
-                None => in_flight.push((ledger.begin_write(0), false)),
+                None => in_flight.push((checker.begin_write(0), false)),
                 Some((write, applied @ false)) => {
                     *applied = true;
                     if !lose.is_some_and(|lose| random.random_ratio(1, lose)) {
                         held = write.round;
                     }
                 }
-                Some(_) => ledger.end_write(0, in_flight.swap_remove(chosen).0),
+                Some(_) => checker.end_write(0, in_flight.swap_remove(chosen).0),
             }
-            refused += usize::from(!(ledger.floor(0)..=ledger.ceiling(0)).contains(&held));
+            refused += usize::from(!(checker.floor(0)..=checker.ceiling(0)).contains(&held));
         }
         refused
     }
