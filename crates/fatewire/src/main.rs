@@ -1,4 +1,4 @@
-//! The `fatewire` command.
+//! The `fatewire` command. This file lists the subcommands and dispatches to them.
 
 mod background;
 mod cli;

@@ -1,13 +1,17 @@
-//! When regions were open, and when each was derived from another.
+//! Works out when one region was derived from another, so that taint must spread along that link.
 //!
-//! The record gives times only as spans, so everything is worked out twice. The certain reading shrinks every period
-//! as far as the record allows, and the possible reading stretches it.
+//! A region is *open* while a running task has written it, or while it is derived from an open region. A task that ends
+//! cleanly links each open region that it depended on to each region that it wrote. The link lasts until its source
+//! closes.
+//!
+//! The record gives times only as spans, so the links are computed twice. With `Support::Certain` every period is as
+//! short as the record allows, and with `Support::Possible` it is as long.
 
 use crate::oracle::Support;
 use crate::record::{NEVER, Nanos, RegionIndex, Span, TaskIndex};
 use std::collections::BTreeMap;
 
-/// A clean end that links two regions, if the source was open then.
+/// A task's clean exit, which links `source` to `derived` if `source` was open at that time.
 pub(crate) struct Candidate {
     pub task: TaskIndex,
     pub source: RegionIndex,
@@ -18,7 +22,7 @@ pub(crate) struct Candidate {
     pub cut: Nanos,
 }
 
-/// The periods in which each region was open, each with the task whose write or whose end made it so.
+/// The periods in which each region was open. Each period names the task whose write, or whose clean exit, opened it.
 pub(crate) type Openness = BTreeMap<RegionIndex, Vec<(TaskIndex, Span)>>;
 
 /// For each source and derived region, the periods in which they were linked.
@@ -52,7 +56,8 @@ impl Links {
         loop {
             let (mut links, mut wider) = (BTreeMap::<_, Vec<_>>::new(), written.clone());
             for &Candidate { task, source, derived, made, cut } in candidates {
-                // This is when the source closes, if it was open at the task's end through any task but `except`.
+                // Returns when the source closes, provided that it was open at the task's exit because of some task
+                // other than `except`.
                 let closes = |except: Option<TaskIndex>| {
                     let periods = open.get(&source).into_iter().flatten().filter(|(by, _)| Some(*by) != except);
                     let mut periods = periods.map(|(_, period)| *period).filter(|it| it.end >= made.start).collect();

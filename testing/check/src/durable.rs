@@ -1,4 +1,4 @@
-//! Whether a read ever returned something older than a write that had been made safe.
+//! Checks that no read returns a value older than a write that was already safe.
 //!
 //! A write to a region is safe once acknowledged. A write to a volume is safe once a flush that began after its
 //! acknowledgement is acknowledged. Unlike linearizability, this must hold across a loss of power too.
@@ -29,7 +29,8 @@ pub(crate) fn check(record: &Record, region: &Region, ops: &[&Op], tally: &mut T
     }
 }
 
-/// By the time at which each became safe, the safe write that began last.
+/// Returns a table, sorted by the time at which a write became safe, of the latest-starting write that was safe by each
+/// such time.
 fn safe_writes<'a>(region: &Region, ops: &[&'a Op]) -> Vec<(u64, &'a Op)> {
     let acknowledged = || ops.iter().copied().filter(|op| op.acknowledged() != NEVER);
     let changes = acknowledged().filter(|op| matches!(op.action, Action::Write(_) | Action::Discard));

@@ -1,4 +1,5 @@
-//! What a declaration must put an end to: acknowledgements to its tasks, and answers from its regions.
+//! Checks the consequences of each declaration: its tasks are notified in time and get no more acknowledgements, and
+//! its broken regions serve no more requests.
 
 use crate::record::{Action, Clock, NEVER, Op, Outcome, Record, Span};
 use crate::{Limits, Promise, Tally};
@@ -7,17 +8,19 @@ use crate::{Limits, Promise, Tally};
 pub(crate) fn declarations(record: &Record) -> Vec<Span> {
     let mut declared = vec![Span::NEVER; record.tasks.len()];
     for death in &record.deaths {
-        death.tasks.iter().for_each(|task| declared[*task] = death.declared);
+        for task in &death.tasks {
+declared[*task] = death.declared;
+}
     }
     declared
 }
 
-/// Whether a processor, or with none the controller, was out of touch at some moment of `during`.
+/// Whether `processor` had an outage that overlaps `during`. `None` asks about the controller.
 fn out(record: &Record, processor: Option<&String>, during: Span) -> bool {
     record.outages.iter().any(|outage| outage.processor.as_ref() == processor && outage.during.overlaps(during))
 }
 
-/// Checks that each failed task heard in time, and returns the longest wait of one that could hear.
+/// Checks that each failed task got its notice in time. Returns the longest delay that no outage excuses.
 pub(crate) fn check_notices(record: &Record, declared: &[Span], limits: Limits, tally: &mut Tally) -> u64 {
     let mut longest = 0;
     for (task, declared) in record.tasks.iter().zip(declared) {
@@ -48,14 +51,16 @@ pub(crate) fn check_notices(record: &Record, declared: &[Span], limits: Limits, 
 pub(crate) fn check_answers(record: &Record, declared: &[Span], limits: Limits, tally: &mut Tally) {
     let mut broke = vec![Vec::new(); record.regions.len()];
     for death in &record.deaths {
-        death.regions.iter().for_each(|region| broke[*region].push(death.declared));
+        for region in &death.regions {
+broke[*region].push(death.declared);
+}
     }
-    let deaf: Vec<_> =
+    let cut_off: Vec<_> =
         record.tasks.iter().zip(declared).map(|(task, at)| out(record, Some(&task.processor), *at)).collect();
     for op in &record.ops {
         let declared = declared[op.task].end;
         if declared != NEVER && op.end > declared {
-            let handed = if deaf[op.task] { op.start } else { op.pending };
+            let handed = if cut_off[op.task] { op.start } else { op.pending };
             tally.expect(Promise::PromptNotice, op.outcome != Outcome::Done || handed <= declared, || {
                 format!("{} was acknowledged after the declaration at {}", record.describe(op), Clock(declared))
             });

@@ -1,7 +1,8 @@
-//! Holds what clients saw against Fatewire's promises.
+//! Checks a record of what clients saw against Fatewire's promises.
 //!
-//! The simulator and `fatewire chaos` each fill a [`Record`], and [`judge`] turns it into a [`Verdict`].
-//! This crate depends on no other crate of Fatewire, so that a mistake there cannot excuse itself here.
+//! The simulator and `fatewire chaos` each fill a [`Record`], and [`judge`] turns it into a [`Verdict`]. The audit's
+//! scripts send their records as a [`query::Query`]. This crate depends on no other crate of Fatewire, so a mistake in
+//! the product cannot be repeated here through shared code.
 
 mod derived;
 mod durable;
@@ -15,4 +16,4 @@ pub mod stamp;
 mod verdict;
 
 pub use record::Record;
-pub use verdict::{Finding, Limits, Promise, Standing, Tally, Verdict, judge};
+pub use verdict::{Finding, Limits, Promise, PromiseStatus, Tally, Verdict, judge};

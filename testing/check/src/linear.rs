@@ -1,11 +1,13 @@
-//! Whether one page's history is linearizable, in O(n log n) and with no search.
+//! Checks whether one page's history is linearizable, in O(n log n) and without a search.
 //!
-//! Each written value is unique, so a write and its reads form a cluster that is contiguous in any linear order
-//! (Gibbons and Korach, 1997). If one of them ends before another starts, the page must hold that value throughout
-//! the gap: a *reign*. Otherwise the whole cluster can happen at one instant: a *blip*.
+//! Each written value is unique, so a write and the reads of its value form a cluster that is contiguous in any linear
+//! order (Gibbons and Korach, 1997). If one operation of a cluster ends before another starts, the page must hold that
+//! value throughout the gap, which is called a *forward zone*. Otherwise the whole cluster can happen at any one
+//! instant of its *backward zone*.
 //!
-//! Holes are the one value that repeats. A sweep places discards and blips as late as it can, and spends the discard
-//! that expires first whenever a read of a hole can wait no longer. The tests compare it with an exhaustive search.
+//! A hole is the only value that repeats, so holes need a sweep over time. The sweep places each discard and each
+//! backward zone as late as possible. When a read of a hole is about to end unexplained, it uses the pending discard
+//! that expires first. The tests compare the result with an exhaustive search.
 
 use crate::record::{Clock, NEVER, Nanos, Span};
 use std::collections::{BTreeSet, HashMap};
@@ -13,7 +15,7 @@ use std::collections::{BTreeSet, HashMap};
 /// One operation on the page.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Access {
-    /// Zero for a hole.
+    /// The value read or written. Zero stands for a hole.
     pub value: u64,
     pub kind: Kind,
     pub span: Span,
@@ -35,24 +37,24 @@ struct Cluster {
     read: bool,
 }
 
-/// What the sweep places.
+/// An operation or a cluster for which [`sweep`] must choose an instant.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Item {
     Discard,
     MaybeDiscard,
-    Blip(u64),
+    BackwardZone(u64),
     HoleRead,
-    Reign(u64),
+    ForwardZone(u64),
 }
 
 /// Checks the history of a page that starts as a hole.
 pub(crate) fn check(accesses: &[Access]) -> Result<(), String> {
-    let (mut reigns, mut items) = (Vec::new(), Vec::new());
+    let (mut zones, mut items) = (Vec::new(), Vec::new());
     for Cluster { write, first_end, last_start, read } in clusters(accesses)? {
         if first_end < last_start {
-            reigns.push((Span { start: first_end, end: last_start }, write.value));
+            zones.push((Span { start: first_end, end: last_start }, write.value));
         } else if read || write.kind == Kind::Write {
-            items.push((Span { start: last_start, end: first_end }, Item::Blip(write.value)));
+            items.push((Span { start: last_start, end: first_end }, Item::BackwardZone(write.value)));
         }
     }
     items.extend(accesses.iter().filter(|access| access.value == 0).map(|access| match access.kind {
@@ -61,19 +63,19 @@ pub(crate) fn check(accesses: &[Access]) -> Result<(), String> {
         Kind::MaybeWrite => (access.span, Item::MaybeDiscard),
     }));
 
-    reigns.sort_unstable_by_key(|(span, value)| (span.start, *value));
-    if let Some([(_, first), (span, second)]) = reigns.array_windows().find(|[(a, _), (b, _)]| b.start < a.end) {
+    zones.sort_unstable_by_key(|(span, value)| (span.start, *value));
+    if let Some([(_, first), (span, second)]) = zones.array_windows().find(|[(a, _), (b, _)]| b.start < a.end) {
         return Err(format!("it must hold both {first} and {second} just after {}", Clock(span.start)));
     }
-    let mut placed: Vec<_> = reigns.iter().map(|(span, value)| (Span::at(span.start), Item::Reign(*value))).collect();
+    let mut placed: Vec<_> = zones.iter().map(|(span, value)| (Span::at(span.start), Item::ForwardZone(*value))).collect();
     for (span, item) in items {
-        match (outside(&reigns, span), item) {
+        match (outside(&zones, span), item) {
             (Ok(span), _) => placed.push((span, item)),
             (Err(_), Item::MaybeDiscard) => {}
-            (Err(reigning), _) => {
-                let other = if let Item::Blip(value) = item { value } else { 0 };
+            (Err(held), _) => {
+                let other = if let Item::BackwardZone(value) = item { value } else { 0 };
                 let (start, end) = (Clock(span.start), Clock(span.end));
-                return Err(format!("it held {other} within {start}..{end}, yet {reigning} both before and after"));
+                return Err(format!("it held {other} within {start}..{end}, yet {held} both before and after"));
             }
         }
     }
@@ -104,10 +106,11 @@ fn clusters(accesses: &[Access]) -> Result<Vec<Cluster>, String> {
     Ok(clusters)
 }
 
-/// Pulls the ends of a span out of the reigns that they fall in, or names the reign that swallows it.
-fn outside(reigns: &[(Span, u64)], span: Span) -> Result<Span, u64> {
+/// Shrinks `span` so that neither end lies inside a forward zone. If one zone contains the whole span, returns that
+/// zone's value as the error.
+fn outside(zones: &[(Span, u64)], span: Span) -> Result<Span, u64> {
     let around =
-        |time| reigns[..reigns.partition_point(|(reign, _)| reign.start < time)].last().filter(|r| time < r.0.end);
+        |time| zones[..zones.partition_point(|(zone, _)| zone.start < time)].last().filter(|r| time < r.0.end);
     match (around(span.start), around(span.end)) {
         (Some(first), Some(last)) if first == last => Err(first.1),
         (first, last) => {
@@ -118,12 +121,13 @@ fn outside(reigns: &[(Span, u64)], span: Span) -> Result<Span, u64> {
 
 /// Finds a discard for every read of a hole.
 fn sweep(items: &[(Span, Item)]) -> Result<(), String> {
-    // At one instant everything starts first. Then what must end does, in the order that leaves a hole if it can.
+    // Among events at the same instant, all starts come first, with rank 0. The ends follow in the order that gives
+    // reads the best chance of finding a hole.
     let rank = |item| match item {
         Item::HoleRead => 3,
         Item::Discard | Item::MaybeDiscard => 2,
-        Item::Blip(_) => 4,
-        Item::Reign(_) => 5,
+        Item::BackwardZone(_) => 4,
+        Item::ForwardZone(_) => 5,
     };
     let mut steps: Vec<_> = (items.iter().enumerate())
         .flat_map(|(at, (span, item))| [(span.start, 0, at), (span.end, rank(*item), at)])
@@ -132,7 +136,9 @@ fn sweep(items: &[(Span, Item)]) -> Result<(), String> {
 
     let mut hole = true;
     let mut discards = BTreeSet::new();
-    // A blip hides behind the next change of any kind. A read of a hole is served by the next discard.
+    // A backward zone can be placed just before any change that happens while it is pending, and then has no effect. A
+    // pending read of a hole is explained by any discard. So the sweep keeps the step of the last change, and of the
+    // last discard.
     let (mut last_change, mut last_discard) = (0, 0);
     let mut started = vec![0; items.len()];
     for (step, (time, rank, at)) in (1_usize..).zip(steps) {
@@ -154,14 +160,17 @@ fn sweep(items: &[(Span, Item)]) -> Result<(), String> {
                     Clock(time)
                 ));
             }
-            (Item::Blip(_), _) if started[at] < last_change || time == NEVER => false,
-            (Item::Blip(_) | Item::Reign(_), _) => {
-                (hole, last_change) = (false, step);
+            (Item::BackwardZone(_), _) if started[at] < last_change || time == NEVER => false,
+            (Item::BackwardZone(_) | Item::ForwardZone(_), _) => {
+hole = false;
+last_change = step;
                 false
             }
         };
         if discard {
-            (hole, last_change, last_discard) = (true, step, step);
+hole = true;
+last_change = step;
+last_discard = step;
         }
     }
     Ok(())
@@ -172,7 +181,7 @@ mod tests {
     use super::*;
     use rand::prelude::*;
 
-    /// Tries every order.
+    /// Decides linearizability by trying every order of the operations that are `left`, starting from `value`.
     fn search(left: &[Access], value: u64) -> bool {
         let deadline = left.iter().map(|access| access.span.end).min();
         deadline.is_none_or(|deadline| {

@@ -1,19 +1,22 @@
-//! What each page may hold, tracked without a lock and in constant space, however many clients write it at once.
+//! Checks reads while a benchmark runs, without a lock and in constant space for each page.
 //!
-//! A write stores the number of its page's current *round*. A new round opens only when every write of the round
-//! before the current one has ended. So a write knows which rounds were over when it began, and once it is
-//! acknowledged, no later read may return one of those. The check is exact where a page's writes do not overlap,
-//! and otherwise allows the last two rounds.
+//! `fatewire bench` makes millions of requests a second, which is too many to keep in a [`Record`](crate::Record).
+//!
+//! Each write stores the number of its page's current *round*. A new round starts only when every write of the previous
+//! round has ended. So when a write begins, it is known which rounds are over, and once the write is acknowledged, no
+//! later read may return one of those rounds. The check is exact if a page's writes do not overlap, and otherwise
+//! accepts the last two rounds.
 
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
-/// One entry for each page under load.
+/// Tracks the range of values that a read of each page may return.
 pub struct OnlineChecker(Vec<Entry>);
 
 #[derive(Default)]
 #[repr(align(16))]
 struct Entry {
-    /// The round, and below it the writes in flight from the round before and from this one.
+    /// Three packed fields, from the top: the current round, the writes in flight from the previous round, and those
+    /// from the current round.
     state: AtomicU64,
     /// The oldest round that a read may return.
     floor: AtomicU64,
@@ -31,17 +34,17 @@ pub const IN_FLIGHT_MAX: u64 = COUNT;
 pub struct Write {
     /// The value to store.
     pub round: u64,
-    /// Every write of an earlier round than this ended before it began.
+    /// All writes of rounds below this number had ended when this write began.
     supersedes: u64,
 }
 
 impl OnlineChecker {
-    /// A checker of holes.
+    /// Creates a checker for `pages` pages that have never been written.
     pub fn new(pages: u64) -> Self {
         Self((0..pages).map(|_| Entry::default()).collect())
     }
 
-    /// Call it before the write is sent.
+    /// Registers a write to the page `place`. Call this before sending the write.
     pub fn begin_write(&self, place: u64) -> Write {
         let joined = |state: u64| match state >> COUNT_BITS & COUNT {
             0 => ((state >> ROUND_SHIFT) + 1) << ROUND_SHIFT | (state & COUNT) << COUNT_BITS | 1,
@@ -52,7 +55,8 @@ impl OnlineChecker {
         Write { round, supersedes: round - u64::from(state >> COUNT_BITS & COUNT != 0) }
     }
 
-    /// Call it once the write is acknowledged. A write that failed may yet take effect, and never ends.
+    /// Registers a write's acknowledgement. Do not call this for a write that failed, because such a write may still
+    /// take effect later.
     pub fn end_write(&self, place: u64, write: Write) {
         let entry = self.entry(place);
         entry.floor.fetch_max(write.supersedes, SeqCst);
@@ -80,7 +84,8 @@ mod tests {
     use super::*;
     use rand::{Rng, SeedableRng, rngs::StdRng};
 
-    /// How many values of a register the checker would refuse, when one in `lose` writes is acknowledged unapplied.
+    /// Simulates a register, and counts how often the checker would reject its value. With `lose`, one in that many
+    /// writes is acknowledged but not applied.
     fn refusals(in_flight_max: usize, lose: Option<u32>) -> usize {
         let (checker, mut random) = (OnlineChecker::new(1), StdRng::seed_from_u64(6));
         let (mut held, mut in_flight, mut refused) = (0, Vec::<(Write, bool)>::new(), 0);

@@ -1,4 +1,4 @@
-//! Who must die together, worked out from the clients' record alone.
+//! Works out, from the clients' record alone, which tasks and regions must die together.
 //!
 //! An edge is *certain* if it was acknowledged before the declaration, and *possible* if it was begun by then.
 //! A declared domain is exact if it is closed under the certain edges, and if each of its members can be reached
@@ -16,13 +16,13 @@ use std::collections::{BTreeMap, BTreeSet};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum DependsOn {
-    /// None.
+    /// No region.
     Nothing,
-    /// Those that it has read.
+    /// The regions that the task has read.
     Read,
-    /// Those that it has read or written.
+    /// The regions that the task has read or written.
     Touched,
-    /// Those that it maps.
+    /// The regions that the task maps, even if it has not touched them.
     Mapped,
 }
 
@@ -31,13 +31,13 @@ pub enum DependsOn {
 pub struct Class {
     /// Its name in the specification.
     pub name: &'static str,
-    /// For a task.
+    /// Which regions a task of this class depends on.
     pub depends_on: DependsOn,
-    /// For a task: `dies_on = any_copy`.
+    /// Whether a task dies when one copy of a region that it depends on is lost (`dies_on = any_copy`).
     pub any_copy: bool,
-    /// For a task: `fails_on = error`.
+    /// Whether a non-zero exit status counts as the task's failure (`fails_on = error`).
     pub fails_on_error: bool,
-    /// For a region.
+    /// Whether a region of this class is tainted when a task that wrote it fails.
     pub taintable: bool,
 }
 
@@ -93,7 +93,7 @@ impl Support {
         }
     }
 
-    /// For "`event` came before `moment`".
+    /// How well the record supports that `event` happened before `moment`.
     fn before(event: Span, moment: Span) -> Self {
         Self::of(event.end < moment.start, event.start <= moment.end)
     }
@@ -109,7 +109,7 @@ enum Member {
     Region(RegionIndex),
 }
 
-/// `to` goes down if `from` does, or in any case if there is no `from`.
+/// A rule that `to` must be in the domain if `from` is. If `from` is `None`, `to` must be in it unconditionally.
 struct Implication {
     from: Option<Member>,
     to: Member,
@@ -120,10 +120,10 @@ struct Implication {
 /// The record, indexed for the oracle, and what earlier declarations have ended.
 struct Oracle<'a> {
     record: &'a Record,
-    /// By task, region and whether they write, in order of start.
+    /// The operations, keyed by task, region and whether they write. Each list is sorted by start.
     touches: BTreeMap<(TaskIndex, RegionIndex, bool), Vec<&'a Op>>,
     ended: BTreeMap<Member, Span>,
-    /// Derived output, by the certain and by the possible reading.
+    /// The links between regions: once those that certainly existed, and once those that possibly did.
     links: Vec<(Support, Links)>,
 }
 
@@ -226,7 +226,7 @@ oracle
             .map_or(Ok(()), |extra| Err(format!("{} went down for no reason", self.name(*extra))))
     }
 
-    /// The private regions that were lost, which no declaration names.
+    /// Returns the private regions that were lost in `death`. Declarations do not list private regions.
     fn lost_in_private(&self, death: &Death) -> impl Iterator<Item = RegionIndex> {
         self.record.tasks.iter().enumerate().filter_map(|(index, task)| {
             let needed = if death.tasks.contains(&index) { Support::Possible } else { Support::Certain };
@@ -234,7 +234,8 @@ oracle
         })
     }
 
-    /// Each line of the domain's definition, applied to each task and region.
+    /// Applies each rule in the definition of a domain to each task and region. The rule for declared groups is applied
+    /// only to members of `domain`.
     fn implications(&self, death: &Death, domain: &BTreeSet<Member>) -> Vec<Implication> {
         let mut found = Vec::new();
         let mut imply = |from, to, support, why| {
@@ -267,7 +268,7 @@ oracle
                 let depends = present.min(if private { Support::Certain } else { depends(task, mapped, touched) });
                 imply(Some(Member::Region(region)), me, depends, "it depends on");
                 if task.class.any_copy {
-                    imply(None, me, depends.min(hurt(death, region)), "it depends on a region that lost a copy");
+                    imply(None, me, depends.min(lost_a_copy(death, region)), "it depends on a region that lost a copy");
                 }
                 if death.rolled_back.contains(&region) {
                     let was_mapped = Support::before(mapping.attached, now);
@@ -297,7 +298,7 @@ oracle
         found
     }
 
-    /// Every link that a clean end made, by one reading of the record.
+    /// Computes the links that clean exits certainly made, or possibly made, according to `reading`.
     fn links(&self, reading: Support) -> Links {
         let deaths = self.record.deaths.iter();
         let failed: BTreeMap<_, _> = deaths.flat_map(|it| it.tasks.iter().map(|task| (*task, it.declared))).collect();
@@ -350,7 +351,8 @@ oracle
         periods
     }
 
-    /// The earliest, or by the possible reading the latest, time of the first `untaint` or `reset` after `event`.
+    /// Returns the time of the region's first `untaint` or `reset` after `event`. It is the earliest such time if
+    /// `reading` is `Certain`, and otherwise the latest.
     fn next_heal(&self, reading: Support, region: RegionIndex, event: Span) -> Nanos {
         let time = |heal: &Span| match reading {
             Support::Certain => (heal.end >= event.start).then_some(heal.start),
@@ -366,7 +368,7 @@ oracle
         Support::before(task.admitted, now).min(Support::before(task.closed, now).not())
     }
 
-    /// For "the region is not broken".
+    /// How well the record supports that the region is not broken at `now`.
     fn sound(&self, region: RegionIndex, now: Span) -> Support {
         let Some(&broke) = self.ended.get(&Member::Region(region)) else { return Support::Certain };
         let healed = self.record.regions[region].healed.iter();
@@ -379,12 +381,13 @@ oracle
         let gone = copies.whole.iter().any(|extent| extent.iter().all(|blade| death.parts.contains(blade)));
         match self.record.regions[region].durable {
             true => Support::No,
-            false if copies.outdated => hurt(death, region).min(Support::Possible),
+            false if copies.outdated => lost_a_copy(death, region).min(Support::Possible),
             false => Support::of(gone, gone),
         }
     }
 
-    /// For "the task has read, or written, the region since `attached` and since its edges were last dropped".
+    /// How well the record supports that the task has read the region, or written it if `write` is set. Only accesses
+    /// since `attached`, and since the last `untaint` or `reset`, count.
     fn touched(&self, task: TaskIndex, region: RegionIndex, write: bool, attached: Nanos, now: Span) -> Support {
         let healed = &self.record.regions[region].healed;
         let heals = |support| healed.iter().filter(move |heal| Support::before(**heal, now) >= support);
@@ -414,7 +417,8 @@ fn mapped(mapping: &Mapping, now: Span) -> Support {
     Support::before(mapping.attached, now).min(Support::before(mapping.detached, now).not())
 }
 
-/// For "the task depends on a named region". `touched` says whether it has written the region, or else read it.
+/// How well the record supports that the task depends on a named region. `touched(true)` gives the support for a write
+/// of it, and `touched(false)` for a read.
 fn depends(task: &Task, mapped: Support, touched: impl Fn(bool) -> Support) -> Support {
     match task.class.depends_on {
         DependsOn::Nothing => Support::No,
@@ -424,14 +428,16 @@ fn depends(task: &Task, mapped: Support, touched: impl Fn(bool) -> Support) -> S
     }
 }
 
-/// A task that loses its processor gives up its requests before it is declared, and they may still land.
+/// Whether the client stopped waiting for a request that may still take effect. That happens on a timeout, and when a
+/// task loses its processor blade and abandons its requests before it is declared dead.
 fn given_up(task: &Task, op: &Op) -> bool {
     op.outcome == Outcome::TimedOut || op.outcome == Outcome::Failed && (op.start..=op.end).contains(&task.noticed)
 }
 
-fn hurt(death: &Death, region: RegionIndex) -> Support {
+/// How well the record supports that the region lost at least one copy in `death`.
+fn lost_a_copy(death: &Death, region: RegionIndex) -> Support {
     death.copies.get(&region).map_or(Support::No, |copies| {
-        let hurt = copies.whole.iter().flatten().chain(&copies.building).any(|blade| death.parts.contains(blade));
-        Support::of(hurt && !copies.outdated, hurt || (copies.outdated && !death.parts.is_empty()))
+        let lost_a_copy = copies.whole.iter().flatten().chain(&copies.building).any(|blade| death.parts.contains(blade));
+        Support::of(lost_a_copy && !copies.outdated, lost_a_copy || (copies.outdated && !death.parts.is_empty()))
     })
 }

@@ -21,22 +21,22 @@ pub type RegionIndex = usize;
 /// Something that happened at an unknown moment between two times.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 pub struct Span {
-    /// Not before this.
+    /// The earliest possible time.
     pub start: Nanos,
-    /// Not after this. [`NEVER`] if it may not have happened at all.
+    /// The latest possible time, or [`NEVER`] if the event may not have happened at all.
     pub end: Nanos,
 }
 
 impl Span {
-    /// It was never begun.
+    /// The span of something that never began.
     pub const NEVER: Self = Self { start: NEVER, end: NEVER };
 
-    /// It happened at exactly this time.
+    /// The span of something that happened at exactly `time`.
     pub fn at(time: Nanos) -> Self {
         Self { start: time, end: time }
     }
 
-    /// It was begun at this time, and has not been answered.
+    /// The span of something that began at `start`, and has not been answered.
     pub fn open(start: Nanos) -> Self {
         Self { start, end: NEVER }
     }
@@ -50,13 +50,13 @@ impl Span {
 /// What an operation asks of a page.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 pub enum Action {
-    /// Returned this value, if it was acknowledged. Zero is a hole.
+    /// A read. If it was acknowledged, this is the value that it returned. Zero stands for a hole.
     Read(u64),
     /// Stores a value that no other write to the page stores, and that is not zero.
     Write(u64),
-    /// Makes the page a hole. One that covers several pages is recorded once for each.
+    /// Makes the page a hole. A discard of several pages is recorded once for each page.
     Discard,
-    /// Makes the page durable. One that covers several pages is recorded once for each.
+    /// Makes the page durable. A flush of several pages is recorded once for each page.
     Flush,
 }
 
@@ -78,7 +78,7 @@ pub enum Outcome {
 /// One request about one page, or about a part of a page that is always written as a whole.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 pub struct Op {
-    /// Who asked.
+    /// The task that made the request.
     pub task: TaskIndex,
     /// The region or volume.
     pub region: RegionIndex,
@@ -88,11 +88,11 @@ pub struct Op {
     pub action: Action,
     /// How it ended.
     pub outcome: Outcome,
-    /// Read before the request left.
+    /// A time just before the request was sent.
     pub start: Nanos,
-    /// The last time, from `start` on, at which the answer had certainly not been handed over.
+    /// The latest time at which the client certainly did not have the answer yet. It is at least `start`.
     pub pending: Nanos,
-    /// Read after the answer came.
+    /// A time just after the answer arrived, or [`NEVER`].
     pub end: Nanos,
 }
 
@@ -134,19 +134,21 @@ pub struct Task {
     pub private: Option<RegionIndex>,
     /// Its attachments, past and present.
     pub mappings: Vec<Mapping>,
-    /// Its operations are not in the record, so it may have touched whatever it maps.
+    /// Whether the task's operations are missing from the record, in which case it may have touched anything that it
+    /// maps.
     pub unrecorded: bool,
-    /// Its admission.
+    /// When the rack admitted the task.
     pub admitted: Span,
-    /// Its clean end.
+    /// When the task ended cleanly.
     pub closed: Span,
     /// When it was made to crash, or ended with an error that its class counts as a failure.
     pub crashed: Nanos,
     /// When it was told that it had failed.
     pub noticed: Nanos,
-    /// When its processor blade says that it delivered that notice. This explains a late notice, and excuses none.
+    /// When the processor blade logged that it delivered the notice. This appears in the message about a late notice,
+    /// but does not excuse it.
     pub delivered: Nanos,
-    /// For how long the thread that heard the notice waited for a core, in the round of requests that it ended.
+    /// How long the thread that received the notice waited for a core during its last batch of requests.
     pub core_wait: Nanos,
 }
 
@@ -170,10 +172,11 @@ impl Task {
         }
     }
 
-    /// Notes that it asks, unbidden, to end with this status. Its class says whether that is a crash or a clean end.
+    /// Records that the task exits on its own with `status`. Its class decides whether that counts as a crash or as a
+    /// clean end.
     pub fn exit(&mut self, status: i32, now: Nanos) {
         if self.closed.start == NEVER && self.crashed == NEVER {
-            *if self.class.fails_on_error && status != 0 { &mut self.crashed } else { &mut self.closed.start } = now;
+            if self.class.fails_on_error && status != 0 { self.crashed = now; } else { self.closed.start = now; }
         }
     }
 }
@@ -185,7 +188,7 @@ pub struct Region {
     pub name: String,
     /// Its fate class.
     pub class: Class,
-    /// It is a volume.
+    /// Whether this is a volume.
     pub durable: bool,
     /// Each `untaint` and `reset`.
     pub healed: Vec<Span>,
@@ -210,7 +213,8 @@ pub struct Copies {
     pub whole: Vec<Vec<String>>,
     /// Blades with a copy that is being built.
     pub building: Vec<String>,
-    /// The recorder looked earlier, and copies may have been placed or finished since.
+    /// Whether the lists may be out of date, because copies may have been placed or completed since the recorder last
+    /// looked.
     pub outdated: bool,
 }
 
@@ -221,12 +225,12 @@ pub struct Death {
     pub declared: Span,
     /// The parts declared dead.
     pub parts: Vec<String>,
-    /// Where the copies were. A region that is left out had none.
+    /// Where each region's copies were. A region that is not listed had no copies.
     pub copies: BTreeMap<RegionIndex, Copies>,
     /// Volumes whose every copy may have lost unflushed writes by then.
     pub rolled_back: Vec<RegionIndex>,
-    /// Regions whose blades may not have been heard since a failover. A task on a dead processor is then assumed to
-    /// have touched them, since both ends of its edge are gone.
+    /// Regions whose blades may not have reported to the new switch since a failover. The rack must then assume that a
+    /// task on a dead processor blade has touched them, because neither end of the edge can be asked.
     pub unheard: Vec<RegionIndex>,
     /// The tasks that the rack says failed.
     pub tasks: Vec<TaskIndex>,
@@ -237,9 +241,10 @@ pub struct Death {
 /// A time in which a processor blade's tasks could not hear from the rack.
 #[derive(Clone, Debug, Deserialize)]
 pub struct Outage {
-    /// The processor blade. None if the controller itself was in trouble, which may delay notices and nothing else.
+    /// The processor blade that was cut off. `None` stands for an outage of the controller, which excuses late notices
+    /// and nothing else.
     pub processor: Option<String>,
-    /// From the fault until it was back in touch.
+    /// The time from the start of the fault until contact was restored.
     pub during: Span,
 }
 

@@ -1,11 +1,11 @@
-//! Page images that say which write made them, so that a torn or foreign page gives itself away.
+//! Page contents that identify the write and the page they belong to, so that a torn or misplaced page is detected.
 
-/// What a read of anything but a whole stamp or a hole is recorded as. No write stores it.
+/// The value recorded for a read that returned neither a complete stamp nor a hole. No write stores it.
 pub const GARBAGE: u64 = u64::MAX;
 
 const STRIDE: u64 = 0x9e37_79b9_7f4a_7c15;
 
-/// The words of an image after its first, which is the value itself.
+/// Returns a generator of the stamp's words after the first one. The first word is `value` itself.
 fn words(place: u64, value: u64) -> impl FnMut() -> u64 {
     let first = (value ^ place.wrapping_mul(STRIDE).rotate_left(32)).wrapping_mul(STRIDE);
     // Adding a step each time, and not multiplying an index, lets the compiler use vector instructions.
@@ -22,7 +22,9 @@ pub fn fill(image: &mut [u8], place: u64, value: u64) {
     let Some((head, rest)) = chunks.split_first_mut() else { return };
     *head = value.to_le_bytes();
     let mut next = words(place, value);
-    rest.iter_mut().for_each(|chunk| *chunk = next().to_le_bytes());
+    for chunk in rest.iter_mut() {
+*chunk = next().to_le_bytes();
+}
 }
 
 /// The value stamped on `image`: zero for a hole, and [`GARBAGE`] unless every byte is right for `place`.

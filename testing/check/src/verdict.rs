@@ -6,7 +6,7 @@ use crate::{durable, fence, oracle};
 use serde::Serialize;
 use std::fmt;
 
-/// Complaints kept for one promise. Further ones are only counted.
+/// The most violations that are described for one promise. Further violations are only counted.
 const COMPLAINTS_MAX: usize = 8;
 
 /// One of Fatewire's promises, with its number in `docs/promises.md`.
@@ -26,7 +26,7 @@ pub enum Promise {
 }
 
 impl Promise {
-    /// In order.
+    /// All the promises, in the order of their numbers.
     pub const ALL: [Self; 10] = [
         Self::WritesSurvive,
         Self::FlushesSurvive,
@@ -60,9 +60,9 @@ impl Promise {
 /// The checks made for one promise.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Finding {
-    /// How many were made.
+    /// The number of checks made.
     pub checks: u64,
-    /// How many failed.
+    /// The number of checks that failed.
     pub violations: u64,
     /// The first few failures, in words.
     pub complaints: Vec<String>,
@@ -71,7 +71,7 @@ pub struct Finding {
 /// What a run says about a promise.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "lowercase")]
-pub enum Standing {
+pub enum PromiseStatus {
     /// Every check passed.
     Kept,
     /// A check failed.
@@ -81,12 +81,12 @@ pub enum Standing {
 }
 
 impl Finding {
-    /// What these checks add up to.
-    pub fn standing(&self) -> Standing {
+    /// Whether the promise was kept, broken or untested.
+    pub fn status(&self) -> PromiseStatus {
         match (self.checks, self.violations) {
-            (0, _) => Standing::Untested,
-            (_, 0) => Standing::Kept,
-            _ => Standing::Broken,
+            (0, _) => PromiseStatus::Untested,
+            (_, 0) => PromiseStatus::Kept,
+            _ => PromiseStatus::Broken,
         }
     }
 }
@@ -136,13 +136,15 @@ impl Tally {
 impl fmt::Display for Tally {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         for (promise, finding) in self.findings() {
-            let standing = match finding.standing() {
-                Standing::Kept => format!("kept      {} checks", finding.checks),
-                Standing::Broken => format!("BROKEN    {} of {} checks", finding.violations, finding.checks),
-                Standing::Untested => "untested".to_owned(),
+            let status = match finding.status() {
+                PromiseStatus::Kept => format!("kept      {} checks", finding.checks),
+                PromiseStatus::Broken => format!("BROKEN    {} of {} checks", finding.violations, finding.checks),
+                PromiseStatus::Untested => "untested".to_owned(),
             };
-            writeln!(f, "{:>2}  {:<40}{standing}", promise as usize, promise.text())?;
-            finding.complaints.iter().try_for_each(|complaint| writeln!(f, "      {complaint}"))?;
+            writeln!(f, "{:>2}  {:<40}{status}", promise as usize, promise.text())?;
+            for complaint in &finding.complaints {
+writeln!(f, "      {complaint}")?;
+}
         }
         Ok(())
     }
@@ -151,9 +153,9 @@ impl fmt::Display for Tally {
 /// The times that the promises allow.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// From a declaration to its last notice.
+    /// The time allowed from a declaration to its last notice.
     pub notice: Nanos,
-    /// From a request to its answer or error.
+    /// The time allowed from a request to its answer or error.
     pub answer: Nanos,
 }
 
@@ -162,11 +164,11 @@ pub struct Limits {
 pub struct Verdict {
     /// The checks.
     pub tally: Tally,
-    /// The longest time from a declaration to the notice of a task that could hear.
+    /// The longest time from a declaration to a task's notice, leaving out delays that an outage excuses.
     pub longest_notice: Nanos,
 }
 
-/// Holds a record against every promise.
+/// Checks a record against every promise.
 pub fn judge(record: &Record, limits: Limits) -> Verdict {
     let mut tally = record.tally.clone();
     let declared = fence::declarations(record);
@@ -192,7 +194,7 @@ pub(crate) fn check_pages(record: &Record, mut ops: Vec<&Op>, declared: &[Span],
 /// Checks that a page is linearizable, and stays so if no failed task's write may take effect after its declaration.
 fn check_order(region: &Region, ops: &[&Op], declared: &[Span], tally: &mut Tally) {
     let mut check = |promise, deadline: &dyn Fn(&Op) -> Nanos| {
-        let complaint = eras(region, ops, deadline).find_map(|era| linear::check(&era).err());
+        let complaint = segments(region, ops, deadline).find_map(|segment| linear::check(&segment).err());
         let holds = complaint.is_none();
         tally.expect(promise, holds, || {
             format!("{} page {}: {}", region.name, ops[0].page, complaint.unwrap_or_default())
@@ -205,11 +207,12 @@ fn check_order(region: &Region, ops: &[&Op], declared: &[Span], tally: &mut Tall
     }
 }
 
-/// A page's history, cut at each rollback. After one, the page starts with any one of its earlier values.
+/// Splits a page's history at each rollback of its volume. After a rollback, the page may hold any one of its earlier
+/// values.
 ///
-/// An operation that spans a rollback may belong to either side, so such a read proves nothing and such a write may
-/// take effect on both.
-fn eras(region: &Region, ops: &[&Op], deadline: &dyn Fn(&Op) -> Nanos) -> impl Iterator<Item = Vec<Access>> {
+/// An operation that overlaps a rollback may belong to either segment. So such a read is ignored, and such a write may
+/// take effect in both.
+fn segments(region: &Region, ops: &[&Op], deadline: &dyn Fn(&Op) -> Nanos) -> impl Iterator<Item = Vec<Access>> {
     let began = |op: &Op| region.rollbacks.iter().map(|at| at.end).filter(|end| *end <= op.start).max();
     let mut earlier: Vec<Access> = Vec::new();
     ops.chunk_by(move |a, b| began(a) == began(b)).map(move |ops| {
@@ -228,7 +231,7 @@ fn eras(region: &Region, ops: &[&Op], deadline: &dyn Fn(&Op) -> Nanos) -> impl I
                 (_, true) => accesses.push(Access { kind: Kind::MaybeWrite, ..access }),
                 (_, false) => accesses.push(access),
             }
-            earlier.extend((end != NEVER && access.kind != Kind::Read).then_some(access));
+            if end != NEVER && access.kind != Kind::Read { earlier.push(access); }
         }
         accesses.extend(region.emptied.iter().map(|span| Access { value: 0, kind: Kind::Write, span: *span }));
         accesses

@@ -31,7 +31,9 @@ fn begun(record: &mut Record, task: TaskIndex, region: RegionIndex, action: Acti
 
 fn done(record: &mut Record, task: TaskIndex, region: RegionIndex, action: Action, start: Nanos) -> &mut Op {
     let op = begun(record, task, region, action, start);
-    (op.outcome, op.pending, op.end) = (Outcome::Done, start + 5, start + 5);
+op.outcome = Outcome::Done;
+op.pending = start + 5;
+op.end = start + 5;
     op
 }
 
@@ -47,7 +49,9 @@ fn declare(record: &mut Record, part: &str, tasks: &[TaskIndex], regions: &[Regi
         tasks: tasks.into(),
         regions: regions.into(),
     });
-    tasks.iter().for_each(|task| record.tasks[*task].noticed = record.tasks[*task].noticed.min(110));
+    for task in tasks.iter() {
+record.tasks[*task].noticed = record.tasks[*task].noticed.min(110);
+}
 }
 
 fn broken(record: &Record) -> Vec<Promise> {
@@ -131,7 +135,9 @@ fn chain() -> Record {
     done(&mut record, 0, SHARED, Read(0), 10);
     done(&mut record, 1, DOWNSTREAM, Read(0), 20);
     done(&mut record, 0, DOWNSTREAM, Write(1), 30);
-    record.tasks[1..3].iter_mut().for_each(|task| task.group = Some("pair".into()));
+    for task in record.tasks[1..3].iter_mut() {
+task.group = Some("pair".into());
+}
     record
 }
 
@@ -200,7 +206,8 @@ fn a_request_may_land_after_an_untaint_only_if_it_was_in_flight_when_its_task_he
     let Op { start, end, task, .. } = chain().ops[2];
     for (noticed, may_land) in [(start - 1, false), (end, true), (end + 1, false)] {
         let mut record = chain();
-        (record.ops[2].outcome, record.tasks[task].noticed) = (Outcome::Failed, noticed);
+record.ops[2].outcome = Outcome::Failed;
+record.tasks[task].noticed = noticed;
         record.regions[DOWNSTREAM].healed.push(Span::at(50));
         assert_eq!(exact(&record, "m0", &[0], &[DOWNSTREAM]), may_land);
     }

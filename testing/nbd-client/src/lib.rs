@@ -26,7 +26,7 @@ pub const WRITE_ZEROES: u16 = 6;
 /// `NBD_CMD_BLOCK_STATUS`.
 pub const BLOCK_STATUS: u16 = 7;
 
-/// The head of a reply. A read's data follows it, unless the read failed.
+/// The size of a simple reply's header. A successful read's data follows the header.
 pub const REPLY_BYTES: usize = 16;
 
 /// Reads exactly `BYTES` bytes.
@@ -35,7 +35,7 @@ pub fn take<const BYTES: usize>(connection: &mut UnixStream) -> io::Result<[u8; 
     connection.read_exact(&mut bytes).map(|()| bytes)
 }
 
-/// A connection to the export `name`, ready for requests.
+/// Connects to the export `name`, and completes the handshake.
 pub fn connect(socket: &Path, name: &str) -> io::Result<UnixStream> {
     let mut connection = UnixStream::connect(socket)?;
     take::<18>(&mut connection)?;
@@ -46,7 +46,7 @@ pub fn connect(socket: &Path, name: &str) -> io::Result<UnixStream> {
     take::<10>(&mut connection).map(|_| connection)
 }
 
-/// The process that serves a connection, as a descriptor for signals.
+/// Returns a pidfd for the server process at the other end of the connection.
 pub fn server(connection: &UnixStream) -> io::Result<OwnedFd> {
     let pid = rustix::net::sockopt::socket_peercred(connection)?.pid;
     Ok(rustix::process::pidfd_open(pid, PidfdFlags::empty())?)
@@ -70,7 +70,7 @@ pub fn request(output: &mut Vec<u8>, command: u16, cookie: u64, (offset, length)
     output.extend_from_slice(body);
 }
 
-/// A reply's cookie, and whether its request succeeded.
+/// Decodes a simple reply's header into its cookie and whether the request succeeded.
 pub fn reply(head: &[u8; REPLY_BYTES]) -> (u64, bool) {
     (u64::from_be_bytes(*head.last_chunk().expect("it ends in the cookie")), head[4..8] == [0; 4])
 }

@@ -1,10 +1,10 @@
-//! `fatewire demo`: the main job from start to finish, through the same commands that a user would type.
+//! `fatewire demo`, which shows fate sharing on a temporary rack, with the same commands that a user would type.
 
-mod actor;
+mod task;
 
 use crate::cli::{self, Global};
 use crate::launch::up;
-use actor::{Actor, Library, Sort};
+use task::{DemoTask, Library, Sort};
 use anyhow::{Context, bail, ensure};
 use fatewire_cluster::{ready, stop};
 use fatewire_config::Config;
@@ -31,7 +31,7 @@ pub struct Args {}
 /// What happened, for `--json`.
 #[derive(Default, serde::Serialize)]
 struct Report {
-    /// The tasks were unmodified programs.
+    /// Whether the tasks were unmodified programs, as opposed to tasks of the client library.
     unmodified: bool,
     killed: Vec<String>,
     survived: Vec<&'static str>,
@@ -44,22 +44,22 @@ struct Death {
     cause: String,
 }
 
-/// A task of the story, and the fate that it asks for.
+/// One of the demo's tasks: its name, its fate class and group, and a description of that fate for the user.
 #[derive(Clone, Copy)]
-struct Role {
+struct TaskSpec {
     name: &'static str,
     class: &'static str,
     group: Option<&'static str>,
-    wish: &'static str,
+    description: &'static str,
 }
 
-const CACHE: Role = Role { name: "cache", class: "mirrored", group: None, wish: "lives as long as one copy does" };
-const WORKER: Role =
-    Role { name: "worker", class: "process", group: Some("job"), wish: "dies with any blade it touched" };
-const DRIVER: Role = Role { name: "driver", class: "mirrored", group: Some("job"), wish: "dies with its group" };
+const CACHE: TaskSpec = TaskSpec { name: "cache", class: "mirrored", group: None, description: "lives as long as one copy does" };
+const WORKER: TaskSpec =
+    TaskSpec { name: "worker", class: "process", group: Some("job"), description: "dies with any blade it touched" };
+const DRIVER: TaskSpec = TaskSpec { name: "driver", class: "mirrored", group: Some("job"), description: "dies with its group" };
 
-/// The demo's cluster, and the means to talk about it.
-struct Stage<'a> {
+/// The demo's cluster, with helpers to run commands on it and to narrate them.
+struct Demo<'a> {
     config: &'a Config,
     quiet: bool,
     interrupted: &'a AtomicBool,
@@ -71,41 +71,42 @@ pub fn run(global: &Global, _: Args) -> anyhow::Result<()> {
         tempfile::Builder::new().prefix("fatewire-demo-").tempdir().context("cannot make a temporary folder")?;
     let own = Global { dir: folder.path().to_owned(), json: global.json, tenant: None, rack: None };
     let mut shape = up::Args::default();
-    (shape.counts.memory, shape.counts.storage) = (Some(MEMORY_BLADES), Some(0));
+shape.counts.memory = Some(MEMORY_BLADES);
+shape.counts.storage = Some(0);
     let config = up::bring_up(&own, &shape, &interrupted)?.config;
 
-    let stage = Stage { config: &config, quiet: global.json, interrupted: &interrupted };
-    let report = stage.play();
+    let demo = Demo { config: &config, quiet: global.json, interrupted: &interrupted };
+    let report = demo.play();
     stop::stop_everything(&config.folder)?;
-    stage.check_interrupt()?;
+    demo.check_interrupt()?;
     global.print(&report?, || "\nThe rack is stopped and its folder removed. Next: `fatewire up --detach`.".to_owned())
 }
 
-impl Stage<'_> {
+impl Demo<'_> {
     fn play(&self) -> anyhow::Result<Report> {
         self.say(&format!("1. Started {}.\n   Each is a process of its own.", up::shape(self.config)))?;
-        let trial = self.command(&["run", "--local", actor::LOCAL, "--", "sort"]).output()?;
+        let trial = self.command(&["run", "--local", task::LOCAL, "--", "sort"]).output()?;
         let mut report = Report { unmodified: trial.status.success(), ..Report::default() };
         if report.unmodified {
-            let size = crate::units::show_size(actor::BYTES as u64);
-            self.say(&format!("\n2. Three unmodified programs each take in {size}, and keep {} local.", actor::LOCAL))?;
+            let size = crate::units::show_size(task::BYTES as u64);
+            self.say(&format!("\n2. Three unmodified programs each take in {size}, and keep {} local.", task::LOCAL))?;
         } else {
             let why = cli::complaint(&trial.stderr);
             self.say(&format!("\n2. No unmodified program can be paged here:\n     {why}"))?;
             self.say("   So three tasks of the client library each store data on the memory blades.")?;
         }
-        let start = |role| -> anyhow::Result<Box<dyn Actor>> {
+        let start = |spec| -> anyhow::Result<Box<dyn DemoTask>> {
             Ok(if report.unmodified {
-                Box::new(Sort::start(self, role)?)
+                Box::new(Sort::start(self, spec)?)
             } else {
-                Box::new(Library::start(self, role)?)
+                Box::new(Library::start(self, spec)?)
             })
         };
         let (cache, worker, driver) = (start(CACHE)?, start(WORKER)?, start(DRIVER)?);
         let status = ready::status(self.config, true)?;
-        for role in [CACHE, WORKER, DRIVER] {
-            let blades = task(&status, role)?.blades.join(" and ");
-            self.say(&format!("   {:6}  on {blades}; {}", role.name, role.wish))?;
+        for spec in [CACHE, WORKER, DRIVER] {
+            let blades = task(&status, spec)?.blades.join(" and ");
+            self.say(&format!("   {:6}  on {blades}; {}", spec.name, spec.description))?;
         }
 
         let began_on = task(&status, CACHE)?.private.as_ref().and_then(|private| private.extents.first());
@@ -115,10 +116,10 @@ impl Stage<'_> {
         self.show(&["what-if", first])?;
         self.say(&format!("\n4. Kill {first}."))?;
         self.kill(first, &mut report)?;
-        for (role, actor) in [(WORKER, worker), (DRIVER, driver)] {
-            let cause = actor.await_death(self)?;
-            self.say(&format!("   {:6}  died: {cause}", role.name))?;
-            report.died.push(Death { task: role.name, cause });
+        for (spec, running) in [(WORKER, worker), (DRIVER, driver)] {
+            let cause = running.await_death(self)?;
+            self.say(&format!("   {:6}  died: {cause}", spec.name))?;
+            report.died.push(Death { task: spec.name, cause });
         }
         self.show(&["why", DRIVER.name])?;
 
@@ -165,19 +166,19 @@ impl Stage<'_> {
     }
 
     /// Polls until `look` yields something.
-    fn until<T>(&self, lack: &str, mut look: impl FnMut() -> anyhow::Result<Option<T>>) -> anyhow::Result<T> {
+    fn until<T>(&self, unmet: &str, mut look: impl FnMut() -> anyhow::Result<Option<T>>) -> anyhow::Result<T> {
         let mut found = None;
-        ready::wait(ready::PATIENCE, || {
+        ready::wait(ready::TIMEOUT, || {
             self.check_interrupt()?;
             found = look()?;
-            Ok(found.is_none().then(|| lack.to_owned()))
+            Ok(found.is_none().then(|| unmet.to_owned()))
         })?;
-        found.with_context(|| format!("after {:?}, {lack}", ready::PATIENCE))
+        found.with_context(|| format!("after {:?}, {unmet}", ready::TIMEOUT))
     }
 
     /// Polls the status until `look` yields something.
-    fn wait<T>(&self, lack: &str, mut look: impl FnMut(&Status) -> Option<T>) -> anyhow::Result<T> {
-        self.until(lack, || Ok(look(&ready::status(self.config, true)?)))
+    fn wait<T>(&self, unmet: &str, mut look: impl FnMut(&Status) -> Option<T>) -> anyhow::Result<T> {
+        self.until(unmet, || Ok(look(&ready::status(self.config, true)?)))
     }
 
     fn kill(&self, blade: &str, report: &mut Report) -> anyhow::Result<()> {
@@ -193,6 +194,6 @@ impl Stage<'_> {
     }
 }
 
-fn task(status: &Status, role: Role) -> anyhow::Result<&TaskStatus> {
-    status.tasks.iter().find(|task| task.name == role.name).with_context(|| format!("{} is not listed", role.name))
+fn task(status: &Status, spec: TaskSpec) -> anyhow::Result<&TaskStatus> {
+    status.tasks.iter().find(|task| task.name == spec.name).with_context(|| format!("{} is not listed", spec.name))
 }

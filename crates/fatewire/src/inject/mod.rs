@@ -6,7 +6,7 @@ mod target;
 use crate::cli::Global;
 use crate::operate::Session;
 use anyhow::{Context, bail, ensure};
-use fatewire_cluster::faults::agent::{Agent, Order};
+use fatewire_cluster::faults::agent::{Agent, Request};
 use fatewire_cluster::faults::{Fault, Parts};
 use fatewire_control_state::status::{PartHealth, Role};
 use plan::{Action, Step};
@@ -16,11 +16,11 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant, SystemTime};
 use target::Names;
 
-/// How often it looks for an interrupt, or for the holder of a role.
-const LOOK_INTERVAL: Duration = Duration::from_millis(20);
+/// The interval between checks for an interrupt, and between polls for the part that holds a role.
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// How long a step waits for some part to have the role that it names.
-const ROLE_PATIENCE: Duration = Duration::from_secs(10);
+const ROLE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Play a file of timed kills, pauses, delays and cuts against the running cluster
 ///
@@ -70,7 +70,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     let interrupted = fatewire_cluster::catch_interrupts()?;
     let mut player = Player { global, session, names, agents };
     let played = wait_all(&player.agents).and_then(|()| player.play(&steps, &interrupted));
-    let undone = player.order(Order::Finish);
+    let undone = player.request(Request::Finish);
     match played? {
         true => undone,
         false => undone.and_then(|()| bail!("interrupted; every fault that has a `for` is undone")),
@@ -87,7 +87,7 @@ fn list(global: &Global, steps: &[Step]) -> anyhow::Result<()> {
     global.print(&serde_json::json!({ "steps": steps.iter().map(row).collect::<Vec<_>>() }), text)
 }
 
-/// The hosts on which some step may have something to do.
+/// Returns the hosts that need a fault agent. A role counts as every part that could hold it.
 fn hosts_needed(steps: &[Step], names: &Names) -> anyhow::Result<Parts> {
     let mut parts = Parts::new();
     for step in steps {
@@ -114,40 +114,42 @@ struct Player<'a> {
 }
 
 impl Player<'_> {
-    fn order(&self, order: Order) -> anyhow::Result<()> {
-        self.agents.iter().for_each(|agent| agent.send(order.clone()));
+    fn request(&self, request: Request) -> anyhow::Result<()> {
+        for agent in &self.agents {
+agent.send(request.clone());
+}
         wait_all(&self.agents)
     }
 
-    /// Plays the steps, and says whether it got to the end.
+    /// Plays the steps. Returns false if it was interrupted.
     fn play(&mut self, steps: &[Step], interrupted: &AtomicBool) -> anyhow::Result<bool> {
         let mut moments = Vec::new();
         for (number, step) in steps.iter().enumerate() {
             moments.push((step.at, number, false));
-            moments.extend(step.lasts.map(|lasts| (step.at + lasts, number, true)));
+            if let Some(lasts) = step.lasts { moments.push((step.at + lasts, number, true)); }
         }
         moments.sort_unstable();
-        let (start, mut struck) = (Instant::now(), BTreeMap::new());
+        let (start, mut affected) = (Instant::now(), BTreeMap::new());
         for (at, number, ends) in moments {
             while start.elapsed() < at && !interrupted.load(Relaxed) {
                 self.agents.iter().try_for_each(Agent::check)?;
-                std::thread::sleep(at.saturating_sub(start.elapsed()).min(LOOK_INTERVAL));
+                std::thread::sleep(at.saturating_sub(start.elapsed()).min(POLL_INTERVAL));
             }
             if interrupted.load(Relaxed) {
                 return Ok(false);
             }
             let (step, in_line) = (&steps[number], || format!("line {}", steps[number].line));
-            let order = if ends {
-                Order::End(number)
+            let request = if ends {
+                Request::End(number)
             } else {
                 let (parts, fault) = self.fault(step).with_context(in_line)?;
-                struck.insert(number, parts);
-                Order::Begin(number, fault)
+                affected.insert(number, parts);
+                Request::Begin(number, fault)
             };
             let (seconds, unix) = (start.elapsed().as_secs_f64(), SystemTime::UNIX_EPOCH.elapsed()?);
-            self.order(order).with_context(in_line)?;
+            self.request(request).with_context(in_line)?;
 
-            let (event, parts) = (if ends { "ended" } else { "began" }, &struck[&number]);
+            let (event, parts) = (if ends { "ended" } else { "began" }, &affected[&number]);
             let result = serde_json::json!({
                 "event": event, "seconds": seconds, "unix_ns": unix.as_nanos(), "line": step.line, "step": step.text, "parts": parts,
             });
@@ -159,7 +161,7 @@ impl Player<'_> {
         Ok(true)
     }
 
-    /// A step's own targets and its fault, with the roles as they are now.
+    /// Resolves a step's roles to the parts that hold them now, and returns the step's targets and its fault.
     fn fault(&mut self, step: &Step) -> anyhow::Result<(Parts, Fault)> {
         let Self { session, names, .. } = self;
         let mut resolve = |targets| names.resolve(targets, |role| holder(session, names, role));
@@ -178,18 +180,18 @@ impl Player<'_> {
     }
 }
 
-/// The part that has a role. An earlier fault may have left it vacant for a moment.
+/// Returns the part that holds `role`. It retries for a while, since an earlier fault may have left the role vacant.
 fn holder(session: &mut Session, names: &Names, role: Role) -> anyhow::Result<Parts> {
     let start = Instant::now();
-    while start.elapsed() < ROLE_PATIENCE {
+    while start.elapsed() < ROLE_TIMEOUT {
         let parts = session.client.status(&[names.rack], false).map(|status| status.parts).unwrap_or_default();
         if let Some(part) = parts.into_iter().find(|part| part.role == Some(role) && part.state != PartHealth::Dead) {
             return Ok([part.name].into());
         }
-        std::thread::sleep(LOOK_INTERVAL);
+        std::thread::sleep(POLL_INTERVAL);
     }
     bail!(
-        "no part of rack {} has had the role {} for {ROLE_PATIENCE:?}",
+        "no part of rack {} has had the role {} for {ROLE_TIMEOUT:?}",
         names.rack,
         format!("{role:?}").to_lowercase()
     )

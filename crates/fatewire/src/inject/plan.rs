@@ -1,4 +1,4 @@
-//! The language of fault files: one step a line, each with its time.
+//! Parses fault files, which have one step on each line.
 
 use super::target::{Names, Targets};
 use crate::units;
@@ -14,7 +14,7 @@ const TIME_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
 const DELAY_MAX: Duration = Duration::from_secs(60);
 
 const VERBS: [&str; 5] = ["kill", "start", "pause", "delay", "cut"];
-/// The words that begin a clause after the verb's own.
+/// The keywords that start each further clause of a step, after the verb and its targets.
 const JOINERS: [&str; 5] = ["and", "from", "to", "by", "for"];
 
 #[derive(Debug, PartialEq, Eq)]
@@ -22,7 +22,7 @@ pub enum Action {
     Kill,
     Start,
     Pause,
-    /// Delays or cuts the links with `peers`, or with none, with all the other parts.
+    /// Delays or cuts the links between the targets and `peers`. If `peers` is `None`, it means all other parts.
     Links {
         peers: Option<Targets>,
         delay: Option<Duration>,
@@ -33,12 +33,12 @@ pub enum Action {
 #[derive(Debug, PartialEq, Eq)]
 pub struct Step {
     pub line: usize,
-    /// What it says after its time.
+    /// The text of the line, without the time.
     pub text: String,
     pub at: Duration,
     pub action: Action,
     pub targets: Targets,
-    /// How long until it is undone, if it is.
+    /// The time after which the fault is undone. `None` means never.
     pub lasts: Option<Duration>,
 }
 
@@ -68,7 +68,7 @@ fn parse(text: &str, names: &Names) -> anyhow::Result<Vec<Step>> {
     Ok(steps)
 }
 
-/// A user's text in quotes, cut short so that an error stays one readable line.
+/// Quotes the user's text, and truncates it so that an error stays one readable line.
 pub fn quote(text: &str) -> String {
     let start: String = text.chars().take(60).collect();
     format!("{start:?}{}", if start.len() < text.len() { "..." } else { "" })

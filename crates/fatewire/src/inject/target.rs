@@ -1,4 +1,4 @@
-//! What the names in a fault file stand for.
+//! Resolves the names of parts, hosts and roles in a fault file to sets of parts.
 
 use super::plan::quote;
 use anyhow::{Context, ensure};
@@ -20,7 +20,7 @@ pub enum Target {
 
 pub type Targets = Vec<Target>;
 
-/// The cluster's parts, and the rack whose roles are meant.
+/// What is needed to resolve names: the cluster's parts, and the rack to which roles such as `active` refer.
 pub struct Names {
     pub parts: Vec<Part>,
     pub rack: RackId,
@@ -52,7 +52,7 @@ impl Names {
         Ok(Target::Holder { role, whole_host: name != lower })
     }
 
-    /// The parts that some targets stand for, given those that hold each role.
+    /// Expands targets into parts. `holders` returns the parts that hold a role.
     pub fn resolve(
         &self,
         targets: &Targets,
@@ -80,7 +80,8 @@ impl Names {
         }
     }
 
-    /// The parts that may have links with these: those of their racks, and the controller replicas, which serve all racks.
+    /// Returns the parts that can have links with `parts`. Two parts can be linked if they share a rack, or if either
+    /// is a controller replica.
     pub fn neighbours(&self, parts: &Parts) -> Parts {
         let these: Vec<_> = self.parts.iter().filter(|part| parts.contains(&part.name)).collect();
         let are_linked = |a: &Part, b: &Part| a.rack == b.rack || [a.kind, b.kind].contains(&PartKind::Controller);
@@ -91,7 +92,8 @@ impl Names {
         self.parts.iter().filter(|part| parts.contains(&part.name)).map(|part| part.host.clone()).collect()
     }
 
-    /// Refuses a delay or a cut that could touch no link. A part that is on both sides counts for the first.
+    /// Refuses a delay or a cut that could affect no link. A part that is named on both sides counts as being on the
+    /// `targets` side.
     pub fn check_sides(&self, targets: &Targets, peers: Option<&Targets>) -> anyhow::Result<()> {
         let first = self.resolve(targets, |_| Ok(Parts::new()))?;
         match peers {

@@ -1,4 +1,4 @@
-//! `fatewire credentials`, and how a host's bundle gets into its cluster folder.
+//! `fatewire credentials`, and the installation of a host's bundle, which is its copy of the cluster's secret.
 
 use super::loopback;
 use super::topology::Topology;
@@ -54,12 +54,13 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     }
 }
 
-/// Where a topology's bundles are unless the user says otherwise.
+/// Returns the default folder for the bundles of the topology file at `topology`.
 pub fn beside(topology: &Path) -> PathBuf {
     topology.with_file_name("credentials")
 }
 
-/// Writes the bundles that are missing from `out`, for the same cluster as those that are there.
+/// Writes a bundle into `out` for each host that has none. If `out` already has bundles, the new ones get the same
+/// secret.
 fn make_bundles(topology: &Topology, out: &Path) -> anyhow::Result<Vec<PathBuf>> {
     fatewire_sys::folder::create(out, 0o700).with_context(|| format!("cannot make {out:?}"))?;
     let paths: Vec<_> = topology.hosts().map(|host| out.join(host)).collect();
@@ -78,8 +79,11 @@ fn same(one: &Authority, other: &Authority) -> bool {
     other.check_token(&one.operator().token()).is_some()
 }
 
-/// Makes sure that the folder has the cluster's secret: from the bundle that was `named`, or else the one that it
-/// has, or else the `usual` bundle, or for a cluster on one host a new one.
+/// Ensures that the cluster's folder holds the cluster's secret.
+///
+/// The secret comes from the first of these that exists: the bundle `named` on the command line, the bundle at the
+/// `usual` place, and the folder itself. A cluster on a single host that has none gets a new secret. The secret cannot
+/// change while parts are `running`.
 pub fn install(config: &Config, named: Option<&Path>, usual: Option<&Path>, running: bool) -> anyhow::Result<()> {
     let path = config.folder.authority();
     let held = path.exists().then(|| config.authority()).transpose()?;

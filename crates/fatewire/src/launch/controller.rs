@@ -1,4 +1,4 @@
-//! `fatewire controller`.
+//! `fatewire controller`, which lists the controller's replicas or replaces one.
 
 use super::{process, ready};
 use crate::cli::{self, Global};
@@ -10,9 +10,10 @@ use fatewire_wire::view::PartKind;
 use std::io::ErrorKind;
 use std::time::Duration;
 
-/// How long the other replicas get to act on `--force`. They may still be waiting for another that is missing.
-const EXCUSE_PATIENCE: Duration = Duration::from_secs(3);
-const JOIN_PATIENCE: Duration = Duration::from_secs(10);
+/// How long to wait for the other replicas to finish recovering after `--force`. The wait may expire, because they may
+/// also be waiting for a second missing replica.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(3);
+const JOIN_TIMEOUT: Duration = Duration::from_secs(10);
 
 const LOSS: &str = "changes that no remaining replica stored would be lost, such as recent regions, volumes and deaths";
 
@@ -99,10 +100,11 @@ fn replace(global: &Global, config: &Config, name: &str, force: bool) -> anyhow:
         super::local_parts(config, &[name.to_owned()])?;
     } else {
         cli::complain(&format!("going on without the log of {name}: {}", LOSS.replace("would be", "are")));
-        // The others decide first. A blank replica that met them sooner would hide from them that a log is missing.
+        // The other replicas must finish recovery before the blank one starts. If they met it earlier, they would not
+        // notice that a log is missing.
         client.abandon(name)?;
         let recovered = |report: &Report| report.racks.iter().all(|rack| !rack.recovering);
-        ready::wait(EXCUSE_PATIENCE, || {
+        ready::wait(RECOVERY_TIMEOUT, || {
             let waiting = client.reports().into_iter().find(|(_, it)| it.as_ref().is_ok_and(|it| !recovered(it)));
             Ok(waiting.map(|(other, _)| format!("{other} is recovering")))
         })?;
@@ -113,17 +115,17 @@ fn replace(global: &Global, config: &Config, name: &str, force: bool) -> anyhow:
         return global.print(&result(false), || next);
     }
 
-    let turn = super::take_turn(&config.folder)?;
+    let folder_lock = super::lock_folder(&config.folder)?;
     process::stop_all(&config.folder, [name], None)?;
     let log = config.data_dir(part).join(LOG_FILE);
     match std::fs::rename(&log, log.with_extension("replaced")) {
         Err(error) if error.kind() == ErrorKind::NotFound => {}
         moved => moved.with_context(|| format!("cannot set {log:?} aside"))?,
     }
-    super::foreground::start(config, &[part], turn)?;
-    let lack = ready::wait(JOIN_PATIENCE, || ready::joined_and(config, &[part], |_| None))?;
-    global.print(&result(lack.is_none()), || match &lack {
+    super::foreground::start(config, &[part], folder_lock)?;
+    let unmet = ready::wait(JOIN_TIMEOUT, || ready::joined_and(config, &[part], |_| None))?;
+    global.print(&result(unmet.is_none()), || match &unmet {
         None => format!("replaced {name}, and it has caught up"),
-        Some(lack) => format!("replaced {name}; {lack}"),
+        Some(unmet) => format!("replaced {name}; {unmet}"),
     })
 }

@@ -1,4 +1,4 @@
-//! `fatewire down`.
+//! `fatewire down`, which stops all of this host's parts.
 
 use crate::cli::Global;
 use crate::tasks::stop::Timeout;

@@ -1,4 +1,4 @@
-//! The description of a cluster on one host, from counts of parts.
+//! Builds the configuration of a cluster on a single host from the counts of parts given to `up`.
 
 use super::{BLADE_BYTES, CONTROLLERS_MAX, COUNT_MAX, holds_pages};
 use anyhow::{Context, bail};
@@ -10,18 +10,19 @@ use socket2::{Domain, Socket, Type};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::Range;
 
-/// The host's name in a cluster that has no other.
+/// The name of the host in a cluster that has only one.
 pub const HOST: &str = "localhost";
 
-/// The ports that controllers pick from. The kernel's own choices start above them, so no outgoing connection
-/// takes a replica's port while that replica is down.
+/// The ports from which controller replicas get theirs. They lie below the kernel's ephemeral range, so no outgoing
+/// connection can take a replica's port while that replica is down.
 const PORTS: Range<u16> = 10_000..32_768;
-/// A cluster takes its ports from one block of this many, all of which must be free. So while any of its replicas
-/// runs, no other cluster takes the ports of one that is down.
+/// A cluster takes all its ports from one block of this size, and only from a block that is entirely free. So while any
+/// of its replicas runs, no other cluster can take the ports of a replica that is down.
 const BLOCK_PORTS: u16 = 2 * CONTROLLERS_MAX;
 const PORT_TRIES_MAX: usize = 1000;
 
-/// The shape that was asked for. What is left out keeps its present value, or in a new folder gets its default.
+/// The counts of parts that the user asked for. An omitted count keeps its current value, or gets its default in a new
+/// folder.
 #[derive(Debug, Default, PartialEq, Eq, clap::Args)]
 #[group(conflicts_with = "topology")]
 #[command(about = None, long_about = None)]
@@ -88,7 +89,7 @@ impl Counts {
             for (kind, asked, default, flag) in kinds {
                 let count = |rack| config.of_kind(kind).filter(|part| part.rack == rack).count();
                 let have = count(rack);
-                // A new rack is built like the first.
+                // An existing rack keeps its count by default, and a new rack copies the first rack's.
                 let usual = if old.contains(&rack) { have } else { old.first().copied().map_or(default, count) };
                 let wanted = asked.filter(|_| only.is_none_or(|only| only == rack)).map_or(usual, usize::from);
                 if wanted < have {
@@ -109,7 +110,7 @@ impl Counts {
     fn add(&self, config: &mut Config, kind: PartKind, rack: RackId, count: usize) {
         let usual = config.of_kind(kind).next().map_or(BLADE_BYTES, |first| first.capacity);
         let capacity = if holds_pages(kind) { self.blade_size.unwrap_or(usual) } else { 0 };
-        // A part that was removed may not join again, and its lock file keeps its name from being reused.
+        // A removed part may never join again, so a name is not reused if a lock file of that name exists.
         let unused = |part: &Part| config.part(&part.name).is_err() && !config.folder.lock(&part.name).exists();
         let parts = (0..).map(|number| Part { capacity, ..Part::new(kind, rack, number, HOST) });
         let parts: Vec<_> = parts.filter(unused).take(count).collect();
@@ -117,7 +118,7 @@ impl Counts {
     }
 }
 
-/// Gives each controller replica free ports, keeping those it has if they still are. No part may be running.
+/// Assigns ports to each controller replica, keeping its old ports if they are still free. No part may be running.
 ///
 /// Until the returned sockets are dropped, no other `up` can pick those ports, and the replicas can listen on them.
 pub fn place_controllers(config: &mut Config) -> anyhow::Result<Vec<Socket>> {
@@ -125,7 +126,7 @@ pub fn place_controllers(config: &mut Config) -> anyhow::Result<Vec<Socket>> {
     place_in(config, std::iter::repeat_with(|| rand::random_range(blocks.clone())).take(PORT_TRIES_MAX))
 }
 
-/// The same, with new ports from the first of these blocks that is free.
+/// Like [`place_controllers`], but takes any new ports from the first free block among `blocks`.
 fn place_in(config: &mut Config, mut blocks: impl Iterator<Item = u16>) -> anyhow::Result<Vec<Socket>> {
     let (mut held, mut spare) = (Vec::new(), Vec::new());
     let mut choose = |old: Option<SocketAddr>| {
@@ -151,8 +152,11 @@ fn reserve_block(block: u16) -> Option<Vec<(SocketAddr, Socket)>> {
     addresses.map(|address| Some((address, reserve(address, false).ok()?))).collect()
 }
 
-/// Binds without listening. Such a socket refuses a later bind that lacks `SO_REUSEADDR`, as a search for a new port
-/// does, and admits a server's, which has it. A port that was `ours` needs it too, to pass its own closed connections.
+/// Reserves a port by binding a socket to it without listening.
+///
+/// The socket ends up with `SO_REUSEADDR`, so the replica, which sets that option, can still bind the port. Another
+/// `up` that searches for a port binds without the option, and fails. For a port that was already `ours`, the option is
+/// set before binding too, because our own closed connections may linger on it.
 fn reserve(address: SocketAddr, ours: bool) -> std::io::Result<Socket> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
     socket.set_reuse_address(ours)?;

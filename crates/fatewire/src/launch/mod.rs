@@ -1,6 +1,6 @@
-//! Starting and stopping the processes of this host's parts.
+//! The commands that start and stop this host's parts, and the code that works out a cluster's configuration for them.
 //!
-//! There is no supervisor: parts run on their own, and each command finds them by their locks.
+//! The handling of the processes themselves is in `fatewire-cluster`.
 
 pub mod bundle;
 pub mod controller;
@@ -11,16 +11,17 @@ pub mod start;
 mod topology;
 pub mod up;
 
-use fatewire_cluster::{foreground, local_parts, process, ready, shutdown, take_turn};
+use fatewire_cluster::{foreground, local_parts, process, ready, shutdown, lock_folder};
 use fatewire_wire::view::PartKind;
 
-/// The most parts of one kind that a host has in a rack, which keeps a slip of the finger from forking without end.
+/// The most parts of one kind that a host may have in a rack. It keeps a mistyped count from starting thousands of
+/// processes.
 const COUNT_MAX: u16 = 256;
 
 /// The most controller replicas. More would only slow each commit.
 const CONTROLLERS_MAX: u16 = 9;
 
-/// The size of a blade for which none is given. Blades are sparse, so only pages that were written cost anything.
+/// The default size of a blade. Blades are sparse, so only the pages that have been written take up space.
 const BLADE_BYTES: u64 = 1 << 40;
 
 /// The smallest blade.

@@ -1,4 +1,4 @@
-//! `fatewire restart`.
+//! `fatewire restart`, a rolling restart of parts.
 
 use super::shutdown::Killed;
 use super::{controller, process, ready};
@@ -49,7 +49,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
         let in_rack =
             |part: &&Part| global.rack.is_none_or(|rack| part.rack == rack && part.kind != PartKind::Controller);
         chosen.extend(config.local().filter(in_rack));
-        // Processors go last, so that tasks that come back on them find a rack that is done.
+        // Processor blades restart last, so that the detached tasks that restart on them are not disturbed again.
         chosen.sort_by_key(|part| std::cmp::Reverse(part.kind));
     }
     let interrupted = Arc::new(AtomicBool::new(false));
@@ -74,7 +74,8 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     stops.killed.check()
 }
 
-/// The timeout for the tasks of restarted processor blades, and those that have overrun it so far.
+/// The stop timeout for tasks on restarted processor blades, and the tasks that have been killed so far for exceeding
+/// it.
 struct Stops {
     timeout: Option<Duration>,
     killed: Killed,
@@ -82,13 +83,13 @@ struct Stops {
 
 /// Stops the part if it runs, starts it, and waits until it has joined and its rack serves.
 fn replace_process(config: &Config, part: &Part, stops: &mut Stops) -> anyhow::Result<()> {
-    let turn = super::take_turn(&config.folder)?;
+    let folder_lock = super::lock_folder(&config.folder)?;
     let stopped = process::stop_all(&config.folder, [part.name.as_str()], stops.timeout)?;
     stops.killed.0.extend(stopped.killed.0);
-    super::foreground::start(config, &[part], turn)?;
-    match ready::wait(ready::PATIENCE, || ready::serving(config, &[part]))? {
+    super::foreground::start(config, &[part], folder_lock)?;
+    match ready::wait(ready::TIMEOUT, || ready::serving(config, &[part]))? {
         None => Ok(()),
-        Some(lack) => bail!("{} was started again, but {lack}; `fatewire status` shows why", part.name),
+        Some(unmet) => bail!("{} was started again, but {unmet}; `fatewire status` shows why", part.name),
     }
 }
 
@@ -100,7 +101,7 @@ fn restart_gently(global: &Global, session: &mut Session, part: &Part, stops: &m
         let spared = controller::others_suffice(&config, &session.client.reports(), name);
         ensure!(spared, "the other replicas could not do without {name}; start them first, or add --force");
     }
-    // A part that the operator drained stays so, and one that is not live has nothing to hand over.
+    // A part that the operator had already drained stays drained. A part that is not live has nothing to hand over.
     let row = before.parts.iter().find(|row| row.name == *name);
     let live = row.is_some_and(|row| row.state == PartHealth::Live);
     let undrain = live && row.is_some_and(|row| !row.drained);
@@ -111,7 +112,8 @@ fn restart_gently(global: &Global, session: &mut Session, part: &Part, stops: &m
     await_rebuilds(session, part, degraded_groups(&before)).map(drop)
 }
 
-/// Moves the part's copies or role away, or if they have nowhere to go, makes sure that nothing would die with it.
+/// Drains the part. If its copies or its role have nowhere to go, succeeds only if no task or region would die with the
+/// part.
 fn hand_over(global: &Global, session: &mut Session, part: &Part) -> anyhow::Result<()> {
     let Err(refusal) = parts::drain_part(session, &part.name, true) else { return Ok(()) };
     if !matches!(refusal.downcast_ref(), Some(Refusal::Full(_) | Refusal::Invalid(_))) {
@@ -128,7 +130,8 @@ fn degraded_groups(status: &Status) -> u64 {
     status.racks.iter().map(|rack| rack.degraded_groups).sum()
 }
 
-/// The status of the part's rack, once no copy is being built and at most `degraded` groups lack one.
+/// Waits until the part's rack is rebuilding nothing and has at most `degraded` degraded mirror groups, and returns its
+/// status.
 fn await_rebuilds(session: &mut Session, part: &Part, degraded: u64) -> anyhow::Result<Status> {
     let rack = session.config.rack((part.kind != PartKind::Controller).then_some(part.rack))?;
     let mut status = session.current(rack, false)?;

@@ -1,4 +1,4 @@
-//! `fatewire start`.
+//! `fatewire start`, which starts individual parts again.
 
 use super::{foreground, process, ready};
 use crate::cli::Global;
@@ -6,11 +6,12 @@ use anyhow::bail;
 use fatewire_cluster::lock;
 use std::time::{Duration, Instant};
 
-/// How long `start` waits. A part may be unable to join until others are started, by the next command.
-const PATIENCE: Duration = Duration::from_secs(10);
+/// How long `start` waits by default. It is short, because a part may be unable to join until a later command starts
+/// other parts.
+const TIMEOUT: Duration = Duration::from_secs(10);
 
-/// How long a part that still runs has to show that it is leaving.
-const EXIT_PATIENCE: Duration = Duration::from_secs(2);
+/// How long to wait for a part that is still running to exit, in case it has just been sent a signal.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Start parts whose processes have exited
 ///
@@ -35,28 +36,28 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     let config = global.config()?;
     let parts = super::local_parts(&config, &args.parts)?;
     config.folder.create()?;
-    let turn = super::take_turn(&config.folder)?;
-    let patience = Instant::now() + EXIT_PATIENCE;
+    let folder_lock = super::lock_folder(&config.folder)?;
+    let deadline = Instant::now() + EXIT_TIMEOUT;
     for part in &parts {
-        if let Some(pid) = process::lasting_holder(&config.folder, &part.name, patience)? {
+        if let Some(pid) = process::settled_holder(&config.folder, &part.name, deadline)? {
             bail!("{} is already running, as process {pid}; `fatewire restart` starts it afresh", part.name);
         }
     }
-    foreground::start(&config, &parts, turn)?;
+    foreground::start(&config, &parts, folder_lock)?;
 
-    let lack = match args.no_wait {
+    let unmet = match args.no_wait {
         true => Some("not waiting for them to join".to_owned()),
-        false => ready::wait(args.wait.unwrap_or(PATIENCE), || ready::joined_and(&config, &parts, |_| None))?,
+        false => ready::wait(args.wait.unwrap_or(TIMEOUT), || ready::joined_and(&config, &parts, |_| None))?,
     };
-    if let (Some(lack), Some(wait)) = (&lack, args.wait) {
-        bail!("started, but not joined after {wait:?}: {lack}");
+    if let (Some(unmet), Some(wait)) = (&unmet, args.wait) {
+        bail!("started, but not joined after {wait:?}: {unmet}");
     }
     let mut started = Vec::new();
     for part in &parts {
         let pid = lock::holder(&config.folder, &part.name)?.map_or(0, |pid| pid.as_raw_pid());
         started.push(serde_json::json!({ "name": part.name, "pid": pid }));
     }
-    let result = serde_json::json!({ "started": started, "joined": lack.is_none() });
-    let lack = lack.map(|lack| format!("; {lack}")).unwrap_or_default();
-    global.print(&result, || format!("started {}{lack}", args.parts.join(", ")))
+    let result = serde_json::json!({ "started": started, "joined": unmet.is_none() });
+    let unmet = unmet.map(|unmet| format!("; {unmet}")).unwrap_or_default();
+    global.print(&result, || format!("started {}{unmet}", args.parts.join(", ")))
 }

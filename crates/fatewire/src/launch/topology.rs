@@ -1,4 +1,4 @@
-//! The description of a cluster that spans hosts, from a topology file.
+//! Builds the configuration of a cluster on several hosts from a topology file.
 
 use super::{BLADE_BYTES, CONTROLLERS_MAX, COUNT_MAX, holds_pages};
 use anyhow::{Context, anyhow, bail, ensure};
@@ -15,7 +15,7 @@ use std::time::Duration;
 
 const PORTS: RangeInclusive<u16> = 7400..=7999;
 const ROUND_TRIP: Duration = Duration::from_millis(2);
-/// Every host must use the same number, so it cannot follow from any one host's cores.
+/// The default number of pipelines. All hosts must agree on it, so it cannot depend on the number of cores.
 const PIPELINES: u16 = 8;
 
 /// A topology file.
@@ -33,7 +33,7 @@ pub struct Topology {
     local_capacity: Option<u64>,
     web_bind: Option<IpAddr>,
     tables: Option<TableSizes>,
-    /// Parts that the counts name, and that `fatewire remove` has taken out.
+    /// Parts that the counts below include, but that `fatewire remove` has taken out of the cluster.
     #[serde(default)]
     removed: Vec<String>,
     hosts: BTreeMap<String, Host>,
@@ -58,7 +58,7 @@ struct Host {
     racks: BTreeMap<u16, Share>,
 }
 
-/// What one host has of one rack.
+/// How many parts of each kind one host has in one rack.
 #[derive(Debug, Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 struct Share {
@@ -96,7 +96,7 @@ fn ports<'de, D: Deserializer<'de>>(from: D) -> Result<Option<RangeInclusive<u16
 }
 
 impl Topology {
-    /// Reads a topology file, and checks all that needs no name to be looked up.
+    /// Reads and validates a topology file. It does not resolve host names.
     pub fn read(path: &Path) -> anyhow::Result<Self> {
         let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {path:?}"))?;
         Self::parse(&text).with_context(|| path.display().to_string())
@@ -125,7 +125,7 @@ impl Topology {
         self.hosts.keys().map(String::as_str)
     }
 
-    /// The cluster with its parts' names and ports, and no addresses yet.
+    /// Builds the configuration with the parts' names and ports, but without IP addresses.
     fn unplaced(&self, folder: Folder, this_host: &str) -> anyhow::Result<Config> {
         let mut config = Config::new(folder, this_host);
         config.pipelines = self.pipelines.unwrap_or(PIPELINES);
@@ -147,7 +147,8 @@ impl Topology {
         host.ports.clone().or(self.ports.clone()).unwrap_or(PORTS)
     }
 
-    /// Controllers take the first ports of the range, two each, so that every host can tell where they listen.
+    /// Lists one host's parts. Controller replicas take the first ports of the range, two each, so that every host can
+    /// work out where they listen.
     fn parts_of(&self, name: &str, host: &Host) -> anyhow::Result<Vec<Part>> {
         check_name(name).map_err(|flaw| anyhow!(flaw))?;
         ensure!(host.data_dir.as_deref().is_none_or(Path::is_absolute), "data_dir must be an absolute path");
@@ -189,7 +190,8 @@ impl Topology {
         Ok(parts)
     }
 
-    /// The cluster as `this_host` sees it. Only its own address and the controllers' are looked up.
+    /// Builds the configuration for `this_host`. It resolves only that host's address and those of hosts with
+    /// controller replicas.
     pub fn config(&self, folder: Folder, this_host: &str, old: Option<&Config>) -> anyhow::Result<Config> {
         let Some(here) = self.hosts.get(this_host) else {
             bail!("the topology has no host {this_host:?}; its first is {:?}", self.hosts().next().unwrap_or_default());
@@ -217,14 +219,14 @@ impl Topology {
     }
 }
 
-/// The host's address, IPv4 if it has one.
+/// Resolves a host name, and prefers IPv4.
 fn resolve(name: &str) -> anyhow::Result<IpAddr> {
     let found = (name, 0).to_socket_addrs().with_context(|| format!("cannot look up {name:?}; set its `address`"))?;
     let address = found.map(|address| address.ip()).min_by_key(IpAddr::is_ipv6).filter(|ip| !ip.is_unspecified());
     address.with_context(|| format!("{name:?} is not an address that others can dial; set its `address`"))
 }
 
-/// Refuses a topology that the folder's stored state would not fit.
+/// Refuses a change of topology that is incompatible with the state stored in the folder.
 fn check_change(old: &Config, new: &Config) -> anyhow::Result<()> {
     let replicas = |config: &Config| {
         let mut names: Vec<_> = config.controllers().into_iter().map(|replica| replica.name).collect();
@@ -242,20 +244,24 @@ fn check_change(old: &Config, new: &Config) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Lets each local part keep its port, since it may be running, and gives new parts the ports that are left.
+/// Gives each existing local part its old port, since the part may be running, and gives new parts the remaining ports.
 fn keep_ports(old: &Config, new: &mut Config, range: RangeInclusive<u16>) {
     let movable = |part: &Part| part.host == old.host && part.kind != PartKind::Controller;
     let fixed = new.local().filter(|part| !movable(part)).flat_map(|part| part.http.into_iter().chain([part.bind]));
     let mut free: std::collections::BTreeSet<_> = range.collect();
-    fixed.for_each(|address| _ = free.remove(&address.port()));
-    let mut homeless = Vec::new();
+    for address in fixed {
+let _ = free.remove(&address.port());
+}
+    let mut without_port = Vec::new();
     for part in new.parts.iter_mut().filter(|part| movable(part)) {
         match old.part(&part.name).ok().and_then(|was| free.take(&was.bind.port())) {
             Some(port) => part.bind.set_port(port),
-            None => homeless.push(part),
+            None => without_port.push(part),
         }
     }
-    homeless.into_iter().zip(free).for_each(|(part, port)| part.bind.set_port(port));
+    for (part, port) in without_port.into_iter().zip(free) {
+part.bind.set_port(port);
+}
 }
 
 #[cfg(test)]

@@ -1,4 +1,4 @@
-//! `fatewire up`.
+//! `fatewire up`, which creates, restarts or grows a cluster.
 
 use super::bundle;
 use super::loopback::{self, Counts};
@@ -14,10 +14,11 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-/// How long a host waits for the others, which may be started only after it, before it leaves its parts to it.
-const OTHER_HOSTS_PATIENCE: Duration = Duration::from_secs(15);
-/// How long the cluster gets to serve without a part that exited as it started.
-const EXIT_PATIENCE: Duration = Duration::from_secs(10);
+/// How long `up` waits for the other hosts of a topology. They may be started later, so after this time it reports that
+/// the cluster is not serving yet, and leaves the parts running.
+const OTHER_HOSTS_TIMEOUT: Duration = Duration::from_secs(15);
+/// Once a part has exited during startup, `up` waits only this much longer for the cluster to serve without it.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Start a cluster, bring a stopped one back, or add parts to one
 ///
@@ -76,27 +77,27 @@ struct Summary<'a> {
     web: Option<String>,
 }
 
-/// What [`bring_up`] did.
+/// The result of [`bring_up`].
 pub struct Launched {
-    /// The cluster.
+    /// The cluster's configuration.
     pub config: Config,
     children: Children,
     /// Why the cluster does not serve yet.
-    lack: ready::Lack,
+    unmet: ready::Unmet,
     /// The parts that exited as they started.
     exited: Vec<String>,
 }
 
 pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     let interrupted = catch_interrupts()?;
-    let Launched { config, mut children, lack, exited } = bring_up(global, &args, &interrupted)?;
+    let Launched { config, mut children, unmet, exited } = bring_up(global, &args, &interrupted)?;
     let web = config.local().find_map(|part| part.http).map(|address| format!("http://{address}/"));
     children.retain(|_, name| !exited.contains(name));
     let started = children.values().map(String::as_str).collect();
     let summary =
-        Summary { dir: config.folder.root().to_string_lossy(), serving: lack.is_none(), started, failed: exited, web };
+        Summary { dir: config.folder.root().to_string_lossy(), serving: unmet.is_none(), started, failed: exited, web };
     global.print(&summary, || {
-        let state = lack.map_or("serving".to_owned(), |lack| format!("not serving yet: {lack}"));
+        let state = unmet.map_or("serving".to_owned(), |unmet| format!("not serving yet: {unmet}"));
         let web = summary
             .web
             .as_ref()
@@ -105,17 +106,17 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
         let stop = if args.detach { "`fatewire down`" } else { "Ctrl-C" };
         format!("{}: {state}\nfolder    {}\n{web}stop with {stop}", shape(&config), summary.dir)
     })?;
-    if args.detach { Ok(()) } else { foreground::stay(&config.folder, children, args.respawn, &interrupted) }
+    if args.detach { Ok(()) } else { foreground::supervise(&config.folder, children, args.respawn, &interrupted) }
 }
 
-/// Starts this host's parts that are not running, and waits for them. A new cluster that does not start whole is
-/// stopped again.
+/// Starts this host's parts that are not running, and waits for them to join. If a part of a new cluster fails to
+/// start, the others are stopped again.
 pub fn bring_up(global: &Global, args: &Args, interrupted: &AtomicBool) -> anyhow::Result<Launched> {
     let folder = Folder::at(&global.dir)?;
-    // A mistake in the arguments should leave no folder behind.
+    // The arguments are validated before the folder is created, so that a mistake leaves nothing behind.
     describe(global, args, &folder)?;
     folder.create()?;
-    let turn = super::take_turn(&folder)?;
+    let folder_lock = super::lock_folder(&folder)?;
     let mut config = describe(global, args, &folder)?;
     config.links = args.links.unwrap_or(config.links);
     config.busy_rate = args.busy_rate.unwrap_or(config.busy_rate);
@@ -136,54 +137,57 @@ pub fn bring_up(global: &Global, args: &Args, interrupted: &AtomicBool) -> anyho
     let usual = args.topology.as_deref().map(|file| bundle::beside(file).join(&config.host));
     bundle::install(&config, args.bundle.as_deref(), usual.as_deref(), running)?;
     config.save()?;
-    stop::forget(&folder)?;
+    stop::clear_marker(&folder)?;
 
     let mut parts = super::local_parts(&config, &idle)?;
     parts.sort_by_key(|part| std::cmp::Reverse(part.kind));
     let spawned = process::spawn_all(&config, &parts);
-    drop(turn);
-    let patience = args.wait.unwrap_or(if alone { ready::PATIENCE } else { OTHER_HOSTS_PATIENCE });
+    drop(folder_lock);
+    let timeout = args.wait.unwrap_or(if alone { ready::TIMEOUT } else { OTHER_HOSTS_TIMEOUT });
     let waited =
-        spawned.and_then(|spawned| Ok((by_pid(spawned), await_service(&config, parts, patience, interrupted)?)));
-    let (children, (lack, exited)) = waited.inspect_err(|_| drop(stop::stop_in_order(&folder, &idle, None)))?;
+        spawned.and_then(|spawned| Ok((by_pid(spawned), await_service(&config, parts, timeout, interrupted)?)));
+    let (children, (unmet, exited)) = waited.inspect_err(|_| drop(stop::stop_in_order(&folder, &idle, None)))?;
 
-    let why = |name: &String| format!("{name} stopped: {}", process::last_words(&folder, name));
-    let trouble = exited.first().map(why).or(lack.clone());
+    let why = |name: &String| format!("{name} stopped: {}", process::exit_reason(&folder, name));
+    let trouble = exited.first().map(why).or(unmet.clone());
     if let Some(trouble) = trouble.filter(|_| fresh && (alone || !exited.is_empty())) {
         stop::stop_in_order(&folder, &idle, None)?;
         bail!("the cluster did not start: {trouble}");
     }
-    // A used folder has data to serve, so the parts that can run go on, and the operator can mend the rest.
-    exited.iter().for_each(|name| cli::complain(&why(name)));
-    if let Some(lack) = lack.as_ref().filter(|_| args.detach && (alone || args.wait.is_some())) {
-        bail!("the cluster does not serve: {lack}; its parts keep trying until `fatewire down`");
+    // An existing cluster has data to serve, so the parts that did start keep running while the operator repairs the
+    // others.
+    for name in exited.iter() {
+cli::complain(&why(name));
+}
+    if let Some(unmet) = unmet.as_ref().filter(|_| args.detach && (alone || args.wait.is_some())) {
+        bail!("the cluster does not serve: {unmet}; its parts keep trying until `fatewire down`");
     }
-    Ok(Launched { config, children, lack, exited })
+    Ok(Launched { config, children, unmet, exited })
 }
 
-/// Waits until the parts that were started have joined or exited, and this host's racks serve. Returns what is still
-/// lacking, and the names of those that exited.
+/// Waits until each `started` part has joined or exited, and this host's racks are serving. Returns the condition that
+/// is still unmet, if any, and the names of the parts that exited.
 fn await_service(
     config: &Config,
     mut started: Vec<&Part>,
-    patience: Duration,
+    timeout: Duration,
     interrupted: &AtomicBool,
-) -> anyhow::Result<(ready::Lack, Vec<String>)> {
-    let (mut exited, mut first_exit, mut lack) = (Vec::new(), None, None);
-    ready::wait(patience, || {
+) -> anyhow::Result<(ready::Unmet, Vec<String>)> {
+    let (mut exited, mut first_exit, mut unmet) = (Vec::new(), None, None);
+    ready::wait(timeout, || {
         anyhow::ensure!(!interrupted.load(Ordering::Relaxed), "interrupted");
         let idle = idle(config)?;
         exited.extend(started.extract_if(.., |part| idle.contains(&part.name)).map(|part| part.name.clone()));
-        // A part that exits during this look is taken off the list at the next.
+        // An error here means that a part has just exited. The next poll removes that part from `started`.
         let seen = ready::joined_and(config, &started, |status| ready::racks_serve(status, config.local()));
-        lack = seen.unwrap_or_else(|error| Some(error.to_string()));
-        let hopeless = !exited.is_empty() && first_exit.get_or_insert_with(Instant::now).elapsed() > EXIT_PATIENCE;
-        Ok(lack.clone().filter(|_| !hopeless))
+        unmet = seen.unwrap_or_else(|error| Some(error.to_string()));
+        let hopeless = !exited.is_empty() && first_exit.get_or_insert_with(Instant::now).elapsed() > EXIT_TIMEOUT;
+        Ok(unmet.clone().filter(|_| !hopeless))
     })?;
-    Ok((lack, exited))
+    Ok((unmet, exited))
 }
 
-/// The cluster that the arguments ask for, given what the folder holds.
+/// Computes the configuration that results from applying the arguments to the one in the folder, if there is one.
 fn describe(global: &Global, args: &Args, folder: &Folder) -> anyhow::Result<Config> {
     let old = match Config::load(folder.root()) {
         Err(fatewire_config::Error::NoCluster(_)) => None,
@@ -206,7 +210,7 @@ fn describe(global: &Global, args: &Args, folder: &Folder) -> anyhow::Result<Con
     Ok(config)
 }
 
-/// The cluster's size in words.
+/// Describes the cluster's size in words.
 pub fn shape(config: &Config) -> String {
     let count = |kind| config.of_kind(kind).count();
     let some = |count, one: &str, ending| format!("{count} {one}{}", if count == 1 { "" } else { ending });

@@ -64,7 +64,7 @@ pub fn wait(mut look: impl FnMut() -> anyhow::Result<ready::Lack>) -> anyhow::Re
             last = (Instant::now(), lack.clone());
         }
         match lack {
-            Some(lack) if last.0.elapsed() > ready::PATIENCE => {
+            Some(lack) if last.0.elapsed() > ready::TIMEOUT => {
                 bail!(
                     "nothing has changed for a minute: {lack}; the order stands, and `fatewire status` shows why it waits"
                 )
@@ -159,7 +159,7 @@ pub fn remove(global: &Global, Remove { part }: Remove) -> anyhow::Result<()> {
         }
         _ => session.require_operator("remove")?,
     }
-    fatewire_cluster::forget(&session.config.folder, &part)?;
+    fatewire_cluster::remove_part(&session.config.folder, &part)?;
     done(global, &part, "was removed")
 }
 

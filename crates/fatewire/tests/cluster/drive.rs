@@ -1,4 +1,4 @@
-//! A small disk of its own for a folder, whose power a test can cut.
+//! Mounts a small file system on a folder, so that a test can simulate a power cut on it.
 
 use crate::harness::{output, wait_until};
 use fatewire_sys::mount::{Cached, shut_down};
@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use tempfile::NamedTempFile;
 
-/// Written, and never synced, just before each cut. Its loss shows that the cut was real.
+/// A file that is written without a sync just before each cut. Its loss proves that the cut dropped cached data.
 const CANARY: &str = "canary";
 
 /// ext4 on a loop device. Mounting one needs root.
@@ -17,7 +17,7 @@ pub struct Drive {
 }
 
 impl Drive {
-    /// Mounts an empty one on `path`.
+    /// Creates an empty file system of `mib` MiB, and mounts it on `path`.
     pub fn new(path: &Path, mib: u64) -> Self {
         let drive = Self { image: NamedTempFile::new().unwrap(), path: path.into() };
         drive.image.as_file().set_len(mib << 20).unwrap();
@@ -31,13 +31,13 @@ impl Drive {
         output(Command::new("mount").args(["-o", "loop"]).arg(self.image.path()).arg(&self.path)).ok();
     }
 
-    /// Drops all that is only cached. From here on, every write and sync fails.
+    /// Discards everything that has not reached the device. Every later write and sync fails.
     pub fn cut_power(&self) {
         fs::write(self.path.join(CANARY), "unsynced").unwrap();
         shut_down(File::open(&self.path).unwrap(), Cached::Drop).unwrap();
     }
 
-    /// Brings back what had reached the disk. Whatever used it must have ended.
+    /// Remounts the file system with what had reached the device. All processes that use it must have been stopped.
     pub fn restore_power(&self) {
         wait_until("the drive to be unused", || self.unmount(&[]));
         // Removing the folder also unmounts it from the namespaces of other tests' tasks.

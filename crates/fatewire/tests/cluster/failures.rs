@@ -2,7 +2,7 @@
 //! chaos` briefly.
 
 use crate::harness::{Cluster, PATIENCE, alone, output, wait_for, wait_until};
-use crate::witness::Witness;
+use crate::recorder::Recorder;
 use fatewire_check::oracle::Class;
 use fatewire_check::record::{Action, Outcome};
 use fatewire_control_state::status::{PartHealth, RegionHealth, Role};
@@ -70,16 +70,16 @@ enum Then {
 
 fn processor_dies_between_two_replicas(then: Then) {
     const PATIENT: Class = Class { name: "patient", ..Class::MIRRORED };
-    let (cluster, witness) = (Cluster::up(), Arc::new(Witness::default()));
+    let (cluster, recorder) = (Cluster::up(), Arc::new(Recorder::default()));
     // These long timeouts let the test pause the second replica for as long as it needs, without the replica being
     // declared dead.
     let spec = cluster.scratch("fate.toml");
     std::fs::write(&spec, "version = 1\n[class.patient]\nsilence = \"10m\"\nlast_copy_grace = \"10m\"\n").unwrap();
     cluster.ok(&["fate", "apply", spec.to_str().unwrap()]);
     let (ahead, behind) = ("r0-mem0", "r0-mem1");
-    let region = witness.region(&cluster, PATIENT, [ahead, behind]);
-    let mut writer = witness.task(&cluster, "writer", Class::MIRRORED, "r0-proc0", &[region]);
-    let mut reader = witness.task(&cluster, "reader", Class::MIRRORED, "r0-proc1", &[region]);
+    let region = recorder.region(&cluster, PATIENT, [ahead, behind]);
+    let mut writer = recorder.task(&cluster, "writer", Class::MIRRORED, "r0-proc0", &[region]);
+    let mut reader = recorder.task(&cluster, "reader", Class::MIRRORED, "r0-proc1", &[region]);
     assert_eq!(writer.perform(region, writer.fresh_write()).outcome, Outcome::Done);
 
     cluster.pause(behind);
@@ -118,7 +118,7 @@ fn processor_dies_between_two_replicas(then: Then) {
         cluster.start(&blade);
     }
     cluster.wait_region("r0", RegionHealth::Healthy);
-    assert_eq!(witness.judge(&cluster, Vec::new()), ["writer"]);
+    assert_eq!(recorder.judge(&cluster, Vec::new()), ["writer"]);
 }
 
 #[test]
@@ -144,7 +144,7 @@ fn a_processor_dies_between_two_replicas_and_then_the_one_without_the_write_does
 /// A chain of busy tasks. `first` dies with any copy of its source and taints what `second` reads, and `second` taints
 /// what `third` reads. `survivor` shares the source, and lives.
 struct Chain {
-    witness: Arc<Witness>,
+    recorder: Arc<Recorder>,
     load: Vec<JoinHandle<()>>,
     last_control_page: ControlPage,
 }
@@ -153,22 +153,22 @@ const CHAIN: [&str; 3] = ["first", "second", "third"];
 
 impl Chain {
     fn start(cluster: &Cluster, source: [&str; 2]) -> Self {
-        let witness = Arc::new(Witness::default());
-        let source = witness.region(cluster, Class::MIRRORED, source);
-        let [middle, end] = [(); 2].map(|()| witness.region(cluster, Class::TAINTED, ["r0-mem2", "r0-mem3"]));
+        let recorder = Arc::new(Recorder::default());
+        let source = recorder.region(cluster, Class::MIRRORED, source);
+        let [middle, end] = [(); 2].map(|()| recorder.region(cluster, Class::TAINTED, ["r0-mem2", "r0-mem3"]));
         let actors = [
-            witness.task(cluster, "survivor", Class::MIRRORED, "r0-proc3", &[source]),
-            witness.task(cluster, "first", Class::PROCESS, "r0-proc0", &[source, middle]),
-            witness.task(cluster, "second", Class::MIRRORED, "r0-proc1", &[middle, end]),
-            witness.task(cluster, "third", Class::MIRRORED, "r0-proc2", &[end, source]),
+            recorder.task(cluster, "survivor", Class::MIRRORED, "r0-proc3", &[source]),
+            recorder.task(cluster, "first", Class::PROCESS, "r0-proc0", &[source, middle]),
+            recorder.task(cluster, "second", Class::MIRRORED, "r0-proc1", &[middle, end]),
+            recorder.task(cluster, "third", Class::MIRRORED, "r0-proc2", &[end, source]),
         ];
         let last_control_page = actors[3].task.control_page().clone();
-        Self { witness, load: actors.map(|actor| actor.keep_busy()).into(), last_control_page }
+        Self { recorder, load: actors.map(|actor| actor.keep_busy()).into(), last_control_page }
     }
 
     fn judge(self, cluster: &Cluster) -> Vec<String> {
         cluster.wait_region("r0", RegionHealth::Healthy);
-        self.witness.judge(cluster, self.load)
+        self.recorder.judge(cluster, self.load)
     }
 }
 
@@ -208,13 +208,13 @@ fn a_paused_switch_returns_with_requests_queued_and_none_takes_effect() {
 fn a_paused_processor_s_task_keeps_writing_after_its_domain_is_torn_down() {
     let cluster = Cluster::up();
     let chain = Chain::start(&cluster, ["r0-mem0", "r0-mem1"]);
-    let (witness, quiet) = (&chain.witness, chain.witness.region(&cluster, Class::MIRRORED, ["r0-mem0", "r0-mem1"]));
-    let mut ghost = witness.task(&cluster, "ghost", Class::MIRRORED, "r0-proc0", &[quiet]);
-    let mut reader = witness.task(&cluster, "reader", Class::MIRRORED, "r0-proc3", &[quiet]);
+    let (recorder, quiet) = (&chain.recorder, chain.recorder.region(&cluster, Class::MIRRORED, ["r0-mem0", "r0-mem1"]));
+    let mut ghost = recorder.task(&cluster, "ghost", Class::MIRRORED, "r0-proc0", &[quiet]);
+    let mut reader = recorder.task(&cluster, "reader", Class::MIRRORED, "r0-proc3", &[quiet]);
     ghost.perform(quiet, ghost.fresh_write());
     let before = reader.read(quiet);
 
-    witness.excuse("r0-proc0");
+    recorder.excuse("r0-proc0");
     pause_until_dead(&cluster, "r0-proc0");
     assert_eq!(ghost.task.control_page().state(), State::Open, "only the switch stands in its way");
     assert_eq!(ghost.perform(quiet, ghost.fresh_write()).outcome, Outcome::Failed);

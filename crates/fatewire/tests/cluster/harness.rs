@@ -19,10 +19,10 @@ pub const FATEWIRE: &str = env!("CARGO_BIN_EXE_fatewire");
 /// How long any one condition or command may take. It is generous, so that only a hang reaches it.
 pub const PATIENCE: Duration = Duration::from_secs(120);
 
-/// The cores that each running cluster is allowed for.
+/// The number of cores budgeted for each cluster, which limits how many tests run at once.
 const CORES_PER_CLUSTER: usize = 4;
 
-/// Polls until `look` yields something.
+/// Polls `look` until it returns a value, and panics after [`PATIENCE`].
 #[track_caller]
 pub fn wait_for<T>(what: &str, mut look: impl FnMut() -> Option<T>) -> T {
     let start = Instant::now();
@@ -35,7 +35,7 @@ pub fn wait_for<T>(what: &str, mut look: impl FnMut() -> Option<T>) -> T {
     }
 }
 
-/// Polls until `holds` does.
+/// Polls `holds` until it returns true, and panics after [`PATIENCE`].
 #[track_caller]
 pub fn wait_until(what: &str, mut holds: impl FnMut() -> bool) {
     wait_for(what, || holds().then_some(()));
@@ -63,14 +63,14 @@ pub struct Output {
 }
 
 impl Output {
-    /// Its stdout, given that it succeeded.
+    /// Asserts that the command succeeded, and returns its stdout.
     #[track_caller]
     pub fn ok(self) -> String {
         assert!(self.status.success(), "{}\nstdout: {}\nstderr: {}", self.status, self.stdout, self.stderr);
         self.stdout
     }
 
-    /// Its error, given that it failed with one line on stderr, which contains `text`.
+    /// Asserts that the command failed with one line on stderr that contains `text`, and returns that line.
     #[track_caller]
     pub fn refused(self, text: &str) -> String {
         assert!(self.status.code().is_some_and(|code| code != 0), "it should have been refused: {self:?}");
@@ -86,7 +86,8 @@ impl Output {
 pub struct Background {
     pub child: Child,
     command: String,
-    /// Files, unlike pipes, never fill up and are not held open by a daemon that the command leaves behind.
+    /// The command's stdout and stderr. They are files, because a pipe could fill up, or be held open by a daemon that
+    /// the command leaves behind.
     streams: [File; 2],
 }
 
@@ -109,17 +110,17 @@ impl Background {
         self.child.try_wait().unwrap().is_none()
     }
 
-    /// What it has printed so far.
+    /// Returns what the command has written to stdout so far.
     pub fn stdout(&self) -> String {
         contents(&self.streams[0])
     }
 
-    /// What it has complained of so far.
+    /// Returns what the command has written to stderr so far.
     pub fn stderr(&self) -> String {
         contents(&self.streams[1])
     }
 
-    /// Waits for it to end.
+    /// Closes the command's stdin, and waits for it to exit.
     #[track_caller]
     pub fn finish(mut self) -> Output {
         drop(self.child.stdin.take());
@@ -169,18 +170,21 @@ pub fn output(command: &mut Command) -> Output {
     Background::spawn(command).finish()
 }
 
-/// Leave to run a cluster. Tests that starve each other of cores would see deaths that nobody caused.
-struct Turn(usize);
+/// A permit to run a cluster. Permits limit concurrency, because clusters that starve each other of cores would declare
+/// healthy parts dead.
+struct Permit(usize);
 
 static RUNNING: (Mutex<usize>, Condvar) = (Mutex::new(0), Condvar::new());
 
 thread_local! {
-    /// A test with several clusters takes one turn for all of them, so it cannot wait for itself.
+    /// The number of permits that this thread holds. Only the first one counts against the limit, so a test with
+    /// several clusters cannot deadlock on itself.
     static HELD: std::cell::Cell<usize> = const { std::cell::Cell::new(0) };
 }
 
-impl Turn {
-    /// Takes the room of so many clusters, or all that there is.
+impl Permit {
+    /// Waits until there is capacity for `clusters` more clusters, and reserves it. A larger request than the limit
+    /// reserves everything.
     fn take(clusters: usize) -> Self {
         let most = (fatewire_config::allowed_cores().len() / CORES_PER_CLUSTER).max(1);
         let room = clusters.min(most);
@@ -191,7 +195,7 @@ impl Turn {
     }
 }
 
-impl Drop for Turn {
+impl Drop for Permit {
     fn drop(&mut self) {
         if HELD.replace(HELD.get() - 1) == 1 {
             *RUNNING.0.lock().unwrap() -= self.0;
@@ -202,26 +206,26 @@ impl Drop for Turn {
 
 /// Runs a test that would disturb any other cluster on the machine.
 pub fn alone(test: impl FnOnce()) {
-    let _turn = Turn::take(usize::MAX);
+    let _permit = Permit::take(usize::MAX);
     test();
 }
 
-/// A cluster that is stopped and removed when dropped, also after a panic, which first prints its logs.
+/// A cluster that is stopped and removed when dropped. If the test has panicked, its logs are printed first.
 pub struct Cluster {
     dir: PathBuf,
     scratch: tempfile::TempDir,
-    _turn: Turn,
+    _permit: Permit,
 }
 
 impl Cluster {
-    /// A cluster of the default shape that serves: `r0-proc0..3`, `r0-mem0..3`, `r0-disk0..2`, `r0-switch0..1`
-    /// and `ctl0..2`.
+    /// Starts a cluster of the default shape: `r0-proc0..3`, `r0-mem0..3`, `r0-disk0..2`, `r0-switch0..1` and
+    /// `ctl0..2`.
     #[track_caller]
     pub fn up() -> Self {
         Self::up_with(&[])
     }
 
-    /// A cluster that serves, from these further arguments to `fatewire up`.
+    /// Starts a cluster with these extra arguments to `fatewire up`, and returns once it is serving.
     #[track_caller]
     pub fn up_with(args: &[&str]) -> Self {
         let cluster = Self::unstarted("cluster");
@@ -229,12 +233,13 @@ impl Cluster {
         cluster
     }
 
-    /// A place for a cluster, at this path within a new temporary folder that any user may enter.
+    /// Prepares a cluster without starting it. Its folder is `path` inside a new temporary folder that any user may
+    /// enter.
     pub fn unstarted(path: &str) -> Self {
-        let turn = Turn::take(1);
+        let permit = Permit::take(1);
         let scratch = tempfile::Builder::new().prefix("fatewire-test-").tempdir().unwrap();
         std::fs::set_permissions(scratch.path(), PermissionsExt::from_mode(0o755)).unwrap();
-        Self { dir: scratch.path().join(path), scratch, _turn: turn }
+        Self { dir: scratch.path().join(path), scratch, _permit: permit }
     }
 
     /// The cluster's folder.
@@ -247,7 +252,8 @@ impl Cluster {
         self.scratch.path().join(name)
     }
 
-    /// Any program, with this cluster in its environment and the scratch folder as its working folder.
+    /// Builds a command for any program, with `FATEWIRE_DIR` set to this cluster and the scratch folder as its working
+    /// folder.
     pub fn program(&self, program: impl AsRef<OsStr>) -> Command {
         let mut command = Command::new(program);
         command.env("FATEWIRE_DIR", &self.dir).env_remove("FATEWIRE_TENANT").env_remove("FATEWIRE_CREDENTIALS");
@@ -315,28 +321,28 @@ impl Cluster {
         self.status().parts.into_iter().filter(|part| part.kind == kind).map(|part| part.name).collect()
     }
 
-    /// The first live part with this role, once there is one.
+    /// Waits until a live part has this role, and returns it.
     #[track_caller]
     pub fn with_role(&self, role: Role) -> PartStatus {
         let has_it = |part: &PartStatus| part.role == Some(role) && part.state == PartHealth::Live;
         self.wait_for(&format!("a live part that is {role:?}"), |status| status.parts.into_iter().find(has_it))
     }
 
-    /// The part, once it is in this state.
+    /// Waits until the part is in this state, and returns it.
     #[track_caller]
     pub fn wait_part(&self, name: &str, state: PartHealth) -> PartStatus {
         let is_it = |part: &PartStatus| part.name == name && part.state == state;
         self.wait_for(&format!("{name} to be {state:?}"), |status| status.parts.into_iter().find(is_it))
     }
 
-    /// The newest task of this name, once `ready` holds for it.
+    /// Waits until `ready` holds for the newest task of this name, and returns that task.
     #[track_caller]
     pub fn wait_task(&self, name: &str, ready: impl Fn(&TaskStatus) -> bool) -> TaskStatus {
         let look = |status: Status| status.tasks.into_iter().find(|task| task.name == name).filter(&ready);
         self.wait_for(&format!("task {name} to reach the wanted state"), look)
     }
 
-    /// The region or volume, once it is in this state.
+    /// Waits until the region or volume is in this state, and returns it.
     #[track_caller]
     pub fn wait_region(&self, name: &str, state: RegionHealth) -> RegionStatus {
         let is_it = |region: &RegionStatus| region.name == name && region.state == state;
@@ -350,11 +356,13 @@ impl Cluster {
         Some(pid.as_raw_nonzero().get().cast_unsigned())
     }
 
-    /// Kills parts as nearly at once as it can, and returns when their processes have gone.
+    /// Kills parts in quick succession, and waits until their processes have exited.
     #[track_caller]
     pub fn kill_all(&self, parts: &[impl AsRef<str>]) {
         let pids: Vec<_> = parts.iter().map(|part| self.pid(part.as_ref()).expect("the part runs")).collect();
-        pids.iter().for_each(|&pid| signal(pid, Signal::KILL));
+        for &pid in pids.iter() {
+signal(pid, Signal::KILL);
+}
         wait_until("the killed parts to end", || parts.iter().all(|part| self.pid(part.as_ref()).is_none()));
     }
 

@@ -5,7 +5,7 @@ mod drive;
 mod harness;
 mod tenant;
 mod upgrade;
-mod witness;
+mod recorder;
 
 mod balance;
 mod bench_pages;

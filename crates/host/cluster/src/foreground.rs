@@ -1,12 +1,12 @@
-//! An `up` that stays in the foreground, and with `--respawn` is the host's service.
+//! The loop of an `up` that stays in the foreground. With `--respawn`, that process is the host's service.
 //!
-//! A service manager accounts for, limits and stops only the processes that its service started. So while such an `up`
-//! runs, other commands have it start parts for them.
+//! A service manager accounts for, limits and stops only the descendants of its service. So while `up --respawn` runs,
+//! other commands signal it to start parts instead of starting them directly.
 
 use crate::cli::complain;
 use crate::lock;
 use crate::process::{self, Children, Running, by_pid, idle};
-use crate::{local_parts, ready, stop, take_turn};
+use crate::{local_parts, ready, stop, lock_folder};
 use anyhow::bail;
 use fatewire_config::{Config, Folder, Part};
 use libsystemd::daemon::{self, NotifyState};
@@ -18,51 +18,53 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-/// The lock that the service holds. No part's name starts with a dot.
+/// The lock that `up --respawn` holds. The leading dot keeps it apart from the parts' names.
 const SERVICE: &str = ".service";
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(50);
-/// This bounds how often a part that cannot start is tried.
+/// The interval between attempts to start a part that has exited.
 const RESPAWN_INTERVAL: Duration = Duration::from_secs(2);
-/// How long the service gets to start a part. One that exits at once may never be seen to run.
-const SERVICE_PATIENCE: Duration = Duration::from_secs(10);
+/// How long to wait for the service to start a part. The wait needs a limit, because a part that exits at once may
+/// never be seen holding its lock.
+const SERVICE_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Starts parts, through the service if the folder has one, and gives up the caller's `turn`.
-pub fn start(config: &Config, parts: &[&Part], turn: File) -> anyhow::Result<()> {
+/// Starts parts, and releases the caller's `folder_lock`. If the folder has a service, the service starts them.
+pub fn start(config: &Config, parts: &[&Part], folder_lock: File) -> anyhow::Result<()> {
     let Some(service) = Running::find(&config.folder, SERVICE)? else {
         return process::spawn_all(config, parts).map(drop);
     };
-    drop(turn);
+    drop(folder_lock);
     service.signal(Signal::USR1)?;
     let asked = Instant::now();
     for part in parts {
-        while lock::holder(&config.folder, &part.name)?.is_none() && asked.elapsed() < SERVICE_PATIENCE {
+        while lock::holder(&config.folder, &part.name)?.is_none() && asked.elapsed() < SERVICE_TIMEOUT {
             std::thread::sleep(WATCH_INTERVAL);
         }
     }
     Ok(())
 }
 
-/// Starts one part again and waits until it has joined, for a command that has killed it.
-pub fn revive(config: &Config, name: &str, patience: Duration) -> anyhow::Result<()> {
+/// Starts a part that the caller has killed, and waits until it has joined the rack.
+pub fn restart(config: &Config, name: &str, timeout: Duration) -> anyhow::Result<()> {
     let parts = [config.part(name)?];
-    start(config, &parts, take_turn(&config.folder)?)?;
-    match ready::wait(patience, || ready::joined_and(config, &parts, |_| None))? {
-        Some(lack) => bail!("after {patience:?}, {lack}"),
+    start(config, &parts, lock_folder(&config.folder)?)?;
+    match ready::wait(timeout, || ready::joined_and(config, &parts, |_| None))? {
+        Some(unmet) => bail!("after {timeout:?}, {unmet}"),
         None => Ok(()),
     }
 }
 
-/// Stays until the cluster is stopped or, without `respawn`, no part runs. If interrupted, it stops them all.
-pub fn stay(folder: &Folder, mut children: Children, respawn: bool, interrupted: &AtomicBool) -> anyhow::Result<()> {
+/// Watches the parts until `down` stops them or, without `respawn`, until none is running. If `interrupted` is set, it
+/// stops all the parts.
+pub fn supervise(folder: &Folder, mut children: Children, respawn: bool, interrupted: &AtomicBool) -> anyhow::Result<()> {
     let asked = Arc::new(AtomicBool::new(false));
     let service = File::create(folder.lock(SERVICE))?;
     if respawn {
         signal_hook::flag::register(SIGUSR1, asked.clone())?;
-        // If another has the lock, that one is the service.
+        // Failure means that another `up --respawn` holds the lock, and that process remains the service.
         let _ = rustix::fs::fcntl_lock(&service, FlockOperation::NonBlockingLockExclusive);
     }
-    // The parts serve whether or not the service manager hears of it, and they must not be left without this process.
+    // A failed notification is not fatal: the parts are already serving, and this process must go on watching them.
     if let Err(error) = daemon::notify(false, &[NotifyState::Ready]) {
         complain(&format!("cannot tell the service manager that the cluster has started: {error}"));
     }
@@ -73,10 +75,11 @@ pub fn stay(folder: &Folder, mut children: Children, respawn: bool, interrupted:
         let due = respawn && (asked.swap(false, Relaxed) || respawned.elapsed() >= RESPAWN_INTERVAL);
         if due || children.is_empty() {
             respawned = if due { Instant::now() } else { respawned };
-            match tend(folder, respawn, due.then_some(&mut children)) {
+            match check_parts(folder, respawn, due.then_some(&mut children)) {
                 Ok(true) => {}
                 Ok(false) => return Ok(()),
-                // A service manager would take the running parts down with this process.
+                // The error is only reported, because a service manager would stop the running parts if this process
+                // exited.
                 Err(error) if due => complain(&format!("{error:#}")),
                 Err(_) if respawn => {}
                 Err(error) => return Err(error),
@@ -87,27 +90,29 @@ pub fn stay(folder: &Folder, mut children: Children, respawn: bool, interrupted:
     stop::stop_everything(folder)?.killed.check()
 }
 
-/// Forgets the children that have exited, and reports those that were not asked to.
+/// Reaps the children that have exited, and reports each one that did not exit cleanly or by SIGTERM.
 fn reap(folder: &Folder, children: &mut Children, respawn: bool) {
     while let Ok(Some((pid, status))) = rustix::process::wait(WaitOptions::NOHANG) {
         let Some(name) = children.remove(&pid.as_raw_nonzero().get().unsigned_abs()) else { continue };
         let why = match (status.terminating_signal(), status.exit_status()) {
             (Some(SIGTERM), _) | (_, Some(0)) => continue,
             (Some(signal), _) => format!("signal {signal}"),
-            (None, _) => process::last_words(folder, &name),
+            (None, _) => process::exit_reason(folder, &name),
         };
         let advice = if respawn { String::new() } else { format!("; `fatewire start {name}` starts it again") };
         complain(&format!("{name} stopped ({why}){advice}"));
     }
 }
 
-/// Says whether there is a reason to stay. If so, and given `children`, it starts the idle parts, and adds them.
-fn tend(folder: &Folder, respawn: bool, children: Option<&mut Children>) -> anyhow::Result<bool> {
-    // Taking a turn waits out a `down` or a `restart`, so that neither is mistaken for crashes.
-    let _turn = take_turn(folder)?;
+/// Returns whether [`supervise`] should go on. If so, and if `children` is given, it starts the parts that are not
+/// running and adds them to `children`.
+fn check_parts(folder: &Folder, respawn: bool, children: Option<&mut Children>) -> anyhow::Result<bool> {
+    // Taking the lock waits for any `down` or `restart` to finish, so that the parts they stop are not mistaken for
+    // crashed ones.
+    let _folder_lock = lock_folder(folder)?;
     let config = Config::load(folder.root())?;
     let idle = idle(&config)?;
-    let stays = idle.len() < config.local().count() || (respawn && !stop::happened(folder));
+    let stays = idle.len() < config.local().count() || (respawn && !stop::was_requested(folder));
     if let Some(children) = children.filter(|_| stays) {
         children.extend(by_pid(process::spawn_all(&config, &local_parts(&config, &idle)?)?));
     }

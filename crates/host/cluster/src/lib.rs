@@ -23,10 +23,11 @@ use std::io::IsTerminal;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-/// A flag that is set, in place of ending the process, by Ctrl-C and its kin.
+/// Returns a flag that SIGINT, SIGTERM and a terminal's SIGHUP set, instead of ending the process.
 pub fn catch_interrupts() -> std::io::Result<Arc<AtomicBool>> {
     let flag = Arc::new(AtomicBool::new(false));
-    // `nohup` asks to outlive the terminal by ignoring SIGHUP, which a handler would undo. It also takes stdout away.
+    // `nohup` keeps a process alive by ignoring SIGHUP, and installing a handler would undo that. It also redirects
+    // stdout, so SIGHUP is only caught when stdout is a terminal.
     let hangup = std::io::stdout().is_terminal().then_some(SIGHUP);
     for signal in [SIGINT, SIGTERM].into_iter().chain(hangup) {
         signal_hook::flag::register(signal, flag.clone())?;
@@ -34,9 +35,10 @@ pub fn catch_interrupts() -> std::io::Result<Arc<AtomicBool>> {
     Ok(flag)
 }
 
-/// Waits until no other command is changing the folder or starting parts in it, and keeps them out until dropped.
-pub fn take_turn(folder: &Folder) -> anyhow::Result<File> {
-    // No part's name starts with a dot.
+/// Takes the lock that lets one command at a time change the folder or start and stop its parts. Dropping the returned
+/// file releases the lock.
+pub fn lock_folder(folder: &Folder) -> anyhow::Result<File> {
+    // The leading dot keeps this name apart from the parts' own lock files.
     let path = folder.lock(".launcher");
     let file = File::create(&path);
     let file = file.with_context(|| format!("cannot open {path:?}, which takes the user who started the cluster"))?;
@@ -44,7 +46,7 @@ pub fn take_turn(folder: &Folder) -> anyhow::Result<File> {
     Ok(file)
 }
 
-/// The named parts, each once, all of which must be on this host.
+/// Looks up the named parts and drops duplicates. Fails if a part belongs to another host.
 pub fn local_parts<'a>(config: &'a Config, names: &[String]) -> anyhow::Result<Vec<&'a Part>> {
     let mut parts = Vec::new();
     for name in names {
@@ -59,9 +61,9 @@ pub fn local_parts<'a>(config: &'a Config, names: &[String]) -> anyhow::Result<V
     Ok(parts)
 }
 
-/// Stops a part if it runs here, and takes it out of this host's description. Its data folder stays.
-pub fn forget(folder: &Folder, name: &str) -> anyhow::Result<()> {
-    let _turn = take_turn(folder)?;
+/// Stops a part if it runs here, and removes it from this host's configuration. Its data folder is kept.
+pub fn remove_part(folder: &Folder, name: &str) -> anyhow::Result<()> {
+    let _folder_lock = lock_folder(folder)?;
     process::stop_all(folder, [name], None)?;
     let mut config = Config::load(folder.root())?;
     config.parts.retain(|part| part.name != name);

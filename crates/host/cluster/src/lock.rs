@@ -24,7 +24,7 @@ pub fn take(folder: &Folder, part: &str) -> anyhow::Result<()> {
     }
     // The kernel drops a dying process's lock before it closes that process's sockets, so its ports may still be taken.
     if let Some(last) = replace_pid() {
-        crate::process::outlast_if_exiting(last);
+        crate::process::wait_if_exiting(last);
     }
     Ok(())
 }

@@ -1,4 +1,4 @@
-//! The processes of parts: starting, finding and stopping them.
+//! Starts, finds and stops the processes of parts.
 
 use super::shutdown::{Killed, Shutdowns};
 use crate::lock;
@@ -20,16 +20,18 @@ use std::time::{Duration, Instant};
 
 /// How long the kernel may take to end a killed process, which may have many gigabytes to free.
 const KILL_WAIT: Duration = Duration::from_secs(120);
-/// A log that has grown past this is set aside when its part starts, in place of the one set aside before.
+/// When a part starts, a log larger than this is renamed to `.log.old`, replacing any earlier file of that name.
 const LOG_BYTES_MAX: u64 = 16 << 20;
 
 /// Starts parts, and returns once each holds its lock or has exited.
 ///
-/// A part's own process group keeps the terminal's signals from it. It stays in the caller's session, because the kernel
-/// schedules sessions as groups, and threads that share a lane's core yield to each other only within one.
+/// Each part gets its own process group, so that the terminal's signals do not reach it. It stays in the caller's
+/// session, because the kernel schedules each session as a group, and threads that share a lane's core can yield to
+/// each other only within one group.
 pub fn spawn_all<'a>(config: &Config, parts: &[&'a Part]) -> anyhow::Result<Vec<(&'a Part, Child)>> {
     fatewire_sys::inherit::withhold_descriptors()?;
-    // Once an upgrade has replaced the file, the kernel no longer gives its path, which is where the new one is.
+    // The path is cached, because `current_exe` stops returning it once an upgrade has replaced the file, and a
+    // respawned part should run the new file at that path.
     static PROGRAM: OnceLock<PathBuf> = OnceLock::new();
     let found = std::env::current_exe()?;
     let program = PROGRAM.get_or_init(|| found);
@@ -49,7 +51,7 @@ pub fn spawn_all<'a>(config: &Config, parts: &[&'a Part]) -> anyhow::Result<Vec<
     Ok(children)
 }
 
-/// The command line that runs a part.
+/// Builds the command that runs the part `name`.
 pub fn part_command(program: &std::path::Path, config: &Config, name: &str) -> Command {
     let mut command = Command::new(program);
     command.arg0("fatewire").args(["part", name, "--dir"]).arg(config.folder.root());
@@ -59,11 +61,11 @@ pub fn part_command(program: &std::path::Path, config: &Config, name: &str) -> C
 /// The parts that this process started, by pid.
 pub type Children = BTreeMap<u32, String>;
 
-/// The names of this host's parts that are not running.
+/// Returns the names of this host's parts that are not running.
 pub fn idle(config: &Config) -> anyhow::Result<Vec<String>> {
     let mut idle = Vec::new();
     for part in config.local() {
-        if lasting_holder(&config.folder, &part.name, std::time::Instant::now())?.is_none() {
+        if settled_holder(&config.folder, &part.name, std::time::Instant::now())?.is_none() {
             idle.push(part.name.clone());
         }
     }
@@ -83,8 +85,8 @@ fn open_log(folder: &Folder, part: &str) -> anyhow::Result<File> {
     File::options().append(true).create(true).open(&path).with_context(|| format!("cannot open {path:?}"))
 }
 
-/// Why a part's process ended, as far as its log tells.
-pub fn last_words(folder: &Folder, part: &str) -> String {
+/// Returns the error on the last line of a part's log, or a pointer to the log if that line is not an error.
+pub fn exit_reason(folder: &Folder, part: &str) -> String {
     let path = folder.log(part);
     let tail = || -> std::io::Result<Vec<u8>> {
         let (mut file, mut tail) = (File::open(&path)?, Vec::new());
@@ -111,7 +113,8 @@ impl<'a> Running<'a> {
             Err(Errno::SRCH) => return Ok(None),
             other => other?,
         };
-        // The pid may have changed hands between the two calls. It has not if it still holds the lock.
+        // The process may have exited, and its pid been reused, before `pidfd_open`. If that pid still holds the lock,
+        // the pidfd refers to the part.
         Ok((lock::holder(folder, name)? == Some(pid)).then_some(Self { name, pidfd }))
     }
 
@@ -132,13 +135,13 @@ impl<'a> Running<'a> {
     }
 }
 
-/// The process that runs a part, once one that is on its way out has had the time to go.
+/// Like [`lock::holder`], but first gives a process that is exiting the time to finish.
 ///
-/// A signal's sender does not wait for its effect, and nothing shows that a process has yet to act on SIGTERM. So any
-/// process gets until `patience`.
-pub fn lasting_holder(folder: &Folder, name: &str, patience: Instant) -> anyhow::Result<Option<Pid>> {
+/// Nothing shows that a process has received SIGTERM and has yet to act on it, so every holder gets until `deadline` to
+/// exit. A process that the kernel is already tearing down gets longer.
+pub fn settled_holder(folder: &Folder, name: &str, deadline: Instant) -> anyhow::Result<Option<Pid>> {
     if let Some(part) = Running::find(folder, name)?
-        && !part.ends_by(patience)
+        && !part.ends_by(deadline)
         && lock::holder(folder, name)?.is_some_and(is_exiting)
     {
         part.ends_by(Instant::now() + KILL_WAIT);
@@ -147,7 +150,7 @@ pub fn lasting_holder(folder: &Folder, name: &str, patience: Instant) -> anyhow:
 }
 
 /// Waits for a process to end, if the kernel is already tearing it down.
-pub fn outlast_if_exiting(pid: Pid) {
+pub fn wait_if_exiting(pid: Pid) {
     if let Ok(pidfd) = rustix::process::pidfd_open(pid, PidfdFlags::empty())
         && is_exiting(pid)
     {
@@ -159,23 +162,23 @@ pub fn outlast_if_exiting(pid: Pid) {
 fn is_exiting(pid: Pid) -> bool {
     const PF_EXITING: u64 = 4;
     let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).unwrap_or_default();
-    // The fields after the name, which is the second.
+    // Fields are numbered as in proc(5). The name is field 2 and may contain spaces, so counting starts after it.
     let field = |nth: usize| stat.rsplit_once(") ")?.1.split(' ').nth(nth - 3)?.parse::<u64>().ok();
     let (flags, pending) = (field(9).unwrap_or(0), field(31).unwrap_or(0));
     flags & PF_EXITING != 0 || pending >> (Signal::KILL.as_raw() - 1) & 1 == 1
 }
 
-/// What stopping some parts came to.
+/// The result of stopping some parts.
 #[derive(Default)]
 pub struct Stopped {
-    /// How many of them ran.
+    /// How many of the parts were running.
     pub parts: usize,
     /// The tasks that had to be killed.
     pub killed: Killed,
 }
 
-/// Stops those of the parts that run, all at once, and returns when they have gone. Their tasks get `timeout`, or else
-/// that of their classes.
+/// Stops the named parts concurrently, and returns when they have exited. Their tasks get `timeout` to end, or by
+/// default the timeout of their fate classes.
 pub fn stop_all<'a>(
     folder: &Folder,
     names: impl IntoIterator<Item = &'a str>,
@@ -189,7 +192,8 @@ pub fn stop_all<'a>(
     for part in running.iter().filter(|part| shutdowns.includes(part.name)) {
         part.signal(Signal::CONT)?;
     }
-    // Programs end first, and SIGTERM then ends the exports and mounts that they may have been saving to.
+    // Programs are stopped first. Only then does SIGTERM stop the exports and mounts, to which the programs may be
+    // saving their data.
     shutdowns.await_step();
     for (signal, wait) in [(Signal::TERM, PART_WAIT), (Signal::KILL, KILL_WAIT)] {
         for part in &running {

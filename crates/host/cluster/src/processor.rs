@@ -8,7 +8,7 @@ use fatewire_wire::{Endpoint, Lane};
 use std::time::Duration;
 
 /// The timeout for a question that a processor blade can answer immediately.
-const ANSWER_PATIENCE: Duration = Duration::from_secs(5);
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A link to a processor blade.
 pub struct Processor {
@@ -31,7 +31,7 @@ impl Processor {
 
     /// Asks a question whose answer may take up to `longer` more than usual.
     pub fn ask_and_wait(&mut self, question: &Question, longer: Duration) -> anyhow::Result<Answer> {
-        let answer = self.link.call(question, ANSWER_PATIENCE + longer);
+        let answer = self.link.call(question, ANSWER_TIMEOUT + longer);
         match answer.with_context(|| format!("cannot ask {}, whose state `fatewire status` shows", self.name))? {
             Answer::Refused(reason) => bail!(reason),
             answer => Ok(answer),

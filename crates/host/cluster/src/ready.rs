@@ -1,4 +1,4 @@
-//! Waiting until parts that were started serve.
+//! Waits until newly started parts have joined, and their racks are serving.
 
 use super::process;
 use crate::lock;
@@ -11,16 +11,16 @@ use fatewire_wire::view::PartKind;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-/// How long a command waits unless told otherwise. A part's last incarnation may first have to be declared dead.
-pub const PATIENCE: Duration = Duration::from_secs(60);
+/// The default time that a command waits. It allows for a part's previous incarnation to be declared dead first.
+pub const TIMEOUT: Duration = Duration::from_secs(60);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(3);
 const POLL_INTERVAL_MIN: Duration = Duration::from_millis(10);
 const POLL_INTERVAL_MAX: Duration = Duration::from_millis(500);
 
-/// What a wait still lacks, in words, or `None` when it is over.
-pub type Lack = Option<String>;
+/// A description of the condition that a wait has not met yet, or `None` if the wait is over.
+pub type Unmet = Option<String>;
 
-/// The whole fleet's status, with or without its tasks.
+/// Fetches the status of all racks. The tasks are listed only if `tasks` is set.
 pub fn status(config: &Config, tasks: bool) -> anyhow::Result<Status> {
     status_of(config, &config.racks(), tasks)
 }
@@ -29,31 +29,32 @@ fn status_of(config: &Config, racks: &[RackId], tasks: bool) -> anyhow::Result<S
     Ok(Client::new(config, &config.caller(None)?)?.status(racks, tasks)?)
 }
 
-/// Calls `look` until it lacks nothing or `patience` runs out, and reports progress meanwhile.
-pub fn wait(patience: Duration, mut look: impl FnMut() -> anyhow::Result<Lack>) -> anyhow::Result<Lack> {
+/// Polls `look` until it returns `None` or `timeout` has passed, and returns its last result. Prints progress on stderr
+/// meanwhile.
+pub fn wait(timeout: Duration, mut look: impl FnMut() -> anyhow::Result<Unmet>) -> anyhow::Result<Unmet> {
     let start = Instant::now();
     let mut reported = start;
     loop {
-        let Some(lack) = look()? else { return Ok(None) };
-        if start.elapsed() >= patience {
-            return Ok(Some(lack));
+        let Some(unmet) = look()? else { return Ok(None) };
+        if start.elapsed() >= timeout {
+            return Ok(Some(unmet));
         }
         if reported.elapsed() >= PROGRESS_INTERVAL {
-            crate::cli::complain(&format!("waiting: {lack}"));
+            crate::cli::complain(&format!("waiting: {unmet}"));
             reported = Instant::now();
         }
         std::thread::sleep((start.elapsed() / 10).clamp(POLL_INTERVAL_MIN, POLL_INTERVAL_MAX));
     }
 }
 
-/// What keeps these local parts from being live in their present processes, and their racks from serving.
-/// It is an error if one of them has exited.
-pub fn serving(config: &Config, parts: &[&Part]) -> anyhow::Result<Lack> {
+/// Checks that the current processes of these local parts have joined, and that their racks are serving. Fails if one
+/// of the processes has exited.
+pub fn serving(config: &Config, parts: &[&Part]) -> anyhow::Result<Unmet> {
     joined_and(config, parts, |status| racks_serve(status, parts.iter().copied()))
 }
 
-/// What keeps the racks of these parts from serving.
-pub fn racks_serve<'a>(status: &Status, parts: impl Iterator<Item = &'a Part>) -> Lack {
+/// Checks that the rack of each of these parts has an active switch, according to a status that is not stale.
+pub fn racks_serve<'a>(status: &Status, parts: impl Iterator<Item = &'a Part>) -> Unmet {
     let racks: BTreeSet<_> = parts.filter(|part| part.kind != PartKind::Controller).map(|part| part.rack).collect();
     racks.into_iter().find_map(|id| match status.racks.iter().find(|rack| rack.rack == id) {
         Some(rack) if rack.stale.is_some() => rack.stale.clone(),
@@ -62,23 +63,24 @@ pub fn racks_serve<'a>(status: &Status, parts: impl Iterator<Item = &'a Part>) -
     })
 }
 
-/// What keeps these local parts from being live in their present processes, or else what `more` lacks.
-pub fn joined_and(config: &Config, parts: &[&Part], more: impl FnOnce(&Status) -> Lack) -> anyhow::Result<Lack> {
+/// Checks that the current processes of these local parts have joined, and then applies the further check `more`.
+pub fn joined_and(config: &Config, parts: &[&Part], more: impl FnOnce(&Status) -> Unmet) -> anyhow::Result<Unmet> {
     let mut awaited = BTreeMap::new();
     for part in parts {
         let Some(pid) = lock::holder(&config.folder, &part.name)? else {
-            bail!("{} stopped: {}", part.name, process::last_words(&config.folder, &part.name));
+            bail!("{} stopped: {}", part.name, process::exit_reason(&config.folder, &part.name));
         };
         awaited.insert(part.name.as_str(), pid.as_raw_nonzero().get().unsigned_abs());
     }
-    // Every host of a fleet may be waiting at once, so each asks only about the racks in which it has a share.
+    // All hosts of a fleet may be polling at once, so each host asks only about the racks that it has parts in.
     let has_share = |rack: &RackId| config.local().any(|part| part.kind == PartKind::Controller || part.rack == *rack);
     let racks: Vec<_> = config.racks().into_iter().filter(has_share).collect();
     let status = match status_of(config, &racks, false) {
         Ok(status) => status,
         Err(error) => return Ok(Some(format!("{error:#}"))),
     };
-    // A used folder's rows still show the last lives, which only the pids tell from the new ones.
+    // After a restart, the status may still show a part's previous incarnation as live. Only the pid tells the two
+    // apart.
     for row in status.parts.iter().filter(|row| row.state == PartHealth::Live) {
         if awaited.get(row.name.as_str()) == Some(&row.pid) {
             awaited.remove(row.name.as_str());

@@ -1,4 +1,5 @@
-//! Following processor blades while they stop their tasks, which takes as long as the tasks' timeouts say.
+//! Asks processor blades to stop their tasks, and follows their progress, which may take as long as the tasks'
+//! timeouts.
 
 use crate::cli::complain;
 use anyhow::bail;
@@ -11,15 +12,15 @@ use fatewire_wire::{decode, encode};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use std::time::{Duration, Instant};
 
-/// A wait that lasts this long is explained.
-const PATIENCE: Duration = Duration::from_secs(2);
+/// After waiting this long, the command tells the user what it is waiting for.
+const EXPLAIN_AFTER: Duration = Duration::from_secs(2);
 
-/// The tasks that did not end by themselves, each with the cause.
+/// The name of each task that had to be killed, with the cause.
 #[derive(Default)]
 pub struct Killed(pub Vec<(String, String)>);
 
 impl Killed {
-    /// Lists their names in a command's JSON result, if there are any.
+    /// Adds the tasks' names to a command's JSON result as `killed`, if there are any.
     pub fn add_to(&self, mut result: serde_json::Value) -> serde_json::Value {
         if !self.0.is_empty() {
             result["killed"] = self.0.iter().map(|(name, _)| name.as_str()).collect();
@@ -27,7 +28,7 @@ impl Killed {
         result
     }
 
-    /// Fails if there are any.
+    /// Returns an error that names the killed tasks, if there are any.
     pub fn check(&self) -> anyhow::Result<()> {
         match &self.0[..] {
             [] => Ok(()),
@@ -48,7 +49,8 @@ pub struct Shutdowns {
 }
 
 impl Shutdowns {
-    /// Has the processor blades among `parts` stop their programs. Any part that cannot be asked still gets SIGTERM.
+    /// Asks the processor blades among `parts` to stop their programs. A blade that cannot be reached is skipped, and
+    /// gets only the caller's SIGTERM.
     pub fn begin(folder: &Folder, parts: &[&str], timeout: Option<Duration>) -> Self {
         let authority = Authority::load(&folder.authority()).ok();
         let order =
@@ -66,7 +68,8 @@ impl Shutdowns {
         self.processors.iter().any(|(name, _)| name == part)
     }
 
-    /// Waits until each has finished its present step, has gone, or has overrun the time that it asked for.
+    /// Waits until each processor blade has finished its current phase of the shutdown, has disconnected, or has
+    /// exceeded the time that it announced.
     pub fn await_step(&mut self) {
         let (began, mut explained, mut buffer) = (Instant::now(), false, vec![0; PACKET_BYTES_MAX]);
         self.processors.retain(|(name, socket)| {
@@ -85,11 +88,11 @@ impl Shutdowns {
                         _ => return false,
                     },
                     Received::Nothing if Instant::now() < deadline => {
-                        if !explained && began.elapsed() >= PATIENCE && timeout > PATIENCE {
+                        if !explained && began.elapsed() >= EXPLAIN_AFTER && timeout > EXPLAIN_AFTER {
                             explained = true;
                             complain(&format!("waiting up to {}s for the tasks on {name} to stop", timeout.as_secs()));
                         }
-                        let pause = Timespec::try_from(PATIENCE / 4).ok();
+                        let pause = Timespec::try_from(EXPLAIN_AFTER / 4).ok();
                         let _ = poll(&mut [PollFd::new(socket, PollFlags::IN)], pause.as_ref());
                     }
                     Received::Nothing | Received::End => return false,

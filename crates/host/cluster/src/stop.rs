@@ -6,7 +6,7 @@ use fatewire_config::{Config, Folder};
 use fatewire_wire::view::PartKind;
 use std::time::Duration;
 
-/// The mark that `down` leaves among the locks. No part's name starts with a dot.
+/// The marker file that `down` leaves in the folder of locks. The leading dot keeps it apart from the parts' names.
 const STOPPED: &str = ".stopped";
 
 /// Stops every part that runs in the folder.
@@ -19,23 +19,26 @@ pub fn stop_within(folder: &Folder, timeout: Option<Duration>) -> anyhow::Result
     if lock::names(folder)?.is_empty() {
         return Ok(Stopped::default());
     }
-    let _turn = super::take_turn(folder)?;
+    let _folder_lock = super::lock_folder(folder)?;
     std::fs::File::create(folder.lock(STOPPED))?;
     stop_in_order(folder, &lock::names(folder)?, timeout)
 }
 
-/// Whether the folder's parts were stopped on purpose since the last `up`. Otherwise those that are gone have crashed.
-pub fn happened(folder: &Folder) -> bool {
+/// Whether `down` has run since the last `up`. If it has not, a part that is not running has crashed.
+pub fn was_requested(folder: &Folder) -> bool {
     folder.lock(STOPPED).exists()
 }
 
-/// Undoes [`happened`].
-pub fn forget(folder: &Folder) -> std::io::Result<()> {
-    if happened(folder) { std::fs::remove_file(folder.lock(STOPPED)) } else { Ok(()) }
+/// Removes the marker that [`was_requested`] looks for.
+pub fn clear_marker(folder: &Folder) -> std::io::Result<()> {
+    if was_requested(folder) { std::fs::remove_file(folder.lock(STOPPED)) } else { Ok(()) }
 }
 
-/// Processors go first, while the rack can still take their tasks' last writes. Switches and controllers go
-/// before the other blades, so that nobody is left to declare those dead and start rebuilds.
+/// Stops the named parts in three waves.
+///
+/// Processor blades stop first, while the rack can still accept their tasks' last writes. Switches and controller
+/// replicas stop next, so that they cannot declare the memory and storage blades dead and start rebuilds when those
+/// stop last.
 pub fn stop_in_order(folder: &Folder, names: &[String], timeout: Option<Duration>) -> anyhow::Result<Stopped> {
     let config = Config::load(folder.root()).ok();
     let wave = |name: &str| match config.as_ref().and_then(|config| config.part(name).ok()).map(|part| part.kind) {

@@ -1,4 +1,4 @@
-//! Sizes and times as people write them. The parsers suit clap's `value_parser`.
+//! Parses and prints sizes, durations and rates in the forms that people write. The parsers fit clap's `value_parser`.
 
 use bytesize::ByteSize;
 use std::time::Duration;
@@ -48,7 +48,7 @@ pub fn rate(text: &str) -> Result<u64, String> {
     bytes.map_err(|_| "write a rate such as 10Gbit/s or 500MB/s, or `unlimited`".to_owned())
 }
 
-/// A size for people, such as `1.5 GiB`.
+/// Formats a size for people, such as `1.5 GiB`.
 pub fn show_size(bytes: u64) -> String {
     ByteSize(bytes).display().iec().to_string()
 }

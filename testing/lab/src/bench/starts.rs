@@ -65,7 +65,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     })
 }
 
-/// One task's whole incarnation. Returns how long it took to open.
+/// Opens one task, writes and reads its private region, and closes it. Returns how long the opening took.
 fn live_once(config: &Config, options: &Options, value: u64) -> anyhow::Result<Duration> {
     let start = Instant::now();
     let task = Task::open_in(config, options)?;

@@ -1,7 +1,7 @@
-//! Random faults on real processes. Each round puts one or two on a whole rack, and then takes them off.
+//! Injects random faults in rounds. Each round starts with a healthy rack, applies one or two faults, and undoes them.
 
 use super::links::{self, LinkPlan};
-use super::scene::Scene;
+use super::trial::Trial;
 use super::{library, now, worker};
 use anyhow::Context;
 use fatewire_check::Promise;
@@ -18,26 +18,28 @@ use std::path::PathBuf;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-/// Long enough to be taken for a death.
+/// The length of a pause, which is long enough for the part to be declared dead.
 const PAUSE: Duration = Duration::from_secs(2);
 
-/// How long a host may stay away: until its parts are declared dead, or until even its volumes are rebuilt elsewhere.
+/// The possible lengths of a host's outage. The first is enough for its parts to be declared dead, and the second for
+/// its volumes to be rebuilt elsewhere too.
 const ABSENCES: [Duration; 2] = [PAUSE, Duration::from_secs(8)];
 
-/// How long links stay slow or cut before the rack is tried: past a silence timeout, or past a switch's wait for its standby.
+/// How long links stay slow or cut before a new task tests the rack. The first exceeds the silence timeout, and the
+/// second exceeds a switch's wait for its standby.
 const LINK_FAULTS: [Duration; 2] = [PAUSE, Duration::from_secs(5)];
 
-/// How much longer the rack may then take to serve a new task, while the fault lasts.
+/// The time within which the rack must serve that new task, while the link fault is still in force.
 const SERVICE_WITHIN: Duration = Duration::from_secs(20);
 
 /// What happens to all the parts of one host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum HostFault {
-    /// Its processes end, which closes their links.
+    /// The host's processes are killed, which closes their links.
     Reboot,
-    /// It goes silent and closes nothing.
+    /// The host falls silent without closing its links.
     PowerCut,
-    /// It goes silent, and comes back with empty disks.
+    /// The host falls silent, and comes back with empty disks.
     DisksLost,
 }
 
@@ -92,44 +94,44 @@ const PLANS: [Plan; 21] = {
 };
 
 struct Round<'a> {
-    scene: &'a Scene,
+    trial: &'a Trial,
     random: &'a mut StdRng,
     status: Status,
     hosts: &'a mut [Host],
-    /// How many faults it has begun.
+    /// How many faults this round has begun.
     faults: usize,
     killed: Vec<String>,
     has_paused: bool,
-    /// Its fault, if that is one for which no blade or processor may be declared dead.
+    /// The description of this round's fault, if it is one that must not get any blade declared dead.
     harmless: Option<String>,
-    /// The outages that it has opened in the record.
+    /// The indexes of the outages that this round has added to the record.
     outages: Vec<usize>,
 }
 
-/// The plans to draw from.
-pub fn plans(scene: &Scene, only_hosts: bool, only_links: bool) -> Vec<Plan> {
-    let (mut plans, has_hosts) = (Vec::new(), scene.hosts.len() > 1);
-    plans.extend(PLANS.into_iter().filter(|_| !only_hosts && !only_links));
-    plans.extend(HOST_PLANS.into_iter().filter(|_| has_hosts && !only_links));
-    plans.extend(links::PART_PLANS.map(Plan::Links).into_iter().filter(|_| !only_hosts));
-    plans.extend(links::HOST_PLANS.map(Plan::Links).into_iter().filter(|_| has_hosts && !only_hosts));
+/// Returns the plans from which the rounds are drawn.
+pub fn plans(trial: &Trial, only_hosts: bool, only_links: bool) -> Vec<Plan> {
+    let (mut plans, has_hosts) = (Vec::new(), trial.hosts.len() > 1);
+if !only_hosts && !only_links { plans.extend(PLANS); }
+if has_hosts && !only_links { plans.extend(HOST_PLANS); }
+if !only_hosts { plans.extend(links::PART_PLANS.map(Plan::Links));
+if has_hosts { plans.extend(links::HOST_PLANS.map(Plan::Links)); } }
     plans
 }
 
-/// Injects faults for as long as `goes_on`, and leaves none behind.
-pub fn inject(scene: &Scene, deck: &[Plan], goes_on: impl Fn() -> bool) -> anyhow::Result<()> {
-    let (mut random, mut controller, mut plans) = (StdRng::seed_from_u64(scene.seed), scene.controller()?, Vec::new());
-    let mut hosts = scene.hosts.iter().cloned().map(Host::take).collect::<anyhow::Result<Vec<_>>>()?;
-    while goes_on() && scene.await_health(true)? {
+/// Plays rounds while `goes_on` returns true. Every fault has been undone when it returns.
+pub fn inject(trial: &Trial, all_plans: &[Plan], goes_on: impl Fn() -> bool) -> anyhow::Result<()> {
+    let (mut random, mut controller, mut plans) = (StdRng::seed_from_u64(trial.seed), trial.controller()?, Vec::new());
+    let mut hosts = trial.hosts.iter().cloned().map(Host::take).collect::<anyhow::Result<Vec<_>>>()?;
+    while goes_on() && trial.await_health(true)? {
         std::thread::sleep(Duration::from_millis(random.random_range(200..1200)));
-        // Dealing the plans like cards makes even a short run varied.
+        // Drawing the plans without replacement makes even a short run varied.
         if plans.is_empty() {
-            plans.extend(deck);
+            plans.extend(all_plans);
             plans.shuffle(&mut random);
         }
-        let (plan, status) = (plans.pop().expect("just filled"), controller.status(&[scene.rack], false)?);
+        let (plan, status) = (plans.pop().expect("just filled"), controller.status(&[trial.rack], false)?);
         let mut round = Round {
-            scene,
+            trial,
             random: &mut random,
             status,
             hosts: &mut hosts,
@@ -141,39 +143,41 @@ pub fn inject(scene: &Scene, deck: &[Plan], goes_on: impl Fn() -> bool) -> anyho
         };
         let began = now();
         let played = round.play(plan);
-        round.lift().and(played)?;
+        round.undo_faults().and(played)?;
         if let Some(fault) = round.harmless {
-            check_no_death(scene, &fault, began)?;
+            check_no_death(trial, &fault, began)?;
         }
         if let Plan::Host(fault) = plan {
-            check_survival(scene, fault, began)?;
+            check_survival(trial, fault, began)?;
         }
-        if matches!(plan, Plan::OldFolder(_)) && scene.await_health(true)? {
-            scene.scrub(Promise::OldDisksCatchUp);
+        if matches!(plan, Plan::OldFolder(_)) && trial.await_health(true)? {
+            trial.scrub(Promise::OldDisksCatchUp);
         }
     }
     Ok(())
 }
 
-/// Promises 1 and 2 for a host that a healthy rack has just lost. The clients' record shows that the data is right.
-fn check_survival(scene: &Scene, fault: HostFault, began: Nanos) -> anyhow::Result<()> {
-    let healed = scene.await_health(true)?;
-    let record = &mut *scene.record();
+/// Checks promises 1 and 2 after a healthy rack has lost one host: the rack recovers, and no mirrored region is lost.
+/// The data itself is checked through the clients' record.
+fn check_survival(trial: &Trial, fault: HostFault, began: Nanos) -> anyhow::Result<()> {
+    let healed = trial.await_health(true)?;
+    let record = &mut *trial.record();
     record.expect(Promise::FlushesSurvive, healed, || format!("the rack did not recover from a host's {fault:?}"));
     // A mirrored region that cannot be tainted breaks only by losing both copies.
     let broken = record.deaths.iter().filter(|death| death.declared.start >= began).flat_map(|death| &death.regions);
-    let lost = broken.map(|region| &scene.regions[*region]).find(|region| region.class == Class::MIRRORED);
+    let lost = broken.map(|region| &trial.regions[*region]).find(|region| region.class == Class::MIRRORED);
     let lost = lost.map(|region| &region.name);
     record.expect(Promise::WritesSurvive, lost.is_none(), || format!("one host's {fault:?} destroyed {lost:?}"));
     Ok(())
 }
 
-/// Promise 10 for a fault that a takeover or patience gets around. A deposed switch is declared dead, and kills no task.
-fn check_no_death(scene: &Scene, fault: &str, began: Nanos) -> anyhow::Result<()> {
-    scene.await_health(true)?;
-    let record = &mut *scene.record();
+/// Checks promise 10 after a link fault that the rack can survive by waiting or by a takeover: no blade was declared
+/// dead. Switches are exempt, because a takeover declares the old switch dead without failing any task.
+fn check_no_death(trial: &Trial, fault: &str, began: Nanos) -> anyhow::Result<()> {
+    trial.await_health(true)?;
+    let record = &mut *trial.record();
     let is_blade = |name: &&String| {
-        scene.config.part(name).is_ok_and(|part| !matches!(part.kind, PartKind::Switch | PartKind::Controller))
+        trial.config.part(name).is_ok_and(|part| !matches!(part.kind, PartKind::Switch | PartKind::Controller))
     };
     let dead = record.deaths.iter().filter(|death| death.declared.start >= began).flat_map(|death| &death.parts);
     let dead: Vec<_> = dead.filter(is_blade).cloned().collect();
@@ -187,19 +191,20 @@ impl Round<'_> {
         self.hosts.iter_mut().try_for_each(|host| host.begin(self.faults, fault.clone()))
     }
 
-    /// Notes that a processor's tasks, or with a controller replica any task, may hear of a failure late.
+    /// Records the start of an outage, which excuses late notices. A fault on a processor blade excuses its own tasks,
+    /// and a fault on a controller replica excuses all tasks.
     fn open_outage(&mut self, name: &str) -> anyhow::Result<()> {
-        let kind = self.scene.config.part(name)?.kind;
+        let kind = self.trial.config.part(name)?.kind;
         if matches!(kind, PartKind::Processor | PartKind::Controller) {
             let processor = (kind == PartKind::Processor).then(|| name.to_owned());
-            let outages = &mut self.scene.record().outages;
+            let outages = &mut self.trial.record().outages;
             self.outages.push(outages.len());
             outages.push(Outage { processor, during: Span::open(now()) });
         }
         Ok(())
     }
 
-    /// A part of this kind, and most often the one that is in charge.
+    /// Picks a random part of this kind that this round has not killed, favouring the active switch or the leader.
     fn pick(&mut self, kind: PartKind) -> Option<PartStatus> {
         let parts = self.status.parts.iter().filter(|part| part.kind == kind && !self.killed.contains(&part.name));
         let weight = |part: &&PartStatus| if matches!(part.role, Some(Role::Active | Role::Leader)) { 4 } else { 1 };
@@ -210,45 +215,45 @@ impl Round<'_> {
         std::thread::sleep(most / (1 << self.random.random_range(0..8)));
     }
 
-    fn strike(&mut self, name: &str, signal: Signal) -> anyhow::Result<()> {
+    fn signal_part(&mut self, name: &str, signal: Signal) -> anyhow::Result<()> {
         self.open_outage(name)?;
         let parts = [name.to_owned()].into();
         if signal == Signal::STOP {
             self.begin(&Fault::Pause(parts))?;
-            self.scene.say(&format!("paused {name}"));
-            self.scene.count("parts paused");
+            self.trial.say(&format!("paused {name}"));
+            self.trial.count("parts paused");
             self.has_paused = true;
         } else {
             self.begin(&Fault::Kill { parts, restart: true })?;
-            self.scene.say(&format!("killed {name}"));
-            self.scene.count("parts killed");
+            self.trial.say(&format!("killed {name}"));
+            self.trial.count("parts killed");
             self.killed.push(name.to_owned());
         }
         Ok(())
     }
 
-    fn strike_any(&mut self, kinds: &[PartKind], signals: &[Signal]) -> anyhow::Result<()> {
+    fn signal_any(&mut self, kinds: &[PartKind], signals: &[Signal]) -> anyhow::Result<()> {
         let (kind, signal) = kinds.choose(self.random).zip(signals.choose(self.random)).context("there is a choice")?;
-        self.pick(*kind).map_or(Ok(()), |part| self.strike(&part.name, *signal))
+        self.pick(*kind).map_or(Ok(()), |part| self.signal_part(&part.name, *signal))
     }
 
     fn play(&mut self, plan: Plan) -> anyhow::Result<()> {
         use PartKind::*;
         let either = [Signal::KILL, Signal::STOP];
         match plan {
-            Plan::Kill(kind) => self.strike_any(&[kind], &[Signal::KILL])?,
-            Plan::Pause(kind) => self.strike_any(&[kind], &[Signal::STOP])?,
+            Plan::Kill(kind) => self.signal_any(&[kind], &[Signal::KILL])?,
+            Plan::Pause(kind) => self.signal_any(&[kind], &[Signal::STOP])?,
             Plan::Double => {
-                self.strike_any(&[Memory, Memory, Storage, Processor], &either)?;
-                // A pause is first noticed after a second.
+                self.signal_any(&[Memory, Memory, Storage, Processor], &either)?;
+                // The rack notices a paused part after about a second, so the second fault waits until then.
                 std::thread::sleep(if self.has_paused { Duration::from_millis(950) } else { Duration::ZERO });
                 self.sleep(Duration::from_millis(if self.has_paused { 160 } else { 8 }));
-                self.strike_any(&[Switch, Controller], &either)?;
+                self.signal_any(&[Switch, Controller], &either)?;
             }
             Plan::AllCopies => {
                 let regions = self.status.regions.iter().chain(&self.status.volumes);
                 for blade in regions.choose(self.random).map(|region| region.blades.clone()).unwrap_or_default() {
-                    self.strike(&blade, Signal::KILL)?;
+                    self.signal_part(&blade, Signal::KILL)?;
                     self.sleep(Duration::from_millis(20));
                 }
             }
@@ -257,8 +262,10 @@ impl Round<'_> {
             Plan::Links(plan) => return self.impair_links(plan),
             Plan::Minority => self.take_majority()?,
             Plan::Blackout => {
-                self.scene.count("blackouts");
-                self.status.parts.clone().iter().try_for_each(|part| self.strike(&part.name, Signal::KILL))?;
+                self.trial.count("blackouts");
+                for part in self.status.parts.clone().iter() {
+self.signal_part(&part.name, Signal::KILL)?;
+}
             }
         }
         if self.has_paused {
@@ -269,48 +276,54 @@ impl Round<'_> {
         Ok(())
     }
 
-    /// Slows or cuts links, and expects the rack to serve a new task from mirrored memory and volumes all the same.
+    /// Slows or cuts links, and checks that a new task can still use the mirrored regions and volumes.
     fn impair_links(&mut self, plan: LinkPlan) -> anyhow::Result<()> {
-        let scene = self.scene;
-        let Some(drawn) = links::draw(plan, &self.status, &scene.config.host, self.random) else { return Ok(()) };
-        drawn.struck.iter().try_for_each(|name| self.open_outage(name))?;
-        self.begin(&drawn.fault)?;
-        scene.say(&drawn.text);
-        scene.count(if drawn.is_slow { "slow links" } else { "partial partitions" });
-        self.harmless = drawn.is_harmless.then(|| drawn.text.clone());
+        let trial = self.trial;
+        let Some(chosen) = links::draw(plan, &self.status, &trial.config.host, self.random) else { return Ok(()) };
+        for name in &chosen.affected {
+self.open_outage(name)?;
+}
+        self.begin(&chosen.fault)?;
+        trial.say(&chosen.text);
+        trial.count(if chosen.is_slow { "slow links" } else { "partial partitions" });
+        self.harmless = chosen.is_harmless.then(|| chosen.text.clone());
         std::thread::sleep(*LINK_FAULTS.choose(self.random).context("there is a choice")?);
 
-        let mirrored = || (0..scene.regions.len()).filter(|region| scene.regions[*region].class == Class::MIRRORED);
+        let mirrored = || (0..trial.regions.len()).filter(|region| trial.regions[*region].class == Class::MIRRORED);
         let start = Instant::now();
         let served = loop {
-            match worker::read_back(scene, library::open, mirrored().collect()) {
+            match worker::read_back(trial, library::open, mirrored().collect()) {
                 Err(_) if start.elapsed() < SERVICE_WITHIN => std::thread::sleep(Duration::from_millis(200)),
                 served => break served,
             }
         };
         let took = start.elapsed();
-        scene.record().expect(Promise::Resumes, served.is_ok() && took < SERVICE_WITHIN, || {
-            format!("after chaos {}, a new task's reads and writes ended in {served:?} after {took:?}", drawn.text)
+        trial.record().expect(Promise::Resumes, served.is_ok() && took < SERVICE_WITHIN, || {
+            format!("after chaos {}, a new task's reads and writes ended in {served:?} after {took:?}", chosen.text)
         });
         Ok(())
     }
 
     fn take_host(&mut self, fault: HostFault) -> anyhow::Result<()> {
-        let servers = self.scene.hosts.iter().filter(|host| host.host != self.scene.config.host);
+        let servers = self.trial.hosts.iter().filter(|host| host.host != self.trial.config.host);
         let host = servers.choose(self.random).context("there are several hosts")?;
         let absence = *ABSENCES.choose(self.random).context("there is a choice")?;
-        self.scene.say(&format!("host {}: {fault:?}, for {absence:?}", host.host));
-        self.scene.count(match fault {
+        self.trial.say(&format!("host {}: {fault:?}, for {absence:?}", host.host));
+        self.trial.count(match fault {
             HostFault::Reboot => "hosts rebooted",
             HostFault::PowerCut => "hosts without power",
             HostFault::DisksLost => "hosts that lost their disks",
         });
         // Stopped processes keep their links open and say nothing, as a host without power does.
         let first = if fault == HostFault::Reboot { Signal::KILL } else { Signal::STOP };
-        host.local().try_for_each(|part| self.strike(&part.name, first))?;
+        for part in host.local() {
+self.signal_part(&part.name, first)?;
+}
         std::thread::sleep(absence);
         if fault != HostFault::Reboot {
-            host.local().try_for_each(|part| self.strike(&part.name, Signal::KILL))?;
+            for part in host.local() {
+self.signal_part(&part.name, Signal::KILL)?;
+}
         }
         self.await_deaths()?;
         if fault == HostFault::DisksLost {
@@ -325,20 +338,21 @@ impl Round<'_> {
         self.hosts.iter_mut().try_for_each(Host::await_deaths)
     }
 
-    /// The first time, a part's folder is copied and wiped. The next time that copy is put back.
+    /// Kills a part and replaces its folder. The first time, the folder is moved aside, so the part restarts empty. The
+    /// next time, that older folder is put back.
     fn swap_folder(&mut self, kind: PartKind) -> anyhow::Result<()> {
-        let backup_of = |part: &PartStatus| self.scene.scratch.path().join(format!("{}.old", part.name));
+        let backup_of = |part: &PartStatus| self.trial.scratch.path().join(format!("{}.old", part.name));
         let peers: Vec<_> = self.status.parts.iter().filter(|part| part.kind == kind).collect();
-        // With fewer, this folder would be the only one that has something.
+        // With fewer parts of this kind, the folder would hold the only copy of some data.
         let enough = peers.len() >= if kind == PartKind::Controller { 3 } else { 2 };
         let part = peers.iter().find(|part| backup_of(part).exists()).or_else(|| peers.choose(self.random));
         let Some(part) = part.filter(|_| enough).copied().cloned() else { return Ok(()) };
         let (folder, backup) = (PathBuf::from(&part.data_dir), backup_of(&part));
-        self.strike(&part.name, Signal::KILL)?;
+        self.signal_part(&part.name, Signal::KILL)?;
         self.await_deaths()?;
         let restores = backup.exists();
-        self.scene.say(&format!("{} its folder", if restores { "put back an earlier copy of" } else { "wiped" }));
-        self.scene.count(if restores { "folders rolled back" } else { "folders wiped" });
+        self.trial.say(&format!("{} its folder", if restores { "put back an earlier copy of" } else { "wiped" }));
+        self.trial.count(if restores { "folders rolled back" } else { "folders wiped" });
         if restores {
             std::fs::remove_dir_all(&folder)?;
         }
@@ -346,32 +360,36 @@ impl Round<'_> {
         subcommand::output(Command::new("mv").arg("--no-target-directory").args([from, to])).map(drop)
     }
 
-    /// Stops most replicas, and expects a new task to be refused promptly and by name.
+    /// Kills or pauses a majority of the controller replicas, and checks that a new task is promptly refused with
+    /// `NoMajority`.
     fn take_majority(&mut self) -> anyhow::Result<()> {
-        let replicas: Vec<_> = self.scene.config.of_kind(PartKind::Controller).collect();
+        let replicas: Vec<_> = self.trial.config.of_kind(PartKind::Controller).collect();
         let signal = if self.random.random() { Signal::KILL } else { Signal::STOP };
         for part in replicas.choose_multiple(self.random, replicas.len() / 2 + 1) {
-            self.strike(&part.name, signal)?;
+            self.signal_part(&part.name, signal)?;
         }
         self.await_deaths()?;
         std::thread::sleep(Duration::from_millis(100));
         let start = Instant::now();
-        let refusal = Task::open_in(&self.scene.config, &library::options(self.scene)).map(|task| task.close(0)).err();
-        let prompt = start.elapsed() < self.scene.config.timing.command_deadline() * 2;
+        let refusal = Task::open_in(&self.trial.config, &library::options(self.trial)).map(|task| task.close(0)).err();
+        let prompt = start.elapsed() < self.trial.config.timing.command_deadline() * 2;
         let named = matches!(refusal, Some(Error::Refused(Refusal::NoMajority(_))));
-        self.scene.record().expect(Promise::MinorityRefuses, prompt && named, || {
+        self.trial.record().expect(Promise::MinorityRefuses, prompt && named, || {
             format!("without a majority, a new task got {refusal:?} after {:?}", start.elapsed())
         });
         Ok(())
     }
 
-    fn lift(&mut self) -> anyhow::Result<()> {
+    fn undo_faults(&mut self) -> anyhow::Result<()> {
         self.hosts.iter_mut().try_for_each(Host::end_all)?;
-        self.scene.say("ended the faults");
-        // A part that is back still has to find its links, and a controller may need an election.
+        self.trial.say("ended the faults");
+        // The outages last one more second, because a restarted part must reconnect, and the controller may need an
+        // election.
         let end = now() + super::nanos(Duration::from_secs(1));
-        let record = &mut self.scene.record();
-        self.outages.iter().for_each(|outage| record.outages[*outage].during.end = end);
+        let record = &mut self.trial.record();
+        for outage in &self.outages {
+record.outages[*outage].during.end = end;
+}
         Ok(())
     }
 }

@@ -1,6 +1,7 @@
 //! The hosts of a scratch rack, and the check that a healthy rack keeps its copies on separate ones.
 //!
-//! Each host is a folder and a loopback address of its own on this machine. The rack knows no more of a host than that.
+//! Each host is emulated by its own folder and loopback address on this machine. The rack cannot tell that from a real
+//! host.
 
 use anyhow::Context;
 use fatewire_cluster::subcommand::{fatewire, output};
@@ -9,15 +10,16 @@ use fatewire_control_state::status::{RegionStatus, Status};
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-/// Each host's name and share of the rack. The first runs the clients. Either of the others can rebuild a copy beside
-/// its mirror while its peer is away, which is what must not last.
+/// Each host's name and parts. The first host runs the clients. The other two have two blades of each kind, so that
+/// while one host is down, the other can rebuild a copy on the same host as its mirror. The rack must separate such
+/// copies again afterwards.
 const HOSTS: [(&str, &str); 3] = [
     ("a", "processors = 4"),
     ("b", "switches = 1, memory = 2, storage = 2"),
     ("c", "switches = 1, memory = 2, storage = 2"),
 ];
 
-/// Few pipelines are enough to make requests cross between them, and leave cores for the clients.
+/// Three pipelines are enough to make requests cross between them, and leave cores free for the clients.
 const SETTINGS: &str = "pipelines = 3\nround_trip = '0ms'\n";
 
 /// The folder of each host of a scratch rack in `root`.
@@ -53,7 +55,8 @@ pub fn start(root: &Path) -> anyhow::Result<Vec<Config>> {
     })
 }
 
-/// The blades of some extent whose copies lie on fewer hosts than they could, by the parts' own list alone.
+/// Finds an extent of `region` whose copies are on fewer hosts than they could be, and returns its blades. It uses only
+/// the parts' host names, and not the rack's own opinion of the region's health.
 pub fn colocated<'r>(status: &Status, region: &'r RegionStatus) -> Option<&'r Vec<String>> {
     region.extents.iter().map(|extent| &extent.blades).find(|blades| {
         let holders: Vec<_> = status.parts.iter().filter(|part| blades.contains(&part.name)).collect();

@@ -1,8 +1,8 @@
-//! A task that uses the client library.
+//! The kind of `chaos` client that uses the client library.
 
 use super::now;
-use super::scene::{Scene, place};
-use super::worker::{Client, Noticed, Wish};
+use super::trial::{Trial, place};
+use super::worker::{TaskClient, Noticed, TaskSpec};
 use fatewire_check::record::{Action, Op, Outcome};
 use fatewire_check::stamp;
 use fatewire_client::pipelined::{self, Completion, Error, Time};
@@ -10,34 +10,35 @@ use fatewire_client::{Event, Events, Options, PAGE_SIZE, Port, Task};
 use std::time::Duration;
 
 struct Library<'a> {
-    wish: &'a Wish,
+    spec: &'a TaskSpec,
     task: Task,
     port: Port,
     events: Events,
 }
 
-pub fn options(scene: &Scene) -> Options {
-    Options { tenant: Some(scene.tenant.clone()), rack: Some(scene.rack), ..Options::default() }
+pub fn options(trial: &Trial) -> Options {
+    Options { tenant: Some(trial.tenant.clone()), rack: Some(trial.rack), ..Options::default() }
 }
 
-pub fn open<'a>(scene: &'a Scene, wish: &'a Wish) -> Result<Box<dyn Client + 'a>, String> {
+pub fn open<'a>(trial: &'a Trial, spec: &'a TaskSpec) -> Result<Box<dyn TaskClient + 'a>, String> {
     let options = Options {
-        name: Some(wish.name.clone()),
-        class: Some(wish.class.name.to_owned()),
-        group: wish.group.clone(),
-        on: Some(wish.processor.clone()),
-        maps: wish.maps.iter().map(|region| scene.regions[*region].name.clone()).collect(),
-        ..options(scene)
+        name: Some(spec.name.clone()),
+        class: Some(spec.class.name.to_owned()),
+        group: spec.group.clone(),
+        on: Some(spec.processor.clone()),
+        maps: spec.maps.iter().map(|region| trial.regions[*region].name.clone()).collect(),
+        ..options(trial)
     };
-    let task = Task::open_in(&scene.config, &options).map_err(|error| error.to_string())?;
+    let task = Task::open_in(&trial.config, &options).map_err(|error| error.to_string())?;
     let options = pipelined::Options { spin: Duration::ZERO, direct_after: 16, ..task.port_options() };
     let (port, events) =
         task.port_with(options).and_then(|port| Ok((port, task.events()?))).expect("there are descriptors");
-    Ok(Box::new(Library { wish, task, port, events }))
+    Ok(Box::new(Library { spec, task, port, events }))
 }
 
 fn complete(op: &mut Op, Completion { at, result, .. }: Completion<'_>) {
-    (op.pending, op.end) = (at.0.max(op.start), now());
+op.pending = at.0.max(op.start);
+op.end = now();
     op.outcome = match result {
         Ok(image) => {
             if let Action::Read(value) = &mut op.action {
@@ -51,7 +52,7 @@ fn complete(op: &mut Op, Completion { at, result, .. }: Completion<'_>) {
     };
 }
 
-impl Client for Library<'_> {
+impl TaskClient for Library<'_> {
     fn perform(&mut self, ops: &mut [Op]) -> Result<(), Noticed> {
         let (port, mut image) = (self.port.pipelined(), [0; PAGE_SIZE]);
         for (token, &Op { region, page, action, .. }) in (0..).zip(ops.iter()) {
@@ -64,8 +65,9 @@ impl Client for Library<'_> {
                     pipelined::Op::Write { page, offset: 0, data: &image }
                 }
             };
-            let attachment = &self.task.maps()[self.wish.slot(region)];
-            // A request that the port refuses stays unanswered, and the notice that explains it comes next.
+            let attachment = &self.task.maps()[self.spec.slot(region)];
+            // If the port refuses a request, it stays unanswered in the record, and the call of `rest` below picks up
+            // the failure notice.
             let _ = port.attach(attachment).and_then(|()| port.submit(token, attachment.mapping, request));
         }
         while port.outstanding() > 0 {

@@ -1,4 +1,4 @@
-//! Slow links and partial partitions, and what promise 10 asks of the rack while they last.
+//! Chooses slow links and partial partitions that the rack must survive, by promise 10.
 
 use fatewire_cluster::faults::{Fault, Parts};
 use fatewire_control_state::status::{PartStatus, Role, Status};
@@ -6,11 +6,12 @@ use fatewire_wire::view::PartKind;
 use rand::prelude::*;
 use std::time::Duration;
 
-/// The delays in milliseconds that are drawn. All are too long for a switch's lease, and far too short for a death.
+/// The range of delays, in milliseconds. Every one is too long for a switch to keep its lease, but far too short for a
+/// part to be declared dead.
 const DELAYS_MS: std::ops::RangeInclusive<u64> = 20..=120;
 
-/// Which links are slow or cut. After each, a majority of replicas, a switch and a copy of every mirrored page can still
-/// reach each other.
+/// Which links to slow or cut. Under each plan, a majority of the controller replicas, a switch and a copy of every
+/// mirrored page can still reach each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LinkPlan {
     /// All the links of one part of this kind are slow.
@@ -50,18 +51,20 @@ pub const PART_PLANS: [LinkPlan; 12] = {
 pub const HOST_PLANS: [LinkPlan; 3] = [LinkPlan::SlowHost, LinkPlan::HostCutFromClients, LinkPlan::HostsCutApart];
 
 /// A plan with its parts chosen.
-pub struct Drawn {
+pub struct ChosenFault {
     pub fault: Fault,
     pub text: String,
     pub is_slow: bool,
-    /// The parts whose links it is about. Those at the other end count only if they were chosen too.
-    pub struck: Parts,
-    /// No blade or processor may be declared dead, since some switch still hears them all.
+    /// The parts that the plan singles out. For a slow part or host, this leaves out the parts at the other end of its
+    /// links.
+    pub affected: Parts,
+    /// Whether one switch can still reach every blade, in which case none may be declared dead.
     pub is_harmless: bool,
 }
 
-/// Chooses the parts, the delay and the directions, unless the rack lacks the parts to get around the fault.
-pub fn draw(plan: LinkPlan, status: &Status, clients_host: &str, random: &mut StdRng) -> Option<Drawn> {
+/// Chooses the parts, the delay and the directions for a plan. Returns `None` if the rack has too few parts to survive
+/// the fault.
+pub fn draw(plan: LinkPlan, status: &Status, clients_host: &str, random: &mut StdRng) -> Option<ChosenFault> {
     let select = |wanted: &dyn Fn(&PartStatus) -> bool| -> Parts {
         status.parts.iter().filter(|part| wanted(part)).map(|part| part.name.clone()).collect()
     };
@@ -93,7 +96,7 @@ pub fn draw(plan: LinkPlan, status: &Status, clients_host: &str, random: &mut St
         _ => true,
     };
     let delay = far.is_none().then(|| Duration::from_millis(random.random_range(DELAYS_MS)));
-    let struck = far.as_ref().map_or_else(|| near.clone(), |far| &near | far);
+    let affected = far.as_ref().map_or_else(|| near.clone(), |far| &near | far);
     let list = |parts: &Parts| Vec::from_iter(parts.clone()).join(", ");
     let mut sides = match far {
         Some(far) => [(list(&near), near), (list(&far), far)],
@@ -103,12 +106,12 @@ pub fn draw(plan: LinkPlan, status: &Status, clients_host: &str, random: &mut St
     let ([(from_text, from), (to_text, to)], both_ways) = (sides, random.random());
     let way =
         if both_ways { format!("between {from_text} and {to_text}") } else { format!("from {from_text} to {to_text}") };
-    is_survivable.then(|| Drawn {
+    is_survivable.then(|| ChosenFault {
         fault: Fault::links(&from, &to, delay, both_ways),
         text: delay
             .map_or_else(|| format!("cut the links {way}"), |delay| format!("delayed the links {way} by {delay:?}")),
         is_slow: delay.is_some(),
-        struck,
+        affected,
         // When the clients' host is cut off from one that has blades, the standby's host still reaches both.
         is_harmless: !matches!(plan, LinkPlan::BladeCut(_) | LinkPlan::HostsCutApart),
     })

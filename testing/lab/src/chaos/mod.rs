@@ -1,4 +1,5 @@
-//! `fatewire chaos`: real clients and real faults, with everything that the clients saw held against the promises.
+//! `fatewire chaos`, which runs real clients under random faults, records what they see, and checks the record against
+//! the promises.
 
 mod faults;
 mod hosts;
@@ -7,17 +8,17 @@ mod links;
 mod nbd;
 mod notices;
 mod program;
-mod scene;
-mod stage;
+mod trial;
+mod test_rack;
 mod watch;
 mod worker;
 
 use fatewire_check::record::{Nanos, Outage, Span};
-use fatewire_check::{Finding, Limits, Promise, Standing, Verdict, judge};
+use fatewire_check::{Finding, Limits, Promise, PromiseStatus, Verdict, judge};
 use fatewire_cluster::cli::{Global, complain};
-use scene::Scene;
+use trial::Trial;
 use serde::Serialize;
-use stage::Stage;
+use test_rack::TestRack;
 use std::collections::BTreeMap;
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -69,9 +70,9 @@ struct Report<'a> {
     operations: usize,
     tasks: usize,
     declarations: usize,
-    /// Absent where the clocks or the faults are not known well enough to time a notice.
+    /// `None` if the clocks or the faults are not known well enough to time a notice.
     longest_notice_ms: Option<f64>,
-    /// Each notice that a working task heard, slowest first. There are none where they cannot be timed.
+    /// Each notice that a running task received, slowest first. The list is empty if notices cannot be timed.
     notices: Vec<notices::Notice>,
     /// Faults injected, and other things of note, by kind.
     counts: BTreeMap<&'static str, u64>,
@@ -81,7 +82,7 @@ struct Report<'a> {
 struct Line<'a> {
     promise: usize,
     text: &'static str,
-    verdict: Standing,
+    verdict: PromiseStatus,
     #[serde(flatten)]
     finding: &'a Finding,
 }
@@ -102,12 +103,12 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
     }
     let interrupted = fatewire_cluster::catch_interrupts()?;
     let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
-    let stage = Stage::choose(global, args.no_faults, args.only_hosts || args.only_links)?;
-    let scene = Arc::new(Scene::set(&stage, seed, args.seconds)?);
-    complain(&format!("seed {seed}: {} s on the cluster in {:?}", args.seconds, stage.config.folder.root()));
+    let test_rack = TestRack::choose(global, args.no_faults, args.only_hosts || args.only_links)?;
+    let trial = Arc::new(Trial::new(&test_rack, seed, args.seconds)?);
+    complain(&format!("seed {seed}: {} s on the cluster in {:?}", args.seconds, test_rack.config.folder.root()));
 
-    let watcher = watch::start(scene.clone())?;
-    let workers = worker::start(&scene);
+    let watcher = watch::start(trial.clone())?;
+    let workers = worker::start(&trial);
     let end = Instant::now() + Duration::from_secs(args.seconds.into());
     let goes_on = || Instant::now() < end && !interrupted.load(Relaxed);
     if args.no_faults {
@@ -115,24 +116,24 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
             std::thread::sleep(Duration::from_millis(100));
         }
     } else {
-        faults::inject(&scene, &faults::plans(&scene, args.only_hosts, args.only_links), goes_on)?;
+        faults::inject(&trial, &faults::plans(&trial, args.only_hosts, args.only_links), goes_on)?;
     }
-    scene.finish(workers, !args.no_faults)?;
+    trial.finish(workers, !args.no_faults)?;
     let timed = watcher.finish() && !args.no_faults;
 
-    let mut record = scene.record();
-    notices::note_deliveries(&scene, &mut record);
+    let mut record = trial.record();
+    notices::note_deliveries(&trial, &mut record);
     if args.no_faults {
-        // Any processor may have been cut off at any time.
+        // The faults came from outside, so any processor blade may have been cut off at any time.
         let always = |name: &String| Outage { processor: Some(name.clone()), during: Span::open(0) };
-        record.outages.extend(scene.processors.iter().map(always));
+        record.outages.extend(trial.processors.iter().map(always));
     }
-    let answer = nanos(stage.config.timing.request_deadline() + Duration::from_secs(10));
+    let answer = nanos(test_rack.config.timing.request_deadline() + Duration::from_secs(10));
     let Verdict { tally, longest_notice } = judge(&record, Limits { notice: nanos(args.notice_within), answer });
     let line = |(promise, finding): (Promise, _)| Line {
         promise: promise as usize,
         text: promise.text(),
-        verdict: Finding::standing(finding),
+        verdict: Finding::status(finding),
         finding,
     };
     let report = Report {
@@ -145,10 +146,10 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
         declarations: record.deaths.len(),
         longest_notice_ms: timed.then(|| Duration::from_nanos(longest_notice).as_secs_f64() * 1e3),
         notices: if timed { notices::list(&record) } else { Vec::new() },
-        counts: scene.counts(),
+        counts: trial.counts(),
     };
     drop(record);
-    stage.leave(&scene, report.broken > 0);
+    test_rack.leave(&trial, report.broken > 0);
     global.print(&report, || format!("{tally}\n{}", summary(&report)))?;
     Ok(ExitCode::from(u8::from(report.broken > 0)))
 }

@@ -1,8 +1,8 @@
-//! A task made by `fatewire export`, used through NBD.
+//! The kind of `chaos` client that starts a `fatewire export`, and uses it through NBD.
 
 use super::now;
-use super::scene::{Scene, place};
-use super::worker::{Client, Noticed, Wish};
+use super::trial::{Trial, place};
+use super::worker::{TaskClient, Noticed, TaskSpec};
 use fatewire_nbd_client::{self as nbd_client, FLUSH, READ, WRITE, WRITE_ZEROES, connect, take};
 use fatewire_check::record::{Action, Op, Outcome};
 use fatewire_check::stamp;
@@ -16,22 +16,22 @@ use std::os::unix::net::UnixStream;
 use std::time::Duration;
 
 struct Export<'a> {
-    scene: &'a Scene,
-    wish: &'a Wish,
-    /// One for each mapping.
+    trial: &'a Trial,
+    spec: &'a TaskSpec,
+    /// One connection for each region that the task maps.
     connections: Vec<UnixStream>,
     server: OwnedFd,
 }
 
-pub fn open<'a>(scene: &'a Scene, wish: &'a Wish) -> Result<Box<dyn Client + 'a>, String> {
-    let socket = scene.scratch.path().join(&wish.name);
-    let names = || wish.maps.iter().map(|region| &scene.regions[*region].name);
+pub fn open<'a>(trial: &'a Trial, spec: &'a TaskSpec) -> Result<Box<dyn TaskClient + 'a>, String> {
+    let socket = trial.scratch.path().join(&spec.name);
+    let names = || spec.maps.iter().map(|region| &trial.regions[*region].name);
     let attach = || -> anyhow::Result<_> {
         subcommand::output(
-            scene.fatewire().arg("export").args(wish.arguments()).arg("--socket").arg(&socket).args(names()),
+            trial.fatewire().arg("export").args(spec.arguments()).arg("--socket").arg(&socket).args(names()),
         )?;
         let connections = names().map(|name| connect(&socket, name)).collect::<io::Result<Vec<_>>>()?;
-        Ok(Export { scene, wish, server: nbd_client::server(&connections[0])?, connections })
+        Ok(Export { trial, spec, server: nbd_client::server(&connections[0])?, connections })
     };
     attach().map(|export| Box::new(export) as _).map_err(|error| format!("{error:#}"))
 }
@@ -51,27 +51,29 @@ impl Export<'_> {
             }
             let mut frame = Vec::new();
             nbd_client::request(&mut frame, command, cookie, span, &body);
-            self.connections[self.wish.slot(op.region)].write_all(&frame)?;
+            self.connections[self.spec.slot(op.region)].write_all(&frame)?;
         }
         for region in ops.iter().map(|op| op.region).collect::<Vec<_>>() {
-            let connection = &mut self.connections[self.wish.slot(region)];
+            let connection = &mut self.connections[self.spec.slot(region)];
             let (cookie, done) = nbd_client::reply(&take(connection)?);
             let op = usize::try_from(cookie).ok().and_then(|at| ops.get_mut(at)).ok_or(io::ErrorKind::InvalidData)?;
             if let (true, Action::Read(value)) = (done, &mut op.action) {
                 *value = stamp::read(&take::<PAGE_SIZE>(connection)?, place(op.region, op.page));
             }
-            (op.outcome, op.end) = (if done { Outcome::Done } else { Outcome::Failed }, now());
+op.outcome = if done { Outcome::Done } else { Outcome::Failed };
+op.end = now();
         }
         Ok(())
     }
 }
 
-impl Client for Export<'_> {
+impl TaskClient for Export<'_> {
     fn perform(&mut self, ops: &mut [Op]) -> Result<(), Noticed> {
         self.exchange(ops).map_err(|_| Noticed(now()))
     }
 
-    /// Nothing is owed, so a connection is readable only once it has closed.
+    /// No request is outstanding, so the connection becomes readable only when the export closes it, which is its
+    /// failure notice.
     fn rest(&mut self, span: Duration) -> Result<(), Noticed> {
         let mut connections = [PollFd::new(&self.connections[0], PollFlags::IN)];
         match rustix::event::poll(&mut connections, Timespec::try_from(span).ok().as_ref()) {
@@ -81,8 +83,8 @@ impl Client for Export<'_> {
     }
 
     fn close(self: Box<Self>, _: u8) -> bool {
-        let stopped = subcommand::output(self.scene.fatewire().args(["stop", &self.wish.name])).is_ok();
-        // Without a controller `stop` cannot find the task, and this ends it cleanly too.
+        let stopped = subcommand::output(self.trial.fatewire().args(["stop", &self.spec.name])).is_ok();
+        // `stop` cannot find the task while the controller is down. SIGTERM also ends the export cleanly.
         let _ = rustix::process::pidfd_send_signal(&self.server, Signal::TERM);
         stopped
     }

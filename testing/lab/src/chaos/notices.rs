@@ -1,6 +1,6 @@
-//! Where the time of each notice went: in the rack, or in a task that had no core.
+//! Breaks down the delay of each failure notice into time spent in the rack and time that the task waited for a core.
 
-use super::scene::Scene;
+use super::trial::Trial;
 use super::{nanos, watch};
 use fatewire_check::Record;
 use fatewire_check::record::{NEVER, Nanos};
@@ -12,7 +12,7 @@ use std::time::{Duration, SystemTime};
 #[derive(Serialize)]
 pub struct Notice {
     task: String,
-    /// Absent if the processor blade died before it could log that.
+    /// `None` if the processor blade died before it logged the delivery.
     delivered_ms: Option<f64>,
     heard_ms: f64,
     core_wait_ms: f64,
@@ -26,7 +26,7 @@ struct Delivery {
     tasks: String,
 }
 
-/// Each task that a log says has had its notice, with the time on the wall clock.
+/// Parses a processor blade's log, and returns the wall-clock time at which each task's notice was delivered.
 fn deliveries(log: &str) -> BTreeMap<String, Nanos> {
     let mut times = BTreeMap::new();
     for line in log.lines().filter_map(|line| serde_json::from_str::<Delivery>(line).ok()) {
@@ -40,10 +40,10 @@ fn deliveries(log: &str) -> BTreeMap<String, Nanos> {
     times
 }
 
-/// Adds to the record what the processor blades have logged.
-pub fn note_deliveries(scene: &Scene, record: &mut Record) {
-    let log = |name: &String| std::fs::read_to_string(scene.folder_of(name)?.log(name)).ok();
-    let times: BTreeMap<_, _> = scene.processors.iter().filter_map(log).flat_map(|log| deliveries(&log)).collect();
+/// Fills in each task's `delivered` time from the processor blades' logs.
+pub fn note_deliveries(trial: &Trial, record: &mut Record) {
+    let log = |name: &String| std::fs::read_to_string(trial.folder_of(name)?.log(name)).ok();
+    let times: BTreeMap<_, _> = trial.processors.iter().filter_map(log).flat_map(|log| deliveries(&log)).collect();
     let offset = watch::wall_offset();
     for task in &mut record.tasks {
         task.delivered = times.get(&task.name).map_or(NEVER, |time| time.wrapping_sub(offset));

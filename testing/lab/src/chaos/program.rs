@@ -1,11 +1,12 @@
-//! A task made by `fatewire run`: an ordinary program that checks its own memory and uses mapped files as it is told.
+//! The kind of `chaos` client that runs under `fatewire run`. It is an ordinary program that checks its own memory, and
+//! accesses mapped files on request.
 //!
-//! Each line to it is `MEMORY`, `EXIT STATUS` or `VERB FILE PAGE PLACE VALUE`. Each answer is the time at which it was
-//! still running, and a value or a complaint.
+//! The program reads requests from stdin, one on each line: `MEMORY`, `EXIT STATUS` or `VERB FILE PAGE PLACE VALUE`. It
+//! answers with the current time, followed by a value or an error message.
 
 use super::now;
-use super::scene::{Scene, place};
-use super::worker::{Client, Noticed, Wish};
+use super::trial::{Trial, place};
+use super::worker::{TaskClient, Noticed, TaskSpec};
 use anyhow::{Context, bail};
 use fatewire_check::record::{Action, Nanos, Op, Outage, Outcome, Span};
 use fatewire_check::{Promise, stamp};
@@ -21,17 +22,17 @@ use std::path::PathBuf;
 use std::process::{Child, ChildStdout, Command, ExitCode, Stdio};
 use std::time::Duration;
 
-/// The program's memory, of which an eighth is local.
+/// The size of the program's memory in pages. `LOCAL` is an eighth of it.
 const MEMORY_PAGES: usize = 8192;
 const LOCAL: &str = "4MiB";
 
-/// Pages that it checks and rewrites in one step.
+/// The number of pages that the program checks, and may rewrite, for each `MEMORY` request.
 const STEP_PAGES: usize = 24;
 
 const PAGER_PAUSE: Duration = Duration::from_secs(2);
 const ENDED_BY_FATE: i32 = 123;
 
-/// The program's side.
+/// Runs as the program itself, and serves the requests on stdin.
 pub fn serve(paths: &[PathBuf]) -> anyhow::Result<ExitCode> {
     let files =
         paths.iter().map(|path| File::options().read(true).write(true).open(path)).collect::<Result<Vec<_>, _>>()?;
@@ -81,44 +82,46 @@ fn churn(memory: &mut [[u8; PAGE_SIZE]], versions: &mut [u64]) -> Result<(), Str
     Ok(())
 }
 
-fn path_of(scene: &Scene, region: &str) -> PathBuf {
-    scene.scratch.path().join(region)
+fn path_of(trial: &Trial, region: &str) -> PathBuf {
+    trial.scratch.path().join(region)
 }
 
-fn run_command(scene: &Scene, arguments: &[&str], regions: &[usize]) -> Command {
-    let (mut command, names) = (scene.fatewire(), || regions.iter().map(|region| &scene.regions[*region].name));
+fn run_command(trial: &Trial, arguments: &[&str], regions: &[usize]) -> Command {
+    let (mut command, names) = (trial.fatewire(), || regions.iter().map(|region| &trial.regions[*region].name));
     command.args(["run", "--local", LOCAL]).args(arguments).process_group(0);
-    names().for_each(|name| _ = command.arg("--map").arg(format!("{name}:{}", path_of(scene, name).display())));
+    for name in names() {
+let _ = command.arg("--map").arg(format!("{name}:{}", path_of(trial, name).display()));
+}
     command
         .arg("--")
         .arg(subcommand::this_program())
         .args(["chaos", "--program"])
-        .args(names().map(|name| path_of(scene, name)));
+        .args(names().map(|name| path_of(trial, name)));
     command
 }
 
-/// Why this user cannot run a program here, and why not one with a mapped file.
-pub fn obstacles(scene: &Scene) -> (Option<String>, Option<String>) {
+/// Tries `fatewire run` without and with a mapped file, and returns the error of each attempt, if any.
+pub fn obstacles(trial: &Trial) -> (Option<String>, Option<String>) {
     let obstacle =
-        |regions| subcommand::output(&mut run_command(scene, &[], regions)).err().map(|why| format!("{why:#}"));
+        |regions| subcommand::output(&mut run_command(trial, &[], regions)).err().map(|why| format!("{why:#}"));
     (obstacle(&[]), obstacle(&[0]))
 }
 
 struct Program<'a> {
-    scene: &'a Scene,
-    wish: &'a Wish,
-    /// None once it has been waited for.
+    trial: &'a Trial,
+    spec: &'a TaskSpec,
+    /// The `fatewire run` process, or `None` once it has been reaped.
     pager: Option<Child>,
     answers: BufReader<ChildStdout>,
     last_ran: Nanos,
 }
 
-pub fn open<'a>(scene: &'a Scene, wish: &'a Wish) -> Result<Box<dyn Client + 'a>, String> {
-    let mut command = run_command(scene, &wish.arguments(), &wish.maps);
+pub fn open<'a>(trial: &'a Trial, spec: &'a TaskSpec) -> Result<Box<dyn TaskClient + 'a>, String> {
+    let mut command = run_command(trial, &spec.arguments(), &spec.maps);
     let pager = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn();
     let mut pager = pager.map_err(|error| error.to_string())?;
     let answers = BufReader::new(pager.stdout.take().expect("piped"));
-    let mut program = Program { scene, wish, pager: Some(pager), answers, last_ran: 0 };
+    let mut program = Program { trial, spec, pager: Some(pager), answers, last_ran: 0 };
     program.step().map_err(|_| "it did not start")?;
     Ok(Box::new(program))
 }
@@ -126,12 +129,13 @@ pub fn open<'a>(scene: &'a Scene, wish: &'a Wish) -> Result<Box<dyn Client + 'a>
 impl Program<'_> {
     fn send(&mut self, request: &str) {
         if let Some(input) = self.pager.as_mut().and_then(|pager| pager.stdin.as_mut()) {
-            // If it has gone, the answer will say so.
+            // A write error is ignored, because `receive` will find that the program has exited.
             let _ = input.write_all(format!("{request}\n").as_bytes());
         }
     }
 
-    /// A program's notice is that it never runs again, so the notice counts from when it last did.
+    /// Reads one answer. A failed program is notified by never running again, so the time of its notice is the last
+    /// time that it was seen running.
     fn receive(&mut self) -> Result<String, Noticed> {
         let mut line = String::new();
         let _ = self.answers.read_line(&mut line);
@@ -151,46 +155,50 @@ impl Program<'_> {
 
     fn check_memory(&mut self) -> Result<(), Noticed> {
         let answer = self.receive()?;
-        self.scene
+        self.trial
             .record()
-            .expect(Promise::ProgramsSeeTheirMemory, answer == "0", || format!("{}: {answer}", self.wish.name));
+            .expect(Promise::ProgramsSeeTheirMemory, answer == "0", || format!("{}: {answer}", self.spec.name));
         Ok(())
     }
 
-    /// Waits for `run`, which must end with `status` or name a cause, and says whether it ended with `status`.
+    /// Waits for `run` to exit, and returns whether it exited with `status`. Any other exit breaks promise 8, unless
+    /// `run` explains it on stderr.
     fn wait(&mut self, status: u8) -> bool {
         let Some(Ok(output)) = self.pager.take().map(Child::wait_with_output) else { return false };
         let stderr = String::from_utf8_lossy(&output.stderr);
         let ended_well = output.status.code() == Some(status.into());
         let explained =
             stderr.contains("fatewire: ") && (output.status.code() == Some(ENDED_BY_FATE) || self.last_ran == 0);
-        self.scene.record().expect(Promise::ProgramsSeeTheirMemory, ended_well || explained, || {
-            format!("{} ended with {}: {}", self.wish.name, output.status, stderr.trim())
+        self.trial.record().expect(Promise::ProgramsSeeTheirMemory, ended_well || explained, || {
+            format!("{} ended with {}: {}", self.spec.name, output.status, stderr.trim())
         });
         ended_well
     }
 
     fn signal(&self, signal: Signal) {
-        self.pager.iter().for_each(|pager| _ = rustix::process::kill_process(Pid::from_child(pager), signal));
+        if let Some(pager) = &self.pager {
+let _ = rustix::process::kill_process(Pid::from_child(pager), signal);
+}
     }
 
     /// Stops the pager while the program needs pages.
     fn pause_pager(&mut self) -> Result<(), Noticed> {
-        self.scene.count("pagers paused");
+        self.trial.count("pagers paused");
         let start = now();
         self.signal(Signal::STOP);
         self.send("MEMORY");
         std::thread::sleep(PAGER_PAUSE);
         self.signal(Signal::CONT);
         let result = self.check_memory();
-        let outage = Outage { processor: Some(self.wish.processor.clone()), during: Span { start, end: now() } };
-        // It excuses a whole processor, so it goes into the record only if this task needs it.
-        self.scene.record().outages.extend(result.is_err().then_some(outage));
+        let outage = Outage { processor: Some(self.spec.processor.clone()), during: Span { start, end: now() } };
+        // An outage excuses every task on the processor blade, so it is recorded only if this task failed during the
+        // pause.
+        if result.is_err() { self.trial.record().outages.push(outage); }
         result
     }
 }
 
-impl Client for Program<'_> {
+impl TaskClient for Program<'_> {
     fn perform(&mut self, ops: &mut [Op]) -> Result<(), Noticed> {
         for op in ops {
             let (verb, value) = match op.action {
@@ -203,12 +211,13 @@ impl Client for Program<'_> {
             op.pending = op.start;
             self.send(&format!(
                 "{verb} {} {} {} {value}",
-                self.wish.slot(op.region),
+                self.spec.slot(op.region),
                 op.page,
                 place(op.region, op.page)
             ));
             let answer = self.receive()?.parse();
-            (op.outcome, op.end) = (if answer.is_ok() { Outcome::Done } else { Outcome::Failed }, now());
+op.outcome = if answer.is_ok() { Outcome::Done } else { Outcome::Failed };
+op.end = now();
             if let (Action::Read(value), Ok(found)) = (&mut op.action, answer) {
                 *value = found;
             }
@@ -226,9 +235,11 @@ impl Client for Program<'_> {
         self.wait(status)
     }
 
-    /// Kills the pager while the program needs pages. Whatever the program still says must be right.
+    /// Kills the pager while the program needs pages. Any answer that the program still gives must be correct.
     fn crash(mut self: Box<Self>) {
-        (0..8).for_each(|_| self.send("MEMORY"));
+        for _ in (0..8) {
+self.send("MEMORY");
+}
         let Some(mut pager) = self.pager.take() else { return };
         let _ = pager.kill().and_then(|()| pager.wait());
         while self.check_memory().is_ok() {}

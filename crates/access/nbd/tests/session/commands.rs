@@ -1,4 +1,4 @@
-//! Commands, one rule at a time.
+//! Tests of the transmission phase, with one test for each rule about commands.
 
 use crate::rig::*;
 
@@ -133,7 +133,9 @@ fn a_client_that_does_not_read_holds_a_bounded_backlog() {
     rig.rack.slots = usize::MAX;
     for _ in 0..100 {
         queue(&mut rig, 1 << 20);
-        rig.rack.pending.drain(..).for_each(|(tag, ..)| rig.session.answer(tag, Ok(&[])));
+        for (tag, ..) in rig.rack.pending.drain(..) {
+rig.session.answer(tag, Ok(&[]));
+}
     }
     assert!(rig.session.output().len() < 10 << 20);
     while rig.heard.len() < 100 * ((1 << 20) + 28) {

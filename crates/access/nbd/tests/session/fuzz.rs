@@ -1,9 +1,10 @@
-//! Seeded random commands against a model, and seeded damage against the parsers.
+//! Randomised tests: valid commands are compared with a model, and corrupted input is fed to the parsers.
 
 use crate::rig::*;
 use rand::prelude::*;
 
-/// Commands in flight together keep to separate stripes, since nothing orders those that overlap.
+/// Concurrent commands each stay within a separate stripe of the export, because NBD does not order commands that
+/// overlap.
 const STRIPE: u64 = 30_000;
 const STRIPES: u64 = 4;
 

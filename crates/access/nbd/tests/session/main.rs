@@ -1,4 +1,5 @@
-//! A session against a client and a rack that are written from the protocol's text, with its numbers spelled out.
+//! Tests of the NBD server's `Session` between a scripted client and a fake rack. The tests take the protocol's numbers
+//! from its specification, and not from the server's code.
 
 mod commands;
 mod fuzz;

@@ -1,4 +1,4 @@
-//! Options.
+//! Tests of the handshake and of option negotiation.
 
 use crate::rig::*;
 

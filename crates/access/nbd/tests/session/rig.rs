@@ -1,4 +1,4 @@
-//! A session between a scripted client and a fake rack, which answers in a seeded order.
+//! Connects a `Session` to a scripted client and to a fake rack, which answers page requests in a seeded random order.
 
 use fatewire_nbd::{Catalog, Export, Pages, Session, Tag};
 use fatewire_port::{Error, Op as Asked};
@@ -38,7 +38,7 @@ pub struct Rack {
     pub unflushed: BTreeSet<u64>,
     /// A page on which every request fails.
     pub broken: Option<u64>,
-    /// For each page, when the last command that used it came.
+    /// For each page, the arrival time of the last command that used it.
     pub arrivals: BTreeMap<u64, Time>,
     pub pending: Vec<(Tag, Op, u64, u32, Vec<u8>)>,
 }
@@ -75,7 +75,9 @@ impl Rack {
             Op::Read => return self.pages.get(&page).cloned().unwrap_or_default(),
             Op::Probe => {
                 let mut bitmap = vec![0; (arg as usize).div_ceil(8)];
-                self.pages.range(range).for_each(|(held, _)| bitmap[at(held - page) / 8] |= 1 << ((held - page) % 8));
+                for (held, _) in self.pages.range(range) {
+bitmap[at(held - page) / 8] |= 1 << ((held - page) % 8);
+}
                 return bitmap;
             }
             Op::Write => {
@@ -144,7 +146,8 @@ impl Rig {
         rig
     }
 
-    /// Lets the session work, answers one page request and takes some output. Says whether anything happened.
+    /// Advances the session, answers one page request, and consumes some output. Returns whether there was anything to
+    /// do.
     fn step(&mut self) -> bool {
         self.session.advance(&self.catalog, &mut self.rack);
         let waiting = self.rack.pending.len();
@@ -164,7 +167,8 @@ impl Rig {
         while self.step() {}
     }
 
-    /// Sends bytes in pieces of any size, while the rack answers now and then. Stops early if the session does.
+    /// Sends `bytes` in pieces of random size, and lets the rack answer at random moments in between. Returns early if
+    /// the session ends.
     pub fn send(&mut self, mut bytes: &[u8]) {
         while !bytes.is_empty() {
             let most = *[7, 5000, 1 << 20].choose(&mut self.random).unwrap();
@@ -193,7 +197,7 @@ impl Rig {
         self.settle();
     }
 
-    /// The type and data of each reply to an option.
+    /// Sends an option, and returns the type and data of each reply.
     pub fn option(&mut self, option: u32, data: &[u8]) -> Vec<(u64, Vec<u8>)> {
         self.send_option(option, data);
         let mut replies = Vec::new();
@@ -205,7 +209,7 @@ impl Rig {
         replies
     }
 
-    /// The bytes of a command's head, and its cookie.
+    /// Encodes a command's header with a new cookie, and returns both.
     pub fn head(&mut self, command: u16, flags: u16, offset: u64, length: u32) -> (Vec<u8>, u64) {
         self.cookie += 1;
         if command == READ {
@@ -220,7 +224,7 @@ impl Rig {
         cookie
     }
 
-    /// Every reply that comes, by cookie.
+    /// Runs the session until it is idle, and returns its replies by cookie.
     pub fn replies(&mut self) -> BTreeMap<u64, Outcome> {
         self.settle();
         let mut replies = BTreeMap::new();

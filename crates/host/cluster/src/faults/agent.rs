@@ -1,7 +1,8 @@
-//! The process that plays one `inject`'s faults on one host.
+//! The fault agent, a process that applies the faults of one `inject` command on one host, and the client that talks to
+//! it.
 //!
-//! A part could kill or stop itself, but something else must start or resume it. The agent also outlives the `inject`
-//! that it serves, and undoes every fault as soon as that one hangs up or falls silent.
+//! The agent is a separate process because a part that is killed or paused cannot restart or resume itself. The agent
+//! undoes every fault if its `inject` disconnects or falls silent.
 
 use super::{Fault, Host};
 use crate::cli::Global;
@@ -20,19 +21,20 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::time::Duration;
 
-/// The name that it answers to. No part's name starts with a dot.
+/// The name with which the agent authenticates. The leading dot keeps it apart from the parts' names.
 const NAME: &str = ".fault-agent";
 
-/// An agent that hears nothing for this long undoes its faults and ends.
+/// An agent that receives no request for this long undoes its faults and exits.
 const SILENCE_MAX: Duration = Duration::from_secs(10);
 const PING_INTERVAL: Duration = Duration::from_secs(1);
-/// How often the agent looks whether it has been asked to stop.
-const LOOK_INTERVAL: Duration = Duration::from_millis(100);
-/// How long an order may take. Starting a blade waits for the kernel to free the memory of its last process.
-const ORDER_PATIENCE: Duration = Duration::from_secs(150);
-/// How long a host's parts have to start its agent.
-const START_PATIENCE: Duration = Duration::from_secs(10);
-/// A part that has not answered after this long may be paused, so the next is asked too.
+/// How often the agent checks whether it has been interrupted by a signal.
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The timeout for a request. It is long because restarting a blade waits for the kernel to free the old process's
+/// memory.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(150);
+/// The timeout for getting one of a remote host's parts to start the agent.
+const START_TIMEOUT: Duration = Duration::from_secs(10);
+/// If a part has not answered after this long it may be paused, so the host's next part is asked as well.
 const NEXT_PART_AFTER: Duration = Duration::from_secs(1);
 
 /// Play the faults of `inject` on this host
@@ -40,9 +42,9 @@ const NEXT_PART_AFTER: Duration = Duration::from_secs(1);
 #[command(hide = true)]
 pub struct Args {}
 
-/// What `inject` asks. Each is answered with an [`Outcome`].
+/// A request from `inject` to an agent. The agent answers each with success or an error message.
 #[derive(Clone, Serialize, Deserialize)]
-pub enum Order {
+pub enum Request {
     /// Keeps the agent from timing out.
     Ping,
     /// Starts a fault, under a number that the caller chooses.
@@ -65,15 +67,15 @@ pub fn run(global: &Global, _: Args) -> anyhow::Result<()> {
 
     let (mut caller, mut heard, mut finish, mut has_hung_up) = (None, now(), None, false);
     while finish.is_none() && !has_hung_up && now().since(heard) < SILENCE_MAX && !interrupted.load(Relaxed) {
-        driver.poll(now() + LOOK_INTERVAL, |_, event, io| match event {
+        driver.poll(now() + POLL_INTERVAL, |_, event, io| match event {
             Event::Accepted(link, Identity::Operator) if caller.is_none() => caller = Some(link),
             Event::Accepted(link, _) => io.close(link),
             Event::Frame(link, frame) => {
                 let done = match decode(frame) {
-                    Ok(Order::Ping) => Ok(()),
-                    Ok(Order::Begin(number, fault)) => host.begin(number, fault),
-                    Ok(Order::End(number)) => host.end(number),
-                    Ok(Order::Finish) => return finish = Some(link),
+                    Ok(Request::Ping) => Ok(()),
+                    Ok(Request::Begin(number, fault)) => host.begin(number, fault),
+                    Ok(Request::End(number)) => host.end(number),
+                    Ok(Request::Finish) => return finish = Some(link),
                     Err(error) => Err(error.into()),
                 };
                 io.say(link, &outcome(done));
@@ -85,7 +87,8 @@ pub fn run(global: &Global, _: Args) -> anyhow::Result<()> {
     }
     if let Some(link) = finish {
         let done = outcome(host.end_all());
-        // The next `inject` may start the moment that this one has its answer.
+        // The fault lock is released before the answer is sent, because the next `inject` may start as soon as this one
+        // has it.
         drop(host);
         driver.say(link, &done);
         driver.flush();
@@ -97,7 +100,8 @@ fn outcome(result: anyhow::Result<()>) -> Outcome {
     result.map_err(|error| format!("{error:#}"))
 }
 
-/// Where parts have fixed ports, it takes the first free one above them, which a firewall is likely to let through too.
+/// Takes the host's fault lock, and opens the agent's listener. If the parts have fixed ports, the agent uses the first
+/// free port above them, which a firewall is likely to allow too.
 fn listen(global: &Global) -> anyhow::Result<(Host, Driver, u16)> {
     let host = Host::take(global.config()?)?;
     let binds: Vec<_> = host.config.local().map(|part| part.bind).collect();
@@ -110,7 +114,8 @@ fn listen(global: &Global) -> anyhow::Result<(Host, Driver, u16)> {
     Ok((host, driver, port))
 }
 
-/// Starts the agent of the host that has this folder. Its own process group keeps the terminal's signals from it.
+/// Starts an agent on this host, and returns its port. The agent gets its own process group, so that the terminal's
+/// signals do not reach it.
 pub fn spawn(folder: &Folder) -> AgentPort {
     let spawn = || -> anyhow::Result<AgentPort> {
         let log = File::options().append(true).create(true).open(folder.log(NAME))?;
@@ -125,10 +130,10 @@ pub fn spawn(folder: &Folder) -> AgentPort {
     spawn().unwrap_or_else(|error| Err(format!("cannot start the fault agent: {error:#}")))
 }
 
-/// Has any part of another host start the agent there.
+/// Asks the parts of a remote host, one after another, to start the agent there. Returns the agent's port.
 fn spawn_through(parts: &[&Part], credentials: &Credentials) -> anyhow::Result<u16> {
     let (mut driver, mut parts) = (Driver::<()>::new(credentials)?, parts.iter());
-    let (deadline, mut ask_at, mut awaited, mut answer) = (now() + START_PATIENCE, now(), 0, None::<AgentPort>);
+    let (deadline, mut ask_at, mut awaited, mut answer) = (now() + START_TIMEOUT, now(), 0, None::<AgentPort>);
     while now() < deadline && (awaited > 0 || parts.len() > 0) && !matches!(answer, Some(Ok(_))) {
         if ask_at <= now() {
             ask_at = Time::NEVER;
@@ -136,15 +141,18 @@ fn spawn_through(parts: &[&Part], credentials: &Credentials) -> anyhow::Result<u
                 let address = part.address(part.bind.port());
                 let link = driver.dial(&Endpoint { name: part.name.clone(), address, lane: Lane::Control });
                 driver.send(link, START_AGENT, &[]);
-                (ask_at, awaited) = (now() + NEXT_PART_AFTER, awaited + 1);
+ask_at = now() + NEXT_PART_AFTER;
+awaited = awaited + 1;
             }
         }
         driver.poll(ask_at.min(deadline), |now, event, io| match event {
             Event::Frame(link, frame) => {
                 io.close(link);
-                // If two parts were asked, one agent starts and the other is refused.
+                // If two parts were asked, only one agent gets the fault lock, so a success takes precedence over a
+                // failure.
                 answer = answer.take().filter(Result::is_ok).or(decode(frame).ok());
-                (parts, awaited) = ([].iter(), awaited - 1);
+parts = [].iter();
+awaited = awaited - 1;
             }
             Event::Closed { .. } => (ask_at, awaited) = (now, awaited - 1),
             Event::Accepted(..) | Event::Mail(()) => {}
@@ -153,18 +161,19 @@ fn spawn_through(parts: &[&Part], credentials: &Credentials) -> anyhow::Result<u
     answer.context("none of its parts answers")?.map_err(anyhow::Error::msg)
 }
 
-/// The operator's link to one host's agent. A thread keeps it alive, and dropping it ends the agent.
+/// The operator's connection to one host's agent. A background thread sends keep-alive pings. Dropping the connection
+/// ends the agent.
 pub struct Agent {
     /// The host's name.
     pub host: String,
-    orders: Sender<Order>,
+    requests: Sender<Request>,
     outcomes: Receiver<Outcome>,
 }
 
 impl Agent {
-    /// Begins to start the agent of a host. The first [`Agent::wait`] says whether it has.
+    /// Starts a host's agent in the background. The first call of [`Agent::wait`] reports whether that worked.
     pub fn start(config: &Config, credentials: &Credentials, host: &str) -> Self {
-        let ((orders, inbox), (outbox, outcomes)) = (mpsc::channel(), mpsc::channel());
+        let ((requests, inbox), (outbox, outcomes)) = (mpsc::channel(), mpsc::channel());
         let (config, credentials, name) = (config.clone(), credentials.clone(), host.to_owned());
         std::thread::spawn(move || {
             let served = connect(&config, &credentials, &name).and_then(|link| relay(link, &inbox, &outbox));
@@ -172,21 +181,21 @@ impl Agent {
                 let _ = outbox.send(outcome(served));
             }
         });
-        Self { host: host.to_owned(), orders, outcomes }
+        Self { host: host.to_owned(), requests, outcomes }
     }
 
-    /// Sends an order, which [`Agent::wait`] must follow. That also reports a link that has ended.
-    pub fn send(&self, order: Order) {
-        let _ = self.orders.send(order);
+    /// Sends a request. The caller must then call [`Agent::wait`], which also reports a lost connection.
+    pub fn send(&self, request: Request) {
+        let _ = self.requests.send(request);
     }
 
-    /// The outcome of the last order.
+    /// Waits for the answer to the last request.
     pub fn wait(&self) -> anyhow::Result<()> {
         let outcome = self.outcomes.recv().unwrap_or_else(|_| Err("its fault agent has ended".to_owned()));
         self.with_host(outcome)
     }
 
-    /// Fails if the link has ended since the last order. It does not wait.
+    /// Fails if the connection has been lost since the last request. It does not block.
     pub fn check(&self) -> anyhow::Result<()> {
         self.with_host(self.outcomes.try_recv().unwrap_or(Ok(())))
     }
@@ -204,24 +213,24 @@ fn connect(config: &Config, credentials: &Credentials, host: &str) -> anyhow::Re
     };
     let address = parts.first().context("it has no parts")?.address(port);
     let mut link = Connection::open(credentials, &Endpoint { name: NAME.to_owned(), address, lane: Lane::Control })?;
-    let answer = link.call::<Outcome>(&Order::Ping, SILENCE_MAX);
+    let answer = link.call::<Outcome>(&Request::Ping, SILENCE_MAX);
     answer.with_context(|| format!("cannot reach its fault agent at {address}"))?.map_err(anyhow::Error::msg)?;
     Ok(link)
 }
 
-fn relay(mut link: Connection, orders: &Receiver<Order>, outcomes: &Sender<Outcome>) -> anyhow::Result<()> {
+fn relay(mut link: Connection, requests: &Receiver<Request>, outcomes: &Sender<Outcome>) -> anyhow::Result<()> {
     outcomes.send(Ok(()))?;
     loop {
-        let order = match orders.recv_timeout(PING_INTERVAL) {
-            Ok(order) => order,
-            Err(RecvTimeoutError::Timeout) => Order::Ping,
+        let request = match requests.recv_timeout(PING_INTERVAL) {
+            Ok(request) => request,
+            Err(RecvTimeoutError::Timeout) => Request::Ping,
             Err(RecvTimeoutError::Disconnected) => return Ok(()),
         };
-        let patience = if matches!(order, Order::Ping) { SILENCE_MAX } else { ORDER_PATIENCE };
-        match (link.call::<Outcome>(&order, patience), order) {
+        let timeout = if matches!(request, Request::Ping) { SILENCE_MAX } else { REQUEST_TIMEOUT };
+        match (link.call::<Outcome>(&request, timeout), request) {
             (Err(error), _) => bail!("lost its fault agent ({error}), which undoes its faults if it still runs"),
-            (Ok(_), Order::Ping) => {}
-            (Ok(outcome), Order::Finish) => return Ok(outcomes.send(outcome)?),
+            (Ok(_), Request::Ping) => {}
+            (Ok(outcome), Request::Finish) => return Ok(outcomes.send(outcome)?),
             (Ok(outcome), _) => outcomes.send(outcome)?,
         }
     }

@@ -1,4 +1,4 @@
-//! The faults that are on one host's parts.
+//! Tracks the faults that are in force on one host, so that each can be undone.
 
 use super::{Fault, Parts, link_file};
 use crate::lock;
@@ -12,25 +12,26 @@ use std::collections::BTreeMap;
 use std::fs::{File, TryLockError};
 use std::time::Duration;
 
-/// The lock of whoever plays faults on a host. No part's name starts with a dot.
-const PLAYER: &str = ".fault-player";
+/// The lock that allows one `inject` or `chaos` at a time on a host. The leading dot keeps it apart from the parts'
+/// names.
+const FAULT_LOCK: &str = ".fault-player";
 
-/// Plays faults on the parts of one host of this machine. Dropping it ends them all.
+/// Applies faults to the parts of one host, which must be on this machine. Dropping it undoes them all.
 pub struct Host {
     /// The cluster's configuration, as this host sees it.
     pub config: Config,
     /// The faults that have begun and not ended, by the caller's numbers for them. They may overlap.
     active: BTreeMap<usize, Fault>,
-    /// The processes that were killed, and may not have gone yet.
+    /// The processes that have been sent SIGKILL, and may not have exited yet.
     killed: BTreeMap<String, Pid>,
     link_file: Option<File>,
     _lock: File,
 }
 
 impl Host {
-    /// Fails if anything else is playing faults there.
+    /// Takes the host's fault lock. Fails if another `inject` or `chaos` holds it.
     pub fn take(config: Config) -> anyhow::Result<Self> {
-        let path = config.folder.lock(PLAYER);
+        let path = config.folder.lock(FAULT_LOCK);
         let lock = File::create(&path).with_context(|| format!("cannot open {path:?}"))?;
         match lock.try_lock() {
             Err(TryLockError::WouldBlock) => bail!("another `inject` or `chaos` is playing faults; wait for it to end"),
@@ -39,13 +40,14 @@ impl Host {
         Ok(Self { config, active: BTreeMap::new(), killed: BTreeMap::new(), link_file: None, _lock: lock })
     }
 
-    /// Puts a fault on those of its parts that are here. It does not wait for a killed process to go.
+    /// Applies a fault to this host's parts, and remembers it as `number`. It does not wait for killed processes to
+    /// exit.
     pub fn begin(&mut self, number: usize, fault: Fault) -> anyhow::Result<()> {
         self.active.insert(number, fault.clone());
         match &fault {
             Fault::Kill { parts, .. } => {
                 for name in self.local(parts) {
-                    self.killed.extend(lock::holder(&self.config.folder, &name)?.map(|pid| (name, pid)));
+                    if let Some(pid) = lock::holder(&self.config.folder, &name)? { self.killed.insert(name, pid); }
                 }
                 self.signal(parts, Signal::KILL)
             }
@@ -55,7 +57,7 @@ impl Host {
         }
     }
 
-    /// Undoes a fault, except on the parts that another one still holds in the same state.
+    /// Undoes the fault `number`. A part that another active fault also pauses or kills stays paused or dead.
     pub fn end(&mut self, number: usize) -> anyhow::Result<()> {
         let fault = self.active.remove(&number);
         self.undo(fault.into_iter().collect())
@@ -102,7 +104,7 @@ impl Host {
 
     fn start(&mut self, parts: &Parts) -> anyhow::Result<()> {
         let parts = self.local(parts);
-        if parts.is_empty() || stop::happened(&self.config.folder) {
+        if parts.is_empty() || stop::was_requested(&self.config.folder) {
             return Ok(());
         }
         self.await_deaths()?;
@@ -113,7 +115,8 @@ impl Host {
             return Ok(());
         }
         match output(fatewire(folder.root()).args(["start", "--no-wait"]).args(names)) {
-            // A service that respawns parts may have been quicker.
+            // `start` also fails if `up --respawn` restarted a part first, so the error counts only if some part is
+            // still not running.
             Err(error) if !idle().is_empty() => Err(error),
             _ => Ok(()),
         }
@@ -131,7 +134,7 @@ impl Host {
     }
 }
 
-/// The parts that these faults keep paused, and those that they keep dead for a while.
+/// Returns the parts that these faults keep paused, and the killed parts that they will restart when they end.
 fn held_by<'a>(faults: impl Iterator<Item = &'a Fault>) -> (Parts, Parts) {
     let (mut paused, mut killed) = (Parts::new(), Parts::new());
     for fault in faults {

@@ -1,7 +1,7 @@
 //! The file through which a host's parts learn of delays and cuts.
 //!
-//! It counts only while its writer has it locked. So the faults also reach a part that starts later, and they end the
-//! moment that the writer does, however it dies.
+//! The file is in force only while its writer holds a lock on it. So a part that starts later also sees the faults, and
+//! the faults end as soon as the writer exits, even if it is killed.
 
 use anyhow::Context;
 use fatewire_config::Folder;
@@ -14,13 +14,14 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
 
-/// It lies among the locks. No part's name starts with a dot.
+/// The file's name in the folder of locks. The leading dot keeps it apart from the parts' names.
 const NAME: &str = ".link-faults";
 
-/// This tells a part that there is a new file. A process that has yet to handle it ignores it.
+/// The signal that tells a part to read the file again. SIGURG is ignored by default, so it cannot kill a part that has
+/// not installed its handler yet.
 pub const SIGNAL: Signal = Signal::URG;
 
-/// Replaces the file. Its faults last until the result is dropped.
+/// Replaces the file atomically. The faults last until the returned `File` is dropped.
 pub fn write(folder: &Folder, faults: &[&LinkFault]) -> anyhow::Result<File> {
     let path = folder.lock(NAME);
     let write = || -> io::Result<File> {
@@ -32,7 +33,7 @@ pub fn write(folder: &Folder, faults: &[&LinkFault]) -> anyhow::Result<File> {
     write().with_context(|| format!("cannot write {path:?}"))
 }
 
-/// The file and its faults, if it is in force.
+/// Returns the open file and its faults, if a writer has it locked.
 fn read(path: &Path) -> io::Result<Option<(File, Vec<LinkFault>)>> {
     loop {
         let file = match File::open(path) {
@@ -46,14 +47,15 @@ fn read(path: &Path) -> io::Result<Option<(File, Vec<LinkFault>)>> {
             }
             other => other?,
         }
-        // It may be unlocked only because a newer one has just replaced it.
+        // The file is not locked. If it has also been unlinked, a newer file has just replaced it, so the loop reads
+        // that one.
         if file.metadata()?.nlink() > 0 {
             return Ok(None);
         }
     }
 }
 
-/// Gives `emulator` the faults that are in force now, and keeps it up to date from a thread that otherwise sleeps.
+/// Loads the current faults into `emulator`, and starts a thread that reloads them whenever they change.
 pub fn follow(folder: &Folder, emulator: Arc<Emulator>) -> io::Result<()> {
     let (path, mut signals) = (folder.lock(NAME), Signals::new([SIGNAL.as_raw()])?);
     let load = move || {
@@ -66,7 +68,8 @@ pub fn follow(folder: &Folder, emulator: Arc<Emulator>) -> io::Result<()> {
     let watch = move || {
         loop {
             match file {
-                // An error only ends the wait early.
+                // The lock is granted when the writer releases the file. An error is harmless, since it only causes an
+                // early reload.
                 Some(file) => drop(file.lock_shared()),
                 None => drop(signals.wait()),
             }

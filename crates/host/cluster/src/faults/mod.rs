@@ -1,4 +1,4 @@
-//! Putting faults on the parts of a host and taking them off again, for `inject` and `chaos` alike.
+//! Applies faults to the parts of a host and undoes them, for both `inject` and `chaos`.
 
 pub mod agent;
 mod host;
@@ -14,7 +14,7 @@ use std::time::Duration;
 /// The names of some parts.
 pub type Parts = BTreeSet<String>;
 
-/// Something that is done to parts. Each host that is given it does its own share.
+/// A fault. It may name parts on several hosts, and each host applies it to its own parts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Fault {
     /// Sends SIGKILL to the parts.
@@ -24,16 +24,17 @@ pub enum Fault {
         /// Whether to start them again when the fault ends.
         restart: bool,
     },
-    /// Starts those that do not run.
+    /// Starts the parts that are not running.
     Start(Parts),
-    /// Stops their processes until the fault ends.
+    /// Pauses the parts with SIGSTOP until the fault ends.
     Pause(Parts),
     /// Delays or cuts links until the fault ends.
     Links(Vec<LinkFault>),
 }
 
 impl Fault {
-    /// Delays what `from` sends to `to`, or with no delay cuts it. With `both_ways`, it does the same to the answers.
+    /// Builds a fault that delays the traffic from `from` to `to`, or cuts it if `delay` is `None`. With `both_ways`,
+    /// it affects the opposite direction too.
     pub fn links(from: &Parts, to: &Parts, delay: Option<Duration>, both_ways: bool) -> Self {
         let ways = [(from, to)].into_iter().chain(both_ways.then_some((to, from)));
         Self::Links(ways.map(|(from, to)| LinkFault { from: from.clone(), to: to.clone(), delay }).collect())

@@ -1,29 +1,29 @@
-//! Places a declaration on this host's clock, though the replicas that made it may have clocks of their own.
+//! Converts the time of a declaration to this host's clock, since the controller replicas may be on other hosts.
 //!
-//! A replica reads its clocks after it is asked and before its answer comes, which bounds their distance from ours.
-//! The early verdict is placed as early as those bounds allow, so an error can only make a notice slower and an
-//! acknowledgement later. Readings are taken before the kill and after it, which covers a steady drift between them.
+//! A replica reads its clocks between our request and its answer, which bounds their offset from ours. The early
+//! verdict is placed as early as those bounds allow, so any error makes notices look slower and acknowledgements later,
+//! never the reverse. Readings are taken both before and after the kill, to cover a steady drift.
 
-use super::scene::Scene;
+use super::scenario::Scenario;
 use fatewire_controller::{Client, Clocks, Report, Unreached};
 use fatewire_net::now;
 use fatewire_wire::Time;
 use std::time::Duration;
 
-/// Questions to each replica. The one that is answered soonest counts.
+/// How many times each replica's clocks are read. The reading with the shortest round trip is used.
 const PROBES: usize = 16;
 
-/// How long a silent leader is given to come back and say when it ruled.
-const WITNESS_WAIT: Duration = Duration::from_secs(10);
+/// How long to wait for a leader that does not answer, since it may have given the first early verdict.
+const LEADER_WAIT: Duration = Duration::from_secs(10);
 
-/// What one replica said of the scene's rack, and how its clocks lie against ours.
+/// One replica's report on the rack, and the offset of its clocks from ours.
 pub struct Reading {
     replica: String,
     pid: u32,
     leads: bool,
     declared_at: Time,
     theirs: Clocks,
-    /// Our time when they were read is at least this, and later by at most `error`.
+    /// The earliest time on our clock at which `theirs` can have been read. The true time is at most `error` later.
     ours: Time,
     error: Duration,
 }
@@ -31,19 +31,22 @@ pub struct Reading {
 /// A declaration, on this host's clock.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Declaration {
-    /// When the leader had surely taken the proposal, or when the first replica that answers ruled, if that is sooner.
+    /// The time by which the leader had certainly received the proposal, or the first known early verdict if that is
+    /// sooner.
     pub proposed: Time,
-    /// When the first replica applied it.
+    /// When the first replica gave its early verdict.
     pub ruled: Time,
-    /// The most by which `ruled` may be too early, for want of a common clock or of a witness.
+    /// How much too early `ruled` may be, because the clocks differ or because the leader's own time is unknown.
     pub error: Duration,
-    /// How much of that is for want of a witness: the time until the first early verdict that a replica remembers.
+    /// The part of `error` that is due to the leader's time being unknown. It runs from `ruled` to the first early
+    /// verdict that some replica remembers.
     pub unwitnessed: Duration,
 }
 
-/// A reading from each replica that answers. The one that led in the readings `before` is waited for if it is silent.
-pub fn read(scene: &Scene, client: &mut Client, before: &[Reading]) -> Vec<Reading> {
-    let (leader, give_up) = (before.iter().find(|it| it.leads), now() + WITNESS_WAIT);
+/// Takes a reading from each replica that answers. If the replica that led in the readings `before` does not answer,
+/// this retries for a while.
+pub fn read(scenario: &Scenario, client: &mut Client, before: &[Reading]) -> Vec<Reading> {
+    let (leader, give_up) = (before.iter().find(|it| it.leads), now() + LEADER_WAIT);
     let reports = loop {
         let reports = client.reports();
         let report = leader.and_then(|leader| reports.iter().find(|(name, _)| **name == leader.replica));
@@ -53,8 +56,8 @@ pub fn read(scene: &Scene, client: &mut Client, before: &[Reading]) -> Vec<Readi
     };
     let read = |(replica, report): (String, Result<Report, _>)| {
         let Report { pid, racks, .. } = report.ok()?;
-        let rack = racks.into_iter().find(|it| it.rack == scene.rack)?;
-        let local = scene.config.local().any(|part| part.name == replica);
+        let rack = racks.into_iter().find(|it| it.rack == scenario.rack)?;
+        let local = scenario.config.local().any(|part| part.name == replica);
         let probe = |_| {
             let asked = now();
             let theirs = if local { Clocks::read() } else { client.clocks(&replica)? };
@@ -68,7 +71,8 @@ pub fn read(scene: &Scene, client: &mut Client, before: &[Reading]) -> Vec<Readi
 }
 
 impl Reading {
-    /// Our earliest time for `moment` on a clock of the replica's that showed `shown`, unless it lies before `kill`.
+    /// Converts `moment`, on a clock of the replica that showed `shown` at this reading, to the earliest possible time
+    /// on our clock. Returns `None` if it certainly lies before `kill`.
     fn place(&self, moment: u64, shown: u64, kill: Time) -> Option<Time> {
         let earliest = Time(self.ours.0.checked_add_signed(moment.checked_signed_diff(shown)?)?);
         (earliest + self.error >= kill).then_some(earliest.max(kill))
@@ -77,8 +81,9 @@ impl Reading {
 
 /// Places the declaration that bears the wall-clock `stamp`, from readings `before` the `kill` and `after` it.
 ///
-/// Replicas remember only when they last ruled, so unless it was the `last` one, its stamp must stand for it. The same
-/// goes if its leader has been lost or started again, which may have ruled before any other.
+/// A replica remembers only the time of its latest early verdict. So `stamp` is used in its place unless this
+/// declaration was the `last` one. It is also used if the leader has since been lost or restarted, because the leader
+/// may have given its verdict before any other replica.
 pub fn place(before: &[Reading], after: &[Reading], kill: Time, stamp: u64, last: bool) -> Option<Declaration> {
     let readings_of = |replica: &str| before.iter().chain(after).filter(|it| it.replica == replica).collect::<Vec<_>>();
     let early_verdicts = after.iter().filter(|it| it.declared_at != Time(0)).flat_map(|said| {
@@ -99,7 +104,8 @@ pub fn place(before: &[Reading], after: &[Reading], kill: Time, stamp: u64, last
     let Some((stamped, stamp_error)) = stamped else {
         return last.then_some(Declaration { proposed: ruled, ruled, error, unwitnessed: Duration::ZERO });
     };
-    // An honest acknowledgement may come just before the proposal sets out, so the stamp's error must not count there.
+    // A legitimate acknowledgement may come just before the proposal, so `proposed` takes the latest time that the
+    // stamp's error allows.
     let proposed = ruled.min(stamped + stamp_error);
     let remembers = |it: &Reading| leader.is_some_and(|leader| (&it.replica, it.pid) == (&leader.replica, leader.pid));
     let earliest = if last && after.iter().any(remembers) { ruled } else { stamped };
@@ -113,12 +119,13 @@ mod tests {
 
     const MS: u64 = 1_000_000;
     const KILL: Time = Time(10_000 * MS);
-    /// The leader's wall clock less our monotonic one.
+    /// The leader's wall clock minus our monotonic clock.
     const WALL: u64 = 1_700_000_000_000 * MS;
     const STAMP: u64 = WALL + 10_010 * MS;
 
-    /// Asked at `asked` ms of our time, and reached a millisecond later. Replica `n` booted `n` hours before us, its
-    /// wall clock is `n` days ahead of the leader's, and it rules at 10,020 + `n` ms.
+    /// Builds a reading that was requested at `asked` ms on our clock, and taken a millisecond later. Replica `n`
+    /// booted `n` hours before us, its wall clock is `n` days ahead of the leader's, and it gives its early verdict at
+    /// 10,020 + `n` ms.
     fn reading(n: u64, asked: u64) -> Reading {
         let (booted, read) = (n * 3_600_000 * MS, (asked + 1) * MS);
         Reading {
@@ -149,7 +156,7 @@ mod tests {
     }
 
     #[test]
-    fn the_stamp_stands_for_a_early_verdict_that_nobody_remembers() {
+    fn the_stamp_stands_for_an_early_verdict_that_nobody_remembers() {
         assert_eq!(placed(&[reading(1, 11_000)], STAMP, true), Some((10_011, 10_009, 13)));
         assert_eq!(placed(&[reading(0, 11_000)], STAMP, false), Some((10_011, 10_009, 12)));
     }

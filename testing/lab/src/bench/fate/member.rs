@@ -1,8 +1,8 @@
-//! One process of the scene.
+//! The code of one member process of `bench fate`.
 
-use super::board::{Board, Field};
-use super::persist::persist;
-use super::scene::{MEMBER_PAGES, TAINTED};
+use super::scoreboard::{Scoreboard, Field};
+use super::retry::retry;
+use super::scenario::{MEMBER_PAGES, TAINTED};
 use anyhow::{Context, bail};
 use fatewire_client::pipelined::{Op, now};
 use fatewire_client::{Error, Event, Options, PAGE_SIZE, Task};
@@ -11,17 +11,17 @@ use fatewire_wire::Time;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-/// How often a member looks whether the benchmark is still there.
-const LOOK_INTERVAL: Duration = Duration::from_secs(1);
+/// How often a member checks that the benchmark is still running.
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
-/// How often a program shows that it runs.
+/// How often a program stamps the scoreboard to show that it is running.
 const PROGRAM_INTERVAL: Duration = Duration::from_millis(100);
 
 /// One process of `bench fate`
 #[derive(clap::Args)]
 #[command(hide = true)]
 pub struct Args {
-    /// Its row on the board, which is its stdin
+    /// Its row on the scoreboard, which is its stdin
     row: usize,
     /// Its task's name. With none it is a plain program, for `fatewire run`
     name: Option<String>,
@@ -34,11 +34,11 @@ pub struct Args {
 }
 
 pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
-    let board = Board::open(std::io::stdin()).context("only `fatewire bench fate` starts this")?;
+    let scoreboard = Scoreboard::open(std::io::stdin()).context("only `fatewire bench fate` starts this")?;
     let Some(name) = &args.name else {
-        board.stamp(args.row, Field::Ready, now());
-        while !board.is_over() {
-            board.stamp(args.row, Field::Alive, now());
+        scoreboard.stamp(args.row, Field::Ready, now());
+        while !scoreboard.is_over() {
+            scoreboard.stamp(args.row, Field::Alive, now());
             std::thread::sleep(PROGRAM_INTERVAL);
         }
         return Ok(());
@@ -47,8 +47,8 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     maps.dedup();
     let (name, class, tenant) = (Some(name.clone()), Some(TAINTED.into()), global.tenant.clone());
     let options = Options { name, class, tenant, rack: global.rack, maps, ..Options::default() };
-    let task = persist(|| Task::open(&global.dir, &options))?;
-    match work(&task, &board, &args) {
+    let task = retry(|| Task::open(&global.dir, &options))?;
+    match work(&task, &scoreboard, &args) {
         Ok(()) => Ok(task.close(0)?),
         Err(Error::Failed(_)) => Ok(()),
         Err(error) => bail!("{}: {error}", task.name()),
@@ -56,14 +56,14 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
 }
 
 /// Reads once, and then writes at its pace until its notice comes or the benchmark ends.
-fn work(task: &Task, board: &Board, args: &Args) -> Result<(), Error> {
+fn work(task: &Task, scoreboard: &Scoreboard, args: &Args) -> Result<(), Error> {
     let [.., input, output] = task.maps() else { return Err(Error::Invalid("a member maps two regions".into())) };
     let (mut port, mut events) = (task.port()?, task.events()?);
     let (page, mut data) = (args.row as u64 % MEMBER_PAGES, [0; PAGE_SIZE]);
     port.read(input, page * PAGE_SIZE as u64, &mut data)?;
     data.fill(0xa5);
     port.write(output, page * PAGE_SIZE as u64, &data)?;
-    board.stamp(args.row, Field::Ready, now());
+    scoreboard.stamp(args.row, Field::Ready, now());
 
     let (port, interval) = (port.pipelined(), Duration::from_micros(args.interval));
     let (mut write_at, mut look_at) = (now() + interval.mul_f64(rand::random()), Time(0));
@@ -74,16 +74,16 @@ fn work(task: &Task, board: &Board, args: &Args) -> Result<(), Error> {
         if port.outstanding() > 0 {
             port.poll(Time::NEVER, |completion| match completion.result {
                 Ok(_) => {
-                    board.stamp(args.row, Field::Alive, completion.at);
-                    board.word(args.row, Field::Writes).fetch_add(1, SeqCst);
+                    scoreboard.stamp(args.row, Field::Alive, completion.at);
+                    scoreboard.word(args.row, Field::Writes).fetch_add(1, SeqCst);
                 }
                 Err(error) => failure = Some(error.into()),
             });
-        } else if let Some(Event::Failed(cause)) = events.next(Some(write_at.since(now()).min(LOOK_INTERVAL))) {
+        } else if let Some(Event::Failed(cause)) = events.next(Some(write_at.since(now()).min(POLL_INTERVAL))) {
             failure = Some(Error::Failed(cause));
         } else if look_at <= now() {
-            look_at = now() + LOOK_INTERVAL;
-            if board.is_over() {
+            look_at = now() + POLL_INTERVAL;
+            if scoreboard.is_over() {
                 break;
             }
         } else if write_at <= now() {
@@ -93,7 +93,7 @@ fn work(task: &Task, board: &Board, args: &Args) -> Result<(), Error> {
         }
         if let Some(error) = failure {
             if matches!(error, Error::Failed(_)) {
-                board.stamp(args.row, Field::Notice, now());
+                scoreboard.stamp(args.row, Field::Notice, now());
             }
             return Err(error);
         }

@@ -1,16 +1,16 @@
-//! `fatewire bench fate`: the blade that dies with thousands of processes mapped to it.
+//! `fatewire bench fate`, which kills a memory blade that thousands of processes map, and times their failure notices.
 
-mod board;
+mod scoreboard;
 mod bystander;
 mod clocks;
 mod judge;
 pub mod member;
-mod persist;
+mod retry;
 mod report;
-mod scene;
+mod scenario;
 
 use anyhow::{Context, bail, ensure};
-use board::{Board, Field, MEMBERS_MAX};
+use scoreboard::{Scoreboard, Field, MEMBERS_MAX};
 use clap::builder::RangedU64ValueParser;
 use fatewire_cluster::cli::Global;
 use fatewire_cluster::foreground;
@@ -20,19 +20,19 @@ use fatewire_net::now;
 use judge::{Timeline, events, judge};
 use report::{Figures, Report, milliseconds};
 use rustix::process::{Signal, kill_process};
-use scene::{Cast, Scene};
+use scenario::{Members, Scenario};
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread;
 use std::time::{Duration, SystemTime};
 
 /// How long any one step may go without progress.
-const PATIENCE: Duration = Duration::from_secs(30);
+const TIMEOUT: Duration = Duration::from_secs(30);
 
-/// How long the whole cast works before the blade dies.
+/// How long all the processes work before the blade is killed.
 const STEADY: Duration = Duration::from_millis(500);
 
-/// Members that may be starting at once.
+/// The most processes that may be starting at the same time.
 const STARTING_MAX: usize = 128;
 
 /// Kill a memory blade that thousands of processes map, and time their notices
@@ -69,11 +69,11 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
     let mut client = Client::new(&config, &config.authority()?.operator())?;
     let mut runs = Vec::new();
     for run in 1..=args.runs {
-        let mut scene = Scene::plan(config.clone(), rack, &client.status(&[rack], true)?, &args)?;
-        let played = scene.create_regions(&mut client).and_then(|()| play(&scene, &mut client, args.at));
-        let cleared = wait("the scene's regions to be deleted", || Ok(scene.delete_regions(&mut client)));
-        if lock::holder(&config.folder, &scene.victim.name)?.is_none() {
-            foreground::revive(&config, &scene.victim.name, PATIENCE)?;
+        let mut scenario = Scenario::plan(config.clone(), rack, &client.status(&[rack], true)?, &args)?;
+        let played = scenario.create_regions(&mut client).and_then(|()| play(&scenario, &mut client, args.at));
+        let cleared = wait("the benchmark's regions to be deleted", || Ok(scenario.delete_regions(&mut client)));
+        if lock::holder(&config.folder, &scenario.victim.name)?.is_none() {
+            foreground::restart(&config, &scenario.victim.name, TIMEOUT)?;
         }
         let figures = played?;
         cleared?;
@@ -87,71 +87,73 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
     Ok(if report.is_exact() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-fn play(scene: &Scene, client: &mut Client, at: Option<SystemTime>) -> anyhow::Result<Figures> {
-    let (board, file) = Board::create()?;
-    let after = events(scene, client, 0)?.last().map_or(0, |event| event.seq);
-    let mut cast = Cast { board: &board, children: Vec::new() };
-    for row in 0..scene.members() {
-        cast.children.push(scene.spawn(row, &file)?);
-        row.checked_sub(STARTING_MAX).map_or(Ok(()), |earlier| await_ready(&mut cast, earlier))?;
+fn play(scenario: &Scenario, client: &mut Client, at: Option<SystemTime>) -> anyhow::Result<Figures> {
+    let (scoreboard, file) = Scoreboard::create()?;
+    let after = events(scenario, client, 0)?.last().map_or(0, |event| event.seq);
+    let mut members = Members { scoreboard: &scoreboard, children: Vec::new() };
+    for row in 0..scenario.members() {
+        members.children.push(scenario.spawn(row, &file)?);
+        row.checked_sub(STARTING_MAX).map_or(Ok(()), |earlier| await_ready(&mut members, earlier))?;
     }
-    (0..scene.members()).try_for_each(|row| await_ready(&mut cast, row))?;
+    for row in (0..scenario.members()) {
+await_ready(&mut members, row)?;
+}
 
-    let (bystanders, done) = (scene.open_bystanders()?, &AtomicBool::new(false));
-    let (timeline, witnesses) = thread::scope(|scope| {
+    let (bystanders, done) = (scenario.open_bystanders()?, &AtomicBool::new(false));
+    let (timeline, observations) = thread::scope(|scope| {
         let watch = |(page, task)| scope.spawn(move || bystander::watch(task, page, done));
-        let threads: Vec<_> = (scene::MEMBER_PAGES..).zip(&bystanders).map(watch).collect();
-        let timeline = strike(scene, client, &mut cast, at);
+        let threads: Vec<_> = (scenario::MEMBER_PAGES..).zip(&bystanders).map(watch).collect();
+        let timeline = kill_blade(scenario, client, &mut members, at);
         done.store(true, SeqCst);
         (timeline, threads.into_iter().map(|thread| thread.join().expect("panics abort")).collect::<Vec<_>>())
     });
     let timeline = timeline?;
 
-    let mut figures = judge(scene, client, &board, &timeline, after)?;
-    for witness in witnesses {
-        let witness = match witness {
+    let mut figures = judge(scenario, client, &scoreboard, &timeline, after)?;
+    for seen in observations {
+        let seen = match seen {
             Err(fatewire_client::Error::Failed(_)) if figures.extra > 0 => continue,
             other => other.context("a bystander had an error")?,
         };
-        let stall = milliseconds(witness.longest_stall(timeline.killed, timeline.last_exit));
+        let stall = milliseconds(seen.longest_stall(timeline.killed, timeline.last_exit));
         figures.bystander_stall_ms = figures.bystander_stall_ms.max(stall);
-        figures.wrong += witness.wrong;
+        figures.wrong += seen.wrong;
     }
     Ok(figures)
 }
 
-fn await_ready(cast: &mut Cast<'_>, row: usize) -> anyhow::Result<()> {
-    wait("the scene's processes to start", || {
-        let ended = cast.children[row].try_wait()?;
-        ended.map_or(Ok(cast.board.time(row, Field::Ready).is_some()), |status| {
+fn await_ready(members: &mut Members<'_>, row: usize) -> anyhow::Result<()> {
+    wait("the benchmark's processes to start", || {
+        let ended = members.children[row].try_wait()?;
+        ended.map_or(Ok(members.scoreboard.time(row, Field::Ready).is_some()), |status| {
             bail!("process {row} ended with {status}")
         })
     })
 }
 
-/// Lets the cast work, kills the blade, and waits for the cast to go.
-fn strike(scene: &Scene, client: &mut Client, cast: &mut Cast<'_>, at: Option<SystemTime>) -> anyhow::Result<Timeline> {
-    let pid = lock::holder(&scene.config.folder, &scene.victim.name)?.context("the chosen blade has exited")?;
-    let writes = || (0..scene.writers).map(|row| cast.board.word(row, Field::Writes).load(SeqCst)).sum::<u64>();
-    let clocks = clocks::read(scene, client, &[]);
+/// Lets the processes work for a while, kills the blade, and waits for them to exit.
+fn kill_blade(scenario: &Scenario, client: &mut Client, members: &mut Members<'_>, at: Option<SystemTime>) -> anyhow::Result<Timeline> {
+    let pid = lock::holder(&scenario.config.folder, &scenario.victim.name)?.context("the chosen blade has exited")?;
+    let writes = || (0..scenario.writers).map(|row| members.scoreboard.word(row, Field::Writes).load(SeqCst)).sum::<u64>();
+    let clocks = clocks::read(scenario, client, &[]);
     let steady = at.map_or(Ok(STEADY), |at| at.duration_since(SystemTime::now()));
     let (start, before) = (now(), writes());
-    thread::sleep(steady.ok().context("the scene was not ready by the time of --at; name a later one")?);
+    thread::sleep(steady.ok().context("the processes were not ready by the time of --at; name a later one")?);
     let writes_per_s = (writes() - before) * 1_000_000 / u64::try_from(now().since(start).as_micros())?.max(1);
 
-    // The kill follows the reading of the clock at once, however busy the machine is.
+    // The kill runs on a high-priority thread, so that it follows the clock reading immediately even on a busy machine.
     let kill = || {
         fatewire_sys::scheduling::run_urgently();
         let killed = now();
         kill_process(pid, Signal::KILL).map(|()| killed)
     };
     let killed = thread::scope(|scope| scope.spawn(kill).join().expect("panics abort"))?;
-    // Those that are still there after this have been missed.
+    // A timeout is not an error here: `judge` counts the processes that survived as missed.
     let _ = wait("the domain to exit", || {
-        while cast.children.last_mut().map(|child| child.try_wait()).transpose()?.flatten().is_some() {
-            cast.children.pop();
+        while members.children.last_mut().map(|child| child.try_wait()).transpose()?.flatten().is_some() {
+            members.children.pop();
         }
-        Ok(cast.children.is_empty())
+        Ok(members.children.is_empty())
     });
     Ok(Timeline { killed, clocks, last_exit: now(), writes_per_s })
 }
@@ -159,7 +161,7 @@ fn strike(scene: &Scene, client: &mut Client, cast: &mut Cast<'_>, at: Option<Sy
 fn wait(what: &str, mut holds: impl FnMut() -> anyhow::Result<bool>) -> anyhow::Result<()> {
     let start = now();
     while !holds()? {
-        ensure!(now().since(start) < PATIENCE, "waited {PATIENCE:?} for {what}; see `fatewire status`");
+        ensure!(now().since(start) < TIMEOUT, "waited {TIMEOUT:?} for {what}; see `fatewire status`");
         thread::sleep(Duration::from_millis(1));
     }
     Ok(())

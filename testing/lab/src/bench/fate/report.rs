@@ -4,12 +4,12 @@ use serde::Serialize;
 use std::fmt::Write;
 use std::time::Duration;
 
-/// One run.
+/// The results of one run.
 #[derive(Clone, Default, Serialize)]
 pub struct Figures {
     /// Tasks and regions of the domain that were not declared, or had no notice.
     pub missed: usize,
-    /// Tasks and regions outside it that were declared.
+    /// Tasks and regions outside the domain that were declared.
     pub extra: usize,
     /// Tasks that had an acknowledgement, and programs that ran, after the declaration.
     pub late_acks: usize,
@@ -24,12 +24,13 @@ pub struct Figures {
     pub bystander_stall_ms: f64,
     /// The most by which the declaration may have been placed too early, as when the controller is on other hosts.
     pub clock_error_ms: f64,
-    /// How much of that assumes that a leader which cannot be asked ruled as soon as it had the proposal.
+    /// The part of `clock_error_ms` that comes from assuming that a leader which cannot be asked gave its verdict as
+    /// soon as it had the proposal.
     pub unwitnessed_ms: f64,
     pub writes_per_s: u64,
 }
 
-/// Every run. Its own figures are the sums of the counts and the worst of the rest.
+/// The results of all runs. The top-level figures are the sums of the counts, and the worst of the other figures.
 #[derive(Serialize)]
 pub struct Report {
     tasks: usize,
@@ -95,7 +96,7 @@ impl Report {
             line("declaration placed early by ≤", |run| run.clock_error_ms);
         }
         if self.worst.unwitnessed_ms > 0.0 {
-            line("of that, for want of a witness", |run| run.unwitnessed_ms);
+            line("of that, with the leader lost", |run| run.unwitnessed_ms);
         }
         text
     }

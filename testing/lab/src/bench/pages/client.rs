@@ -1,7 +1,7 @@
-//! One client of the benchmark, which keeps its way full of checked requests.
+//! One client of the benchmark. It keeps a fixed number of requests in flight, and checks each read.
 
 use fatewire_check::online::{OnlineChecker, Write};
-use super::way::{Answer, Way};
+use super::transport::{Answer, Transport};
 use fatewire_check::stamp;
 use fatewire_net::now;
 use fatewire_wire::{PAGE_SIZE, Time};
@@ -14,7 +14,8 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-/// A prime above any count of pages. Multiplying by it deals the popular pages over the whole region.
+/// A prime larger than any count of pages. Multiplying a Zipf rank by it scatters the popular pages over the whole
+/// region.
 const SHUFFLE: u64 = 11_400_714_819_323_198_549;
 
 /// The shape of the load, and when it is measured.
@@ -25,14 +26,14 @@ pub struct Load {
 }
 
 /// One client's share of a fixed rate: every `step`th request of the whole schedule.
-pub struct Pace {
+pub struct Schedule {
     pub begin: Time,
     pub rate: u64,
     pub next: u64,
     pub step: u64,
 }
 
-impl Pace {
+impl Schedule {
     fn due(&self) -> Time {
         self.begin
             + Duration::from_secs(self.next / self.rate)
@@ -40,21 +41,21 @@ impl Pace {
     }
 }
 
-/// What happened to some requests.
-pub struct Tally {
-    /// Nanoseconds, of every request that ended after the measurement began.
+/// The latencies and failures of a set of requests.
+pub struct Stats {
+    /// The latency in nanoseconds of every request that ended after the measurement began.
     pub latencies: Histogram<u64>,
-    /// Those that also ended before it was over.
+    /// How many of those requests also ended before the measurement did.
     pub in_time: u64,
     pub wrong: u64,
     pub errors: u64,
-    pub first_trouble: Option<String>,
+    pub first_problem: Option<String>,
 }
 
-impl Tally {
+impl Stats {
     pub fn new() -> Self {
         let latencies = Histogram::new(2).expect("two digits are allowed");
-        Self { latencies, in_time: 0, wrong: 0, errors: 0, first_trouble: None }
+        Self { latencies, in_time: 0, wrong: 0, errors: 0, first_problem: None }
     }
 
     pub fn merge(self, other: Self) -> Self {
@@ -63,19 +64,19 @@ impl Tally {
             in_time: self.in_time + other.in_time,
             wrong: self.wrong + other.wrong,
             errors: self.errors + other.errors,
-            first_trouble: self.first_trouble.or(other.first_trouble),
+            first_problem: self.first_problem.or(other.first_problem),
         }
     }
 
     fn fail(&mut self, error: String) {
         self.errors += 1;
-        self.first_trouble.get_or_insert(error);
+        self.first_problem.get_or_insert(error);
     }
 }
 
 #[derive(Clone, Copy)]
 enum Intent {
-    /// With the oldest value that it may return.
+    /// A read, with the oldest value that it may return.
     Read(u64),
     Write(Write),
 }
@@ -87,44 +88,46 @@ struct Request {
     intent: Intent,
 }
 
-/// What a schedule has to offer.
+/// What a client should do next: send a request now, wait until a later time, or finish.
 pub enum Next {
     Now { place: u64, writes: bool, due: Time },
     At(Time),
     Finished,
 }
 
-pub struct Client<'a, W> {
-    pub way: W,
+pub struct LoadClient<'a, W> {
+    pub transport: W,
     pub checker: &'a OnlineChecker,
-    /// The checker's entries for the pages of its region.
+    /// The checker's indexes for the pages of this client's region.
     pub places: Range<u64>,
     pub depth: usize,
     pub stop: &'a AtomicBool,
 }
 
-impl<W: Way> Client<'_, W> {
+impl<W: Transport> LoadClient<'_, W> {
     /// Writes each of `places` once.
-    pub fn fill(&mut self, mut places: Range<u64>) -> Tally {
+    pub fn fill(&mut self, mut places: Range<u64>) -> Stats {
         let next = |due| places.next().map_or(Next::Finished, |place| Next::Now { place, writes: true, due });
         self.run(Time::NEVER..Time::NEVER, next)
     }
 
     /// Offers the load: at `pace`, or else as fast as it is answered.
-    pub fn load(&mut self, load: &Load, mut pace: Option<Pace>) -> Tally {
+    pub fn load(&mut self, load: &Load, mut pace: Option<Schedule>) -> Stats {
         let (first, pages) = (self.places.start, self.places.end - self.places.start);
         let (mut random, zipf) = (SmallRng::from_os_rng(), Zipf::new(pages as f64, 0.99).expect("there is a page"));
         // The kernel would otherwise wake a paced client 50 µs late, and that would count against the rack.
         let _ = rustix::thread::set_current_timer_slack(Some(NonZeroU64::MIN));
         let stride = SHUFFLE % pages;
         self.run(load.start..load.end, |now| {
-            let due = pace.as_ref().map_or(now, Pace::due);
+            let due = pace.as_ref().map_or(now, Schedule::due);
             if due >= load.end || now >= load.end + load.end.since(load.start) {
                 return Next::Finished;
             } else if due > now {
                 return Next::At(due);
             }
-            pace.iter_mut().for_each(|pace| pace.next += pace.step);
+            if let Some(pace) = &mut pace {
+pace.next += pace.step;
+}
             #[allow(clippy::cast_possible_truncation, clippy::cast_sign_loss, reason = "a rank is a whole number")]
             let (page, writes) = match load.uniform {
                 true => (random.random_range(0..pages), random.random_ratio(1, 2)),
@@ -135,13 +138,13 @@ impl<W: Way> Client<'_, W> {
     }
 
     /// Sends what `next` offers until it finishes or something fails, and then waits for what is in flight.
-    pub fn run(&mut self, measured: Range<Time>, mut next: impl FnMut(Time) -> Next) -> Tally {
-        let (way, checker) = (&mut self.way, self.checker);
+    pub fn run(&mut self, measured: Range<Time>, mut next: impl FnMut(Time) -> Next) -> Stats {
+        let (transport, checker) = (&mut self.transport, self.checker);
         let mut requests = vec![Request { place: 0, due: Time::NEVER, intent: Intent::Read(0) }; self.depth];
-        let (mut free, mut tally, mut image) = (Vec::from_iter(0..self.depth), Tally::new(), [0; PAGE_SIZE]);
+        let (mut free, mut stats, mut image) = (Vec::from_iter(0..self.depth), Stats::new(), [0; PAGE_SIZE]);
         loop {
             let (time, mut until) = (now(), Time::NEVER);
-            while let Some(&index) = free.last().filter(|_| tally.errors == 0 && !self.stop.load(Relaxed)) {
+            while let Some(&index) = free.last().filter(|_| stats.errors == 0 && !self.stop.load(Relaxed)) {
                 let (place, writes, due) = match next(time) {
                     Next::Now { place, writes, due } => (place, writes, due),
                     Next::At(due) => {
@@ -159,39 +162,39 @@ impl<W: Way> Client<'_, W> {
                     (Intent::Read(checker.floor(place)), None)
                 };
                 requests[index] = Request { place, due, intent };
-                match way.submit(index, page, written) {
+                match transport.submit(index, page, written) {
                     Ok(()) => free.truncate(free.len() - 1),
-                    Err(error) => tally.fail(error),
+                    Err(error) => stats.fail(error),
                 }
             }
             if free.len() == self.depth && until == Time::NEVER {
-                return tally;
+                return stats;
             }
-            way.poll(until, |answer| {
+            transport.poll(until, |answer| {
                 free.push(answer.slot);
-                judge(requests[answer.slot], answer, checker, &measured, &mut tally);
+                judge(requests[answer.slot], answer, checker, &measured, &mut stats);
             });
         }
     }
 }
 
-fn judge(request: Request, answer: Answer<'_>, checker: &OnlineChecker, measured: &Range<Time>, tally: &mut Tally) {
+fn judge(request: Request, answer: Answer<'_>, checker: &OnlineChecker, measured: &Range<Time>, stats: &mut Stats) {
     let Request { place, due, intent } = request;
     match (answer.result, intent) {
-        (Err(error), _) => return tally.fail(error),
+        (Err(error), _) => return stats.fail(error),
         (Ok(_), Intent::Write(write)) => checker.end_write(place, write),
         (Ok(image), Intent::Read(floor)) => {
             let (value, allowed) = (stamp::read(image, place), floor..=checker.ceiling(place));
             if !allowed.contains(&value) {
-                tally.wrong += 1;
+                stats.wrong += 1;
                 let found =
                     if value == stamp::GARBAGE { "torn or foreign bytes".into() } else { format!("write {value}") };
-                tally.first_trouble.get_or_insert_with(|| format!("page {place} held {found}, not one of {allowed:?}"));
+                stats.first_problem.get_or_insert_with(|| format!("page {place} held {found}, not one of {allowed:?}"));
             }
         }
     }
     if answer.at >= measured.start {
-        tally.latencies.record(answer.at.0.saturating_sub(due.0)).expect("the histogram grows as needed");
-        tally.in_time += u64::from(answer.at < measured.end);
+        stats.latencies.record(answer.at.0.saturating_sub(due.0)).expect("the histogram grows as needed");
+        stats.in_time += u64::from(answer.at < measured.end);
     }
 }

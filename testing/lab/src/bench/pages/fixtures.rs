@@ -1,4 +1,4 @@
-//! What a run makes in the cluster. Each is removed again however the run ends.
+//! The tasks, regions and exports that a benchmark creates. Each is removed again when it is dropped.
 
 use fatewire_nbd_client as nbd_client;
 use anyhow::ensure;
@@ -14,12 +14,12 @@ use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use tempfile::TempDir;
 
-/// A task that ends cleanly.
+/// A task that is closed cleanly when dropped.
 pub struct Closing(pub Task);
 
 impl Drop for Closing {
     fn drop(&mut self) {
-        // A task that failed has been counted among the errors.
+        // The error is ignored, because a failed task's requests have already been counted as errors.
         let _ = self.0.close(0);
     }
 }
@@ -33,7 +33,7 @@ pub struct Regions {
 }
 
 impl Regions {
-    /// None yet.
+    /// Creates an empty set.
     pub fn new(global: &Global, config: &Config, rack: RackId) -> anyhow::Result<Self> {
         let (tenant, credentials) = config.tenant(global.tenant.as_deref())?;
         Ok(Self {
@@ -89,7 +89,7 @@ impl Export {
 }
 
 impl Drop for Export {
-    /// Waits until it has gone, so that its regions can be deleted.
+    /// Stops the export and waits until it has exited, so that its regions can be deleted.
     fn drop(&mut self) {
         if pidfd_send_signal(&self.server, Signal::TERM).is_ok() {
             let _ = poll(&mut [PollFd::new(&self.server, PollFlags::IN)], None);

@@ -3,10 +3,10 @@
 mod client;
 mod fixtures;
 pub mod paging;
-mod way;
+mod transport;
 
 use anyhow::{Context, ensure};
-use client::{Client, Load, Tally};
+use client::{LoadClient, Load, Stats};
 use fatewire_client::{Options, Task};
 use fatewire_cluster::cli::{FateArgs, Global};
 use fatewire_cluster::units;
@@ -20,7 +20,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::thread;
 use std::time::Duration;
-use way::{Library, Nbd, Way};
+use transport::{Library, Nbd, Transport};
 
 /// The pages of each neighbour, and the operations that it offers in a second.
 const NEIGHBOUR_PAGES: u64 = 256;
@@ -89,7 +89,7 @@ struct Report {
     bytes: u64,
 }
 
-/// Latency as the quiet tasks saw it, from when each request was due.
+/// The latency of the quiet tasks, measured from the time at which each request was due.
 #[derive(serde::Serialize)]
 struct Neighbours {
     p50_us: f64,
@@ -124,7 +124,9 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
     if args.scattered {
         regions.add(class, bytes, true)?;
     } else if args.nbd {
-        (0..clients).try_for_each(|_| regions.add(class, share_bytes, false))?;
+        for _ in (0..clients) {
+regions.add(class, share_bytes, false)?;
+}
     }
     let open = |count, private_bytes, maps: &[String]| {
         let (tenant, class, maps) = (global.tenant.clone(), class.map(Into::into), maps.to_vec());
@@ -134,80 +136,80 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
     };
     let ports = |tasks: &[Closing]| tasks.iter().map(|task| Library::new(&task.0)).collect::<anyhow::Result<Vec<_>>>();
     let neighbours = open(args.neighbours.into(), NEIGHBOUR_PAGES * PAGE_SIZE as u64, &[])?;
-    let (tally, quiet, measured) = if args.nbd {
+    let (stats, quiet, measured) = if args.nbd {
         let export = Export::start(&config, class, &regions)?;
-        let ways = regions.names.iter().cycle().take(clients).map(|name| export.connect(name).and_then(Nbd::new));
-        drive(ways.collect::<Result<_, _>>()?, ports(&neighbours)?, share, &args, &stop)?
+        let transports = regions.names.iter().cycle().take(clients).map(|name| export.connect(name).and_then(Nbd::new));
+        drive(transports.collect::<Result<_, _>>()?, ports(&neighbours)?, share, &args, &stop)?
     } else {
         let tasks = open(clients, if args.scattered { 0 } else { share_bytes }, &regions.names)?;
         drive(ports(&tasks)?, ports(&neighbours)?, share, &args, &stop)?
     };
-    let micros = |tally: &Tally, quantile| tally.latencies.value_at_quantile(quantile) as f64 / 1e3;
+    let micros = |stats: &Stats, quantile| stats.latencies.value_at_quantile(quantile) as f64 / 1e3;
     let report = Report {
-        ops_per_s: u64::try_from(u128::from(tally.in_time) * 1_000_000_000 / measured.as_nanos().max(1))?,
-        p50_us: micros(&tally, 0.5),
-        p99_us: micros(&tally, 0.99),
-        p999_us: micros(&tally, 0.999),
-        longest_stall_ms: tally.latencies.max() as f64 / 1e6,
+        ops_per_s: u64::try_from(u128::from(stats.in_time) * 1_000_000_000 / measured.as_nanos().max(1))?,
+        p50_us: micros(&stats, 0.5),
+        p99_us: micros(&stats, 0.99),
+        p999_us: micros(&stats, 0.999),
+        longest_stall_ms: stats.latencies.max() as f64 / 1e6,
         neighbours: (args.neighbours > 0)
             .then(|| Neighbours { p50_us: micros(&quiet, 0.5), p99_us: micros(&quiet, 0.99) }),
-        wrong: tally.wrong + quiet.wrong,
-        errors: tally.errors + quiet.errors,
+        wrong: stats.wrong + quiet.wrong,
+        errors: stats.errors + quiet.errors,
         clients,
         bytes,
     };
     global.print(&report, || describe(&report))?;
-    tally.first_trouble.or(quiet.first_trouble).inspect(|trouble| fatewire_cluster::cli::complain(trouble));
+if let Some(problem) = stats.first_problem.or(quiet.first_problem) { fatewire_cluster::cli::complain(&problem); }
     Ok(if report.wrong + report.errors == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 /// Fills the pages and runs the load, with a thread for each client.
 /// Returns what happened to the load and to its neighbours, and over how long.
 fn drive(
-    ways: Vec<impl Way>,
+    transports: Vec<impl Transport>,
     neighbours: Vec<Library>,
     share: u64,
     args: &Args,
     stop: &AtomicBool,
-) -> anyhow::Result<(Tally, Tally, Duration)> {
-    let (count, depth) = (ways.len() as u64, usize::try_from(args.depth)?);
+) -> anyhow::Result<(Stats, Stats, Duration)> {
+    let (count, depth) = (transports.len() as u64, usize::try_from(args.depth)?);
     let quiet_count = neighbours.len() as u64;
     let checker = &OnlineChecker::new(share * count + NEIGHBOUR_PAGES * quiet_count);
-    let busy = (0..).zip(ways).map(|(index, way)| {
+    let busy = (0..).zip(transports).map(|(index, transport)| {
         let own = index * share..(index + 1) * share;
         let places = if args.scattered { 0..count * share } else { own.clone() };
-        (index, own, Client { way, checker, places, depth, stop })
+        (index, own, LoadClient { transport, checker, places, depth, stop })
     });
-    let quiet = (0..).zip(neighbours).map(|(index, way)| {
+    let quiet = (0..).zip(neighbours).map(|(index, transport)| {
         let first = count * share + index * NEIGHBOUR_PAGES;
-        (index, Client { way, checker, places: first..first + NEIGHBOUR_PAGES, depth, stop })
+        (index, LoadClient { transport, checker, places: first..first + NEIGHBOUR_PAGES, depth, stop })
     });
     let (mut busy, mut quiet): (Vec<_>, Vec<_>) = (busy.collect(), quiet.collect());
     let filled = on_threads(&mut busy, |(_, own, client)| client.fill(own.clone()))?;
     let filled = filled.merge(on_threads(&mut quiet, |(_, client)| client.fill(client.places.clone()))?);
-    ensure!(filled.errors == 0, "cannot fill the pages: {}", filled.first_trouble.unwrap_or_default());
+    ensure!(filled.errors == 0, "cannot fill the pages: {}", filled.first_problem.unwrap_or_default());
 
     eprintln!("measuring for {:?}, after {:?} of warm-up", args.seconds, args.warm_up);
     let begin = fatewire_net::now();
     let load = Load { uniform: args.uniform, start: begin + args.warm_up, end: begin + args.warm_up + args.seconds };
-    // Clients take turns, so that the offered load is even.
-    let pace = |rate, next, step| client::Pace { begin, rate, next, step };
+    // The clients' schedules are interleaved, so that the total rate is steady.
+    let pace = |rate, next, step| client::Schedule { begin, rate, next, step };
     thread::scope(|scope| {
         let quiet_pace = |index| Some(pace(NEIGHBOUR_RATE * quiet_count, index, quiet_count));
         let (quiet, load) = (&mut quiet, &load);
         let quiet = scope.spawn(move || on_threads(quiet, |(index, client)| client.load(load, quiet_pace(*index))));
         let busy_pace = |index| args.rate.map(|rate| pace(rate.into(), index, count));
-        let tally = on_threads(&mut busy, |(index, _, client)| client.load(load, busy_pace(*index)))?;
+        let stats = on_threads(&mut busy, |(index, _, client)| client.load(load, busy_pace(*index)))?;
         let measured = fatewire_net::now().min(load.end).since(load.start);
-        Ok((tally, quiet.join().expect("a panic aborts")?, measured))
+        Ok((stats, quiet.join().expect("a panic aborts")?, measured))
     })
 }
 
-fn on_threads<T: Send>(items: &mut [T], work: impl Fn(&mut T) -> Tally + Sync) -> anyhow::Result<Tally> {
+fn on_threads<T: Send>(items: &mut [T], work: impl Fn(&mut T) -> Stats + Sync) -> anyhow::Result<Stats> {
     thread::scope(|scope| {
         let spawn = |item| thread::Builder::new().name("bench".into()).spawn_scoped(scope, || work(item));
         let threads = items.iter_mut().map(spawn).collect::<Result<Vec<_>, _>>().context("cannot start a client")?;
-        Ok(threads.into_iter().map(|thread| thread.join().expect("a panic aborts")).fold(Tally::new(), Tally::merge))
+        Ok(threads.into_iter().map(|thread| thread.join().expect("a panic aborts")).fold(Stats::new(), Stats::merge))
     })
 }
 
@@ -216,7 +218,7 @@ fn host_memory() -> u64 {
     system.totalram * u64::from(system.mem_unit)
 }
 
-/// Two copies of it take at most a quarter of the host's memory.
+/// Returns the default size of the load. With two copies, it takes at most a quarter of the host's memory.
 fn default_size(config: &Config) -> u64 {
     (config.cores.len() as u64 * (256 << 20)).min(8 << 30).min(host_memory() / 8)
 }

@@ -1,9 +1,9 @@
 //! `fatewire bench paging`: the traffic of a program that pages, without the program or its pager.
 
-use super::client::{Client, Next, Tally};
+use super::client::{LoadClient, Next, Stats};
 use super::fixtures::Closing;
 use fatewire_check::online::OnlineChecker;
-use super::way::Library;
+use super::transport::Library;
 use super::{host_memory, on_threads};
 use anyhow::ensure;
 use fatewire_client::{Options, Task, pipelined};
@@ -67,14 +67,14 @@ struct Report {
 }
 
 /// One port of a task, and the count of that task's reads.
-struct Role<'a> {
-    client: Client<'a, Library>,
+struct PortWorker<'a> {
+    client: LoadClient<'a, Library>,
     reads: &'a AtomicU64,
 }
 
-impl Role<'_> {
+impl PortWorker<'_> {
     /// Reads one page at a time, and keeps the core busy in between.
-    fn read(&mut self, measured: Range<Time>, think: Duration) -> Tally {
+    fn read(&mut self, measured: Range<Time>, think: Duration) -> Stats {
         let (places, reads, end) = (self.client.places.clone(), self.reads, measured.end);
         let mut random = SmallRng::from_os_rng();
         self.client.run(measured, |answered| {
@@ -90,7 +90,7 @@ impl Role<'_> {
     }
 
     /// Writes as many pages as the task reads, in batches.
-    fn write(&mut self, measured: Range<Time>, batch: u64) -> Tally {
+    fn write(&mut self, measured: Range<Time>, batch: u64) -> Stats {
         let (places, reads, end) = (self.client.places.clone(), self.reads, measured.end);
         let (mut random, mut written) = (SmallRng::from_os_rng(), 0);
         self.client.run(measured, |due| {
@@ -127,9 +127,9 @@ pub fn run(global: &Global, args: &Args) -> anyhow::Result<ExitCode> {
         let region = task.0.grow_across(pages, args.lanes)?;
         let options = pipelined::Options { links_max: args.lanes.into(), direct_after: 16, ..task.0.port_options() };
         let role = |depth| {
-            let way = Library::on(task.0.port_with(options)?, &region)?;
-            let client = Client { way, checker, places: index * pages..(index + 1) * pages, depth, stop };
-            anyhow::Ok(Role { client, reads })
+            let transport = Library::on(task.0.port_with(options)?, &region)?;
+            let client = LoadClient { transport, checker, places: index * pages..(index + 1) * pages, depth, stop };
+            anyhow::Ok(PortWorker { client, reads })
         };
         writers.push(role(args.batch.max(1).into())?);
         for _ in 0..args.threads {
@@ -138,7 +138,7 @@ pub fn run(global: &Global, args: &Args) -> anyhow::Result<ExitCode> {
         tasks.push(task);
     }
     let filled = on_threads(&mut writers, |role| role.client.fill(role.client.places.clone()))?;
-    ensure!(filled.errors == 0, "cannot fill the pages: {}", filled.first_trouble.unwrap_or_default());
+    ensure!(filled.errors == 0, "cannot fill the pages: {}", filled.first_problem.unwrap_or_default());
 
     eprintln!("measuring for {:?}, after {WARM_UP:?} of warm-up", args.seconds);
     let start = now() + WARM_UP;
@@ -148,7 +148,7 @@ pub fn run(global: &Global, args: &Args) -> anyhow::Result<ExitCode> {
         let read = on_threads(&mut readers, |role| role.read(measured.clone(), think))?;
         anyhow::Ok((read, written.join().expect("a panic aborts")?))
     })?;
-    let rate = |tally: &Tally| u64::try_from(u128::from(tally.in_time) * 1_000_000_000 / args.seconds.as_nanos());
+    let rate = |stats: &Stats| u64::try_from(u128::from(stats.in_time) * 1_000_000_000 / args.seconds.as_nanos());
     let micros = |quantile| read.latencies.value_at_quantile(quantile) as f64 / 1e3;
     let report = Report {
         reads_per_s: rate(&read)?,
@@ -160,7 +160,7 @@ pub fn run(global: &Global, args: &Args) -> anyhow::Result<ExitCode> {
         errors: read.errors + written.errors,
     };
     global.print(&report, || describe(&report))?;
-    read.first_trouble.or(written.first_trouble).inspect(|trouble| fatewire_cluster::cli::complain(trouble));
+if let Some(problem) = read.first_problem.or(written.first_problem) { fatewire_cluster::cli::complain(&problem); }
     Ok(if report.wrong + report.errors == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 

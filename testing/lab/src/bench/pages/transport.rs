@@ -1,4 +1,4 @@
-//! The ways in which a client's requests can reach the rack: a port of its own, or an NBD connection.
+//! The transports that carry a benchmark client's requests to the rack: a library port, or an NBD connection.
 
 use fatewire_nbd_client::{self as nbd_client, READ, REPLY_BYTES, WRITE};
 use fatewire_client::pipelined::Op;
@@ -11,18 +11,19 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::net::UnixStream;
 use std::time::Duration;
 
-/// A port polls through so short a wait too. In a virtual machine, arming a timer costs as much as a request.
+/// A shorter wait than this is spent polling, as a port does. In a virtual machine, arming a timer costs as much as a
+/// request.
 const POLLED_WAIT_MAX: Duration = Duration::from_micros(100);
 
 /// How one request ended.
 pub struct Answer<'a> {
     pub slot: usize,
-    /// A time after it arrived.
+    /// A time just after the answer arrived.
     pub at: Time,
     pub result: Result<&'a [u8], String>,
 }
 
-pub trait Way: Send {
+pub trait Transport: Send {
     /// Queues a write of `image`, or else a read. `slot` is free, and below [`SLOTS_PER_PORT`].
     fn submit(&mut self, slot: usize, page: u64, image: Option<&Page>) -> Result<(), String>;
 
@@ -48,7 +49,7 @@ impl Library {
     }
 }
 
-impl Way for Library {
+impl Transport for Library {
     fn submit(&mut self, slot: usize, page: u64, image: Option<&Page>) -> Result<(), String> {
         let op = image.map_or(Op::Read { page }, |data| Op::Write { page, offset: 0, data });
         self.port.pipelined().submit(slot as u64, self.mapping, op).map_err(|error| error.to_string())
@@ -67,7 +68,7 @@ pub struct Nbd {
     output: Vec<u8>,
     input: Vec<u8>,
     filled: usize,
-    /// For each slot in use, the bytes that its answer brings.
+    /// For each slot with a request in flight, the number of data bytes that its reply will carry.
     awaited: [Option<usize>; SLOTS_PER_PORT],
 }
 
@@ -85,7 +86,7 @@ impl Nbd {
         let wanted = if self.output.is_empty() { PollFlags::IN } else { PollFlags::IN | PollFlags::OUT };
         match until.since(now()) {
             wait if wait < POLLED_WAIT_MAX => std::thread::yield_now(),
-            // Waking early does no harm.
+            // An error is ignored, because waking early is harmless.
             wait => _ = poll(&mut [PollFd::new(&self.connection, wanted)], wait.try_into().ok().as_ref()),
         }
         match unless_blocked(self.connection.read(&mut self.input[self.filled..]))? {
@@ -98,7 +99,8 @@ impl Nbd {
             let slot = usize::try_from(cookie).unwrap_or(usize::MAX);
             let length = self.awaited.get(slot).copied().flatten().ok_or(ErrorKind::InvalidData)?;
             let Some((body, after)) = after.split_at_checked(if succeeded { length } else { 0 }) else { break };
-            (self.awaited[slot], rest) = (None, after);
+self.awaited[slot] = None;
+rest = after;
             done(Answer { slot, at, result: if succeeded { Ok(body) } else { Err("an NBD request failed".into()) } });
         }
         let left = rest.len();
@@ -115,7 +117,7 @@ fn unless_blocked(result: io::Result<usize>) -> io::Result<Option<usize>> {
     }
 }
 
-impl Way for Nbd {
+impl Transport for Nbd {
     fn submit(&mut self, slot: usize, page: u64, image: Option<&Page>) -> Result<(), String> {
         let (command, body) = image.map_or((READ, &[][..]), |image| (WRITE, image));
         let span = (page * PAGE_SIZE as u64, u32::try_from(PAGE_SIZE).expect("a small page"));

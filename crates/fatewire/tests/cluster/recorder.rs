@@ -1,4 +1,4 @@
-//! Library tasks that write down all that they see, for the same checkers as `fatewire chaos` uses.
+//! Library tasks that record every request and answer, so that a test can have `fatewire-check` judge the record.
 
 use crate::harness::{Cluster, PATIENCE, wait_until};
 use fatewire_check::oracle::Class;
@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::JoinHandle;
 use std::time::{Duration, SystemTime};
 
-/// How far an event's stamp may be from the truth once it is on our clock.
+/// The error, in nanoseconds, allowed when an event's wall-clock timestamp is converted to the monotonic clock.
 const SLEW: u64 = 1_000_000;
 
 fn now() -> u64 {
@@ -21,7 +21,7 @@ fn now() -> u64 {
 
 /// One test's record.
 #[derive(Default)]
-pub struct Witness {
+pub struct Recorder {
     record: Mutex<Record>,
     copies: Mutex<BTreeMap<usize, Copies>>,
     last_value: AtomicU64,
@@ -29,8 +29,8 @@ pub struct Witness {
 }
 
 /// A task, with one request in flight at most.
-pub struct Actor {
-    witness: Arc<Witness>,
+pub struct RecordedTask {
+    recorder: Arc<Recorder>,
     index: usize,
     pub task: Task,
     port: Port,
@@ -38,7 +38,7 @@ pub struct Actor {
     in_flight: usize,
 }
 
-impl Witness {
+impl Recorder {
     fn record(&self) -> MutexGuard<'_, Record> {
         self.record.lock().unwrap()
     }
@@ -54,7 +54,7 @@ impl Witness {
         index
     }
 
-    pub fn task(self: &Arc<Self>, cluster: &Cluster, name: &str, class: Class, on: &str, maps: &[usize]) -> Actor {
+    pub fn task(self: &Arc<Self>, cluster: &Cluster, name: &str, class: Class, on: &str, maps: &[usize]) -> RecordedTask {
         let options = Options {
             name: Some(name.into()),
             class: Some(class.name.into()),
@@ -73,18 +73,20 @@ impl Witness {
             ..record::Task::new(name.into(), on.into(), class, start)
         });
         let (index, port) = (record.tasks.len() - 1, task.port().unwrap());
-        Actor { witness: self.clone(), index, task, port, maps: maps.into(), in_flight: 0 }
+        RecordedTask { recorder: self.clone(), index, task, port, maps: maps.into(), in_flight: 0 }
     }
 
-    /// From now on this processor's tasks may be out of touch.
+    /// Records that this processor blade is cut off from now on, which excuses late notices to its tasks.
     pub fn excuse(&self, processor: &str) {
         self.record().outages.push(Outage { processor: Some(processor.into()), during: Span::open(now()) });
     }
 
-    /// Ends the load, holds the record against every promise, and returns the names of the tasks that failed.
+    /// Stops the load, asserts that the record breaks no promise, and returns the names of the tasks that failed.
     pub fn judge(&self, cluster: &Cluster, load: Vec<JoinHandle<()>>) -> Vec<String> {
         self.stop.store(true, Relaxed);
-        load.into_iter().for_each(|thread| thread.join().unwrap());
+        for thread in load.into_iter() {
+thread.join().unwrap();
+}
         cluster.ok(&["scrub"]);
         let wall = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap();
         let offset = u64::try_from(wall.as_nanos()).unwrap() - now();
@@ -116,12 +118,12 @@ impl Witness {
     }
 }
 
-impl Actor {
+impl RecordedTask {
     pub fn fresh_write(&self) -> Action {
-        Action::Write(self.witness.last_value.fetch_add(1, Relaxed) + 1)
+        Action::Write(self.recorder.last_value.fetch_add(1, Relaxed) + 1)
     }
 
-    /// Puts a request for page 0 into the port's buffer, where it stays until [`Actor::send`] or [`Actor::finish`].
+    /// Puts a request for page 0 into the port's buffer, where it stays until [`RecordedTask::send`] or [`RecordedTask::finish`].
     pub fn queue(&mut self, region: usize, action: Action) {
         let mut image = [0; PAGE_SIZE];
         let op = match action {
@@ -131,7 +133,7 @@ impl Actor {
             }
             _ => pipelined::Op::Read { page: 0 },
         };
-        let mut record = self.witness.record();
+        let mut record = self.recorder.record();
         self.in_flight = record.ops.len();
         record.ops.push(Op::begin(self.index, region, 0, action, now()));
         let attachment = &self.task.maps()[self.maps.iter().position(|it| *it == region).unwrap()];
@@ -140,17 +142,19 @@ impl Actor {
         let _ = port.attach(attachment).and_then(|()| port.submit(0, attachment.mapping, op));
     }
 
-    /// Writes the buffer to the socket, without a look at the control page.
+    /// Writes the buffered request to the socket without checking the control page, so it is sent even if the task has
+    /// failed.
     pub fn send(&mut self) {
         self.port.pipelined().flush();
     }
 
     /// Waits for the request to end, and returns it as it is in the record.
     pub fn finish(&mut self) -> Op {
-        let mut op = self.witness.record().ops[self.in_flight];
+        let mut op = self.recorder.record().ops[self.in_flight];
         while self.port.pipelined().outstanding() > 0 {
             self.port.pipelined().poll(Time::NEVER, |done| {
-                (op.pending, op.end) = (done.at.0.max(op.start), now());
+op.pending = done.at.0.max(op.start);
+op.end = now();
                 op.outcome = match (done.result, &mut op.action) {
                     (Ok(image), Action::Read(value)) => {
                         *value = stamp::read(image, op.region as u64);
@@ -162,7 +166,7 @@ impl Actor {
                 };
             });
         }
-        self.witness.record().ops[self.in_flight] = op;
+        self.recorder.record().ops[self.in_flight] = op;
         op
     }
 
@@ -171,7 +175,7 @@ impl Actor {
         self.finish()
     }
 
-    /// The value in page 0.
+    /// Reads page 0 of the region, and returns the value stamped on it.
     #[track_caller]
     pub fn read(&mut self, region: usize) -> u64 {
         match self.perform(region, Action::Read(0)) {
@@ -185,12 +189,14 @@ impl Actor {
     pub fn await_notice(&self) {
         let mut events = self.task.events().unwrap();
         wait_until("a notice", || matches!(events.next(Some(Duration::from_secs(1))), Some(Event::Failed(_))));
-        self.witness.record().tasks[self.index].noticed = now();
+        self.recorder.record().tasks[self.index].noticed = now();
     }
 
-    /// Reads the first region that it maps and writes the last, over and over, until it fails or the test ends.
+    /// Starts a thread that keeps reading the task's first region and writing its last, until the task fails or the
+    /// test ends.
     ///
-    /// It has done both once when this returns. An error is a defect unless the task then fails.
+    /// One read and one write have succeeded when this returns. After an error the thread waits for a failure notice,
+    /// so an error without one fails the test.
     pub fn keep_busy(mut self) -> JoinHandle<()> {
         let round = |actor: &mut Self| {
             let (first, last, write) = (actor.maps[0], actor.maps[actor.maps.len() - 1], actor.fresh_write());
@@ -201,11 +207,11 @@ impl Actor {
         assert!(round(&mut self));
         std::thread::spawn(move || {
             loop {
-                let last = self.witness.stop.load(Relaxed);
+                let last = self.recorder.stop.load(Relaxed);
                 if !round(&mut self) {
                     return self.await_notice();
                 } else if last {
-                    self.witness.record().tasks[self.index].closed = Span::open(now());
+                    self.recorder.record().tasks[self.index].closed = Span::open(now());
                     return self.task.close(0).unwrap();
                 }
                 std::thread::sleep(Duration::from_micros(200));

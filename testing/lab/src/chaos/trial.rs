@@ -1,6 +1,6 @@
-//! What the threads of a run share: the record, the regions, and the rack's health. Also how a run ends.
+//! The state that the threads of one `chaos` run share, the checks of the rack's health, and the final read-back.
 
-use super::stage::Stage;
+use super::test_rack::TestRack;
 use super::{hosts, library, now, worker};
 use fatewire_check::oracle::Class;
 use fatewire_check::record::{Clock, NEVER, Op, Region, RegionIndex, Span};
@@ -24,13 +24,14 @@ use std::time::{Duration, Instant};
 /// Pages in each region and volume. A rebuild of this many takes several chunks.
 pub const PAGES: u64 = 256;
 
-/// About the most operations in a record, which is 512 MiB. A long run is paced to stay below it.
+/// The approximate limit on operations in the record, which then takes 512 MiB. The clients of a long run slow down to
+/// stay below it.
 pub const OPERATIONS_MAX: u32 = 8 << 20;
 
-/// How long a rack with no fault on it may take to be whole again. It covers a last copy's grace.
+/// How long the rack may take to become healthy after the last fault. It includes the grace period for a last copy.
 const RECOVERY: Duration = Duration::from_secs(90);
 
-/// The longest that a request may go on waiting once the rack is whole.
+/// The longest that a request may keep waiting once the rack is healthy.
 const HEALED_ANSWER: Duration = Duration::from_secs(10);
 
 /// The regions and volumes: name, class, and whether it is a volume.
@@ -45,7 +46,7 @@ const REGIONS: [(&str, Class, bool); 8] = [
     ("volume1", Class::MIRRORED, true),
 ];
 
-pub struct Scene {
+pub struct Trial {
     pub config: Config,
     /// The cluster as each host on this machine sees it.
     pub hosts: Vec<Config>,
@@ -53,15 +54,15 @@ pub struct Scene {
     pub tenant: String,
     pub seed: u64,
     pub seconds: u32,
-    /// Starts every name, so that runs can share a rack.
+    /// The prefix of every task and region name, so that several runs can share a rack.
     pub prefix: String,
     /// This host's processor blades.
     pub processors: Vec<String>,
     /// The named regions and volumes, which come first in the record.
     pub regions: Vec<Region>,
-    /// For sockets, mapped files and copies of folders.
+    /// A temporary folder for sockets, mapped files and copies of the parts' folders.
     pub scratch: tempfile::TempDir,
-    /// The clients are to end cleanly.
+    /// Set when the clients should close their tasks and stop.
     pub closing: AtomicBool,
     record: Mutex<Record>,
     counts: Mutex<BTreeMap<&'static str, u64>>,
@@ -72,26 +73,26 @@ pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("a panic ends the process")
 }
 
-/// Tells a page's stamps from those of every other.
+/// Returns a number that identifies a page among all regions, for use in its stamps.
 pub fn place(region: RegionIndex, page: u64) -> u64 {
     (region as u64) << 32 | page
 }
 
-impl Scene {
+impl Trial {
     /// Creates the regions, and the volumes if the rack has storage blades.
-    pub(super) fn set(stage: &Stage, seed: u64, seconds: u32) -> anyhow::Result<Self> {
-        let (config, rack, prefix) = (stage.config.clone(), stage.rack, format!("chaos{:04x}", rand::random::<u16>()));
+    pub(super) fn new(test_rack: &TestRack, seed: u64, seconds: u32) -> anyhow::Result<Self> {
+        let (config, rack, prefix) = (test_rack.config.clone(), test_rack.rack, format!("chaos{:04x}", rand::random::<u16>()));
         let storage = config.of_kind(PartKind::Storage).filter(|part| part.rack == rack).count();
         let wanted = REGIONS.into_iter().filter(|(.., durable)| !durable || storage >= 2);
         let regions: Vec<_> =
             wanted.map(|(name, class, durable)| Region::new(format!("{prefix}-{name}"), class, durable)).collect();
         let ops = Vec::with_capacity(OPERATIONS_MAX as usize);
-        let scene = Self {
+        let trial = Self {
             processors: config.local_processors(rack).map(|part| part.name.clone()).collect(),
             record: Mutex::new(Record { regions: regions.clone(), ops, ..Record::default() }),
             scratch: tempfile::Builder::new().prefix("fatewire-chaos-").tempdir()?,
-            tenant: stage.tenant.clone(),
-            hosts: stage.hosts.clone(),
+            tenant: test_rack.tenant.clone(),
+            hosts: test_rack.hosts.clone(),
             closing: AtomicBool::new(false),
             counts: Mutex::default(),
             last_value: AtomicU64::new(0),
@@ -103,16 +104,16 @@ impl Scene {
             regions,
         };
         anyhow::ensure!(
-            !scene.processors.is_empty(),
+            !trial.processors.is_empty(),
             "this host has no processor blade in rack {rack}; run this on one that has"
         );
-        let mut controller = scene.controller()?;
-        for (index, Region { class, durable, .. }) in scene.regions.iter().enumerate() {
-            let (name, class) = (scene.region_name(index), Some(class.name.to_owned()));
-            let wish = NewRegion { name, class, durable: *durable, ..NewRegion::new("", PAGES * PAGE_SIZE as u64) };
-            controller.propose(rack, Command::Create(wish)).inspect_err(|_| scene.delete_regions())?;
+        let mut controller = trial.controller()?;
+        for (index, Region { class, durable, .. }) in trial.regions.iter().enumerate() {
+            let (name, class) = (trial.region_name(index), Some(class.name.to_owned()));
+            let spec = NewRegion { name, class, durable: *durable, ..NewRegion::new("", PAGES * PAGE_SIZE as u64) };
+            controller.propose(rack, Command::Create(spec)).inspect_err(|_| trial.delete_regions())?;
         }
-        Ok(scene)
+        Ok(trial)
     }
 
     pub fn record(&self) -> MutexGuard<'_, Record> {
@@ -132,7 +133,7 @@ impl Scene {
         self.last_value.fetch_add(1, Relaxed) + 1
     }
 
-    /// One line of progress, on the clock that complaints use.
+    /// Prints a line of progress, with the time on the same clock as the checkers' messages.
     pub fn say(&self, text: &str) {
         complain(&format!("{} {text}", Clock(now())));
     }
@@ -166,7 +167,7 @@ impl Scene {
     }
 
     /// Untaints or resets the regions that have broken.
-    pub fn mend_regions(&self, controller: &mut Client, status: &Status) {
+    pub fn repair_regions(&self, controller: &mut Client, status: &Status) {
         for found in &status.regions {
             let Some(region) = self.regions.iter().position(|region| region.name == found.name) else { continue };
             let command = match found.state {
@@ -189,12 +190,13 @@ impl Scene {
             };
             let region = &mut self.record().regions[region];
             region.healed.push(Span { start, end });
-            region.emptied.extend((found.state == RegionHealth::Lost).then_some(Span { start, end }));
+            if found.state == RegionHealth::Lost { region.emptied.push(Span { start, end }); }
         }
     }
 
-    /// What keeps the rack from being whole, if anything does. With `own_parts`, one that has exited is a defect.
-    fn ailment(&self, controller: &mut Client, own_parts: bool) -> anyhow::Result<Option<String>> {
+    /// Returns the reason why the rack is not healthy, if there is one. With `own_parts`, a part that has exited counts
+    /// as a violation and is restarted.
+    fn problem(&self, controller: &mut Client, own_parts: bool) -> anyhow::Result<Option<String>> {
         let status = match controller.status(&[self.rack], false) {
             Ok(status) if !status.stale => status,
             other => {
@@ -207,7 +209,7 @@ impl Scene {
             let folder = self.folder_of(&part.name).filter(|_| own_parts);
             let holder = folder.map_or(Ok(None), |folder| lock::holder(folder, &part.name))?;
             if let Some(folder) = folder.filter(|_| holder.is_none()) {
-                let why = process::last_words(folder, &part.name);
+                let why = process::exit_reason(folder, &part.name);
                 self.record().expect(Promise::Resumes, false, || format!("{} exited by itself: {why}", part.name));
                 subcommand::output(subcommand::fatewire(folder.root()).args(["start", "--no-wait", &part.name]))?;
             }
@@ -224,7 +226,7 @@ impl Scene {
         Ok(short.map(|it| format!("{}: {:?}", it.name, it.cause)).or(rebuilding.then(|| "a group is degraded".into())))
     }
 
-    /// What the rack calls healthy must be able to survive the loss of a host.
+    /// Checks that every region and volume that the rack calls healthy has its copies on separate hosts.
     fn check_hosts(&self, status: &Status) {
         for (promise, regions) in
             [(Promise::WritesSurvive, &status.regions), (Promise::FlushesSurvive, &status.volumes)]
@@ -237,21 +239,22 @@ impl Scene {
         }
     }
 
-    /// Waits for the rack to be whole, as it must become once no fault is on it, and says whether it did.
+    /// Waits for the rack to become healthy, and returns whether it did. Call it with no fault in force, because a
+    /// timeout counts as a violation.
     pub fn await_health(&self, own_parts: bool) -> anyhow::Result<bool> {
         let (mut controller, start) = (self.controller()?, Instant::now());
-        let ailment = loop {
-            match self.ailment(&mut controller, own_parts)? {
+        let problem = loop {
+            match self.problem(&mut controller, own_parts)? {
                 Some(_) if start.elapsed() < RECOVERY => std::thread::sleep(Duration::from_millis(50)),
-                ailment => break ailment,
+                problem => break problem,
             }
         };
-        let complaint = || format!("{RECOVERY:?} after the last fault, {}", ailment.clone().unwrap_or_default());
-        self.record().expect(Promise::Resumes, ailment.is_none(), complaint);
-        Ok(ailment.is_none())
+        let complaint = || format!("{RECOVERY:?} after the last fault, {}", problem.clone().unwrap_or_default());
+        self.record().expect(Promise::Resumes, problem.is_none(), complaint);
+        Ok(problem.is_none())
     }
 
-    /// Has the switch compare every page's copies.
+    /// Runs `fatewire scrub`, and counts a failure as a violation of `promise`.
     pub fn scrub(&self, promise: Promise) {
         let result = subcommand::output(subcommand::fatewire(self.config.folder.root()).args([
             "scrub",
@@ -261,7 +264,7 @@ impl Scene {
         self.record().expect(promise, result.is_ok(), || format!("the scrub failed: {:#}", result.unwrap_err()));
     }
 
-    /// The tasks that the rack has as running, with their own word on why they wait.
+    /// Describes the running tasks, with the reason that each gives for waiting.
     fn running_tasks(&self) -> String {
         let status = subcommand::output(self.fatewire().args(["status", "--json"])).ok();
         let status: Status = status.and_then(|text| serde_json::from_str(&text).ok()).unwrap_or_default();
@@ -269,7 +272,7 @@ impl Scene {
         format!("{:?}", running.map(|task| (task.name, task.pid, task.waiting)).collect::<Vec<_>>())
     }
 
-    /// Requires recovery, ends the clients, reads every page back, and scrubs.
+    /// Ends the run: waits for the rack to recover, stops the clients, reads every page back, and scrubs.
     pub fn finish(&self, workers: Vec<JoinHandle<()>>, own_parts: bool) -> anyhow::Result<()> {
         self.say("waiting for the rack to heal, and reading everything back");
         self.await_health(own_parts)?;
@@ -283,7 +286,7 @@ impl Scene {
             let complaint = || format!("one of the {kind} still waits; running: {}", self.running_tasks());
             self.record().expect(Promise::Resumes, worker.is_finished(), complaint);
         }
-        // An error at the deadline is an answer only while something is wrong with the rack.
+        // A request may wait until its deadline only while the rack is unhealthy.
         let stuck = |op: &&Op| op.end != NEVER && op.end > op.start.max(healed) + super::nanos(HEALED_ANSWER);
         let stuck = self.record().ops.iter().find(stuck).copied();
         self.record().expect(Promise::Resumes, stuck.is_none(), || format!("the rack was whole, and {stuck:?} waited"));
@@ -291,7 +294,9 @@ impl Scene {
         let mut controller = self.controller()?;
         let start = Instant::now();
         let result = loop {
-            controller.status(&[self.rack], false).iter().for_each(|status| self.mend_regions(&mut controller, status));
+            if let Ok(status) = controller.status(&[self.rack], false) {
+self.repair_regions(&mut controller, &status);
+}
             match worker::read_back(self, library::open, (0..self.regions.len()).collect()) {
                 Err(_) if start.elapsed() < RECOVERY => std::thread::sleep(Duration::from_millis(200)),
                 result => break result,

@@ -1,4 +1,5 @@
-//! Shared memory in which each of the scene's processes keeps its own record, so that reporting wakes nobody.
+//! A scoreboard in shared memory. Each process of the benchmark writes its results to its own row, so reporting wakes
+//! no other process.
 
 use fatewire_sys::shared::SharedWords;
 use fatewire_wire::Time;
@@ -7,7 +8,7 @@ use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
-/// The most processes in a scene.
+/// The most processes in one run.
 pub const MEMBERS_MAX: usize = 20_000;
 
 /// A row is one cache line. The row after the last member's holds the pid of the benchmark, or zero once it is over.
@@ -17,25 +18,25 @@ const WORDS: usize = (MEMBERS_MAX + 1) * ROW_WORDS;
 /// What a member records.
 #[derive(Clone, Copy)]
 pub enum Field {
-    /// When it had made all its touches.
+    /// When the member had touched all its regions.
     Ready,
-    /// When it last had an acknowledgement, or for a program when it last ran.
+    /// When the member last got an acknowledgement. For a program, when it last ran.
     Alive,
-    /// When it had its notice.
+    /// When the member received its failure notice.
     Notice,
-    /// Its acknowledged writes.
+    /// The number of the member's writes that were acknowledged.
     Writes,
 }
 
-pub struct Board(SharedWords);
+pub struct Scoreboard(SharedWords);
 
-impl Board {
-    /// A blank board, and the descriptor that members get as their stdin.
+impl Scoreboard {
+    /// Creates an empty scoreboard, and returns it with the descriptor that members get as their stdin.
     pub fn create() -> io::Result<(Self, OwnedFd)> {
         let (words, file) = SharedWords::create("fatewire-bench", WORDS)?;
-        let board = Self(words);
-        board.owner().store(getpid().as_raw_pid().cast_unsigned().into(), SeqCst);
-        Ok((board, file))
+        let scoreboard = Self(words);
+        scoreboard.owner().store(getpid().as_raw_pid().cast_unsigned().into(), SeqCst);
+        Ok((scoreboard, file))
     }
 
     pub fn open(file: impl AsFd) -> io::Result<Self> {

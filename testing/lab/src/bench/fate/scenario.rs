@@ -1,14 +1,14 @@
-//! The cast of one run: which regions there are, and who maps and touches which.
+//! Sets up one run: its regions, and the processes (the *members*) that map and touch them.
 //!
 //! ```text
 //!  doomed blade                      other blades
 //!  source ── direct dependents ──▶ hop1 ── relays ──▶ hop2 ── relays ──▶ hop3 ── relays ──▶ hop4
 //! ```
 //!
-//! Every member maps a source, but relays never touch it, so they die by taint alone.
+//! Every member maps a source region. A relay never touches its source, so it dies only through taint.
 
-use super::board::Board;
-use super::persist::persist;
+use super::scoreboard::Scoreboard;
+use super::retry::retry;
 use anyhow::{Context, bail, ensure};
 use fatewire_client::{Options, PAGE_SIZE, Task};
 use fatewire_config::Config;
@@ -33,31 +33,32 @@ const NEIGHBOUR: &str = "bench-neighbour";
 pub const MEMBER_PAGES: u64 = 1024;
 const REGION_BYTES: u64 = 2 * MEMBER_PAGES * PAGE_SIZE as u64;
 
-/// Separate chains of regions, which spread the writes over pipelines.
+/// The most chains of regions. Several chains spread the writes over the pipelines.
 const CHAINS: usize = 8;
 
-/// Hops of taint that end in a task's death. The last relays taint one more region.
+/// The number of hops of taint that kill a task. The last relays taint one more region, which no member reads.
 const HOPS: usize = 3;
 
 /// One member in this many is a relay.
 const RELAY_SHARE: usize = 10;
 
-pub struct Scene {
+pub struct Scenario {
     pub config: Config,
     pub rack: RackId,
     /// The blade that dies.
     pub victim: PartStatus,
-    /// Tasks of the library, and then programs under `fatewire run`.
+    /// The number of library tasks. They take the first rows of the scoreboard, and the `programs` under `fatewire run`
+    /// follow.
     pub writers: usize,
     pub programs: usize,
     writes_per_second: u64,
     others: Vec<PartStatus>,
-    /// Starts every name, and is new for each run.
+    /// The prefix of every task and region name, which is new for each run.
     prefix: String,
     regions: Vec<RegionName>,
 }
 
-impl Scene {
+impl Scenario {
     /// Picks the memory blade with the fewest copies, provided that its death would end nobody else's task.
     pub fn plan(config: Config, rack: RackId, status: &Status, args: &super::Args) -> anyhow::Result<Self> {
         let usable = |part: &&PartStatus| part.state == PartHealth::Live && !part.drained;
@@ -114,14 +115,16 @@ impl Scene {
         row % self.chains()
     }
 
-    /// Zero for a direct dependent. Each chain starts with one member at every hop, so that it has no gaps.
+    /// Returns a member's position in its chain, which is zero for a direct dependent of the source. The first members
+    /// of each chain cover every hop, so no chain has a gap.
     fn hop(&self, row: usize) -> usize {
         Some(row / self.chains() % (HOPS * RELAY_SHARE)).filter(|place| *place <= HOPS).unwrap_or(0)
     }
 
     pub fn create_regions(&mut self, client: &mut Client) -> anyhow::Result<()> {
         let other = |index: usize| &self.others[index % self.others.len()];
-        // The rack would part two copies that share a host, and might move one of them to the doomed blade.
+        // Each pair of blades is on two hosts if possible. Otherwise the rack would separate the copies itself, and
+        // might move one to the blade that will be killed.
         let pair = |first: &PartStatus, index: usize| {
             let apart = (index..index + self.others.len()).map(other).find(|second| second.host != first.host);
             vec![first.name.clone(), apart.unwrap_or(other(index)).name.clone()]
@@ -145,7 +148,7 @@ impl Scene {
                 Err(Refusal::Invalid(_)) if exists(client, self.rack, &name) == Some(true) => Ok(()),
                 outcome => Ok(outcome.map(drop)?),
             };
-            persist(create).context("cannot create the scene's regions")?;
+            retry(create).context("cannot create the benchmark's regions")?;
             self.regions.push(name);
         }
         Ok(())
@@ -160,11 +163,12 @@ impl Scene {
         self.regions.is_empty()
     }
 
-    /// Another tenant on the doomed blade and away from it, and two near misses of the dying tenant's own: one
-    /// that uses a source and outlives a copy, and one that maps a source and a hop and touches neither.
+    /// Opens four bystanders. Two belong to another tenant, one with a copy on the killed blade and one without. Two
+    /// belong to the dying tenant: one uses a source region but has a class that survives the loss of one copy, and one
+    /// maps a source and a tainted region but touches neither.
     pub fn open_bystanders(&self) -> anyhow::Result<Vec<Task>> {
         let named = |suffix| format!("{}-{suffix}", self.prefix);
-        let cast = [
+        let members = [
             (NEIGHBOUR, MIRRORED, vec![named("near")]),
             (NEIGHBOUR, TAINTED, vec![named("far")]),
             (TENANT, MIRRORED, vec![self.region(0, 0)]),
@@ -173,17 +177,17 @@ impl Scene {
         let open = |(tenant, class, maps): (&str, &str, _)| {
             let (tenant, class, rack) = (Some(tenant.into()), Some(class.into()), Some(self.rack));
             let options = Options { tenant, class, rack, maps, ..Options::default() };
-            persist(|| Task::open_in(&self.config, &options))
+            retry(|| Task::open_in(&self.config, &options))
         };
-        Ok(cast.into_iter().map(open).collect::<Result<_, _>>()?)
+        Ok(members.into_iter().map(open).collect::<Result<_, _>>()?)
     }
 
-    /// Starts the process of one row of the [`Board`].
-    pub fn spawn(&self, row: usize, board: &OwnedFd) -> anyhow::Result<Child> {
+    /// Starts the process of one row of the [`Scoreboard`].
+    pub fn spawn(&self, row: usize, scoreboard: &OwnedFd) -> anyhow::Result<Child> {
         let program = std::env::current_exe()?;
         let mut command = std::process::Command::new(&program);
         command.arg0("fatewire").arg("--dir").arg(self.config.folder.root());
-        command.args(["--tenant", TENANT, "--rack", &self.rack.to_string()]).stdin(board.try_clone()?);
+        command.args(["--tenant", TENANT, "--rack", &self.rack.to_string()]).stdin(scoreboard.try_clone()?);
         let (name, member) = (self.member_name(row), ["bench", "fate-member", &row.to_string()].map(String::from));
         if row < self.writers {
             let (chain, hop) = (self.chain(row), self.hop(row));
@@ -193,28 +197,32 @@ impl Scene {
         } else {
             command.args(["run", "--local", "4MiB", "--fate", PROCESS, "--name", &name]);
             command.args(["--memory-on", &self.victim.name, "--"]).arg(program).args(member);
-            // Each would print its cause of death. The first speaks for all, in case they cannot start.
+            // Every program would print its cause of death. Only the first one's stderr is kept, to show why if they
+            // cannot start.
             command.stderr(if row == self.writers { Stdio::inherit() } else { Stdio::null() });
         }
         command.spawn().with_context(|| format!("cannot start process {row}; use fewer --tasks, or raise the limits"))
     }
 }
 
-/// Whether the region is there, if a majority says. A command that was not answered in time may have taken effect.
+/// Returns whether the region exists, or `None` if no majority confirms the status. Callers need this because a command
+/// that timed out may have taken effect.
 fn exists(client: &mut Client, rack: RackId, name: &RegionName) -> Option<bool> {
     let status = client.status(&[rack], false).ok().filter(|status| !status.stale)?;
     Some(status.regions.iter().any(|region| region.tenant == name.tenant && region.name == name.name))
 }
 
-/// Ends the members that are left when a run ends, however it does.
-pub struct Cast<'a> {
-    pub board: &'a Board,
+/// The members' processes. Dropping this tells those that still run to exit, and waits for them.
+pub struct Members<'a> {
+    pub scoreboard: &'a Scoreboard,
     pub children: Vec<Child>,
 }
 
-impl Drop for Cast<'_> {
+impl Drop for Members<'_> {
     fn drop(&mut self) {
-        self.board.end();
-        self.children.iter_mut().for_each(|child| drop(child.wait()));
+        self.scoreboard.end();
+        for child in self.children.iter_mut() {
+drop(child.wait());
+}
     }
 }

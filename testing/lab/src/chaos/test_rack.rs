@@ -1,7 +1,7 @@
-//! The cluster that a run uses: the user's, or a scratch rack.
+//! Chooses the cluster for a `chaos` run: the user's running cluster, or a scratch rack.
 
 use super::hosts;
-use super::scene::Scene;
+use super::trial::Trial;
 use fatewire_cluster::cli::{Global, complain};
 use fatewire_cluster::{ready, stop};
 use fatewire_config::{Config, Folder};
@@ -10,7 +10,7 @@ use fatewire_wire::RackId;
 use std::path::Path;
 use tempfile::TempDir;
 
-pub(super) struct Stage {
+pub(super) struct TestRack {
     /// The cluster as the clients' host sees it.
     pub config: Config,
     /// The cluster as each host on this machine sees it, the clients' host included.
@@ -32,7 +32,7 @@ fn is_expendable(config: &Config) -> bool {
     empty && config.local().count() == config.parts.len()
 }
 
-impl Stage {
+impl TestRack {
     pub fn choose(global: &Global, no_faults: bool, needs_hosts: bool) -> anyhow::Result<Self> {
         let tenant = global.tenant().to_owned();
         if no_faults || !needs_hosts && global.config().is_ok_and(|config| is_expendable(&config)) {
@@ -54,12 +54,12 @@ impl Stage {
         Ok(Self { config: hosts[0].clone(), hosts, rack: RackId(0), tenant, scratch: Some(scratch) })
     }
 
-    /// Removes what the run made, unless it is evidence.
-    pub fn leave(mut self, scene: &Scene, keep: bool) {
+    /// Removes the scratch rack, or the regions that the run created. With `keep`, leaves them for investigation.
+    pub fn leave(mut self, trial: &Trial, keep: bool) {
         match &mut self.scratch {
             Some(scratch) => scratch.0.disable_cleanup(keep),
             None if keep => {}
-            None => scene.delete_regions(),
+            None => trial.delete_regions(),
         }
         if keep {
             let root = self.scratch.as_ref().map_or(self.config.folder.root(), |scratch| scratch.0.path());
