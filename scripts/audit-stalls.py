@@ -33,7 +33,7 @@ def note(what: str, began: float, **fields: object) -> None:
 
 
 def use(rack: AuditRack, habit: str, until: float) -> None:
-    """One client with one request in flight, so every read must give the last write."""
+    """Runs one client. It has only one request in flight, so every read must return the last write."""
     name = f"{habit}-{secrets.token_hex(3)}"
     rack.must("volume" if habit == "flush" else "region", "create", name, "--size", "1MiB")
     disk, values, latest = Disk(rack.export(name, [name])[name]), itertools.count(2), [1] * PAGES

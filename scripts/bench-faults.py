@@ -69,7 +69,9 @@ Rows = Iterator[tuple[str, dict[str, float]]]
 
 
 class StallProbes:
-    """A real-time process on each core, which sleeps and notes how late it wakes."""
+    """Measures the machine's own stalls, with a real-time process on each core that sleeps and records how late it
+    wakes.
+    """
 
     def __init__(self) -> None:
         context = multiprocessing.get_context("fork")
@@ -129,7 +131,8 @@ class LoadedRack(Rack):
                 follower.kill()
 
     def victim(self, what: str, user: str = "") -> Json:
-        """The part with this role, or the memory blade that most tasks use, of those whose names begin with `user`."""
+        """Returns the part with the role `what`, or the memory blade that most of the tasks with the prefix `user` use.
+        """
         status = self.loaded
         tasks = [task for task in status["tasks"] if task["state"] == "running" and task["name"].startswith(user)]
         used = [blade for task in tasks for blade in task["blades"]]
@@ -143,7 +146,7 @@ class LoadedRack(Rack):
             assert bench.stderr is not None
             if not (line := bench.stderr.readline()).startswith("measuring"):
                 sys.exit(f"the load did not start: {line}")
-            # A command takes a core from the load, so the status is read while that warms up.
+            # `status` takes a core away from the load, so it runs during the warm-up.
             warm = time.monotonic() + WARM_UP_SECONDS
             self.loaded = self.status()
             time.sleep(max(0, warm - time.monotonic()))
@@ -229,7 +232,7 @@ def cache(rack: LoadedRack, args: argparse.Namespace) -> Rows:
     fewer = [] if args.clients else [f"--clients={max(1, CORES // 2)}"]
 
     def across(fault: str) -> Json:
-        """The cache's requests begin while the load fills its pages, and a signal begins and ends their measurement."""
+        """Returns the cache's latencies during one fault. SIGUSR1 starts and stops its client's measurement."""
 
         def inflict() -> None:
             end = time.monotonic() + FAULTS[fault][2]
@@ -303,7 +306,9 @@ def balance(rack: LoadedRack, args: argparse.Namespace) -> Rows:
     rack.must("fate", "apply", spec)
 
     def pair(fate: str, second: list[str]) -> dict[str, float]:
-        """Regions take the pipelines in turn, so a short run in between brings the second round to the first."""
+        """Runs two loads on one pipeline. Pipelines are assigned in rotation, so a short run in between uses up the
+        others.
+        """
         load = [*rack.command, "bench", "pages", "--json", "--clients=1", "--size=64MiB", f"--fate={fate}"]
         load += ["--warm-up=5", "--seconds=2"]
         with subprocess.Popen(load, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as first:

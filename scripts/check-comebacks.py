@@ -36,7 +36,7 @@ fails_on = "error"
 """
 BALANCES = """select (select sum(abalance) from pgbench_accounts), (select sum(tbalance) from pgbench_tellers),
                      (select sum(bbalance) from pgbench_branches), (select sum(delta) from pgbench_history)"""
-# An index that is not told of a new row then lacks it.
+# This SQL corrupts an index on purpose, by inserting a row while the index is disabled.
 BREAK_INDEX = """update pg_index set indisready = false, indisvalid = false where indrelid = 'pgbench_tellers'::regclass;
                  commit; insert into pgbench_tellers values (-1, 1, 1); commit;
                  update pg_index set indisready = true, indisvalid = true where indrelid = 'pgbench_tellers'::regclass"""

@@ -101,7 +101,7 @@ def create(rack: Hosts, region: str) -> None:
 
 
 def reboot(rack: Hosts, host: str, wiped: bool) -> None:
-    """Unlike `without_power`, it leaves alone the rules that keep another host silent."""
+    """Restarts a host. Unlike `without_power`, it does not touch the firewall rules that keep another host cut off."""
     run(inside(host, "ip", "link", "set", "wire", "down"))
     signal_host(host, signal.SIGKILL)
     time.sleep(0.5)
@@ -112,7 +112,7 @@ def reboot(rack: Hosts, host: str, wiped: bool) -> None:
 
 
 def placement(rack: Hosts) -> None:
-    """The leader keeps off the active switch's host, wherever takeovers put that."""
+    """Checks that the leader moves away from the active switch's host after each takeover."""
     spare = REPLICAS["e"]
     assert spare
     rack.ask("drain", spare)
@@ -153,7 +153,9 @@ def leader_cut_from_a_replica(rack: Hosts) -> None:
 
 
 def leader_cut_from_a_processor(rack: Hosts) -> None:
-    """A drain outweighs a cut, so the leader stays where it is while followers relay."""
+    """Checks that followers relay commands across a cut. The other replicas are drained, so that leadership cannot
+    move.
+    """
     leader = host_with(settled(rack), "leader")
     followers = [replica for host, replica in REPLICAS.items() if host != leader]
     for replica in followers:

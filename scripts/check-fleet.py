@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks a fleet with a rack on each machine under five controller replicas: calm when busy, and exact when blades die.
+"""Checks a fleet with one rack on each machine: load alone kills nothing, and a blade's death kills exactly its domain.
 
 `prepare` writes a topology and its credentials into a folder. Copy that folder to every machine, and start `play` on each
 with the same times. The machines do not otherwise talk, so their wall clocks must agree to some milliseconds.
@@ -85,7 +85,9 @@ class Machine:
         return term, {part["name"]: (part["epoch"], part["state"] == "dead") for part in parts}
 
     def count(self, before: tuple[int, dict[str, tuple[int, bool]]]) -> Json:
-        """A takeover ends the life of the switch that it deposes, so it counts as that switch's death."""
+        """Counts the elections, takeovers and deaths since `before`. Each takeover shows as the death of the old
+        switch.
+        """
         term, lives = self.census()
         deaths = {name: epoch + dead - before[1][name][0] - before[1][name][1] for name, (epoch, dead) in lives.items()}
         takeovers = sum(count for name, count in deaths.items() if "switch" in name)
@@ -124,7 +126,8 @@ class Machine:
             figures.pop("runs", None)
             counts = self.count(before)
             self.result["loss"] = {**counts, **figures}
-            # A killed leader cannot say when it ruled, and the report sets that share of the time apart.
+            # A killed leader cannot report the time of its verdict. The benchmark gives that uncertainty as
+            # `unwitnessed_ms`.
             notice_ms = figures.get("declared_to_last_notice_ms", 0) - figures.get("unwitnessed_ms", 0)
             self.require(notice_ms <= 50, f"the last notice took {notice_ms} ms")
             self.require((counts["takeovers"], counts["deaths"]) == (0, 1), f"more than one part died: {counts}")

@@ -54,7 +54,7 @@ class Tenant:
         return self.program.stdout.readline() == b"right\n"
 
     def volume_is_right(self) -> bool:
-        """Whether it has the last flushed data. If it does, it gets new data."""
+        """Returns whether the volume holds the last flushed data. If it does, new data is written to it."""
         image = self.rack.folder / "image"
         copy = ["timeout", str(PATIENCE_SECONDS), "nbdcopy", "--flush"]
         if subprocess.run([*copy, self.uri, image], check=False).returncode or image.read_bytes() != self.written:
@@ -78,7 +78,7 @@ def lie_on(status: Status, hosts: list[str]) -> bool:
 
 
 def play(rack: Hosts) -> list[str]:
-    """What went wrong. The steps go on after a failed check, to show what it leads to."""
+    """Plays the sequence, and returns the failed checks. It goes on after a failure, to show what that leads to."""
     failures = []
 
     def check(claim: str, holds: bool) -> None:

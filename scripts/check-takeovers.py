@@ -31,7 +31,7 @@ HOSTS = {
 }
 LOADED = ["d", "e"]
 
-# One takeover mends each scene. A busy machine may pause a switch and so cause another, but flapping causes many.
+# Each case needs one takeover. A busy machine may pause a switch and so cause another, but flapping causes many.
 TAKEOVERS_MAX = 3
 
 ROLES = ["active", "standby", "leader"]

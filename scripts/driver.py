@@ -28,7 +28,7 @@ def send(pid: int, number: int) -> None:
 
 
 def has_exited(pid: int) -> bool:
-    """A killed process lasts until its last thread is out of the kernel, which a busy disk delays."""
+    """Whether a process has exited. A killed one lingers until its last thread leaves the kernel, as on a busy disk."""
     try:
         status = Path(f"/proc/{pid}/status").read_text()
     except OSError:
@@ -93,7 +93,7 @@ class Rack:
             self.log("resume")
 
     def kill(self, *parts: str, settle: float = 0.2) -> None:
-        """Kills parts as one: none of them sees another die."""
+        """Kills parts. All are paused first, so that none of them sees another die."""
         self.pause(*parts)
         self.log(f"kill {parts}")
         for part in parts:

@@ -41,7 +41,7 @@ class Faults:
         self.rack, self.dice = rack, dice
 
     def linger(self) -> None:
-        """From a blip that no timeout notices to several silence timeouts."""
+        """Sleeps for a random time, from too short for any timeout up to several silence timeouts."""
         time.sleep(self.dice.choice([0.05, 0.4, 0.9, 1.2, 2, 4]))
 
     def cut(self, pairs: list[tuple[str, str]]) -> None:
@@ -58,7 +58,9 @@ class Faults:
             self.linger()
 
     def spare_everyone(self) -> None:
-        """Cuts the active switch's host from the client's alone. A takeover mends that, so no part may die of it."""
+        """Cuts the active switch's host off from the client's host only. A takeover restores service, so no blade may
+        die.
+        """
         status = self.rack.wait_until("a standby", lambda it: any(part["role"] == "standby" for part in it["parts"]))
         host = active_host(status)
         assert host

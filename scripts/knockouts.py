@@ -24,7 +24,7 @@ class UnusableError(Exception):
 
 
 def patched(tree: Path, edits: list[Edit]) -> dict[Path, str]:
-    """The files that the edits change, as they would be afterwards."""
+    """Returns the new contents of each file that the edits change."""
     files: dict[Path, str] = {}
     for name, old, new in edits:
         path = tree / name
@@ -41,7 +41,7 @@ def run(tree: Path, *command: str) -> subprocess.CompletedProcess[str]:
 
 
 def simulate(tree: Path, seeds: int, jobs: int) -> tuple[str | None, list[str]]:
-    """The lowest failing seed's line, and the scenarios that fail."""
+    """Runs the simulator, and returns the output line of the lowest failing seed and the scenarios that fail."""
     cargo = ["--profile", "sim", "--target-dir", "target", "-p", "fatewire-sim", f"-j{jobs}"]
     cargo += ["--config", "profile.sim.incremental=true"]
     built = run(tree, "cargo", "build", *cargo, "--bins", "--test", "scenarios")
@@ -55,7 +55,7 @@ def simulate(tree: Path, seeds: int, jobs: int) -> tuple[str | None, list[str]]:
 
 
 def knock_out(tree: Path, edits: list[Edit], seeds: int, jobs: int) -> tuple[bool, str]:
-    """Whether the simulator noticed, and how."""
+    """Returns whether the simulator detected the knock-out, and a description of how."""
     originals = {tree / name: (tree / name).read_text() for name, _, _ in edits}
     try:
         for path, text in patched(tree, edits).items():

@@ -62,7 +62,7 @@ def is_healthy(status: Status) -> bool:
 
 
 class Hosts:
-    """The hosts' shares of a rack, and the faults that a host or the network can have. Commands run on `client`."""
+    """The hosts of one rack, and the faults that they and their network can have. `ask` runs commands on `client`."""
 
     def __init__(self, binary: str, folder: Path, hosts: dict[str, Host], client: str, pipelines: int) -> None:
         self.binary, self.folder, self.client = binary, folder, client
@@ -112,7 +112,7 @@ class Hosts:
 
     @contextlib.contextmanager
     def dropping(self, pairs: list[tuple[str, str]]) -> Iterator[None]:
-        """Loses every packet from the first of a pair to the second."""
+        """Drops every packet from the first host of each pair to the second, for the duration of the block."""
         for to in {to for _, to in pairs}:
             sources = ", ".join(self.address[source] for source, other in pairs if other == to)
             rule = f"type filter hook input priority 0; ip saddr {{ {sources} }} drop;"
@@ -164,7 +164,9 @@ class Hosts:
 
     @contextlib.contextmanager
     def without_power(self, host: str, disk_too: bool = False) -> Iterator[None]:
-        """The host goes silent and closes nothing. Afterwards it starts again, with an empty disk if that was lost."""
+        """Simulates a power cut, in which the host closes no connection. With `disk_too`, it restarts with an empty
+        folder.
+        """
         with self.dropping(both_ways([host], self.others(host))):
             signal_host(host, signal.SIGKILL)
             yield
@@ -175,7 +177,9 @@ class Hosts:
 
 @contextlib.contextmanager
 def started(binary: str, hosts: dict[str, Host], client: str, keep: Path | None, pipelines: int = 2) -> Iterator[Hosts]:
-    """A healthy rack. Each host has a namespace, on a bridge in one more, and nothing leaves them."""
+    """Starts a rack, and yields it once it is healthy. The hosts are joined by a bridge in one more namespace, and are
+    isolated.
+    """
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(143))
     with contextlib.ExitStack() as stack:
         folder = keep or Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="fatewire-")))

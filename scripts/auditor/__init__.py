@@ -1,1 +1,1 @@
-"""The recorder, checkers and scenarios behind `scripts/audit.py`."""
+"""The scenarios of `scripts/audit.py` and `scripts/audit-hosts.py`, and the clients that record their histories."""

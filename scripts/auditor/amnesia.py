@@ -1,4 +1,7 @@
-"""Every controller replica loses its log, and later gets it back. Neither log may see or harm the other's data."""
+"""Makes every controller replica lose its log, and later restores the logs.
+
+The tasks and volumes of the old log and of the new one must neither see nor change each other's data.
+"""
 
 import contextlib
 import itertools
@@ -18,8 +21,8 @@ REPLICAS = ["ctl0", "ctl1", "ctl2"]
 BLANK = stamp("", 0, 0)
 
 
-def meddle(disk: Disk) -> list[int]:
-    """A task of the lost log carries on as if nothing had happened. Returns the pages that were not as it left them."""
+def use_old_task(disk: Disk) -> list[int]:
+    """Reads and writes through a task of the lost log. Returns the pages that no longer hold what that task wrote."""
     disk.socket.settimeout(1)
     wrong = []
     with contextlib.suppress(Refused, OSError):
@@ -30,7 +33,7 @@ def meddle(disk: Disk) -> list[int]:
 
 
 def lose_logs(rack: AuditRack, volume: Volume, draw: random.Random, running: bool) -> None:
-    score, parts, story = volume.score, rack.folder / "rack/parts", f"every log lost, {running=}"
+    score, parts, context = volume.score, rack.folder / "rack/parts", f"every log lost, {running=}"
     volume.advance()
     rack.must("region", "create", "memory", "--size", SIZE)
     _, old = rack.attach("memory")
@@ -40,31 +43,32 @@ def lose_logs(rack: AuditRack, volume: Volume, draw: random.Random, running: boo
     for replica in REPLICAS:
         (parts / replica).rename(rack.folder / f"{replica}.earlier")
     if running:
-        # Parts that outlive their log do not join the new one. Each is restarted, while the others still serve the old.
+        # Running parts do not join a new log. They are restarted one by one, while the others still serve the old log's
+        # task.
         rack.start(*REPLICAS)
         others = sorted(rack.pids.keys() - REPLICAS)
         for part in draw.sample(others, len(others)):
-            score.check("5", not meddle(old), f"{story}: an old task read another's page")
+            score.check("5", not use_old_task(old), f"{context}: an old task read another's page")
             rack.kill(part, settle=0)
             rack.start(part)
     rack.must("up", "--detach")
     rack.killed.clear()
     rack.heal()
 
-    # The same steps as under the lost log, and then more of them than it took.
+    # These rounds repeat the steps taken under the lost log, and go beyond them, so that any reused id would collide.
     for round_ in range(3):
         for kind, name in [("volume", "disk"), ("region", "memory")]:
             rack.must(kind, "create", name, "--size", SIZE)
             task, disk = rack.attach(name)
             score.check(
-                "9", all(disk.try_read(page) == BLANK for page in EDGES), f"{story}: a new {kind} is not blank"
+                "9", all(disk.try_read(page) == BLANK for page in EDGES), f"{context}: a new {kind} is not blank"
             )
             for page in EDGES:
                 disk.write(page, stamp("new", page, round_ + 1))
             disk.flush()
-            score.check("5", not meddle(old), f"{story}: an old task read another's page")
+            score.check("5", not use_old_task(old), f"{context}: an old task read another's page")
             kept = all(disk.try_read(page) == stamp("new", page, round_ + 1) for page in EDGES)
-            score.check("5", kept, f"{story}: an old task changed a new {kind}")
+            score.check("5", kept, f"{context}: an old task changed a new {kind}")
             groups = [extent["group"] for extent in rack.rows(f"{kind}s")[name]["extents"]]
             score.check("interface", max(groups) < 2**53, f"a double cannot hold the ids {groups}")
             rack.must("stop", task)
@@ -75,7 +79,7 @@ def lose_logs(rack: AuditRack, volume: Volume, draw: random.Random, running: boo
         shutil.rmtree(parts / replica)
         (rack.folder / f"{replica}.earlier").rename(parts / replica)
     rack.must("up", "--detach")
-    volume.verify("2", story)
+    volume.verify("2", context)
     wait_for(lambda: not rack.call("region", "delete", "memory").returncode, 10)
 
 

@@ -1,4 +1,4 @@
-"""Three kinds of task that use volumes, behind one face: an export, a program with mapped files, and a library task."""
+"""One interface to three kinds of task that use volumes: an export, a program with mapped files, and a library task."""
 
 import contextlib
 import subprocess
@@ -31,7 +31,7 @@ def build_puppet(checkout: Path) -> Path:
 
 
 class Client:
-    """It does one thing at a time, on its own thread. `ask` raises `Refused` or `OSError`."""
+    """A task that makes one request at a time, on its own thread. `ask` raises `Refused` or `OSError` on failure."""
 
     pid: int
 
@@ -43,7 +43,7 @@ class Client:
         raise NotImplementedError
 
     def close(self) -> bool:
-        """Whether it ended cleanly."""
+        """Ends the task, and returns whether it ended cleanly."""
         raise NotImplementedError
 
 
@@ -72,7 +72,8 @@ class Export(Client):
 
 
 class Puppet(Client):
-    """A library task if it is given that program, and otherwise a program under `run`."""
+    """A task that takes requests on stdin: the library task `library` if that is given, or else a program under `run`.
+    """
 
     def __init__(self, rack: AuditRack, name: str, volumes: list[str], home: str, fate: str, library: Path | None) -> None:
         super().__init__(rack, name, volumes, home)

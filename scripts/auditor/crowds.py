@@ -1,4 +1,4 @@
-"""Many tasks on three hot pages, and neighbours that the rack moves away from them, while parts and tasks fail."""
+"""Races many tasks on three hot pages while parts and tasks fail, and the rack moves neighbouring regions away."""
 
 import itertools
 import math
@@ -15,7 +15,7 @@ from .history import Op, late_acks, unfenced, unlinearizable
 from .racer import HOT, look, overlaps, race
 from .rack import PROCESSORS, AuditRack
 from .scorecard import Scorecard
-from .storm import strike
+from .storm import inject_faults
 
 OPTIONS = ["--busy-rate", "10", "--memory", "6"]
 SEATS = ["hot"] * 8 + ["near", "near", "far", "far"]
@@ -24,7 +24,7 @@ Record = tuple[list[Op], list[str]]
 
 
 def client(task: str, region: str, uri: str, number: int, stop: Path) -> Record:
-    """Every client rests and bursts at the same moments, which keeps the record small and the races many."""
+    """Runs one racer. All racers pause and run at the same times, which gives many races in a small record."""
 
     def going() -> bool:
         if (phase := time.time() % 0.05) > 0.008:
@@ -52,7 +52,7 @@ class Crowd:
                 self.records[task] = self.pool.submit(client, task, region, uri, len(self.records), self.stop)
 
     def crash_writers(self, draw: random.Random) -> None:
-        """Kills tasks whose writes are held up at one copy, with other tasks' writes behind them."""
+        """Kills tasks while their writes wait for a paused copy, with other tasks' writes queued behind them."""
         rows = self.rack.rows("tasks")
         self.rack.pause(draw.choice(self.rack.rows("regions")["hot"]["blades"]))
         time.sleep(0.06)
@@ -68,7 +68,7 @@ class Crowd:
 
 def play(rack: AuditRack, score: Scorecard, draw: random.Random, seconds: float) -> None:
     deadline = time.monotonic() + seconds
-    # Regions take pipelines and blades in turn, so the unused ones between these make them meet.
+    # The rack assigns pipelines and blades in rotation, so the unused regions in between make the used ones share them.
     for name in ["hot", "gap0", "near", "gap1", "far"]:
         rack.must("region", "create", name, "--size", "1MiB")
     with ProcessPoolExecutor(len(SEATS), multiprocessing.get_context("spawn")) as pool:
@@ -82,7 +82,7 @@ def play(rack: AuditRack, score: Scorecard, draw: random.Random, seconds: float)
                 if kind == "tasks":
                     crowd.crash_writers(draw)
                 else:
-                    strike(rack, score, draw, [kind], rack.rows("regions")["hot"]["blades"])
+                    inject_faults(rack, score, draw, [kind], rack.rows("regions")["hot"]["blades"])
                 crowd.replenish()
                 time.sleep(draw.choice([0.3, 0.3, 4]))
                 scrub = rack.call("scrub")

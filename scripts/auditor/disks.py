@@ -1,4 +1,4 @@
-"""Wiped and earlier folders, the whole rack killed at once, and `down` and `up`."""
+"""Checks that volumes survive wiped and rolled-back folders, the death of the whole rack, and `down` and `up`."""
 
 import contextlib
 import itertools
@@ -27,24 +27,24 @@ class Volume:
             disk.flush()
             self.rack.must("stop", task)
 
-    def verify(self, topic: str, story: str) -> None:
+    def verify(self, topic: str, context: str) -> None:
         self.rack.heal()
         task, disk = self.rack.attach("disk")
         for page in EDGES:
             data = disk.try_read(page)
             seen = data and value_of("disk", page, data)
-            self.score.check(topic, seen == self.value, f"{story}: page {page} gave {seen}, not {self.value}")
+            self.score.check(topic, seen == self.value, f"{context}: page {page} gave {seen}, not {self.value}")
         self.rack.must("stop", task)
         scrub = self.rack.call("scrub")
-        self.score.check(topic, scrub.returncode == 0, f"{story}: {scrub.stdout} {scrub.stderr}")
-        self.score.seen[story] += 1
+        self.score.check(topic, scrub.returncode == 0, f"{context}: {scrub.stdout} {scrub.stderr}")
+        self.score.seen[context] += 1
 
     def copies(self, draw: random.Random) -> list[str]:
         return draw.sample(self.rack.rows("volumes")["disk"]["extents"][0]["blades"], 2)
 
 
 def only_the_old_disk(rack: AuditRack, volume: Volume, draw: random.Random, how: str) -> None:
-    """Both copies stop, perhaps with the switch, and the one that has forgotten comes back first."""
+    """Kills both copies, perhaps with the switch, and restarts the wiped or rolled-back copy first."""
     old, current = volume.copies(draw)
     rack.save(old)
     volume.advance()
@@ -64,7 +64,7 @@ def only_the_old_disk(rack: AuditRack, volume: Volume, draw: random.Random, how:
 
 
 def everything_dies(rack: AuditRack, volume: Volume, draw: random.Random, how: str) -> None:
-    """Every part is killed, and one copy and one controller replica come back having forgotten."""
+    """Kills every part, and wipes or rolls back one copy and one controller replica before the restart."""
     forgetful = [volume.copies(draw)[0], rack.having(draw.choice(["leader", "follower"]))]
     for part in forgetful:
         rack.save(part)
@@ -81,7 +81,7 @@ def everything_dies(rack: AuditRack, volume: Volume, draw: random.Random, how: s
 
 
 def down_and_up(rack: AuditRack, volume: Volume, draw: random.Random, how: str) -> None:
-    """Volumes keep even unflushed writes, and regions say that they are lost."""
+    """Checks that `down` and `up` keep even a volume's unflushed writes, and that regions are then reported as lost."""
     score, old = volume.score, volume.copies(draw)[0]
     rack.must("region", "create", "memory", "--size", SIZE, "--fate", draw.choice(["mirrored", "tainted", "triple"]))
     rack.attach("memory")[1].write(0, stamp("memory", 0, 1))

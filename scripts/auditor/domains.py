@@ -1,8 +1,8 @@
-"""Random graphs of exports and regions of every class, held to the oracle over several deaths each.
+"""Builds random graphs of exports and regions of every class, and compares several deaths in each with the oracle.
 
-Between deaths, regions are untainted or reset under the exports that live on, and the switch may fail over, so
-edges that were dropped have a chance to come back. Short jobs end cleanly, which derives regions from each other, or
-with an error.
+Between deaths, regions are untainted or reset under the surviving exports, and the switch may fail over. This tests
+that dropped edges do not reappear. Short jobs also run, and either fail or exit cleanly, which derives one region from
+another.
 """
 
 import itertools
@@ -65,14 +65,14 @@ class Graph:
         rows = self.rack.rows("regions").items()
         return {name: [set(extent["blades"]) for extent in row["extents"]] for name, row in rows}
 
-    def check_links(self, story: str) -> None:
+    def check_links(self, context: str) -> None:
         def shown() -> Links:
             rows = self.rack.rows("regions").items()
             return {(source, name) for name, row in rows for source in row["derived_from"]}
 
         links = self.history.links()
         right = wait_for(lambda: shown() == links, 5)
-        self.score.check("7", right, f"{story}: the links are {shown()}, not {links}")
+        self.score.check("7", right, f"{context}: the links are {shown()}, not {links}")
 
     def end_cleanly(self, name: str) -> None:
         ended = self.history.close(name)
@@ -80,7 +80,10 @@ class Graph:
         self.check_links(f"after {name}, {ended}")
 
     def job(self) -> bool:
-        """Runs a program that copies a page from one region to another, and judges its end. False if that was wrong."""
+        """Runs a program that copies a page between regions, and checks the effects of its exit.
+
+        Returns False if the graph cannot be used any further.
+        """
         rack, draw, began = self.rack, self.draw, time.time_ns()
         name, status = f"{self.label}j{next(self.serial)}", draw.choice([0, 0, 3])
         source, output = draw.sample(sorted(self.taintable if len(self.taintable) > 1 else self.fates), 2)
@@ -91,20 +94,20 @@ class Graph:
         copy = f"dd if={files[0]} of={files[1]} bs=4096 count=1 seek={BUSY_PAGE} conv=notrunc; exit {status}"
         maps = ["--map", f"{source}:{files[0]}", "--map", f"{output}:{files[1]}"]
         done = rack.call("run", "--name", name, "--fate", fate, "--local", "16MiB", *maps, "--", "sh", "-c", copy)
-        story = f"{name} of class {fate} exited with {status}"
-        self.score.check("interface", done.returncode == status, f"{story}, and `run` with {done.returncode}")
+        context = f"{name} of class {fate} exited with {status}"
+        self.score.check("interface", done.returncode == status, f"{context}, and `run` with {done.returncode}")
         wait_for(lambda: failed <= rack.deaths(began).keys(), 5)
         events = rack.events("declared", began)
         if any(event["part"] in (*MEMORY, *PROCESSORS) for event in events):
             return False
         found = (set(rack.deaths(began)), {region for event in events for region in event["regions"]})
-        self.score.check("7", found == (failed, broken), f"{story}: {found} went down, not {(failed, broken)}")
+        self.score.check("7", found == (failed, broken), f"{context}: {found} went down, not {(failed, broken)}")
         if found != (failed, broken):
             return False
         if failed:
             self.score.seen["jobs that failed by their status"] += 1
             self.history.declare(failed, broken)
-            self.mend(broken, set())
+            self.repair(broken, set())
         else:
             self.end_cleanly(name)
         return True
@@ -114,7 +117,7 @@ class Graph:
         self.score.check("regions", seen == wanted, f"{region} page {page} gave {seen}, not {wanted}")
 
     def keep_busy(self, name: str, region: str, disk: Disk, stop: threading.Event) -> list[Op]:
-        """Repeats an edge that is already there, so that the race cannot change the domain."""
+        """Repeats an access that the task has already made, so that racing with the death cannot change the domain."""
         ops, write = [], region in self.tasks[name].wrote
         while not stop.wait(0.005):
             start = time.time_ns()
@@ -126,7 +129,10 @@ class Graph:
         return ops
 
     def death(self) -> bool:
-        """One death, judged. False if a part died unprovoked, which the oracle cannot put in order."""
+        """Causes one death and checks its domain. Returns False if the graph cannot be used any further.
+
+        That is also the case if another part died by itself, since the record cannot order the two deaths.
+        """
         rack, score, draw = self.rack, self.score, self.draw
         for _ in range(JOBS):
             self.populate()
@@ -150,8 +156,8 @@ class Graph:
         lost = {name for name, extents in regions.items() if any(blades <= dead for blades in extents)}
         written = {region for name in failed for region in tasks[name].wrote}
         score.seen["domains that grew through derived output"] += bool(broken - lost - written)
-        story = f"{cause} {sorted(dead)}, failover {failover}"
-        rack.log(f"{story}: {tasks} {regions} {self.history.links()}")
+        context = f"{cause} {sorted(dead)}, failover {failover}"
+        rack.log(f"{context}: {tasks} {regions} {self.history.links()}")
         score.seen[f"domains, failover {failover}"] += 1
         guess = rack.what_if(*(["--task"] if cause == "crash" else []), *dead)
         switch = [rack.having("active")] if failover == "during" else []
@@ -182,7 +188,7 @@ class Graph:
                 def declared_dead() -> set[str]:
                     return {who for e in rack.events("declared", began) for who in [e["part"], *e["tasks"]]}
 
-                score.check("10", wait_for(lambda: dead <= declared_dead()), f"{story}: never declared")
+                score.check("10", wait_for(lambda: dead <= declared_dead()), f"{context}: never declared")
                 rack.resume()
                 wait_for(lambda: failed <= closed.keys(), 5)
                 rack.heal()
@@ -193,20 +199,20 @@ class Graph:
         if {event["part"] for event in events} & {*MEMORY, *PROCESSORS} - dead:
             score.seen["domains spoiled by an unprovoked death"] += 1
             return False
-        score.check("7", guess == (failed, broken), f"{story}: what-if said {guess}, not {(failed, broken)}")
+        score.check("7", guess == (failed, broken), f"{context}: what-if said {guess}, not {(failed, broken)}")
         broke = {region for event in events for region in event["regions"]}
         rows, states = rack.rows("tasks"), rack.rows("regions")
         for name in tasks:
             got = (name in declared, rows[name]["state"] == "failed", name in closed)
-            score.check("7", got == (name in failed,) * 3, f"{story}: {name} (declared, failed, closed) = {got}")
+            score.check("7", got == (name in failed,) * 3, f"{context}: {name} (declared, failed, closed) = {got}")
         for name in regions:
             found = (name in broke, states[name]["state"] in ("tainted", "lost"))
-            score.check("7", found == (name in broken,) * 2, f"{story}: {name} (declared, broken) = {found}")
+            score.check("7", found == (name in broken,) * 2, f"{context}: {name} (declared, broken) = {found}")
         ops = [op for future in busy for op in future.result()]
         score.tally("4", sum(op.task in declared for op in ops), late_acks(ops, declared))
         delivered = rack.deliveries()
         for name, at in declared.items():
-            score.check("4", name in closed, f"{story}: {name} got no notice")
+            score.check("4", name in closed, f"{context}: {name} got no notice")
             score.check("interface", name in rack.call("why", name).stdout, f"`why {name}` does not explain")
             if not (cause == "paused processor" and tasks[name].processor in dead):
                 score.notices_ms.append(delay := (closed.get(name, math.inf) - at) / 1e6)
@@ -216,15 +222,15 @@ class Graph:
                     f"{core_waits.get(name, math.nan) / 1e6:.0f} ms for a core"
                 )
                 rack.log(timing)
-                score.check("4t", delay <= 50, f"{story}: {timing}")
+                score.check("4t", delay <= 50, f"{context}: {timing}")
         self.history.declare(declared, broke)
-        self.mend(broke, lost)
+        self.repair(broke, lost)
         return set(declared) == failed
 
-    def mend(self, broken: set[str], lost: set[str]) -> None:
-        """Brings broken regions back under a live export, and resets a sound one."""
+    def repair(self, broken: set[str], lost: set[str]) -> None:
+        """Untaints or resets each broken region under a running export, and also resets one random region."""
         rack, score = self.rack, self.score
-        uris = rack.export(witness := f"{self.label}w{next(self.serial)}", list(self.fates), "--fate", "independent")
+        uris = rack.export(canary := f"{self.label}w{next(self.serial)}", list(self.fates), "--fate", "independent")
         extra = self.draw.choice(list(self.fates))
         for region, uri in uris.items():
             disk = Disk(uri)
@@ -241,12 +247,12 @@ class Graph:
                 self.history.heal(region)
             for page in EDGES:
                 self.compare(region, page, disk.try_read(page))
-        rack.must("stop", witness)
+        rack.must("stop", canary)
         self.check_links(f"after mending {broken} and {extra}")
         rack.heal()
 
-    def dissolve(self) -> None:
-        """Stops every task, which must harm nobody."""
+    def tear_down(self) -> None:
+        """Stops every task, and deletes the regions."""
         for name, row in self.rack.rows("tasks").items():
             if row["state"] == "running":
                 self.rack.call("stop", name)
@@ -264,6 +270,6 @@ def play(rack: AuditRack, score: Scorecard, draw: random.Random, seconds: float)
             if not graph.death():
                 break
         began = time.time_ns()
-        graph.dissolve()
+        graph.tear_down()
         crashes = [event for event in rack.events("declared", began) if event["part"] is None]
         score.check("7", not crashes, f"a clean stop was declared a crash: {crashes}")

@@ -1,4 +1,4 @@
-"""Deep queues of long, unaligned commands, held to a model byte for byte, through stalls, deaths and rebuilds."""
+"""Sends deep queues of long, unaligned commands during stalls, deaths and rebuilds, and compares every byte read."""
 
 import itertools
 import random
@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from .nbd import Disk
 from .rack import EXTENT, PROCESSORS, SIZE, AuditRack
 from .scorecard import Scorecard
-from .storm import strike
+from .storm import inject_faults
 
 TARGETS = [("region", "mirrored"), ("region", "triple"), ("volume", "mirrored")]
 SPAN = 48 << 20  # More than an export reads ahead in a stall.
@@ -18,7 +18,7 @@ FAULTS = ["memory", "active", "storage", "both switches", "blink", "move"]
 
 
 def pieces(draw: random.Random) -> list[tuple[int, int]]:
-    """Ranges that do not overlap, in no order: a few long ones or many short ones."""
+    """Returns byte ranges that do not overlap, in random order. They are either a few long ones or many short ones."""
     span = draw.choice([SPAN, SPAN // 16])
     first = draw.randint(0, SPAN - span)
     ends = sorted(draw.sample(range(first, first + span), draw.choice([40, 400, 2000])))
@@ -68,7 +68,7 @@ def play(rack: AuditRack, score: Scorecard, draw: random.Random, seconds: float)
                 elif kind == "move":
                     rack.rearrange(draw, ["flooded0", "flooded1"])
                 else:
-                    strike(rack, score, draw, [kind])
+                    inject_faults(rack, score, draw, [kind])
                 rack.heal()
                 scrub = rack.call("scrub")
                 score.check("1", scrub.returncode == 0, f"scrub: {scrub.stdout} {scrub.stderr}")

@@ -1,6 +1,7 @@
-"""Every copy of two volumes ends, with the switch, while their tasks close, crash, pause or lose their processors.
+"""Kills every copy of two volumes, and the switch, while their tasks close, crash, pause or lose their processors.
 
-A task must fail if a volume that it maps lost a write, and must otherwise live. A new task's reads tell which it was.
+A gap is the loss of an acknowledged write. A task must fail if a volume that it maps has a gap, and must otherwise
+survive. A new task reads the volumes after each outage, which shows whether there was a gap.
 """
 
 import contextlib
@@ -41,35 +42,36 @@ CHOICES = {
 
 @dataclass
 class Record:
-    """One scene, as the clients saw it."""
+    """What the clients saw during one outage."""
 
     ops: list[Op] = field(default_factory=list)
-    newcomers: set[str] = field(default_factory=set)  # They came after the outage began, and may see past a gap.
-    holders: dict[str, list[str]] = field(default_factory=dict)  # What each task maps that has no other cause to end.
+    late_tasks: set[str] = field(default_factory=set)  # Tasks admitted since the outage began.
+    holders: dict[str, list[str]] = field(default_factory=dict)  # The volumes of each task that only a gap may end.
     flushed: dict[str, float] = field(default_factory=dict)  # When the last flush that was acknowledged began.
     unheard: set[str] = field(default_factory=set)  # Volumes with a task that a new switch could not ask.
     admitted: dict[str, float] = field(default_factory=dict)  # When `events` first told of a volume's gap.
     outlived: float = 0  # When the copies ended, if the switch may have lasted until they were back.
-    leavers: set[str] = field(default_factory=set)  # They may have gone before a gap was found.
+    leavers: set[str] = field(default_factory=set)  # Tasks that may have closed before a gap was found.
 
 
-def judge(record: Record, declared: dict[str, int], score: Scorecard, story: str) -> None:
+def judge(record: Record, declared: dict[str, int], score: Scorecard, context: str) -> None:
     lost, in_flight = set(), set()
     for volume in {op.region for op in record.ops}:
         ops = [op for op in record.ops if op.region == volume]
-        stayers = {task for task, maps in record.holders.items() if volume in maps} - record.newcomers - record.leavers
+        stayers = {task for task, maps in record.holders.items() if volume in maps} - record.late_tasks - record.leavers
         ends = [declared[task] for task in stayers & set(declared)]
         known = min(*ends, record.admitted.get(volume, math.inf)) if ends else 0
-        told = [op for op in ops if op.task not in record.newcomers or op.end < known]
-        score.tally("3", len(told), [f"{story}: {why}" for why in unlinearizable(told)])
+        told = [op for op in ops if op.task not in record.late_tasks or op.end < known]
+        score.tally("3", len(told), [f"{context}: {why}" for why in unlinearizable(told)])
         flushed = record.flushed.get(volume, 0)
         kept = [op._replace(end=op.end if op.end <= flushed else math.inf) for op in ops if op.write]
-        for task in record.newcomers:
+        for task in record.late_tasks:
             reads = [op for op in ops if op.task == task]
-            score.tally("2", len(reads), [f"{story}: {why}" for why in unlinearizable(kept + reads)])
+            score.tally("2", len(reads), [f"{context}: {why}" for why in unlinearizable(kept + reads)])
         if unlinearizable(ops):
             lost.add(volume)
-        # That switch knows of a write that every copy applied and lost, even if its answer never left.
+        # A switch that survived the outage knows of a write that every copy applied and then lost, even if the client
+        # never got its answer. It may fail the volume's tasks for that.
         seen = {op.value for op in ops if not op.write}
         if any(op.end == math.inf and op.start < record.outlived and op.value not in seen for op in ops):
             in_flight.add(volume)
@@ -77,17 +79,20 @@ def judge(record: Record, declared: dict[str, int], score: Scorecard, story: str
     score.tally("4", sum(op.task in declared for op in record.ops), late_acks(record.ops, declared))
     for task, maps in record.holders.items():
         if lost & set(maps):
-            score.check("7", task in declared or task in record.newcomers | record.leavers, f"{story}: {task} outlived a gap")
+            exempt = task in record.late_tasks | record.leavers
+            score.check("7", task in declared or exempt, f"{context}: {task} outlived a gap")
         elif record.unheard & set(maps) and task in declared:
             score.seen[f"tasks ended in doubt ({score.scenario})"] += 1
         elif in_flight & set(maps) and task in declared:
             score.seen["tasks ended for a write in flight"] += 1
         else:
-            score.check("7", task not in declared, f"{story}: {task} failed, and no write was lost")
+            score.check("7", task not in declared, f"{context}: {task} failed, and no write was lost")
 
 
-class Stage:
-    """Tasks stay from scene to scene, with all that they have been told, until something ends them."""
+class Outages:
+    """Plays one outage after another. Surviving tasks are kept from one to the next, with whatever state they have
+    built up.
+    """
 
     def __init__(self, rack: AuditRack, score: Scorecard, draw: random.Random) -> None:
         self.rack, self.score, self.draw = rack, score, draw
@@ -145,7 +150,7 @@ class Stage:
             read.result(90)
 
     def write(self, writer: Client, how: str) -> None:
-        """Some of the others read what was written, some write, and some touch nothing."""
+        """Has `writer` write. Some of the other clients also write, some read what was written, and some do nothing."""
         draw = self.draw
         if how == "none":
             return
@@ -223,17 +228,17 @@ class Stage:
         else:
             rack.kill(*(blade for blade in order if blade not in rack.killed), settle=0)
 
-    def scene(self) -> None:
+    def play_outage(self) -> None:
         rack, draw = self.rack, self.draw
         self.replenish()
         it = {key: draw.choice(options) for key, options in CHOICES.items()}
         writer, order = draw.choice(self.clients), draw.sample(self.storage, len(self.storage))
         if it["flight"] == "applied":
             it |= {"writer": draw.choice(["pauses", "stays"]), "when": "during", "switch": "first"}
-        story = f"{writer.name} on {writer.home}, {order[0]}, {it}"
-        rack.log(f"scene {story} {[(each.name, each.home, each.volumes) for each in self.clients]}")
-        record, cast, began, volume = self.record, list(self.clients), time.time_ns(), writer.volumes[0]
-        record.holders = {each.name: each.volumes for each in cast}
+        context = f"{writer.name} on {writer.home}, {order[0]}, {it}"
+        rack.log(f"scene {context} {[(each.name, each.home, each.volumes) for each in self.clients]}")
+        record, present, began, volume = self.record, list(self.clients), time.time_ns(), writer.volumes[0]
+        record.holders = {each.name: each.volumes for each in present}
 
         if it["copies"] == "one earlier":
             rack.save(order[0])
@@ -283,7 +288,7 @@ class Stage:
         time.sleep(draw.choice([0.01, 0.1, 1.5]))
         if it["switch"] not in ("afterwards", "paused"):
             rack.kill(*lost)
-        newcomer = self.pool.submit(self.arrive, volume) if draw.random() < 0.3 else None
+        late_task = self.pool.submit(self.arrive, volume) if draw.random() < 0.3 else None
         time.sleep(draw.choice([0, 0.3, 2]))
         if it["copies"] in ("one wiped", "one earlier"):
             rack.forget(order[0], it["copies"][4:])
@@ -312,10 +317,10 @@ class Stage:
             send(writer.pid, signal.SIGCONT)
         while self.pending:
             self.pending.pop().result(90)
-        if newcomer:
-            newcomer.result(90)
+        if late_task:
+            late_task.result(90)
         self.read_all(self.clients)
-        stock = self.take_stock()
+        final = self.read_back()
 
         events = rack.events("declared", began)
         declared = {task: event["unix_ns"] for event in events for task in event["tasks"]}
@@ -325,18 +330,20 @@ class Stage:
                 record.admitted |= dict.fromkeys(event["regions"], event["unix_ns"])
         switch_lost = it["switch"] != "never" or it["again"]
         record.unheard = set()
-        for each in cast:
-            homeless = each.home in homes and each.home == writer.home and it["writer"].startswith("processor")
-            if homeless and switch_lost and homes[each.home] > struck - FLUSH_TIME:
+        for each in present:
+            lost_processor = each.home in homes and each.home == writer.home and it["writer"].startswith("processor")
+            if lost_processor and switch_lost and homes[each.home] > struck - FLUSH_TIME:
                 record.unheard |= set(record.holders[each.name])
-            if homeless or (each is writer and it["writer"] == "crashes"):
+            if lost_processor or (each is writer and it["writer"] == "crashes"):
                 del record.holders[each.name]
             elif each is writer and it["writer"] in ("closes", "unmaps"):
                 record.leavers.add(each.name)
-        self.conclude(declared, story, stock)
+        self.conclude(declared, context, final)
 
     def hammer(self, client: Client, pages: list[int], calm: threading.Event) -> bool:
-        """It writes only its own pages. The loss of one of two writes that raced would not show."""
+        """Makes requests until `calm` is set. It writes only `pages`, since the loss of one of two racing writes would
+        not show.
+        """
         while not calm.is_set():
             verb = random.choice(["read", "write", "write", "flush"])
             page = random.choice(pages if verb == "write" else RACED)
@@ -345,39 +352,39 @@ class Stage:
         return True
 
     def arrive(self, volume: str) -> None:
-        """A task that asks for the volume in the middle of the outage, and may be refused."""
+        """Starts a task on the volume in the middle of the outage. The rack may refuse it."""
         with contextlib.suppress(RuntimeError, OSError):
             client = self.admit([volume], "export")
-            self.record.newcomers.add(client.name)
+            self.record.late_tasks.add(client.name)
             self.record.holders[client.name] = [volume]
             for page in PAGES:
                 self.do(client, "read", volume, page)
             self.clients.append(client)
 
-    def take_stock(self) -> list[Op]:
+    def read_back(self) -> list[Op]:
         for _ in range(3):
             client = self.admit(VOLUMES, "export")
-            self.record.newcomers.add(client.name)
+            self.record.late_tasks.add(client.name)
             read = all(self.do(client, "read", volume, page) for volume in VOLUMES for page in PAGES)
             if read and client.close():
                 return [op for op in self.record.ops if op.task == client.name]
         raise RuntimeError(f"the volumes cannot be read: {self.errors[-3:]}")
 
-    def conclude(self, declared: dict[str, int], story: str, stock: list[Op]) -> None:
+    def conclude(self, declared: dict[str, int], context: str, final: list[Op]) -> None:
         record, score = self.record, self.score
         with (self.rack.folder / "scenes.json").open("a") as file:
-            print(json.dumps([story, vars(record), declared, self.errors], default=sorted), file=file)
-        judge(record, declared, score, story)
+            print(json.dumps([context, vars(record), declared, self.errors], default=sorted), file=file)
+        judge(record, declared, score, context)
         living = {each.name for each in self.clients} - set(declared)
         for task, verb, error in self.errors:
-            score.check("10", task not in living, f"{story}: {task} lives, and its {verb} gave {error}")
+            score.check("10", task not in living, f"{context}: {task} lives, and its {verb} gave {error}")
         for each in list(self.clients):
             if each.name in declared or len(self.clients) > TASKS:
                 self.clients.remove(each)
                 each.close()
         seen = {op.value for op in record.ops if not op.write}
         open_writes = [op for op in record.ops if op.end == math.inf and op.task in living and op.value not in seen]
-        self.record = Record([op._replace(task="", write=True) for op in stock] + open_writes)
+        self.record = Record([op._replace(task="", write=True) for op in final] + open_writes)
         self.record.flushed = dict.fromkeys(VOLUMES, time.time_ns())
         self.errors = []
         score.seen["scenes of gaps"] += 1
@@ -392,6 +399,6 @@ class Stage:
 
 def play(rack: AuditRack, score: Scorecard, draw: random.Random, seconds: float) -> None:
     deadline = time.monotonic() + seconds
-    with contextlib.closing(Stage(rack, score, draw)) as stage:
+    with contextlib.closing(Outages(rack, score, draw)) as outages:
         while time.monotonic() < deadline:
-            stage.scene()
+            outages.play_outage()

@@ -1,4 +1,4 @@
-"""Stamped pages, the clients' record of them, and the checks on that record."""
+"""Self-identifying page contents, the record of one request, and the calls that have a list of such records judged."""
 
 import hashlib
 import math
@@ -13,7 +13,7 @@ LINEARIZABLE, NO_LATE_ACKS, FENCED = 3, 4, 5  # The numbers of the promises in d
 
 
 def stamp(region: str, page: int, value: int, size: int = PAGE) -> bytes:
-    """A page whose every byte follows from its place and value. Value 0 is a page never written."""
+    """Returns page contents that depend on the region, the page and `value`. Value 0 gives a page of zeros."""
     if value == 0:
         return bytes(size)
     return value.to_bytes(8, "big") + hashlib.shake_128(f"{region} {page} {value}".encode()).digest(size - 8)

@@ -1,4 +1,4 @@
-"""Records, on one clock, what clients get from exports on every host of a rack that someone else is breaking."""
+"""Records the answers of exports on every host of a rack, on one clock, while something else injects faults."""
 
 import contextlib
 import itertools
@@ -16,7 +16,7 @@ from http.client import HTTPConnection, HTTPException
 
 from driver import Json
 
-from . import minorities, witnesses
+from . import canaries, minorities
 from .history import Op, late_acks, stamp, unfenced, unlinearizable, value_of
 from .keeper import TARGETS
 from .moments import WINDOW, Reading, place
@@ -36,12 +36,12 @@ def address_of(part: Json) -> str:
 
 
 def is_ours(part: Json, kind: str) -> bool:
-    """The audit's load is on rack 0, whatever others there are."""
+    """Whether the part is of this kind and in rack 0, which is the only rack that the audit loads."""
     return bool(part["kind"] == kind and not part["rack"])
 
 
 class Flusher:
-    """Writes and flushes a volume, and holds each new export of it to the last flush."""
+    """Writes and flushes a volume, and checks that each new export of it reads nothing older than the last flush."""
 
     def __init__(self, rack: AuditRack, score: Scorecard, stop: threading.Event) -> None:
         self.rack, self.score, self.stop = rack, score, stop
@@ -79,11 +79,11 @@ class Recorder:
         self.leaders: list[tuple[int, str | None]] = []
         self.first_seen: dict[int, int] = {}
         self.programs: dict[str, Json] = {}
-        self.lives, self.homes = minorities.Lives(), dict[str, str]()
+        self.incarnations, self.homes = minorities.Incarnations(), dict[str, str]()
         self.sentinels: dict[str, tuple[int, list[str], float]] = {}
 
     def repeat(self, pause: float, step: Callable[..., None], *args: str) -> None:
-        """Whatever a fault makes fail is tried again."""
+        """Calls `step` in a loop on another thread, and ignores the errors that faults can cause."""
 
         def loop() -> None:
             while not self.stop.wait(pause):
@@ -96,10 +96,10 @@ class Recorder:
         with contextlib.closing(HTTPConnection(address, self.port, timeout=1)) as keeper:
             keeper.connect()
             asked = now()
-            keeper.request("GET", f"/{self.lives.known(address)}")
+            keeper.request("GET", f"/{self.incarnations.known(address)}")
             told = json.load(keeper.getresponse())
         self.readings[host].append(Reading(asked, told["unix_ns"], now()))
-        self.lives.hear(address, told["probes"], asked / 1e9, now() / 1e9)
+        self.incarnations.hear(address, told["probes"], asked / 1e9, now() / 1e9)
         self.programs |= told["programs"]
         self.homes |= dict.fromkeys(told["exports"], address)
         for task, uris in told["exports"].items():
@@ -118,8 +118,10 @@ class Recorder:
         leaders = [part["host"] for part in status["parts"] if part["role"] == "leader" and not status["stale"]]
         self.leaders.append((now(), leaders[0] if leaders else None))
 
-    def stand_guard(self) -> None:
-        """An export here that must die with either of two blades, or with its processor, and with nothing else."""
+    def keep_sentinel(self) -> None:
+        """Keeps an export that must die if either of two memory blades or its processor blade dies, and never
+        otherwise.
+        """
         rack, name = self.rack, f"sentinel-{secrets.token_hex(4)}"
         live = [part for part in rack.status()["parts"] if is_ours(part, "memory") and part["state"] == "live"]
         blades = list({part["host"]: part["name"] for part in random.sample(live, len(live))}.values())[:2]
@@ -141,7 +143,7 @@ class Recorder:
             rack.call("region", "delete", name)
 
     def moment(self, event: Json) -> tuple[int, int] | None:
-        """When a declaration was proposed, if one leader lasted through it."""
+        """Returns bounds on the time at which a declaration was proposed, or None if the leader changed around then."""
         seen = self.first_seen[event["seq"]]
         before = [host for at, host in self.leaders if at < seen - WINDOW][-1:]
         hosts = {*before, *(host for at, host in self.leaders if abs(at - seen) <= WINDOW)}
@@ -166,7 +168,7 @@ class Recorder:
             return [address_of(part) for part in parts if not kind or is_ours(part, kind)]
 
         account = minorities.Account(set(hosts()), hosts("controller"), set(hosts("storage")))
-        self.lives.enter(account)
+        self.incarnations.enter(account)
         for host in account.hosts:
             heard = any(it["host"] == host for it in account.answers) and host in self.homes.values()
             self.score.check("10", heard, f"{host} never told of an export and a probe: does `keep` run there?")
@@ -189,7 +191,7 @@ class Recorder:
             ops += last
         self.read_events()
         events = [event for event in rack.events("declared") if event["seq"] in self.first_seen]
-        # A declaration that cannot be placed was made, at the latest, when we first saw it.
+        # If a declaration's timestamp cannot be converted, the time at which we first saw it is still an upper bound.
         latest = {e["seq"]: (self.moment(e) or (0, self.first_seen[e["seq"]]))[1] for e in events}
         declared = {task: latest[event["seq"]] for event in events for task in event["tasks"]}
         (rack.folder / "record.json").write_text(json.dumps([ops, declared, self.first_seen, self.sentinels]))
@@ -204,8 +206,8 @@ class Recorder:
         for task in ({task for task, _ in self.records} | set(self.programs)) & set(rows):
             dead = [event["part"] for event in events if task in event["tasks"]]
             # A host that loses power kills its processes in turn, so its processor blade may see a task crash.
-            homeless = [latest[event["seq"]] for event in events if event["part"] == rows[task]["processor"]]
-            crashed = dead == [None] and any(0 <= at - declared[task] < 5 * WINDOW for at in homeless)
+            lost_processor = [latest[event["seq"]] for event in events if event["part"] == rows[task]["processor"]]
+            crashed = dead == [None] and any(0 <= at - declared[task] < 5 * WINDOW for at in lost_processor)
             score.check("7", not dead or crashed or rows[task]["processor"] in dead, f"{task} died with {dead} alone")
             score.check("7", dead or task not in refused, f"{task} got an error, and was not declared")
         for name, end in self.programs.items():
@@ -221,16 +223,16 @@ def record(rack: AuditRack, score: Scorecard, port: int, seconds: float, only: s
     recorder, parts = Recorder(rack, score, port), rack.status()["parts"]
     flusher = Flusher(rack, score, recorder.stop)
     # One volume's flush syncs a whole blade, which leaves the others little to lose.
-    habits = [habit for habit in witnesses.PAUSES if (only, habit) != ("unflushed", "flushing")]
-    watch = [witnesses.Witness(rack, score, recorder.stop, habit) for habit in habits]
-    for step in [witness.turn for witness in watch] + [flusher.turn] * (only != "unflushed"):
+    patterns = [pattern for pattern in canaries.PAUSES if (only, pattern) != ("unflushed", "flushing")]
+    watch = [canaries.Canary(rack, score, recorder.stop, pattern) for pattern in patterns]
+    for step in [canary.turn for canary in watch] + [flusher.turn] * (only != "unflushed"):
         recorder.repeat(0.1, step)
     if not only:
         for name, kind in TARGETS.items():
             rack.must(kind, "create", name, "--size", "1MiB")
         for host, address in {part["host"]: address_of(part) for part in parts}.items():
             recorder.repeat(0.1, recorder.ask, host, address)
-        for step in [recorder.read_events, recorder.find_leader, *[recorder.stand_guard] * SENTINELS]:
+        for step in [recorder.read_events, recorder.find_leader, *[recorder.keep_sentinel] * SENTINELS]:
             recorder.repeat(0.1, step)
     print("recording", flush=True)
     time.sleep(seconds)
@@ -240,15 +242,15 @@ def record(rack: AuditRack, score: Scorecard, port: int, seconds: float, only: s
     try:
         rack.heal()
         flusher.turn()
-        for witness in watch:
-            witness.turn()
+        for canary in watch:
+            canary.turn()
         scrub = rack.call("scrub")
         score.check("1", scrub.returncode == 0, f"scrub: {scrub.stdout} {scrub.stderr}")
         score.check("10", True, "")
     except TROUBLE as error:
         score.check("10", False, f"the rack did not resume: {error!r}")
-    spells = [spell for witness in watch for spell in witness.spells]
-    (rack.folder / "spells.json").write_text(json.dumps([vars(spell) for spell in spells]))
-    witnesses.judge(spells, rack.events("declared"), score)
+    intervals = [interval for canary in watch for interval in canary.intervals]
+    (rack.folder / "spells.json").write_text(json.dumps([vars(interval) for interval in intervals]))
+    canaries.judge(intervals, rack.events("declared"), score)
     if not only:
         recorder.judge(parts)

@@ -1,4 +1,4 @@
-"""One host's share of an audit of several: it keeps exports and a program running, and tells whoever asks of them."""
+"""The `keep` role of `audit-hosts.py`. It keeps exports and a program running on one host, and reports them by HTTP."""
 
 import contextlib
 import json
@@ -52,21 +52,22 @@ def keep_program(rack: AuditRack, ended: dict[str, Json]) -> None:
 
 
 def keep(rack: AuditRack, cluster: Path, address: str, others: list[str], port: int) -> None:
-    """Answers on `port` until it is killed. Its exports take the ports after that one, and knocks the next."""
+    """Serves reports on `port` until it is killed. The next ports are for the exports, and one more is for the probes.
+    """
     exports: dict[str, dict[str, str]] = {}
     ended: dict[str, Json] = {}
-    door = socket.socket()
-    door.bind((address, port + 1 + EXPORTS))
+    sock = socket.socket()
+    sock.bind((address, port + 1 + EXPORTS))
     probes = Probes(rack, cluster, others, port + 1 + EXPORTS)
 
-    class Teller(BaseHTTPRequestHandler):
+    class Reporter(BaseHTTPRequestHandler):
         def do_GET(self) -> None:
-            _, life, known = self.path.split("/")
-            told = {"unix_ns": time.time_ns(), "probes": probes.tell(int(known) if life == probes.life else 0)}
+            _, incarnation, known = self.path.split("/")
+            told = {"unix_ns": time.time_ns(), "probes": probes.tell(int(known) if incarnation == probes.incarnation else 0)}
             body = json.dumps(told | {"exports": exports.copy(), "programs": ended.copy()})
             self.wfile.write(b"HTTP/1.0 200 OK\r\n\r\n" + body.encode())
 
     for seat in range(EXPORTS):
         threading.Thread(target=keep_export, args=(rack, address, port + 1 + seat, exports), daemon=True).start()
     threading.Thread(target=keep_program, args=(rack, ended), daemon=True).start()
-    ThreadingHTTPServer((address, port), Teller).serve_forever()
+    ThreadingHTTPServer((address, port), Reporter).serve_forever()

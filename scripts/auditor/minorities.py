@@ -1,7 +1,7 @@
-"""Promises 6 and 9 across hosts: what a host was told, held to whom it could reach and whose disks had forgotten.
+"""Checks promises 6 and 9 across hosts: the rack's answers to a host must fit whom that host could reach at the time.
 
-Times are seconds on the recorder's clock. Nobody tells it of the faults: cuts and forgetful disks are the hosts' own
-observations.
+Times are in seconds on the recorder's clock. The check is not told of the faults. It relies on each host's own
+observations of partitions, and of its folder having been wiped or rolled back.
 """
 
 import math
@@ -14,7 +14,7 @@ from driver import Json
 from .history import Op
 from .scorecard import Scorecard
 
-PROMPT = 10  # A refusal's limit, as on one host.
+PROMPT = 10  # The seconds within which a refusal must come.
 SLACK = 0.1  # For the error in placing another host's times.
 SETTLED = 2  # By then a replica that is cut off has applied all that it had, and knows that it is alone.
 REFUSAL = {"create": 1, "run": 125}
@@ -22,7 +22,7 @@ REFUSAL = {"create": 1, "run": 125}
 
 @dataclass
 class Account:
-    """Hosts go by their addresses."""
+    """The observations of all hosts. A host is identified by its address."""
 
     hosts: set[str]
     replicas: list[str]
@@ -32,7 +32,7 @@ class Account:
     answers: list[Json] = field(default_factory=list)
 
     def side(self, host: str, since: float, until: float) -> set[str]:
-        """Every host that word from this one could have reached at some time in the span, through others too."""
+        """Returns the hosts that `host` could have reached at some time in the span, directly or through others."""
         cut = [pair for pair, first, last in self.cuts if first + SLACK < since and until + SLACK < last]
         side = {host}
         for _ in self.hosts:
@@ -43,7 +43,7 @@ class Account:
         return 2 * sum(host in hosts for host in self.replicas) > len(self.replicas)
 
     def lacks_majority(self, host: str, since: float, until: float) -> str | None:
-        """The promise by which the host must be refused throughout the span, if any."""
+        """Returns the promise that requires the host's commands to be refused throughout the span, if there is one."""
         side = self.side(host, since, until)
         if not self.is_majority(side):
             return "6"
@@ -55,8 +55,8 @@ class Account:
         return None if self.is_majority(side - behind) else "9"
 
 
-class Lives:
-    """Gathers what each life of each host's probes tells."""
+class Incarnations:
+    """Collects the reports of each host's probes. A host has a new incarnation each time that `keep` starts there."""
 
     def __init__(self) -> None:
         self.told: dict[str, Json] = {}
@@ -65,25 +65,25 @@ class Lives:
         self.latest: dict[str, str] = {}
 
     def known(self, host: str) -> str:
-        life = self.latest.get(host, "none")
-        return f"{life}/{len(self.answers.get(life, []))}"
+        incarnation = self.latest.get(host, "none")
+        return f"{incarnation}/{len(self.answers.get(incarnation, []))}"
 
     def hear(self, host: str, told: Json, asked: float, answered: float) -> None:
-        life = self.latest[host] = told["life"]
-        self.answers[life][told["known"] :] = told.pop("answers")
-        self.told[life] = told | {"host": host}
+        incarnation = self.latest[host] = told["incarnation"]
+        self.answers[incarnation][told["known"] :] = told.pop("answers")
+        self.told[incarnation] = told | {"host": host}
         reading = answered - asked, (asked + answered) / 2 - told["now"]
-        self.offsets[life] = min(self.offsets.get(life, reading), reading)
+        self.offsets[incarnation] = min(self.offsets.get(incarnation, reading), reading)
 
     def enter(self, account: Account) -> None:
         ages: dict[str, int] = {}
-        for life, told in self.told.items():
-            host, offset = told["host"], self.offsets[life][1]
+        for incarnation, told in self.told.items():
+            host, offset = told["host"], self.offsets[incarnation][1]
             if told["age_found"] < ages.get(host, 0):
                 account.forgot.append((host, told["born"] + offset))
             ages[host] = told["age"]
             account.cuts += [({host, it["peer"]}, it["since"] + offset, it["until"] + offset) for it in told["cuts"]]
-            for it in self.answers[life]:
+            for it in self.answers[incarnation]:
                 account.answers.append(
                     it | {"host": host, "began": it["began"] + offset, "ended": it["ended"] + offset}
                 )
@@ -99,7 +99,7 @@ def judge_refusals(account: Account, score: Scorecard) -> None:
 
 
 def judge_standstill(account: Account, score: Scorecard) -> None:
-    """A minority says that it is stale, and commits nothing: no death, no dropped copy and no takeover."""
+    """Checks that a minority marks its status as stale, and that it commits nothing."""
     for host in account.hosts:
         looks = [it for it in account.answers if it["host"] == host and "version" in it]
         for it in looks:
@@ -111,7 +111,7 @@ def judge_standstill(account: Account, score: Scorecard) -> None:
 
 
 def judge_memory(account: Account, score: Scorecard) -> None:
-    """An answer that is not marked stale holds every command that was acknowledged before it, on any host."""
+    """Checks that a status that is not marked stale reflects every command acknowledged before it, on any host."""
     times: dict[str, dict[str, float]] = defaultdict(dict)
     for it in account.answers:
         if not it["status"]:
@@ -128,15 +128,16 @@ def judge_memory(account: Account, score: Scorecard) -> None:
 
 
 def judge_volume(account: Account, score: Scorecard, ops: list[Op], homes: dict[str, str]) -> None:
-    """A volume that is being written answers nothing while its only disk in reach is one that has forgotten."""
+    """Checks that a volume answers no request while the only copy in reach is on a wiped or rolled-back disk."""
     for host, back in account.forgot:
         last = max((last for _, first, last in account.cuts if first < back < last), default=back)
         for op in ops:
-            until = min(op.end / 1e9, last - 1)  # Hosts knock at different moments.
+            until = min(op.end / 1e9, last - 1)  # Hosts probe at different moments.
             if op.start / 1e9 < until and back < until and op.task in homes:
                 side = account.side(homes[op.task], back, until)
                 if side & account.storage == {host}:
-                    # An earlier request's answer may have been on its way. Linearizability judges what that said.
+                    # The answer to an earlier request may already have been on its way. The linearizability check
+                    # covers its contents.
                     kept = until < op.end / 1e9 or op.start / 1e9 < back
                     score.check("9", kept, f"only {host}'s forgetful disk can have answered {op}")
                     score.seen["requests with only a forgetful disk in reach"] += 1

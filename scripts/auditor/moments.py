@@ -1,4 +1,4 @@
-"""Places a declaration, which bears the leader's wall-clock stamp, on the recorder's monotonic clock."""
+"""Converts a declaration's timestamp, which is on the leader's wall clock, to the recorder's monotonic clock."""
 
 from itertools import pairwise
 from typing import NamedTuple
@@ -7,7 +7,7 @@ WINDOW = 1e9  # Nanoseconds on either side of a declaration in which its leader 
 
 
 class Reading(NamedTuple):
-    """A host's wall clock, read between two of our times."""
+    """A reading of another host's wall clock, with our times just before and just after it."""
 
     asked: int
     theirs: int
@@ -15,7 +15,10 @@ class Reading(NamedTuple):
 
 
 def place(stamp: int, seen: int, readings: list[Reading]) -> tuple[int, int] | None:
-    """The earliest and latest that `stamp` can be. None if near `seen` the host was unreachable, or its clock set."""
+    """Returns the earliest and the latest time on our clock that `stamp` can stand for.
+
+    Returns None if the host was unreachable, or its clock jumped, around the time at which we first saw the event.
+    """
     near = [each for each in readings if abs(each.asked - seen) < 2 * WINDOW]
     if not near or near[0].asked > seen - WINDOW or near[-1].asked < seen + WINDOW / 2:
         return None

@@ -45,10 +45,13 @@ class Disk:
             raise Refused(error)
 
     def at_once(self, commands: list[tuple[int, int, bytes]]) -> list[bytes]:
-        """Sends all without waiting. Each is an offset, a length, and a write's data or nothing. Returns what was read."""
+        """Sends all the commands without waiting for answers, and returns the data that each one read.
+
+        A command is an offset, a length, and the data to write, which is empty for a read.
+        """
 
         def send() -> None:
-            with contextlib.suppress(OSError):  # The answers that are missing will say so.
+            with contextlib.suppress(OSError):  # The reader below fails if answers are missing.
                 for cookie, (offset, length, data) in enumerate(commands):
                     head = struct.pack(">IHHQQI", 0x25609513, 0, WRITE if data else READ, cookie, offset, length)
                     self.socket.sendall(head + data)
@@ -77,7 +80,7 @@ class Disk:
         self._ask(FLUSH, 0, 0)
 
     def try_read(self, page: int) -> bytes | None:
-        """The page, or None for an explicit failure."""
+        """Returns the page, or None if the server answers with an error or closes the connection."""
         try:
             return self.read(page)
         except (Refused, ConnectionError):

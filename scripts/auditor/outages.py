@@ -1,4 +1,6 @@
-"""Faults that the rack cannot ride out: no majority, no switch, no copy, and no pager."""
+"""Checks the behaviour under faults that the rack cannot hide: the loss of the majority, both switches, all copies or a
+pager.
+"""
 
 import random
 import signal
@@ -45,7 +47,8 @@ def minority(rack: AuditRack, score: Scorecard, draw: random.Random, victim: str
 
 
 def no_switch(rack: AuditRack, score: Scorecard) -> None:
-    """NBD fails by its deadline, a program waits and says why, and both go on when a switch is back."""
+    """Kills both switches. NBD must fail by its deadline, a program must wait and say why, and both must then resume.
+    """
     rack.must("region", "create", "waiting", "--size", "1MiB")
     _, disk = rack.attach("waiting")
     disk.write(0, stamp("waiting", 0, 1))

@@ -1,4 +1,4 @@
-"""A client that races others on a few pages as fast as it can, and the checks on what such clients record.
+"""A client that races other clients on a few pages, as fast as it can.
 
 Each half of a page is judged as a page of its own, so that writes of a half can race writes of the whole.
 """
@@ -14,7 +14,7 @@ from .nbd import PAGE, Disk, Refused
 
 HALF = PAGE // 2
 HOT = [0, 0, 0, 0, 1, 2]
-WRITES_MAX = 1 << 32  # Of one client, whose number is above them in each value.
+WRITES_MAX = 1 << 32  # The writes of one client. A value's higher bits hold the client's number.
 
 
 def image(region: str, half: int, value: int) -> bytes:
@@ -27,7 +27,7 @@ def is_whole(value: int) -> bool:
 
 
 def halves(region: str, page: int, data: bytes) -> list[int]:
-    """What a page's halves hold. Two different writes of the whole page cannot both show."""
+    """Returns the value in each half of a page. Halves of two different whole-page writes count as garbage."""
     values = []
     for half, part in enumerate([data[:HALF], data[HALF:]], 2 * page):
         value = int.from_bytes(part[:8], "big")
@@ -44,7 +44,10 @@ def look(task: str, region: str, disk: Disk, page: int, clock: Callable[[], int]
 def race(
     task: str, region: str, uri: str, number: int, going: Callable[[], bool], clock: Callable[[], int] = time.time_ns
 ) -> tuple[list[Op], list[str]]:
-    """The record and the errors, once `going` says no or the connection ends. No other client has this `number`."""
+    """Races until `going` returns false or the connection ends, and returns the operations and the errors.
+
+    `number` must be unique to this client, since it makes the written values unique.
+    """
     ops: list[Op] = []
     errors: list[str] = []
     values = itertools.count(number * WRITES_MAX + 2, 2)

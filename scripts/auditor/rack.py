@@ -1,4 +1,4 @@
-"""A scratch rack, driven through the command line, and the faults that can be done to it."""
+"""The rack that the audit's scenarios run on, and the self-checking programs that they start under `fatewire run`."""
 
 import json
 import random
@@ -17,7 +17,7 @@ from .scorecard import Scorecard
 
 EXTENT = 16384  # Pages: a 32nd of a blade.
 SIZE = "130MiB"  # Three extents.
-EDGES = [0, EXTENT - 1, EXTENT, 2 * EXTENT - 1, 2 * EXTENT]  # The pages on either side of each seam.
+EDGES = [0, EXTENT - 1, EXTENT, 2 * EXTENT - 1, 2 * EXTENT]  # The pages on either side of each boundary between extents.
 PROCESSORS = [f"r0-proc{i}" for i in range(3)]
 MEMORY = [f"r0-mem{i}" for i in range(4)]
 PROGRAM = [sys.executable, "-I", str(Path(__file__).with_name("program.py"))]
@@ -48,7 +48,7 @@ class AuditRack(Rack):
             print(time.time_ns(), text, file=file)
 
     def deliveries(self) -> dict[str, int]:
-        """When the processor blades' logs say that they gave each failed task its notice."""
+        """Returns the time at which each failed task's notice was delivered, from the processor blades' logs."""
         times: dict[str, int] = {}
         for log in Path(self.command[-1], "logs").glob("*proc*.log"):
             for line in log.read_text().splitlines():
@@ -73,7 +73,7 @@ class AuditRack(Rack):
         self.call("down")
 
     def deaths(self, since: float = 0) -> dict[str, int]:
-        """When each failed task was declared."""
+        """Returns the time at which each failed task was declared dead."""
         return {task: event["unix_ns"] for event in self.events("declared", since) for task in event["tasks"]}
 
     def what_if(self, *args: str) -> tuple[set[str], set[str]]:
@@ -81,7 +81,7 @@ class AuditRack(Rack):
         return set(answer["tasks"]), set(answer["regions"])
 
     def rearrange(self, draw: random.Random, regions: list[str]) -> str:
-        """One of the operator's moves, which must harm nobody and lose no edge."""
+        """Moves regions, drains a blade or hands over the switch. None of these may fail a task or lose an edge."""
         move = draw.choice(["move", "drain", "handover"])
         if move == "move":
             for region in regions:
@@ -97,12 +97,12 @@ class AuditRack(Rack):
         return dict(zip(names, self.must("export", *names, "--name", task, *options).split(), strict=True))
 
     def attach(self, name: str, *options: str) -> tuple[str, Disk]:
-        """A new export, outside every domain, and a connection to it."""
+        """Starts an export that depends on nothing, and returns its task's name and a connection to it."""
         task = f"probe{time.time_ns()}"
         return task, Disk(self.export(task, [name], "--fate", "independent", *options)[name])
 
     def save(self, part: str) -> None:
-        """Copies a part's folder as it is at one instant."""
+        """Takes a snapshot of a part's folder, while the part is paused."""
         copy = self.folder / f"{part}.earlier"
         shutil.rmtree(copy, ignore_errors=True)
         self.pause(part)
@@ -110,7 +110,7 @@ class AuditRack(Rack):
         self.resume()
 
     def forget(self, part: str, how: str) -> None:
-        """Leaves a stopped part's folder `wiped`, or as it was `earlier`."""
+        """Deletes a stopped part's folder. If `how` is `earlier`, restores the snapshot that `save` took."""
         self.await_exits()
         self.log(f"{how} {part}")
         folder = self.folder / "rack/parts" / part
@@ -145,7 +145,10 @@ class Program:
         return self.process.returncode
 
     def judge(self, score: Scorecard, declared: dict[str, int], stopped: bool = False) -> None:
-        """It ends right, or with 123 and a cause if it was declared, and then began no later round."""
+        """Checks that the program read no wrong page, and that it exited normally unless it was declared dead.
+
+        A program that was declared dead must exit with 123, print a cause, and begin no round after the declaration.
+        """
         status, said = self.finish(), self.err.read_text()
         wrong = [f"{self.name}: {line}" for line in self.out.read_text().splitlines() if "WRONG" in line]
         score.tally("8", len(self.rounds()), wrong)

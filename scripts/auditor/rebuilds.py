@@ -1,4 +1,4 @@
-"""A second fault in the middle of a slow rebuild or drain, under writes and trims."""
+"""Injects a second fault in the middle of a slow rebuild or drain, while a client writes and trims."""
 
 import itertools
 import random
@@ -17,8 +17,10 @@ from .scorecard import Scorecard
 PAGES = range(EXTENT - 512, EXTENT + 512)
 
 
-def scribble(name: str, disk: Disk, allowed: dict[int, set[int]], stop: threading.Event) -> bool:
-    """Keeps what each page may hold up to date. False if a request failed."""
+def keep_writing(name: str, disk: Disk, allowed: dict[int, set[int]], stop: threading.Event) -> bool:
+    """Writes and trims random pages, and tracks the values that each may hold in `allowed`. Returns False if a request
+    fails.
+    """
     for serial in itertools.count(2):
         if stop.wait(0.002):
             break
@@ -47,15 +49,15 @@ def interrupt(rack: AuditRack, score: Scorecard, draw: random.Random, kind: str,
     leaving, source = draw.sample(list(extent()["blades"]), 2)
     first, second = draw.choice(["kill", "drain"]), draw.choice(["source", "target", "active", "leader", "leaving"])
     fault = draw.choice(["kill", "pause"])
-    story = f"{kind} {name}: {first} {leaving}, then {fault} {second}"
+    context = f"{kind} {name}: {first} {leaving}, then {fault} {second}"
     with ThreadPoolExecutor() as threads:
-        writer = threads.submit(scribble, name, disk, allowed, stop)
+        writer = threads.submit(keep_writing, name, disk, allowed, stop)
         try:
             if first == "drain":
                 rack.must("drain", leaving, "--no-wait")
             else:
                 rack.kill(leaving)
-            score.check("10", wait_for(lambda: extent()["rebuilding_on"], 30), f"{story}: no rebuild began")
+            score.check("10", wait_for(lambda: extent()["rebuilding_on"], 30), f"{context}: no rebuild began")
             blades = {"source": source, "target": extent()["rebuilding_on"] or source, "leaving": leaving}
             victim = blades.get(second) or rack.having(second)
             time.sleep(draw.uniform(0, 1.5))
@@ -73,19 +75,19 @@ def interrupt(rack: AuditRack, score: Scorecard, draw: random.Random, kind: str,
         rack.must("undrain", leaving)
     score.seen[f"{kind} rebuilds interrupted"] += 1
 
-    # Only the death of memory's last copy may cost anything, and then the region must say so.
+    # Data may be lost only if a region's last copy died, and the region must then be reported as lost.
     last_copy = (first, fault, victim) == ("kill", "kill", source)
     topic = "1" if kind == "region" else "2"
     if rack.rows(f"{kind}s")[name]["state"] == "lost":
-        score.check(topic, last_copy and kind == "region", f"{story}: lost")
-        score.check("3", not any(disk.try_read(page) for page in PAGES[::64]), f"{story}: lost, and answers")
+        score.check(topic, last_copy and kind == "region", f"{context}: lost")
+        score.check("3", not any(disk.try_read(page) for page in PAGES[::64]), f"{context}: lost, and answers")
     else:
-        score.check("10", writer.result() or last_copy, f"{story}: a request failed")
+        score.check("10", writer.result() or last_copy, f"{context}: a request failed")
         reader, disk = rack.attach(name)
         seen = {page: value_of(name, page, disk.read(page)) for page in PAGES}
-        wrong = [f"{story}: page {page} gave {value}" for page, value in seen.items() if value not in allowed[page]]
+        wrong = [f"{context}: page {page} gave {value}" for page, value in seen.items() if value not in allowed[page]]
         score.tally(topic, len(PAGES), wrong)
-        score.check(topic, rack.call("scrub").returncode == 0, f"{story}: the copies differ")
+        score.check(topic, rack.call("scrub").returncode == 0, f"{context}: the copies differ")
         rack.must("stop", reader)
     rack.call("stop", task)
     rack.must(kind, "delete", name)

@@ -1,4 +1,4 @@
-"""A region is reset again and again under racing writers, whose requests are held up and sent again."""
+"""Resets a region repeatedly under racing writers, whose requests are delayed and retried because of faults."""
 
 import itertools
 import math
@@ -15,7 +15,7 @@ from .scorecard import Scorecard
 
 
 def misplaced(ops: list[Op], resets: list[tuple[int, int]]) -> list[str]:
-    """Reads of a value that a reset has destroyed, or of zeros where a write has followed the last reset."""
+    """Describes each read of a value that a reset had destroyed, and each read of zeros after a newer write."""
     starts, ends = [start for start, _ in resets], [end for _, end in resets]
     shown: dict[tuple[int, int], float] = {}
     filled: dict[tuple[int, int], float] = {}

@@ -1,4 +1,4 @@
-"""Bits flip in one copy of a volume, and then either copy is drained, perhaps after a scrub or a failover."""
+"""Flips bits in one copy of a volume, and then drains either copy, perhaps after a scrub or a failover."""
 
 import itertools
 import mmap

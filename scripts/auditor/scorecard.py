@@ -1,4 +1,4 @@
-"""Counts the checks made on each promise, and keeps the failures."""
+"""Counts the checks made for each promise, and keeps the descriptions of those that failed."""
 
 from collections import Counter
 

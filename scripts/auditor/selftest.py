@@ -1,4 +1,4 @@
-"""Gives each checker a right record and wrong ones."""
+"""Shows that each check can fail, by giving it a correct record and some incorrect ones."""
 
 import math
 import socket
@@ -9,7 +9,7 @@ from pathlib import Path
 
 from driver import Json, wait_for
 
-from . import gaps, minorities, witnesses
+from . import canaries, gaps, minorities
 from .dependencies import Copies, Dependencies, Task
 from .floods import differences
 from .history import GARBAGE, Op, late_acks, stamp, unfenced, unlinearizable, value_of
@@ -33,7 +33,10 @@ def read(value: int, start: float, end: float) -> Op:
 
 
 def notice_ms(delay: float | None) -> float:
-    """What the watcher makes of a connection that gets a stray byte at once, and ends after `delay` seconds or never."""
+    """Returns the delay that the watcher measures for a connection that closes after `delay` seconds, or never.
+
+    The connection first gets a stray byte, which the watcher must not take for the end.
+    """
     near, far = socket.socketpair()
     with near, far, watching({"task": near}) as ended:
         declared = time.time_ns()
@@ -59,7 +62,8 @@ def look(host: str, began: float, version: int, stale: bool, *regions: str) -> J
 
 
 def breaks(*answers: Json, ops: tuple[Op, ...] = ()) -> set[str]:
-    """The promises broken while host a is cut off from second 10 to 60, and b comes back forgetful at 40."""
+    """Returns the promises that `answers` break, if host a is cut off from 10 s to 60 s, and b loses its disk at 40 s.
+    """
     cuts = [({"a", other}, 10.0, 60.0) for other in "bc"]
     account = minorities.Account(set("abc"), list("abc"), set("ab"), cuts, [("b", 40)], list(answers))
     minorities.judge(account, score := Scorecard("self-test"), list(ops), {"b": "c"})
@@ -67,15 +71,16 @@ def breaks(*answers: Json, ops: tuple[Op, ...] = ()) -> set[str]:
 
 
 def misjudges(lost: int, *failed: str) -> bool:
-    """Whether it is wrong for these of a volume's two tasks to fail, when so many of its pages lost a write."""
-    spells, events = [witnesses.Spell(["a", "b"], [], lost)], [{"part": None, "tasks": failed}]
-    witnesses.judge(spells, events, score := Scorecard("self-test"))
+    """Whether the check objects to the tasks in `failed` dying, when `lost` pages of their volume lost a write."""
+    intervals, events = [canaries.Interval(["a", "b"], [], lost)], [{"part": None, "tasks": failed}]
+    canaries.judge(intervals, events, score := Scorecard("self-test"))
     return bool(score.failures)
 
 
-def gap(ops: list[Op], stock: int, flushed: float = 0, unheard: str = "", **declared: int) -> set[str]:
-    """The promises broken by an outage under tasks `a` and `b`, after which a new task reads `stock`."""
-    after = [read(stock, 20, 21)._replace(task="new")]
+def gap(ops: list[Op], final: int, flushed: float = 0, unheard: str = "", **declared: int) -> set[str]:
+    """Returns the promises broken by an outage under tasks `a` and `b`, after which a new task reads the value `final`.
+    """
+    after = [read(final, 20, 21)._replace(task="new")]
     record = gaps.Record(ops + after, {"new"}, {"a": ["r"], "b": ["r"]}, {"r": flushed}, set(unheard))
     gaps.judge(record, declared, score := Scorecard("self-test"), "")
     return set(score.failures)
@@ -170,7 +175,7 @@ def run() -> int:
         "a gap that a dead processor hides": gap([first], 0, unheard="r", a=10) == {"7"},
         "an end with no gap": gap([first], 1, a=10) == {"7"},
         "a write that is applied twice": "3" in gap([unanswered, read(2, 4, 5), write(3, 6, 7), read(2, 8, 9)], 2),
-        "a read from before an unflushed write": not witnesses.Model(2, [2]).sees(0, 1),
+        "a read from before an unflushed write": not canaries.Model(2, [2]).sees(0, 1),
         "a write on both sides of a reset": misplaced([unanswered, read(2, 4, 5), read(2, 8, 9)], [(6, 7)]),
         "zeros long after a reset": misplaced([write(1, 3, 4), read(0, 5, 6)], [(1, 2)]),
         "a flood's wrong byte": differences(bytearray(b"abcd"), [(1, 3)], [b"bd"]),

@@ -23,7 +23,7 @@ KEYS = 8000
 
 
 class Load:
-    """Clients that record what they send and get back. Whatever fate ends is replaced."""
+    """Clients that record their requests and answers. `replenish` replaces the ones that have died."""
 
     def __init__(self, rack: AuditRack, score: Scorecard) -> None:
         self.rack, self.score = rack, score
@@ -37,7 +37,7 @@ class Load:
         self.redis: tuple[Program, Future[None]] | None = None
         self.homes: dict[str, str] = {}
         self.refused: set[str] = set()
-        self.stopped: set[str] = set()  # By the operator, with their processor blade.
+        self.stopped: set[str] = set()  # Tasks that the operator stopped, with their processor blade.
 
     def name(self, prefix: str, processor: str) -> str:
         name = f"{prefix}{next(self.serial)}"
@@ -67,7 +67,7 @@ class Load:
             self.redis = server, self.clients[-1]
 
     def use(self, task: str, target: str, disk: Disk) -> None:
-        """Reads and writes the few pages at the extents' seams, often across one."""
+        """Reads and writes the few pages at the boundaries of extents, often with one request across a boundary."""
         while not self.stop.wait(0.003):
             first = random.choice(EDGES)
             pages = range(first, first + (random.choice((1, 2)) if first + 1 in EDGES else 1))
@@ -152,7 +152,7 @@ class Load:
             score.check("7", excused or task not in self.refused, f"{task} got an error, and was not declared")
 
 
-def strike(rack: AuditRack, score: Scorecard, draw: random.Random, kinds: list[str], memory: list[str] = MEMORY) -> None:
+def inject_faults(rack: AuditRack, score: Scorecard, draw: random.Random, kinds: list[str], memory: list[str] = MEMORY) -> None:
     """Fails one part of each kind, close together, and brings them back."""
     began = time.time_ns()
     status = rack.status()
@@ -198,9 +198,9 @@ def play(rack: AuditRack, score: Scorecard, draw: random.Random, seconds: float)
             if time.monotonic() > deadline:
                 break
             load.replenish(draw)
-            # The second fault never takes the other mirror, switch or replica that the first one counts on.
+            # The second fault never hits the other copy, switch or replica that is needed to survive the first.
             others = KINDS[:3] if kind in KINDS[3:] else [other for other in KINDS[:5] if other != kind]
-            strike(rack, score, draw, [kind, draw.choice(others)][: draw.choice((1, 2, 2))])
+            inject_faults(rack, score, draw, [kind, draw.choice(others)][: draw.choice((1, 2, 2))])
             score.seen[f"storm {rack.rearrange(draw, ['two', 'three'])}"] += 1
             scrub = rack.call("scrub")
             score.check("1", scrub.returncode == 0, f"scrub: {scrub.stdout} {scrub.stderr}")

@@ -1,4 +1,4 @@
-"""What scripts and tenants rely on: JSON fields, exit statuses, isolation and quotas."""
+"""Checks what scripts and tenants rely on: JSON fields, exit statuses, isolation and quotas."""
 
 import json
 import random
@@ -173,7 +173,7 @@ def mapped_files(rack: AuditRack, score: Scorecard) -> None:
 
 
 def play(rack: AuditRack, score: Scorecard, _draw: random.Random, _seconds: float) -> None:
-    # This comes first, since it refuses to kill a blade that others use.
+    # `bench fate` runs first, since it refuses to kill a blade that other tasks use.
     fate = json.loads(rack.must("bench", "fate", "--tasks", "20", "--json"))
     rack.must("up", "--detach")
     rack.heal()

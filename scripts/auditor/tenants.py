@@ -1,4 +1,4 @@
-"""A threaded program with compressible memory under each kind of fault, and programs that end without a majority."""
+"""Runs a threaded program with compressible memory under each kind of fault, and ends programs without a majority."""
 
 import itertools
 import random
@@ -11,7 +11,7 @@ from driver import send, wait_for
 
 from .rack import PROCESSORS, AuditRack, Program
 from .scorecard import Scorecard
-from .storm import strike
+from .storm import inject_faults
 
 CAPS = ["12MiB", "24MiB", "40MiB"]  # The program has 64 MiB.
 
@@ -23,7 +23,7 @@ def build(folder: Path, name: str = "threads") -> list[str]:
 
 
 def endings(rack: AuditRack, score: Scorecard, draw: random.Random) -> None:
-    """`run` gives no status until the rack has recorded the end, and then the one that the rack has."""
+    """Checks that `run` does not exit until the rack has recorded the task's end, and that the two then agree."""
     command = ["sh", "-c", "echo begun; read -r _; exit 7"]
     options = {
         "plain": ["--on", "r0-proc0", "--memory-on", "r0-mem2,r0-mem3"],
@@ -78,7 +78,7 @@ def play(rack: AuditRack, score: Scorecard, draw: random.Random, seconds: float)
         elif kind == "end":
             program.finish()
         else:
-            strike(rack, score, draw, [kind], rack.rows("tasks")[program.name]["blades"] or ["r0-mem0"])
+            inject_faults(rack, score, draw, [kind], rack.rows("tasks")[program.name]["blades"] or ["r0-mem0"])
     declared = rack.deaths()
     for program in programs:
         program.judge(score, declared)

@@ -1,4 +1,5 @@
-"""Every storage blade goes at once, in each way and with or without the switch, under writes that nobody has flushed."""
+"""Pauses, stops or kills all storage blades at once, with or without the switch, while volumes have unflushed writes.
+"""
 
 import contextlib
 import itertools
@@ -11,16 +12,16 @@ from concurrent.futures import ThreadPoolExecutor
 
 from driver import send, wait_for
 
-from . import witnesses
+from . import canaries
 from .nbd import Refused
 from .rack import AuditRack
 from .scorecard import Scorecard
 
-HABITS = ["busy", "idle", "clean"]
+PATTERNS = ["busy", "idle", "clean"]
 SWITCH = ["first", "meanwhile", "afterwards", "never"]
 
 
-def strike(rack: AuditRack, draw: random.Random, how: str, switch: str) -> None:
+def inject_faults(rack: AuditRack, draw: random.Random, how: str, switch: str) -> None:
     blades = [name for name, part in rack.rows("parts").items() if part["kind"] == "storage"]
     active = rack.having("active")
     if switch == "first":
@@ -48,35 +49,36 @@ def strike(rack: AuditRack, draw: random.Random, how: str, switch: str) -> None:
 
 def play(rack: AuditRack, score: Scorecard, draw: random.Random, seconds: float) -> None:
     deadline, stop = time.monotonic() + seconds, threading.Event()
-    watch = [witnesses.Witness(rack, score, stop, habit) for habit in HABITS]
+    watch = [canaries.Canary(rack, score, stop, pattern) for pattern in PATTERNS]
     cases = list(itertools.product(["paused", "stopped", "killed"], SWITCH))
 
-    def keep(witness: witnesses.Witness) -> None:
+    def keep(canary: canaries.Canary) -> None:
         while not stop.wait(0.1):
             with contextlib.suppress(RuntimeError, OSError, Refused):
-                witness.turn()
+                canary.turn()
 
     def all_have_read() -> bool:
-        """Each witness has been through a round since now, so the last fault's ends are behind it."""
-        rounds = [witness.rounds for witness in watch]
-        return wait_for(lambda: all(witness.rounds > then for witness, then in zip(watch, rounds, strict=True)))
+        """Waits until each canary has completed another round, so that any failure caused by the last fault has shown.
+        """
+        rounds = [canary.rounds for canary in watch]
+        return wait_for(lambda: all(canary.rounds > then for canary, then in zip(watch, rounds, strict=True)))
 
     with ThreadPoolExecutor() as threads:
-        keepers = [threads.submit(keep, witness) for witness in watch]
+        keepers = [threads.submit(keep, canary) for canary in watch]
         try:
             all_have_read()
             for how, switch in itertools.cycle(draw.sample(cases, len(cases))):
                 if time.monotonic() > deadline:
                     break
                 rack.log(f"storage {how}, switch {switch}")
-                strike(rack, draw, how, switch)
+                inject_faults(rack, draw, how, switch)
                 score.check("10", all_have_read(), f"storage {how}, switch {switch}: a volume did not resume")
                 score.seen[f"all storage {how}"] += 1
         finally:
             stop.set()
-    for keeper, witness in zip(keepers, watch, strict=True):
+    for keeper, canary in zip(keepers, watch, strict=True):
         keeper.result()
-        witness.turn()
-    spells = [spell for witness in watch for spell in witness.spells]
-    (rack.folder / "spells.json").write_text(json.dumps([vars(spell) for spell in spells]))
-    witnesses.judge(spells, rack.events("declared"), score)
+        canary.turn()
+    intervals = [interval for canary in watch for interval in canary.intervals]
+    (rack.folder / "spells.json").write_text(json.dumps([vars(interval) for interval in intervals]))
+    canaries.judge(intervals, rack.events("declared"), score)

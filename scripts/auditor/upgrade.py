@@ -1,4 +1,4 @@
-"""An upgrade: a rack of an earlier release is stopped after load and faults, and this release opens its folder."""
+"""Stops a rack of an earlier release after load and faults, and checks that this release opens its folder intact."""
 
 import json
 import random
@@ -8,7 +8,7 @@ from driver import Json
 from .history import stamp, value_of
 from .rack import EXTENT, SIZE, AuditRack
 from .scorecard import Scorecard
-from .storm import TARGETS, Load, strike
+from .storm import TARGETS, Load, inject_faults
 
 STOPS = ("old-down", "new-down", "killed")  # Which binary runs `down`, or every part is killed.
 COLD = range(EXTENT - 1024, EXTENT + 1024)  # Written once, by the earlier release.
@@ -24,7 +24,7 @@ def definitions(rack: AuditRack) -> Json:
 
 
 def keeps(new: object, old: object) -> bool:
-    """Whether `new` says all that `old` did. A later release may add keys."""
+    """Whether `new` contains everything that `old` does. A later release may add keys."""
     if isinstance(new, dict) and isinstance(old, dict):
         return all(key in new and keeps(new[key], value) for key, value in old.items())
     return new == old
@@ -45,7 +45,8 @@ def check_cold(rack: AuditRack, score: Scorecard, name: str) -> None:
 
 
 def play(rack: AuditRack, score: Scorecard, draw: random.Random, binary: str, stop: str) -> None:
-    """The rack runs the earlier release, and goes over to `binary` after one of the `STOPS`."""
+    """Loads the rack under the earlier release, stops it in the way that `stop` names, and restarts it with `binary`.
+    """
     for name, (kind, fate) in TARGETS.items():
         rack.must(kind, "create", name, "--size", SIZE, "--fate", fate)
     fill(rack, VOLUMES[0])
@@ -54,7 +55,7 @@ def play(rack: AuditRack, score: Scorecard, draw: random.Random, binary: str, st
     try:
         for kind in draw.sample(["leader", "active", "memory", "storage", "processor"], 5):
             load.replenish(draw)
-            strike(rack, score, draw, [kind])
+            inject_faults(rack, score, draw, [kind])
     finally:
         load.stop.set()
     load.judge()

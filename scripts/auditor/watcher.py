@@ -1,7 +1,7 @@
-"""Times the end of idle connections, in a process of its own that does nothing else.
+"""Records the time at which idle connections close, in a dedicated process.
 
-A time is read after the kernel has reported the end, so it is never earlier than the truth. It is only as late as this
-process is in waking, and it runs ahead of all ordinary threads to keep that short. The kernel stamps no end of stream.
+The kernel does not timestamp the end of a stream, so the time is read after `poll` reports it, and is never too early.
+The process runs at real-time priority to keep it from being much too late.
 """
 
 import os
@@ -61,7 +61,7 @@ def main() -> None:
 
 @contextmanager
 def watching(connections: dict[str, socket.socket], waits: dict[str, int] | None = None) -> Iterator[dict[str, int]]:
-    """Yields when each connection ended, by name. That fills as they end, and is final once the block is left.
+    """Yields a dict of the time at which each connection closed. It fills as they close, and is final after the block.
 
     `waits` fills likewise, with the nanoseconds for which each connection's server waited for a core.
     """

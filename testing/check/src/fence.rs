@@ -9,8 +9,8 @@ pub(crate) fn declarations(record: &Record) -> Vec<Span> {
     let mut declared = vec![Span::NEVER; record.tasks.len()];
     for death in &record.deaths {
         for task in &death.tasks {
-declared[*task] = death.declared;
-}
+            declared[*task] = death.declared;
+        }
     }
     declared
 }
@@ -52,8 +52,8 @@ pub(crate) fn check_answers(record: &Record, declared: &[Span], limits: Limits, 
     let mut broke = vec![Vec::new(); record.regions.len()];
     for death in &record.deaths {
         for region in &death.regions {
-broke[*region].push(death.declared);
-}
+            broke[*region].push(death.declared);
+        }
     }
     let cut_off: Vec<_> =
         record.tasks.iter().zip(declared).map(|(task, at)| out(record, Some(&task.processor), *at)).collect();

@@ -67,7 +67,8 @@ pub(crate) fn check(accesses: &[Access]) -> Result<(), String> {
     if let Some([(_, first), (span, second)]) = zones.array_windows().find(|[(a, _), (b, _)]| b.start < a.end) {
         return Err(format!("it must hold both {first} and {second} just after {}", Clock(span.start)));
     }
-    let mut placed: Vec<_> = zones.iter().map(|(span, value)| (Span::at(span.start), Item::ForwardZone(*value))).collect();
+    let mut placed: Vec<_> =
+        zones.iter().map(|(span, value)| (Span::at(span.start), Item::ForwardZone(*value))).collect();
     for (span, item) in items {
         match (outside(&zones, span), item) {
             (Ok(span), _) => placed.push((span, item)),
@@ -109,8 +110,7 @@ fn clusters(accesses: &[Access]) -> Result<Vec<Cluster>, String> {
 /// Shrinks `span` so that neither end lies inside a forward zone. If one zone contains the whole span, returns that
 /// zone's value as the error.
 fn outside(zones: &[(Span, u64)], span: Span) -> Result<Span, u64> {
-    let around =
-        |time| zones[..zones.partition_point(|(zone, _)| zone.start < time)].last().filter(|r| time < r.0.end);
+    let around = |time| zones[..zones.partition_point(|(zone, _)| zone.start < time)].last().filter(|r| time < r.0.end);
     match (around(span.start), around(span.end)) {
         (Some(first), Some(last)) if first == last => Err(first.1),
         (first, last) => {
@@ -162,15 +162,15 @@ fn sweep(items: &[(Span, Item)]) -> Result<(), String> {
             }
             (Item::BackwardZone(_), _) if started[at] < last_change || time == NEVER => false,
             (Item::BackwardZone(_) | Item::ForwardZone(_), _) => {
-hole = false;
-last_change = step;
+                hole = false;
+                last_change = step;
                 false
             }
         };
         if discard {
-hole = true;
-last_change = step;
-last_discard = step;
+            hole = true;
+            last_change = step;
+            last_discard = step;
         }
     }
     Ok(())

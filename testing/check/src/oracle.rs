@@ -71,7 +71,9 @@ impl<'de> Deserialize<'de> for Class {
         match Written::deserialize(from)? {
             Written::BuiltIn(name) => (Self::BUILT_IN.into_iter().find(|class| class.name == name))
                 .ok_or_else(|| de::Error::custom(format!("{name:?} is not a built-in class"))),
-            Written::Custom { depends_on, any_copy } => Ok(Self { name: "custom", depends_on, any_copy, ..Self::MIRRORED }),
+            Written::Custom { depends_on, any_copy } => {
+                Ok(Self { name: "custom", depends_on, any_copy, ..Self::MIRRORED })
+            }
         }
     }
 }
@@ -192,13 +194,13 @@ impl Implication {
 impl<'a> Oracle<'a> {
     /// Indexes a record. `ops` are its operations, sorted by their start.
     fn new(record: &'a Record, ops: &[&'a Op]) -> Self {
-    let mut oracle = Oracle { record, touches: BTreeMap::new(), ended: BTreeMap::new(), links: Vec::new() };
-    for op in ops.iter().filter(|op| op.action != Action::Flush) {
-        oracle.touches.entry((op.task, op.region, !matches!(op.action, Action::Read(_)))).or_default().push(op);
+        let mut oracle = Oracle { record, touches: BTreeMap::new(), ended: BTreeMap::new(), links: Vec::new() };
+        for op in ops.iter().filter(|op| op.action != Action::Flush) {
+            oracle.touches.entry((op.task, op.region, !matches!(op.action, Action::Read(_)))).or_default().push(op);
+        }
+        oracle.links = [Support::Certain, Support::Possible].map(|reading| (reading, oracle.links(reading))).into();
+        oracle
     }
-    oracle.links = [Support::Certain, Support::Possible].map(|reading| (reading, oracle.links(reading))).into();
-oracle
-}
 
     fn compare(&self, death: &Death, domain: &BTreeSet<Member>) -> Result<(), String> {
         let implications = self.implications(death, domain);
@@ -437,7 +439,8 @@ fn given_up(task: &Task, op: &Op) -> bool {
 /// How well the record supports that the region lost at least one copy in `death`.
 fn lost_a_copy(death: &Death, region: RegionIndex) -> Support {
     death.copies.get(&region).map_or(Support::No, |copies| {
-        let lost_a_copy = copies.whole.iter().flatten().chain(&copies.building).any(|blade| death.parts.contains(blade));
+        let lost_a_copy =
+            copies.whole.iter().flatten().chain(&copies.building).any(|blade| death.parts.contains(blade));
         Support::of(lost_a_copy && !copies.outdated, lost_a_copy || (copies.outdated && !death.parts.is_empty()))
     })
 }

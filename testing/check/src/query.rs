@@ -70,7 +70,9 @@ impl Query {
                 let (tasks, regions) = oracle::predict(&record, &record.ops_by_start(), &death);
                 return Answer::Domain(tasks, regions);
             }
-            Self::Links { record, now } => return Answer::Links(oracle::links_at(&record, &record.ops_by_start(), now)),
+            Self::Links { record, now } => {
+                return Answer::Links(oracle::links_at(&record, &record.ops_by_start(), now));
+            }
         }
         Answer::Findings(tally.findings().map(|(promise, finding)| (promise as usize, finding.clone())).collect())
     }

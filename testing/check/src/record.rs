@@ -176,7 +176,11 @@ impl Task {
     /// clean end.
     pub fn exit(&mut self, status: i32, now: Nanos) {
         if self.closed.start == NEVER && self.crashed == NEVER {
-            if self.class.fails_on_error && status != 0 { self.crashed = now; } else { self.closed.start = now; }
+            if self.class.fails_on_error && status != 0 {
+                self.crashed = now;
+            } else {
+                self.closed.start = now;
+            }
         }
     }
 }

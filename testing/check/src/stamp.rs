@@ -23,8 +23,8 @@ pub fn fill(image: &mut [u8], place: u64, value: u64) {
     *head = value.to_le_bytes();
     let mut next = words(place, value);
     for chunk in rest.iter_mut() {
-*chunk = next().to_le_bytes();
-}
+        *chunk = next().to_le_bytes();
+    }
 }
 
 /// The value stamped on `image`: zero for a hole, and [`GARBAGE`] unless every byte is right for `place`.

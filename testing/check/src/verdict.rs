@@ -143,8 +143,8 @@ impl fmt::Display for Tally {
             };
             writeln!(f, "{:>2}  {:<40}{status}", promise as usize, promise.text())?;
             for complaint in &finding.complaints {
-writeln!(f, "      {complaint}")?;
-}
+                writeln!(f, "      {complaint}")?;
+            }
         }
         Ok(())
     }
@@ -231,7 +231,9 @@ fn segments(region: &Region, ops: &[&Op], deadline: &dyn Fn(&Op) -> Nanos) -> im
                 (_, true) => accesses.push(Access { kind: Kind::MaybeWrite, ..access }),
                 (_, false) => accesses.push(access),
             }
-            if end != NEVER && access.kind != Kind::Read { earlier.push(access); }
+            if end != NEVER && access.kind != Kind::Read {
+                earlier.push(access);
+            }
         }
         accesses.extend(region.emptied.iter().map(|span| Access { value: 0, kind: Kind::Write, span: *span }));
         accesses

@@ -31,9 +31,9 @@ fn begun(record: &mut Record, task: TaskIndex, region: RegionIndex, action: Acti
 
 fn done(record: &mut Record, task: TaskIndex, region: RegionIndex, action: Action, start: Nanos) -> &mut Op {
     let op = begun(record, task, region, action, start);
-op.outcome = Outcome::Done;
-op.pending = start + 5;
-op.end = start + 5;
+    op.outcome = Outcome::Done;
+    op.pending = start + 5;
+    op.end = start + 5;
     op
 }
 
@@ -50,8 +50,8 @@ fn declare(record: &mut Record, part: &str, tasks: &[TaskIndex], regions: &[Regi
         regions: regions.into(),
     });
     for task in tasks.iter() {
-record.tasks[*task].noticed = record.tasks[*task].noticed.min(110);
-}
+        record.tasks[*task].noticed = record.tasks[*task].noticed.min(110);
+    }
 }
 
 fn broken(record: &Record) -> Vec<Promise> {
@@ -136,8 +136,8 @@ fn chain() -> Record {
     done(&mut record, 1, DOWNSTREAM, Read(0), 20);
     done(&mut record, 0, DOWNSTREAM, Write(1), 30);
     for task in record.tasks[1..3].iter_mut() {
-task.group = Some("pair".into());
-}
+        task.group = Some("pair".into());
+    }
     record
 }
 
@@ -206,8 +206,8 @@ fn a_request_may_land_after_an_untaint_only_if_it_was_in_flight_when_its_task_he
     let Op { start, end, task, .. } = chain().ops[2];
     for (noticed, may_land) in [(start - 1, false), (end, true), (end + 1, false)] {
         let mut record = chain();
-record.ops[2].outcome = Outcome::Failed;
-record.tasks[task].noticed = noticed;
+        record.ops[2].outcome = Outcome::Failed;
+        record.tasks[task].noticed = noticed;
         record.regions[DOWNSTREAM].healed.push(Span::at(50));
         assert_eq!(exact(&record, "m0", &[0], &[DOWNSTREAM]), may_land);
     }

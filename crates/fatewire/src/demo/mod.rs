@@ -4,7 +4,6 @@ mod task;
 
 use crate::cli::{self, Global};
 use crate::launch::up;
-use task::{DemoTask, Library, Sort};
 use anyhow::{Context, bail, ensure};
 use fatewire_cluster::{ready, stop};
 use fatewire_config::Config;
@@ -14,6 +13,7 @@ use std::io::Write;
 use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
+use task::{DemoTask, Library, Sort};
 
 /// With three blades and two copies, any two tasks share a blade, and one blade is left to rebuild on.
 const MEMORY_BLADES: u16 = 3;
@@ -53,10 +53,12 @@ struct TaskSpec {
     description: &'static str,
 }
 
-const CACHE: TaskSpec = TaskSpec { name: "cache", class: "mirrored", group: None, description: "lives as long as one copy does" };
+const CACHE: TaskSpec =
+    TaskSpec { name: "cache", class: "mirrored", group: None, description: "lives as long as one copy does" };
 const WORKER: TaskSpec =
     TaskSpec { name: "worker", class: "process", group: Some("job"), description: "dies with any blade it touched" };
-const DRIVER: TaskSpec = TaskSpec { name: "driver", class: "mirrored", group: Some("job"), description: "dies with its group" };
+const DRIVER: TaskSpec =
+    TaskSpec { name: "driver", class: "mirrored", group: Some("job"), description: "dies with its group" };
 
 /// The demo's cluster, with helpers to run commands on it and to narrate them.
 struct Demo<'a> {
@@ -71,8 +73,8 @@ pub fn run(global: &Global, _: Args) -> anyhow::Result<()> {
         tempfile::Builder::new().prefix("fatewire-demo-").tempdir().context("cannot make a temporary folder")?;
     let own = Global { dir: folder.path().to_owned(), json: global.json, tenant: None, rack: None };
     let mut shape = up::Args::default();
-shape.counts.memory = Some(MEMORY_BLADES);
-shape.counts.storage = Some(0);
+    shape.counts.memory = Some(MEMORY_BLADES);
+    shape.counts.storage = Some(0);
     let config = up::bring_up(&own, &shape, &interrupted)?.config;
 
     let demo = Demo { config: &config, quiet: global.json, interrupted: &interrupted };

@@ -1,6 +1,6 @@
 //! The demo's tasks. Each stores data on the memory blades, and then waits until the demo has it read the data back.
 
-use super::{TaskSpec, Demo};
+use super::{Demo, TaskSpec};
 use anyhow::{Context, bail, ensure};
 use fatewire_client::{Event, Options, PAGE_SIZE, Task};
 use std::io::{Read, Write};

@@ -116,8 +116,8 @@ struct Player<'a> {
 impl Player<'_> {
     fn request(&self, request: Request) -> anyhow::Result<()> {
         for agent in &self.agents {
-agent.send(request.clone());
-}
+            agent.send(request.clone());
+        }
         wait_all(&self.agents)
     }
 
@@ -126,7 +126,9 @@ agent.send(request.clone());
         let mut moments = Vec::new();
         for (number, step) in steps.iter().enumerate() {
             moments.push((step.at, number, false));
-            if let Some(lasts) = step.lasts { moments.push((step.at + lasts, number, true)); }
+            if let Some(lasts) = step.lasts {
+                moments.push((step.at + lasts, number, true));
+            }
         }
         moments.sort_unstable();
         let (start, mut affected) = (Instant::now(), BTreeMap::new());
@@ -190,9 +192,5 @@ fn holder(session: &mut Session, names: &Names, role: Role) -> anyhow::Result<Pa
         }
         std::thread::sleep(POLL_INTERVAL);
     }
-    bail!(
-        "no part of rack {} has had the role {} for {ROLE_TIMEOUT:?}",
-        names.rack,
-        format!("{role:?}").to_lowercase()
-    )
+    bail!("no part of rack {} has had the role {} for {ROLE_TIMEOUT:?}", names.rack, format!("{role:?}").to_lowercase())
 }

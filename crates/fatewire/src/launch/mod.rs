@@ -11,7 +11,7 @@ pub mod start;
 mod topology;
 pub mod up;
 
-use fatewire_cluster::{foreground, local_parts, process, ready, shutdown, lock_folder};
+use fatewire_cluster::{foreground, local_parts, lock_folder, process, ready, shutdown};
 use fatewire_wire::view::PartKind;
 
 /// The most parts of one kind that a host may have in a rack. It keeps a mistyped count from starting thousands of

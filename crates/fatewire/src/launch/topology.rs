@@ -250,8 +250,8 @@ fn keep_ports(old: &Config, new: &mut Config, range: RangeInclusive<u16>) {
     let fixed = new.local().filter(|part| !movable(part)).flat_map(|part| part.http.into_iter().chain([part.bind]));
     let mut free: std::collections::BTreeSet<_> = range.collect();
     for address in fixed {
-let _ = free.remove(&address.port());
-}
+        let _ = free.remove(&address.port());
+    }
     let mut without_port = Vec::new();
     for part in new.parts.iter_mut().filter(|part| movable(part)) {
         match old.part(&part.name).ok().and_then(|was| free.take(&was.bind.port())) {
@@ -260,8 +260,8 @@ let _ = free.remove(&address.port());
         }
     }
     for (part, port) in without_port.into_iter().zip(free) {
-part.bind.set_port(port);
-}
+        part.bind.set_port(port);
+    }
 }
 
 #[cfg(test)]

@@ -157,8 +157,8 @@ pub fn bring_up(global: &Global, args: &Args, interrupted: &AtomicBool) -> anyho
     // An existing cluster has data to serve, so the parts that did start keep running while the operator repairs the
     // others.
     for name in exited.iter() {
-cli::complain(&why(name));
-}
+        cli::complain(&why(name));
+    }
     if let Some(unmet) = unmet.as_ref().filter(|_| args.detach && (alone || args.wait.is_some())) {
         bail!("the cluster does not serve: {unmet}; its parts keep trying until `fatewire down`");
     }

@@ -56,7 +56,7 @@ pub struct DeclareDead {
 
 /// Polls `look` until it returns `None`. Until then `look` describes what is still missing, and the wait fails if that
 /// description stays the same for a minute.
-pub fn wait(mut look: impl FnMut() -> anyhow::Result<ready::Lack>) -> anyhow::Result<()> {
+pub fn wait(mut look: impl FnMut() -> anyhow::Result<ready::Unmet>) -> anyhow::Result<()> {
     let mut last = (Instant::now(), None);
     let progress = || {
         let lack = look()?;
@@ -80,7 +80,7 @@ pub fn wait(mut look: impl FnMut() -> anyhow::Result<ready::Lack>) -> anyhow::Re
 fn wait_on(
     session: &mut Session,
     rack: RackId,
-    lack: impl Fn(&Status) -> anyhow::Result<ready::Lack>,
+    lack: impl Fn(&Status) -> anyhow::Result<ready::Unmet>,
 ) -> anyhow::Result<()> {
     wait(|| session.current(rack, false).map_or_else(|error| Ok(Some(error.to_string())), |status| lack(&status)))
 }
@@ -98,7 +98,7 @@ fn racks_of(session: &mut Session, part: &str) -> anyhow::Result<Vec<RackId>> {
 }
 
 /// Describes the data or role that a draining part still has, or returns `None` once it has none.
-fn still_holds(status: &Status, name: &str) -> anyhow::Result<ready::Lack> {
+fn still_holds(status: &Status, name: &str) -> anyhow::Result<ready::Unmet> {
     let part = find_part(status, name)?;
     let copied: u64 = status.racks.iter().map(|rack| rack.copied_bytes).sum();
     Ok(match part.role {

@@ -361,8 +361,8 @@ impl Cluster {
     pub fn kill_all(&self, parts: &[impl AsRef<str>]) {
         let pids: Vec<_> = parts.iter().map(|part| self.pid(part.as_ref()).expect("the part runs")).collect();
         for &pid in pids.iter() {
-signal(pid, Signal::KILL);
-}
+            signal(pid, Signal::KILL);
+        }
         wait_until("the killed parts to end", || parts.iter().all(|part| self.pid(part.as_ref()).is_none()));
     }
 

@@ -3,9 +3,9 @@
 mod browser;
 mod drive;
 mod harness;
+mod recorder;
 mod tenant;
 mod upgrade;
-mod recorder;
 
 mod balance;
 mod bench_pages;

@@ -54,7 +54,14 @@ impl Recorder {
         index
     }
 
-    pub fn task(self: &Arc<Self>, cluster: &Cluster, name: &str, class: Class, on: &str, maps: &[usize]) -> RecordedTask {
+    pub fn task(
+        self: &Arc<Self>,
+        cluster: &Cluster,
+        name: &str,
+        class: Class,
+        on: &str,
+        maps: &[usize],
+    ) -> RecordedTask {
         let options = Options {
             name: Some(name.into()),
             class: Some(class.name.into()),
@@ -85,8 +92,8 @@ impl Recorder {
     pub fn judge(&self, cluster: &Cluster, load: Vec<JoinHandle<()>>) -> Vec<String> {
         self.stop.store(true, Relaxed);
         for thread in load.into_iter() {
-thread.join().unwrap();
-}
+            thread.join().unwrap();
+        }
         cluster.ok(&["scrub"]);
         let wall = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap();
         let offset = u64::try_from(wall.as_nanos()).unwrap() - now();
@@ -104,9 +111,9 @@ thread.join().unwrap();
                 tasks: (0..record.tasks.len()).filter(|it| names("tasks").contains(&record.tasks[*it].name)).collect(),
                 regions: names("regions").iter().map(|name| name[1..].parse().unwrap()).collect(),
             };
-            copies
-                .values_mut()
-                .for_each(|it| it.outdated |= it.whole[0].iter().any(|blade| death.parts.contains(blade)));
+            for placed in copies.values_mut() {
+                placed.outdated |= placed.whole[0].iter().any(|blade| death.parts.contains(blade));
+            }
             failed.extend(names("tasks"));
             record.deaths.push(death);
         }
@@ -153,8 +160,8 @@ impl RecordedTask {
         let mut op = self.recorder.record().ops[self.in_flight];
         while self.port.pipelined().outstanding() > 0 {
             self.port.pipelined().poll(Time::NEVER, |done| {
-op.pending = done.at.0.max(op.start);
-op.end = now();
+                op.pending = done.at.0.max(op.start);
+                op.end = now();
                 op.outcome = match (done.result, &mut op.action) {
                     (Ok(image), Action::Read(value)) => {
                         *value = stamp::read(image, op.region as u64);

@@ -6,7 +6,7 @@
 use crate::cli::complain;
 use crate::lock;
 use crate::process::{self, Children, Running, by_pid, idle};
-use crate::{local_parts, ready, stop, lock_folder};
+use crate::{local_parts, lock_folder, ready, stop};
 use anyhow::bail;
 use fatewire_config::{Config, Folder, Part};
 use libsystemd::daemon::{self, NotifyState};
@@ -56,7 +56,12 @@ pub fn restart(config: &Config, name: &str, timeout: Duration) -> anyhow::Result
 
 /// Watches the parts until `down` stops them or, without `respawn`, until none is running. If `interrupted` is set, it
 /// stops all the parts.
-pub fn supervise(folder: &Folder, mut children: Children, respawn: bool, interrupted: &AtomicBool) -> anyhow::Result<()> {
+pub fn supervise(
+    folder: &Folder,
+    mut children: Children,
+    respawn: bool,
+    interrupted: &AtomicBool,
+) -> anyhow::Result<()> {
     let asked = Arc::new(AtomicBool::new(false));
     let service = File::create(folder.lock(SERVICE))?;
     if respawn {

@@ -111,10 +111,18 @@ struct Round<'a> {
 /// Returns the plans from which the rounds are drawn.
 pub fn plans(trial: &Trial, only_hosts: bool, only_links: bool) -> Vec<Plan> {
     let (mut plans, has_hosts) = (Vec::new(), trial.hosts.len() > 1);
-if !only_hosts && !only_links { plans.extend(PLANS); }
-if has_hosts && !only_links { plans.extend(HOST_PLANS); }
-if !only_hosts { plans.extend(links::PART_PLANS.map(Plan::Links));
-if has_hosts { plans.extend(links::HOST_PLANS.map(Plan::Links)); } }
+    if !only_hosts && !only_links {
+        plans.extend(PLANS);
+    }
+    if has_hosts && !only_links {
+        plans.extend(HOST_PLANS);
+    }
+    if !only_hosts {
+        plans.extend(links::PART_PLANS.map(Plan::Links));
+        if has_hosts {
+            plans.extend(links::HOST_PLANS.map(Plan::Links));
+        }
+    }
     plans
 }
 
@@ -264,8 +272,8 @@ impl Round<'_> {
             Plan::Blackout => {
                 self.trial.count("blackouts");
                 for part in self.status.parts.clone().iter() {
-self.signal_part(&part.name, Signal::KILL)?;
-}
+                    self.signal_part(&part.name, Signal::KILL)?;
+                }
             }
         }
         if self.has_paused {
@@ -281,8 +289,8 @@ self.signal_part(&part.name, Signal::KILL)?;
         let trial = self.trial;
         let Some(chosen) = links::draw(plan, &self.status, &trial.config.host, self.random) else { return Ok(()) };
         for name in &chosen.affected {
-self.open_outage(name)?;
-}
+            self.open_outage(name)?;
+        }
         self.begin(&chosen.fault)?;
         trial.say(&chosen.text);
         trial.count(if chosen.is_slow { "slow links" } else { "partial partitions" });
@@ -317,13 +325,13 @@ self.open_outage(name)?;
         // Stopped processes keep their links open and say nothing, as a host without power does.
         let first = if fault == HostFault::Reboot { Signal::KILL } else { Signal::STOP };
         for part in host.local() {
-self.signal_part(&part.name, first)?;
-}
+            self.signal_part(&part.name, first)?;
+        }
         std::thread::sleep(absence);
         if fault != HostFault::Reboot {
             for part in host.local() {
-self.signal_part(&part.name, Signal::KILL)?;
-}
+                self.signal_part(&part.name, Signal::KILL)?;
+            }
         }
         self.await_deaths()?;
         if fault == HostFault::DisksLost {
@@ -388,8 +396,8 @@ self.signal_part(&part.name, Signal::KILL)?;
         let end = now() + super::nanos(Duration::from_secs(1));
         let record = &mut self.trial.record();
         for outage in &self.outages {
-record.outages[*outage].during.end = end;
-}
+            record.outages[*outage].during.end = end;
+        }
         Ok(())
     }
 }

@@ -2,7 +2,7 @@
 
 use super::now;
 use super::trial::{Trial, place};
-use super::worker::{TaskClient, Noticed, TaskSpec};
+use super::worker::{Noticed, TaskClient, TaskSpec};
 use fatewire_check::record::{Action, Op, Outcome};
 use fatewire_check::stamp;
 use fatewire_client::pipelined::{self, Completion, Error, Time};
@@ -37,8 +37,8 @@ pub fn open<'a>(trial: &'a Trial, spec: &'a TaskSpec) -> Result<Box<dyn TaskClie
 }
 
 fn complete(op: &mut Op, Completion { at, result, .. }: Completion<'_>) {
-op.pending = at.0.max(op.start);
-op.end = now();
+    op.pending = at.0.max(op.start);
+    op.end = now();
     op.outcome = match result {
         Ok(image) => {
             if let Action::Read(value) = &mut op.action {

@@ -8,22 +8,22 @@ mod links;
 mod nbd;
 mod notices;
 mod program;
-mod trial;
 mod test_rack;
+mod trial;
 mod watch;
 mod worker;
 
 use fatewire_check::record::{Nanos, Outage, Span};
 use fatewire_check::{Finding, Limits, Promise, PromiseStatus, Verdict, judge};
 use fatewire_cluster::cli::{Global, complain};
-use trial::Trial;
 use serde::Serialize;
-use test_rack::TestRack;
 use std::collections::BTreeMap;
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
+use test_rack::TestRack;
+use trial::Trial;
 
 /// Put a rack under load and random faults, and give a verdict on each promise
 ///

@@ -2,11 +2,11 @@
 
 use super::now;
 use super::trial::{Trial, place};
-use super::worker::{TaskClient, Noticed, TaskSpec};
-use fatewire_nbd_client::{self as nbd_client, FLUSH, READ, WRITE, WRITE_ZEROES, connect, take};
+use super::worker::{Noticed, TaskClient, TaskSpec};
 use fatewire_check::record::{Action, Op, Outcome};
 use fatewire_check::stamp;
 use fatewire_cluster::subcommand;
+use fatewire_nbd_client::{self as nbd_client, FLUSH, READ, WRITE, WRITE_ZEROES, connect, take};
 use fatewire_wire::PAGE_SIZE;
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::process::Signal;
@@ -60,8 +60,8 @@ impl Export<'_> {
             if let (true, Action::Read(value)) = (done, &mut op.action) {
                 *value = stamp::read(&take::<PAGE_SIZE>(connection)?, place(op.region, op.page));
             }
-op.outcome = if done { Outcome::Done } else { Outcome::Failed };
-op.end = now();
+            op.outcome = if done { Outcome::Done } else { Outcome::Failed };
+            op.end = now();
         }
         Ok(())
     }

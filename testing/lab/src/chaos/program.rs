@@ -6,7 +6,7 @@
 
 use super::now;
 use super::trial::{Trial, place};
-use super::worker::{TaskClient, Noticed, TaskSpec};
+use super::worker::{Noticed, TaskClient, TaskSpec};
 use anyhow::{Context, bail};
 use fatewire_check::record::{Action, Nanos, Op, Outage, Outcome, Span};
 use fatewire_check::{Promise, stamp};
@@ -90,8 +90,8 @@ fn run_command(trial: &Trial, arguments: &[&str], regions: &[usize]) -> Command 
     let (mut command, names) = (trial.fatewire(), || regions.iter().map(|region| &trial.regions[*region].name));
     command.args(["run", "--local", LOCAL]).args(arguments).process_group(0);
     for name in names() {
-let _ = command.arg("--map").arg(format!("{name}:{}", path_of(trial, name).display()));
-}
+        let _ = command.arg("--map").arg(format!("{name}:{}", path_of(trial, name).display()));
+    }
     command
         .arg("--")
         .arg(subcommand::this_program())
@@ -177,8 +177,8 @@ impl Program<'_> {
 
     fn signal(&self, signal: Signal) {
         if let Some(pager) = &self.pager {
-let _ = rustix::process::kill_process(Pid::from_child(pager), signal);
-}
+            let _ = rustix::process::kill_process(Pid::from_child(pager), signal);
+        }
     }
 
     /// Stops the pager while the program needs pages.
@@ -193,7 +193,9 @@ let _ = rustix::process::kill_process(Pid::from_child(pager), signal);
         let outage = Outage { processor: Some(self.spec.processor.clone()), during: Span { start, end: now() } };
         // An outage excuses every task on the processor blade, so it is recorded only if this task failed during the
         // pause.
-        if result.is_err() { self.trial.record().outages.push(outage); }
+        if result.is_err() {
+            self.trial.record().outages.push(outage);
+        }
         result
     }
 }
@@ -216,8 +218,8 @@ impl TaskClient for Program<'_> {
                 place(op.region, op.page)
             ));
             let answer = self.receive()?.parse();
-op.outcome = if answer.is_ok() { Outcome::Done } else { Outcome::Failed };
-op.end = now();
+            op.outcome = if answer.is_ok() { Outcome::Done } else { Outcome::Failed };
+            op.end = now();
             if let (Action::Read(value), Ok(found)) = (&mut op.action, answer) {
                 *value = found;
             }
@@ -237,9 +239,9 @@ op.end = now();
 
     /// Kills the pager while the program needs pages. Any answer that the program still gives must be correct.
     fn crash(mut self: Box<Self>) {
-        for _ in (0..8) {
-self.send("MEMORY");
-}
+        for _ in 0..8 {
+            self.send("MEMORY");
+        }
         let Some(mut pager) = self.pager.take() else { return };
         let _ = pager.kill().and_then(|()| pager.wait());
         while self.check_memory().is_ok() {}

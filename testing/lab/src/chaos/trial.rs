@@ -81,7 +81,8 @@ pub fn place(region: RegionIndex, page: u64) -> u64 {
 impl Trial {
     /// Creates the regions, and the volumes if the rack has storage blades.
     pub(super) fn new(test_rack: &TestRack, seed: u64, seconds: u32) -> anyhow::Result<Self> {
-        let (config, rack, prefix) = (test_rack.config.clone(), test_rack.rack, format!("chaos{:04x}", rand::random::<u16>()));
+        let (config, rack, prefix) =
+            (test_rack.config.clone(), test_rack.rack, format!("chaos{:04x}", rand::random::<u16>()));
         let storage = config.of_kind(PartKind::Storage).filter(|part| part.rack == rack).count();
         let wanted = REGIONS.into_iter().filter(|(.., durable)| !durable || storage >= 2);
         let regions: Vec<_> =
@@ -190,7 +191,9 @@ impl Trial {
             };
             let region = &mut self.record().regions[region];
             region.healed.push(Span { start, end });
-            if found.state == RegionHealth::Lost { region.emptied.push(Span { start, end }); }
+            if found.state == RegionHealth::Lost {
+                region.emptied.push(Span { start, end });
+            }
         }
     }
 
@@ -295,8 +298,8 @@ impl Trial {
         let start = Instant::now();
         let result = loop {
             if let Ok(status) = controller.status(&[self.rack], false) {
-self.repair_regions(&mut controller, &status);
-}
+                self.repair_regions(&mut controller, &status);
+            }
             match worker::read_back(self, library::open, (0..self.regions.len()).collect()) {
                 Err(_) if start.elapsed() < RECOVERY => std::thread::sleep(Duration::from_millis(200)),
                 result => break result,

@@ -142,7 +142,9 @@ impl EventPoller {
             };
             let offset = wall_offset();
             self.offset = self.offset.filter(|old| old.abs_diff(offset) < SLEW).map(|_| offset);
-            events.chunk_by(|a, b| a.seq == b.seq).for_each(|together| self.take(together, seen));
+            for together in events.chunk_by(|a, b| a.seq == b.seq) {
+                self.take(together, seen);
+            }
             // The status was read before the events. If those include a change, it is unknown whether the status
             // predates it, so the status is not used.
             if let Some(Answer::Status(status)) =
@@ -202,8 +204,8 @@ impl EventPoller {
             EventKind::Changed => {
                 let moved = |name: &String| event.regions.is_empty() || event.regions.contains(name);
                 for (name, copies) in self.copies.iter_mut() {
-copies.outdated |= moved(name);
-}
+                    copies.outdated |= moved(name);
+                }
             }
             _ => {}
         }
@@ -219,9 +221,9 @@ copies.outdated |= moved(name);
         let is_storage = |name: &&String| trial.config.part(name).is_ok_and(|part| part.kind == PartKind::Storage);
         if let dead @ 1.. = parts.iter().filter(is_storage).count() {
             self.storage_losses.push(declared);
-            for volume in (0..trial.regions.len()) {
-*self.storage_deaths.entry(volume).or_default() += dead;
-}
+            for volume in 0..trial.regions.len() {
+                *self.storage_deaths.entry(volume).or_default() += dead;
+            }
         }
 
         let mut record = trial.record();
@@ -257,8 +259,8 @@ fn possible_rollbacks(record: &Record, volume: RegionIndex, losses: &[Span]) -> 
     let mut uses = BTreeMap::new();
     for op in record.ops.iter().filter(|op| op.region == volume && op.outcome == Outcome::Done) {
         let (first, last) = uses.entry(op.task).or_insert((NEVER, 0));
-*first = op.end.min(*first);
-*last = op.start.max(*last);
+        *first = op.end.min(*first);
+        *last = op.start.max(*last);
     }
     losses
         .iter()

@@ -129,8 +129,8 @@ fn admit<'a>(trial: &'a Trial, spec: &'a TaskSpec, open: Open) -> Result<Box<dyn
     note(trial, spec, |task, now| {
         task.admitted.end = now;
         for mapping in task.mappings.iter_mut() {
-mapping.attached.end = now;
-}
+            mapping.attached.end = now;
+        }
     });
     Ok(client)
 }
@@ -216,8 +216,8 @@ fn perform(
     let mut record = trial.record();
     let (first, start) = (record.ops.len(), now());
     for op in ops.iter_mut() {
-(op.start, op.pending) = (start, start);
-}
+        (op.start, op.pending) = (start, start);
+    }
     record.ops.extend_from_slice(&ops);
     drop(record);
     let result = client.perform(&mut ops);

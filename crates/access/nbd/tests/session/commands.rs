@@ -134,8 +134,8 @@ fn a_client_that_does_not_read_holds_a_bounded_backlog() {
     for _ in 0..100 {
         queue(&mut rig, 1 << 20);
         for (tag, ..) in rig.rack.pending.drain(..) {
-rig.session.answer(tag, Ok(&[]));
-}
+            rig.session.answer(tag, Ok(&[]));
+        }
     }
     assert!(rig.session.output().len() < 10 << 20);
     while rig.heard.len() < 100 * ((1 << 20) + 28) {

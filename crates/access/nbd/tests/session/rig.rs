@@ -76,8 +76,8 @@ impl Rack {
             Op::Probe => {
                 let mut bitmap = vec![0; (arg as usize).div_ceil(8)];
                 for (held, _) in self.pages.range(range) {
-bitmap[at(held - page) / 8] |= 1 << ((held - page) % 8);
-}
+                    bitmap[at(held - page) / 8] |= 1 << ((held - page) % 8);
+                }
                 return bitmap;
             }
             Op::Write => {

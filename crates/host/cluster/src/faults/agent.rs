@@ -141,8 +141,8 @@ fn spawn_through(parts: &[&Part], credentials: &Credentials) -> anyhow::Result<u
                 let address = part.address(part.bind.port());
                 let link = driver.dial(&Endpoint { name: part.name.clone(), address, lane: Lane::Control });
                 driver.send(link, START_AGENT, &[]);
-ask_at = now() + NEXT_PART_AFTER;
-awaited = awaited + 1;
+                ask_at = now() + NEXT_PART_AFTER;
+                awaited += 1;
             }
         }
         driver.poll(ask_at.min(deadline), |now, event, io| match event {
@@ -151,8 +151,8 @@ awaited = awaited + 1;
                 // If two parts were asked, only one agent gets the fault lock, so a success takes precedence over a
                 // failure.
                 answer = answer.take().filter(Result::is_ok).or(decode(frame).ok());
-parts = [].iter();
-awaited = awaited - 1;
+                parts = [].iter();
+                awaited -= 1;
             }
             Event::Closed { .. } => (ask_at, awaited) = (now, awaited - 1),
             Event::Accepted(..) | Event::Mail(()) => {}

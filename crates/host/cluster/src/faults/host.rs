@@ -47,7 +47,9 @@ impl Host {
         match &fault {
             Fault::Kill { parts, .. } => {
                 for name in self.local(parts) {
-                    if let Some(pid) = lock::holder(&self.config.folder, &name)? { self.killed.insert(name, pid); }
+                    if let Some(pid) = lock::holder(&self.config.folder, &name)? {
+                        self.killed.insert(name, pid);
+                    }
                 }
                 self.signal(parts, Signal::KILL)
             }

@@ -34,8 +34,10 @@ impl Observations {
     fn time(&mut self, request: impl FnOnce() -> Result<(), Error>) -> Result<(), Error> {
         let start = now();
         request()?;
-let end = now();
-if end.since(start) > NOTABLE { self.stalls.push((start, end)); }
+        let end = now();
+        if end.since(start) > NOTABLE {
+            self.stalls.push((start, end));
+        }
         Ok(())
     }
 }

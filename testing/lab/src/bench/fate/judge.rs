@@ -1,9 +1,9 @@
 //! Computes a run's figures from the scoreboard and the controller's events.
 
-use super::scoreboard::{Scoreboard, Field};
 use super::clocks::{self, Declaration, Reading};
 use super::report::{Figures, milliseconds};
 use super::scenario::Scenario;
+use super::scoreboard::{Field, Scoreboard};
 use anyhow::{Context, bail};
 use fatewire_cluster::processor::Processor;
 use fatewire_control_state::query::{self, Event, EventKind, Query};

@@ -1,8 +1,8 @@
 //! The code of one member process of `bench fate`.
 
-use super::scoreboard::{Scoreboard, Field};
 use super::retry::retry;
 use super::scenario::{MEMBER_PAGES, TAINTED};
+use super::scoreboard::{Field, Scoreboard};
 use anyhow::{Context, bail};
 use fatewire_client::pipelined::{Op, now};
 use fatewire_client::{Error, Event, Options, PAGE_SIZE, Task};

@@ -1,16 +1,15 @@
 //! `fatewire bench fate`, which kills a memory blade that thousands of processes map, and times their failure notices.
 
-mod scoreboard;
 mod bystander;
 mod clocks;
 mod judge;
 pub mod member;
-mod retry;
 mod report;
+mod retry;
 mod scenario;
+mod scoreboard;
 
 use anyhow::{Context, bail, ensure};
-use scoreboard::{Scoreboard, Field, MEMBERS_MAX};
 use clap::builder::RangedU64ValueParser;
 use fatewire_cluster::cli::Global;
 use fatewire_cluster::foreground;
@@ -21,6 +20,7 @@ use judge::{Timeline, events, judge};
 use report::{Figures, Report, milliseconds};
 use rustix::process::{Signal, kill_process};
 use scenario::{Members, Scenario};
+use scoreboard::{Field, MEMBERS_MAX, Scoreboard};
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread;
@@ -95,9 +95,9 @@ fn play(scenario: &Scenario, client: &mut Client, at: Option<SystemTime>) -> any
         members.children.push(scenario.spawn(row, &file)?);
         row.checked_sub(STARTING_MAX).map_or(Ok(()), |earlier| await_ready(&mut members, earlier))?;
     }
-    for row in (0..scenario.members()) {
-await_ready(&mut members, row)?;
-}
+    for row in 0..scenario.members() {
+        await_ready(&mut members, row)?;
+    }
 
     let (bystanders, done) = (scenario.open_bystanders()?, &AtomicBool::new(false));
     let (timeline, observations) = thread::scope(|scope| {
@@ -132,9 +132,15 @@ fn await_ready(members: &mut Members<'_>, row: usize) -> anyhow::Result<()> {
 }
 
 /// Lets the processes work for a while, kills the blade, and waits for them to exit.
-fn kill_blade(scenario: &Scenario, client: &mut Client, members: &mut Members<'_>, at: Option<SystemTime>) -> anyhow::Result<Timeline> {
+fn kill_blade(
+    scenario: &Scenario,
+    client: &mut Client,
+    members: &mut Members<'_>,
+    at: Option<SystemTime>,
+) -> anyhow::Result<Timeline> {
     let pid = lock::holder(&scenario.config.folder, &scenario.victim.name)?.context("the chosen blade has exited")?;
-    let writes = || (0..scenario.writers).map(|row| members.scoreboard.word(row, Field::Writes).load(SeqCst)).sum::<u64>();
+    let writes =
+        || (0..scenario.writers).map(|row| members.scoreboard.word(row, Field::Writes).load(SeqCst)).sum::<u64>();
     let clocks = clocks::read(scenario, client, &[]);
     let steady = at.map_or(Ok(STEADY), |at| at.duration_since(SystemTime::now()));
     let (start, before) = (now(), writes());

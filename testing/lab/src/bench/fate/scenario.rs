@@ -7,8 +7,8 @@
 //!
 //! Every member maps a source region. A relay never touches its source, so it dies only through taint.
 
-use super::scoreboard::Scoreboard;
 use super::retry::retry;
+use super::scoreboard::Scoreboard;
 use anyhow::{Context, bail, ensure};
 use fatewire_client::{Options, PAGE_SIZE, Task};
 use fatewire_config::Config;
@@ -222,7 +222,7 @@ impl Drop for Members<'_> {
     fn drop(&mut self) {
         self.scoreboard.end();
         for child in self.children.iter_mut() {
-drop(child.wait());
-}
+            drop(child.wait());
+        }
     }
 }

@@ -1,7 +1,7 @@
 //! One client of the benchmark. It keeps a fixed number of requests in flight, and checks each read.
 
-use fatewire_check::online::{OnlineChecker, Write};
 use super::transport::{Answer, Transport};
+use fatewire_check::online::{OnlineChecker, Write};
 use fatewire_check::stamp;
 use fatewire_net::now;
 use fatewire_wire::{PAGE_SIZE, Time};
@@ -126,8 +126,8 @@ impl<W: Transport> LoadClient<'_, W> {
                 return Next::At(due);
             }
             if let Some(pace) = &mut pace {
-pace.next += pace.step;
-}
+                pace.next += pace.step;
+            }
             #[allow(clippy::cast_possible_truncation, clippy::cast_sign_loss, reason = "a rank is a whole number")]
             let (page, writes) = match load.uniform {
                 true => (random.random_range(0..pages), random.random_ratio(1, 2)),

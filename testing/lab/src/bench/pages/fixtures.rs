@@ -1,10 +1,10 @@
 //! The tasks, regions and exports that a benchmark creates. Each is removed again when it is dropped.
 
-use fatewire_nbd_client as nbd_client;
 use anyhow::ensure;
 use fatewire_client::Task;
 use fatewire_cluster::cli::Global;
 use fatewire_config::Config;
+use fatewire_nbd_client as nbd_client;
 use fatewire_wire::RackId;
 use fatewire_wire::command::{Command, NewRegion, RegionName};
 use rustix::event::{PollFd, PollFlags, poll};

@@ -6,7 +6,8 @@ pub mod paging;
 mod transport;
 
 use anyhow::{Context, ensure};
-use client::{LoadClient, Load, Stats};
+use client::{Load, LoadClient, Stats};
+use fatewire_check::online::{self, OnlineChecker};
 use fatewire_client::{Options, Task};
 use fatewire_cluster::cli::{FateArgs, Global};
 use fatewire_cluster::units;
@@ -14,7 +15,6 @@ use fatewire_config::Config;
 use fatewire_wire::PAGE_SIZE;
 use fatewire_wire::page::SLOTS_PER_PORT;
 use fixtures::{Closing, Export, Regions};
-use fatewire_check::online::{self, OnlineChecker};
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -124,9 +124,9 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
     if args.scattered {
         regions.add(class, bytes, true)?;
     } else if args.nbd {
-        for _ in (0..clients) {
-regions.add(class, share_bytes, false)?;
-}
+        for _ in 0..clients {
+            regions.add(class, share_bytes, false)?;
+        }
     }
     let open = |count, private_bytes, maps: &[String]| {
         let (tenant, class, maps) = (global.tenant.clone(), class.map(Into::into), maps.to_vec());
@@ -159,7 +159,9 @@ regions.add(class, share_bytes, false)?;
         bytes,
     };
     global.print(&report, || describe(&report))?;
-if let Some(problem) = stats.first_problem.or(quiet.first_problem) { fatewire_cluster::cli::complain(&problem); }
+    if let Some(problem) = stats.first_problem.or(quiet.first_problem) {
+        fatewire_cluster::cli::complain(&problem);
+    }
     Ok(if report.wrong + report.errors == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 

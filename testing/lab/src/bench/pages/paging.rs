@@ -2,10 +2,10 @@
 
 use super::client::{LoadClient, Next, Stats};
 use super::fixtures::Closing;
-use fatewire_check::online::OnlineChecker;
 use super::transport::Library;
 use super::{host_memory, on_threads};
 use anyhow::ensure;
+use fatewire_check::online::OnlineChecker;
 use fatewire_client::{Options, Task, pipelined};
 use fatewire_cluster::cli::Global;
 use fatewire_cluster::units;
@@ -160,7 +160,9 @@ pub fn run(global: &Global, args: &Args) -> anyhow::Result<ExitCode> {
         errors: read.errors + written.errors,
     };
     global.print(&report, || describe(&report))?;
-if let Some(problem) = read.first_problem.or(written.first_problem) { fatewire_cluster::cli::complain(&problem); }
+    if let Some(problem) = read.first_problem.or(written.first_problem) {
+        fatewire_cluster::cli::complain(&problem);
+    }
     Ok(if report.wrong + report.errors == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 

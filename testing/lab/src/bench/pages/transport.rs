@@ -1,8 +1,8 @@
 //! The transports that carry a benchmark client's requests to the rack: a library port, or an NBD connection.
 
-use fatewire_nbd_client::{self as nbd_client, READ, REPLY_BYTES, WRITE};
 use fatewire_client::pipelined::Op;
 use fatewire_client::{Attachment, Task};
+use fatewire_nbd_client::{self as nbd_client, READ, REPLY_BYTES, WRITE};
 use fatewire_net::now;
 use fatewire_wire::page::SLOTS_PER_PORT;
 use fatewire_wire::{MapId, PAGE_SIZE, Page, Time};
@@ -99,8 +99,8 @@ impl Nbd {
             let slot = usize::try_from(cookie).unwrap_or(usize::MAX);
             let length = self.awaited.get(slot).copied().flatten().ok_or(ErrorKind::InvalidData)?;
             let Some((body, after)) = after.split_at_checked(if succeeded { length } else { 0 }) else { break };
-self.awaited[slot] = None;
-rest = after;
+            self.awaited[slot] = None;
+            rest = after;
             done(Answer { slot, at, result: if succeeded { Ok(body) } else { Err("an NBD request failed".into()) } });
         }
         let left = rest.len();

@@ -1,4 +1,5 @@
-"""Exports that hold unflushed writes through whatever comes. They must die if one is lost, and live if none is."""
+"""Canaries: exports that keep unflushed writes on a volume. They must die if such a write is lost, and otherwise live.
+"""
 
 import contextlib
 import secrets
@@ -18,8 +19,9 @@ PAUSES = {"busy": 0.01, "idle": 4.0, "flushing": 0.02, "clean": 0.5}  # Seconds 
 
 
 @dataclass
-class Spell:
-    """The tasks between two readings of the whole volume by new exports, and how many pages the later one missed."""
+class Interval:
+    """The time between two full reads of the volume by new exports: its tasks, and how many pages lost a write in it.
+    """
 
     users: list[str] = field(default_factory=list)
     latecomers: list[str] = field(default_factory=list)
@@ -36,19 +38,19 @@ class Model:
     unanswered: dict[int, set[int]] = field(default_factory=lambda: defaultdict(set))
 
     def sees(self, page: int, value: int) -> bool:
-        """Whether the page is as it should be. Either way it is that from now on."""
+        """Returns whether the page may hold `value`. In either case the model expects that value from now on."""
         right = value == self.latest[page] or value in self.unanswered[page]
         self.unanswered[page].discard(value)
         self.latest[page] = value
         return right
 
 
-class Witness:
+class Canary:
     """One volume, with an export that writes and reads it, and another that only reads."""
 
-    def __init__(self, rack: AuditRack, score: Scorecard, stop: threading.Event, habit: str) -> None:
-        self.rack, self.score, self.stop, self.habit = rack, score, stop, habit
-        self.name, self.model, self.spells = f"{habit}-{secrets.token_hex(4)}", Model(), [Spell()]
+    def __init__(self, rack: AuditRack, score: Scorecard, stop: threading.Event, pattern: str) -> None:
+        self.rack, self.score, self.stop, self.pattern = rack, score, stop, pattern
+        self.name, self.model, self.intervals = f"{pattern}-{secrets.token_hex(4)}", Model(), [Interval()]
         self.rounds = 0
         rack.must("volume", "create", self.name, "--size", "1MiB")
 
@@ -59,8 +61,8 @@ class Witness:
             model.unanswered[page].add(value)
             disk.write(page, stamp(self.name, page, value))
             model.sees(page, value)
-            self.score.seen["witnesses' writes"] += 1
-        if self.habit == "clean" or (self.habit == "flushing" and value % 8 == 0):
+            self.score.seen["canaries' writes"] += 1
+        if self.pattern == "clean" or (self.pattern == "flushing" and value % 8 == 0):
             disk.flush()
             model.flushed = model.latest.copy()
 
@@ -69,48 +71,48 @@ class Witness:
             due, value = self.model.latest[page], value_of(self.name, page, disk.read(page))
             self.score.check("3", self.model.sees(page, value), f"{task} lived on, and read {value} after {due}")
 
-    def take_stock(self, tasks: list[str], disk: Disk) -> None:
+    def read_back(self, tasks: list[str], disk: Disk) -> None:
         values = [value_of(self.name, page, disk.read(page)) for page in range(PAGES)]
         for page, value in enumerate(values):
             least = self.model.flushed[page]
             self.score.check("2", least <= value <= self.model.written, f"{self.name}: {value} after flush {least}")
-            self.spells[-1].lost += not self.model.sees(page, value)
-        self.spells[-1].latecomers = [task for task in self.spells[-1].latecomers if task not in tasks]
-        self.spells.append(Spell(tasks))
+            self.intervals[-1].lost += not self.model.sees(page, value)
+        self.intervals[-1].latecomers = [task for task in self.intervals[-1].latecomers if task not in tasks]
+        self.intervals.append(Interval(tasks))
 
     def turn(self) -> None:
-        """One pair of exports, from their start until one of them ends or the audit does."""
+        """Runs one pair of exports, until one of them ends or the audit does."""
         disks: dict[str, Disk] = {}
         try:
             for role in ("writer", "reader"):
                 task = f"{self.name}-{role}-{secrets.token_hex(3)}"
-                self.spells[-1].latecomers.append(task)
+                self.intervals[-1].latecomers.append(task)
                 disks[task] = Disk(self.rack.export(task, [self.name])[self.name])
             writer, reader = disks.values()
-            self.take_stock(list(disks), reader)
+            self.read_back(list(disks), reader)
             self.write_round(writer)
-            while not self.stop.wait(PAUSES[self.habit]):
+            while not self.stop.wait(PAUSES[self.pattern]):
                 with contextlib.suppress(Refused):
                     for task, disk in disks.items():
                         self.read_round(task, disk)
-                    if self.habit != "clean":
+                    if self.pattern != "clean":
                         self.write_round(writer)
                     self.rounds += 1
         finally:
             for task, disk in disks.items():
                 with contextlib.suppress(Refused, OSError):
-                    if task in self.spells[-1].users:
+                    if task in self.intervals[-1].users:
                         self.read_round(task, disk)
                 self.rack.call("stop", task)
 
 
-def judge(spells: list[Spell], events: list[Json], score: Scorecard) -> None:
-    for spell in spells:
-        ends = {task: event for event in events for task in event["tasks"] if task in spell.users + spell.latecomers}
-        homeless = {task for event in events if "-proc" in (event["part"] or "") for task in event["tasks"]}
-        blamed = {task: event for task, event in ends.items() if task not in homeless}
-        if spell.lost:
-            score.check("7", set(spell.users) <= set(ends), f"{spell} lost writes, and only {list(ends)} failed")
+def judge(intervals: list[Interval], events: list[Json], score: Scorecard) -> None:
+    for interval in intervals:
+        ends = {task: event for event in events for task in event["tasks"] if task in interval.users + interval.latecomers}
+        lost_processor = {task for event in events if "-proc" in (event["part"] or "") for task in event["tasks"]}
+        blamed = {task: event for task, event in ends.items() if task not in lost_processor}
+        if interval.lost:
+            score.check("7", set(interval.users) <= set(ends), f"{interval} lost writes, and only {list(ends)} failed")
             score.seen["losses of unflushed writes"] += 1
         else:
             score.check("7", not blamed, f"no write was lost: {list(blamed.values())[:1]}")
