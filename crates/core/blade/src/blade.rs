@@ -1,4 +1,4 @@
-//! What the lanes of one blade share: its copies, and which switch may speak.
+//! The state that the lanes of one blade share: its replicas, and the epoch of the switch that it obeys.
 
 use crate::replica::{Fault, Replica};
 use crate::store::{Store, StoreError};
@@ -9,19 +9,20 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
-/// How many freed copies are remembered. Each need be only until its pipeline has read its mail.
+/// How many freed replicas the blade remembers. An entry is needed only until the group's pipeline has learned of the
+/// removal.
 const FREED_MAX: usize = 16_384;
 
-/// The one link that a copy listens to.
+/// The one link from which a replica accepts frames, and the pipeline whose lane has that link.
 pub(crate) type Owner = (PipelineId, LinkId);
 
-/// A group's place on the blade.
+/// The blade's entry for one mirror group.
 pub(crate) struct ReplicaSlot<P> {
-    /// Absent until the first `Open`, and again once dropped.
+    /// `None` until the first `Open`, and again after the replica has been dropped or shut down.
     pub replica: Option<Replica<P>>,
     pub owner: Option<Owner>,
 
-    /// The switch epoch and rows of the latest `Open`.
+    /// The switch epoch and the row version of the latest `Open`.
     opened: (SwitchEpoch, Version),
 }
 
@@ -39,8 +40,8 @@ pub struct Blade<S: Store> {
     switch_epoch: AtomicU32,
     last_flushed: AtomicU64,
     slots: Mutex<BTreeMap<GroupId, SharedSlot<S>>>,
-    /// Held to open or remove a copy, so that the store never sees the two at once. Pages never wait for it.
-    /// It guards the copies that were freed last, each with the rows in which it had no place.
+    /// This lock is held while a replica is opened or removed, so that the store never sees both at once. Reads and
+    /// writes do not take it. It guards the list of recently freed replicas, each with the row version that removed it.
     housekeeping: Mutex<VecDeque<(GroupId, Version)>>,
 }
 
@@ -89,7 +90,7 @@ impl<S: Store> Blade<S> {
         Ok(())
     }
 
-    /// Takes the first frame of a link, and returns the switch epoch that it speaks for.
+    /// Handles the first frame of a link, which must be a `Claim`. Returns the epoch of the switch that sent it.
     pub(crate) fn claim(&self, frame: &[u8]) -> Result<SwitchEpoch, Malformed> {
         match decode(frame)? {
             ToBlade::Claim { boot, switch } if boot == self.boot => {
@@ -105,12 +106,12 @@ impl<S: Store> Blade<S> {
         self.switch_epoch.load(SeqCst) != 0
     }
 
-    /// Refuses a standby, and any switch that a later one has replaced.
+    /// Fails unless `switch_epoch` is that of the latest active switch. A standby claims epoch zero.
     pub(crate) fn obeys(&self, switch_epoch: SwitchEpoch) -> Result<(), Malformed> {
         if switch_epoch.0 != 0 && switch_epoch.0 >= self.switch_epoch.load(SeqCst) { Ok(()) } else { Err(Malformed) }
     }
 
-    /// Notes a flush, and says whether the last one was of the same group.
+    /// Records a flush of `group`. Returns whether the blade's previous flush was of the same group.
     pub(crate) fn flushed_again(&self, group: GroupId) -> bool {
         self.last_flushed.swap(group.0, SeqCst) == group.0
     }
@@ -127,10 +128,12 @@ impl<S: Store> Blade<S> {
         lock(&self.slots).keys().copied().collect()
     }
 
-    /// Hands a copy to `owner`. No frame from its earlier owner takes effect once this has returned.
+    /// Opens a replica, creating it if necessary, and makes `owner` its owner. Once this returns, no frame from the
+    /// previous owner takes effect. `at` is the sender's switch epoch and row version.
     ///
-    /// A pipeline's rows may lag its supervisor's. Its `Open` of a copy that has since been freed does nothing, or it
-    /// would take a new and empty copy for the one that it knew.
+    /// A pipeline's rows may be older than its supervisor's, so an `Open` may arrive for a replica that the supervisor
+    /// has already had freed. That `Open` is ignored. Otherwise the pipeline would mistake a new, empty replica for the
+    /// one that it knew.
     pub(crate) fn open(
         &self,
         group: GroupId,
@@ -148,14 +151,16 @@ impl<S: Store> Blade<S> {
         if at < slot.opened {
             return Err(Malformed.into());
         }
-        (slot.opened, slot.owner) = (at, Some(owner));
+        slot.opened = at;
+        slot.owner = Some(owner);
         if slot.replica.is_none() {
             slot.replica = Some(Replica::new(self.store.open(group, pages)?, pages)?);
         }
         Ok(())
     }
 
-    /// Frees a copy that had no place on this blade at `version`, unless it has been given one since.
+    /// Frees a replica that the rows of `version` no longer place on this blade, unless it has been opened with newer
+    /// rows.
     pub(crate) fn drop_copy(&self, group: GroupId, version: Version) -> Result<(), StoreError> {
         let mut freed = lock(&self.housekeeping);
         let Some(slot) = self.slot(group) else { return Ok(()) };

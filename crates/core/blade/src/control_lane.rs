@@ -1,4 +1,4 @@
-//! A blade's control lane: it joins the rack, answers heartbeats, and hears which copies have left.
+//! A blade's control lane. It joins the rack, answers heartbeats, and receives the switch's orders to free replicas.
 
 use crate::Mail;
 use crate::blade::Blade;
@@ -12,23 +12,24 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-/// How long a blade stays away after an incarnation in which no active switch reached it. Each such incarnation is given copies,
-/// and stalls their writers until it has been found silent.
+/// How long a fenced blade waits before it restarts, if no active switch ever reached it. The controller places
+/// replicas on each new incarnation, and an unreachable one stalls their writers until it is declared dead, so it must
+/// not rejoin in a tight loop.
 const UNREACHED_DELAY: Duration = Duration::from_secs(5);
 
-/// The machine on a blade's control lane.
+/// The state machine on a blade's control lane.
 pub struct ControlLane<S: Store> {
     blade: Arc<Blade<S>>,
     uplink: Uplink,
     /// Links from switches, each with the switch epoch that it has claimed.
     links: BTreeMap<LinkId, Option<SwitchEpoch>>,
-    /// When to start afresh, once this incarnation has been declared dead.
+    /// When to exit and restart. It is set once this incarnation has been declared dead.
     leave_at: Time,
     exit: Option<Exit>,
 }
 
 impl<S: Store> ControlLane<S> {
-    /// A control lane that joins through `uplink`, under the blade's boot.
+    /// Creates the lane, which joins the rack through `uplink`.
     pub fn new(blade: Arc<Blade<S>>, uplink: Uplink) -> Self {
         Self { blade, uplink, links: BTreeMap::new(), leave_at: Time::NEVER, exit: None }
     }
@@ -49,7 +50,7 @@ impl<S: Store> ControlLane<S> {
             ToBlade::List => io.say(link, &FromBlade::Groups(self.blade.groups())),
             ToBlade::Drop { groups, version } => {
                 self.blade.obeys(switch_epoch)?;
-                // Freeing may wait for a disk, which heartbeats must not.
+                // Freeing a replica may block on the disk, and this lane must keep answering heartbeats.
                 io.post(Lane::Data(PipelineId(0)), Mail::Drop(groups, version));
             }
             _ => return Err(Malformed.into()),

@@ -1,11 +1,13 @@
-//! Guessing that a flush will follow a write.
+//! Predicts that a flush will follow a write, so that the blade can start its sync early.
 //!
-//! A database's log flushes after every write, but only once the write is acknowledged. A copy that sees this pattern
-//! starts its sync during that round trip. A wrong guess costs one sync, and ends the guessing.
+//! A database flushes its log after every write, but sends the flush only once the write is acknowledged. A replica
+//! that sees this pattern starts its sync during that round trip. A wrong prediction costs one sync, and resets the
+//! predictor.
 //!
-//! That only pays on an idle disk. While other copies are being flushed, early syncs just make the batches smaller.
+//! This helps only on an otherwise idle disk. While other replicas are being flushed, early syncs would only make each
+//! sync cover fewer writes.
 
-/// How many writes in a row must each have had their own flush.
+/// The predictor starts once this many consecutive writes have each been followed by a flush.
 const STREAK_MIN: u8 = 4;
 
 #[derive(Debug, Default)]
@@ -15,7 +17,7 @@ pub struct FlushPredictor {
 }
 
 impl FlushPredictor {
-    /// Notes a batch of writes, and says whether to expect a flush next.
+    /// Records a batch of writes. Returns whether a flush is expected next.
     pub fn wrote(&mut self) -> bool {
         if std::mem::replace(&mut self.unflushed, true) {
             self.streak = 0;
@@ -23,7 +25,7 @@ impl FlushPredictor {
         self.streak >= STREAK_MIN
     }
 
-    /// Notes a flush. It is `alone` if the blade's previous one was of the same copy.
+    /// Records a flush. `alone` means that the blade's previous flush was of the same replica.
     pub fn flushed(&mut self, alone: bool) {
         let followed_a_write = std::mem::take(&mut self.unflushed);
         self.streak = if alone { self.streak.saturating_add(followed_a_write.into()) } else { 0 };
@@ -34,7 +36,8 @@ impl FlushPredictor {
 mod tests {
     use super::*;
 
-    /// The guess after each `w` of a history of writes and flushes. An `F` is a flush that was not alone.
+    /// The prediction after each write `w` in a history of writes and flushes `f`. An `F` is a flush that follows
+    /// another replica's flush.
     fn guesses(history: &str) -> String {
         let (mut flush_predictor, mut guesses) = (FlushPredictor::default(), String::new());
         for step in history.chars() {

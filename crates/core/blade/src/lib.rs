@@ -1,9 +1,11 @@
-//! Memory and storage blades. Both run the same replica logic; only the [`Store`] differs.
+//! The logic of memory and storage blades, which differ only in their [`Store`].
 //!
-//! A blade decides nothing. It applies each group's writes in the order that the switch gave them, remembers enough
-//! for a new switch to take over, and stops listening to a switch once a later one has spoken.
+//! A blade holds one replica each of many mirror groups, and makes no decisions. It applies each group's writes in the
+//! order that the switch gave them, keeps what a new switch needs to take over, and ignores a switch once a later one
+//! has contacted it.
 //!
-//! A process is one [`ControlLane`] on the control lane and one [`Server`] for each pipeline, around one [`Blade`].
+//! A blade process runs one [`ControlLane`], and one [`Server`] for each of the switch's pipelines. They share one
+//! [`Blade`].
 
 mod blade;
 mod control_lane;
@@ -19,11 +21,11 @@ pub use control_lane::ControlLane;
 pub use server::Server;
 pub use store::{Content, Edit, Pages, Store, StoreError};
 
-/// What the lanes of a blade post to each other.
+/// A message between two lanes (threads) of a blade.
 #[derive(Debug)]
 pub enum Mail {
     /// To the control lane: the store has failed.
     Failed(StoreError),
-    /// To a data lane: these copies had no place on the blade at this version.
+    /// To a data lane: free the replicas of these groups, which the rows of this version no longer place on this blade.
     Drop(Vec<fatewire_wire::GroupId>, fatewire_wire::Version),
 }

@@ -1,4 +1,7 @@
-//! One copy of one mirror group: a prefix of the group's sequence, with its tail and retry table.
+//! One replica of a mirror group. It has applied a prefix of the group's sequence of writes.
+//!
+//! A replica also remembers its *tail*: which pages the writes changed that are not yet known to be on every replica.
+//! After a failover, the switch uses the longest replica's tail to catch the others up.
 
 use crate::flush_predictor::FlushPredictor;
 use crate::store::{Content, Edit, Pages, StoreError};
@@ -16,15 +19,15 @@ const CLEAN_SHUTDOWNS_MAX: usize = 16;
 /// Why a frame was not carried out.
 #[derive(Debug, thiserror::Error)]
 pub enum Fault {
-    /// The sender is wrong or out of date. Its link is closed.
+    /// The frame is malformed, or its sender has been replaced. The blade closes the link.
     #[error(transparent)]
     Link(#[from] Malformed),
-    /// The blade cannot go on.
+    /// The store has failed, so the blade must stop.
     #[error(transparent)]
     Store(#[from] StoreError),
 }
 
-/// A change that another replica may still lack.
+/// An entry of the tail: a change that another replica may still lack.
 #[derive(Debug)]
 enum Recent {
     Wrote(u32),
@@ -65,7 +68,7 @@ fn digest(content: Content<'_>) -> Option<u64> {
 pub struct Replica<P> {
     pages: P,
     length: u32,
-    /// What the writes past the last confirmed one changed, by sequence number.
+    /// The changes of the writes after the last confirmed one, each with its sequence number.
     tail: VecDeque<(u64, Recent)>,
 
     pub flush_predictor: FlushPredictor,
@@ -113,14 +116,14 @@ impl<P: Pages> Replica<P> {
         std::iter::successors(self.pages.next_filled(range.start), next).take_while(move |page| *page < range.end)
     }
 
-    /// The first `limit` filled pages of `range`, and the page up to which that is all of them.
+    /// Returns the first `limit` filled pages of `range`, and the end of the part of `range` that they cover.
     fn chunk(&self, range: Range<u32>, limit: usize) -> (Vec<u32>, u32) {
         let mut pages: Vec<_> = self.filled(range.clone()).take(limit + 1).collect();
         let beyond = if pages.len() > limit { pages.pop() } else { None };
         (pages, beyond.unwrap_or(range.end))
     }
 
-    /// Applies the next write of the sequence, and no other.
+    /// Applies a write. It fails unless the write is the next in the group's sequence.
     pub fn apply(&mut self, apply: &Apply, body: &[u8]) -> Result<(), Fault> {
         let position = Position { seq: apply.seq.get(), ..self.position() };
         if position.seq != self.position().seq + 1 {
@@ -161,7 +164,8 @@ impl<P: Pages> Replica<P> {
         let mut image = match self.pages.read(page)? {
             Content::Hole => [0; PAGE_SIZE],
             Content::Data(image) => *image,
-            // The rest of the page is unknown here. A repair will bring it, with this write, from a mirror.
+            // This replica cannot read the rest of the page, so the page stays corrupt. A repair will copy the whole
+            // page, including this write, from another replica.
             Content::Corrupt => return Ok(self.pages.commit(&[Edit::Poison(page), record], position)?),
         };
         image.get_mut(offset..offset + body.len()).ok_or(Malformed)?.copy_from_slice(body);
@@ -187,7 +191,8 @@ impl<P: Pages> Replica<P> {
         Ok(bitmap)
     }
 
-    /// What a replica that has applied up to `seq` lacks: every later discard, then every page written since, as it is now.
+    /// Builds the patch that catches up a replica which has applied the writes up to `seq`. It has every later discard,
+    /// followed by the current contents of every page written since.
     pub fn tail(&mut self, seq: u64) -> Result<Export, StoreError> {
         let (mut export, mut written) = (Export::default(), BTreeSet::new());
         for (_, recent) in self.tail.iter().filter(|(at, _)| *at > seq) {
@@ -202,21 +207,23 @@ impl<P: Pages> Replica<P> {
         Ok(export)
     }
 
-    /// Digests from the start of `range`, and the page up to which they go.
+    /// Returns the digests of the first filled pages of `range`, and the end of the part of `range` that they cover.
     pub fn digests(&mut self, range: Range<u32>) -> Result<(Vec<Digest>, u32), StoreError> {
         let (pages, end) = self.chunk(range, DIGEST_PAGES);
         let digests = pages.into_iter().map(|page| Ok((page, digest(self.pages.read(page)?))));
         Ok((digests.collect::<Result<_, _>>()?, end))
     }
 
-    /// What makes a copy with the sorted digests `have` equal to this one from the start of `range`,
-    /// and the range that a next chunk should cover.
+    /// Builds one chunk of a rebuild, starting at the beginning of `range`. It omits the pages that match `have`, the
+    /// target's sorted digests. Also returns the range that the next chunk should cover.
     pub fn export(&mut self, range: Range<u32>, have: &[Digest]) -> Result<(Export, Range<u32>), StoreError> {
         let (pages, end) = self.chunk(range.clone(), CHUNK_PAGES);
         let (mut export, mut cursor) = (Export::default(), range.start);
         export.data.reserve(pages.len() * PAGE_SIZE);
         for page in pages {
-            export.shape.holes.extend((cursor < page).then_some(cursor..page));
+            if cursor < page {
+                export.shape.holes.push(cursor..page);
+            }
             cursor = page + 1;
             let content = self.pages.read(page)?;
             let theirs = have.binary_search_by_key(&page, |(page, _)| *page).ok().and_then(|index| have[index].1);
@@ -224,7 +231,9 @@ impl<P: Pages> Replica<P> {
                 export.push(page, content);
             }
         }
-        export.shape.holes.extend((cursor < end).then_some(cursor..end));
+        if cursor < end {
+            export.shape.holes.push(cursor..end);
+        }
         Ok((export, end..self.chunk(end..self.length, CHUNK_PAGES).1))
     }
 
@@ -251,7 +260,8 @@ impl<P: Pages> Replica<P> {
         Ok(self.pages.commit(&edits, position)?)
     }
 
-    /// Jumps to `position` with another replica's tail. That joins this tail, since a third replica may lack it too.
+    /// Catches up to `position` by applying another replica's tail and taking its retry table, and then syncs. The
+    /// patch is added to this replica's own tail, because a third replica may still lack it.
     pub fn adopt(&mut self, patch: &Patch<'_>, position: Position, retry_table: &RetryTable) -> Result<(), Fault> {
         if position.seq < self.position().seq {
             self.tail.clear();
@@ -283,7 +293,7 @@ mod tests {
         Replica::new(FakeStore.open(GroupId(1), LENGTH).unwrap(), LENGTH).unwrap()
     }
 
-    /// Write `seq` of the history that `seed` names: a whole page, part of one, or a discard.
+    /// Generates write number `seq` of the random history for `seed`: a whole page, part of a page, or a discard.
     fn step(seed: u64, seq: u64) -> (Apply, Vec<u8>) {
         let [kind, page, size, fill, ..] = xxh3_64(&(seed << 32 | seq).to_le_bytes()).to_le_bytes();
         let mut head = [0; size_of::<Apply>()];
@@ -301,7 +311,9 @@ mod tests {
 
     fn after(seed: u64, writes: u64) -> Replica<FakePages> {
         let mut replica = empty();
-        (1..=writes).map(|seq| step(seed, seq)).for_each(|(apply, body)| replica.apply(&apply, &body).unwrap());
+        for (apply, body) in (1..=writes).map(|seq| step(seed, seq)) {
+            replica.apply(&apply, &body).unwrap();
+        }
         replica
     }
 
@@ -309,13 +321,13 @@ mod tests {
         (0..LENGTH).map(|page| digest(replica.read(page).unwrap())).collect()
     }
 
-    fn catch_up(laggard: &mut Replica<FakePages>, source: &mut Replica<FakePages>) {
-        let tail = source.tail(laggard.position().seq).unwrap();
-        laggard.adopt(&tail.patch(), source.position(), &source.retry_table().unwrap()).unwrap();
+    fn catch_up(lagging: &mut Replica<FakePages>, source: &mut Replica<FakePages>) {
+        let tail = source.tail(lagging.position().seq).unwrap();
+        lagging.adopt(&tail.patch(), source.position(), &source.retry_table().unwrap()).unwrap();
     }
 
     #[test]
-    fn a_replica_that_caught_up_can_level_a_third() {
+    fn a_replica_that_caught_up_can_catch_up_a_third() {
         for seed in 0..50 {
             let (mut longest, mut middle, mut shortest) =
                 (after(seed, 300), after(seed, 100 + seed), after(seed, 5 * seed));

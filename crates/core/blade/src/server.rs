@@ -1,4 +1,4 @@
-//! A blade's data lane: it serves one pipeline's frames.
+//! A blade's data lane, which serves the frames of one of the switch's pipelines.
 
 use crate::Mail;
 use crate::blade::{Blade, SharedSlot, lock};
@@ -12,27 +12,29 @@ use std::sync::Arc;
 use std::time::Duration;
 use zerocopy::IntoBytes;
 
-/// How often a store that is not ready to grow is asked again, and for how long. After that a rebuild goes on anyway.
+/// A store that is not ready to grow is polled at this interval. After `SHORTAGE_MAX`, the rebuild continues anyway.
 const SHORTAGE_POLL: Duration = Duration::from_micros(200);
 const SHORTAGE_MAX: Duration = Duration::from_millis(50);
 
-/// A group that this turn has used, and what its pipeline is owed at the end.
+/// A group that has had frames in this turn of the event loop, and the acknowledgement that is due at the end of the
+/// turn.
 struct Visit<S: Store> {
     slot: SharedSlot<S>,
     applied: bool,
     sync: bool,
 }
 
-/// The machine on one of a blade's data lanes.
+/// The state machine on one of a blade's data lanes.
 pub struct Server<S: Store> {
     blade: Arc<Blade<S>>,
     pipeline: PipelineId,
     /// Links from switches, each with the switch epoch that it has claimed.
     links: BTreeMap<LinkId, Option<SwitchEpoch>>,
     visits: BTreeMap<(LinkId, GroupId), Visit<S>>,
-    /// Copies to sync unasked, once the acknowledgements of the last turn have left.
+    /// The replicas for which a flush is predicted. They are synced once the previous turn's acknowledgements have been
+    /// sent.
     ahead: Vec<SharedSlot<S>>,
-    /// Imports that have yet to be confirmed, and since when the store has held that up.
+    /// The imports that have not been confirmed yet. `short_since` is when the store began to delay their confirmation.
     imported: Vec<(LinkId, Call)>,
     short_since: Option<Time>,
     failed: bool,
@@ -45,7 +47,8 @@ impl<S: Store> Server<S> {
         Self { blade, pipeline, links, visits, ahead, imported, short_since: None, failed: false }
     }
 
-    /// Runs `work` on a copy that `link` owns. Frames may trail behind a copy's removal, and those do nothing.
+    /// Runs `work` on a replica, and fails if `link` does not own it. A frame that arrives after the replica was
+    /// removed is ignored.
     fn with(
         &mut self,
         link: LinkId,
@@ -63,20 +66,23 @@ impl<S: Store> Server<S> {
         if slot.owner != Some((self.pipeline, link)) {
             return Err(Malformed.into());
         }
-        slot.replica.as_mut().map(work).transpose()?;
+        if let Some(replica) = &mut slot.replica {
+            work(replica)?;
+        }
         drop(slot);
         Ok(Some(visit))
     }
 
-    /// Runs `work`, and confirms it once the store is ready for more.
+    /// Runs `work` on a replica, and queues a confirmation of `call` for [`Self::confirm_imports`].
     fn import(
         &mut self,
         link: LinkId,
         call: Call,
         work: impl FnOnce(&mut Replica<S::Pages>) -> Result<(), Fault>,
     ) -> Result<(), Fault> {
-        let kept = self.with(link, call.group, work)?.is_some();
-        self.imported.extend(kept.then_some((link, call)));
+        if self.with(link, call.group, work)?.is_some() {
+            self.imported.push((link, call));
+        }
         Ok(())
     }
 
@@ -121,7 +127,8 @@ impl<S: Store> Server<S> {
             ToBlade::Ping => return say(FromBlade::Pong),
             ToBlade::Open { call, pages, version } => {
                 self.blade.open(call.group, pages, (self.pipeline, link), (switch_epoch, version))?;
-                // What this turn owed for the group belongs to a sequence that the pipeline has abandoned.
+                // Any acknowledgement that is pending for the group refers to writes that the pipeline has abandoned by
+                // reopening it.
                 self.visits.remove(&(link, call.group));
                 self.with(link, call.group, |copy| {
                     copy.sync()?;
@@ -132,7 +139,8 @@ impl<S: Store> Server<S> {
             ToBlade::Tail { call, seq } => self.with(link, call.group, |copy| {
                 say(FromBlade::Patch { call, end: 0, next_end: 0, patch: copy.tail(seq)?.patch() })
             }),
-            // Only a rebuild target has no term. Its first chunk follows the confirmation, like any other.
+            // Term zero means that this replica is a rebuild target. The confirmation triggers its first chunk, so it
+            // is delayed like the confirmation of an import.
             ToBlade::Adopt { call, position, retry_table, patch } if position.term == 0 => {
                 return self.import(link, call, |copy| copy.adopt(&patch, position, &retry_table));
             }
@@ -167,10 +175,12 @@ impl<S: Store> Server<S> {
         .map(drop)
     }
 
-    /// One acknowledgement, and at most one sync, for all that a turn did to a group.
+    /// Sends one acknowledgement for each group that was written or flushed in this turn, after at most one sync.
     fn acknowledge(&mut self, io: &mut impl Io<Mail>) -> Result<(), StoreError> {
         for slot in self.ahead.drain(..) {
-            lock(&slot).replica.as_mut().map(Replica::sync).transpose()?;
+            if let Some(replica) = &mut lock(&slot).replica {
+                replica.sync()?;
+            }
         }
         while let Some(((link, group), visit)) = self.visits.pop_first() {
             let mut slot = lock(&visit.slot);
@@ -190,8 +200,8 @@ impl<S: Store> Server<S> {
         Ok(())
     }
 
-    /// A confirmation brings the next chunk, so it waits until the store can take that without stalling this lane.
-    /// Returns when to look again.
+    /// Confirms imports once the store can grow without stalling this lane, because each confirmation makes the switch
+    /// send another chunk. Returns the time at which to call again.
     fn confirm_imports(&mut self, now: Time, io: &mut impl Io<Mail>) -> Time {
         if self.imported.is_empty() {
             return Time::NEVER;
@@ -200,11 +210,13 @@ impl<S: Store> Server<S> {
             return now + SHORTAGE_POLL;
         }
         self.short_since = None;
-        self.imported.drain(..).for_each(|(link, call)| io.say(link, &FromBlade::Done { call }));
+        for (link, call) in self.imported.drain(..) {
+            io.say(link, &FromBlade::Done { call });
+        }
         Time::NEVER
     }
 
-    /// Answers nothing more, since the store may now hold anything.
+    /// Stops answering for good, because a failed store may hold anything, and tells the control lane.
     fn fail(&mut self, error: StoreError, io: &mut impl Io<Mail>) {
         self.failed = true;
         self.visits.clear();
@@ -260,7 +272,8 @@ impl<S: Store> Machine for Server<S> {
         }
     }
 
-    /// Each page is a miss in the index, the TLB and the cache. Here the misses of a batch overlap.
+    /// Prefetches the pages of a batch. Each page costs misses in the index, the TLB and the cache, and prefetching
+    /// lets those overlap.
     fn preview_frames<'a>(&self, _: LinkId, frames: impl Iterator<Item = &'a [u8]>) {
         let wanted = frames.filter_map(|frame| match Inbound::parse(frame) {
             Ok(Inbound::Apply(apply, _)) => Some((apply.group.get(), apply.page.get())),

@@ -1,11 +1,11 @@
-//! Where a blade keeps its pages.
+//! The interface between a blade and the store that keeps its replicas, in memory or on disk.
 
 use fatewire_wire::blade::CleanShutdown;
 use fatewire_wire::retry_table::{RetryRecord, RetryTable};
 use fatewire_wire::{GroupId, MapId, Page, Position, TaskId};
 use std::ops::Range;
 
-/// The store can no longer be trusted to keep what it is given. The blade reports this and stops.
+/// A failure after which the store may lose what it is given. The blade reports it and stops.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
 pub struct StoreError(pub String);
@@ -15,13 +15,14 @@ pub struct StoreError(pub String);
 pub enum Content<'a> {
     /// Nothing has been written, so it reads as zeros.
     Hole,
-    /// This image.
+    /// The page holds these bytes.
     Data(&'a Page),
-    /// Its image is missing or fails its checksum. It stays so until it is written whole or discarded.
+    /// The page's image is missing or fails its checksum. The page stays corrupt until it is overwritten whole or
+    /// discarded.
     Corrupt,
 }
 
-/// One change to a copy.
+/// One change to a replica.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Edit<'a> {
     /// The page gets this image.
@@ -38,31 +39,34 @@ pub enum Edit<'a> {
     CleanShutdowns(&'a [CleanShutdown]),
 }
 
-/// A blade's copies. Every lane of the blade shares it.
+/// The store of a blade's replicas. All lanes of the blade share it.
 pub trait Store: Send + Sync + 'static {
     /// One copy.
     type Pages: Pages;
 
-    /// Opens the copy of a group of `pages` pages. One that the store lacks starts empty, at the zero position;
-    /// so does one that is too damaged to be any past state of itself. At most one handle to a copy exists at a time.
+    /// Opens the replica of a group that has `pages` pages. A replica that the store does not have starts empty, at the
+    /// zero position. A replica that is too damaged to trust is also at the zero position. The caller keeps at most one
+    /// handle to a replica at a time.
     fn open(&self, group: GroupId, pages: u32) -> Result<Self::Pages, StoreError>;
 
-    /// Frees a copy whose handle has been dropped, if there is one.
+    /// Frees a replica, if the store has it. Its handle must have been dropped.
     fn remove(&self, group: GroupId) -> Result<(), StoreError>;
 
-    /// The copies that the store held when the blade started.
+    /// The groups whose replicas the store held when the blade started.
     fn groups(&self) -> Vec<GroupId>;
 
-    /// Whether it could take many new pages now without keeping its caller waiting. If not, it gets ready to.
+    /// Whether the store could take many new pages now without blocking its caller. If not, it starts preparing for
+    /// them.
     fn is_ready_to_grow(&self) -> bool {
         true
     }
 }
 
-/// One copy of one mirror group. Page numbers are within the group's length.
+/// A handle to one replica. Callers pass only page numbers within the group's length.
 ///
-/// After a crash a durable copy is exactly as some [`Pages::commit`] left it, position and all: the last before
-/// the latest [`Pages::sync`], or a later one. A page may have become corrupt, but never stale, torn or a hole.
+/// After a crash, a durable replica's pages, retry table and position are all as one [`Pages::commit`] left them. That
+/// commit is the last one before the latest [`Pages::sync`], or a later one. A page may have become corrupt, but it is
+/// never stale or torn, and never turns into a hole.
 pub trait Pages: Send + 'static {
     /// The position given to the last commit.
     fn position(&self) -> Position;
@@ -83,15 +87,16 @@ pub trait Pages: Send + 'static {
     /// What a page holds.
     fn read(&mut self, page: u32) -> Result<Content<'_>, StoreError>;
 
-    /// Starts to draw a page into the processor's cache, if that is quick. It may be any number.
+    /// Hints that `page` is about to be used, so that the store can load it into the CPU's cache. The page may be out
+    /// of range.
     fn prefetch(&self, _page: u32) {}
 
     /// The first page from `page` on that is not a hole.
     fn next_filled(&self, page: u32) -> Option<u32>;
 
-    /// Applies the edits in order and takes the position, which may be any, as one step.
+    /// Applies the edits in order and sets the position, as one atomic step. The position may move in either direction.
     fn commit(&mut self, edits: &[Edit<'_>], position: Position) -> Result<(), StoreError>;
 
-    /// Returns once all that this copy shows is durable, including what an earlier process left unsynced.
+    /// Makes the replica's current state durable, including anything that an earlier process left unsynced.
     fn sync(&mut self) -> Result<(), StoreError>;
 }

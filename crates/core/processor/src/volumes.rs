@@ -15,7 +15,8 @@ const ENDED_MAX: usize = 256;
 /// tenant gets no more once it has as many as remain free.
 const MAPPINGS_MAX: usize = 32_768;
 
-/// The most watermarks in one answer, so that it fits in a frame. Any further mappings go unreported.
+/// The most watermarks in one report, so that it fits in a frame. A mapping that is left out counts as having lost
+/// writes.
 const REPORTED_MAX: usize = 1 << 20;
 
 #[derive(Default)]
@@ -80,16 +81,16 @@ mod tests {
     }
 
     #[test]
-    fn it_speaks_only_for_mappings_that_are_among_their_tenant_s_last_to_end() {
+    fn it_reports_only_mappings_that_are_among_their_tenant_s_last_to_end() {
         let mut volumes = Volumes::default();
         for id in 0..ENDED_MAX + 2 {
             let tenant = if id == 0 { "quiet" } else { "busy" };
             map(&mut volumes, tenant, id);
             volumes.end(tenant, MapId(id as u64));
         }
-        let mut told: Vec<_> = volumes.report(&[GROUP].into()).iter().map(|it| it.mapping.0).collect();
-        told.sort_unstable();
-        assert_eq!((told.len(), &told[..2]), (ENDED_MAX + 1, &[0, 2][..]));
+        let mut reported: Vec<_> = volumes.report(&[GROUP].into()).iter().map(|it| it.mapping.0).collect();
+        reported.sort_unstable();
+        assert_eq!((reported.len(), &reported[..2]), (ENDED_MAX + 1, &[0, 2][..]));
     }
 
     #[test]

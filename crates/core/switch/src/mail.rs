@@ -39,7 +39,8 @@ pub(crate) enum Message {
     // From a pipeline to the supervisor.
     Released(GroupId, Option<Served>),
     Flushed(GroupId, Version),
-    /// The group's copies have crashed, and this switch epoch has never served it. Answered by `WatermarkReport`.
+    /// The group's replicas have crashed, and this switch has never served the group. The supervisor replies with
+    /// `WatermarkReport`.
     QueryWatermarks(GroupId),
     Scrubbed(Scrubbed),
     /// The mappings that have written to the group, according to a replica's retry table.
@@ -105,7 +106,8 @@ pub(crate) enum Commit {
     Settle { members: Vec<Incarnation>, floor: Position, exposed: Option<Exposed> },
 }
 
-/// Who may have been told of writes that no copy has: any mapping up to the last that is not unaffected for.
+/// The mappings that may have seen writes which no replica has: all those with an id up to `last_mapping` that are not
+/// in `unaffected`.
 #[derive(Clone, Debug)]
 pub(crate) struct Exposed {
     pub last_mapping: MapId,

@@ -1,4 +1,4 @@
-//! Volumes on disks that lose power, fill up, rot, or come back empty or old.
+//! Tests of volumes on disks that lose power, fill up, corrupt data, or come back empty or out of date.
 
 mod bad_disks;
 
@@ -53,7 +53,7 @@ impl Client {
         self.port.flush(&self.map)
     }
 
-    /// The version that a page holds, all of it.
+    /// Reads a page, checks that all of it is of one version, and returns that version.
     fn read(&mut self, page: usize) -> Result<u64, Error> {
         let mut found = [0; PAGE_SIZE];
         self.port.read(&self.map, (page * PAGE_SIZE) as u64, &mut found)?;
@@ -92,7 +92,9 @@ impl<'a> Volume<'a> {
         let versions: Vec<_> = pages.map(|page| (page, self.sent[page].fetch_add(1, SeqCst) + 1)).collect();
         versions.iter().try_for_each(|&(page, version)| client.write(page, version))?;
         client.flush()?;
-        versions.iter().for_each(|&(page, version)| self.flushed[page].store(version, SeqCst));
+        for &(page, version) in &versions {
+            self.flushed[page].store(version, SeqCst);
+        }
         self.flushes.fetch_add(1, SeqCst);
         Ok(())
     }
@@ -239,7 +241,9 @@ fn a_task_whose_unflushed_writes_every_copy_lost_is_failed() {
     drives.iter().for_each(Drive::cut_power);
     cluster.kill_all(&BLADES);
     drives.iter().for_each(Drive::restore_power);
-    BLADES.iter().for_each(|blade| cluster.start(blade));
+    for blade in &BLADES {
+        cluster.start(blade);
+    }
 
     let outcome = writer.flush();
     assert!(matches!(&outcome, Err(Error::Failed(cause)) if cause.contains("not flushed")), "{outcome:?}");
@@ -264,7 +268,7 @@ fn a_pause_of_the_last_copy_loses_no_unflushed_write() {
 }
 
 #[test]
-fn no_task_fails_when_every_copy_ends_in_good_order_and_the_switch_is_lost() {
+fn no_task_fails_when_every_copy_shuts_down_cleanly_and_the_switch_is_lost() {
     for stopped in [false, true] {
         let cluster = Cluster::up_with(SHAPE);
         let volume = Volume::create(&cluster);
@@ -274,9 +278,17 @@ fn no_task_fails_when_every_copy_ends_in_good_order_and_the_switch_is_lost() {
         let end =
             |blade| if stopped { signal(cluster.pid(blade).unwrap(), Signal::TERM) } else { cluster.pause(blade) };
         BLADES.into_iter().for_each(end);
-        BLADES.iter().for_each(|blade| _ = cluster.wait_part(blade, PartHealth::Dead));
+        for blade in &BLADES {
+            cluster.wait_part(blade, PartHealth::Dead);
+        }
         cluster.kill(&cluster.with_role(Role::Active).name);
-        BLADES.iter().for_each(|blade| if stopped { cluster.start(blade) } else { cluster.resume(blade) });
+        for blade in &BLADES {
+            if stopped {
+                cluster.start(blade)
+            } else {
+                cluster.resume(blade)
+            };
+        }
 
         assert_eq!(writer.read(PAGES).unwrap(), 1);
         writer.flush().unwrap();
@@ -289,7 +301,7 @@ fn when_every_copy_and_the_switch_lose_power_tasks_fail_only_if_a_write_is_gone(
 }
 
 #[test]
-fn a_processor_also_speaks_for_a_volume_that_was_mapped_after_the_admission() {
+fn a_processor_also_reports_watermarks_for_a_volume_that_was_mapped_after_the_admission() {
     lose_power_everywhere(|volume| {
         let task = Task::open(volume.cluster.dir(), &Options::default()).unwrap();
         Client { map: task.map("data").unwrap(), port: task.port().unwrap() }
@@ -307,7 +319,9 @@ fn lose_power_everywhere(client: fn(&Volume<'_>) -> Client) {
         drives.iter().for_each(Drive::cut_power);
         cluster.kill_all(&[&switch, BLADES[0], BLADES[1]]);
         drives.iter().for_each(Drive::restore_power);
-        [&switch, BLADES[0], BLADES[1]].iter().for_each(|part| cluster.start(part));
+        for part in [&switch, BLADES[0], BLADES[1]].iter() {
+            cluster.start(part);
+        }
     };
     let (mut writer, mut reader) = (client(&volume), client(&volume));
     for version in 1..3 {
@@ -411,16 +425,20 @@ fn a_new_volume_never_shows_one_that_the_controller_has_forgotten() {
     Task::open(cluster.dir(), &Options::default()).and_then(|task| task.close(0)).unwrap();
     let logs = ["ctl0", "ctl1", "ctl2"].map(|replica| folder(&cluster, replica).join("raft.redb"));
     cluster.ok(&["down"]);
-    logs.iter().for_each(|log| _ = fs::copy(log, log.with_extension("earlier")).unwrap());
+    for log in &logs {
+        fs::copy(log, log.with_extension("earlier")).unwrap();
+    }
     cluster.ok(&["up", "--detach"]);
     cluster.ok(&["volume", "create", "old", "--size", "1MiB"]);
     let mut old = Client::open(&cluster, "old").unwrap();
     old.write(0, 1).and_then(|()| old.flush()).unwrap();
     cluster.ok(&["down"]);
-    logs.iter().for_each(|log| fs::rename(log.with_extension("earlier"), log).unwrap());
+    for log in &logs {
+        fs::rename(log.with_extension("earlier"), log).unwrap();
+    }
     cluster.ok(&["up", "--detach"]);
 
-    // The same steps give it the same ids.
+    // Repeating the same steps gives the new volume the same ids as the forgotten one.
     cluster.ok(&["volume", "create", "new", "--size", "1MiB"]);
     let mut new = Client::open(&cluster, "new").unwrap();
     let name = new.port.task().name().to_owned();
@@ -444,7 +462,9 @@ fn a_new_log_neither_shows_nor_erases_the_volumes_of_a_lost_one_nor_repeats_its_
     old.write(0, 1).and_then(|()| old.flush()).unwrap();
     let logs = ["ctl0", "ctl1", "ctl2"].map(|replica| folder(&cluster, replica));
     cluster.ok(&["down"]);
-    logs.iter().for_each(|log| fs::rename(log, log.with_extension("lost")).unwrap());
+    for log in &logs {
+        fs::rename(log, log.with_extension("lost")).unwrap();
+    }
     cluster.ok(&["up", "--detach"]);
 
     // The same steps as before. A ticket is good for whichever task has its id.
@@ -454,7 +474,7 @@ fn a_new_log_neither_shows_nor_erases_the_volumes_of_a_lost_one_nor_repeats_its_
     assert_eq!(new.read(0).unwrap(), 0);
     new.write(0, 2).and_then(|()| new.flush()).unwrap();
     drop(new);
-    // A deletion has the blades swept for copies that have no place there.
+    // Deleting a volume makes the switch sweep the blades for copies that the rows do not list.
     let before = BLADES.map(|blade| fs::read(folder(&cluster, blade).join("seal")).unwrap());
     cluster.ok(&["volume", "delete", "new"]);
     for (blade, before) in BLADES.iter().zip(before) {
@@ -494,7 +514,9 @@ fn a_flush_that_fits_on_no_disk_is_not_acknowledged() {
     let cluster = Cluster::up_with(SHAPE);
     let _drives = BLADES.map(|blade| move_to_own_drive(&cluster, blade, 32));
     let ballast = BLADES.map(|blade| folder(&cluster, blade).join("ballast"));
-    ballast.iter().for_each(|path| fs::write(path, vec![1; 12 << 20]).unwrap());
+    for path in &ballast {
+        fs::write(path, vec![1; 12 << 20]).unwrap();
+    }
     let volume = Volume::create(&cluster);
     let errors = volume.under_load(|| {
         // Overwrites alone would never fill a disk.
@@ -502,11 +524,15 @@ fn a_flush_that_fits_on_no_disk_is_not_acknowledged() {
         filler.port.write(&filler.map, 64 << 20, &vec![7; 32 << 20]).and_then(|()| filler.flush()).unwrap_err();
         wait_until("both blades to exit", || BLADES.iter().all(|blade| cluster.pid(blade).is_none()));
         cluster.wait_region("data", RegionHealth::Unavailable);
-        ballast.iter().for_each(|path| fs::remove_file(path).unwrap());
+        for path in &ballast {
+            fs::remove_file(path).unwrap();
+        }
     });
     assert_eq!(errors.len(), WRITERS, "{errors:?}");
 
-    BLADES.iter().for_each(|blade| cluster.start(blade));
+    for blade in &BLADES {
+        cluster.start(blade);
+    }
     volume.verify();
 }
 
@@ -515,7 +541,9 @@ fn flip_bit(folder: &std::path::Path, page: usize, version: u64) -> usize {
     let file = File::options().read(true).write(true).open(folder.join("pages")).unwrap();
     let (bytes, wanted) = (fs::read(folder.join("pages")).unwrap(), image(page, version));
     let found: Vec<_> = (0..bytes.len()).step_by(PAGE_SIZE).filter(|&at| bytes[at..].starts_with(&wanted)).collect();
-    found.iter().for_each(|&at| file.write_all_at(&[wanted[100] ^ 1], at as u64 + 100).unwrap());
+    for &at in &found {
+        file.write_all_at(&[wanted[100] ^ 1], at as u64 + 100).unwrap();
+    }
     found.len()
 }
 
@@ -527,13 +555,17 @@ fn a_flipped_bit_is_repaired_from_the_mirror_or_else_reported() {
     volume.rewrite();
 
     // Each copy loses half of these pages, so reads meet the damage whichever copy they go to.
-    (0..32).for_each(|page| assert_eq!(flip_bit(&folders[page % 2], page, 1), 1));
+    for page in 0..32 {
+        assert_eq!(flip_bit(&folders[page % 2], page, 1), 1);
+    }
     volume.verify();
     cluster.run(&["scrub"]);
     volume.verify_copies(BLADES[0]);
 
     volume.await_mirrored();
-    folders.iter().for_each(|folder| assert!(flip_bit(folder, 40, 1) > 0));
+    for folder in &folders {
+        assert!(flip_bit(folder, 40, 1) > 0);
+    }
     let mut client = volume.client();
     assert!(matches!(client.read(40), Err(Error::Corrupt(_))));
     assert_eq!(client.read(41).unwrap(), 1);

@@ -29,7 +29,9 @@ fn write(copy: &mut DiskPages, page: u32) {
 }
 
 fn fill(copy: &mut DiskPages, pages: u32) {
-    (0..pages).for_each(|page| write(copy, page));
+    for page in 0..pages {
+        write(copy, page);
+    }
     copy.sync().unwrap();
 }
 
@@ -38,7 +40,9 @@ fn flushes(blades: usize, copies: usize) {
     let stores: Vec<_> = (0..blades).map(|at| DiskStore::open(&dir.path().join(at.to_string())).unwrap()).collect();
     let open = |at: usize| stores[at % blades].open(GroupId(at as u64), COPY_PAGES).unwrap();
     let mut lanes: Vec<_> = (0..copies).map(open).collect();
-    lanes.iter_mut().for_each(|copy| fill(copy, COPY_PAGES));
+    for copy in &mut lanes {
+        fill(copy, COPY_PAGES);
+    }
     let start = Instant::now();
     let work = |mut copy: DiskPages| {
         let mut count = 0;
@@ -71,7 +75,9 @@ fn sequential() {
     let mut copy = open();
     println!("open: {:.0?}", start.elapsed());
     let start = Instant::now();
-    (0..pages).for_each(|page| assert!(copy.read(page) == Ok(Content::Data(&image(page)))));
+    for page in 0..pages {
+        assert!(copy.read(page) == Ok(Content::Data(&image(page))));
+    }
     println!("sequential read, uncached: {:.0} MiB/s", rate(start));
 }
 

@@ -1,8 +1,8 @@
-//! The two ways in which a block is checked.
+//! The file's layout, and the two ways in which a block is checksummed.
 //!
-//! Page images and index leaves fill their blocks, and whoever points at one holds its checksum (a [`Link`]).
-//! All other metadata is *twinned*: each half of the block holds the same value and its hash, so a flipped bit costs
-//! nothing. Every format version twins its anchors this way, so that any release can read the version in them.
+//! A page image or an index leaf fills its block, so its checksum is kept in the [`Link`] that points at it. All other
+//! metadata is *twinned*: both halves of the block hold the same value and its hash, so that the value survives a
+//! flipped bit. Every format version twins its anchors in this way, so that any release can read the version number.
 
 use crate::Medium;
 use fatewire_wire::{PAGE_SIZE, Page};
@@ -22,13 +22,14 @@ pub const JOURNAL_BLOCKS: u32 = 4096;
 /// The first block after the journal.
 pub const FIRST_SLOT: u32 = JOURNAL_START + JOURNAL_BLOCKS;
 
-/// How much of a long value goes in each twinned block. The rest of a half is room for a header and the hash.
+/// A value that is too long for one twinned block is split into pieces of this size. The rest of each half-block holds
+/// a header and the hash.
 pub const PIECE_BYTES: usize = 2000;
 
 const HALF: usize = PAGE_SIZE / 2;
 const HASH_BYTES: usize = size_of::<u64>();
 
-/// Where an image is, and its checksum.
+/// A pointer to a block: its slot, and the checksum of its contents.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, Immutable, Serialize, Deserialize)]
 #[serde(from = "(u32, u32)", into = "(u32, u32)")]
 #[repr(C)]
@@ -38,10 +39,10 @@ pub struct Link {
 }
 
 impl Link {
-    /// No image: the page reads as zeros.
+    /// The link of a page that has no image, and reads as zeros.
     pub const HOLE: Self = Self { slot: U32::ZERO, sum: U32::ZERO };
 
-    /// No image: the page must not read as anything.
+    /// The link of a page whose image has been lost. Reading the page reports corruption.
     pub const LOST: Self = Self { slot: U32::ZERO, sum: U32::new(1) };
 
     /// Writes an image to a slot.
@@ -50,14 +51,14 @@ impl Link {
         Ok((slot, checksum(image)).into())
     }
 
-    /// Reads the image, and says whether it is whole.
+    /// Reads the image. Returns whether it matches the checksum.
     pub fn load(self, medium: &impl Medium, into: &mut Page) -> io::Result<bool> {
         let Some(slot) = self.slot() else { return Ok(false) };
         medium.read(slot, into)?;
         Ok(checksum(into) == self.sum.get())
     }
 
-    /// The slot that it takes, if any.
+    /// The slot that the link points at. `HOLE` and `LOST` have none.
     pub fn slot(self) -> Option<u32> {
         Some(self.slot.get()).filter(|&slot| slot >= FIRST_SLOT)
     }
@@ -75,13 +76,14 @@ impl From<Link> for (u32, u32) {
     }
 }
 
-/// Not a CRC: all pages that end in their own CRC share one, so a stale image could pass for a new one.
+/// This is deliberately not a CRC. All pages that end in their own CRC, as some databases' pages do, have the same CRC,
+/// so a stale image could pass for a new one.
 #[expect(clippy::cast_possible_truncation, reason = "32 bits keep an index entry at 8 bytes")]
 fn checksum(image: &Page) -> u32 {
     xxh3_64(image) as u32
 }
 
-/// Writes a value that is at most a piece and a small header.
+/// Writes `value` to both halves of a block. Its encoding must fit in [`PIECE_BYTES`] plus a small header.
 pub fn write_twinned(medium: &impl Medium, block: u32, value: &impl Serialize) -> io::Result<()> {
     let mut image = [0; PAGE_SIZE];
     let (hash, body) = image[..HALF].split_at_mut(HASH_BYTES);
@@ -91,7 +93,8 @@ pub fn write_twinned(medium: &impl Medium, block: u32, value: &impl Serialize) -
     medium.write(block, &image)
 }
 
-/// Reads the value from the first half that is whole. It may be an old one, so callers check what it says of itself.
+/// Reads the value from the first half whose hash matches. The block may be stale, so the caller must check a number or
+/// hash that identifies the value.
 pub fn read_twinned<T: DeserializeOwned>(medium: &impl Medium, block: u32) -> io::Result<Option<T>> {
     let mut image = [0; PAGE_SIZE];
     medium.read(block, &mut image)?;

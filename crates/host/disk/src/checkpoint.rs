@@ -1,6 +1,8 @@
-//! Storing the index whole, and loading it again.
+//! Writes and loads checkpoints.
 //!
-//! The root (the directory and the free slots) is a chain of twinned blocks. The two anchors take turns to point at it.
+//! A checkpoint's root holds the index's directory, the free slots and each replica's metadata. It is stored as a
+//! linked list of twinned blocks. Successive checkpoints use the two anchors alternately, so a torn write leaves the
+//! previous anchor intact.
 
 use crate::block::{JOURNAL_BLOCKS, PIECE_BYTES, read_twinned, write_twinned};
 use crate::index::{Directory, Index};
@@ -19,12 +21,13 @@ struct Stamp {
     version: u32,
 }
 
-/// Names a checkpoint.
+/// The superblock that points at a checkpoint.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Anchor {
-    /// Which of the two blocks it is in.
+    /// Which of the two anchor blocks holds this anchor.
     block: u32,
-    /// The number of the first journal block after it. It rises with each checkpoint.
+    /// The number of the first journal block after this checkpoint. It rises with each checkpoint, so it also
+    /// identifies the checkpoint.
     pub start: u64,
     root: Option<u32>,
 }
@@ -52,7 +55,8 @@ impl Anchor {
         Ok(anchors.into_iter().max_by_key(|anchor| anchor.start))
     }
 
-    /// Loads the root, unless a part of it is damaged. Its own slots come back retired.
+    /// Loads the root and the retry tables. Returns `None` if any block of the root is damaged. The root's own slots
+    /// are marked as retired, so that the next checkpoint frees them.
     pub fn load(&self, medium: &impl Medium) -> io::Result<Option<(Directory, Space, Metadata)>> {
         let (mut bytes, mut slots, mut next) = (Vec::new(), Vec::new(), self.root);
         while let Some(slot) = next {
@@ -76,9 +80,11 @@ impl Anchor {
         Ok(Some((directory, space, metadata)))
     }
 
-    /// Makes the index, and every image that it points at, durable as the next checkpoint, and frees what it replaces.
+    /// Writes the next checkpoint durably, and frees the slots that it replaces. `spare` is passed to
+    /// [`Space::settle`].
     ///
-    /// Its journal starts beyond any number that a block could have, given that the last lap began at or before `lap`.
+    /// `lap` must be at least the number at which the current pass over the journal began. The new pass starts more
+    /// than a whole journal after that, so no old block can have one of its numbers.
     pub fn advance(&mut self, medium: &impl Medium, index: &mut Index, lap: u64, spare: u64) -> Result<(), Error> {
         let start = lap + u64::from(JOURNAL_BLOCKS) + 1;
         index.store_leaves(medium)?;
@@ -97,7 +103,9 @@ impl Anchor {
         medium.sync()?;
 
         index.space.settle(medium, spare)?;
-        slots.into_iter().for_each(|slot| index.space.retire(slot));
+        for slot in slots {
+            index.space.retire(slot);
+        }
         Ok(())
     }
 }

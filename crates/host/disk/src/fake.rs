@@ -13,7 +13,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 const SECTOR_BYTES: usize = 512;
 
-/// Limits so small that a short test meets every one of them.
+/// Limits that are small enough for a short test to reach every one of them.
 pub const TINY: Limits = Limits {
     cached_leaves: NonZeroUsize::new(2).unwrap(),
     dirty_leaves: 5,
@@ -22,7 +22,7 @@ pub const TINY: Limits = Limits {
     unsynced_pages: 40,
 };
 
-/// A blade's folder. A clone is the same folder; [`FakeDisk::snapshot`] makes another.
+/// The two files of a store. A clone shares the same files, and [`FakeDisk::snapshot`] copies them.
 #[derive(Clone, Debug, Default)]
 pub struct FakeDisk {
     /// The file of anchors, journal and slots.
@@ -32,7 +32,7 @@ pub struct FakeDisk {
 }
 
 impl FakeDisk {
-    /// Opens the store. Drop the last one, and its copies, first: that alone is a crash of the process.
+    /// Opens the store. Drop the previous store and its replicas first, which simulates a crash of the process.
     pub fn open(&self, limits: Limits) -> Result<DiskStore<FakeFile>, StoreError> {
         DiskStore::on("a fake disk".into(), self.pages.clone(), self.seal.clone(), limits)
     }
@@ -47,7 +47,7 @@ impl FakeDisk {
     /// A copy of the folder as it is now.
     pub fn snapshot(&self) -> Self {
         let copy = |file: &FakeFile| FakeFile(Arc::new(Mutex::new(file.inner().clone())));
-        // The seal goes first, so that it never runs ahead of the pages of a store that is in use.
+        // The seal is copied first, so that it cannot be newer than the pages if the store is in use.
         let seal = copy(&self.seal);
         Self { pages: copy(&self.pages), seal }
     }
@@ -62,7 +62,7 @@ struct Inner {
     device: BTreeMap<u32, Arc<Page>>,
     /// Every version of each block since the last sync.
     dirty: BTreeMap<u32, Vec<Arc<Page>>>,
-    /// What a failed sync left in the cache, marked as clean.
+    /// The blocks that a failed sync left in the cache, marked as clean although they never reached the device.
     abandoned: BTreeMap<u32, Arc<Page>>,
     /// How many more writes and syncs will succeed.
     fuse: Option<u64>,
@@ -99,7 +99,7 @@ impl FakeFile {
         self.0.lock().expect("a panic ends the test")
     }
 
-    /// Lets this many more writes and syncs succeed, and fails the rest. `None` mends the file.
+    /// Lets this many more writes and syncs succeed, and fails all later ones. `None` makes the file work again.
     pub fn fail_after(&self, operations: Option<u64>) {
         self.inner().fuse = operations;
     }

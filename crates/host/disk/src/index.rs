@@ -1,7 +1,8 @@
-//! Which slot holds each page of each copy.
+//! The index, which maps each page of each replica to its slot.
 //!
-//! The index has two levels. The upper one is always in memory, at about 20 bytes for each leaf. A leaf covers 2 MiB of
-//! a copy, fills one slot, and is in memory only while it is changed or recently used.
+//! The index has two levels. The upper one, the [`Directory`], is always in memory, and takes about 20 bytes for each
+//! leaf. A leaf covers 2 MiB of a replica and fills one slot. It is in memory only while it is changed or recently
+//! used.
 
 use crate::block::Link;
 use crate::journal::{Change, Record};
@@ -24,16 +25,17 @@ type LeafId = (GroupId, u32);
 
 const _: () = assert!(size_of::<Leaf>() == PAGE_SIZE);
 
-/// The upper level, which each checkpoint stores whole.
+/// The upper level of the index, which each checkpoint stores whole.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Directory {
-    /// Every copy.
+    /// The position of every replica in the store.
     pub positions: BTreeMap<GroupId, Position>,
-    /// A leaf that has changed since the last checkpoint is listed as a hole.
+    /// Where each leaf is stored. A leaf that has changed since the last checkpoint has [`Link::HOLE`] here, and is in
+    /// `Index::dirty`.
     leaves: BTreeMap<LeafId, Link>,
 }
 
-/// The state of every copy, as of the last commit.
+/// The state of every replica, as of the last commit.
 #[derive(Debug)]
 pub struct Index {
     /// The upper level.
@@ -64,7 +66,7 @@ impl Index {
         self.dirty.len() + self.metadata.pending_slots() + root_entries / ROOT_ENTRIES_PER_SLOT
     }
 
-    /// Where a page is.
+    /// The link to a page's image.
     pub fn find(&mut self, medium: &impl Medium, group: GroupId, page: u32) -> io::Result<Link> {
         let leaf = self.leaf(medium, (group, page / LEAF_PAGES))?;
         Ok(leaf.map_or(Link::HOLE, |leaf| leaf[(page % LEAF_PAGES) as usize]))
@@ -167,7 +169,9 @@ impl Index {
                 Some(stored) => self.clean.pop(&id).map_or_else(|| load_leaf(medium, id, stored), Ok)?,
                 None => Box::new([Link::HOLE; _]),
             };
-            stored.and_then(Link::slot).into_iter().for_each(|slot| self.space.retire(slot));
+            if let Some(slot) = stored.and_then(Link::slot) {
+                self.space.retire(slot);
+            }
             self.dirty.insert(id, leaf);
         }
         let leaf = self.dirty.get_mut(&id).expect("a leaf listed as a hole is dirty");
@@ -180,7 +184,8 @@ impl Index {
     }
 }
 
-/// A damaged leaf loses all its pages, since any of them may have held data. Their slots are never freed.
+/// Reads a leaf. If the leaf is damaged, all its pages become corrupt, because any of them may have held data. The
+/// slots of those pages are leaked.
 fn load_leaf(medium: &impl Medium, (group, number): LeafId, link: Link) -> io::Result<Box<Leaf>> {
     let mut leaf: Box<Leaf> = Box::new([Link::HOLE; _]);
     if !link.load(medium, transmute_mut!(&mut *leaf))? {

@@ -1,7 +1,8 @@
-//! The commits since the last checkpoint.
+//! The journal, which holds the commits since the last checkpoint.
 //!
-//! Each sync writes one *batch* of records to blocks of its own, so no block that holds a durable record is written
-//! again. Blocks have numbers that are never reused, which tells them from those that an earlier lap left behind.
+//! Each sync writes one *batch* of records to fresh blocks, so a block that holds a durable record is not rewritten
+//! until after the next checkpoint. Each checkpoint starts a new *lap* at the journal's first block. Block numbers are
+//! never reused, which tells the current lap's blocks from those of earlier laps.
 
 use crate::block::{JOURNAL_BLOCKS, JOURNAL_START, Link, PIECE_BYTES, read_twinned, write_twinned};
 use crate::metadata::StoredTable;
@@ -16,13 +17,13 @@ use std::ops::Range;
 /// The journal is filled with zeros this far ahead, so that a sync seldom has to allocate.
 const PRIME_BLOCKS: u32 = 64;
 
-/// A scan gives up looking for later blocks after this many in a row that it cannot read.
+/// A scan stops after this many consecutive unreadable blocks.
 const GAP_BLOCKS_MAX: u32 = 64;
 
 /// One change of a commit. A variant's position is part of the disk format, so new variants go at the end.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Change {
-    /// A page is now there.
+    /// The page's image is now at this link.
     Put(u32, Link),
     /// Pages become holes.
     Discard(Range<u32>),
@@ -43,9 +44,9 @@ pub enum Change {
 /// One commit.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Record {
-    /// The copy.
+    /// The replica that the commit changes.
     pub group: GroupId,
-    /// Its new position, or nothing if it is removed.
+    /// The replica's new position, or `None` if the commit removes the replica.
     pub position: Option<Position>,
     /// In order.
     pub changes: Vec<Change>,
@@ -54,20 +55,21 @@ pub struct Record {
 #[derive(Serialize, Deserialize)]
 struct Block {
     number: u64,
-    /// The number of its batch's first block. All before that was durable when this was written.
+    /// The number of the first block of this block's batch. Every block before that was durable when this one was
+    /// written.
     batch: u64,
     last: bool,
     piece: Vec<u8>,
 }
 
-/// The writing end.
+/// The state for appending to the journal.
 #[derive(Debug, Default)]
 pub struct Journal {
     /// The number of the block at the start of the journal.
     start: u64,
     used: u32,
     primed: u32,
-    /// So many of its blocks have room on the disk.
+    /// How many of the journal's blocks have disk space allocated.
     reserved: u32,
     waiting: Vec<u8>,
 }
@@ -78,12 +80,12 @@ impl Journal {
         self.start + u64::from(self.used)
     }
 
-    /// How many blocks it will hold after the next batch.
+    /// How many blocks the journal will hold once the waiting records have been written.
     pub fn blocks(&self) -> usize {
         self.used as usize + self.waiting.len().div_ceil(PIECE_BYTES)
     }
 
-    /// Sets room aside for the anchors and the next batches, and says whether there is enough for one more commit.
+    /// Allocates disk space for the anchors and the next batches. Returns whether there is enough for one more commit.
     pub fn make_room(&mut self, medium: &impl Medium) -> bool {
         let ahead = |blocks| JOURNAL_BLOCKS.min(u32::try_from(self.blocks()).unwrap_or(JOURNAL_BLOCKS) + blocks);
         let (needed, wanted) = (ahead(2 * PRIME_BLOCKS), ahead(4 * PRIME_BLOCKS).next_multiple_of(PRIME_BLOCKS));
@@ -98,7 +100,7 @@ impl Journal {
         postcard::to_io(record, &mut self.waiting).expect("a vector takes any record");
     }
 
-    /// Writes the next batch. Every earlier one must be durable.
+    /// Writes the waiting records as one batch. Every earlier batch must already be durable.
     pub fn write_batch(&mut self, medium: &impl Medium) -> Result<(), Error> {
         if self.blocks() > JOURNAL_BLOCKS as usize {
             return Err(Error::Oversized);
@@ -127,18 +129,18 @@ impl Journal {
 /// The records of one sync.
 #[derive(Debug)]
 pub struct Batch {
-    /// The number after that of its last block.
+    /// The number of the block that follows the batch.
     pub end: u64,
     /// In order.
     pub records: Vec<Record>,
 }
 
-/// What the journal holds.
+/// The result of reading the journal during recovery.
 #[derive(Debug, Default)]
 pub struct Scan {
     /// The whole batches that follow the checkpoint without a gap.
     pub batches: Vec<Batch>,
-    /// Blocks below this number were once durable, by the word of any block that could be read.
+    /// A readable block shows that every block below this number was once durable.
     pub durable: u64,
 }
 

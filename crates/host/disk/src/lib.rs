@@ -1,17 +1,20 @@
 //! The durable store behind a storage blade.
 //!
-//! All of a blade's copies share one file of 4 KiB blocks, so that one `fdatasync` serves every flush that is waiting.
+//! All of a blade's replicas share one file of 4 KiB blocks, so that one `fdatasync` serves every flush that is
+//! waiting.
 //!
 //! ```text
-//! | anchor | anchor | journal (16 MiB) | slots: page images, index leaves and the root, in no order ... |
+//! | anchor | anchor | journal (16 MiB) | slots: page images, index leaves, retry tables and the root ... |
 //! ```
 //!
-//! A commit puts its images in free slots and adds a record to the *journal*. A *checkpoint* writes the changed leaves
-//! of the index and a new *root* to free slots, and points an *anchor* at it; only then are the slots that were
-//! replaced used again. So nothing that recovery needs is ever overwritten.
+//! A commit writes its page images to free slots, and adds a record to the *journal*. A *checkpoint* writes the changed
+//! index leaves, the changed retry tables and a new *root* to free slots, and then points an *anchor* (a superblock) at
+//! that root. The slots that were replaced are reused only after that, so nothing that recovery needs is ever
+//! overwritten.
 //!
-//! A second file, the *seal*, notes how much of the journal has been synced. It tells a damaged tail from a torn one.
-//! A block that the disk cannot write is replaced by a *spare*, which is a small file of its own.
+//! A second file, the *seal*, records how much of the journal has been synced. Recovery uses it to tell damage to
+//! synced blocks from a write that a crash tore. A block that the disk cannot write is replaced by a *spare*, which is
+//! a small file of its own.
 
 mod block;
 mod checkpoint;

@@ -1,4 +1,4 @@
-//! The file layer.
+//! The block-device interface under the store, and its implementation on a real file.
 
 use crate::spares::{self, SPARES_MAX};
 use fatewire_wire::{PAGE_SIZE, Page};
@@ -17,21 +17,22 @@ use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::sync::{Mutex, MutexGuard};
 use zerocopy::{Immutable, IntoBytes};
 
-/// A run of neighbouring blocks is written when it reaches this length, if nothing ends it sooner.
+/// Writes to consecutive blocks are gathered into one run, which is written at the latest when it has this many blocks.
 const RUN_BLOCKS_MAX: usize = 256;
 
-/// A run this long bypasses the page cache, which costs more than the disk does. Shorter ones go through it, so that
-/// the next sync sends them to the disk all at once.
+/// A run of at least this many blocks uses direct I/O, because copying it to the page cache costs more than writing it.
+/// Shorter runs go through the page cache, so that the next sync sends them to the disk together.
 const DIRECT_BLOCKS_MIN: usize = 32;
 
-/// A scan drops what it has read from the page cache after every so many blocks. It then fills the same memory again,
-/// which is cheaper than fresh memory, and pushes out nothing else.
+/// A sequential read drops its blocks from the page cache each time that it has read this many. The kernel then reuses
+/// the same memory, which is cheaper than fresh memory and evicts nothing else.
 const SCAN_BLOCKS: u32 = 4096;
 
-/// How far a scan may skip ahead, as it does over index leaves.
+/// A read still counts as sequential if it skips up to this many blocks, as it does over index leaves.
 const SCAN_GAP_MAX: u32 = 256;
 
-/// If this many reads fail before any succeeds, the whole disk is failing. Recovery would take it for an empty one.
+/// If this many reads fail before any succeeds, the whole disk is failing and the read returns an error. Otherwise
+/// recovery would see only zeros, and mistake the store for an empty one.
 const FIRST_FAILURES_MAX: u32 = 8;
 
 /// A sparse array of blocks. A power cut may drop, reorder and tear whatever was done since the last sync.
@@ -39,8 +40,8 @@ pub trait Medium: Send + Sync + 'static {
     /// How many whole blocks there are.
     fn blocks(&self) -> io::Result<u64>;
 
-    /// Reads a block. What was never written, or lies past the end, is zeros. So is a bad sector, which checksums
-    /// then treat like any other damage.
+    /// Reads a block. A block that was never written, or lies past the end, reads as zeros. So does a bad sector, which
+    /// the checksums then detect like any other damage.
     fn read(&self, block: u32, into: &mut Page) -> io::Result<()>;
 
     /// Writes a block.
@@ -49,18 +50,18 @@ pub trait Medium: Send + Sync + 'static {
     /// Hands what was written to the kernel, so that it outlives the process.
     fn submit(&self) -> io::Result<()>;
 
-    /// Sets room aside for blocks, and says whether the disk had it.
+    /// Allocates disk space for `blocks`. Returns whether the disk had the space.
     fn reserve(&self, _blocks: Range<u32>) -> bool {
         true
     }
 
-    /// Gives back the room of blocks whose contents are no longer needed.
+    /// Returns the disk space of blocks whose contents are no longer needed.
     fn punch(&self, blocks: Range<u32>) -> io::Result<()>;
 
     /// Makes everything durable. After a failure, reads may show writes that no later sync will save.
     fn sync(&self) -> io::Result<()>;
 
-    /// Forgets what is cached and not waiting to be written, so that reads show what the device holds.
+    /// Drops clean blocks from the cache, so that later reads show what the device holds.
     fn uncache(&self) -> io::Result<()>;
 }
 
@@ -75,7 +76,7 @@ pub struct FileMedium {
     run: Mutex<Run>,
     /// The blocks that have lately been read in order.
     scan: Mutex<Range<u32>>,
-    /// The page cache could not be emptied, so reads go around it.
+    /// Set if the page cache could not be dropped. Reads then use direct I/O.
     cache_is_suspect: AtomicBool,
     has_read: AtomicBool,
     first_failures: AtomicU32,
@@ -86,7 +87,8 @@ pub struct FileMedium {
 struct Run {
     first: u32,
     images: Vec<Aligned>,
-    /// The blocks that it has seen since the last sync began.
+    /// The blocks that have been handed to the kernel since the last sync began. If the next sync fails, they are
+    /// tested for bad blocks.
     unsynced: RoaringBitmap,
 }
 
@@ -132,7 +134,7 @@ impl FileMedium {
         self.direct.as_ref().unwrap_or(&self.cached)
     }
 
-    /// Notes that a block is about to be read, and drops what a long scan has left behind it.
+    /// Records that `block` is about to be read, and drops from the page cache what a long sequential read has passed.
     fn follow_scan(&self, block: u32) {
         let mut scan = self.scan.lock().expect("a panic ends the process");
         let start = if block.wrapping_sub(scan.end) <= SCAN_GAP_MAX { scan.start.min(block) } else { block };
@@ -160,8 +162,9 @@ impl FileMedium {
         read_or_zeros(self.uncached(), bytes(block), &mut image.0).map(|()| *into = image.0)
     }
 
-    /// Reads what is left of a block after a media error. The page cache fails as much as it reads at once, which may
-    /// be many blocks, and each half of a block of metadata is enough by itself.
+    /// Reads as much of a block as possible after a media error. It first retries with direct I/O, because the page
+    /// cache reads many blocks at once and fails them all. It then reads each half separately, because one half of a
+    /// twinned block is enough.
     fn salvage(&self, block: u32, into: &mut Page, error: io::Error) -> io::Result<()> {
         if self.read_uncached(block, into).is_ok() {
             return Ok(());
@@ -180,10 +183,11 @@ impl FileMedium {
         Ok(())
     }
 
-    /// After a failed write or sync, finds the blocks that cannot be written and gives them spares. The store stops
-    /// all the same, but its next start does not meet those blocks again.
+    /// After a failed write or sync, finds the blocks that cannot be written and creates spares for them. The store
+    /// still stops, but it avoids those blocks at its next start.
     ///
-    /// The caller holds the lock on the run, so writing back what a block holds cannot undo another write.
+    /// The test rewrites each block with its own contents. That cannot undo another write, because the caller holds the
+    /// lock on the run.
     fn replace_bad_blocks(&self, error: &io::Error, suspects: impl IntoIterator<Item = u32>) {
         if !is_media_error(error) {
             return;
@@ -278,14 +282,14 @@ impl Medium for FileMedium {
 
     fn reserve(&self, blocks: Range<u32>) -> bool {
         let (offset, length) = (bytes(blocks.start), bytes(blocks.end - blocks.start));
-        // Where the call is refused, each write finds its own room.
+        // If `fallocate` is not supported, each write allocates its own space.
         !matches!(fallocate(&self.cached, FallocateFlags::KEEP_SIZE, offset, length), Err(Errno::NOSPC | Errno::DQUOT))
     }
 
     fn punch(&self, blocks: Range<u32>) -> io::Result<()> {
         self.submit()?;
         let mode = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-        // Where the call is refused, the file keeps the room for later writes.
+        // If punching holes is not supported, the file keeps the space for later writes.
         let _ = fallocate(&self.cached, mode, bytes(blocks.start), bytes(blocks.end - blocks.start));
         Ok(())
     }

@@ -1,4 +1,4 @@
-//! Opening a store after any kind of end.
+//! Recovery, which runs every time that a store is opened.
 
 use crate::block::read_twinned;
 use crate::checkpoint::Anchor;
@@ -8,12 +8,12 @@ use crate::{Error, Limits, Medium};
 use fatewire_wire::PAGE_SIZE;
 use std::io;
 
-/// Replays the journal onto the last checkpoint, and makes the result a new one.
+/// Replays the journal onto the last checkpoint, and writes the result as a new checkpoint.
 ///
-/// If less comes back than was once durable, nothing says which copies lost what. So all go to the zero position, and
-/// keep their pages for a rebuild to compare.
+/// If the replay ends before a point that is known to have been durable, synced commits have been lost, and it is not
+/// known which replicas they changed. Every replica is then invalidated, so that it is rebuilt from its mirror.
 pub fn recover(medium: &impl Medium, seal: &impl Medium, limits: &Limits) -> Result<(Anchor, Index), Error> {
-    // After a failed sync the kernel goes on showing blocks that it has given up on writing.
+    // After a failed sync, the page cache still shows blocks that never reached the disk, so it must be dropped.
     medium.sync()?;
     medium.uncache()?;
 
@@ -27,7 +27,8 @@ pub fn recover(medium: &impl Medium, seal: &impl Medium, limits: &Limits) -> Res
     let mut index = Index::new(directory, space, metadata, limits.cached_leaves);
 
     for batch in batches {
-        // A bad image in a batch that was once durable is a corrupt page. In any other, it is a torn write.
+        // In a batch that was synced, a bad image is later damage, and only that page is corrupt. In any other batch it
+        // is a torn write, and the replay stops.
         if batch.end > durable && !is_whole(medium, batch)? {
             break;
         }

@@ -1,4 +1,4 @@
-//! Which slots are free.
+//! The slot allocator, which also reserves disk space from the file system and returns it.
 
 use crate::block::FIRST_SLOT;
 use crate::{Error, Medium};
@@ -7,27 +7,29 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 use std::io;
 
-/// Room goes back to the file system, and is taken from it, in aligned runs of this many slots.
+/// Disk space is reserved and returned in aligned runs of this many slots.
 const RUN_SLOTS: u32 = 64;
 
-/// Unused slots that keep their room on the disk, so that pages can still be overwritten when it is full.
+/// This many unused slots keep their disk space, so that pages can still be overwritten when the disk is full.
 const RESERVE_SLOTS: u64 = 512;
 
-/// The allocator. It sweeps through the file, so that what is written together lies together.
+/// A next-fit allocator. It sweeps through the file in order, so that pages that are written together are adjacent on
+/// disk.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Space {
     /// One past the last slot that was ever used.
     end: u32,
     free: RoaringBitmap,
-    /// Replaced since the last checkpoint, which may still point at them.
+    /// The slots whose contents have been replaced since the last checkpoint. They cannot be reused yet, because that
+    /// checkpoint may point at them.
     #[serde(skip)]
     retired: RoaringBitmap,
     #[serde(skip)]
     cursor: u32,
-    /// The file has real blocks up to here.
+    /// [`Space::prime`] has filled the file with zeros up to this slot.
     #[serde(skip)]
     primed: u32,
-    /// Slots that are free or past the end, and are known to have room on the disk.
+    /// The unused slots for which the file system has allocated disk space.
     #[serde(skip)]
     reserved: RoaringBitmap,
 }
@@ -50,12 +52,13 @@ impl Space {
         self.retired.len()
     }
 
-    /// How many free slots the file may keep. In a file with none to spare, every write would be a seek.
+    /// How many free slots may build up before the allocator starts a new sweep. With few free slots, they would be
+    /// scattered, and every write would be a seek.
     fn slack(&self) -> u64 {
         (u64::from(self.end - FIRST_SLOT) - self.free.len()) / 4
     }
 
-    /// Sets room aside for the unused slots from `first` to the end of its run, and says whether the disk had it.
+    /// Reserves disk space for the slots from `first` to the end of its run. Returns whether the disk had the space.
     fn reserve(&mut self, medium: &impl Medium, first: u32) -> bool {
         let slots = first..(first - first % RUN_SLOTS).saturating_add(RUN_SLOTS);
         let granted = !slots.is_empty() && medium.reserve(slots.clone());
@@ -65,7 +68,8 @@ impl Space {
         granted
     }
 
-    /// Tops up the reserve beyond `slots` that are about to be taken, and says whether enough of it will be left.
+    /// Reserves disk space for `slots` slots plus [`RESERVE_SLOTS`], as far as the disk allows. Returns whether a run
+    /// of reserved slots will remain after `slots` have been taken.
     pub fn make_room(&mut self, medium: &impl Medium, slots: u64) -> bool {
         while self.reserved.len() < slots + RESERVE_SLOTS {
             let next = self.reserved.max().map_or(self.end, |last| self.end.max(last + 1));
@@ -76,8 +80,8 @@ impl Space {
         self.reserved.len() >= slots + u64::from(RUN_SLOTS)
     }
 
-    /// Takes the next free slot. At the end of the file it starts a new sweep if that is worth it, or else grows.
-    /// If the disk has no room for that slot, it takes one from the reserve.
+    /// Allocates the next free slot. At the end of the file, it starts a new sweep if more slots are free than
+    /// [`Space::slack`], and otherwise grows the file. If the disk has no space for that slot, it takes a reserved one.
     pub fn take(&mut self, medium: &impl Medium) -> Result<u32, Error> {
         let ahead = self.free.range(self.cursor..).next();
         let mut slot = ahead.or_else(|| self.free.min().filter(|_| self.free.len() > self.slack())).unwrap_or(self.end);
@@ -105,14 +109,15 @@ impl Space {
         self.retired.insert(slot);
     }
 
-    /// The space as a checkpoint leaves it.
+    /// The allocator's state as a checkpoint stores it, with the retired slots counted as free.
     pub fn settled(&self) -> Self {
         let mut free = &self.free | &self.retired;
         free.optimize();
         Self { end: self.end, free, ..Self::default() }
     }
 
-    /// Frees what was retired, now that a checkpoint is durable. Beyond `spare` and the slack, room is given back.
+    /// Frees the retired slots, once a checkpoint is durable. If more than twice `spare` plus the slack are then free,
+    /// it returns whole runs of the newly freed slots to the file system.
     pub fn settle(&mut self, medium: &impl Medium, spare: u64) -> io::Result<()> {
         let retired = std::mem::take(&mut self.retired);
         self.free |= &retired;
@@ -124,7 +129,7 @@ impl Space {
         runs = runs.iter().filter(|run| self.free.contains_range(run * RUN_SLOTS..(run + 1) * RUN_SLOTS)).collect();
         let mut runs = runs.iter();
         while let Some(span) = runs.next_range() {
-            // The reserve is kept, since the disk may not have the room to give again.
+            // Some reserved slots are kept, because the disk may be full by the time that they are needed.
             let excess = self.reserved.len().saturating_sub(2 * RESERVE_SLOTS);
             let end = (span.end() + 1) * RUN_SLOTS;
             let start = end.saturating_sub(u32::try_from(excess).unwrap_or(u32::MAX)).max(span.start() * RUN_SLOTS);
@@ -134,8 +139,8 @@ impl Space {
         Ok(())
     }
 
-    /// Fills the file with zeros a little past its last slot. A sync that has to grow the file costs thrice as much,
-    /// which matters only while batches are small.
+    /// Fills the file with zeros a little past its last slot, because a sync that has to grow the file takes three
+    /// times as long. That matters only for small batches, so a large `batch_pages` skips it.
     pub fn prime(&mut self, medium: &impl Medium, batch_pages: usize) -> io::Result<()> {
         if self.end > self.primed && batch_pages < RUN_SLOTS as usize / 2 {
             self.primed = self.end + 2 * RUN_SLOTS;

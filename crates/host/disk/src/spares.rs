@@ -1,7 +1,8 @@
-//! Spare blocks, which stand in for blocks that the disk cannot write.
+//! Spare blocks, which replace blocks that the disk cannot write.
 //!
-//! The spare for block 7 of `pages` is the file `pages.7`, so the folder is the whole table. A new spare reads as
-//! zeros, which the store treats like any other damage. The bad block stays allocated, so that no other file gets it.
+//! The spare for block 7 of `pages` is the file `pages.7`, so the directory listing is the only table of spares. A new
+//! spare reads as zeros, which the store treats like any other damaged block. The bad block stays allocated, so that no
+//! other file gets it.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};

@@ -1,4 +1,4 @@
-//! The store as the blade's lanes see it: commits under one lock, and syncs shared among all who wait.
+//! The [`Store`] implementation. Commits take one lock, and one sync serves every lane that is waiting (group commit).
 
 use crate::block::{JOURNAL_BLOCKS, Link, write_twinned};
 use crate::checkpoint::Anchor;
@@ -18,18 +18,18 @@ use std::num::NonZeroUsize;
 use std::path::Path;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 
-/// What bounds the store's memory, its wasted room and the time that it takes to open.
+/// The limits on the store's memory, on its wasted disk space, and on the time that recovery takes.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// Unchanged leaves kept in memory. The least recently used goes first.
+    /// How many unchanged index leaves are cached. The least recently used leaf is evicted first.
     pub cached_leaves: NonZeroUsize,
-    /// Changed leaves. One more starts a checkpoint.
+    /// A checkpoint starts when more index leaves than this have changed.
     pub dirty_leaves: usize,
-    /// Journal blocks, leaving room for one commit. One more starts a checkpoint.
+    /// A checkpoint starts when the journal has more blocks than this. The limit must leave room for one more commit.
     pub journal_blocks: usize,
-    /// Slots that hold replaced images. One more starts a checkpoint.
+    /// A checkpoint starts when more slots than this hold replaced images.
     pub retired_slots: u64,
-    /// Images in one batch, all of which recovery may have to read. One more starts a sync.
+    /// A sync starts when more images than this are unsynced, because recovery may have to read and check them all.
     pub unsynced_pages: usize,
 }
 
@@ -45,21 +45,21 @@ impl Default for Limits {
     }
 }
 
-/// A storage blade's copies.
+/// A storage blade's replicas.
 #[derive(Debug)]
 pub struct DiskStore<M = FileMedium> {
     shared: Arc<Shared<M>>,
     groups: Vec<GroupId>,
 }
 
-/// One copy in a [`DiskStore`].
+/// One replica in a [`DiskStore`].
 #[derive(Debug)]
 pub struct DiskPages<M = FileMedium> {
     shared: Arc<Shared<M>>,
     group: GroupId,
     pages: u32,
     position: Position,
-    /// The count of commits that must be durable for this copy to be.
+    /// This replica is durable once `State::durable` has reached this count.
     needs: u64,
     image: Box<Page>,
 }
@@ -85,7 +85,8 @@ struct State {
     unsynced_pages: usize,
     /// Only one sync runs at a time, since the kernel reports a lost write to only one caller.
     syncing: bool,
-    /// The first failure. It answers every later call: a sync that is tried again can succeed with the data gone.
+    /// The first failure, which every later call returns. A failed sync must not be retried, because the retry can
+    /// succeed although the data has been lost.
     failure: Option<StoreError>,
 }
 
@@ -95,7 +96,8 @@ fn describe(name: &str, error: &Error) -> StoreError {
     StoreError(format!("the store in {name} cannot be used: {error}"))
 }
 
-/// The seal is never synced. It is written after the fact, so whichever version of it survives is true.
+/// Records that the journal is durable up to block number `durable`. The seal itself is never synced: it is written
+/// only after the journal's sync, so any version of it that survives a crash is true.
 fn write_seal(seal: &impl Medium, durable: u64) -> io::Result<()> {
     write_twinned(seal, 0, &durable)?;
     seal.submit()
@@ -111,7 +113,8 @@ impl DiskStore {
             let before = files();
             let opened = Self::on(name.clone(), medium, seal, Limits::default());
             match opened.and_then(|store| import_shutdown_file(&store, data_dir).map(|()| store)) {
-                // It met a bad block, which now has a spare. The number of spares is limited.
+                // The attempt met a bad block and created a spare for it, so try again. The loop ends because the
+                // number of spares is limited.
                 Err(_) if files() > before => {}
                 outcome => return outcome,
             }
@@ -128,7 +131,7 @@ fn open_files(dir: &Path) -> io::Result<(FileMedium, FileMedium)> {
 }
 
 impl<M: Medium> DiskStore<M> {
-    /// Opens the store on any two media. Errors call it `name`.
+    /// Opens the store on any two media, such as fake ones. Error messages refer to the store as `name`.
     pub fn on(name: String, medium: M, seal: M, limits: Limits) -> Result<Self, StoreError> {
         let (anchor, index) = recover(&medium, &seal, &limits).map_err(|error| describe(&name, &error))?;
         write_seal(&seal, anchor.start).map_err(|error| describe(&name, &error.into()))?;
@@ -168,7 +171,8 @@ impl<M: Medium> Shared<M> {
         step(state).map_err(|error| state.failure.insert(describe(&self.name, &error)).clone())
     }
 
-    /// Applies and journals one step of a copy, and returns the count of commits.
+    /// Applies and journals one commit. A `position` of `None` removes the replica. Returns the number of commits so
+    /// far.
     fn commit(&self, group: GroupId, edits: &[Edit<'_>], position: Option<Position>) -> Result<u64, StoreError> {
         let mut state = self.lock()?;
         while self.needs_checkpoint(&state) {
@@ -209,7 +213,8 @@ impl<M: Medium> Shared<M> {
         })
     }
 
-    /// Returns once `needs` commits are durable. Whoever finds no sync running starts one for everybody.
+    /// Returns once the first `needs` commits are durable. A caller that finds no sync running starts one, which covers
+    /// every commit so far.
     fn sync<'a>(&'a self, state: Locked<'a>, needs: u64) -> Result<Locked<'a>, StoreError> {
         let waiting = |state: &mut State| state.syncing && state.durable < needs;
         let mut state = self.sync_ended.wait_while(state, waiting).expect("a panic ends the process");
@@ -221,7 +226,8 @@ impl<M: Medium> Shared<M> {
             Ok(state.index.space.prime(&self.medium, state.unsynced_pages)?)
         })?;
         let (covers, end) = (state.committed, state.journal.next());
-        (state.syncing, state.unsynced_pages) = (true, 0);
+        state.syncing = true;
+        state.unsynced_pages = 0;
         drop(state);
 
         let outcome = self.medium.sync().and_then(|()| write_seal(&self.seal, end));
@@ -261,7 +267,8 @@ impl<M: Medium> Shared<M> {
             self.attempt(&mut state, |state| {
                 state.anchor.advance(&self.medium, &mut state.index, lap, self.limits.retired_slots)?;
                 state.journal.restart(state.anchor.start);
-                (state.durable, state.unsynced_pages) = (state.committed, 0);
+                state.durable = state.committed;
+                state.unsynced_pages = 0;
                 Ok(write_seal(&self.seal, state.anchor.start)?)
             })?;
         }
@@ -321,7 +328,7 @@ impl<M: Medium> Pages for DiskPages<M> {
         if link == Link::HOLE {
             return Ok(Content::Hole);
         }
-        // No lock is needed: only a commit through this handle can retire the slot.
+        // The image is read without the lock. Only a commit through this handle could retire its slot.
         match link.load(&shared.medium, image) {
             Ok(true) => Ok(Content::Data(image)),
             Ok(false) => Ok(Content::Corrupt),
@@ -332,7 +339,8 @@ impl<M: Medium> Pages for DiskPages<M> {
     fn next_filled(&self, page: u32) -> Option<u32> {
         let Self { shared, group, .. } = self;
         let search = |state: &mut State| Ok(state.index.next_filled(&shared.medium, *group, page)?);
-        // A failed store calls no page a hole. Reading the page reports the failure.
+        // A failed store must not report a page as a hole. It reports the page as filled, and reading the page then
+        // returns the failure.
         let found = shared.lock().and_then(|mut state| shared.attempt(&mut state, search)).unwrap_or(Some(page));
         found.filter(|&page| page < self.pages)
     }

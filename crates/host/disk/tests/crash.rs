@@ -1,4 +1,4 @@
-//! The store against a model, on a disk that loses power, fails and rots.
+//! Checks the store against a model, on a fake disk that loses power, fails writes and corrupts blocks.
 
 use fatewire_blade::{Content, Edit, Pages, Store, StoreError};
 use fatewire_disk::fake::{FakeDisk, FakeFile, TINY};
@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 const GROUPS: u64 = 3;
 const PAGES: u32 = 2000;
 
-/// The stamp of each page that is not a hole, or `None` if it is corrupt.
+/// For each page that is not a hole, the number that fills its image, or `None` if the page is corrupt.
 type Contents = BTreeMap<u32, Option<u64>>;
 
 /// The states that a copy may come back in, oldest first.
@@ -72,7 +72,8 @@ impl Trial {
         Self { rng: SmallRng::seed_from_u64(seed), disk: FakeDisk::default(), limits, allowed, seq: 0 }
     }
 
-    /// One incarnation of the blade: it opens the store, checks what came back, and works until `steps` or a failure.
+    /// Simulates one run of the blade. It opens the store, checks the recovered state against the model, and then takes
+    /// `steps` random steps or stops at the first failure.
     fn live(&mut self, steps: u32) -> Result<Vec<DiskPages<FakeFile>>, StoreError> {
         let store = self.disk.open(self.limits)?;
         let mut copies = (0..GROUPS).map(|group| store.open(GroupId(group), PAGES)).collect::<Result<Vec<_>, _>>()?;
@@ -150,18 +151,21 @@ impl Trial {
         copy.commit(&edits, position)
     }
 
-    /// Leaves a store whose every commit and seal is durable.
+    /// Builds a store in which every commit, and the seal, is durable.
     fn settled(seed: u64) -> Self {
         let mut trial = Self::new(seed);
-        trial.live(120).unwrap().iter_mut().for_each(|copy| copy.sync().unwrap());
+        for copy in trial.live(120).unwrap().iter_mut() {
+            copy.sync().unwrap();
+        }
         trial.disk.seal.sync().unwrap();
         trial
     }
 
-    /// Checks that each copy on a damaged disk is current or disowned, and returns how many are disowned.
+    /// Checks that each copy on a damaged disk is either up to date or at the zero position. Returns how many are at
+    /// the zero position.
     fn check_damaged(&self, disk: &FakeDisk) -> usize {
         let store = disk.open(self.limits).unwrap();
-        let mut disowned = 0;
+        let mut invalidated = 0;
         for (group, allowed) in (0..).zip(&self.allowed) {
             let (position, expected, expected_metadata) = allowed.last().unwrap();
             let mut copy = store.open(GroupId(group), PAGES).unwrap();
@@ -169,7 +173,7 @@ impl Trial {
             if copy.position() != *position {
                 assert_eq!(copy.position(), Position::default(), "an older copy passes for a good one");
                 assert_eq!(metadata(&copy), Metadata::default());
-                disowned += 1;
+                invalidated += 1;
                 continue;
             }
             assert!(metadata(&copy) == *expected_metadata, "the retry table or the clean-shutdown record is wrong");
@@ -177,7 +181,7 @@ impl Trial {
                 assert!([expected.get(&page), Some(&None)].contains(&found.get(&page)), "page {page} is wrong");
             }
         }
-        disowned
+        invalidated
     }
 }
 
@@ -186,7 +190,8 @@ fn a_copy_comes_back_as_a_commit_left_it_no_earlier_than_its_last_sync() {
     for seed in 0..300 {
         let mut trial = Trial::new(seed);
         for incarnation in 0..8 {
-            // The fuse stops the blade inside any write or sync, be it of a commit, a checkpoint or a recovery.
+            // The disk fails after a random number of operations, which may be during a commit, a checkpoint or a
+            // recovery.
             let (fuse, steps) = (trial.rng.random_range(0..800) >> trial.rng.random_range(0..6), 150);
             trial.disk.pages.fail_after(Some(fuse));
             println!("seed {seed}, incarnation {incarnation}: {:?}", trial.live(steps).err());
@@ -280,7 +285,9 @@ fn one_sync_serves_every_copy() {
     for copy in &mut copies {
         copy.commit(&[Edit::Write(0, &image(1))], Position { term: 1, seq: 1 }).unwrap();
     }
-    copies.iter_mut().for_each(|copy| copy.sync().unwrap());
+    for copy in &mut copies {
+        copy.sync().unwrap();
+    }
     assert_eq!(disk.pages.syncs(), before + 1);
 }
 

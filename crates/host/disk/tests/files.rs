@@ -1,4 +1,4 @@
-//! The store on real files.
+//! Tests of the store on real files, and of opening the formats of earlier releases.
 
 use fatewire_blade::{Content, Edit, Pages, Store};
 use fatewire_disk::fake::{FakeDisk, TINY};
@@ -209,8 +209,12 @@ fn terabytes_of_sparse_copies_take_the_room_of_what_was_written() {
     let dir = tempdir().unwrap();
     let store = DiskStore::open(dir.path()).unwrap();
     let mut copies: Vec<_> = (0..512).map(|group| store.open(GroupId(group), EXTENT_PAGES_MAX).unwrap()).collect();
-    copies.iter_mut().for_each(|copy| copy.commit(&[Edit::Write(LAST, &[9; _])], at(1)).unwrap());
-    copies.into_iter().for_each(|mut copy| copy.sync().unwrap());
+    for copy in &mut copies {
+        copy.commit(&[Edit::Write(LAST, &[9; _])], at(1)).unwrap();
+    }
+    for mut copy in copies {
+        copy.sync().unwrap();
+    }
     drop(store);
 
     let store = DiskStore::open(dir.path()).unwrap();

@@ -7,10 +7,12 @@ use fatewire_wire::retry_table::RetryTable;
 use fatewire_wire::{GroupId, MapId, Page, Position, TaskId};
 use std::ops::Range;
 
-/// Pages under one leaf of the index. A full leaf costs 0.2% of its pages, and a lone page pays 12%.
+/// The pages under one leaf of the index. A leaf's size is 0.2% of its pages if it is full, and 12% if it has a single
+/// page.
 const LEAF_PAGES: u32 = 64;
 
-/// Leaves under one branch. With branches, the index of a sparse copy follows its pages and not its length.
+/// The leaves under one branch. Branches keep the index of a sparse replica proportional to its data, and not to its
+/// length.
 const BRANCH_LEAVES: u32 = 64;
 const BRANCH_PAGES: u32 = BRANCH_LEAVES * LEAF_PAGES;
 
@@ -44,7 +46,7 @@ impl Store for MemoryStore {
     }
 }
 
-/// One copy in memory. Holes take no room.
+/// One replica in memory, indexed by a three-level radix tree. Holes take no memory.
 #[derive(Debug)]
 pub struct MemoryPages {
     branches: Vec<Option<Box<Branch>>>,
@@ -52,7 +54,7 @@ pub struct MemoryPages {
     retry_table: RetryTable,
 }
 
-/// A page's branch, its leaf within that, and its place within the leaf.
+/// Splits a page number into the indices of its branch, of its leaf in that branch, and of its frame in that leaf.
 fn split(page: u32) -> (usize, usize, usize) {
     ((page / BRANCH_PAGES) as usize, (page % BRANCH_PAGES / LEAF_PAGES) as usize, (page % LEAF_PAGES) as usize)
 }
@@ -157,13 +159,14 @@ impl Drop for MemoryPages {
         let mut leaves = self.branches.iter().flatten().flat_map(|leaves| leaves.iter().flatten());
         if leaves.nth(LEAVES_FREED_IN_LINE_MAX).is_some() {
             let branches = std::mem::take(&mut self.branches);
-            // If no thread can be had, the closure is dropped here, which frees the pages all the same.
+            // If the thread cannot be started, the closure is dropped here, which also frees the pages.
             let _ = std::thread::Builder::new().name("free".into()).spawn(move || free(branches));
         }
     }
 }
 
-/// Runs on the core of the lane that dropped the copy.
+/// Frees a dropped replica's pages. The thread inherits the core of the lane that dropped the replica, so it yields
+/// often.
 fn free(branches: Vec<Option<Box<Branch>>>) {
     let mut yielder = Yielder::begin();
     for leaf in branches.into_iter().flatten().flat_map(|leaves| *leaves) {
@@ -183,7 +186,9 @@ mod tests {
         let edges = [LEAF_PAGES, BRANCH_PAGES, BRANCH_PAGES + LEAF_PAGES, 5 * BRANCH_PAGES];
         let near: Vec<_> = edges.into_iter().flat_map(|edge| edge - 2..edge + 2).collect();
         let mut held: BTreeSet<_> = near.iter().copied().collect();
-        held.iter().for_each(|page| copy.write(*page, &[1; _]).unwrap());
+        for page in &held {
+            copy.write(*page, &[1; _]).unwrap();
+        }
         for range in [0..0, 63..65, 100..BRANCH_PAGES + 1, 0..4 * BRANCH_PAGES, 0..u32::MAX] {
             copy.discard(range.clone());
             held.retain(|page| !range.contains(page));

@@ -10,7 +10,8 @@ use std::ops::Range;
 use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{Immutable, IntoBytes, KnownLayout, TryFromBytes, Unaligned};
 
-/// Writes that a group may have sequenced and not yet confirmed. It bounds a blade's tail and a catch-up.
+/// The most writes that a group may have sequenced but not confirmed. It bounds the size of a replica's tail, and so of
+/// a catch-up.
 pub const GROUP_WINDOW: usize = 1024;
 
 /// The most pages in one [`Patch`] of a rebuild.
@@ -31,7 +32,7 @@ pub enum Tag {
     Read,
     /// A [`Fetch`] of the bitmap of `arg` pages.
     Probe,
-    /// A [`SeqPoint`] that asks for everything up to it to be made durable.
+    /// A [`SeqPoint`] from the switch, which asks the blade to make the writes up to that point durable.
     Sync,
     /// A [`SeqPoint`] up to which every write has been applied.
     Applied,
@@ -43,7 +44,7 @@ pub enum Tag {
     Corrupt,
 }
 
-/// The next write of a group's sequence, with what a new switch would need to know about it.
+/// The next write in a group's sequence, with the fields that identify it in the retry table.
 #[derive(Clone, Copy, Debug, TryFromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(C)]
 #[allow(missing_docs, reason = "fields mirror page::Request")]
@@ -51,7 +52,7 @@ pub struct Apply {
     pub tag: Tag,
     pub group: U64,
     pub seq: U64,
-    /// Every replica has applied this much, so the tail before it can go.
+    /// Every replica has applied the writes up to this sequence number, so the blade can drop them from its tail.
     pub confirmed: U64,
     pub page: U32,
     pub arg: U32,
@@ -84,7 +85,7 @@ impl Apply {
 pub struct Fetch {
     pub tag: Tag,
     pub group: U64,
-    /// Comes back in the answer.
+    /// An id for the request, which the blade copies into its [`Fetched`].
     pub ticket: U64,
     pub page: U32,
     pub arg: U32,
@@ -100,7 +101,7 @@ pub struct Fetched {
     pub ticket: U64,
 }
 
-/// A point in a group's sequence.
+/// A sync request or an acknowledgement, which covers a group's writes up to `seq`.
 #[derive(Clone, Copy, Debug, TryFromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(C)]
 #[allow(missing_docs, reason = "see Tag")]
@@ -113,12 +114,12 @@ pub struct SeqPoint {
 const _: () = assert!(size_of::<Apply>() == 65 && size_of::<Fetch>() == 25);
 const _: () = assert!(size_of::<Fetched>() == 17 && size_of::<SeqPoint>() == 17);
 
-/// Changes that make part of one copy equal to another. They apply in the order of the fields, in one step.
+/// Changes that make part of one replica equal to another. They are applied atomically, in the order of the fields.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Patch<'a> {
     /// Pages that become holes.
     pub holes: Vec<Range<u32>>,
-    /// Pages that the source could not read, and that must never read as anything.
+    /// Pages that are corrupt at the source, and become corrupt at the target.
     pub corrupt: Vec<u32>,
     /// Pages that get the images in `data`.
     pub pages: Vec<u32>,
@@ -128,7 +129,7 @@ pub struct Patch<'a> {
 }
 
 impl Patch<'_> {
-    /// Whether it lies within an extent of `length` pages, and has one image for each page that needs one.
+    /// Whether the patch lies within an extent of `length` pages, and has exactly one image for each entry of `pages`.
     pub fn fits(&self, length: u32) -> bool {
         self.holes.iter().all(|hole| hole.start <= hole.end && hole.end <= length)
             && self.pages.iter().chain(&self.corrupt).all(|page| *page < length)
@@ -139,7 +140,8 @@ impl Patch<'_> {
 /// A page that holds data, and the hash of its image, or `None` if it fails its checksum.
 pub type Digest = (u32, Option<u64>);
 
-/// Names one attempt at a job on a group. Answers carry it back, so that those to an abandoned attempt are ignored.
+/// Identifies one attempt at an operation on a group. The blade's reply repeats it, so that the switch can ignore
+/// replies to an abandoned attempt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Call {
     /// The group.
@@ -148,12 +150,13 @@ pub struct Call {
     pub serial: u64,
 }
 
-/// An earlier incarnation of a storage blade, which left a copy with nothing lost.
+/// A record that an incarnation of a storage blade shut down cleanly, so that its replica has every write that it
+/// acknowledged. It is part of the disk format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CleanShutdown {
-    /// Which incarnation.
+    /// The epoch of that incarnation.
     pub epoch: Epoch,
-    /// The rows of the last `Open` that it got for the copy.
+    /// The row version of the last `Open` that the incarnation received for the replica.
     pub opened: Version,
 }
 
@@ -161,12 +164,14 @@ pub struct CleanShutdown {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the variants explain their fields")]
 pub enum ToBlade<'a> {
-    /// Names the process that the switch expects, and its own switch epoch, after which the blade refuses all earlier switch epochs.
-    /// A standby claims switch epoch zero, and may only ping.
+    /// The first message on a link. `boot` is the blade process that the switch expects, and `switch` is the switch's
+    /// own epoch. From then on the blade refuses switches of earlier epochs. A standby claims epoch zero, and may only
+    /// ping.
     Claim { boot: Boot, switch: SwitchEpoch },
     /// Answered by [`FromBlade::Pong`].
     Ping,
-    /// On the control lane. Answered by [`FromBlade::Pong`], after which the link only shows when the blade dies.
+    /// On the control lane. Answered by [`FromBlade::Pong`]. After that the link carries nothing, and its closing shows
+    /// that the blade has died.
     LivenessLink,
     /// On the control lane. Answered by [`FromBlade::Groups`].
     List,
@@ -174,11 +179,13 @@ pub enum ToBlade<'a> {
     Drop { groups: Vec<GroupId>, version: Version },
     /// These tasks and mappings have ended, so their entries in the retry table can go.
     Forget { group: GroupId, tasks: Vec<TaskId>, mappings: Vec<MapId> },
-    /// Makes this link the only one that the copy listens to, creating it if need be. Answered by `Opened`.
+    /// Opens the replica, creating it if necessary, and makes this link the only one from which it accepts frames.
+    /// Answered by `Opened`.
     Open { call: Call, pages: u32, version: Version },
-    /// Asks for what a copy at `seq` lacks. Answered by `Patch`.
+    /// Asks for the changes that a replica at `seq` lacks. Answered by `Patch`.
     Tail { call: Call, seq: u64 },
-    /// Takes a patch, a position and a retry table in one durable step. Answered by `Done`.
+    /// The replica must apply the patch, and take the position and the retry table, in one durable step. Answered by
+    /// `Done`.
     Adopt {
         call: Call,
         position: Position,
@@ -188,7 +195,8 @@ pub enum ToBlade<'a> {
     },
     /// Asks for digests from the start of `range`. Answered by `Digests`.
     Digest { call: Call, range: Range<u32> },
-    /// Asks for what a copy that has `have` lacks, from the start of `range`. Answered by `Patch`.
+    /// Asks for one chunk of pages from the start of `range`, without those that match the digests in `have`. Answered
+    /// by `Patch`.
     Export { call: Call, range: Range<u32>, have: Vec<Digest> },
     /// Applies a patch from another copy. Answered by `Done`.
     Import {
@@ -204,13 +212,15 @@ pub enum ToBlade<'a> {
 pub enum FromBlade<'a> {
     /// The blade is there.
     Pong,
-    /// Every group of which it has a copy.
+    /// Every group of which the blade has a replica.
     Groups(Vec<GroupId>),
-    /// Its store has failed, and it is about to exit.
+    /// The blade's store has failed for this reason, and the blade is about to exit.
     Failed(String),
-    /// Where the copy stands. All of that is durable. It has the writes and the retry table that its `clean_shutdowns` left.
+    /// The replica's position and retry table, which the blade has just synced. `clean_shutdowns` lists the blade's
+    /// earlier incarnations whose acknowledged writes the replica is known to have.
     Opened { call: Call, position: Position, retry_table: RetryTable, clean_shutdowns: Vec<CleanShutdown> },
-    /// The patch covers pages up to `end`; a next chunk from there to `next_end` would be about full.
+    /// The answer to `Tail` or `Export`. An export covers the pages up to `end`, and the range from `end` to `next_end`
+    /// would fill the next chunk.
     Patch {
         call: Call,
         end: u32,

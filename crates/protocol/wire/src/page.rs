@@ -1,22 +1,22 @@
 //! Frames between a task's port and a pipeline.
 //!
-//! The pipeline speaks first, with a [`Greeting`]; a standby switch says nothing and closes the link. The port
-//! need not wait for it. It sends [`Request`]s, each in a free slot, and gets a final [`Reply`] to each, in any order.
+//! The pipeline first sends a [`Greeting`]. A standby switch sends nothing, and closes the link. The port need not wait
+//! for the greeting. It sends [`Request`]s, each in a free slot, and gets one final [`Reply`] to each, in any order.
 //!
-//! A request is named by its port, slot and serial. Sent again under that name, on any link and to any switch,
-//! a write takes effect at most once. Using a slot again, with a greater serial, confirms its last answer.
-//! Resetting a region clears its retry tables, so a request also says which generation of the region its port knew: see
-//! [`Request::predates`].
+//! A request is identified by its port, slot and serial. A write that is resent with the same three takes effect at
+//! most once, on any link and through any switch. Reusing a slot with a greater serial tells the switch that the slot's
+//! previous reply has arrived. Resetting a region clears its retry tables, so a request also says which generation of
+//! the region its port knew: see [`Request::predates`].
 
 use crate::{Generation, Incarnation, Malformed, PAGE_SIZE, SwitchEpoch};
 use serde::{Deserialize, Serialize};
 use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{Immutable, IntoBytes, KnownLayout, TryFromBytes, Unaligned};
 
-/// A port's credits: requests unanswered on one link. One more closes the link.
+/// How many requests a port may have unanswered on one link. The switch closes a link that exceeds this.
 pub const SLOTS_PER_PORT: usize = 256;
 
-/// Ports of one task.
+/// The most ports that one task may open.
 pub const PORTS_PER_TASK_MAX: u16 = 64;
 
 /// The most pages that one probe covers, so that its bitmap fits in a page.
@@ -36,13 +36,14 @@ pub struct Greeting {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, TryFromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(u8)]
 pub enum Op {
-    /// The page. An empty body means a hole, which reads as zeros.
+    /// Reads the page. A reply with an empty body means a hole, which reads as zeros.
     Read = 1,
     /// Puts the body at byte `arg` of the page, in one step. The rest of the page stays.
     Write,
     /// Turns `arg` pages into holes.
     Discard,
-    /// Makes every acknowledged write to the page's extent durable. Not a touch.
+    /// Makes every acknowledged write to the page's extent durable. It counts as neither a read nor a write for fate
+    /// sharing.
     Flush,
     /// A bitmap of which of `arg` pages hold data, lowest bit first. Counts as a read.
     Probe,
@@ -69,7 +70,7 @@ pub struct Request {
 }
 
 impl Request {
-    /// Splits a frame into head and body, and checks all that needs no table.
+    /// Splits a frame into head and body, and makes every check that does not need the switch's tables.
     pub fn parse(frame: &[u8]) -> Result<(Self, &[u8]), Malformed> {
         let (request, body) = Self::try_read_from_prefix(frame).map_err(|_| Malformed)?;
         let arg = request.arg.get();
@@ -82,12 +83,12 @@ impl Request {
         if fits && usize::from(request.slot.get()) < SLOTS_PER_PORT { Ok((request, body)) } else { Err(Malformed) }
     }
 
-    /// Whether it is a change that was begun by a port that did not know of `generation`.
+    /// Whether this is a write or discard that its port began in a generation other than `generation`.
     pub fn predates(&self, generation: Generation) -> bool {
         matches!(self.op, Op::Write | Op::Discard) && self.generation.get() != generation.0
     }
 
-    /// How many pages it covers.
+    /// How many pages the request covers.
     pub fn pages(&self) -> u32 {
         match self.op {
             Op::Discard | Op::Probe => self.arg.get(),
@@ -102,7 +103,8 @@ impl Request {
 pub enum Status {
     /// Done.
     Ok = 1,
-    /// The group changed under the request. Send it again at once, under the same name.
+    /// The mirror group stopped while the request was in flight. The port must resend the request at once, with the
+    /// same slot and serial.
     Retry,
     /// Not final: the request has waited for a while, and the slot stays taken.
     Waiting,
@@ -114,16 +116,16 @@ pub enum Status {
     Invalid,
     /// No copy of the page passes its checksum.
     Corrupt,
-    /// The change [predates](Request::predates) the reply's generation, and the region has been reset since it was
-    /// mapped. This sending did nothing. If there was no earlier one, begin it again under a new serial.
+    /// The write [predates](Request::predates) the reply's generation, because the region has been reset. This sending
+    /// had no effect. If the port has sent the write only once, it starts it again under a new serial.
     Outdated,
-    /// Not final: the request is crossing to the pipeline that owns its extent, in case the port has not heard of a
-    /// move. The body is that pipeline's number, in two bytes with the lower first.
+    /// Not final: the switch is forwarding the request to the pipeline that owns its extent, and tells the port in case
+    /// the extent has moved. The body is that pipeline's number, as two little-endian bytes.
     Moved,
 }
 
 impl Status {
-    /// Whether the switch has finished with this sending of the request, which returns its credit.
+    /// Whether the switch has finished with this sending of the request, so that the port may use its slot again.
     pub fn is_final(self) -> bool {
         !matches!(self, Self::Waiting | Self::Moved)
     }
@@ -141,7 +143,7 @@ pub struct Reply {
     pub serial: U64,
     /// The region's [`crate::Generation`] in which the switch counted the touch.
     pub generation: U32,
-    /// A volume's [`Watermark`], if it has done anything but a flush . Otherwise zero.
+    /// The extent's [`Watermark`], in a successful reply from a volume to anything but a flush. Otherwise zero.
     pub watermark: U64,
 }
 
@@ -163,9 +165,12 @@ impl Reply {
     }
 }
 
-/// How far an extent of a volume had come when it answered, and whether one of its members was away.
+/// The last confirmed write of a volume's extent at the time of a reply, and whether its mirror group was *degraded*,
+/// which means that a member was down.
 ///
-/// The low bits are zero if none was. Otherwise they are a digest of the members, who change once it has been dropped.
+/// The high 48 bits are the write's sequence number. The low 16 bits are zero unless the group was degraded, and then
+/// hold a hash of the members. The members change once the absent one has been dropped, so an old degraded watermark
+/// stops matching.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Watermark(pub u64);
 
@@ -181,31 +186,35 @@ impl Watermark {
         Self(seq << Self::MEMBER_BITS)
     }
 
-    /// The same while one of `members` is away. That one may have further writes, which the answer does not show.
-    pub fn short_handed(seq: u64, members: &[Incarnation]) -> Self {
+    /// The watermark of a group that has confirmed `seq` while one of its `members` is down. That member's disk may
+    /// have later writes, which the reply does not reflect.
+    pub fn degraded(seq: u64, members: &[Incarnation]) -> Self {
         let numbers =
             members.iter().flat_map(|incarnation| [u64::from(incarnation.part.0), u64::from(incarnation.epoch.0)]);
         Self(Self::at(seq).0 + 1 + numbers.fold(0, |digest, it| (digest * 257 + it) % (Self::ANY_MEMBERS - 2)))
     }
 
-    /// The answer rests on no later write.
+    /// The sequence number of the last write that the reply can reflect.
     pub fn seq(self) -> u64 {
         self.0 >> Self::MEMBER_BITS
     }
 
-    /// Whether the group may have had these `members`, with one of them away.
-    pub fn is_short_handed(self, members: &[Incarnation]) -> bool {
-        self.0 & Self::ANY_MEMBERS == Self::ANY_MEMBERS || self == Self::short_handed(self.seq(), members)
+    /// Whether this watermark may come from a time when the group had these `members` and was degraded.
+    pub fn is_degraded(self, members: &[Incarnation]) -> bool {
+        self.0 & Self::ANY_MEMBERS == Self::ANY_MEMBERS || self == Self::degraded(self.seq(), members)
     }
 
-    /// What stands for both this watermark and that of an `answer`, whose request began when the watermark was `before`.
+    /// Merges the watermark of an `answer` into this stored one. `before` is the stored watermark at the time that the
+    /// request began. If it has not changed since, the answer is the newer of the two and replaces it. Otherwise their
+    /// order is unknown, and the greater is kept.
     #[inline]
     pub fn merge(self, answer: Self, before: Self) -> Self {
         let (least, most) = (self.min(answer), self.max(answer));
         if self == before || self == answer {
             answer
         } else if least > Self::at(most.seq()) {
-            // Two absences with no write between them, in an order that is not known.
+            // Both are degraded at the same sequence number, with different members. The result must match either set
+            // of members.
             Self(most.0 | Self::ANY_MEMBERS)
         } else {
             most

@@ -9,10 +9,11 @@ use crate::{Generation, MapId, PortId, TaskId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
-/// The serials in one retry table. At ten bytes each, they leave room in its frame for the writers and a tail of writes.
+/// The most serials in one retry table. At ten bytes each, a full table still fits in one frame with its writers and a
+/// replica's tail.
 const SERIALS_MAX: usize = 4 << 20;
 
-/// What a port's name and count take, in serials.
+/// The encoded size of a port's id and slot count, in units of one serial.
 const PORT_WEIGHT: usize = 2;
 
 /// About what one entry of `serials` or `writers` takes in memory, with its share of the tree and its allocation.
@@ -37,11 +38,11 @@ pub struct RetryRecord {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "Encoded")]
 pub struct RetryTable {
-    /// For each slot of each port, one more than the serial of the last write applied. A port reuses a slot only
-    /// once it has the answer, so one number a slot names every write that may still come again.
+    /// For each slot of each port, the serial of the last applied write plus one. A port reuses a slot only after it
+    /// has the reply, so one number for each slot covers every write that may still be resent.
     serials: BTreeMap<PortId, Vec<u64>>,
     writers: BTreeMap<MapId, Generation>,
-    /// What `serials` counts for against [`SERIALS_MAX`].
+    /// The size of `serials`, which [`SERIALS_MAX`] limits.
     #[serde(skip)]
     weight: usize,
 }
@@ -61,17 +62,18 @@ fn weigh(serials: &BTreeMap<PortId, Vec<u64>>) -> usize {
 }
 
 impl RetryTable {
-    /// Whether a write from this slot can be recorded. A full retry table still takes those that it has a place for.
+    /// Whether a write from this slot can be recorded. A full table still accepts writes from the slots that it already
+    /// lists.
     pub fn has_room(&self, port: PortId, slot: u16) -> bool {
         self.weight < SERIALS_MAX || self.has_place(port, slot)
     }
 
-    /// Whether a write from this slot can be recorded without a new retry record.
+    /// Whether the table already lists this slot, so that recording a write from it takes no more memory.
     pub fn has_place(&self, port: PortId, slot: u16) -> bool {
         self.serials.get(&port).is_some_and(|slots| usize::from(slot) < slots.len())
     }
 
-    /// About how much memory it takes.
+    /// An estimate of the table's size in memory.
     pub fn bytes(&self) -> usize {
         self.weight * size_of::<u64>() + self.entries() * ENTRY_BYTES
     }
@@ -109,12 +111,12 @@ impl RetryTable {
         self.writers.iter().map(|(&mapping, &generation)| Touch { mapping, generation, edge: Edge::WROTE })
     }
 
-    /// How many ports and mappings it knows.
+    /// The number of ports and mappings in the table.
     pub fn entries(&self) -> usize {
         self.serials.len() + self.writers.len()
     }
 
-    /// Drops what it knows of tasks and mappings that have ended. Both lists are sorted.
+    /// Drops the entries of tasks and mappings that have ended. Both lists must be sorted.
     pub fn forget(&mut self, tasks: &[TaskId], mappings: &[MapId]) {
         self.serials.retain(|port, _| tasks.binary_search(&port.task).is_err());
         self.writers.retain(|mapping, _| mappings.binary_search(mapping).is_err());

@@ -44,8 +44,8 @@ impl Watermarks {
         Watermark(self.word(extent).load(SeqCst))
     }
 
-    /// Merges an answer's `watermark` into the extent's, as [`Watermark::merge`] describes. Most answers of a batch
-    /// carry the same watermark, and cause no store.
+    /// Merges a reply's watermark into the extent's, with [`Watermark::merge`]. It stores nothing if the value is
+    /// unchanged, as it is for most replies of a batch.
     #[inline]
     pub fn raise(&self, extent: usize, watermark: Watermark, before: Watermark) {
         let later = |old| Some(Watermark(old).merge(watermark, before).0).filter(|new| *new != old);

@@ -8,9 +8,13 @@ use fatewire_sim::{Fault, PartIndex, SECOND, TaskSpec};
 /// Plays a script on a volume whose page 0 has been written and flushed since A's disk was copied.
 fn play(script: impl Fn(&mut Scene)) {
     play_on(Class::MIRRORED, true, |it| {
-        [Write, Flush].into_iter().for_each(|verb| it.complete(it.t0, verb, 0));
+        for verb in [Write, Flush] {
+            it.complete(it.t0, verb, 0);
+        }
         it.rig.back_up(it.a);
-        [Write, Flush].into_iter().for_each(|verb| it.complete(it.t0, verb, 0));
+        for verb in [Write, Flush] {
+            it.complete(it.t0, verb, 0);
+        }
         script(it);
     });
 }
@@ -18,7 +22,9 @@ fn play(script: impl Fn(&mut Scene)) {
 #[test]
 fn tasks_fail_when_every_copy_loses_their_unflushed_writes() {
     play(|it| {
-        (0..20).for_each(|_| it.complete(it.t0, Write, 0));
+        for _ in 0..20 {
+            it.complete(it.t0, Write, 0);
+        }
         let cut = it.fault(Fault::PowerLoss(vec![it.a, it.b, it.s0]));
         it.lift(&cut);
         it.rig.run_for(5 * SECOND);
@@ -51,7 +57,9 @@ fn a_flush_on_one_copy_is_not_lost_when_the_other_returns_first() {
     play(|it| {
         let away = it.fault(Fault::Crash(it.b));
         it.fault(Fault::Crash(it.c));
-        [Write, Flush].into_iter().for_each(|verb| it.complete(it.t0, verb, 0));
+        for verb in [Write, Flush] {
+            it.complete(it.t0, verb, 0);
+        }
         it.fault(Fault::PowerLoss(vec![it.a, it.s0]));
         it.lift(&away);
         it.rig.run_for(20 * SECOND);
@@ -72,7 +80,9 @@ fn a_flush_covers_what_was_written_before_the_group_last_opened() {
 fn a_disk_copied_in_the_middle_of_a_rebuild_never_passes_for_a_whole_one() {
     play(|it| {
         it.fault(Fault::Drain(it.b));
-        ["Adopt", "Done"].into_iter().for_each(|step| it.until(step));
+        for step in ["Adopt", "Done"] {
+            it.until(step);
+        }
         it.rig.back_up(it.c);
         it.rig.run_for(SECOND);
         it.fault(Fault::PowerLoss(vec![it.a, it.s0]));
@@ -85,7 +95,9 @@ fn a_write_that_no_disk_got_is_applied_when_it_comes_again() {
     play(|it| {
         it.fault(Fault::Cut(vec![it.s0], vec![it.a, it.b]));
         it.stuck(it.t0, Write, 0);
-        [it.a, it.b].into_iter().for_each(|blade| _ = it.fault(Fault::Crash(blade)));
+        for blade in [it.a, it.b] {
+            it.fault(Fault::Crash(blade));
+        }
         it.heal();
         it.answered(it.t0);
         it.complete(it.t1, Read, 0);
@@ -135,7 +147,9 @@ fn a_copy_that_moves_away_first_makes_good_what_has_rotted_on_its_mirror() {
 /// Some writes reach B's disk alone. Then B and the switch die, and the next switch serves from A.
 fn leave_a_longer_history_on_b(it: &mut Scene, writes: u64) {
     it.delay(it.s0, it.a);
-    (1..writes).for_each(|page| it.stuck(it.t0, Write, page));
+    for page in 1..writes {
+        it.stuck(it.t0, Write, page);
+    }
     it.write_and_lose_the_answer();
     it.fault(Fault::Crash(it.s0));
     it.fault(Fault::Crash(it.b));
@@ -146,7 +160,9 @@ fn leave_a_longer_history_on_b(it: &mut Scene, writes: u64) {
 fn restart_both(it: &mut Scene) {
     it.fault(Fault::Crash(it.a));
     it.await_death(it.a);
-    [it.b, it.a].into_iter().for_each(|blade| it.lift(&Fault::Crash(blade)));
+    for blade in [it.b, it.a] {
+        it.lift(&Fault::Crash(blade));
+    }
     it.rig.run_for(SECOND);
 }
 
@@ -167,14 +183,18 @@ fn a_write_that_only_an_abandoned_history_has_is_not_applied_again() {
     play(|it| {
         leave_a_longer_history_on_b(it, 2);
         restart_both(it);
-        [Read, Write].into_iter().for_each(|verb| it.complete(it.t1, verb, 0));
+        for verb in [Read, Write] {
+            it.complete(it.t1, verb, 0);
+        }
     });
 }
 
 /// Stops these blades until they have been declared dead, and replaces the switch that knew what they had.
 fn fence_and_fail_over(it: &mut Scene, blades: &[PartIndex]) -> Vec<Fault> {
     let pauses = blades.iter().map(|blade| it.fault(Fault::Pause(*blade))).collect();
-    blades.iter().for_each(|blade| it.await_death(*blade));
+    for blade in blades {
+        it.await_death(*blade);
+    }
     it.fail_over();
     pauses
 }
@@ -184,7 +204,9 @@ fn no_task_fails_when_every_copy_is_fenced_and_the_switch_is_lost() {
     play(|it| {
         it.complete(it.t0, Write, 1);
         it.write_and_lose_the_answer();
-        fence_and_fail_over(it, &[it.a, it.b]).iter().for_each(|pause| it.lift(pause));
+        for pause in fence_and_fail_over(it, &[it.a, it.b]).iter() {
+            it.lift(pause);
+        }
         it.complete(it.t1, Read, 1);
         it.overwrite_and_let_the_retry_in();
         assert!(!it.has_failed(it.t0) && !it.has_failed(it.t1));
@@ -192,11 +214,13 @@ fn no_task_fails_when_every_copy_is_fenced_and_the_switch_is_lost() {
 }
 
 #[test]
-fn no_task_fails_when_the_switch_is_lost_while_it_gathers_the_heirs() {
+fn no_task_fails_when_the_switch_is_lost_while_it_opens_copies_that_shut_down_cleanly() {
     for step in ["Opened", "Adopt", "Done"] {
         play(|it| {
             it.complete(it.t0, Write, 1);
-            fence_and_fail_over(it, &[it.a, it.b]).iter().for_each(|pause| it.lift(pause));
+            for pause in fence_and_fail_over(it, &[it.a, it.b]).iter() {
+                it.lift(pause);
+            }
             it.until(step);
             it.fail_over();
             it.complete(it.t1, Read, 1);
@@ -206,17 +230,23 @@ fn no_task_fails_when_the_switch_is_lost_while_it_gathers_the_heirs() {
 }
 
 #[test]
-fn a_will_vouches_for_nothing_that_an_earlier_crash_lost() {
+fn a_clean_shutdown_does_not_hide_what_an_earlier_crash_lost() {
     play(|it| {
-        (0..20).for_each(|_| it.complete(it.t0, Write, 0));
+        for _ in 0..20 {
+            it.complete(it.t0, Write, 0);
+        }
         let cut = it.fault(Fault::PowerLoss(vec![it.a, it.b, it.s0]));
-        [it.a, it.b].into_iter().for_each(|blade| it.await_death(blade));
+        for blade in [it.a, it.b] {
+            it.await_death(blade);
+        }
         // The blades return and are opened, but are fenced before any switch can have them made members.
         it.lift(&cut);
         it.until("Adopt");
         let switch = it.rig.active_switch();
         it.fault(Fault::Crash(switch));
-        [it.a, it.b].into_iter().for_each(|blade| _ = it.fault(Fault::DeclareDead(blade)));
+        for blade in [it.a, it.b] {
+            it.fault(Fault::DeclareDead(blade));
+        }
         it.rig.run_for(20 * SECOND);
         assert!(it.has_failed(it.t0) && it.has_failed(it.t1));
     });
@@ -230,7 +260,9 @@ fn serve_from_a_alone(it: &mut Scene, only: PartIndex) -> Fault {
     let crash = it.fault(Fault::Crash(it.s0));
     let pause = it.fault(Fault::Pause(it.b));
     it.complete(it.t1, Read, 0);
-    [slow, crash].iter().for_each(|fault| it.lift(fault));
+    for fault in [slow, crash].iter() {
+        it.lift(fault);
+    }
     it.rig.run_for(SECOND);
     pause
 }
@@ -245,10 +277,12 @@ fn leave_a_dead_task_s_write_on_b(it: &mut Scene) -> Fault {
 }
 
 #[test]
-fn the_heir_that_served_last_wins_against_a_longer_history() {
+fn the_cleanly_stopped_copy_that_served_last_wins_against_a_longer_history() {
     play(|it| {
         let away = leave_a_dead_task_s_write_on_b(it);
-        fence_and_fail_over(it, &[it.a]).iter().chain([&away]).for_each(|pause| it.lift(pause));
+        for pause in fence_and_fail_over(it, &[it.a]).iter().chain([&away]) {
+            it.lift(pause);
+        }
         it.complete(it.t1, Read, 0);
         assert!(!it.has_failed(it.t1));
     });
@@ -260,13 +294,15 @@ fn a_dead_task_s_write_does_not_come_back_from_a_crashed_copy_to_a_task_that_saw
         let away = leave_a_dead_task_s_write_on_b(it);
         let crashes = [it.a, it.b].map(|blade| it.fault(Fault::Crash(blade)));
         it.fail_over();
-        crashes.iter().chain([&away]).for_each(|fault| it.lift(fault));
+        for fault in crashes.iter().chain([&away]) {
+            it.lift(fault);
+        }
         it.begin(it.t1, Read, 0);
     });
 }
 
 #[test]
-fn an_heir_with_an_abandoned_history_waits_for_the_one_that_served() {
+fn a_cleanly_stopped_copy_with_an_abandoned_history_waits_for_the_one_that_served() {
     play(|it| {
         let away = serve_from_a_alone(it, it.b);
         let last = it.fault(Fault::Pause(it.a));
@@ -280,12 +316,14 @@ fn an_heir_with_an_abandoned_history_waits_for_the_one_that_served() {
 }
 
 #[test]
-fn one_heir_cannot_vouch_for_what_the_other_copy_served_and_lost() {
+fn one_clean_shutdown_does_not_cover_what_the_other_copy_served_and_lost() {
     play(|it| {
         let away = serve_from_a_alone(it, it.a);
         let wiped = it.fault(Fault::Wipe(it.a));
         it.fail_over();
-        [away, wiped].iter().for_each(|fault| it.lift(fault));
+        for fault in [away, wiped].iter() {
+            it.lift(fault);
+        }
         it.rig.run_for(20 * SECOND);
         assert!(it.has_failed(it.t1));
     });

@@ -8,7 +8,9 @@ use fatewire_sim::{Fault, MILLISECOND, PartIndex, SECOND, TaskSpec};
 /// Plays a script on a volume whose page 0 `t0` has written and flushed.
 fn play(script: impl Fn(&mut Scene)) {
     play_on(Class::MIRRORED, true, |it| {
-        [Write, Flush].into_iter().for_each(|verb| it.complete(it.t0, verb, 0));
+        for verb in [Write, Flush] {
+            it.complete(it.t0, verb, 0);
+        }
         script(it);
     });
 }
@@ -31,7 +33,9 @@ fn black_out(it: &mut Scene, others: &[PartIndex]) {
 
 /// So many that no disk keeps them all by luck.
 fn write_without_a_flush(it: &mut Scene) {
-    (0..200).for_each(|_| it.complete(it.t0, Write, 0));
+    for _ in 0..200 {
+        it.complete(it.t0, Write, 0);
+    }
 }
 
 #[test]
@@ -39,8 +43,12 @@ fn no_task_fails_if_all_was_flushed_however_often_it_happens() {
     play(|it| {
         for _ in 0..3 {
             black_out(it, &[]);
-            [it.t0, it.t1].into_iter().for_each(|task| it.complete(task, Read, 0));
-            [Write, Flush].into_iter().for_each(|verb| it.complete(it.t1, verb, 0));
+            for task in [it.t0, it.t1] {
+                it.complete(task, Read, 0);
+            }
+            for verb in [Write, Flush] {
+                it.complete(it.t1, verb, 0);
+            }
             assert!(it.rig.task_was_served(it.t1));
         }
     });
@@ -54,12 +62,14 @@ fn no_task_fails_if_one_disk_happens_to_have_the_unflushed_writes() {
         let others = it.fault(Fault::PowerLoss(vec![it.b, it.s0]));
         it.lift(&Fault::Crash(it.a));
         restore(it, &others);
-        [it.t0, it.t1].into_iter().for_each(|task| it.complete(task, Read, 0));
+        for task in [it.t0, it.t1] {
+            it.complete(task, Read, 0);
+        }
     });
 }
 
 #[test]
-fn a_paused_task_is_spoken_for_and_a_paused_processor_is_waited_for() {
+fn a_paused_task_s_watermarks_are_reported_and_a_paused_processor_is_waited_for() {
     play(|it| {
         it.fault(Fault::PauseTask(it.t0));
         let cut = cut(it, &[]);
@@ -122,7 +132,9 @@ fn a_departure_counts_until_its_flush_is_on_every_disk_that_could_win() {
             it.rig.run_for(100 * MILLISECOND);
             let switch = it.rig.active_switch();
             let rest = [Fault::Wipe(it.b), Fault::PowerLoss(vec![it.a, switch])].map(|fault| it.fault(fault));
-            rest.iter().chain([&first]).for_each(|fault| it.lift(fault));
+            for fault in rest.iter().chain([&first]) {
+                it.lift(fault);
+            }
             it.rig.run_for(5 * SECOND);
             assert!(it.has_failed(it.t1));
         });
@@ -141,12 +153,14 @@ fn a_volume_that_moves_to_another_pipeline_remembers_an_answer_that_is_on_its_wa
         let cut = it.fault(Fault::PowerLoss(vec![it.a, it.b]));
         restore(it, &cut);
         it.heal();
-        [it.t0, it.t1].into_iter().for_each(|task| it.begin(task, Read, 0));
+        for task in [it.t0, it.t1] {
+            it.begin(task, Read, 0);
+        }
     });
 }
 
 #[test]
-fn a_task_that_leaves_during_the_outage_is_still_spoken_for() {
+fn a_task_that_leaves_during_the_outage_still_has_its_watermarks_reported() {
     for flushed in [true, false] {
         play(|it| {
             if !flushed {
@@ -168,7 +182,9 @@ fn writes_that_died_with_their_writer_s_processor_are_not_forgotten_by_a_later_s
         let disks = it.fault(Fault::PowerLoss(vec![it.a, it.b]));
         it.fault(Fault::Crash(it.p0));
         it.await_death(it.p0);
-        (0..2).for_each(|_| it.fail_over());
+        for _ in 0..2 {
+            it.fail_over();
+        }
         restore(it, &disks);
         assert!(it.has_failed(it.t1));
     });
@@ -192,7 +208,9 @@ fn a_read_of_a_write_that_had_no_answer_is_not_taken_back() {
         it.complete(it.t1, Read, 0);
         let damage = [Fault::OldDisk(it.a), Fault::Wipe(it.b)].map(|fault| it.fault(fault));
         it.fail_over();
-        damage.iter().for_each(|fault| restore(it, fault));
+        for fault in &damage {
+            restore(it, fault);
+        }
         assert!(it.has_failed(it.t1));
     });
 }
@@ -204,7 +222,9 @@ fn an_unanswered_write_that_is_on_disk_succeeds_and_is_not_applied_again() {
             it.write_and_lose_the_answer();
             it.complete(it.t1, Flush, 0);
             black_out(it, &[]);
-            (0..failovers).for_each(|_| it.fail_over());
+            for _ in 0..failovers {
+                it.fail_over();
+            }
             it.overwrite_and_let_the_retry_in();
             assert!(it.rig.task_was_served(it.t0));
         });
@@ -218,7 +238,9 @@ fn an_unanswered_write_succeeds_when_one_copy_is_fenced_and_the_other_crashes() 
         let ends = [Fault::Pause(it.a), Fault::Crash(it.b)].map(|fault| it.fault(fault));
         it.await_death(it.a);
         it.fail_over();
-        ends.iter().for_each(|fault| restore(it, fault));
+        for fault in &ends {
+            restore(it, fault);
+        }
         it.overwrite_and_let_the_retry_in();
         assert!(it.rig.task_was_served(it.t0));
     });
@@ -239,7 +261,9 @@ fn an_unanswered_write_that_cannot_be_on_disk_succeeds() {
 fn a_write_that_begins_afterwards_may_be_sent_again() {
     play(|it| {
         black_out(it, &[]);
-        [Write, Flush].into_iter().for_each(|verb| it.complete(it.t0, verb, 1));
+        for verb in [Write, Flush] {
+            it.complete(it.t0, verb, 1);
+        }
         black_out(it, &[]);
         let switch = it.rig.active_switch();
         it.delay(it.p1, switch);

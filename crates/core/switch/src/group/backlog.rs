@@ -1,4 +1,4 @@
-//! A group's requests that have yet to start, and its standing with the pipeline's [`Scheduler`].
+//! Holds a group's requests that cannot start yet, and keeps the pipeline's [`Scheduler`] informed of the group's load.
 
 use super::Group;
 use crate::pipeline::Parked;
@@ -9,11 +9,12 @@ use std::collections::VecDeque;
 #[derive(Default)]
 pub struct Queue {
     pub requests: VecDeque<Parked>,
-    /// The scheduler starts them when the group's turn comes on this channel. With none, the group's own progress does.
+    /// The channel on which the group is waiting for its turn, when the scheduler will start the requests. If it is
+    /// `None`, the requests wait for the group itself to make progress.
     pub awaited: Option<Channel>,
 }
 
-/// Reads and writes wait apart, so that no read stands behind a write.
+/// A group's waiting requests. Reads and writes have separate queues, so that a read never waits behind a write.
 #[derive(Default)]
 pub struct Backlog {
     queues: [Queue; 2],
@@ -42,10 +43,11 @@ impl Group {
         self.backlog.charged.iter().map(|(channel, _)| *channel).filter(move |channel| channel.direction == direction)
     }
 
-    /// Brings the scheduler's accounts up to date with what the group has in flight. Call it after the group has acted.
+    /// Updates the scheduler's count of the pages that the group has in flight. Call it after anything that may have
+    /// changed the group.
     ///
-    /// The charges are worked out from the stream each time, so no way of ending a request can leave one behind.
-    pub fn settle(&mut self, scheduler: &mut Scheduler) {
+    /// The counts are recomputed from the stream each time, so they cannot leak, however a request ends.
+    pub fn update_charges(&mut self, scheduler: &mut Scheduler) {
         let (tenant, mut charged) = (self.tenant(), std::mem::take(&mut self.backlog.charged));
         let mut count = 0;
         for (channel, pages) in self.load() {

@@ -1,11 +1,13 @@
-//! Which copy of a volume to trust when every one of them has restarted.
+//! Chooses the disk to trust when every replica of a volume's group has restarted.
 //!
-//! Each member's disk held every acknowledged flush when its blade stopped, but a disk may since have been wiped or
-//! swapped for an earlier copy, and cannot tell. So the furthest copy wins, provided that:
+//! Each member's disk held every acknowledged flush when its blade stopped. But a disk may since have been wiped or
+//! replaced with an old backup, and the blade cannot detect that. So the replica that is furthest ahead wins, provided
+//! that:
 //!
-//! 1. it is whole, and has reached the floor in the group's row;
+//! 1. it has reached the *floor*, the position that the group's row records as durable;
 //! 2. it has every flush that this switch remembers acknowledging;
-//! 3. if the switch remembers nothing, every member has answered, since any of them may be the only honest one.
+//! 3. if this switch has never served the group, every member has answered, because any of them may be the only one
+//!    that is up to date.
 
 use super::Served;
 use crate::mail::WatermarkReport;
@@ -14,11 +16,13 @@ use fatewire_wire::{Incarnation, MapId, Position, Version};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Choice {
-    /// Copies at this position win. With `lost_writes`, the switch cannot rule out that they lack some.
+    /// The replicas at `winner` are trusted. `lost_writes` means that the switch cannot rule out that they lack
+    /// acknowledged writes.
     Trust { winner: Position, lost_writes: bool },
-    /// They could win, at the price of their tasks, which an absent member may yet spare.
-    Hesitate(Position),
-    /// Nothing that has answered is known to be current, for this reason.
+    /// Replicas at this position could be trusted, but the volume's tasks would fail for lost writes. A member that has
+    /// not answered may still have those writes.
+    WaitBriefly(Position),
+    /// No replica that has answered is known to be up to date. The text says why.
     Wait(&'static str),
 }
 
@@ -30,18 +34,23 @@ const OUTDATED: &str =
 pub const FOREIGN: &str = "the volume's blades hold another under its number, from before the controller lost its log; \
     restore that log, or delete this volume, which erases the other, and create it again";
 
-/// Whether a volume that has never served has a copy with writes. A log may repeat a lost one's ids, so that copy
-/// is another volume's, unless a forced recovery since then may have lost only the record that this one served.
+/// Whether a replica belongs to another volume that had the same group id before the controller lost its log.
+///
+/// That is so if this volume has never served, and yet a replica has writes. The exception is a replica from before the
+/// last forced recovery of the controller, which advances versions by [`LEAP`]. That recovery may have lost only the
+/// record that this volume has served.
 pub fn is_foreign(answers: &[Position], floor: Position, now: Version) -> bool {
     floor == Position::default() && answers.iter().any(|copy| copy.seq > 0 && copy.term / LEAP >= now.0 / LEAP)
 }
 
-/// Chooses among the `answers` of a group that has `members` and `floor`.
+/// Chooses among the replicas' positions in `answers`. `members` is the number of members in the group's row, and
+/// `remembered` is set if this switch has served the group.
 pub fn choose(answers: &[Position], members: usize, floor: Position, remembered: Option<Served>) -> Choice {
     let everyone = answers.len() == members;
     let never_served = floor == Position::default();
     let current = |best: &Position| *best >= floor && remembered.is_none_or(|past| best.seq >= past.flushed);
-    // A copy that is just what this switch served beats one with an earlier switch epoch's writes, which it never confirmed.
+    // A replica within the range that this switch served is preferred to a longer one. The longer one's extra writes
+    // came from an earlier switch, and readers have since seen the pages without them.
     let served = |it: &Position| remembered.is_some_and(|past| (past.confirmed..=past.sequenced).contains(&it.seq));
     let Some(winner) = answers.iter().copied().filter(current).max_by_key(|it| (served(it), *it)) else {
         return Choice::Wait(if everyone { OUTDATED } else { ABSENT });
@@ -49,37 +58,44 @@ pub fn choose(answers: &[Position], members: usize, floor: Position, remembered:
     let lost_writes = !never_served && !served(&winner);
     match remembered {
         _ if everyone || !lost_writes => Choice::Trust { winner, lost_writes },
-        Some(_) => Choice::Hesitate(winner),
+        Some(_) => Choice::WaitBriefly(winner),
         None => Choice::Wait(ABSENT),
     }
 }
 
-/// Whether a copy holds what the winner does. A new volume's are all empty, whichever of them an earlier switch had
-/// begun a term on.
-pub fn is_level(copy: Position, winner: Position, floor: Position) -> bool {
+/// Whether a replica has the same contents as the winner. All replicas of a new volume are empty, even if an earlier
+/// switch has started a term on only some of them.
+pub fn matches_winner(copy: Position, winner: Position, floor: Position) -> bool {
     copy == winner || floor == Position::default() && (copy.seq, winner.seq) == (0, 0)
 }
 
-/// The copy to go on from with nothing lost, if all of a group's `members` have `heirs`. Each comes with the rows
-/// that its forebear was last opened with.
+/// If all `members` of a group shut down cleanly, returns the position of the replica to trust, with no write lost.
+/// `clean` has each such replica's position, after the row version with which it was last opened.
 ///
-/// One heir is not enough, since a member may serve reads and retries alone before the others are dropped. For the
-/// same reason the one that was opened last wins, even against a longer history that it has been seen to lack.
-pub fn choose_heir(heirs: &[(Version, Position)], members: usize) -> Option<Position> {
-    heirs.iter().max().filter(|_| heirs.len() == members).map(|(_, position)| *position)
+/// Every member must have shut down cleanly, because one member can serve reads and retries alone before the others are
+/// dropped from the row. For the same reason the replica that was opened last wins, even over a longer one: readers may
+/// have seen that the extra writes are absent.
+pub fn choose_after_clean_shutdown(clean: &[(Version, Position)], members: usize) -> Option<Position> {
+    clean.iter().max().filter(|_| clean.len() == members).map(|(_, position)| *position)
 }
 
-/// The mappings that were told of nothing that the `winner` among `answers` lacks.
+/// The mappings whose watermarks show that they have seen no write which the `winner` lacks.
 ///
-/// Another copy may have served reads without the winner's last writes. One of those may be from a task that had been
-/// declared dead by then, and must not appear now. So nobody then vouches for a mapping that has ended.
-pub fn vouch(report: &WatermarkReport, members: &[Incarnation], answers: &[Position], winner: Position) -> Vec<MapId> {
+/// There is one exception. A shorter replica may have served reads alone, without the winner's last writes. One of
+/// those writes may come from a task that had been declared dead by then, and such a write must never appear later. In
+/// that case no ended mapping counts as unaffected, so the volume's tasks fail.
+pub fn unaffected_mappings(
+    report: &WatermarkReport,
+    members: &[Incarnation],
+    answers: &[Position],
+    winner: Position,
+) -> Vec<MapId> {
     let WatermarkReport { present, ended } = report;
     let forked =
-        present.iter().chain(ended).any(|it| it.watermark.is_short_handed(members) && it.watermark.seq() < winner.seq)
+        present.iter().chain(ended).any(|it| it.watermark.is_degraded(members) && it.watermark.seq() < winner.seq)
             && answers.iter().any(|copy| copy.seq < winner.seq);
-    let witnesses = present.iter().chain(ended.iter().filter(|_| !forked));
-    witnesses.filter(|it| it.watermark.seq() <= winner.seq).map(|it| it.mapping).collect()
+    let eligible = present.iter().chain(ended.iter().filter(|_| !forked));
+    eligible.filter(|it| it.watermark.seq() <= winner.seq).map(|it| it.mapping).collect()
 }
 
 #[cfg(test)]
@@ -109,9 +125,9 @@ mod tests {
     #[test]
     fn one_copy_is_enough_once_it_has_what_the_switch_remembers() {
         assert_eq!(choose(&[at(3, 19)], 2, FLOOR, PAST), Choice::Wait(ABSENT));
-        assert_eq!(choose(&[at(3, 20)], 2, FLOOR, PAST), Choice::Hesitate(at(3, 20)));
+        assert_eq!(choose(&[at(3, 20)], 2, FLOOR, PAST), Choice::WaitBriefly(at(3, 20)));
         assert_eq!(choose(&[at(3, 30)], 2, FLOOR, PAST), Choice::Trust { winner: at(3, 30), lost_writes: false });
-        assert_eq!(choose(&[at(3, 33)], 2, FLOOR, PAST), Choice::Hesitate(at(3, 33)));
+        assert_eq!(choose(&[at(3, 33)], 2, FLOOR, PAST), Choice::WaitBriefly(at(3, 33)));
         let both = [at(3, 33), at(3, 30)];
         assert_eq!(choose(&both, 2, FLOOR, PAST), Choice::Trust { winner: at(3, 30), lost_writes: false });
     }
@@ -125,21 +141,23 @@ mod tests {
 
     #[test]
     fn a_new_volume_keeps_a_copy_that_missed_the_start_of_a_term() {
-        assert!(is_level(at(35, 0), at(36, 0), WIPED) && is_level(WIPED, at(36, 0), WIPED));
-        assert!(!is_level(at(3, 20), at(4, 20), FLOOR) && !is_level(WIPED, at(4, 1), WIPED));
+        assert!(matches_winner(at(35, 0), at(36, 0), WIPED) && matches_winner(WIPED, at(36, 0), WIPED));
+        assert!(!matches_winner(at(3, 20), at(4, 20), FLOOR) && !matches_winner(WIPED, at(4, 1), WIPED));
     }
 
     #[test]
     fn only_an_absence_among_the_present_members_makes_a_fork_and_no_old_watermark_hides_it() {
         let [then, now] =
             [1, 2].map(|epoch| [1, 2].map(|part| Incarnation { part: PartId(part), epoch: Epoch(epoch) }));
-        let told = |id, watermark| MappingWatermark { group: GroupId(1), mapping: MapId(id), watermark };
+        let reported = |id, watermark| MappingWatermark { group: GroupId(1), mapping: MapId(id), watermark };
         let unaffected = |reader, stale| {
-            let (present, ended) = (vec![told(2, reader)], vec![told(3, Watermark::at(19)), told(4, stale)]);
-            let unaffected = vouch(&WatermarkReport { present, ended }, &now, &[at(3, 20), at(3, 21)], at(3, 21));
+            let (present, ended) =
+                (vec![reported(2, reader)], vec![reported(3, Watermark::at(19)), reported(4, stale)]);
+            let unaffected =
+                unaffected_mappings(&WatermarkReport { present, ended }, &now, &[at(3, 20), at(3, 21)], at(3, 21));
             unaffected.into_iter().map(|mapping| mapping.0).collect::<Vec<_>>()
         };
-        let (old, new) = (Watermark::short_handed(20, &then), Watermark::short_handed(20, &now));
+        let (old, new) = (Watermark::degraded(20, &then), Watermark::degraded(20, &now));
         assert_eq!(unaffected(Watermark::at(20), old), [2, 3, 4]);
         assert_eq!(unaffected(old, Watermark::at(99)), [2, 3]);
         assert_eq!([unaffected(new, Watermark::at(99)), unaffected(new, Watermark::at(21))], [[2]; 2]);

@@ -1,4 +1,4 @@
-//! Making a volume's writes durable: for a task that asks, and for one that has left.
+//! Makes a volume's writes durable, when a task flushes and when one of the volume's mappings ends.
 
 use super::Group;
 use crate::mail::{Commit, Mail, Message};
@@ -8,22 +8,25 @@ use fatewire_wire::blade::{SeqPoint, Tag};
 use fatewire_wire::{Io, Position, Version, page};
 use zerocopy::IntoBytes;
 
-/// What is known of the disks of members that are away.
+/// What the switch knows about the disks of the members that are down.
 #[derive(Clone, Copy, Default)]
-pub enum Absentees {
-    /// They have been away for all of this switch epoch, and may have more or less than the others.
+pub enum AbsentDisks {
+    /// They have been down ever since this switch was promoted, so their disks may have more or fewer writes than the
+    /// others.
     #[default]
     Unknown,
-    Level,
+    /// Every sequenced write had been synced when they went down.
+    UpToDate,
+    /// Some writes had not been synced when they went down.
     Behind,
 }
 
 impl Group {
-    /// Notes, as the group stops, how it would leave a member that does not come back.
-    pub(super) fn note_absentees(&mut self) {
+    /// Records, as the group stops, whether the disk of a member that does not come back would have every write.
+    pub(super) fn note_absent_disks(&mut self) {
         if self.is_complete() {
-            let level = self.stream.flushed == self.stream.sequenced;
-            self.absentees = if level { Absentees::Level } else { Absentees::Behind };
+            let all_synced = self.stream.flushed == self.stream.sequenced;
+            self.absent_disks = if all_synced { AbsentDisks::UpToDate } else { AbsentDisks::Behind };
         }
     }
 
@@ -36,7 +39,7 @@ impl Group {
         self.sync(turn, self.stream.confirmed);
     }
 
-    /// Flushes all that mappings which ended by `version` can have been told, and then tells the supervisor.
+    /// Syncs every write that the mappings which ended by `version` can have seen, and then tells the supervisor.
     pub fn flush_departed(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, version: Version) {
         self.departed = Some((version, self.stream.sequenced));
         if self.serving() {
@@ -44,33 +47,35 @@ impl Group {
         }
     }
 
-    /// Has the replicas sync at least this much.
+    /// Asks the replicas to sync the writes up to at least `seq`, unless they have already been asked.
     fn sync(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, seq: u64) {
         let stream = &mut self.stream;
         if stream.syncing < seq {
             stream.syncing = stream.sequenced;
             let sync = SeqPoint { tag: Tag::Sync, group: self.id.0.into(), seq: stream.syncing.into() };
-            self.replicas.iter().for_each(|replica| turn.io.send(replica.link, sync.as_bytes(), &[]));
+            for replica in &self.replicas {
+                turn.io.send(replica.link, sync.as_bytes(), &[]);
+            }
         }
         self.advance(turn);
     }
 
-    /// Answers those who wait for no more than every replica has now `synced`.
+    /// Completes the flushes that are covered now that every replica has synced up to `synced`.
     pub(super) fn synced(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, synced: u64) {
         let flushed = self.stream.flushed.max(synced);
         self.stream.flushed = flushed;
-        if self.stream.flushes.front().is_some_and(|(seq, _)| *seq <= flushed) && self.settled(turn) {
+        if self.stream.flushes.front().is_some_and(|(seq, _)| *seq <= flushed) && self.require_complete(turn) {
             self.stalled_rounds = 0;
             while let Some((_, caller)) = self.stream.flushes.pop_front_if(|(seq, _)| *seq <= flushed) {
                 turn.acknowledge(&caller, page::Watermark::default(), Body::Own(&[]));
             }
         }
         let Some((version, _)) = self.departed.filter(|(_, seq)| *seq <= flushed) else { return };
-        // Nobody waits for this one, so it gives up on no disk that may be as good as the others.
-        let done = match self.absentees {
-            Absentees::Unknown => self.is_complete(),
-            Absentees::Level => true,
-            Absentees::Behind => self.settled(turn),
+        // No task waits for this flush, so it drops an absent member only if that member's disk is known to be behind.
+        let done = match self.absent_disks {
+            AbsentDisks::Unknown => self.is_complete(),
+            AbsentDisks::UpToDate => true,
+            AbsentDisks::Behind => self.require_complete(turn),
         };
         if done {
             self.departed = None;
@@ -83,18 +88,19 @@ impl Group {
         self.assignment.row.members.iter().all(|member| self.replica(*member).is_some())
     }
 
-    /// The same, and if not, this asks for the absent ones to be dropped: until then the controller counts on their
-    /// disks to hold every acknowledged flush.
-    pub(super) fn settled(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) -> bool {
-        let settled = self.is_complete();
-        if !settled {
+    /// Whether every member of the row is a replica. If not, this asks the controller to drop the absent members. Until
+    /// it has, no flush may be acknowledged, because recovery assumes that every member's disk has every acknowledged
+    /// flush.
+    pub(super) fn require_complete(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) -> bool {
+        let is_complete = self.is_complete();
+        if !is_complete {
             let members = self.intact().map(|holder| holder.incarnation).collect();
             self.commit(turn, Commit::Settle { members, floor: self.floor(), exposed: None });
         }
-        settled
+        is_complete
     }
 
-    /// What every replica has on disk.
+    /// The position up to which every replica has synced.
     pub(super) fn floor(&self) -> Position {
         Position { term: self.term, seq: self.stream.flushed }
     }

@@ -1,12 +1,12 @@
-//! Noticing that a replica is late, long before its blade could be declared dead, and reading from the others.
+//! Detects that a replica is slow, long before its blade could be declared dead, and moves reads to the other replicas.
 //!
-//! Any member may answer a read, so a wrong guess here costs one more fetch and nothing else. No write is acknowledged
-//! any sooner. While one replica is silent, the group sequences no more writes: each would wait for that replica
-//! anyway, and would make the readers of its page wait with it.
+//! Any member may answer a read, so a false alarm costs only one extra fetch. Writes still wait for every replica.
+//! While a replica is silent, the group sequences no new writes: each would wait for that replica anyway, and would
+//! also block the reads of its page.
 //!
-//! Lateness is counted in checks and not in time, which leaves out this thread's own stalls. A check that itself
-//! comes late shows a crowded host, where the blades wait for cores too. The next is then put off, since second fetches
-//! and held writes would only add to the crowd.
+//! Lateness is counted in periodic checks and not in elapsed time, so that this thread's own stalls do not count. If a
+//! check itself runs late, the host is overloaded and the blades are waiting for cores too. The next check is then
+//! postponed, because hedged reads and held writes would only add to the load.
 
 use super::{Group, Replica};
 use crate::mail::{Lag, Mail};
@@ -17,29 +17,30 @@ use std::time::Duration;
 /// The time between checks, while a group has requests. An answer is late at the third check that it misses.
 const CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
-/// A check that comes a whole interval late puts the next off by this many times its own delay, up to the limit.
+/// A check that runs more than an interval late postpones the next by this multiple of its own delay, up to
+/// `CROWDED_INTERVAL_MAX`.
 const CROWDED_DELAYS: u32 = 4;
 const CROWDED_INTERVAL_MAX: Duration = Duration::from_millis(250);
 
 /// For how long reads avoid a replica after its last late answer.
 const AVOIDANCE: Duration = Duration::from_secs(1);
 
-/// How a replica has been answering. Reads go to the greatest.
+/// How promptly a replica has been answering. Reads go to the replica with the greatest value.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Health {
-    /// It is late, and has sent nothing since the check before that was noticed.
+    /// The replica is late, and has sent nothing since the check before the one that found it late.
     Silent,
-    /// Its blade has been late within [`AVOIDANCE`], for this group or another.
+    /// The replica's blade has been late within the last [`AVOIDANCE`], for this group or another.
     Late,
     #[default]
     Prompt,
 }
 
-/// What the checks know of one replica.
+/// The results of the lateness checks for one replica.
 #[derive(Default)]
 pub struct Punctuality {
     pub health: Health,
-    /// It has answered something since the last check.
+    /// Whether the replica has sent any answer since the last check.
     has_answered: bool,
     lag: Lag,
 }
@@ -50,7 +51,8 @@ impl Punctuality {
         self.health = self.health.max(Health::Late);
     }
 
-    /// Takes in what a check has found, and returns whether the replica is late.
+    /// Records the result of a check. `owes` means that the replica has requests outstanding, and `is_late` that one of
+    /// them is overdue. Returns whether the replica counts as late.
     fn judge(&mut self, owes: bool, is_late: bool) -> bool {
         let has_answered = std::mem::take(&mut self.has_answered);
         let is_late = is_late || self.health == Health::Silent;
@@ -65,7 +67,7 @@ impl Punctuality {
     }
 }
 
-/// How much a group had asked of its replicas at some moment.
+/// The latest read ticket, write and sync that a group had sent to its replicas at the time of a check.
 #[derive(Clone, Copy, Default)]
 struct Asked {
     ticket: u64,
@@ -77,12 +79,12 @@ struct Asked {
 #[derive(Default)]
 pub struct Checks {
     next: Option<Time>,
-    /// What had been asked by the last two checks, the earlier first.
+    /// The state at each of the last two checks, the earlier one first.
     asked: [Asked; 2],
 }
 
 impl Group {
-    /// Makes sure that a check is coming, if the group has a second replica to turn to.
+    /// Schedules a check unless one is pending. A group with a single replica needs no checks.
     pub(super) fn schedule_check(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) {
         if self.checks.next.is_none() && self.replicas.len() > 1 {
             let at = *self.checks.next.insert(turn.shared.blades.no_check_before.max(turn.now + CHECK_INTERVAL));
@@ -91,7 +93,8 @@ impl Group {
         }
     }
 
-    /// Avoids the blades that any group of the pipeline has found late, so that no reader waits for each to find out.
+    /// Marks as late the replicas on blades that any group of this pipeline has found late, so that each group need not
+    /// find out for itself.
     fn follow_avoidance(&mut self, turn: &Turn<'_, impl Io<Mail>>) {
         for Replica { incarnation, punctuality, .. } in &mut self.replicas {
             if punctuality.health != Health::Silent {
@@ -107,7 +110,8 @@ impl Group {
         self.replicas.iter().any(is_silent) && self.replicas.iter().any(|it| it.whole && !is_silent(it))
     }
 
-    /// How each member of a volume has lagged since the last call. The source of a rebuild has reason to.
+    /// Returns and resets each member's lag since the last call. The result is empty for a memory group, and during a
+    /// rebuild, which slows its source.
     pub(super) fn take_lags(&mut self) -> Vec<(Incarnation, Lag)> {
         let counts = self.durable() && self.rebuild.is_none();
         let lags =
@@ -115,14 +119,14 @@ impl Group {
         lags.filter(|_| counts).collect()
     }
 
-    /// Notes that a replica has sent an answer, even one that nobody waits for any more.
+    /// Records that a replica has sent an answer, even one that is no longer needed.
     pub(super) fn heard(&mut self, from: Incarnation) {
         if let Some(replica) = self.replicas.iter_mut().find(|replica| replica.incarnation == from) {
             replica.punctuality.answered();
         }
     }
 
-    /// Judges each replica if a check is due, and sends the reads of those that are late to better ones.
+    /// If a check is due, updates each replica's health, and hedges the reads that wait at late replicas.
     pub(super) fn check_lateness(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) {
         let Some(delay) = self.checks.next.take_if(|at| *at <= turn.now).map(|at| turn.now.since(at)) else { return };
         if delay > CHECK_INTERVAL {

@@ -1,16 +1,17 @@
-//! A mirror group, as the pipeline that owns it sees it.
+//! The state of a mirror group in the pipeline that owns it.
 //!
-//! A group has one way to recover. Whenever it may have lost step with a replica (a takeover, a broken link, a member
-//! gone) it *stops*, sends every request in flight back to its port, and *opens* again: it asks each replica where it
-//! stands, brings them level, and takes the retry table from the one furthest ahead. So the switch keeps no page data.
+//! A group recovers from every fault in the same way. After a failover, a broken link or the loss of a member, it
+//! *stops* and tells the ports to resend every request in flight. It then *opens* again: it asks each replica for its
+//! position, catches up those that lag, and takes the retry table from the one furthest ahead. The switch therefore
+//! never needs to keep page data.
 //!
-//! - [`sequence`] is the page path of a group that serves.
-//! - [`backlog`] holds the requests that wait for it.
-//! - [`open`] gets it there, and [`choose`] picks the copy to trust.
-//! - [`lateness`] turns reads away from a replica that is late.
+//! - [`sequence`] handles the reads and writes of a group that is serving.
+//! - [`backlog`] holds the requests that cannot start yet.
+//! - [`open`] opens a group, and [`choose`] picks the disk to trust after all replicas of a volume have restarted.
+//! - [`lateness`] steers reads away from a slow replica.
 //! - [`flush`] makes a volume's writes durable.
-//! - [`transfer`] copies pages between replicas, to [`rebuild`] one or to repair a page; [`scrub`] compares them.
-//! - [`validate`] checks what blades send.
+//! - [`transfer`] copies pages between replicas, for a [`rebuild`] or to repair a page. [`scrub`] compares replicas.
+//! - [`validate`] checks the frames that blades send.
 
 mod backlog;
 mod choose;
@@ -39,19 +40,19 @@ const REOPEN_DELAY_MAX: Duration = Duration::from_millis(250);
 const RETRY_TABLE_SWEEP_MIN: usize = 64;
 
 enum Phase {
-    /// It opens at this time, or when its row changes.
+    /// The group opens at this time, or earlier if its row changes.
     Stopped(Time),
     Opening(Box<open::Opening>),
-    /// It waits for the controller to commit what it asked for.
+    /// The group waits for the controller to commit a change of its members.
     Committing,
     Serving,
 }
 
-/// A copy that gets every write.
+/// A replica to which the group sends every write: a member, or the rebuild target.
 struct Replica {
     incarnation: Incarnation,
     link: LinkId,
-    /// It is a member, so it may answer reads.
+    /// Whether the replica is a member, and so may answer reads. It is false for the rebuild target.
     whole: bool,
     applied: u64,
     synced: u64,
@@ -61,7 +62,7 @@ struct Replica {
 }
 
 impl Replica {
-    /// A replica that has all up to `seq` on its disk.
+    /// A replica that has applied and synced the writes up to `seq`.
     fn at(seq: u64, incarnation: Incarnation, link: LinkId, whole: bool) -> Self {
         Self { incarnation, link, whole, applied: seq, synced: seq, operations: 0, punctuality: Default::default() }
     }
@@ -92,12 +93,14 @@ pub struct Group {
     checks: lateness::Checks,
     retry_table: RetryTable,
     sweep_at: usize,
-    /// With none, a group that is not serving has not served in this switch epoch.
+    /// Set when the group stops. If it is `None` while the group is not serving, this switch has never served the
+    /// group.
     served: Option<Served>,
-    /// The supervisor waits to hear this version, once this much is on every member's disk.
+    /// A pending [`Message::Flush`]: the version to reply with, and the sequence number that must be synced first.
     departed: Option<(Version, u64)>,
-    absentees: flush::Absentees,
-    /// The row's epoch from which a commit has been asked for. Any change to the row settles it.
+    absent_disks: flush::AbsentDisks,
+    /// The row's epoch at the time that the group asked for a commit, while that commit is pending. Any change to the
+    /// row's epoch clears it.
     committing: Option<Epoch>,
     reopen_delay: Duration,
     transfers: transfer::Transfers,
@@ -105,7 +108,7 @@ pub struct Group {
     scrub: Option<scrub::Scrub>,
     /// Requests that wait for the group to serve, or for room in it.
     pub backlog: backlog::Backlog,
-    /// Rounds for which the group has had work and not got anywhere.
+    /// For how many consecutive rounds the group has had work and made no progress.
     stalled_rounds: u32,
     /// Requests started since the last round.
     requests: u64,
@@ -125,7 +128,7 @@ impl Group {
             sweep_at: RETRY_TABLE_SWEEP_MIN,
             served,
             departed: None,
-            absentees: flush::Absentees::default(),
+            absent_disks: flush::AbsentDisks::default(),
             committing: None,
             reopen_delay: REOPEN_DELAY_MIN,
             transfers: transfer::Transfers::default(),
@@ -158,7 +161,7 @@ impl Group {
         self.assignment.members.iter().chain(&self.assignment.rebuild_target)
     }
 
-    /// The members that have not restarted since they were last current.
+    /// The live members that are still the incarnation that the group's row names, and so have not restarted.
     fn intact(&self) -> impl Iterator<Item = &Holder> {
         self.assignment.members.iter().filter(|holder| self.assignment.row.members.contains(&holder.incarnation))
     }
@@ -173,7 +176,8 @@ impl Group {
         self.replicas.iter().find(|replica| replica.incarnation == incarnation)
     }
 
-    /// Takes a new row, or news of a member's death or return.
+    /// Applies a new assignment, after the group's row has changed or a member has died or restarted. The group reopens
+    /// unless it is serving with the same members.
     pub fn assign(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, assignment: Assignment) {
         let members = self.intact().count();
         self.assignment = Assignment { wants_writers: self.assignment.wants_writers, ..assignment };
@@ -210,23 +214,30 @@ impl Group {
         }
     }
 
-    /// Sends back whatever is in flight. A port's next sending of a write finds out from the retry table whether it took.
+    /// Stops the group until `until`, and tells the ports to resend every request in flight. When a write is resent,
+    /// the retry table shows whether it was already applied.
     fn stop(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, until: Time) {
         if self.serving() {
             self.served = Some(self.stream.served(MapId(turn.shared.tables.index().complete_through)));
-            self.note_absentees();
+            self.note_absent_disks();
         }
         self.phase = Phase::Stopped(until);
-        // Opening syncs every copy.
+        // Opening syncs every replica, so a pending flush has nothing more to wait for after that.
         self.departed = self.departed.map(|(version, _)| (version, 0));
-        std::mem::take(&mut self.stream).callers().for_each(|caller| turn.answer(caller, Status::Retry, &[]));
-        self.replicas.drain(..).for_each(|replica| turn.shared.blades.used(replica.incarnation, replica.operations));
-        (self.checks, self.transfers, self.rebuild) = Default::default();
-        self.settle(&mut turn.shared.scheduler);
+        for caller in std::mem::take(&mut self.stream).callers() {
+            turn.answer(caller, Status::Retry, &[]);
+        }
+        for replica in self.replicas.drain(..) {
+            turn.shared.blades.used(replica.incarnation, replica.operations);
+        }
+        self.checks = lateness::Checks::default();
+        self.transfers = transfer::Transfers::default();
+        self.rebuild = None;
+        self.update_charges(&mut turn.shared.scheduler);
         self.restart_scrub();
     }
 
-    /// Gives the group up, and returns the requests that were waiting for it, and what its next owner must know.
+    /// Gives up the group. Returns the requests in its backlog and, for a volume, what its next pipeline must know.
     pub fn release(mut self, turn: &mut Turn<'_, impl Io<Mail>>) -> (VecDeque<Parked>, Option<Served>) {
         self.stop(turn, Time::NEVER);
         self.abandon_scrub(turn);
@@ -246,10 +257,11 @@ impl Group {
         }
     }
 
-    /// Takes a blade's answer to a call. One to a call that has been abandoned matches nothing.
+    /// Handles a blade's answer to a call. An answer to an abandoned call is ignored.
     pub fn answered(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, from: Incarnation, answer: FromBlade<'_>) {
         let Some(call) = answer.call() else { return };
-        // Even from an abandoned opening: while one member is dead, every opening is abandoned until it is declared.
+        // The writers are reported even if this opening has been abandoned, because every opening is abandoned while a
+        // dead member has not been declared.
         if let (FromBlade::Opened { retry_table, .. }, true) = (&answer, self.assignment.wants_writers) {
             turn.tell(Message::Writers(self.id, retry_table.writers().collect()));
         }
@@ -264,7 +276,8 @@ impl Group {
         }
     }
 
-    /// Asks the supervisor to have a change committed. It keeps asking until the row changes.
+    /// Asks the supervisor to propose a change of members, unless one is already pending. The supervisor retries until
+    /// the row changes or the controller refuses.
     fn commit(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, commit: Commit) {
         let epoch = self.assignment.row.epoch;
         if self.committing.replace(epoch).is_none() {
@@ -272,7 +285,8 @@ impl Group {
         }
     }
 
-    /// What the group asked for has been overtaken, so it starts again from what the blades say.
+    /// Handles the controller's refusal of the pending change. The group stops, and after a delay opens again from what
+    /// the blades report.
     pub fn refused(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, epoch: Epoch) {
         if self.committing.take_if(|committing| *committing == epoch).is_some() {
             self.stop(turn, turn.now + REOPEN_DELAY_MAX);
@@ -280,10 +294,10 @@ impl Group {
         }
     }
 
-    /// Why requests wait.
-    pub fn excuse(&self) -> String {
-        let names = |lives: &mut dyn Iterator<Item = Incarnation>| {
-            lives.map(|incarnation| self.name_of(incarnation)).collect::<Vec<_>>().join(" and ")
+    /// Explains why the group's requests are waiting, for `status` and for the ports.
+    pub fn wait_reason(&self) -> String {
+        let names = |incarnations: &mut dyn Iterator<Item = Incarnation>| {
+            incarnations.map(|incarnation| self.name_of(incarnation)).collect::<Vec<_>>().join(" and ")
         };
         let awaited = match &self.phase {
             _ if self.committing.is_some() => {
@@ -306,7 +320,8 @@ impl Group {
         format!("waiting for {awaited} to answer, or to be declared dead by the controller")
     }
 
-    /// Reports, explains a stall to those who wait, and trims the retry table. Returns whether the group has work.
+    /// Does the group's periodic work: adds its activity to `report`, tells stalled requests why they wait, and trims
+    /// the retry table. Returns whether the group has work in progress.
     pub fn round(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, report: &mut Report) -> bool {
         let busy = !self.serving() || self.stream.callers().next().is_some() || self.transfers.call().is_some();
         self.stalled_rounds = if busy { self.stalled_rounds + 1 } else { 0 };
@@ -321,18 +336,22 @@ impl Group {
             self.stream.trim();
         }
         if let Phase::Opening(opening) = &self.phase {
-            opening.awaited().for_each(|incarnation| turn.shared.blades.used(incarnation, 0));
+            for incarnation in opening.awaited() {
+                turn.shared.blades.used(incarnation, 0);
+            }
         }
         if let Some(rebuild) = &self.rebuild {
             turn.shared.blades.used(rebuild.rebuild_target, 0);
             report.rebuilding.push((self.id, rebuild.next.start));
         }
         if self.stalled_rounds > 1 {
-            let excuse = self.excuse();
+            let reason = self.wait_reason();
             if self.stalled_rounds.is_multiple_of(ROUNDS_PER_WAIT_REASON) {
-                self.stream.callers().for_each(|caller| turn.answer(caller, Status::Waiting, excuse.as_bytes()));
+                for caller in self.stream.callers() {
+                    turn.answer(caller, Status::Waiting, reason.as_bytes());
+                }
             }
-            report.stalled.push((self.id, excuse));
+            report.stalled.push((self.id, reason));
         }
         self.watch_scrub(turn);
         if self.retry_table.entries() >= self.sweep_at {
@@ -341,7 +360,8 @@ impl Group {
         waiting
     }
 
-    /// A fenced task can send nothing again, and an ended mapping has no edge, so their entries can go.
+    /// Drops the retry table's entries for ended tasks and mappings, here and on the replicas. An ended task cannot
+    /// resend a write, and an ended mapping no longer matters for fate sharing.
     pub fn sweep_retry_table(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) {
         if !self.serving() {
             return;
@@ -355,6 +375,8 @@ impl Group {
         self.retry_table.forget(&tasks, &mappings);
         self.sweep_at = RETRY_TABLE_SWEEP_MIN.max(2 * self.retry_table.entries());
         let forget = ToBlade::Forget { group: self.id, tasks, mappings };
-        self.replicas.iter().for_each(|replica| turn.io.say(replica.link, &forget));
+        for replica in &self.replicas {
+            turn.io.say(replica.link, &forget);
+        }
     }
 }

@@ -1,12 +1,16 @@
-//! Opening a group: ask where each replica stands, bring them level, and take the retry table.
+//! Opens a group: asks each replica for its position, catches up those that lag, and takes the retry table.
 //!
-//! Members that have not restarted hold prefixes of one sequence, so the longest has every acknowledged write and the
-//! others need only its tail. If a volume has no such member, [`choose`] picks among the disks; the winners begin a
-//! new term, the controller makes them the members, and the group opens again in the ordinary way. If every member
-//! ended in good order, and left its retry table to an heir, that costs the volume's tasks nothing. Otherwise they fail if
-//! the winner lacks what any was told: the switch remembers that, or else the processor blades are asked.
+//! Members that have not restarted hold prefixes of one sequence. The longest therefore has every acknowledged write,
+//! and the others need only its tail.
+//!
+//! If all members of a volume's group have restarted, [`choose`] picks the disks to trust. Those begin a new term, the
+//! controller makes them the members, and the group then opens in the ordinary way. The volume's tasks fail if the
+//! chosen disks may lack a write that a task has seen. That is ruled out by what this switch remembers serving, or by a
+//! clean shutdown of every member, or else by the watermarks that the processor blades report.
 
-use super::choose::{Choice, FOREIGN, choose, choose_heir, is_foreign, is_level, vouch};
+use super::choose::{
+    Choice, FOREIGN, choose, choose_after_clean_shutdown, is_foreign, matches_winner, unaffected_mappings,
+};
 use super::sequence::Stream;
 use super::{Group, Phase, REOPEN_DELAY_MIN, Replica};
 use crate::mail::{Commit, Exposed, Holder, Mail, Message, WatermarkReport};
@@ -16,44 +20,47 @@ use fatewire_wire::retry_table::RetryTable;
 use fatewire_wire::{Incarnation, Io, LinkId, Position, Time, Version};
 use std::time::Duration;
 
-/// How long a volume waits for an absent copy that might spare its tasks the loss of unflushed writes.
-const HESITATION: Duration = Duration::from_secs(5);
+/// How long a volume waits for an absent replica that may have its unflushed writes, before it fails its tasks and
+/// continues without them.
+const ABSENT_REPLICA_WAIT: Duration = Duration::from_secs(5);
 
-const INQUIRING: &str = "the volume waits for each processor blade to say how far its tasks saw it come, \
+const AWAITING_WATERMARKS: &str = "the volume waits for each processor blade to say which writes its tasks have seen, \
     or to be declared dead by the controller";
 
-const FORGETFUL: &str = "every memory blade that holds the extent says that it has lost a confirmed write; \
+const CONFIRMED_WRITE_LOST: &str = "every memory blade that holds the extent says that it has lost a confirmed write; \
     restart those blades, which loses the region";
 
 struct Candidate {
     incarnation: Incarnation,
     link: LinkId,
     answer: Option<(Position, RetryTable)>,
-    /// It has all that the row's incarnation of its blade had, which was last opened with these rows.
-    heir: Option<Version>,
-    /// It has been sent something, or is about to be, that it has not yet confirmed.
+    /// Set if the incarnation that the row names shut down cleanly. The value is the row version with which it was last
+    /// opened.
+    clean_shutdown: Option<Version>,
+    /// Whether the group is waiting for a reply from this candidate, to a message that it has sent or is about to send.
     owes: bool,
 }
 
-/// Where the candidates are being brought.
+/// The position to which the candidates are being brought, and what happens next.
 struct Goal {
     position: Position,
     /// The candidate that has been asked for its tail.
     source: Option<Incarnation>,
-    /// What to commit once they are there. Without it, the group serves.
+    /// The change of members to commit once the candidates have reached `position`. If there is none, the group starts
+    /// serving.
     then: Option<Commit>,
 }
 
 pub struct Opening {
     pub call: Call,
     began: Time,
-    /// The candidates have all restarted, or have never held the volume.
+    /// Whether the candidates have all restarted, or the volume is new, so that [`choose`] must pick among them.
     from_disks: bool,
     candidates: Vec<Candidate>,
     goal: Option<Goal>,
-    /// The processor blades' word, once it has been asked for and has come.
+    /// The processor blades' watermarks, once they have been requested and have arrived.
     report: Option<WatermarkReport>,
-    /// Why the answers are not enough.
+    /// Why the group cannot open although every candidate has answered.
     pub obstacle: Option<&'static str>,
 }
 
@@ -74,7 +81,7 @@ impl Candidate {
 }
 
 impl Group {
-    /// Claims a blade's copy for this pipeline's link.
+    /// Asks a blade to open its replica for this pipeline's link. Returns that link.
     pub(super) fn ask_to_open(&self, turn: &mut Turn<'_, impl Io<Mail>>, holder: &Holder, call: Call) -> LinkId {
         let link = turn.shared.blades.link(holder, turn.switch_epoch(), turn.io);
         turn.io.say(link, &ToBlade::Open { call, pages: self.assignment.row.pages, version: self.assignment.version });
@@ -82,7 +89,8 @@ impl Group {
     }
 
     pub(super) fn open(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) {
-        // A commit under way may yet make a rebuild target a member, or drop a member, as they are now.
+        // The pending commit may still add or drop a member on the basis of the replicas' present state, so they must
+        // not be changed until it is decided.
         if self.committing.is_some() {
             self.phase = Phase::Committing;
             return;
@@ -95,7 +103,7 @@ impl Group {
             incarnation: holder.incarnation,
             link: self.ask_to_open(turn, holder, call),
             answer: None,
-            heir: None,
+            clean_shutdown: None,
             owes: true,
         };
         let candidates = holders.into_iter().map(candidate).collect();
@@ -117,16 +125,19 @@ impl Group {
         };
         match (answer, &mut opening.goal) {
             (FromBlade::Opened { position, retry_table, clean_shutdowns, .. }, None) => {
-                (sender.answer, sender.owes) = (Some((position, retry_table)), false);
+                sender.answer = Some((position, retry_table));
+                sender.owes = false;
                 let is_member = |epoch| self.assignment.row.members.contains(&Incarnation { epoch, ..from });
-                sender.heir = clean_shutdowns.iter().find(|it| is_member(it.epoch)).map(|it| it.opened);
+                sender.clean_shutdown = clean_shutdowns.iter().find(|it| is_member(it.epoch)).map(|it| it.opened);
             }
             (FromBlade::Patch { .. }, Some(goal)) if goal.source != Some(from) => {}
-            // A page that has rotted in the tail would replace the others' good one. Nobody has been told of the
-            // tail, so they go on without it, and without its holder.
+            // Copying a corrupt page from the tail would overwrite the other replicas' good page. No write in the tail
+            // has been acknowledged, so the group drops the longest replica and continues without those writes.
             (FromBlade::Patch { patch, .. }, Some(goal)) if !patch.corrupt.is_empty() => {
                 opening.candidates.retain(|it| it.incarnation != from);
-                opening.candidates.iter_mut().for_each(|it| it.owes = false);
+                for candidate in &mut opening.candidates {
+                    candidate.owes = false;
+                }
                 let members = opening.candidates.iter().map(|it| it.incarnation).collect();
                 goal.then = Some(Commit::Settle { members, floor: opening.candidates[0].position(), exposed: None });
             }
@@ -138,7 +149,9 @@ impl Group {
                     retry_table: self.retry_table.clone(),
                     patch,
                 };
-                opening.candidates.iter().filter(|it| it.owes).for_each(|laggard| turn.io.say(laggard.link, &adopt));
+                for lagging in opening.candidates.iter().filter(|it| it.owes) {
+                    turn.io.say(lagging.link, &adopt);
+                }
             }
             (FromBlade::Done { .. }, Some(_)) => sender.owes = false,
             _ => {}
@@ -146,14 +159,14 @@ impl Group {
         self.decide(turn);
     }
 
-    pub fn hear(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, report: WatermarkReport) {
+    pub fn watermarks_reported(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, report: WatermarkReport) {
         if let Phase::Opening(opening) = &mut self.phase {
             opening.report = Some(report);
             self.decide(turn);
         }
     }
 
-    /// Takes the next step, once no candidate owes an answer.
+    /// Takes the next step of the opening, if no reply is outstanding.
     pub(super) fn decide(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) {
         let mut opening = match std::mem::replace(&mut self.phase, Phase::Committing) {
             Phase::Opening(opening) if opening.awaited().next().is_none() => opening,
@@ -161,36 +174,41 @@ impl Group {
         };
         if opening.goal.is_none() {
             opening.goal =
-                if opening.from_disks { self.recover(turn, &mut opening) } else { self.level(turn, &mut opening) };
+                if opening.from_disks { self.recover(turn, &mut opening) } else { self.catch_up(turn, &mut opening) };
         }
-        let level = opening.awaited().next().is_none();
-        match opening.goal.take_if(|_| level) {
+        let all_answered = opening.awaited().next().is_none();
+        match opening.goal.take_if(|_| all_answered) {
             Some(Goal { then: Some(commit), .. }) => self.commit(turn, commit),
             Some(Goal { position, then: None, .. }) => self.serve(turn, &opening.candidates, position),
             None => self.phase = Phase::Opening(opening),
         }
     }
 
-    /// Asks the longest replica for all that the shortest lacks. Each laggard then takes it, and the retry table, in one step.
-    fn level(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, opening: &mut Opening) -> Option<Goal> {
+    /// Starts a catch-up by asking the longest replica for the changes that the shortest lacks. Each lagging replica
+    /// then adopts those changes and the retry table in one step. Returns `None` if the group cannot open.
+    fn catch_up(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, opening: &mut Opening) -> Option<Goal> {
         let candidates = &mut opening.candidates;
         candidates.sort_by_key(Candidate::position);
         let (shortest, longest) = (&candidates[0], &candidates[candidates.len() - 1]);
         let (position, retry_table) = longest.answer.clone().expect("every candidate has answered");
         let kept = self.durable() || self.served.is_none_or(|served| served.confirmed <= position.seq);
         if !kept {
-            opening.obstacle = Some(FORGETFUL);
+            opening.obstacle = Some(CONFIRMED_WRITE_LOST);
             return None;
         }
         self.retry_table = retry_table;
         let source = (shortest.position() < position).then_some(longest.incarnation);
         if let Some(source) = source {
             turn.io.say(longest.link, &ToBlade::Tail { call: opening.call, seq: shortest.position().seq });
-            candidates.iter_mut().for_each(|it| it.owes = it.incarnation == source || it.position() < position);
+            for it in candidates {
+                it.owes = it.incarnation == source || it.position() < position;
+            }
         }
         Some(Goal { position, source, then: None })
     }
 
+    /// Chooses among restarted replicas, and has the chosen ones begin a new term. Returns `None` if the group must
+    /// wait.
     fn recover(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, opening: &mut Opening) -> Option<Goal> {
         let row = &self.assignment.row;
         let floor = row.floor.unwrap_or_default();
@@ -202,9 +220,9 @@ impl Group {
 
         let (winner, lost_writes) = match choose(&answers, row.members.len(), floor, self.served) {
             Choice::Trust { winner, lost_writes } => (winner, lost_writes),
-            Choice::Hesitate(winner) if turn.now >= opening.began + HESITATION => (winner, true),
-            Choice::Hesitate(_) => {
-                turn.wake_at(opening.began + HESITATION, self.id);
+            Choice::WaitBriefly(winner) if turn.now >= opening.began + ABSENT_REPLICA_WAIT => (winner, true),
+            Choice::WaitBriefly(_) => {
+                turn.wake_at(opening.began + ABSENT_REPLICA_WAIT, self.id);
                 opening.obstacle =
                     Some("the volume waits briefly for a storage blade that may still have its unflushed writes");
                 return None;
@@ -214,21 +232,22 @@ impl Group {
                 return None;
             }
         };
-        let heirs: Vec<_> = opening.candidates.iter().filter_map(|it| Some((it.heir?, it.position()))).collect();
-        let (winner, lost_writes) = match choose_heir(&heirs, row.members.len()) {
-            Some(heir) if lost_writes => (heir, false),
+        let clean: Vec<_> =
+            opening.candidates.iter().filter_map(|it| Some((it.clean_shutdown?, it.position()))).collect();
+        let (winner, lost_writes) = match choose_after_clean_shutdown(&clean, row.members.len()) {
+            Some(position) if lost_writes => (position, false),
             _ => (winner, lost_writes),
         };
         let last_mapping = self.served.map_or(self.assignment.inherited, |served| served.last_mapping);
         let in_doubt = lost_writes && self.served.is_none();
         if in_doubt && opening.report.is_none() {
             turn.tell(Message::QueryWatermarks(self.id));
-            opening.obstacle = Some(INQUIRING);
+            opening.obstacle = Some(AWAITING_WATERMARKS);
             return None;
         }
-        opening.candidates.retain(|candidate| is_level(candidate.position(), winner, floor));
+        opening.candidates.retain(|candidate| matches_winner(candidate.position(), winner, floor));
         let report = opening.report.as_ref().filter(|_| in_doubt);
-        let unaffected = report.map(|it| vouch(it, &row.members, &answers, winner)).unwrap_or_default();
+        let unaffected = report.map(|it| unaffected_mappings(it, &row.members, &answers, winner)).unwrap_or_default();
         // A disk commits each write with its retry record, so the winner's table lists exactly the writes that survive.
         let (_, retry_table) = opening.candidates[0].answer.clone().expect("every candidate has answered");
         let term = answers.iter().fold(self.assignment.version.0, |term, copy| term.max(copy.term + 1));
@@ -247,8 +266,13 @@ impl Group {
     fn serve(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, members: &[Candidate], Position { term, seq }: Position) {
         let replica = |it: &Candidate| Replica::at(seq, it.incarnation, it.link, true);
         self.replicas = members.iter().map(replica).collect();
-        (self.phase, self.term, self.stream, self.served) = (Phase::Serving, term, Stream::at(seq), None);
-        (self.reopen_delay, self.stalled_rounds, self.assignment.wants_writers) = (REOPEN_DELAY_MIN, 0, false);
+        self.phase = Phase::Serving;
+        self.term = term;
+        self.stream = Stream::at(seq);
+        self.served = None;
+        self.reopen_delay = REOPEN_DELAY_MIN;
+        self.stalled_rounds = 0;
+        self.assignment.wants_writers = false;
         self.advance(turn);
         self.drive_rebuild(turn);
         self.drive_scrub(turn);

@@ -1,9 +1,11 @@
-//! Building a new copy while the group serves.
+//! Builds a new replica while the group serves.
 //!
-//! The rebuild target joins at a start_seq in the sequence, with the retry table as of that start_seq, and from there every write waits
-//! for it too. The older pages follow in chunks, at the pipeline's [throttle](crate::pipeline::throttle). It answers
-//! no read until the controller has committed it as whole, and until then it keeps term zero, so that its disk can
-//! never pass for a copy. Any stop starts it again.
+//! The rebuild target joins at the current sequence number, `start_seq`, and gets the retry table as of that point.
+//! From then on every write also goes to the target and waits for it. The older pages are copied in chunks, at the pace
+//! of the pipeline's [throttle](crate::pipeline::throttle).
+//!
+//! The target answers no read until the controller has made it a member. It has term zero until it has every page, so
+//! that recovery can never mistake a half-built disk for a complete one. If the group stops, the rebuild starts again.
 
 use super::transfer::{Job, Purpose};
 use super::{Group, Replica};
@@ -14,32 +16,34 @@ use fatewire_wire::{Incarnation, Io, LinkId, PAGE_SIZE, Position, Time};
 use std::ops::Range;
 use std::time::Duration;
 
-/// How long to leave a rebuild target alone after its link has failed.
+/// How long to wait before reopening a rebuild target whose link has failed.
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
-/// How soon to look again while the last step waits for a lagging member.
+/// The polling interval while the last step waits for a lagging member to reach `start_seq`.
 const LAG_POLL: Duration = Duration::from_millis(1);
 
-/// Chunks that the rebuild target may owe a confirmation for. It holds those back while it is short of memory to take more.
+/// The most chunks that the rebuild target may have unconfirmed. The target delays its confirmations while it has no
+/// memory ready for more pages.
 const IMPORTS_MAX: u8 = 2;
 
-/// Beside tenants, a chunk is cut into this many, and one is under way at a time. A request may wait for a whole one.
+/// While tenants are using the pipeline, each chunk is cut into this many pieces, which are copied one at a time. That
+/// shortens the time for which a tenant's request can wait behind the copy.
 const PIECES: u32 = 3;
 
-/// Blades that never answer sooner than this are on another host. Their work costs the tenants here no core, and pieces
-/// would only add round trips.
+/// A blade that never exports a chunk faster than this is assumed to be on another host. It does not compete with this
+/// host's tenants for a core, so cutting chunks into pieces would only add round trips.
 const FAR: Duration = Duration::from_micros(500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Step {
-    /// Not a replica yet. It is asked to open at this time.
+    /// The target gets no writes yet. It will be asked to open at this time.
     Idle(Time),
     Opening(LinkId),
-    /// A replica. Its next chunk starts at this time.
+    /// The target gets every write. Its next chunk starts at this time.
     Resting(Time),
     /// A chunk has been under way since this time.
     Copying(Time),
-    /// It has every page, and is taking the group's term.
+    /// The target has every page, and has been told to take the group's term and sync.
     Sealing,
     Whole,
 }
@@ -47,13 +51,13 @@ enum Step {
 pub struct Rebuild {
     pub rebuild_target: Incarnation,
     pub call: Call,
-    /// The next chunk. All before it has been copied.
+    /// The pages of the next chunk. All earlier pages have been copied.
     pub next: Range<u32>,
     /// Chunks that the rebuild target has yet to confirm.
     imports: u8,
     /// The pages in the last chunk.
     pages: u32,
-    /// The pages of data in all chunks so far.
+    /// The number of pages with data that have been copied so far.
     copied: u32,
     /// The least time that a chunk has taken to export.
     quickest: Duration,
@@ -67,14 +71,17 @@ impl Group {
         ToBlade::Adopt { call, position, retry_table: self.retry_table.clone(), patch: Patch::default() }
     }
 
-    /// After a change to the row: the rebuild target may have become a member, or have been given up.
+    /// Updates the rebuild after the row has changed. The target may have become a member, or the controller may have
+    /// cancelled the rebuild.
     pub(super) fn follow_rebuild_target(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) {
         let row = &self.assignment.row;
         let Some(rebuild) = self.rebuild.take_if(|rebuild| row.rebuild_target != Some(rebuild.rebuild_target)) else {
             return;
         };
         if rebuild.step == Step::Whole && row.members.contains(&rebuild.rebuild_target) {
-            self.replicas.iter_mut().for_each(|replica| replica.whole = true);
+            for replica in &mut self.replicas {
+                replica.whole = true;
+            }
         } else {
             self.drop_rebuild_target(turn);
         }
@@ -86,7 +93,8 @@ impl Group {
         self.next_transfer(turn);
     }
 
-    /// Carries on without a rebuild target whose link has failed, unless it may already be a member. Says whether it did.
+    /// Handles the failure of the link to `incarnation`. If that is the rebuild target, and it cannot have become a
+    /// member yet, the group continues without it and this returns true.
     pub(super) fn lost_rebuild_target(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, incarnation: Incarnation) -> bool {
         let rebuild = self
             .rebuild
@@ -95,7 +103,7 @@ impl Group {
         let Some(rebuild) = rebuild else { return false };
         rebuild.step = Step::Idle(turn.now + RETRY_DELAY);
         turn.wake_at(turn.now + RETRY_DELAY, self.id);
-        // A visit at once restarts whatever waited in the backlog for the rebuild target's range lock.
+        // Waking the group at once restarts the writes that were waiting for the cancelled chunk's range lock.
         turn.wake_at(turn.now, self.id);
         self.drop_rebuild_target(turn);
         self.advance(turn);
@@ -105,8 +113,9 @@ impl Group {
     /// Takes the next step that is due, if the row names a rebuild target.
     pub(super) fn drive_rebuild(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) {
         let Some(holder) = self.assignment.rebuild_target.clone() else { return };
-        // A returning disk is overwritten, so first the controller must have stopped counting on it.
-        if !self.settled(turn) {
+        // The target may be the disk of an absent member. The rebuild overwrites it, so the controller must first have
+        // dropped that member.
+        if !self.require_complete(turn) {
             return;
         }
         let mut rebuild = self.rebuild.take().unwrap_or_else(|| Rebuild {
@@ -151,7 +160,8 @@ impl Group {
                 );
             }
             Step::Resting(_) if rebuild.imports > 0 => {}
-            // The rebuild target's tail starts at the start_seq, so it could not level a member that is still short of that.
+            // The target's tail starts at `start_seq`, so after a failover it could not catch up a member that has not
+            // reached that point.
             Step::Resting(_) if self.stream.confirmed < rebuild.start_seq => turn.wake_at(turn.now + LAG_POLL, self.id),
             Step::Resting(_) => {
                 rebuild.call = turn.call(self.id);
@@ -169,12 +179,15 @@ impl Group {
         match (rebuild.step, answer) {
             (Step::Opening(link), FromBlade::Opened { .. }) => {
                 turn.io.say(link, &self.adopt(rebuild.call, 0));
-                // That is confirmed like a chunk.
-                (rebuild.imports, rebuild.copied) = (1, 0);
-                // Writes before the start_seq reach it with the copy, and are on its disk once it is sealed.
+                // The target confirms the `Adopt` in the same way as a chunk.
+                rebuild.imports = 1;
+                rebuild.copied = 0;
+                // The earlier writes reach the target with the chunks, and are synced in the `Sealing` step.
                 let start_seq = self.stream.sequenced;
                 self.replicas.push(Replica::at(start_seq, rebuild.rebuild_target, link, false));
-                (rebuild.start_seq, rebuild.next, rebuild.step) = (start_seq, 0..0, Step::Resting(turn.now));
+                rebuild.start_seq = start_seq;
+                rebuild.next = 0..0;
+                rebuild.step = Step::Resting(turn.now);
             }
             (Step::Sealing, FromBlade::Done { .. }) => rebuild.step = Step::Whole,
             (Step::Resting(_) | Step::Copying(_), FromBlade::Done { .. }) => {
@@ -193,7 +206,8 @@ impl Group {
         let nanos = (patch.pages.len() * PAGE_SIZE) as u64 * 1_000_000_000 / self.assignment.row.rebuild_rate.max(1);
         rebuild.quickest = rebuild.quickest.min(turn.now.since(began));
         rebuild.pages = patch.pages.len().try_into().unwrap_or(u32::MAX);
-        (rebuild.next, rebuild.step) = (next, Step::Resting(began + Duration::from_nanos(nanos)));
+        rebuild.next = next;
+        rebuild.step = Step::Resting(began + Duration::from_nanos(nanos));
         rebuild.imports += 1;
         rebuild.copied = rebuild.copied.saturating_add(rebuild.pages);
         let (rebuild_target, call) = (rebuild.rebuild_target, rebuild.call);

@@ -1,6 +1,6 @@
-//! Comparing a group's copies while it serves.
+//! Compares a group's replicas while the group serves.
 //!
-//! Each member is asked for digests at the same point of the sequence, so they must match whatever is being written.
+//! Every member is asked for digests at the same point in the sequence, so the digests must match even during writes.
 
 use super::Group;
 use crate::mail::{Mail, Message};
@@ -10,14 +10,15 @@ use fatewire_wire::switch::Scrubbed;
 use fatewire_wire::{Incarnation, Io};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// A scrub is given up once its group has made no headway for this many rounds.
+/// A scrub is abandoned once it has made no progress for this many rounds.
 const IDLE_ROUNDS_MAX: u32 = 20;
 
 #[derive(Default)]
 pub struct Scrub {
     pub call: Option<Call>,
     cursor: u32,
-    /// The members asked, and each one's digests with the page up to which they go.
+    /// The members that were asked. Once a member has answered, its entry has the end of the range covered, and the
+    /// digests.
     answers: BTreeMap<Incarnation, Option<(u32, Vec<Digest>)>>,
     idle_rounds: u32,
     result: Scrubbed,
@@ -49,7 +50,8 @@ impl Group {
         }
     }
 
-    /// Asks for the next digests, or reports, once the repairs that the last ones called for are done.
+    /// Asks for the next digests, or reports the result at the end of the extent. It first waits for any repairs to
+    /// finish.
     pub(super) fn drive_scrub(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) {
         let ready = self.serving() && self.transfers.call().is_none();
         let Some(mut scrub) = self.scrub.take_if(|scrub| ready && scrub.call.is_none()) else { return };
@@ -85,7 +87,7 @@ impl Group {
         let pages: BTreeSet<_> = answers.iter().flat_map(|(_, (_, digests))| digests).map(|(page, _)| *page).collect();
         let mut repairs = Vec::new();
         for &page in pages.range(..end) {
-            // Each copy's page is a hole, corrupt, or has this hash.
+            // `found` gives `None` for a hole, `Some(None)` for a corrupt page, and otherwise the page's hash.
             let found =
                 |digests: &[Digest]| digests.binary_search_by_key(&page, |it| it.0).ok().map(|at| digests[at].1);
             let copies = answers.iter().map(|(incarnation, (_, digests))| (*incarnation, found(digests)));
@@ -100,8 +102,12 @@ impl Group {
         }
         scrub.result.repaired += repairs.len() as u64;
         scrub.result.copies = u8::try_from(answers.len()).expect("a group has few copies");
-        (scrub.call, scrub.cursor, scrub.idle_rounds) = (None, end, 0);
-        repairs.into_iter().for_each(|(page, good, bad)| self.repair(turn, page, good, bad));
+        scrub.call = None;
+        scrub.cursor = end;
+        scrub.idle_rounds = 0;
+        for (page, good, bad) in repairs {
+            self.repair(turn, page, good, bad);
+        }
         self.drive_scrub(turn);
     }
 }

@@ -1,16 +1,17 @@
-//! The page path of a group that serves.
+//! Handles the reads and writes of a group that is serving.
 //!
-//! A write gets the next sequence number, goes to every replica, and is acknowledged once all have applied it.
-//! A read goes to one member, and its answer is released once every earlier write to its page is on all replicas,
-//! so no one sees a value that a failure could take back.
+//! A write gets the next sequence number and goes to every replica. Once all of them have applied it, it is *confirmed*
+//! and acknowledged. A read goes to one member. Its reply is held until every earlier write to its page is confirmed,
+//! so no task sees a value that a failure could undo.
 //!
-//! A read of a page that is already being fetched shares that answer, unless the page has been written since. Even an
-//! unconfirmed write counts: its task may have been declared dead, and nothing of a dead task may appear later.
+//! A read of a page that is already being fetched shares that fetch, unless the page has been written since. Even an
+//! unconfirmed write ends the sharing, because its task may have been declared dead, and a dead task's write must not
+//! first appear later.
 //!
-//! A write that meets another task's unconfirmed write of the whole page is *absorbed*. No one can have seen that other
-//! write yet, so this one counts as having come just before it, and only its retry record goes to the replicas. The
-//! record follows the other write in the sequence, so no replica has it without the page. A hot page so costs one
-//! write and one fetch for each round trip, however many tasks use it.
+//! A write is *absorbed* if another task's write of the whole page is still unconfirmed. No task can have seen that
+//! other write yet, so this one is ordered just before it, and only its retry record is sent to the replicas. The
+//! record comes after the other write in the sequence, so no replica has the record without the page. A hot page
+//! therefore costs one write and one fetch per round trip, however many tasks use it.
 
 use super::lateness::Health;
 use super::{Group, Replica, Served};
@@ -32,18 +33,18 @@ struct Write {
     caller: Caller,
     seq: u64,
     page: u32,
-    /// It replaces all of the page.
+    /// Whether the write replaces the whole page.
     whole: bool,
     absorbed: bool,
 }
 
-/// Those who get one answer. Nearly always there is one, and that takes no allocation.
-struct Audience {
+/// The requests that share one reply. There is nearly always only one, which needs no allocation.
+struct Waiters {
     first: Caller,
     others: Vec<Caller>,
 }
 
-impl Audience {
+impl Waiters {
     fn of(first: Caller) -> Self {
         Self { first, others: Vec::new() }
     }
@@ -64,14 +65,14 @@ impl Audience {
 }
 
 struct Read {
-    audience: Audience,
+    waiters: Waiters,
     fetch: Fetch,
-    /// The replica that was asked, and how much it will have applied by the time it answers.
+    /// The replica that was asked. It will have applied the writes up to `sequenced` by the time that it answers.
     asked: Incarnation,
     sequenced: u64,
-    /// That replica is late, so others have been asked under the same ticket. The first answer counts.
+    /// Whether other replicas have been sent the same fetch because `asked` is late. The first answer is used.
     is_hedged: bool,
-    /// The answer waits until this much is confirmed.
+    /// The reply is held until the writes up to this sequence number are confirmed.
     barrier: u64,
     /// Replicas that found the page corrupt.
     corrupt: Vec<Incarnation>,
@@ -81,42 +82,45 @@ struct Read {
 #[derive(Default)]
 pub struct Stream {
     pub sequenced: u64,
-    /// Every replica has applied this much.
+    /// Every replica has applied the writes up to this sequence number.
     pub confirmed: u64,
-    /// Every replica has this much on disk.
+    /// Every replica has synced the writes up to this sequence number.
     pub flushed: u64,
-    /// The replicas have been asked to sync this much.
+    /// The replicas have been asked to sync the writes up to this sequence number.
     pub syncing: u64,
     writes: VecDeque<Write>,
-    /// How many of those are absorbed.
+    /// How many of `writes` are absorbed.
     absorbed: usize,
     /// The last unconfirmed write to each page.
     dirty: Map<u32, u64>,
     last_discard: u64,
     reads: Map<u64, Read>,
-    /// For each page, the ticket of a read in flight that no write has overtaken.
+    /// For each page, the ticket of a fetch in flight that later reads may share. A write to the page removes the
+    /// entry.
     fetching: Map<u32, u64>,
-    /// Answers, each with the sequence number that must be confirmed first.
-    gated: Vec<(u64, Audience, Vec<u8>)>,
+    /// The replies that are being held, each with the sequence number that must be confirmed first.
+    held_replies: Vec<(u64, Waiters, Vec<u8>)>,
     pub flushes: VecDeque<(u64, Caller)>,
 }
 
 impl Stream {
-    /// The stream of replicas that all stand at `seq`, durably.
+    /// The stream of a group whose replicas have all applied and synced the writes up to `seq`.
     pub fn at(seq: u64) -> Self {
         Self { sequenced: seq, confirmed: seq, flushed: seq, syncing: seq, ..Self::default() }
     }
 
-    /// Frees what its tables keep from busier times. Most of a full rack's groups are idle at any moment.
+    /// Frees the spare capacity of the stream's collections. That matters because most of a full rack's groups are idle
+    /// at any moment.
     pub fn trim(&mut self) {
         self.writes.shrink_to_fit();
         self.dirty.shrink_to_fit();
         self.reads.shrink_to_fit();
         self.fetching.shrink_to_fit();
-        self.gated.shrink_to_fit();
+        self.held_replies.shrink_to_fit();
     }
 
-    /// Whether an answer comes from the replica that was asked and has the right length, if its read still waits.
+    /// Whether a blade's answer comes from a replica that was asked, and has the right length. An answer to a read that
+    /// has already completed passes.
     pub fn fits_read(&self, from: Incarnation, head: &Fetched, body: &[u8]) -> bool {
         self.reads.get(&head.ticket.get()).is_none_or(|read| {
             let length =
@@ -131,7 +135,7 @@ impl Stream {
         self.reads.iter().filter(|(_, read)| read.asked == replica).map(|(ticket, _)| *ticket).min()
     }
 
-    /// How much must be confirmed before the answer to a fetch that is sent now may be released.
+    /// The sequence number that must be confirmed before the answer to `fetch`, if it is sent now, may be released.
     fn barrier(&self, fetch: &Fetch) -> u64 {
         match fetch.tag {
             Tag::Probe => self.sequenced,
@@ -139,17 +143,18 @@ impl Stream {
         }
     }
 
-    /// Everyone who waits for an answer.
+    /// Every request in flight.
     pub fn callers(&self) -> impl Iterator<Item = &Caller> {
         (self.writes.iter().map(|write| &write.caller))
-            .chain(self.reads.values().flat_map(|read| read.audience.iter()))
-            .chain(self.gated.iter().flat_map(|(_, audience, _)| audience.iter()))
+            .chain(self.reads.values().flat_map(|read| read.waiters.iter()))
+            .chain(self.held_replies.iter().flat_map(|(_, waiters, _)| waiters.iter()))
             .chain(self.flushes.iter().map(|(_, caller)| caller))
     }
 
-    /// Whether a write by `task` can count as having come just before the last write to its page.
+    /// Whether a write by `task` can be absorbed by the last unconfirmed write to `page`.
     ///
-    /// That one's task must not be dead, or its write would appear after one that began later than the death.
+    /// The task of that last write must not be held or dead. Otherwise its write would be ordered after one that began
+    /// after its death.
     fn absorbs(&self, tables: &Tables, task: TaskKey, page: u32) -> bool {
         let Some(&seq) = self.dirty.get(&page).filter(|seq| **seq > self.last_discard) else { return false };
         let last = &self.writes[self.writes.partition_point(|write| write.seq < seq)];
@@ -165,15 +170,16 @@ impl Stream {
 impl Group {
     /// Whether a request for this page of the extent can start now.
     ///
-    /// A volume sequences nothing while an absent member is still in its row. That member's disk may hold other writes
-    /// under the next numbers, and could pass for the furthest copy.
+    /// A volume's group sequences no write while an absent member is still in its row. That member's disk may hold
+    /// different writes under the next sequence numbers, and recovery could then choose it by mistake.
     pub fn has_room(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, request: &Request, page: u32) -> bool {
         let writes = matches!(request.op, Op::Write | Op::Discard);
         let blocked = || self.stream.writes.len() >= GROUP_WINDOW || self.transfers.locks(page..page + request.pages());
-        self.serving() && !(writes && (blocked() || self.holds_writes() || self.durable() && !self.settled(turn)))
+        self.serving()
+            && !(writes && (blocked() || self.holds_writes() || self.durable() && !self.require_complete(turn)))
     }
 
-    /// Whether the request is a change that would add a retry record to the retry table.
+    /// Whether the request is a write or discard that would make the retry table grow.
     pub fn needs_record(&self, port: PortId, request: &Request) -> bool {
         matches!(request.op, Op::Write | Op::Discard) && !self.retry_table.has_place(port, request.slot.get())
     }
@@ -188,7 +194,8 @@ impl Group {
         }
     }
 
-    /// Whether the group has all the pages in flight that an extent of memory may have on a shared pipeline.
+    /// Whether a memory group has used up its share of pages in flight. The share applies only while the pipeline also
+    /// serves other regions.
     pub fn over_share(&self, turn: &mut Turn<'_, impl Io<Mail>>, direction: Direction) -> bool {
         let pages = match direction {
             Direction::Read => self.stream.reads.len(),
@@ -199,7 +206,8 @@ impl Group {
             && pages >= direction.extent_share()
     }
 
-    /// The pages that the group has on each of its channels. Answers that wait here for a write count as reads.
+    /// How many pages the group has in flight on each scheduler channel. Replies that are held for a write count as
+    /// reads.
     pub(super) fn load(&self) -> impl Iterator<Item = (Channel, usize)> {
         let (stream, durable) = (&self.stream, self.durable());
         let channel = move |replica: &Replica, direction| Channel { blade: replica.incarnation, direction, durable };
@@ -207,12 +215,12 @@ impl Group {
             let behind = usize::try_from(stream.sequenced.saturating_sub(replica.applied)).unwrap_or(usize::MAX);
             (channel(replica, Direction::Write), behind.min(stream.writes.len() - stream.absorbed))
         });
-        let reads = stream.reads.len() + stream.gated.len();
+        let reads = stream.reads.len() + stream.held_replies.len();
         writes.chain(self.reader(&[]).map(|index| (channel(&self.replicas[index], Direction::Read), reads)))
     }
 
-    /// The index of the member to read from, of those that have not found the page corrupt. A group keeps to one
-    /// member, which makes one batch, not two.
+    /// The index of the healthiest member that is not in `corrupt`. Among equals a group always picks the same member,
+    /// so that its reads go out in one batch. A hash of the group's id spreads the groups over the blades.
     fn reader(&self, corrupt: &[Incarnation]) -> Option<usize> {
         let spread = self.id.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
         let sound = self
@@ -241,7 +249,7 @@ impl Group {
                 if self.retry_table.has(caller.origin.port, caller.slot.get(), caller.serial.get()) =>
             {
                 turn.shared.counters.duplicates += 1;
-                self.release_at(turn, self.stream.sequenced, Audience::of(caller), &[]);
+                self.release_at(turn, self.stream.sequenced, Waiters::of(caller), &[]);
             }
             Op::Write | Op::Discard if !self.retry_table.has_room(caller.origin.port, caller.slot.get()) => {
                 let reason = "too many ports have written this extent; end some of their tasks, or use more regions";
@@ -252,12 +260,12 @@ impl Group {
                 turn.shared.counters.reads += 1;
                 let fetching = self.stream.fetching.get(&page).filter(|_| request.op == Op::Read);
                 if let Some(read) = fetching.and_then(|ticket| self.stream.reads.get_mut(ticket)) {
-                    return read.audience.others.push(caller);
+                    return read.waiters.others.push(caller);
                 }
                 let tag = if request.op == Op::Read { Tag::Read } else { Tag::Probe };
                 let fetch =
                     Fetch { tag, group: self.id.0.into(), ticket: 0.into(), page: page.into(), arg: request.arg };
-                self.read(turn, Audience::of(caller), fetch, Vec::new());
+                self.read(turn, Waiters::of(caller), fetch, Vec::new());
             }
             Op::Flush => self.flush(turn, caller),
         }
@@ -307,18 +315,21 @@ impl Group {
         }
     }
 
-    /// Asks a member that has not found the page corrupt.
+    /// Sends a fetch to a member that has not found the page corrupt, or fails the requests if there is none.
     fn read(
         &mut self,
         turn: &mut Turn<'_, impl Io<Mail>>,
-        audience: Audience,
+        waiters: Waiters,
         mut fetch: Fetch,
         corrupt: Vec<Incarnation>,
     ) {
         let Some(replica) = self.reader(&corrupt) else {
             let reason = format!("no copy of page {} of extent {} passes its checksum", fetch.page, self.id);
             turn.shared.counters.refused += 1;
-            return audience.iter().for_each(|caller| turn.answer(caller, Status::Corrupt, reason.as_bytes()));
+            for caller in waiters.iter() {
+                turn.answer(caller, Status::Corrupt, reason.as_bytes());
+            }
+            return;
         };
         let (stream, replica) = (&mut self.stream, &mut self.replicas[replica]);
         let barrier = stream.barrier(&fetch);
@@ -329,7 +340,7 @@ impl Group {
             stream.fetching.insert(fetch.page.get(), fetch.ticket.get());
         }
         let read = Read {
-            audience,
+            waiters,
             fetch,
             asked: replica.incarnation,
             sequenced: stream.sequenced,
@@ -340,42 +351,44 @@ impl Group {
         stream.reads.insert(fetch.ticket.get(), read);
     }
 
-    /// Sends each read that waits at one member to the members that are in better health too, once.
+    /// Hedges each outstanding read, at most once, by also sending it to the members that are healthier than the one
+    /// that was asked.
     pub(super) fn hedge_reads(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) {
         let mut tickets: Vec<u64> = self.stream.reads.keys().copied().collect();
         tickets.sort_unstable();
         for ticket in tickets {
             let read = &self.stream.reads[&ticket];
             let Some(asked) = self.replica(read.asked).filter(|_| !read.is_hedged) else { continue };
-            // The page may have been written since the first fetch, and the second would show that write.
+            // The second fetch would see any write to the page since the first, so the barrier must be computed again.
             let (health, barrier) = (asked.punctuality.health, self.stream.barrier(&read.fetch));
             let read = self.stream.reads.get_mut(&ticket).expect("just looked up");
             for other in &mut self.replicas {
                 if other.whole && other.punctuality.health > health && !read.corrupt.contains(&other.incarnation) {
                     other.operations += 1;
                     turn.io.send(other.link, read.fetch.as_bytes(), &[]);
-                    (read.is_hedged, read.barrier) = (true, barrier);
+                    read.is_hedged = true;
+                    read.barrier = barrier;
                 }
             }
         }
     }
 
-    /// What a volume's answers carry, once it has `confirmed` this much.
+    /// The watermark for replies once the writes up to `confirmed` are confirmed. It is zero for a memory group.
     fn watermark(&self, confirmed: u64) -> page::Watermark {
         if !self.durable() {
             page::Watermark::default()
         } else if self.is_complete() {
             page::Watermark::at(confirmed)
         } else {
-            page::Watermark::short_handed(confirmed, &self.assignment.row.members)
+            page::Watermark::degraded(confirmed, &self.assignment.row.members)
         }
     }
 
-    fn release_at(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, barrier: u64, audience: Audience, body: &[u8]) {
+    fn release_at(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, barrier: u64, waiters: Waiters, body: &[u8]) {
         if barrier <= self.stream.confirmed {
-            audience.acknowledge(turn, self.watermark(self.stream.confirmed), body);
+            waiters.acknowledge(turn, self.watermark(self.stream.confirmed), body);
         } else {
-            self.stream.gated.push((barrier, audience, body.to_vec()));
+            self.stream.held_replies.push((barrier, waiters, body.to_vec()));
         }
     }
 
@@ -389,18 +402,19 @@ impl Group {
         }
         if head.tag == Tag::Corrupt {
             read.corrupt.push(from);
-            return self.read(turn, read.audience, read.fetch, read.corrupt);
+            return self.read(turn, read.waiters, read.fetch, read.corrupt);
         }
         for bad in read.corrupt {
             self.repair(turn, read.fetch.page.get(), from, bad);
         }
         if read.barrier > self.stream.confirmed {
-            // The answer proves that its replica has come this far, which often opens the barrier without a copy.
+            // The answer proves that its replica has applied the writes up to `read.sequenced`. That often confirms the
+            // barrier, so the page need not be copied and held.
             self.progress(turn, from, read.sequenced, false);
         } else if self.stream.writes.is_empty() && self.stream.flushes.is_empty() {
             self.stalled_rounds = 0;
         }
-        self.release_at(turn, read.barrier, read.audience, body);
+        self.release_at(turn, read.barrier, read.waiters, body);
     }
 
     pub fn acknowledged(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, from: Incarnation, point: &SeqPoint) {
@@ -417,13 +431,14 @@ impl Group {
         self.advance(turn);
     }
 
-    /// Answers all that every replica has now reached.
+    /// Confirms the writes that every replica has now applied, and sends the replies that were waiting for them.
     pub(super) fn advance(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) {
         let reached = |seq_of: fn(&Replica) -> u64| self.replicas.iter().map(seq_of).min().unwrap_or(0);
         let (applied, synced) = (reached(|replica| replica.applied), reached(|replica| replica.synced));
         let (watermark, stream) = (self.watermark(applied), &mut self.stream);
         if applied > stream.confirmed {
-            (stream.confirmed, self.stalled_rounds) = (applied, 0);
+            stream.confirmed = applied;
+            self.stalled_rounds = 0;
             while let Some(write) = stream.writes.pop_front_if(|write| write.seq <= applied) {
                 stream.absorbed -= usize::from(write.absorbed);
                 if stream.dirty.get(&write.page) == Some(&write.seq) {
@@ -431,14 +446,14 @@ impl Group {
                 }
                 turn.acknowledge(&write.caller, watermark, Body::Own(&[]));
             }
-            for (_, audience, body) in stream.gated.extract_if(.., |(barrier, ..)| *barrier <= applied) {
-                audience.acknowledge(turn, watermark, &body);
+            for (_, waiters, body) in stream.held_replies.extract_if(.., |(barrier, ..)| *barrier <= applied) {
+                waiters.acknowledge(turn, watermark, &body);
             }
         }
         self.synced(turn, synced);
     }
 
-    /// The replicas that owe an answer.
+    /// The replicas from which the group is waiting for a reply.
     pub(super) fn awaited(&self) -> impl Iterator<Item = Incarnation> {
         let stream = &self.stream;
         let behind = move |replica: &&Replica| {

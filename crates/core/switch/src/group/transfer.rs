@@ -1,7 +1,8 @@
-//! Copying a range of pages from one replica to another, while the group serves.
+//! Copies a range of pages from one replica to another, while the group serves.
 //!
-//! The export and the import travel on the same links as the writes, and no write to the range is sequenced between
-//! the two. So both happen at one point of the sequence, as far as those pages go, and a copy never overwrites a live write.
+//! The export and the import travel on the same links as the writes, and the group sequences no write to the range
+//! between the two. For those pages, both therefore happen at the same point in the sequence, so a transfer never
+//! overwrites a newer write.
 
 use super::Group;
 use crate::mail::Mail;
@@ -11,7 +12,8 @@ use fatewire_wire::{Incarnation, Io};
 use std::collections::VecDeque;
 use std::ops::Range;
 
-/// Repairs that may wait. One more is dropped, and the next read or scrub of its page asks again.
+/// The most repairs that may be queued. Any more are dropped, and the next read or scrub of the page requests its
+/// repair again.
 const REPAIRS_MAX: usize = 1024;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -27,7 +29,8 @@ pub enum Purpose {
     Repair,
     /// A chunk of a rebuild.
     Chunk,
-    /// A chunk that had corrupt pages, for which the other members have since been asked.
+    /// A chunk that is exported a second time, after the other members have been asked to repair its corrupt pages at
+    /// the source.
     MendedChunk,
 }
 
@@ -44,11 +47,12 @@ impl Job {
 struct Running {
     job: Job,
     call: Call,
-    /// A repair's import has been sent. A rebuild counts its own, so that its next export need not wait.
+    /// Whether a repair's import has been sent. A rebuild tracks its imports itself, so that its next export need not
+    /// wait for them.
     imported: bool,
 }
 
-/// One job at a time, and those that wait.
+/// A group's transfers, which run one at a time.
 #[derive(Default)]
 pub struct Transfers {
     running: Option<Running>,
@@ -93,8 +97,9 @@ impl Group {
         }
     }
 
-    /// Has the other members mend the source of a chunk, and then exports it again. The member with the only good
-    /// image may be the one that the rebuild target replaces.
+    /// Repairs the `corrupt` pages of a chunk's source from the other members, and then exports the chunk again. This
+    /// must happen before the rebuild ends, because the member with the only good image may be the one that the target
+    /// replaces.
     fn mend_source(&mut self, chunk: Job, corrupt: &[u32]) {
         for other in self.replicas.iter().filter(|replica| replica.whole && replica.incarnation != chunk.from) {
             let repair = |&page| Job::repair(page, other.incarnation, chunk.from);
@@ -114,7 +119,8 @@ impl Group {
         }
         let Some(job) = self.transfers.queue.pop_front() else { return self.drive_scrub(turn) };
         let (call, range) = (turn.call(self.id), job.range.clone());
-        // A disk may have most of the pages already, so it says what it has and gets only what differs.
+        // A returning disk may already have most of the pages, so the target sends its digests first and gets only the
+        // pages that differ.
         if job.rebuilds() && self.durable() {
             self.say(turn, job.to, &ToBlade::Digest { call, range });
         } else {
@@ -145,7 +151,8 @@ impl Group {
                     self.pass_chunk_on(turn, patch, end..next_end);
                     return self.next_transfer(turn);
                 }
-                // A repair that finds its source corrupt too must not undo one that did not.
+                // If the source's page is corrupt too, leave the target's page alone, because another repair may have
+                // just fixed it.
                 patch.corrupt.clear();
                 self.say(turn, job.to, &ToBlade::Import { call, patch });
                 self.transfers.running = Some(Running { job, call, imported: true });

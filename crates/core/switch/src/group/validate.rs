@@ -1,6 +1,6 @@
-//! Checking a blade's frame against what its group knows, before any number in it is used.
+//! Checks a blade's frame against the group's state, before any number in it is used.
 //!
-//! Blades are trusted with pages, but a faulty one must not end the switch, and then the standby in its turn.
+//! Blades are trusted with pages, but a faulty blade must not be able to crash the active switch and then the standby.
 
 use super::Group;
 use fatewire_wire::Incarnation;
@@ -8,7 +8,8 @@ use fatewire_wire::blade::{FromBlade, Outbound};
 use fatewire_wire::page::Watermark;
 
 impl Group {
-    /// Whether a sound blade could have sent this frame. A late answer to abandoned work passes, and is ignored later.
+    /// Whether a correct blade could have sent this frame. A late answer to abandoned work passes this check, and is
+    /// ignored afterwards.
     pub fn is_possible(&self, from: Incarnation, frame: &Outbound<'_>) -> bool {
         let pages = self.assignment.row.pages;
         match frame {

@@ -246,7 +246,7 @@ impl Pipeline {
         let Some(generation) = self.shared.tables.touch(mapping, edge) else { return Some(Wait::Tables(stages::HELD)) };
         let caller = Caller { origin, task: mapping.task, slot: request.slot, serial: request.serial, generation };
         group.start(&mut Turn { now, io, shared: &mut self.shared }, caller, request, page, body);
-        group.settle(&mut self.shared.scheduler);
+        group.update_charges(&mut self.shared.scheduler);
         None
     }
 
@@ -307,7 +307,7 @@ impl Pipeline {
             if round && parked.rounds % ROUNDS_PER_WAIT_REASON == 0 {
                 let reason = match wait {
                     Wait::Tables(reason) => reason.to_owned(),
-                    Wait::Group(id) | Wait::Turn(id, _) => self.groups[&id].excuse(),
+                    Wait::Group(id) | Wait::Turn(id, _) => self.groups[&id].wait_reason(),
                 };
                 self.shared.ports.tell(
                     parked.origin,
@@ -331,7 +331,7 @@ impl Pipeline {
     ) {
         let Some(group) = self.groups.get_mut(&id) else { return };
         act(group, &mut Turn { now, io, shared: &mut self.shared });
-        group.settle(&mut self.shared.scheduler);
+        group.update_charges(&mut self.shared.scheduler);
         if !group.backlog.is_empty() {
             for direction in Direction::BOTH {
                 while self.start_first(now, id, direction, io) {}
@@ -451,7 +451,9 @@ impl Pipeline {
             }
             Message::Refused(id, epoch) => self.visit(now, id, io, |group, turn| group.refused(turn, epoch)),
             Message::Flush(id, version) => self.visit(now, id, io, |group, turn| group.flush_departed(turn, version)),
-            Message::WatermarkReport(id, said) => self.visit(now, id, io, |group, turn| group.hear(turn, said)),
+            Message::WatermarkReport(id, said) => {
+                self.visit(now, id, io, |group, turn| group.watermarks_reported(turn, said))
+            }
             Message::Redial(incarnation) => {
                 if let Some(link) = self.shared.blades.owing(incarnation) {
                     io.close(link);
@@ -482,7 +484,7 @@ impl Pipeline {
         for group in self.groups.values_mut() {
             busy |= group.round(&mut Turn { now, io, shared: &mut self.shared }, &mut report);
             used.extend(group.holders().map(|holder| holder.incarnation));
-            group.settle(&mut self.shared.scheduler);
+            group.update_charges(&mut self.shared.scheduler);
             waiting.extend(group.backlog.drain());
         }
         busy |= !waiting.is_empty();

@@ -1,7 +1,7 @@
-//! Flushing a volume whenever a task leaves it.
+//! Flushes a volume whenever one of its mappings ends, and tells the controller when the flush is done.
 //!
-//! Until the controller has heard that it is done, only that task's processor blade knows what the task was told. A new
-//! switch epoch does not know who left before it, so it does this for every volume.
+//! Until then, only the task's processor blade knows which writes the task has seen. A new switch does not know which
+//! mappings ended before its promotion, so it flushes every volume.
 
 use super::Base;
 use super::groups::Groups;
@@ -12,21 +12,22 @@ use fatewire_wire::view::{Change, Update, View};
 use fatewire_wire::{GroupId, Io, MapId, RegionId, SwitchEpoch, Time, Version};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// A flush of one volume, for all who had left by a version.
+/// A flush of one volume, which covers every mapping that had ended by `version`.
 struct Round {
     version: Version,
     awaited: BTreeSet<GroupId>,
-    /// Another task has left since. It waits for the next round, so that a stream of them cannot put this one off.
+    /// Whether another mapping has ended since this round began. That mapping gets a later round, so that a stream of
+    /// endings cannot delay this one for ever.
     again: bool,
 }
 
 #[derive(Default)]
 pub struct Departures {
-    /// Those of volumes. An update says only that a row has gone.
+    /// The volume of each volume mapping. It is kept here because an update gives only the id of a removed row.
     mappings: BTreeMap<MapId, RegionId>,
     due: BTreeSet<RegionId>,
     rounds: BTreeMap<RegionId, Round>,
-    /// What the controller has yet to be told, and what it is being told.
+    /// The finished flushes that have not been proposed to the controller yet. `proposed` is the proposal in flight.
     flushed: BTreeMap<RegionId, Version>,
     proposed: Option<(RequestId, Vec<(RegionId, Version)>)>,
 }
@@ -54,7 +55,8 @@ impl Departures {
         }
     }
 
-    /// Asks a group for its volume's round, if that awaits it. One that is moving is asked once it has moved.
+    /// Asks `group` to flush, if its volume's round is waiting for it. A group that is moving between pipelines is
+    /// asked again once it has moved.
     pub fn ask(&self, view: &View, group: GroupId, groups: &Groups, io: &mut impl Io<Mail>) {
         let round = view.groups.get(&group).and_then(|row| self.rounds.get(&row.region));
         if let Some(round) = round.filter(|round| round.awaited.contains(&group)) {
@@ -67,7 +69,9 @@ impl Departures {
         let Some(round) = self.rounds.get_mut(&volume).filter(|round| round.version == version) else { return };
         round.awaited.remove(&group);
         if round.awaited.is_empty() {
-            self.due.extend(round.again.then_some(volume));
+            if round.again {
+                self.due.insert(volume);
+            }
             self.rounds.remove(&volume);
             self.flushed.insert(volume, version);
         }
@@ -80,7 +84,8 @@ impl Departures {
         }
     }
 
-    /// Starts the rounds that are due. The tables must have shut out every mapping that the rows lack.
+    /// Starts the rounds that are due. The switch's tables must already refuse every mapping that has left the rows, so
+    /// that no write through one can follow the flush.
     pub fn start(&mut self, view: &View, groups: &Groups, io: &mut impl Io<Mail>) {
         while let Some(volume) = self.due.pop_first() {
             if let Some(round) = self.rounds.get_mut(&volume) {
@@ -88,7 +93,9 @@ impl Departures {
             } else if view.regions.contains_key(&volume) {
                 let awaited = groups_of(view, volume).collect();
                 self.rounds.insert(volume, Round { version: view.version, awaited, again: false });
-                groups_of(view, volume).for_each(|group| self.ask(view, group, groups, io));
+                for group in groups_of(view, volume) {
+                    self.ask(view, group, groups, io);
+                }
             }
         }
     }

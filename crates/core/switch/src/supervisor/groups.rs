@@ -1,4 +1,4 @@
-//! Handing mirror groups to pipelines, and carrying their requests to the controller.
+//! Assigns mirror groups to pipelines, and proposes the groups' membership changes to the controller.
 
 use super::Base;
 use crate::group::Served;
@@ -19,12 +19,15 @@ pub struct Groups {
     switch_epoch: SwitchEpoch,
     inherited: MapId,
     owners: BTreeMap<GroupId, PipelineId>,
-    /// Groups that their old pipeline has yet to give up. Two pipelines never serve one group at once.
+    /// The groups that their previous pipeline has not released yet. They are not reassigned until it has, so two
+    /// pipelines never serve one group at once.
     moving: BTreeSet<GroupId>,
-    /// Groups of regions that can be tainted, whose blades have yet to say who wrote them before this switch epoch.
+    /// The groups of taintable regions whose blades have not yet reported which mappings wrote to them before this
+    /// switch was promoted.
     pub unheard: BTreeMap<GroupId, RegionId>,
     asked: BTreeMap<RequestId, Asked>,
-    /// Requests that found no majority, to be sent again.
+    /// The changes that wait to be proposed: new ones, and those that the controller refused as busy or for lack of a
+    /// majority.
     again: Vec<Asked>,
 }
 
@@ -67,14 +70,15 @@ impl Groups {
         self.owners.get(&group).copied()
     }
 
-    /// Posts a message to a group's pipeline, unless it is between two.
+    /// Posts a message to a group's pipeline. The message is dropped if the group is moving between pipelines.
     pub fn tell(&self, group: GroupId, message: Message, io: &mut impl Io<Mail>) {
         if let Some(owner) = self.owner(group) {
             io.post(Lane::Data(owner), Mail(message));
         }
     }
 
-    /// Brings the pipelines in line with these groups' rows. Returns how many groups are new.
+    /// Sends these groups' current rows to their pipelines, and starts any move between pipelines. Returns how many
+    /// groups are newly assigned.
     fn assign(
         &mut self,
         view: &View,
@@ -111,7 +115,7 @@ impl Groups {
         for change in &update.changes {
             match change {
                 Change::Group(id, _) => _ = changed.insert(*id),
-                // A storage blade stays a member when it dies or returns, so no group's row says so.
+                // A storage blade remains a member of its groups when it dies or restarts, so no group's row changes.
                 Change::Part(part, row) if row.as_ref().is_none_or(|row| row.kind == PartKind::Storage) => {
                     _ = disks.insert(*part)
                 }
@@ -128,9 +132,11 @@ impl Groups {
         base.loader.charge(now, new);
     }
 
-    /// Has the memory groups that outlive these blades serve again, once the blades' deaths have been committed.
+    /// Lets the surviving memory groups serve again without the `dead` blades, as soon as those deaths have been
+    /// committed.
     ///
-    /// Their rows will say the same, but travel with those of the whole domain, which may be thousands of tasks.
+    /// The groups' new rows will say the same, but they arrive later, in one update with the rows of the whole domain,
+    /// which may be thousands of tasks.
     pub fn go_on_without(&self, view: &View, dead: &BTreeSet<Incarnation>, io: &mut impl Io<Mail>) {
         let hurt = |row: &GroupRow| row.floor.is_none() && row.copies().any(|copy| dead.contains(&copy));
         let mut batches = BTreeMap::<_, Vec<_>>::new();
@@ -145,7 +151,9 @@ impl Groups {
                 batches.entry(owner).or_default().push((*id, self.assignment(view, *id, &row)));
             }
         }
-        batches.into_iter().for_each(|(owner, batch)| io.post(Lane::Data(owner), Mail(Message::Assign(batch))));
+        for (owner, batch) in batches {
+            io.post(Lane::Data(owner), Mail(Message::Assign(batch)));
+        }
     }
 
     pub fn released(&mut self, view: &View, group: GroupId, served: Option<Served>, io: &mut impl Io<Mail>) {
@@ -166,7 +174,7 @@ impl Groups {
         }
     }
 
-    /// Proposes what groups have asked for, where their rows have not changed since.
+    /// Proposes the waiting changes. A change is dropped if its group's row has changed since the group asked for it.
     pub fn propose(&mut self, now: Time, base: &mut Base) {
         for asked in std::mem::take(&mut self.again) {
             if base.uplink.view().groups.get(&asked.group).is_none_or(|row| row.epoch != asked.epoch) {

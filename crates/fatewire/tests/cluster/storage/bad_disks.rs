@@ -106,7 +106,9 @@ fn a_block_that_cannot_be_written_stops_a_blade_at_most_once() {
             let has_settled =
                 || cluster.pid(BLADES[0]).is_none() || cluster.status().volumes[0].state == RegionHealth::Healthy;
             wait_until("the blade to catch up or exit", has_settled);
-            cluster.pid(BLADES[0]).into_iter().for_each(|_| cluster.kill(BLADES[0]));
+            if cluster.pid(BLADES[0]).is_some() {
+                cluster.kill(BLADES[0]);
+            }
         }
         assert!(spare.exists());
         blade.start(mode, file, block, BLOCK).ok();
@@ -130,7 +132,9 @@ fn pages_that_hold_data_or_zeros_can_be_overwritten_on_full_disks() {
     }
     for restarted in BLADES {
         client.port.write(&client.map, 1 << 20, &vec![7; 15 << 20]).unwrap();
-        (0..PAGES).for_each(|page| volume.write_and_flush(&mut client, page..page + 1).unwrap());
+        for page in 0..PAGES {
+            volume.write_and_flush(&mut client, page..page + 1).unwrap();
+        }
         cluster.kill(restarted);
         cluster.start(restarted);
         volume.await_mirrored();
