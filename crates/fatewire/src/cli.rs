@@ -3,6 +3,7 @@
 use clap::error::ErrorKind;
 use fatewire_client::{Options, TaskKind};
 pub use fatewire_cluster::cli::{FateArgs, Global, complain, complaint};
+use fatewire_wire::service::Membership;
 use std::process::ExitCode;
 
 /// The options that every command that creates a task takes.
@@ -23,6 +24,11 @@ pub struct TaskArgs {
 }
 
 impl TaskArgs {
+    /// The options that a service keeps for each of its attempts.
+    pub fn membership(&self) -> Membership {
+        Membership { class: self.fate.class.clone(), group: self.group.clone() }
+    }
+
     /// Converts these flags into the client library's options for opening a task.
     pub fn options(&self, global: &Global, kind: TaskKind, maps: Vec<String>) -> Options {
         let Self { fate: FateArgs { class }, name, on, group } = self.clone();

@@ -54,7 +54,7 @@ commands! {
     Debug(debug::Args) => debug::run,
     Resize(tasks::resize::Args) => tasks::resize::run,
     Stop(tasks::stop::Args) => tasks::stop::run,
-    Attempt(tasks::detach::Args) => tasks::detach::attempt,
+    Attempt(tasks::attempt::Args) => tasks::attempt::run,
     Controller(launch::controller::Args) => launch::controller::run,
     Page(page::Args) => page::run,
     Status(operate::status::Args) => operate::status::run,

@@ -1,10 +1,11 @@
-//! `fatewire run`.
+//! `fatewire run`, which runs an unmodified program as a task, either in the foreground or as a service.
 
 use crate::cli::{self, Global, TaskArgs};
 use crate::tasks::cap::CapArgs;
 use fatewire_client::{Options, Task, TaskKind};
 use fatewire_files::{Map, Maps};
 use fatewire_pager::{Ending, Exit, Job};
+use fatewire_wire::service::{Program, Workload};
 use std::ffi::OsString;
 use std::process::ExitCode;
 
@@ -44,30 +45,37 @@ pub struct Args {
     command: Vec<OsString>,
 }
 
-impl Args {
-    /// The same program in the foreground, as one attempt of the service that it was detached as.
-    pub fn attached(self, name: String, processor: String) -> Self {
-        Self { detach: false, task: TaskArgs { name: Some(name), on: Some(processor), ..self.task }, ..self }
+pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
+    let Args { cap, maps, memory_on, detach, summary, task, command } = args;
+    let maps = maps.into_iter().map(|Map { name, path }| (name, path.into())).collect();
+    let program = Program { command, cap: cap.cap()?, maps, memory_on, summary };
+    if detach {
+        let options = task.options(global, TaskKind::Run, Vec::new());
+        return crate::tasks::detach::start(global, &options, Workload::Run(task.membership(), program));
     }
+    in_foreground(global, &task, program)
 }
 
-pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
-    let cap = args.cap.cap()?;
-    let options = |maps| Options { local_bytes: cap.first_bytes(), ..args.task.options(global, TaskKind::Run, maps) };
-    if args.detach {
-        return crate::tasks::detach::start(global, &options(Vec::new()));
-    }
-    let maps = Maps::prepare(&args.maps)?;
-    let options = Options { private_bytes: Job::PRIVATE_BYTES, memory_on: args.memory_on, ..options(maps.names()) };
+/// Runs `program` as a task until it ends, and returns its exit status.
+pub fn in_foreground(global: &Global, task: &TaskArgs, program: Program) -> anyhow::Result<ExitCode> {
+    let Program { command, cap, maps, memory_on, summary: wants_summary } = program;
+    let maps: Vec<_> = maps.into_iter().map(|(name, path)| Map { name, path: path.into() }).collect();
+    let maps = Maps::prepare(&maps)?;
+    let options = Options {
+        private_bytes: Job::PRIVATE_BYTES,
+        memory_on,
+        local_bytes: cap.first_bytes(),
+        ..task.options(global, TaskKind::Run, maps.names())
+    };
     let task = Task::open(&global.dir, &options)?;
     let mapped_devices = fatewire_sys::child::without_signals(|| maps.show(&task))
         .inspect_err(|_| drop(task.close(cli::CANNOT_START.into())))?;
-    let job = Job { command: &args.command, cap, mapped_devices: &mapped_devices };
+    let job = Job { command: &command, cap, mapped_devices: &mapped_devices };
     let (ending, summary) =
         with_complaints(|say| job.run(&task, say)).inspect_err(|_| drop(task.close(cli::CANNOT_START.into())))?;
     // The end is recorded before the summary is printed, because printing blocks if standard error is a full pipe.
     let ending = crate::tasks::ending::record(global, &task, ending)?;
-    if args.summary {
+    if wants_summary {
         crate::tasks::summary::print(global, task.name(), &summary);
     }
     let exit = match ending {
@@ -80,7 +88,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
     match &exit {
         Exit::Code(_) => {}
         Exit::Signal { number, .. } => fatewire_sys::child::act_on_signal(*number),
-        Exit::NotExecuted(error) => cli::complain(&format!("cannot run {}: {error}", args.command[0].display())),
+        Exit::NotExecuted(error) => cli::complain(&format!("cannot run {}: {error}", command[0].display())),
     }
     Ok(exit.status().into())
 }
@@ -90,7 +98,11 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
 fn with_complaints<T>(work: impl FnOnce(&dyn Fn(&str)) -> T) -> T {
     let (lines, queue) = std::sync::mpsc::channel::<String>();
     std::thread::scope(|scope| {
-        let print = move || queue.iter().for_each(|line| cli::complain(&line));
+        let print = move || {
+            for line in queue {
+                cli::complain(&line);
+            }
+        };
         fatewire_sys::child::without_signals(|| scope.spawn(print));
         work(&move |line| drop(lines.send(line.into())))
     })

@@ -5,14 +5,18 @@
 //! commands is versioned by a number, called the *rules*. Code that changes what a command does must check
 //! [`Rack::follows`], and keep the old behaviour for the entries before the one that raised that number.
 
+mod command_line;
+
 use crate::balance::Pins;
 use crate::departures::Departures;
 use crate::state::State;
-use crate::{Rack, Settings};
+use crate::{CommandResult, Rack, Settings, invalid};
+use fatewire_wire::service::{Launch, Workload};
 use fatewire_wire::view::PartKind;
 use fatewire_wire::{Boot, PartId, RegionId, TenantId, stored};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 /// The rules that introduced pins and tenants' shares of the tables, and that make a restarted blade ask twice to join.
 const RULES_OF_SHARES: u64 = 1;
@@ -62,10 +66,35 @@ impl Rack {
         self.follow_hosts();
     }
 
+    /// Converts the `launch` of a new service if it comes from an old log, and returns the size that counts against the
+    /// limits on services. An old entry keeps the size that it had, so that the log replays with the same refusals.
+    pub(crate) fn migrate_launch(&self, launch: &mut Launch) -> CommandResult<usize> {
+        let bytes = fatewire_wire::encode(launch).len();
+        if !matches!(launch.workload, Workload::OldCommandLine(_)) {
+            return Ok(bytes);
+        }
+        if self.follows(RULES_OF_PROTOCOL_2) {
+            return invalid("a new service must be a program or a mount, and not a command line");
+        }
+        convert_command_line(launch);
+        // The old encoding lacked the byte that says which kind of workload follows.
+        Ok(bytes - 1)
+    }
+
     /// Applies the entry with which a protocol 1 log picked the origin of its ids, from its replicas' random boot ids.
     pub fn replay_origin(&mut self) {
         let replicas = self.view().parts.values().filter(|row| row.kind == PartKind::Controller);
         self.draw_origin(replicas.fold(0, |random, row| random ^ row.boot.0));
+    }
+}
+
+/// Replaces an old command line with its fields. One that is not a `fatewire run` stays, and its attempts fail to start
+/// as they always did.
+fn convert_command_line(launch: &mut Launch) {
+    if let Workload::OldCommandLine(arguments) = &launch.workload
+        && let Some(workload) = command_line::parse(arguments)
+    {
+        launch.workload = workload;
     }
 }
 
@@ -111,6 +140,9 @@ impl<'de> Deserialize<'de> for Rack {
         // A group's row had no tenant before format 5.
         for row in state.view.groups.values_mut() {
             row.tenant = TenantId::of(&state.regions[&row.region].tenant);
+        }
+        for launch in state.services.launches_mut().chain(state.view.services.values_mut().map(|row| &mut row.launch)) {
+            convert_command_line(Arc::make_mut(launch));
         }
         Ok(Self::restore(state))
     }

@@ -8,7 +8,9 @@ use crate::state::TaskInfo;
 use crate::{CommandResult, Rack, check_name, invalid};
 use fatewire_wire::cap::Cap;
 use fatewire_wire::command::Refusal;
-use fatewire_wire::service::{Account, Ending, LAUNCH_BYTES_MAX, Launch, NewService, Placed, ServiceRow, User};
+use fatewire_wire::service::{
+    Account, Ending, LAUNCH_BYTES_MAX, Launch, NewService, Placed, ServiceRow, User, Workload,
+};
 use fatewire_wire::view::{Change, PartKind};
 use fatewire_wire::{Incarnation, PartId, RegionId, ServiceId, TaskId, stored};
 use serde::{Deserialize, Serialize};
@@ -64,12 +66,6 @@ struct Service {
     streak: u32,
     /// The processor blade of the last attempt that ended.
     last: Option<PartId>,
-    /// The cap on local memory that each attempt asks for.
-    #[serde(deserialize_with = "stored::since_5")]
-    local_bytes: u64,
-    /// Whether the service is a mount, which must stay on the host in `origin`.
-    #[serde(deserialize_with = "stored::since_5")]
-    mount: bool,
     /// The time that the service's class gives a failed program to exit.
     #[serde(deserialize_with = "stored::since_5")]
     grace: Duration,
@@ -86,12 +82,21 @@ struct Service {
 }
 
 impl Service {
+    /// Whether the service is a mount, which must stay on the host in `origin`.
+    fn is_mount(&self) -> bool {
+        matches!(self.launch.workload, Workload::Mount(..))
+    }
+
     fn is_given_up(&self) -> bool {
         self.streak > STREAK_MAX
     }
 }
 
 impl Services {
+    pub fn launches_mut(&mut self) -> impl Iterator<Item = &mut Arc<Launch>> {
+        self.all.values_mut().map(|service| &mut service.launch)
+    }
+
     /// Whether a task is the present attempt of a service.
     pub fn is_attempt(&self, task: TaskId) -> bool {
         self.all.values().any(|service| service.task == Some(task))
@@ -101,7 +106,6 @@ impl Services {
     pub fn keep_cap(&mut self, task: TaskId, cap: Cap) {
         if let Some(service) = self.all.values_mut().find(|service| service.task == Some(task)) {
             service.resized = Some(cap);
-            service.local_bytes = cap.first_bytes();
         }
     }
 
@@ -120,7 +124,7 @@ impl Services {
 
 impl Rack {
     pub(crate) fn add_service(&mut self, via: Incarnation, caller: Account, new: NewService) -> CommandResult<Placed> {
-        let NewService { name, tenant, class, on, launch, local_bytes, mount } = new;
+        let NewService { name, tenant, class, on, mut launch } = new;
         self.check_processor(via)?;
         check_name("tenant", &tenant)?;
         let name = self.task_name(&tenant, name)?;
@@ -129,7 +133,7 @@ impl Rack {
             return invalid(format!("a detached task is named {name}; pick another name, or `fatewire stop {name}`"));
         }
         self.check_task_quota(&tenant)?;
-        let launch_bytes = fatewire_wire::encode(&launch).len();
+        let launch_bytes = self.migrate_launch(&mut launch)?;
         self.check_room_for_service(&tenant, launch_bytes)?;
         let mitigation = self.state.class(&self.class_named(class)?).mitigation;
         let (launch, origin) = (Arc::new(launch), (self.state.parts[&via.part].host.clone(), caller));
@@ -143,8 +147,6 @@ impl Rack {
             attempt: 0,
             streak: 0,
             last: None,
-            local_bytes,
-            mount,
             grace: if mitigation.signal == SIGKILL { Duration::ZERO } else { mitigation.grace },
             task: None,
             volumes: BTreeSet::new(),
@@ -154,7 +156,7 @@ impl Rack {
             Some(on) => self.named_processor(&service, &on)?,
             None => self.pick_processor(&service).unwrap_or(via.part),
         };
-        self.check_local(&service.tenant, part, 0, local_bytes)?;
+        self.check_local(&service.tenant, part, 0, self.local_bytes_of(&service))?;
         if namesake.is_some() {
             self.remove_service(&service.tenant, &name)?;
         }
@@ -162,6 +164,17 @@ impl Rack {
         self.state.services.all.insert(id, service);
         self.assign(id, part);
         Ok(Placed { service: id, name, processor: self.state.part_name(part).to_owned() })
+    }
+
+    /// The local memory that each attempt of a service needs. Earlier releases placed services without regard to their
+    /// caps, so this is zero while one of their logs is replayed.
+    fn local_bytes_of(&self, service: &Service) -> u64 {
+        match &service.launch.workload {
+            Workload::Run(_, program) if self.follows(RULES_OF_PROTOCOL_2) => {
+                service.resized.unwrap_or(program.cap).first_bytes()
+            }
+            _ => 0,
+        }
     }
 
     /// Whether a service will never run again, so that a new one may take its name. That is so if it has been given up,
@@ -201,7 +214,7 @@ impl Rack {
         if !self.available(PartKind::Processor).any(|other| other == part) {
             return invalid(format!("{name} is not a live processor blade that takes tasks; see `fatewire status`"));
         }
-        if service.mount && self.state.parts[&part].host != service.origin.0 {
+        if service.is_mount() && self.state.parts[&part].host != service.origin.0 {
             return invalid(format!("{name} is on another host; mount the volume there, or leave out --on"));
         }
         if self.user_on(service, part).is_none() {
@@ -222,7 +235,7 @@ impl Rack {
     fn user_on(&self, service: &Service, part: PartId) -> Option<User> {
         match &service.origin {
             (host, caller) if *host == self.state.parts[&part].host => Some(User::Caller(caller.clone())),
-            _ if service.mount => None,
+            _ if service.is_mount() => None,
             _ => self.state.services.users.get(&service.tenant).cloned().map(User::Named),
         }
     }
@@ -241,11 +254,11 @@ impl Rack {
         // Attempts that have been placed but not yet admitted are not charged yet, so their caps are added here.
         let needed = |part| {
             let starting = on(part).map(|(id, _)| &self.state.services.all[id]).filter(|it| it.task.is_none());
-            starting.map(|it| it.local_bytes).fold(service.local_bytes, u64::saturating_add)
+            starting.map(|it| self.local_bytes_of(it)).fold(self.local_bytes_of(service), u64::saturating_add)
         };
         let may_use =
             |part: &PartId| self.user_on(service, *part).is_some() && self.missing_mount(service, *part).is_none();
-        let has_room = |part: &PartId| service.local_bytes <= self.local_room(&service.tenant, *part);
+        let has_room = |part: &PartId| self.local_bytes_of(service) <= self.local_room(&service.tenant, *part);
         let usable = self.available(PartKind::Processor).filter(may_use).filter(has_room);
         usable.min_by_key(|part| (needed(*part) > self.local_free(*part), service.last == Some(*part), load(*part)))
     }

@@ -5,7 +5,7 @@ pub mod events;
 pub mod fabric;
 pub mod fate;
 mod hosts;
-mod mount;
+pub mod mount;
 pub mod paging;
 pub mod parts;
 pub mod region;

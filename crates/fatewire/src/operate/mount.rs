@@ -10,6 +10,7 @@ use fatewire_client::pipelined::Gauge;
 use fatewire_client::{Cause, Event, Options, Task, TaskKind};
 use fatewire_control_state::query::{Answer, Query};
 use fatewire_files::{Mounted, Remote};
+use fatewire_wire::service::{Mount, Workload};
 use guard::Guard;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use std::path::PathBuf;
@@ -74,7 +75,11 @@ fn class_restarts(global: &Global, task: &TaskArgs) -> anyhow::Result<bool> {
 
 /// Starts the mount as a service, so that a processor blade of this host restarts it when it fails.
 fn start_service(global: &Global, args: &Args) -> anyhow::Result<ExitCode> {
-    let Ok(placed) = crate::tasks::detach::launch(global, &args.options(global))? else { return Ok(ExitCode::FAILURE) };
+    let mount = Mount { volume: args.volume.clone(), path: args.path.clone().into() };
+    let workload = Workload::Mount(args.task.membership(), mount);
+    let Ok(placed) = crate::tasks::detach::launch(global, &args.options(global), workload)? else {
+        return Ok(ExitCode::FAILURE);
+    };
     let device = |path: PathBuf| fatewire_sys::mount::device_number(path).ok();
     ensure!(
         device(args.path.clone()) != device(args.path.join("..")),
@@ -86,8 +91,8 @@ fn start_service(global: &Global, args: &Args) -> anyhow::Result<ExitCode> {
 }
 
 /// The entry point of the process that a processor blade launches for each start of a mount that is a service.
-pub fn attempt(global: &Global, args: Args, name: String, processor: String) -> anyhow::Result<()> {
-    let args = Args { task: TaskArgs { name: Some(name), on: Some(processor), ..args.task }, ..args };
+pub fn attempt(global: &Global, task: TaskArgs, Mount { volume, path }: Mount) -> anyhow::Result<()> {
+    let args = Args { volume, path: path.into(), task };
     keep(global, &args, true, |task| {
         std::env::set_current_dir("/")?;
         // This tells the processor blade that the attempt has started.

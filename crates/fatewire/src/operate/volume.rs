@@ -30,11 +30,3 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
         Action::Mount(args) => super::mount::run(global, args),
     }
 }
-
-/// The entry point of the process that a processor blade launches for each start of a mount that is a service.
-pub fn attempt(global: &Global, args: Args, name: String, processor: String) -> anyhow::Result<ExitCode> {
-    let Action::Mount(args) = args.action else {
-        anyhow::bail!("of the volume commands, only `mount` can be detached")
-    };
-    super::mount::attempt(global, args, name, processor).map(|()| ExitCode::SUCCESS)
-}

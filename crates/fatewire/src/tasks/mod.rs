@@ -1,6 +1,7 @@
 //! Commands and helpers for individual tasks: `run --detach`, `logs`, `resize` and `stop`, and `run`'s cap, summary and
 //! exit.
 
+pub mod attempt;
 pub mod cap;
 pub mod detach;
 pub mod ending;

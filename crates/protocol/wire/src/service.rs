@@ -1,8 +1,9 @@
 //! The types that describe detached tasks. A *service* records what to run and for whom. Each *attempt* to run the
 //! service is a new task with the service's name.
 
+use crate::cap::{CAP_BYTES_MIN, Cap};
 use crate::{Incarnation, stored};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use std::ffi::OsString;
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,17 +22,80 @@ pub struct Account {
     pub groups: Vec<u32>,
 }
 
-/// How `fatewire run --detach` or `fatewire volume mount` was called.
+/// The fate class and the task group that each attempt of a service asks for.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Membership {
+    /// The fate class, or `None` for the default class.
+    pub class: Option<String>,
+    /// The name of the task group to join.
+    pub group: Option<String>,
+}
+
+/// An unmodified program, and how to page its memory.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Program {
+    /// The program's name or path, followed by its arguments.
+    pub command: Vec<OsString>,
+    /// The cap on the program's local memory.
+    pub cap: Cap,
+    /// The name of each region or volume that the program sees as a file, and the path of that file.
+    pub maps: Vec<(String, OsString)>,
+    /// Memory blades that must each hold a copy of the program's memory.
+    pub memory_on: Vec<String>,
+    /// Whether to print a summary of the program's paging when it ends.
+    pub summary: bool,
+}
+
+impl Default for Program {
+    fn default() -> Self {
+        let cap = Cap::Fixed(CAP_BYTES_MIN);
+        Self { command: Vec::new(), cap, maps: Vec::new(), memory_on: Vec::new(), summary: false }
+    }
+}
+
+/// A volume whose file system is to be mounted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mount {
+    /// The volume's name.
+    pub volume: String,
+    /// The folder to mount it on.
+    pub path: OsString,
+}
+
+/// What each attempt of a service does.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Workload {
+    /// Runs a program, as `fatewire run` does.
+    Run(Membership, Program),
+    /// Mounts a volume, as `fatewire volume mount` does.
+    Mount(Membership, Mount),
+    /// The arguments of `fatewire`, which is what logs and snapshots stored before format 5. The controller converts
+    /// them to `Run` as it reads them, and refuses a new service that has them.
+    OldCommandLine(Vec<OsString>),
+}
+
+impl Default for Workload {
+    fn default() -> Self {
+        Self::Run(Membership::default(), Program::default())
+    }
+}
+
+/// Everything that a processor blade needs in order to start an attempt's process.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Launch {
-    /// Its arguments, after the program's name.
-    pub arguments: Vec<OsString>,
-    /// Its environment.
+    /// What the process does.
+    #[serde(deserialize_with = "read_workload")]
+    pub workload: Workload,
+    /// The environment of the command that started the service.
     pub environment: Vec<(OsString, OsString)>,
-    /// Its working folder.
+    /// That command's working folder, against which the workload's relative paths are resolved.
     pub folder: OsString,
-    /// Its file mode mask.
+    /// That command's file mode creation mask.
     pub umask: u32,
+}
+
+fn read_workload<'de, D: Deserializer<'de>>(from: D) -> Result<Workload, D::Error> {
+    stored::changed_in_5(from, Workload::OldCommandLine)
 }
 
 /// A request to start a service.
@@ -47,12 +111,6 @@ pub struct NewService {
     pub on: Option<String>,
     /// What to run.
     pub launch: Launch,
-    /// The cap on local memory that each attempt asks for.
-    #[serde(deserialize_with = "stored::since_5")]
-    pub local_bytes: u64,
-    /// It is a mount, which belongs on its caller's host.
-    #[serde(deserialize_with = "stored::since_5")]
-    pub mount: bool,
 }
 
 /// The user as whom an attempt runs.

@@ -25,7 +25,7 @@ impl Rack {
         let (processor, name) = (self.state.part_name(row.processor.part), &service.name);
         match service.task.map(|task| (task, self.state.tasks.get(&task))) {
             Some((task, None)) => self.state.history.failure(task).map(|(_, cause)| cause),
-            Some((_, Some(info))) if info.mounted || !service.mount => None,
+            Some((_, Some(info))) if info.mounted || !service.is_mount() => None,
             _ if service.attempt == 0 => None,
             _ => Some(format!("it is starting again on {processor}; `fatewire logs {name}` shows how that goes")),
         }
@@ -46,7 +46,7 @@ impl Rack {
             Some([volume, ..]) => format!("it waits for {} to be mounted", self.state.regions[volume].title()),
             None => format!(
                 "it waits for {} of local memory, on a processor blade and in its tenant's quota",
-                ByteSize(service.local_bytes)
+                ByteSize(self.local_bytes_of(service))
             ),
         }
     }

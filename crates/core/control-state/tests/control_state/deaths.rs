@@ -110,7 +110,7 @@ fn nothing_enters_a_domain_between_a_stale_proposal_and_the_next() {
 }
 
 #[test]
-fn a_contest_that_the_switch_drops_ends_by_itself() {
+fn a_quarantine_ends_by_itself_if_the_switch_drops_its_proposal() {
     let mut rig = Rig::new();
     let stale = rig.declaring(rig.seeds(&["p0"]));
     rig.add(task("late", "mirrored", &[]));

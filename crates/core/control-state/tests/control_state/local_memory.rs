@@ -2,7 +2,7 @@
 
 use crate::rig::*;
 use fatewire_wire::command::*;
-use fatewire_wire::service::{Account, Ending, NewService};
+use fatewire_wire::service::{Account, Ending, Launch, NewService, Program, Workload};
 use fatewire_wire::*;
 
 /// A rack whose only usable processor blades are p8 and p9, with 100 MiB each.
@@ -70,7 +70,9 @@ fn a_service_goes_where_there_is_room_and_a_restart_waits_for_some() {
     rig.ok(Command::ApplySpec { spec, dry_run: false });
     let detaching = |rig: &Rig, mib| {
         let (tenant, class) = (DEFAULT_TENANT.into(), Some("daemon".into()));
-        let service = Box::new(NewService { tenant, class, local_bytes: mib * MIB, ..NewService::default() });
+        let program = Program { cap: cap::Cap::Fixed(mib * MIB), ..Program::default() };
+        let launch = Launch { workload: Workload::Run(Default::default(), program), ..Launch::default() };
+        let service = Box::new(NewService { tenant, class, launch, ..NewService::default() });
         Command::AddService {
             processor: rig.incarnation("p8"),
             caller: Account { uid: 1, gid: 1, groups: vec![] },

@@ -40,7 +40,7 @@ fn only_its_own_tenant_hears_of_a_restart() {
 #[test]
 fn large_environments_and_refusals_leave_a_snapshot_that_a_link_can_carry() {
     let mut rig = Rig::new();
-    let launch = Launch { arguments: vec!["x".repeat(63 << 10).into()], ..Launch::default() };
+    let launch = Launch { environment: vec![("X".into(), "x".repeat(64_496).into())], ..Launch::default() };
     let fill = |tenant| {
         let bulky = || NewService { launch: launch.clone(), ..service(tenant) };
         std::iter::repeat_with(|| detach(&mut rig, bulky())).take_while(Result::is_ok).count()

@@ -5,13 +5,15 @@ use crate::departures::{spares, visited};
 use crate::rig::*;
 use fatewire_control_state::Rack;
 use fatewire_control_state::status::RegionHealth;
+use fatewire_wire::cap::Cap;
 use fatewire_wire::class::{FailsOn, Spec};
 use fatewire_wire::command::*;
 use fatewire_wire::domain::{Break, Cause, Domain, Edge, Seeds, Touch, Verdict};
-use fatewire_wire::service::{Account, Ending, NewService};
+use fatewire_wire::service::{Account, Ending, LAUNCH_BYTES_MAX, Launch, Membership, NewService, Program, Workload};
 use fatewire_wire::view::PartKind;
 use fatewire_wire::*;
 use std::collections::BTreeSet;
+use std::ffi::OsString;
 
 /// The log and the snapshot that an earlier release stored in a format.
 fn fixture(format: u32) -> (Vec<Command>, Rack) {
@@ -21,6 +23,22 @@ fn fixture(format: u32) -> (Vec<Command>, Rack) {
         stored::read_old(|| decode(&bytes)).expect("a stored type has changed: see `fatewire_wire::stored`");
     assert_eq!(decode(&encode(&old)).ok().as_ref(), Some(&old), "the present format keeps all of it");
     old
+}
+
+fn old_launch(arguments: Vec<OsString>) -> Launch {
+    Launch { workload: Workload::OldCommandLine(arguments), ..Launch::default() }
+}
+
+/// Sends the command with which an earlier release detached a task, and returns the workload in the service's row.
+fn replay_detach(rig: &mut Rig, launch: Launch) -> Result<Workload, Refusal> {
+    let (tenant, name) = ("default".to_owned(), "old".to_owned());
+    let service =
+        Box::new(NewService { name: Some(name.clone()), tenant: tenant.clone(), launch, ..NewService::default() });
+    let caller = Account { uid: 1000, gid: 1000, groups: Vec::new() };
+    rig.send(Command::AddService { processor: rig.incarnation("p0"), caller, service })?;
+    let workload = rig.rack.view().services.values().last().unwrap().launch.workload.clone();
+    rig.ok(Command::RemoveService { tenant, name });
+    Ok(workload)
 }
 
 /// One command of each kind.
@@ -40,7 +58,7 @@ fn commands(spec: Spec) -> Vec<Command> {
         touches: vec![Touch { mapping, generation: Generation(12), edge: Edge::WROTE }],
         silent_for: std::time::Duration::from_millis(13),
     };
-    let service = Box::new(NewService { name: Some(name()), ..NewService::default() });
+    let service = Box::new(NewService { name: Some(name()), launch: old_launch(Vec::new()), ..NewService::default() });
     vec![
         Command::Join(Join {
             name: name(),
@@ -126,6 +144,62 @@ fn a_log_and_a_snapshot_of_format_2_open_with_their_pins_and_join_attempts() {
     rig.refused(request(region, MoveRoute::Blade { from, to: vec![to] }), "placed");
     claim(&mut rig);
     assert_ne!(rig.rack.view().part_named("m3").unwrap().1.state, view::PartState::Live);
+}
+
+/// The snapshot has the service `early`, and the log adds `late`. Both were detached with `--json run --detach
+/// --local=1.5G --name NAME --fate daemon --group g --map pinned:data --memory-on m0,m1 -- serve --port 1`.
+#[test]
+fn a_log_and_a_snapshot_of_format_3_open_with_their_origin_and_services() {
+    let (mut log, rack) = fixture(3);
+    let origin = rack.view().last_id / view::ORIGIN_STEP;
+    let mut rig = Rig::around(rack);
+    let Reply::Placed(late) = rig.ok(log.remove(0)) else { panic!("it was not placed") };
+    assert!(origin > 0 && late.service.0 / view::ORIGIN_STEP == origin);
+
+    let program = Program {
+        command: ["serve", "--port", "1"].map(OsString::from).into(),
+        cap: Cap::Fixed(3 << 29),
+        maps: vec![("pinned".into(), "data".into())],
+        memory_on: vec!["m0".into(), "m1".into()],
+        summary: false,
+    };
+    let workload = Workload::Run(Membership { class: Some("daemon".into()), group: Some("g".into()) }, program);
+    let launch =
+        Launch { workload, environment: vec![("KEY".into(), "value".into())], folder: "/srv".into(), umask: 0o027 };
+    // A restart makes each row again, from the state that the controller keeps beside the rows.
+    for attempt in 0..2 {
+        let rows = &rig.rack.view().services;
+        let found: Vec<_> = rows.values().map(|row| (&*row.name, row.attempt, &*row.launch)).collect();
+        assert_eq!(found, [("early", attempt, &launch), ("late", attempt, &launch)]);
+        let ends = rows.keys().map(|id| (*id, attempt, Ending::Failed)).collect();
+        rig.ok(Command::EndAttempts(ends));
+    }
+}
+
+/// The fixture holds random spellings of `fatewire run --detach`, each with what the parser of d486cf0 made of it. The
+/// flags were the same in all four formats.
+#[test]
+fn an_old_command_line_means_what_it_meant_to_its_release() {
+    type Parsed = (u64, Vec<(String, OsString)>, Vec<String>, Option<String>, Option<String>, Vec<OsString>);
+    let lines: Vec<(Vec<OsString>, Parsed)> = decode(include_bytes!("command-lines.postcard")).unwrap();
+    let mut rig = Rig::around(fixture(3).1);
+    assert_eq!(lines.len(), 300);
+    for (arguments, (local, maps, memory_on, class, group, command)) in lines {
+        let program = Program { command, cap: Cap::Fixed(local), maps, memory_on, summary: false };
+        let expected = Workload::Run(Membership { class, group }, program);
+        assert_eq!(replay_detach(&mut rig, old_launch(arguments.clone())), Ok(expected), "{arguments:?}");
+    }
+}
+
+#[test]
+fn an_old_command_line_keeps_its_size_and_is_accepted_only_from_an_old_log() {
+    let arguments = |padding| ["run", "--detach", "--local=1G", &"x".repeat(padding)].map(OsString::from).to_vec();
+    let old_bytes = |padding| encode(&(arguments(padding), Vec::<()>::new(), OsString::new(), 0_u32)).len();
+    let most = 60_000 + LAUNCH_BYTES_MAX - old_bytes(60_000);
+    let mut rig = Rig::around(fixture(3).1);
+    assert!(replay_detach(&mut rig, old_launch(arguments(most))).is_ok());
+    assert!(replay_detach(&mut rig, old_launch(arguments(most + 1))).is_err());
+    assert!(replay_detach(&mut Rig::new(), old_launch(arguments(1))).is_err());
 }
 
 #[test]

@@ -17,7 +17,7 @@ use std::collections::BTreeMap;
 use std::ffi::CString;
 use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
-use std::os::unix::fs::{PermissionsExt, chown, fchown};
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt, chown, fchown};
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -106,6 +106,7 @@ impl ServiceRunner {
                         Err(error)
                     })
                 });
+                let _ = fs::remove_file(workload_file(&key));
                 let _ = fs::remove_file(key);
                 log_exit(service, &row, &status);
                 HostEvent::Exited { service, attempt: row.attempt, status: status.unwrap_or(CANNOT_START) }
@@ -117,18 +118,21 @@ impl ServiceRunner {
     fn run_attempt(&self, service: ServiceId, row: &ServiceRow, key: &Path, log: &File) -> io::Result<i32> {
         let Account { uid, gid, groups } = look_up(&row.user)?;
         self.authority.tenant(&row.tenant).save(key).map_err(io::Error::other)?;
+        let mut workload = File::options().write(true).create_new(true).mode(0o600).open(workload_file(key))?;
+        workload.write_all(&fatewire_wire::encode(&row.launch.workload))?;
         // `/proc/self/exe` is the release that the cluster runs. Any user can execute it, even if the file is in a
         // private folder or has been replaced.
         let mut command = Command::new("/proc/self/exe");
         command.arg0("fatewire").arg("attempt").arg("--dir").arg(&self.cluster);
         command.args([format!("--service={}", service.0), format!("--attempt={}", row.attempt)]);
         command.arg(format!("--grace={}ms", row.grace.as_millis()));
-        command.args(["--tenant", &row.tenant, "--rack", &self.rack.to_string(), &row.name, &self.processor, "--"]);
-        command.args(&row.launch.arguments).env_clear().envs(row.launch.environment.iter().cloned());
+        command.args(["--tenant", &row.tenant, "--rack", &self.rack.to_string(), &row.name, &self.processor]);
+        command.arg(workload_file(key)).env_clear().envs(row.launch.environment.iter().cloned());
         command.env("FATEWIRE_DIR", &self.cluster).env(CREDENTIALS_VARIABLE, key);
         command.stdin(self.logs.open_lock(row)?).stdout(log.try_clone()?).stderr(log.try_clone()?);
         if process::geteuid().is_root() {
             chown(key, Some(uid), Some(gid))?;
+            fchown(&workload, Some(uid), Some(gid))?;
             // A program may open its output again, as /dev/stdout.
             fchown(log, Some(uid), Some(gid))?;
             account::become_user(&mut command, uid, gid, groups);
@@ -148,6 +152,11 @@ impl ServiceRunner {
         let status = child.wait()?;
         Ok(status.code().or(status.signal().map(|signal| 128 + signal)).unwrap_or(CANNOT_START))
     }
+}
+
+/// The file from which an attempt reads what to do. It lies beside the attempt's credentials.
+fn workload_file(key: &Path) -> PathBuf {
+    key.with_extension("workload")
 }
 
 fn log_exit(service: ServiceId, row: &ServiceRow, status: &io::Result<i32>) {

@@ -21,13 +21,13 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 /// The signal that tells the holder of the lock to check the number in the lock file.
-const LOOK: Signal = Signal::USR1;
+const CHECK_SIGNAL: Signal = Signal::USR1;
 
 /// How often a waiting reaper tries the lock.
 const LOCK_POLL: Duration = Duration::from_millis(10);
 
 /// After waiting this long for the lock, the reaper logs what it is waiting for.
-const PATIENCE: Duration = Duration::from_millis(500);
+const EXPLAIN_AFTER: Duration = Duration::from_millis(500);
 
 /// Identifies one attempt of a detached task. A later attempt has a greater number.
 #[derive(Clone, Copy)]
@@ -51,7 +51,7 @@ impl Start {
 /// Waits until the processes of earlier attempts have exited, and then runs `command`. Returns the command's exit
 /// status once all of its descendants have exited too.
 pub fn run(name: &str, start: Start, grace: Duration, command: &mut Command) -> anyhow::Result<u8> {
-    let mut looks = Signals::new([LOOK.as_raw()])?;
+    let mut checks = Signals::new([CHECK_SIGNAL.as_raw()])?;
     take_lock(name, start)?;
     process::set_child_subreaper(Some(process::getpid()))?;
     let child = command.stdin(Stdio::null()).process_group(0).spawn().context("cannot start a process")?;
@@ -61,7 +61,7 @@ pub fn run(name: &str, start: Start, grace: Duration, command: &mut Command) -> 
 
     let (target, name) = (process::pidfd_open(child, PidfdFlags::empty())?, name.to_owned());
     std::thread::Builder::new().spawn(move || {
-        looks.forever().find(|_| start.is_superseded());
+        checks.forever().find(|_| start.is_superseded());
         std::thread::sleep(grace + LEAVE_WAIT);
         // Killing the child is enough, because the kernel kills a traced program when its tracer dies.
         if process::pidfd_send_signal(target, Signal::KILL).is_ok() {
@@ -98,9 +98,9 @@ fn take_lock(name: &str, start: Start) -> anyhow::Result<()> {
         if let Some(holder) = process::fcntl_getlk(stdin(), &FlockType::WriteLock.into())?.and_then(|lock| lock.pid) {
             // This fails if the holder has just exited or belongs to another user. The latter ends when its own notice
             // arrives.
-            let _ = process::kill_process(holder, LOOK);
+            let _ = process::kill_process(holder, CHECK_SIGNAL);
         }
-        if began.elapsed() >= PATIENCE && !std::mem::replace(&mut explained, true) {
+        if began.elapsed() >= EXPLAIN_AFTER && !std::mem::replace(&mut explained, true) {
             cli::complain(&format!("task {name} is waiting for the processes of its last start to end"));
         }
         std::thread::sleep(LOCK_POLL);
