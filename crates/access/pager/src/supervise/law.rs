@@ -17,7 +17,7 @@ const HEADROOM_BYTES: f64 = (32 << 20) as f64;
 /// The cap grows only if this much of it is in use, since otherwise it is not what the task waits for.
 const BINDS_FROM: f64 = 0.8;
 /// The law aims for this much of the budget, so that a steady load stays on the right side of it.
-const AIM: f64 = 0.88;
+const AIM: f64 = 0.95;
 /// The share of itself by which the cap falls or rises in a second, for each whole budget by which the stall is off its
 /// aim. The stall can be only one budget below that but many above, so the cap still rises much faster than it falls.
 const FALL: f64 = 0.2;
