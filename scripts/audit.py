@@ -25,9 +25,11 @@ from auditor import (
     gaps,
     outages,
     rebuilds,
+    repairs,
     resets,
     rot,
     selftest,
+    sharers,
     storm,
     surface,
     tenants,
@@ -48,12 +50,14 @@ SCENARIOS: dict[str, Scenario] = {
     "surface": surface.play,
     "crowds": crowds.play,
     "tenants": tenants.play,
+    "sharers": sharers.play,
     "floods": floods.play,
     "amnesia": amnesia.play,
     "unflushed": unflushed.play,
     "gaps": gaps.play,
     "rot": rot.play,
     "resets": resets.play,
+    "repairs": repairs.play,
 }
 UPGRADES = {f"upgrade-{stop}": stop for stop in upgrade.STOPS}
 

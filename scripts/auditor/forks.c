@@ -18,7 +18,7 @@
 enum { PAGE = 4096, WORDS = PAGE / 8, PAGES = 8192, PROCESSES = 4, VISITS = 64, SPAN = 40 };
 
 static uint64_t (*memory)[WORDS];
-/* These are in shared mappings, which are never paged. Each process has versions of its own. Zero is a discarded page. */
+/* These are in shared mappings that are too small to be paged. Each process has versions of its own. Zero is a discarded page. */
 static uint64_t *versions;
 static struct { atomic_int processes; atomic_ullong version; } *tree;
 

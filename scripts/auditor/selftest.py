@@ -190,6 +190,7 @@ def run() -> int:
     with tempfile.TemporaryDirectory() as folder:
         rejected["a thread's stale page"] = complains(build(Path(folder)))
         rejected["a changed page in a tree of processes"] = complains(build(Path(folder), "forks"))
+        rejected["a stale shared page"] = complains(build(Path(folder), "sharers"))
     if passed := [name for name, complaints in rejected.items() if not complaints]:
         raise AssertionError(f"the checkers accept {passed}")
     return len(rejected)

@@ -17,7 +17,7 @@
 enum { PAGE = 4096, WORDS = PAGE / 8, PAGES = 16384, THREADS = 4, LOCKS = 64, VISITS = 256 };
 
 static uint64_t (*memory)[WORDS];
-/* In a shared mapping, which is never paged, so it cannot go stale together with a page. Zero is a discarded page. */
+/* In a shared mapping that is too small to be paged, so it cannot go stale together with a page. Zero is a discarded page. */
 static uint64_t *versions;
 static pthread_mutex_t locks[LOCKS];
 static atomic_bool stop;
