@@ -191,8 +191,7 @@ static pid_t keep_pushing(void) {
 static void end_child(pid_t child) { MUST(!kill(child, SIGKILL) && waitpid(child, NULL, 0) == child); }
 
 /* Each read pins its pages long before the disk writes to them, while they look cold to the pager. */
-static void direct_reads_land_in_it(void) {
-    char *memory = remote();
+static void read_directly_into(char *memory) {
     MUST(write(open(file_name, O_WRONLY), fill(map(BYTES, 0), PAGES), BYTES) == BYTES);
     int file = open(file_name, O_RDONLY | O_DIRECT);
     pid_t child = keep_pushing();
@@ -202,6 +201,14 @@ static void direct_reads_land_in_it(void) {
     }
     end_child(child);
     verify(chill(memory, PAGES), 0, PAGES, "once the reads have ended");
+}
+
+static void direct_reads_land_in_it(void) { read_directly_into(remote()); }
+
+static void direct_reads_land_in_a_copy_of_its_mapping(void) {
+    char *copy = mremap(remote(), 0, BYTES, MREMAP_MAYMOVE);
+    MUST(copy != MAP_FAILED);
+    read_directly_into(copy);
 }
 
 /* A pipe refers to a page just as a device would, and shows later stores only while that page is the program's. */
@@ -445,7 +452,7 @@ static const struct { const char *name; void (*play)(void); } scenes[] = {
     SCENE(a_futex_waiter_is_woken_after_any_pressure), SCENE(the_kernel_writes_to_remote_futexes),
     SCENE(robust_mutexes_in_remote_pages_are_released), SCENE(the_memory_file_and_other_processes_read_remote_pages),
     SCENE(locked_memory_stays_local), SCENE(direct_reads_land_in_it), SCENE(a_ring_keeps_it_local),
-    SCENE(a_page_stays_for_as_long_as_it_is_pinned),
+    SCENE(a_page_stays_for_as_long_as_it_is_pinned), SCENE(direct_reads_land_in_a_copy_of_its_mapping),
     SCENE(the_newer_futex_calls_keep_it_local), SCENE(rearranged_pages_come_back_first),
     SCENE(whoever_opens_its_file_finds_it_whole), SCENE(a_mapping_is_made_without_free_descriptors_and_fails_as_it_would),
     SCENE(a_memfd_is_paged_once_its_descriptors_are_closed), SCENE(a_memfd_that_can_still_be_reached_stays_local),

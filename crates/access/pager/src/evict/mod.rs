@@ -19,7 +19,7 @@ pub use self::write::Writer;
 use crate::pager::Pager;
 use crate::remote::growth;
 use crate::threads::lock;
-use crate::{Failure, PAGE_BYTES};
+use crate::{Failure, PAGE_BYTES, shmem};
 
 /// How long a reclaimer sleeps when it finds nothing to evict. The pause doubles each time, up to `PAUSE_MAX`.
 const PAUSE_MIN: Duration = Duration::from_micros(200);
@@ -54,10 +54,14 @@ impl Reclaimer<'_> {
             pager.reclaimers.park(0);
             return Ok(());
         }
-        if crate::shmem::evict(pager, &mut self.writer, &mut self.data)? {
+        if shmem::has_turn(pager) && shmem::evict(pager, &mut self.writer, &mut self.data)? {
             return Ok(());
         }
         let Some(Choice { space, relatives, victims, is_worth_caching }) = victims::choose(pager) else {
+            // Memory that stays local also gives private memory turns, and faults would wait while this thread slept.
+            if shmem::evict(pager, &mut self.writer, &mut self.data)? {
+                return Ok(());
+            }
             std::thread::sleep(self.pause);
             self.pause = (2 * self.pause).min(PAUSE_MAX);
             return Ok(());

@@ -23,12 +23,17 @@ use crate::{Failure, PAGE_BYTES, ZEROS};
 /// The most chunks that the hand passes in search of one batch, while faults wait for the object's lock.
 const CHUNKS_PER_BATCH_MAX: usize = 16;
 
-/// Evicts a batch of shared pages if it is their turn, by way of `data`. Says whether it did.
-pub fn evict(pager: &Arc<Pager>, writer: &mut Writer, data: &mut Vec<u8>) -> Result<bool, Failure> {
+/// Draws whether the next batch should come from shared memory rather than from private memory.
+pub fn has_turn(pager: &Pager) -> bool {
     // Each kind of memory gives up batches in proportion to its size, so that all hands turn at about the same rate.
     // Pinned pages count, because only another try shows that a pin has gone.
     let (evictable, local) = (pager.objects.evictable.load(Relaxed), pager.budget.charged() + pager.budget.pinned());
-    if evictable <= 0 || rand::random_range(0..local.max(1)) >= evictable || pager.inhibitor.is_set() {
+    evictable > 0 && rand::random_range(0..local.max(1)) < evictable
+}
+
+/// Evicts a batch of shared pages by way of `data`. Returns false if there was nothing that could be evicted.
+pub fn evict(pager: &Arc<Pager>, writer: &mut Writer, data: &mut Vec<u8>) -> Result<bool, Failure> {
+    if pager.objects.evictable.load(Relaxed) <= 0 || pager.inhibitor.is_set() {
         return Ok(false);
     }
     let size = |object: &Arc<Object>| {
@@ -40,13 +45,14 @@ pub fn evict(pager: &Arc<Pager>, writer: &mut Writer, data: &mut Vec<u8>) -> Res
     let Ok((_, object)) = objects.choose_weighted(&mut rand::rng(), |(size, _)| *size) else { return Ok(false) };
     growth::grow_ahead(pager);
     let victims = object.claim(pager.budget.batch());
+    let mut evicted = 0;
     if !victims.is_empty() {
         data.resize(data.len().max(victims.len() * PAGE_BYTES), 0);
-        object.take(&victims, writer, data)?;
+        evicted = object.take(&victims, writer, data)?;
         pager.report();
     }
     // An object that is all pinned must not keep a reclaimer from pausing.
-    Ok(object.lock().table.counts().charged > 0)
+    Ok(evicted > 0 || object.lock().table.counts().charged > 0)
 }
 
 impl Object {
@@ -91,8 +97,8 @@ impl Object {
         Ok(taken)
     }
 
-    /// Takes `Moving` pages out of the file, and stores them. Those that cannot go become `Pinned`.
-    fn take(&self, claimed: &[u64], writer: &mut Writer, data: &mut [u8]) -> Result<(), Failure> {
+    /// Takes `Moving` pages out of the file, and stores them. Those that cannot go become `Pinned`. Returns how many went.
+    fn take(&self, claimed: &[u64], writer: &mut Writer, data: &mut [u8]) -> Result<usize, Failure> {
         let pager = &self.pager;
         let victims = match self.take_unpinned(claimed, data) {
             Ok(taken) => taken,
@@ -133,7 +139,8 @@ impl Object {
             }
         }
         drop(contents);
-        writer.write(pager, &writes)
+        writer.write(pager, &writes)?;
+        Ok(victims.len())
     }
 }
 

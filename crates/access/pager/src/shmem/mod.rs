@@ -21,7 +21,7 @@ use std::sync::{Arc, Mutex, RwLock, Weak};
 
 use fatewire_sys::maps::{Mapping, Maps};
 
-pub use self::evict::evict;
+pub use self::evict::{evict, has_turn};
 pub use self::hold::Hold;
 pub use self::object::Object;
 pub use self::serve::{Served, serve};

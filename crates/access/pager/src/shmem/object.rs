@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io;
-use std::ops::{Deref, DerefMut};
+use std::ops::{Deref, DerefMut, Range};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -46,6 +46,9 @@ pub(super) struct Contents {
     pub removals: u32,
     /// Whether it is not evicted, and so not counted with the paged memory.
     pub stays_local: bool,
+    /// The pages of an address space outside which no process maps the object, if they are known. Eviction looks for
+    /// mappings only there, since listing all of a program's thousands of mappings would take milliseconds a batch.
+    pub only_mapped_at: Option<Range<u64>>,
     /// What the budget has been told, and how many pages were local then.
     booked: PageCounts,
     local: i64,
@@ -86,6 +89,17 @@ impl Object {
             contents.table.set(page, State::Resident).recency.arrive(clock::USUAL);
         }
         Ok(())
+    }
+
+    /// Records the pages at which new anonymous memory has been mapped. `fork` keeps addresses, so every process that
+    /// maps the object has it there until [`Object::forget_address`].
+    pub fn set_address(&self, pages: Range<u64>) {
+        self.lock().only_mapped_at = Some(pages);
+    }
+
+    /// Makes eviction search whole address spaces for the object. It must be called before `mremap` moves or copies it.
+    pub fn forget_address(&self) {
+        self.lock().only_mapped_at = None;
     }
 
     pub fn allow_eviction(&self) {

@@ -48,10 +48,11 @@ impl Drop for Protection<'_> {
 /// Sets or lifts the protection wherever `space` maps these runs.
 fn set(object: &Object, space: &Space, runs: &[Range<u64>], is_protected: bool) -> io::Result<()> {
     let Some(uffd) = space.shared_uffd.get() else { return Ok(()) };
+    let searched = object.lock().only_mapped_at.clone().unwrap_or(0..u64::MAX);
     let attempt = || {
         // While this is held the tracer registers no private mapping, so none can be protected by mistake.
         let _events = space.steady();
-        for window in object.pager.objects.within(space, 0..u64::MAX)? {
+        for window in object.pager.objects.within(space, searched.clone())? {
             if window.object.file != object.file {
                 continue;
             }

@@ -50,6 +50,10 @@ impl Tracer {
         let (source, in_place) = (span(registers.rdi, registers.rsi), span(registers.rdi, registers.rdx));
         self.pause_eviction(id, space)?;
         self.pause_shared_eviction(id)?;
+        // With an old size of zero, the call copies the mapping that has the first address.
+        for window in self.windows(id, source.start..source.end.max(source.start + 1))? {
+            window.object.forget_address();
+        }
         let is_shared = self.image(id).is_some_and(|image| image.users > 1) && self.processes_sharing(id) > 1;
         // A move of shared memory is reported on the other userfaultfd, and must not change this table.
         let is_object = !self.windows(id, source.start..source.start + 1)?.is_empty();

@@ -251,10 +251,11 @@ impl Tracer {
         // An eviction that is under way has not write-protected the new mapping.
         self.hold_shared(id, new.clone(), |object, _| Hold::for_remapping(object))?;
         let events = space.caught_up().filter(|_| !is_evicting(&space, new.clone())).ok_or(Unhandled::Wait)?;
-        space.table().unmap(new);
+        space.table().unmap(new.clone());
         drop(events);
         match purpose {
             Purpose::Anonymous(object) => {
+                object.set_address(new);
                 if self.adopt_shared(&object, &[space]) {
                     object.allow_eviction();
                 }
