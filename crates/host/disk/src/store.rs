@@ -131,7 +131,8 @@ fn open_files(dir: &Path) -> io::Result<(FileMedium, FileMedium)> {
 }
 
 impl<M: Medium> DiskStore<M> {
-    /// Opens the store on any two media, such as fake ones. Error messages refer to the store as `name`.
+    /// Opens the store on any [`Medium`], such as a fake one. `medium` stands for the file `pages`, and `seal` for the
+    /// file that records how much of the journal is durable. Error messages refer to the store as `name`.
     pub fn on(name: String, medium: M, seal: M, limits: Limits) -> Result<Self, StoreError> {
         let (anchor, index) = recover(&medium, &seal, &limits).map_err(|error| describe(&name, &error))?;
         write_seal(&seal, anchor.start).map_err(|error| describe(&name, &error.into()))?;

@@ -89,8 +89,9 @@ impl Idle {
         }
     }
 
-    /// Polls `found` until it returns true, until the time `until`, or until sleeping is better. Returns whether work
-    /// was found.
+    /// Polls `found` until it returns true, until the time `until`, or until the polling window that began at `start`
+    /// ends. The window is short or empty if other threads have lately wanted this core. Returns whether work was
+    /// found.
     pub fn poll(&mut self, start: Time, until: Time, mut found: impl FnMut(Time) -> bool) -> bool {
         if let Some(migration) = &mut self.migration {
             migration.turn(start);

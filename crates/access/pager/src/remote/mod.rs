@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use fatewire_wire::usage::Paging;
 
-/// The most lanes that the pager asks for.
+/// The most pipelines of the switch over which the pager asks to have its region striped.
 pub const LANES_MAX: u16 = 8;
 
 /// A private, growable array of pages.

@@ -158,7 +158,8 @@ struct Image {
     has_had_evictor: bool,
     /// This space's part of [`Tracer::unevictable`].
     unevictable: u64,
-    /// The lowest value of [`Space::unpaged_pages`] since the last search for RELRO pages to copy.
+    /// The lowest value of [`Space::unpaged_pages`] since the tracer last searched the space for relocated read-only
+    /// data (RELRO) to make pageable. It searches again once the count has grown enough above this.
     unpaged_when_copied: i64,
     /// Whether the space has used `MADV_DONTFORK` or `MADV_WIPEONFORK`, so that a fork may leave out some memory.
     hides_from_forks: bool,

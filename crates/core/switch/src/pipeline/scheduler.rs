@@ -22,8 +22,8 @@ const WINDOW_PAGES: usize = 16_384;
 /// tenants.
 const WINDOW_DIVISOR: usize = 8;
 
-/// While several regions share the pipeline, an account on a memory blade is limited to this many times
-/// [`Direction::extent_share`].
+/// While several regions share the pipeline, the pages that one tenant has in flight in one direction of the link to a
+/// memory blade are limited to this many times [`Direction::extent_share`].
 const EXTENT_SHARES_PER_ACCOUNT: usize = 4;
 
 /// How long a pipeline counts as shared after a second region has used it.

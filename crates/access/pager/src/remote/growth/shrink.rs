@@ -31,8 +31,9 @@ const RETRIES_MAX: u8 = 4;
 const PASSES_MAX: usize = 8;
 const PASS_PAUSE: Duration = Duration::from_millis(20);
 const PAGES_AT_ONCE: usize = 32;
-/// The page tables are updated about this many times in each pass, which bounds the size of [`Mover::moved`].
-const SEARCHES: u32 = 16;
+/// A pass over the closed stripes stops to point the pager's page tables at the new copies each time that it has copied
+/// the slots in use divided by this. Each stop searches every table, and empties [`Mover::moved`].
+const REDIRECTS_PER_PASS: u32 = 16;
 const RETRY: Duration = Duration::from_millis(500);
 
 /// Decides when the region should shrink.
@@ -126,7 +127,7 @@ struct Mover<'a> {
 impl Mover<'_> {
     fn pass(&mut self) -> Result<(), Failure> {
         let (pager, mut next) = (self.pager, 0);
-        let most = (lock(&pager.slots).used() / SEARCHES).max(GROWTH_PAGES_MIN) as usize;
+        let most = (lock(&pager.slots).used() / REDIRECTS_PER_PASS).max(GROWTH_PAGES_MIN) as usize;
         while !pager.reclaimers.is_shut_down() {
             let (mut slots, mut batch) = (lock(&pager.slots), Vec::new());
             while batch.len() < PAGES_AT_ONCE

@@ -78,7 +78,7 @@ pub struct Slots {
     /// Copies of the pages whose writes are late, by slot. A stripe with a late write is *stalled*, and new writes
     /// avoid it if they can.
     late: BTreeMap<u32, Box<[u8]>>,
-    /// The links that have been left to wait for late answers.
+    /// How many links a reclaimer has handed to a background thread, because the answers to their writes were late.
     pub late_links: usize,
     capacity: u32,
     used: u32,
