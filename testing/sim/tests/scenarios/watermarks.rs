@@ -287,3 +287,34 @@ fn a_task_that_arrives_during_the_outage_is_not_blamed() {
         it.complete(late, Read, 0);
     });
 }
+
+#[test]
+fn a_processor_is_asked_again_if_its_link_breaks_during_the_query() {
+    play(|it| {
+        let cut = cut(it, &[]);
+        it.lift(&cut);
+        it.until("ReportWatermarks");
+        // Each reset breaks a random subset of the links, so several are needed to be sure of the control link.
+        for _ in 0..10 {
+            it.fault(Fault::Reset(it.rig.active_switch(), it.p0));
+        }
+        it.complete(it.t1, Read, 0);
+        assert!(it.rig.task_was_served(it.t1));
+    });
+}
+
+/// A power cut keeps a random prefix of each disk's unsynced commits, so the rounds try every point at which it can fall.
+#[test]
+fn an_unanswered_write_takes_effect_once_wherever_the_power_cut_falls() {
+    play(|it| {
+        for _ in 0..30 {
+            it.write_and_lose_the_answer();
+            black_out(it, &[]);
+            it.heal();
+            it.answered(it.t0);
+            assert!(it.rig.task_was_served(it.t0));
+            it.complete(it.t1, Read, 0);
+            it.complete(it.t1, Flush, 0);
+        }
+    });
+}
