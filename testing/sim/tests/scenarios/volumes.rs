@@ -328,3 +328,21 @@ fn one_clean_shutdown_does_not_cover_what_the_other_copy_served_and_lost() {
         assert!(it.has_failed(it.t1));
     });
 }
+
+#[test]
+fn a_dead_task_s_write_does_not_come_back_through_the_switch_that_served_without_it() {
+    for wiped in [false, true] {
+        play(|it| {
+            let away = leave_a_dead_task_s_write_on_b(it);
+            let end_of_a = if wiped { Fault::Wipe(it.a) } else { Fault::Crash(it.a) };
+            let crashes = [end_of_a, Fault::Crash(it.b)].map(|fault| it.fault(fault));
+            it.await_death(it.a);
+            for fault in crashes.iter().chain([&away]) {
+                it.lift(fault);
+            }
+            it.rig.run_for(10 * SECOND);
+            assert_eq!(it.has_failed(it.t1), wiped);
+            it.begin(it.t1, Read, 0);
+        });
+    }
+}
