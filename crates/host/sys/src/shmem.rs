@@ -1,4 +1,4 @@
-//! Putting pages into a tenant's shared memory, and taking them out, through the file that the kernel keeps behind it.
+//! Putting pages into a program's shared memory, and taking them out, through the file that the kernel keeps behind it.
 
 use std::fs::File;
 use std::io::{self, Read};

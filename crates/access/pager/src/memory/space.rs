@@ -384,7 +384,7 @@ impl Space {
 
     /// Forgets an evictor that has exited, so that pages stay local from now on. Returns false if it exited with pages
     /// still `Moving`.
-    pub fn dismiss_evictor(&self) -> bool {
+    pub fn forget_evictor(&self) -> bool {
         *threads::write(&self.evictor) = None;
         self.table().counts().moving == 0
     }

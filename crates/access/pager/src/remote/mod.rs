@@ -22,7 +22,7 @@ pub trait Remote: Send + Sync {
     /// The end of each stripe, as a page number. A stripe is the range of pages that one extent of the region holds.
     fn stripes(&self) -> Vec<u32>;
 
-    /// Asks for at least `pages` pages in all, in stripes that `lanes` threads can serve in parallel. It may block.
+    /// Asks for at least `pages` pages in all, striped over `lanes` pipelines of the switch. It may block.
     fn grow(&self, pages: u32, lanes: u16) -> Result<(), NoRoom>;
 
     /// Drops the stripes beyond `pages`, which must have no request in flight. It may block.

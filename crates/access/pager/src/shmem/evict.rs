@@ -1,4 +1,4 @@
-//! Evicting shared memory, and sharing the shortage between it and private memory.
+//! Evicts pages of shared memory, and divides evictions between shared and private memory.
 
 use std::ops::Range;
 use std::os::fd::AsFd;
@@ -20,18 +20,18 @@ use crate::remote::slots::Stored;
 use crate::threads::lock;
 use crate::{Failure, PAGE_BYTES, ZEROS};
 
-/// The most chunks that the hand passes in search of one batch, while faults wait for the object's lock.
+/// The most chunks that the clock's hand scans for one batch. Faults wait for the object's lock during the scan.
 const CHUNKS_PER_BATCH_MAX: usize = 16;
 
 /// Draws whether the next batch should come from shared memory rather than from private memory.
 pub fn has_turn(pager: &Pager) -> bool {
-    // Each kind of memory gives up batches in proportion to its size, so that all hands turn at about the same rate.
-    // Pinned pages count, because only another try shows that a pin has gone.
+    // Shared and private memory supply batches in proportion to their sizes, so that all clock hands turn at about the
+    // same rate. Pinned pages count, because only another attempt to evict one shows that its pin has gone.
     let (evictable, local) = (pager.objects.evictable.load(Relaxed), pager.budget.charged() + pager.budget.pinned());
     evictable > 0 && rand::random_range(0..local.max(1)) < evictable
 }
 
-/// Evicts a batch of shared pages by way of `data`. Returns false if there was nothing that could be evicted.
+/// Evicts a batch of shared pages, with `data` as the buffer. Returns false if there was nothing that could be evicted.
 pub fn evict(pager: &Arc<Pager>, writer: &mut Writer, data: &mut Vec<u8>) -> Result<bool, Failure> {
     if pager.objects.evictable.load(Relaxed) <= 0 || pager.inhibitor.is_set() {
         return Ok(false);
@@ -51,12 +51,12 @@ pub fn evict(pager: &Arc<Pager>, writer: &mut Writer, data: &mut Vec<u8>) -> Res
         evicted = object.take(&victims, writer, data)?;
         pager.report();
     }
-    // An object that is all pinned must not keep a reclaimer from pausing.
+    // If all of the object's local pages are pinned, report no progress, so that the reclaimer may sleep.
     Ok(evicted > 0 || object.lock().table.counts().charged > 0)
 }
 
 impl Object {
-    /// Turns the hand, and makes up to `batch` victims `Moving`. They are in order.
+    /// Advances the clock's hand, and marks up to `batch` victims as `Moving`. Returns them in ascending order.
     fn claim(&self, batch: usize) -> Vec<u64> {
         let (mut contents, mut victims) = (self.lock(), Vec::with_capacity(batch));
         for _ in 0..CHUNKS_PER_BATCH_MAX {
@@ -77,7 +77,7 @@ impl Object {
         victims
     }
 
-    /// Takes out of the file those `victims` that have no pin, and returns them. Their contents are left in `data`.
+    /// Punches the `victims` that are not pinned out of the file, and returns them. Their contents are left in `data`.
     fn take_unpinned(&self, victims: &[u64], data: &mut [u8]) -> Result<Vec<u64>, TakeError> {
         let objects = &self.pager.objects;
         let _turn = lock(&self.protecting);
@@ -97,13 +97,15 @@ impl Object {
         Ok(taken)
     }
 
-    /// Takes `Moving` pages out of the file, and stores them. Those that cannot go become `Pinned`. Returns how many went.
+    /// Removes the `claimed` pages, which are `Moving`, from the file and writes them to remote memory. Pages that
+    /// cannot be removed become `Pinned`. Returns the number removed.
     fn take(&self, claimed: &[u64], writer: &mut Writer, data: &mut [u8]) -> Result<usize, Failure> {
         let pager = &self.pager;
         let victims = match self.take_unpinned(claimed, data) {
             Ok(taken) => taken,
             Err(TakeError::Refused(_)) => Vec::new(),
-            // The pages stay `Moving`, so whoever wants one waits until the task has been ended.
+            // The contents may be lost. The pages stay `Moving`, so a thread that touches one waits until the task is
+            // killed.
             Err(TakeError::Lost(error)) => return Err(Failure::step("evict shared memory")(error)),
         };
         pager.budget.count_evictions(victims.len());
@@ -131,7 +133,8 @@ impl Object {
                 return Err(growth::out_of_room(pager));
             };
             let entry = table.set(page, State::Absent);
-            (entry.slot, entry.recency.evicted) = (Some(slot), now);
+            entry.slot = Some(slot);
+            entry.recency.evicted = now;
             if let Stored::Write(_) = stored {
                 // The slot may have held an earlier version of the page.
                 pager.cache.forget(slot, &pager.budget);

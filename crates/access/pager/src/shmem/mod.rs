@@ -1,14 +1,15 @@
 //! Paging of shared memory.
 //!
-//! Behind each such mapping is a file in memory. The pager has that file open as an [`Object`], with one
-//! table for all the processes that map it. A page is evicted by making a hole in the file, and comes back into the
-//! file. Each mapping is registered with its address space's [`Space::shared_uffd`], so a thread that meets a hole waits.
+//! The kernel backs each shared mapping with a shmem file. The pager has that file open as an [`Object`], with one page
+//! table for all the processes that map it. It evicts a page by punching a hole in the file, and brings it back by
+//! filling the hole. Each mapping is registered with its address space's [`Space::shared_uffd`], so a thread that
+//! touches a hole waits for the pager.
 //!
-//! The pager keeps no record of who maps what. It asks the kernel at each fault, and if the answer is out of date by
-//! the time that the page comes, the page still goes to its own place in its own file.
+//! The pager does not track which process maps which object. It asks the kernel at each fault. A stale answer is
+//! harmless, because a fetched page is written to its offset in its file, and never to an address in the program.
 
 mod evict;
-mod hold;
+mod guard;
 mod object;
 mod protection;
 mod serve;
@@ -22,7 +23,7 @@ use std::sync::{Arc, Mutex, RwLock, Weak};
 use fatewire_sys::maps::{Mapping, Maps};
 
 pub use self::evict::{evict, has_turn};
-pub use self::hold::Hold;
+pub use self::guard::EvictionGuard;
 pub use self::object::Object;
 pub use self::serve::{Served, serve};
 use crate::abi::PAGE;
@@ -30,29 +31,31 @@ use crate::memory::space::{Space, addresses, pages};
 use crate::privilege::PinCheck;
 use crate::threads;
 
-/// A System V segment is on the same device as memfds, and has its id for the number of its file. This bit is added.
+/// The bit that [`file_of`] sets in a System V segment's inode number. A segment is on the same device as memfds and
+/// uses its id as its inode number, so without the bit it could be mistaken for a memfd.
 pub const SEGMENT: u64 = 1 << 63;
 
 /// A task's paged shared memory.
 pub struct Objects {
-    /// By their files.
+    /// The objects, by [`file_of`].
     all: RwLock<BTreeMap<(u64, u64), Arc<Object>>>,
     is_any: AtomicBool,
-    /// Their pages that are local, and those of them that may be evicted.
+    /// The number of local pages in all objects, and the number of those in objects that may be evicted.
     local: AtomicI64,
     evictable: AtomicI64,
-    /// The address spaces that have a userfaultfd for shared memory. One stays here for as long as an outsider could use it.
+    /// The address spaces that have a userfaultfd for shared memory. A space stays here after its last thread has gone,
+    /// for as long as a process outside the task could still access its memory.
     mappers: Mutex<Vec<Weak<Space>>>,
     pin_check: PinCheck,
     cannot_check_pins: AtomicBool,
 }
 
-/// The part of an object that one mapping shows.
+/// The part of an object that one mapping covers.
 pub struct Window {
     pub object: Arc<Object>,
-    /// The object's pages.
+    /// The pages that are mapped, numbered from the start of the object.
     pub pages: Range<u64>,
-    /// The page of the address space at which they begin.
+    /// The page of the address space at which `pages.start` is mapped.
     pub first: u64,
 }
 
@@ -88,7 +91,7 @@ impl Objects {
         self.cannot_check_pins.load(SeqCst)
     }
 
-    /// Whether there is any. This is all that a task without one pays on a fault.
+    /// Whether the task has any object. If it has none, this check is all that shared memory adds to a fault.
     pub fn is_any(&self) -> bool {
         self.is_any.load(SeqCst)
     }
@@ -119,11 +122,12 @@ impl Objects {
         object.close();
     }
 
+    /// The object that `mapping` maps, if the mapping is shared and its file is paged.
     pub fn behind(&self, mapping: &Mapping) -> Option<Arc<Object>> {
         threads::read(&self.all).get(&file_of(mapping)).filter(|_| mapping.is_shared).cloned()
     }
 
-    /// What these pages of an address space show of the objects, in order.
+    /// The parts of objects that `space` maps within the pages `range`, in order of address.
     pub fn within(&self, space: &Space, range: Range<u64>) -> io::Result<Vec<Window>> {
         let mut windows = Vec::new();
         let range = addresses(range.start.min(u64::MAX / PAGE)..range.end.min(u64::MAX / PAGE));
@@ -141,12 +145,12 @@ impl Objects {
     }
 }
 
-/// The id of the System V segment that a mapping shows, if it shows one.
+/// The id of the System V segment that `mapping` maps, if it maps one.
 pub fn segment_of(mapping: &Mapping) -> Option<i32> {
     i32::try_from(mapping.file.1).ok().filter(|_| mapping.name.starts_with(b"/SYSV"))
 }
 
-/// What tells a mapping's file from all others.
+/// The device and inode numbers that identify a mapping's file. See [`SEGMENT`].
 pub fn file_of(mapping: &Mapping) -> (u64, u64) {
     (mapping.file.0, mapping.file.1 | segment_of(mapping).map_or(0, |_| SEGMENT))
 }

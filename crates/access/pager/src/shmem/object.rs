@@ -1,4 +1,4 @@
-//! One piece of shared memory: its file, and the table that says where each of its pages is.
+//! A paged shared memory object: its shmem file, and the table that says where each of its pages is.
 
 use std::fs::File;
 use std::io;
@@ -22,7 +22,8 @@ pub struct Object {
     pub file: (u64, u64),
     pub pages: u64,
     contents: Mutex<Contents>,
-    /// Held while any page is write-protected, since one eviction's end would lift another's protection.
+    /// Locked by an eviction while it has pages write-protected. Otherwise one eviction could, as it ends, lift the
+    /// protection that another still needs.
     pub(super) protecting: Mutex<()>,
 }
 
@@ -30,27 +31,30 @@ pub struct Object {
 pub(super) struct Waiter {
     pub page: u64,
     pub space: Arc<Space>,
-    /// Where that address space has the page.
+    /// The page of `space` at which the thread faulted.
     pub mapped_at: u64,
 }
 
 #[derive(Default)]
 pub(super) struct Contents {
-    /// Its pages are numbered from the start of the file. They are filled under its lock, so none is ever `Filling`.
+    /// The state of each page, numbered from the start of the file. Pages are filled with the object locked, so none is
+    /// ever `Filling`.
     pub table: Table,
     pub waiters: Vec<Waiter>,
     /// The next page for the clock's hand.
     pub hand: u64,
-    /// How many [`super::Hold`]s keep all of it from being evicted, and how many also keep it from being filled.
+    /// The number of [`super::EvictionGuard`]s that stop eviction of the whole object.
     pub pauses: u32,
+    /// How many of those guards are for `MADV_REMOVE`, which also stops pages from being filled.
     pub removals: u32,
-    /// Whether it is not evicted, and so not counted with the paged memory.
+    /// Whether the object is exempt from eviction. The budget then does not count its pages as paged memory.
     pub stays_local: bool,
     /// The pages of an address space outside which no process maps the object, if they are known. Eviction looks for
     /// mappings only there, since listing all of a program's thousands of mappings would take milliseconds a batch.
     pub only_mapped_at: Option<Range<u64>>,
-    /// What the budget has been told, and how many pages were local then.
+    /// The counts that were last reported to the budget.
     booked: PageCounts,
+    /// The number of local pages at that report.
     local: i64,
 }
 
@@ -61,14 +65,14 @@ impl Contents {
 }
 
 impl Object {
-    /// It stays local until [`Object::allow_eviction`].
+    /// Creates the object for `file`. Its pages stay local until [`Object::allow_eviction`].
     pub fn new(pager: &Arc<Pager>, file: File, id: (u64, u64)) -> io::Result<Arc<Self>> {
         let about = file.metadata()?;
         let pages = about.len().div_ceil(PAGE);
         let memory = Shmem::new(file, usize::try_from(pages * PAGE).map_err(io::Error::other)?)?;
         let mut contents = Contents { stays_local: true, ..Contents::default() };
         contents.table.map(0..pages);
-        // The kernel would give the pipe only a part of such a page.
+        // A partial last page is never evicted. Eviction reads pages with `splice`, which stops at the end of the file.
         if !about.len().is_multiple_of(PAGE) {
             contents.table.keep(pages - 1);
         }
@@ -82,7 +86,7 @@ impl Object {
         }))
     }
 
-    /// Takes note of the pages that the file has, once all of its mappings are registered.
+    /// Records as resident each page that the file already has. All mappings of the file must be registered first.
     pub fn find_pages(&self) -> io::Result<()> {
         let mut contents = self.lock();
         for page in self.memory.data()?.into_iter().flat_map(pages) {
@@ -107,7 +111,7 @@ impl Object {
         self.pager.make_room();
     }
 
-    /// Has `visit` look at the table, or change the slots in it.
+    /// Calls `visit` with the locked table. It may read the table, and change which slots the pages refer to.
     pub fn with_table<T>(&self, visit: impl FnOnce(&mut Table) -> T) -> T {
         visit(&mut self.lock().table)
     }
@@ -120,14 +124,15 @@ impl Object {
         Locked { pager: &self.pager, contents: lock(&self.contents) }
     }
 
-    /// Evicts no more of it. Returns whether the evictions that were under way have ended.
+    /// Stops evicting this object. Returns whether the evictions that were under way have ended.
     pub fn keep_local(&self) -> bool {
         let mut contents = self.lock();
         contents.stays_local = true;
         contents.table.counts().moving == 0
     }
 
-    /// How many pages it has local, if they stay so. The budget does not count those with the paged ones.
+    /// The number of local pages if the object is exempt from eviction, and otherwise zero. The caller must report them
+    /// to the budget, which does not count them as paged memory.
     pub fn kept_pages(&self) -> i64 {
         let contents = self.lock();
         if contents.stays_local { contents.local } else { 0 }
@@ -137,7 +142,8 @@ impl Object {
         self.lock().table.remote_pages(0..self.pages).count()
     }
 
-    /// Gives back all that it holds. Someone outside the task may be waiting to open it, and must not find zeros.
+    /// Releases the object's slots and its share of the budget. If some pages are not local, the file is truncated,
+    /// because a process outside the task may be waiting to open it, and must not read zeros in their place.
     pub(super) fn close(&self) {
         let mut contents = self.lock();
         contents.stays_local = true;
@@ -145,13 +151,14 @@ impl Object {
         contents.table.clear();
         drop(contents);
         if !is_whole {
-            // It fails only if someone has sealed the file, which needs a descriptor.
+            // This fails only if a process has sealed the file, for which it would need a descriptor.
             let _ = self.memory.destroy();
         }
     }
 }
 
-/// Locked contents, whose changes reach the task's budget and slots when they are unlocked.
+/// The lock guard of an object's [`Contents`]. When it is dropped, it reports changed page counts to the budget, and
+/// frees the slots that the table has released.
 pub(super) struct Locked<'a> {
     pager: &'a Pager,
     contents: MutexGuard<'a, Contents>,
@@ -184,7 +191,8 @@ impl Drop for Locked<'_> {
                 .evictable
                 .fetch_add(booked.charged + booked.pinned - contents.booked.charged - contents.booked.pinned, Relaxed);
             pager.objects.local.fetch_add(local - contents.local, Relaxed);
-            (contents.local, contents.booked) = (local, booked);
+            contents.local = local;
+            contents.booked = booked;
         }
         pager.release_slots(&mut contents.table.released);
     }

@@ -1,8 +1,8 @@
-//! Write-protecting the victims of an eviction in every address space that maps them.
+//! Write-protects the victims of an eviction in every address space that maps them.
 //!
-//! A hole in the file ignores pins, so a direct read or `process_vm_writev` would write to a page that has left the
-//! file. Eviction therefore checks its victims for pins, and this protection keeps anyone from taking a new pin for
-//! writing between that check and the hole.
+//! The kernel punches a hole even where a page is pinned, so a direct read or `process_vm_writev` could write to a page
+//! that has left the file, and that write would be lost. Eviction therefore checks its victims for pins. The write
+//! protection keeps anyone from pinning a victim for writing between that check and the punch.
 
 use std::io;
 use std::ops::Range;
@@ -11,10 +11,11 @@ use std::sync::Arc;
 use super::Object;
 use crate::memory::space::{Space, addresses};
 
-/// How often an address space is tried. A try fails when the tenant replaces a mapping between two of its calls.
+/// The most attempts to protect pages in one address space. An attempt fails if the program replaces a mapping after
+/// the pager has looked it up.
 const TRIES_MAX: usize = 4;
 
-/// Runs of an object's pages that nobody can write to for as long as this value lives.
+/// Keeps runs of an object's pages write-protected until it is dropped.
 pub struct Protection<'a> {
     object: &'a Object,
     /// From the first protected page to the last.
@@ -23,7 +24,8 @@ pub struct Protection<'a> {
 }
 
 impl<'a> Protection<'a> {
-    /// Protects `runs`, which are in order and `Moving`. The tracer lets no new mapping of them appear while they are.
+    /// Protects `runs`, which must be in ascending order and `Moving`. The tracer makes any call that would map them
+    /// again wait until they are no longer `Moving`.
     pub fn new(object: &'a Object, runs: &[Range<u64>]) -> io::Result<Self> {
         let span = runs.first().map_or(0, |run| run.start)..runs.last().map_or(0, |run| run.end);
         let mut protection = Self { object, span, spaces: Vec::new() };
@@ -39,7 +41,7 @@ impl<'a> Protection<'a> {
 impl Drop for Protection<'_> {
     fn drop(&mut self) {
         for space in &self.spaces {
-            // A page that stays protected is freed by the first write fault on it.
+            // If this fails, the first write fault on a page lifts its protection.
             let _ = set(self.object, space, std::slice::from_ref(&self.span), false);
         }
     }
@@ -50,7 +52,7 @@ fn set(object: &Object, space: &Space, runs: &[Range<u64>], is_protected: bool) 
     let Some(uffd) = space.shared_uffd.get() else { return Ok(()) };
     let searched = object.lock().only_mapped_at.clone().unwrap_or(0..u64::MAX);
     let attempt = || {
-        // While this is held the tracer registers no private mapping, so none can be protected by mistake.
+        // The tracer registers no private mapping while this lock is held, so none can be protected by mistake.
         let _events = space.steady();
         for window in object.pager.objects.within(space, searched.clone())? {
             if window.object.file != object.file {

@@ -1,4 +1,4 @@
-//! Answering faults on shared memory.
+//! Serves faults on shared memory.
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -15,24 +15,25 @@ use crate::pager::Pager;
 use crate::threads::lock;
 use crate::{Failure, PAGE_BYTES, ZEROS};
 
-/// What became of a fault.
+/// The result of [`serve`].
 pub enum Served {
-    /// It is on private memory.
+    /// The fault is on private memory, so the caller must serve it.
     Private,
-    /// It must be tried again.
+    /// The fault cannot be served yet, and the caller must retry it.
     Later,
-    /// It is answered once these runs have been filled.
+    /// The fault is resolved once the caller has fetched and filled these runs. There may be none.
     By(Vec<Run>),
 }
 
-/// Sets about a fault, if it is on shared memory.
+/// Starts to serve a fault, if it is on shared memory.
 pub fn serve(pager: &Pager, fault: &Fault) -> Served {
     let (space, mapped_at) = (&fault.space, fault.address / PAGE);
     let must_not_wait = match space.table() {
         table if table.mapped.contains(&mapped_at) => return Served::Private,
         table => table.overcommit.allows(mapped_at, fault.heard, Instant::now()),
     };
-    // A forked child has its mappings opened before it has a process.
+    // For a forked child, the tracer sets `maps` before `process`. So if `process` is set and `maps` is not, the space
+    // has no paged shared memory. If neither is set, it is too early to tell.
     let is_born = space.process.get().is_some();
     let Some(maps) = space.maps.get() else { return if is_born { Served::Private } else { Served::Later } };
     let mapping = match maps.at(fault.address) {
@@ -49,12 +50,12 @@ pub fn serve(pager: &Pager, fault: &Fault) -> Served {
         } else if fault.is_shared {
             space.wake_shared(mapped_at..mapped_at + 1);
         } else {
-            // The fault was on a private mapping that this one has replaced, or is a request of the tracer's.
+            // The fault was on a private mapping that this one has replaced, or the tracer queued it to fetch a page.
             space.wake(mapped_at..mapped_at + 1);
         }
         Served::By(Vec::new())
     };
-    // The mapping has changed since the fault.
+    // If no object is mapped there, the mapping has changed since the fault, so the thread repeats its access.
     let Some((object, offset)) = place else { return try_again() };
 
     let (mut contents, page) = (object.lock(), offset / PAGE);
@@ -65,12 +66,15 @@ pub fn serve(pager: &Pager, fault: &Fault) -> Served {
         State::Moving | State::Dropped | State::Filling => return Served::Later,
         State::Absent if free == 0 && !must_not_wait => return Served::Later,
         State::Absent | State::Fetching => {}
-        // The fault is an old one, or only for the page tables, or else the tenant has had the page removed.
+        // The page should be in the file. Either the fault is stale, or only the kernel's page table lacked the page,
+        // or the program has removed the page. The fill supplies zeros in the last case, and does nothing in the
+        // others.
         State::Resident | State::Pinned => {
             if !fault.is_spinning {
                 let _ = object.memory.fill(page * PAGE, &ZEROS[..PAGE_BYTES]);
             }
-            // An eviction may have failed to lift its protection. No other can begin on this page while `contents` is locked.
+            // An eviction may have failed to lift its write protection. Lifting it here is safe, because no new
+            // eviction can claim this page while `contents` is locked.
             if fault.write
                 && let Some(uffd) = space.shared_uffd.get()
             {
@@ -90,7 +94,7 @@ pub fn serve(pager: &Pager, fault: &Fault) -> Served {
 }
 
 impl Object {
-    /// Cuts a plan into runs that go into this object.
+    /// Splits `plan` into runs to fetch, which will be filled into this object rather than into `space`.
     pub(super) fn runs(self: &Arc<Self>, space: &Arc<Space>, table: &Table, plan: &Plan) -> Vec<Run> {
         let mut runs = Run::all(space, table, &mut lock(&self.pager.slots), plan);
         for run in &mut runs {
@@ -99,7 +103,8 @@ impl Object {
         runs
     }
 
-    /// Fills those pages of a run that still want its contents, and wakes whoever waits for any of them.
+    /// Fills the pages of `run` that are still being fetched from the same slots, and wakes the threads that wait for
+    /// any page of the run.
     pub fn fill(&self, run: &Run) {
         let mut contents = self.lock();
         let table = &mut contents.table;
@@ -114,13 +119,14 @@ impl Object {
                 let (count, state) =
                     match self.memory.fill(page * PAGE, &data[index * PAGE_BYTES..][..left.len() * PAGE_BYTES]) {
                         Ok(bytes) => (bytes / PAGE_BYTES, State::Resident),
-                        // It was touched before its mapping was registered, or by a process that is not paged.
+                        // The kernel has already supplied the zero page, because it was touched before its mapping was
+                        // registered, or by a process that is not paged.
                         Err(FillError::Present) if run.sources.is_empty() => (1, State::Resident),
                         Err(FillError::Present) => {
                             self.pager.fail(Failure::SharedPageReplaced);
                             (1, State::Absent)
                         }
-                        // Memory is short, or the file has been cut. Whoever wants the pages faults again.
+                        // Memory is short, or the file has been truncated. A thread that needs the pages faults again.
                         Err(_) => (left.len(), State::Absent),
                     };
                 for (_, page) in left.split_off(..count).unwrap_or_default() {

@@ -1,45 +1,51 @@
-//! The control law of `--local auto`: the least cap that keeps a task within a budget of stalled time.
+//! The control law of `--local auto`. It seeks the smallest cap at which a task stays within its *budget*, the share of
+//! its time for which it may be stalled on faults.
 //!
-//! As in Meta's Senpai, the cap falls while the task stalls less than it may, and rises while it stalls more, each in
-//! proportion to the difference. A burst far over the budget so stops eviction at once. What such bursts overspend is
-//! paid back afterwards, so that the budget also holds on average. See `journal/an-automatic-cap.md`.
+//! As in Meta's Senpai, the cap falls while the task stalls less than its target, and rises while it stalls more, each
+//! in proportion to the difference. A burst far over the budget therefore stops eviction at once. Stall beyond the
+//! target is also recorded as *debt*, which lowers the target until it is repaid, so that the budget holds on average.
+//! See `journal/an-automatic-cap.md`.
 
 use std::time::Duration;
 
-/// How often [`step`] is meant to be taken.
+/// How often [`step`] should be called.
 pub const PERIOD: Duration = Duration::from_millis(100);
 
 /// The least automatic cap, in bytes. Below it the pager's own overhead would leave the program little.
 const CAP_MIN: f64 = (16 << 20) as f64;
-/// The cap stays within this factor of what is in use, plus these bytes. More would be held back from others for nothing.
+/// The cap is at most the memory in use times `HEADROOM_FACTOR`, plus `HEADROOM_BYTES`. A larger cap would reserve
+/// memory that other tasks could use.
 const HEADROOM_FACTOR: f64 = 1.25;
 const HEADROOM_BYTES: f64 = (32 << 20) as f64;
-/// The cap grows only if this much of it is in use, since otherwise it is not what the task waits for.
+/// The cap grows only if at least this share of it is in use. Otherwise the cap is not the cause of the stalls.
 const BINDS_FROM: f64 = 0.8;
-/// The law aims for this much of the budget, so that a steady load stays on the right side of it.
+/// The target stall, as a share of the budget. It is below 1, so that a steady load stays within the budget.
 const AIM: f64 = 0.95;
-/// The share of itself by which the cap falls or rises in a second, for each whole budget by which the stall is off its
-/// aim. The stall can be only one budget below that but many above, so the cap still rises much faster than it falls.
+/// The gains: the share by which the cap falls or rises in a second, for an error of one whole budget. The stall can be
+/// at most one budget below its target but many above it, so the cap can rise much faster than it falls.
 const FALL: f64 = 0.2;
 const RISE: f64 = 0.05;
-/// Under a larger budget than this the cap rises as it does under this one, or it would be slow to.
+/// When the cap rises, the error is divided by the budget or by this, whichever is less. With a large budget the cap
+/// would otherwise rise too slowly.
 const RISE_BUDGET_MAX: f64 = 0.05;
-/// Overspent time is paid back over about this many seconds, and with at most this much of the budget.
+/// Debt is repaid over about `PAYBACK_SECONDS`, by lowering the target by at most `PAYBACK_MAX` of the budget.
 const PAYBACK_SECONDS: f64 = 30.0;
 const PAYBACK_MAX: f64 = 0.85;
-/// At most this many seconds of the budget can be owed. A hot set that moves can overspend half a minute's worth at once.
+/// The debt is limited to the stall that the budget allows in this many seconds. A working set that moves can run up
+/// half a minute's worth at once.
 const DEBT_SECONDS_MAX: f64 = 100.0;
-/// The first cap is only a guess, so what is overspent in these first seconds is not paid back.
+/// The first cap is only a guess, so no debt builds up in this many seconds after the cap becomes automatic.
 const SETTLING_SECONDS: f64 = 10.0;
-/// No cap cures faults on fresh memory, so they take at most this much of the budget.
+/// Stalls on pages that are touched for the first time count as at most this share of the budget, because a larger cap
+/// would not prevent them.
 const FRESH_MAX: f64 = 0.5;
 
-/// What the law remembers.
+/// The state that is carried from one [`step`] to the next.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct State {
     /// The cap in bytes.
     pub cap: f64,
-    /// The seconds of stall beyond the aim that have yet to be paid back.
+    /// The seconds of stall beyond the target that have yet to be repaid.
     debt: f64,
     /// The seconds for which the cap has been automatic.
     age: f64,
@@ -55,7 +61,8 @@ impl State {
 #[derive(Clone, Copy, Debug)]
 pub struct Sample {
     pub seconds: f64,
-    /// The shares of that time in which the task waited for evicted pages, and for fresh ones.
+    /// The shares of `seconds` in which the task waited for evicted pages, and for pages that it touched for the first
+    /// time.
     pub remote_stall: f64,
     pub fresh_stall: f64,
     /// The bytes that now count against the cap.
@@ -88,14 +95,15 @@ mod tests {
     const DATA: f64 = 350.0 * MIB;
     const PAGE: f64 = 4096.0;
     const MISS_SECONDS: f64 = 30e-6;
-    /// A hot page is evicted this often, compared with a cold one.
+    /// The chance that a hot page is evicted, relative to a cold one.
     const HOT_RISK: f64 = 0.2;
 
-    /// A cache's requests: how many it would serve a second, the share that goes to cold pages, and the size of its hot
-    /// set, in phases of 20 s. The hot set moves at the start of each.
+    /// A model of a cache: its requests a second if none missed, the share of them that go to cold pages, and the MiB
+    /// of its hot set in successive phases of 20 s. The hot set moves at the start of each phase.
     struct Load(f64, f64, &'static [f64]);
 
-    /// Plays ten minutes under a fixed cap or the law. Returns the mean memory and stall after the first two.
+    /// Simulates ten minutes under the cap `fixed`, or else under the control law. Returns the mean memory and the mean
+    /// stall of the last eight minutes.
     fn play(&Load(rate, cold_share, hot_sets): &Load, fixed: Option<f64>) -> (f64, f64) {
         let (mut state, seconds) = (State::new(fixed.unwrap_or(64.0 * MIB)), PERIOD.as_secs_f64());
         let (mut used, mut samples) = (0.0, Vec::new());
@@ -133,7 +141,8 @@ mod tests {
         }
     }
 
-    /// The cap in MiB after so many steps in which the task has these stalls, and would use `wanted` MiB.
+    /// The cap in MiB after `steps` steps from a cap of `mib`, for a task that has these stalls and would use `wanted`
+    /// MiB.
     fn after(steps: usize, mib: f64, wanted: f64, remote_stall: f64, fresh_stall: f64) -> f64 {
         let sample = |cap: f64| Sample { seconds: 0.1, remote_stall, fresh_stall, used: cap.min(wanted * MIB) };
         (0..steps).fold(State::new(mib * MIB), |state, _| step(state, BUDGET, sample(state.cap))).cap / MIB

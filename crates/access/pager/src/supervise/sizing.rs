@@ -1,4 +1,5 @@
-//! Keeps a task's cap at what its user asked for, or at what the control law and the rack's controller allow.
+//! Sets a task's cap, either to the size that its user asked for or by the control law in [`law`]. An automatic cap
+//! never exceeds the task's *reservation*, the local memory that the rack's controller has granted it.
 
 use std::time::{Duration, Instant};
 
@@ -8,22 +9,22 @@ use fatewire_wire::cap::{Cap, Share};
 use super::law::{self, Sample, State};
 use crate::ProcessTree;
 
-/// An automatic cap reserves this many times its size, so that the controller hears only of large changes.
+/// The task asks to reserve this many times its automatic cap, so that only large changes reach the controller.
 const RESERVE_FACTOR: f64 = 1.125;
-/// It gives some back once it holds this many times its size.
+/// The task asks for a smaller reservation once it has more than this many times its cap.
 const RELEASE_FACTOR: f64 = 1.25;
-/// A request that has changed nothing is made again after this long.
+/// A request for a new reservation is repeated after this long, if the reservation has not changed.
 const RETRY: Duration = Duration::from_secs(2);
-/// A longer gap between samples means that the pager was stopped, and says nothing of the task.
+/// A sample that spans more than this is ignored, because the pager itself must have been stopped.
 const GAP_MAX: Duration = Duration::from_secs(1);
 
-/// The totals from which a [`Sample`] is the difference.
+/// The task's running totals at one moment. A [`Sample`] is the difference between two readings.
 #[derive(Clone, Copy, Debug)]
 pub struct Reading {
     pub time: Instant,
-    /// The time in which at least one thread has waited.
+    /// The total time in which at least one thread has waited for a fault.
     pub stalled: Duration,
-    /// The waits for all faults, and for those on evicted pages, summed over the threads.
+    /// The time spent waiting for all faults, and for those on evicted pages, each summed over the threads.
     pub stall_nanos: u64,
     pub remote_stall_nanos: u64,
     /// The bytes that count against the cap.
@@ -41,9 +42,9 @@ impl Reading {
 }
 
 pub struct Sizing {
-    /// What the task was started with.
+    /// The cap that the task was started with, which applies until it is resized.
     first: Cap,
-    /// The cap that is in force, and the budget that has been published.
+    /// The cap in bytes and the stall budget that were last passed to [`ProcessTree::resize`].
     bytes: u64,
     budget: Option<Share>,
     auto: Option<Auto>,
@@ -52,7 +53,7 @@ pub struct Sizing {
 struct Auto {
     state: State,
     last: Reading,
-    /// When it last asked for another reservation, and what it had then.
+    /// When the task last asked for a new reservation, and the reservation that it had then.
     asked: Option<(Instant, u64)>,
 }
 
@@ -61,10 +62,11 @@ impl Sizing {
         Self { first, bytes: first.first_bytes(), budget: None, auto: None }
     }
 
-    /// Applies what has changed, and returns how soon it must be called again.
+    /// Applies any resize, steps the control law if that is due, and returns how soon this must be called again.
     ///
-    /// While the task waits for the rack, its stall says nothing of its cap, which then stays as it is.
-    pub fn tick(&mut self, task: &Task, tenant: &mut ProcessTree, waits_for_rack: bool) -> Duration {
+    /// While `waits_for_rack` is true, as during a failover, the cap is not the cause of the stalls, so the law is not
+    /// stepped.
+    pub fn tick(&mut self, task: &Task, program: &mut ProcessTree, waits_for_rack: bool) -> Duration {
         let (resized, reserved) = task.control_page().cap();
         let cap = resized.unwrap_or(self.first);
         let (bytes, next) = match cap {
@@ -74,9 +76,9 @@ impl Sizing {
             }
             Cap::Auto(budget) => {
                 let state = State::new(self.bytes as f64);
-                let auto = self.auto.get_or_insert_with(|| Auto { state, last: tenant.reading(), asked: None });
+                let auto = self.auto.get_or_insert_with(|| Auto { state, last: program.reading(), asked: None });
                 if auto.last.time.elapsed() >= law::PERIOD {
-                    auto.step(tenant.reading(), budget, reserved, waits_for_rack);
+                    auto.step(program.reading(), budget, reserved, waits_for_rack);
                     if !waits_for_rack && let Some(bytes) = auto.request(reserved) {
                         task.reserve_local(bytes);
                     }
@@ -86,7 +88,7 @@ impl Sizing {
         };
         if (bytes, cap.stall_budget()) != (self.bytes, self.budget) {
             (self.bytes, self.budget) = (bytes, cap.stall_budget());
-            tenant.resize(bytes, self.budget);
+            program.resize(bytes, self.budget);
         }
         next
     }
@@ -106,10 +108,11 @@ impl Auto {
         let (cap, now) = (self.state.cap, self.last.time);
         let suits = (cap..=cap * RELEASE_FACTOR).contains(&(reserved as f64));
         let is_repeat = self.asked.is_some_and(|(when, had)| had == reserved && now - when < RETRY);
-        (!suits && !is_repeat).then(|| {
-            self.asked = Some((now, reserved));
-            whole(cap * RESERVE_FACTOR)
-        })
+        if suits || is_repeat {
+            return None;
+        }
+        self.asked = Some((now, reserved));
+        Some(whole(cap * RESERVE_FACTOR))
     }
 }
 

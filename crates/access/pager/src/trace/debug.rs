@@ -204,7 +204,7 @@ impl Tracer {
     }
 
     /// Adjusts how a thread is resumed to what the debugger asked for. Returns `None` if the thread must stay stopped.
-    pub(super) fn as_debugger_wishes(&mut self, id: Tracee, how: Resume) -> Option<Resume> {
+    pub(super) fn adjust_resume_for_debugger(&mut self, id: Tracee, how: Resume) -> Option<Resume> {
         let Some(session) = self.session.as_mut().filter(|session| session.covers(id)) else { return Some(how) };
         // Let a traced call finish first, because the space's other threads may be waiting for it.
         if !matches!(self.threads[&id].phase, Phase::Running | Phase::Finishing(_)) {

@@ -363,7 +363,7 @@ impl Tracer {
                 match stop {
                     _ if self.first_to_go.contains(&id) => {}
                     Stop::Exited(STRANDED) => self.pager.fail(Failure::StrandedPage),
-                    Stop::Exited(_) if self.images.get(&place).is_some_and(|image| image.space.dismiss_evictor()) => {}
+                    Stop::Exited(_) if self.images.get(&place).is_some_and(|image| image.space.forget_evictor()) => {}
                     _ => self.lost_evictors.push((place, Instant::now())),
                 }
             }
@@ -426,7 +426,7 @@ impl Tracer {
     }
 
     fn resume(&mut self, id: Tracee, how: Resume) -> Handled {
-        let Some(how) = self.as_debugger_wishes(id, how) else { return Ok(()) };
+        let Some(how) = self.adjust_resume_for_debugger(id, how) else { return Ok(()) };
         if self.frozen {
             self.thread(id).parked = Some(how);
             return Ok(());
@@ -472,7 +472,7 @@ impl Tracer {
     /// last user.
     fn leave_image(&mut self, id: Tracee) {
         self.abandon_call(id);
-        self.forget_shared_holds(id);
+        self.forget_shared_guards(id);
         let Some(thread) = self.threads.get_mut(&id) else { return };
         let kept = std::mem::take(&mut thread.kept);
         let Some(image) = thread.image.take().and_then(|place| self.images.get_mut(&place)) else { return };

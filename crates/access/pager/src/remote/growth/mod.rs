@@ -20,8 +20,8 @@ pub const GRAIN_PAGES: u32 = 256;
 /// store a full batch.
 const SPARE_PAGES_MIN: usize = RECLAIMERS_MAX * BATCH_PAGES;
 const _: () = assert!(SPARE_PAGES_MIN <= GROWTH_PAGES_MIN as usize / 2, "growth is due before it is urgent");
-/// The lanes requested for a program that faults on one thread. Two halve the time that a read waits behind writes, and
-/// are few enough for each to keep polling.
+/// The number of lanes, which are pipelines of the switch, that are requested for a program that faults on one thread.
+/// Two halve the time that a read waits behind writes, and are few enough for each to keep polling.
 const LANES_MIN: u16 = 2;
 /// A busy lane polls on up to three cores, so lanes are limited to one for this many cores, which leaves most to the
 /// program.
@@ -114,9 +114,9 @@ pub fn grow_ahead(pager: &Pager) {
     }
 }
 
-/// Grows the region if the stripes that are not stalled are about to fill. New stripes may stall too, so it stops once
-/// half of the region is free. The controller may be slow as well, so call it only on a thread that no fault depends
-/// on.
+/// Grows the region if some stripes are stalled by late writes, and the others are about to fill. New stripes may stall
+/// too, so it stops once half of the region is free. The controller may be slow as well, so call it only on a thread
+/// that no fault depends on.
 pub fn grow_around_stall(pager: &Pager) {
     let Ok(mut growth) = pager.growth.try_lock() else { return };
     let slots = lock(&pager.slots);

@@ -27,7 +27,8 @@ const SOON: Duration = Duration::from_secs(60);
 /// How many times a shrink that fell short of its target is retried. A late write, or a page that cannot be moved,
 /// makes one fall short.
 const RETRIES_MAX: u8 = 4;
-/// The most passes over the closed stripes. Each pass skips pages that are being fetched or written.
+/// The most passes that copy pages out of the stripes to be dropped. Each pass skips pages that are being fetched or
+/// written.
 const PASSES_MAX: usize = 8;
 const PASS_PAUSE: Duration = Duration::from_millis(20);
 const PAGES_AT_ONCE: usize = 32;

@@ -1,4 +1,4 @@
-//! Closing the last stripes to new pages, so that they can be emptied and dropped.
+//! Closes the region's last stripes to new pages, so that they can be emptied and dropped.
 
 use std::ops::Range;
 
@@ -6,7 +6,7 @@ use rangemap::RangeSet;
 
 use super::{Digest, RECORDS_PER_BLOCK, Slot, Slots, Stored};
 
-/// The stripes that are closed.
+/// The stripes at the end of the region that take no new pages.
 pub struct Closed {
     /// The first slot of the first closed stripe.
     start: u32,
@@ -23,7 +23,7 @@ impl Slots {
     }
 
     /// Closes the stripes that are not needed for a capacity of `wanted`, and returns where they begin. It closes none
-    /// while a write is late, since the room may then be needed to go around a stall.
+    /// while a write is late, because evictions may then need them in place of the stalled stripe.
     pub fn close_beyond(&mut self, wanted: u32) -> Option<u32> {
         let start = self.ends.iter().copied().find(|end| *end >= wanted);
         let start = start.filter(|start| *start < self.capacity && self.late.is_empty() && self.closed.is_none())?;

@@ -120,7 +120,7 @@ impl Slots {
             && self.late.range(self.stripe(self.ends.partition_point(|end| *end <= page))).next().is_some()
     }
 
-    /// The stale slots of the stripes that are not stalled.
+    /// The free slots that still take up a blade's memory, in the stripes that have no late write.
     fn unstalled_stale(&self) -> impl Iterator<Item = Range<u32>> {
         let stripes = (0..self.ends.len()).map(|index| self.stripe(index)).filter(|it| !self.is_stalled(it.start));
         stripes.flat_map(|stripe| {
@@ -245,8 +245,8 @@ impl Slots {
         is_free
     }
 
-    /// Reserves up to `most` adjacent stale slots for a discard, until [`Slots::discarded`]. The range never crosses a
-    /// multiple of `most`.
+    /// Reserves up to `most` adjacent slots from the `stale` set for a discard, until [`Slots::discarded`]. The range
+    /// never crosses a multiple of `most`.
     pub fn take_stale(&mut self, most: u32) -> Option<Range<u32>> {
         let last = self.stale.last()?;
         let range = last.start.max((last.end - 1) / most * most)..last.end;

@@ -125,7 +125,7 @@ impl Tracer {
             self.thread(id).phase = Phase::Dumping { asked: Vec::new() };
         }
         self.pause_eviction(id, &space)?;
-        self.hold_all_shared(id)?;
+        self.guard_all_shared(id)?;
         let Phase::Dumping { asked } = &mut self.thread(id).phase else { return Ok(()) };
         let table = space.table();
         let next = table.remote_pages(asked.first().copied().unwrap_or(0)..u64::MAX).next();

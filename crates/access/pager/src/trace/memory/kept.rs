@@ -12,7 +12,7 @@ use super::calls::{is_present, span};
 use crate::abi::PAGE;
 use crate::memory::space::Space;
 use crate::memory::table::State;
-use crate::shmem::Hold;
+use crate::shmem::EvictionGuard;
 use crate::trace::{Handled, Tracer, Unhandled};
 
 /// The most robust mutexes that are brought in for an exiting thread, which is the kernel's own limit.
@@ -120,7 +120,7 @@ impl Tracer {
     /// Keeps a page local for this thread, and waits until its contents have been fetched. Returns false if the program
     /// has never touched the page.
     fn keep(&mut self, id: Tracee, space: &Arc<Space>, page: u64) -> Result<bool, Unhandled> {
-        self.hold_shared_of(id, space, page..page + 1, Hold::pages)?;
+        self.guard_shared_of(id, space, page..page + 1, EvictionGuard::pages)?;
         let mut table = space.table();
         let kept = &mut self.thread(id).kept;
         if !kept.contains(&page) {

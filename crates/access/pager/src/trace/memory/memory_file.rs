@@ -13,7 +13,7 @@ use super::calls::{Call, span};
 use crate::abi::PAGE;
 use crate::memory::space::Space;
 use crate::memory::table::State;
-use crate::shmem::Hold;
+use crate::shmem::EvictionGuard;
 use crate::trace::{Handled, Tracer, Unhandled};
 
 /// The most that is brought in for one call. A longer call may return a short count, as any `read` may.
@@ -39,7 +39,7 @@ impl Tracer {
 
     /// Waits until these pages are local, and keeps them so until the thread's call ends.
     pub(in crate::trace) fn bring_in(&mut self, id: Tracee, space: Arc<Space>, pages: Range<u64>) -> Handled {
-        self.hold_shared_of(id, &space, pages.clone(), Hold::pages)?;
+        self.guard_shared_of(id, &space, pages.clone(), EvictionGuard::pages)?;
         let access = match self.accesses.remove(&id) {
             Some(access) if Arc::ptr_eq(&access.space, &space) && access.pages == pages => access,
             _ => Access::begin(space, pages),

@@ -1,9 +1,12 @@
-//! Getting hold of the file behind a new shared mapping, and beginning to page it.
+//! Obtains the file behind a new shared mapping, and starts to page it.
 //!
-//! The stub makes the mapping from a descriptor that the pager sends it. For anonymous memory that is a new memfd,
-//! which nothing but mappings can reach. For the tenant's own memfd it is that file opened once more, so that the
-//! kernel closes the tenant's open file with its last descriptor, wherever that may have been passed. Until then
-//! `read` could meet a hole, and the memfd stays local.
+//! The stub makes the mapping in the program's place, from a descriptor that the pager sends it. For anonymous memory
+//! the pager sends a new memfd, which the program can reach only through mappings.
+//!
+//! For the program's own memfd, the pager sends a second open file description of it. The mapping then holds no
+//! reference to the program's description, so the kernel releases that one when its last descriptor is closed, in
+//! whichever process. Until then the memfd is only a [`Candidate`] and stays local, because `read` would return zeros
+//! for an evicted page.
 
 use std::fs::{self, File};
 use std::io;
@@ -22,7 +25,7 @@ use rustix::process::{Resource, getrlimit};
 use super::{PAGED_BYTES_MIN, Reason, allows_huge_pages, survey};
 use crate::abi::{PAGE, area, trap};
 use crate::memory::space::Space;
-use crate::shmem::{Hold, Object, file_of, shared_mappings};
+use crate::shmem::{EvictionGuard, Object, file_of, shared_mappings};
 use crate::trace::attach::inject::{receive_descriptor, send_descriptor, take_descriptor};
 use crate::trace::blocking::signals::again;
 use crate::trace::entry::int;
@@ -30,12 +33,13 @@ use crate::trace::memory::calls::{has, is_evicting, span};
 use crate::trace::{Handled, Tracer, Unhandled, to};
 use crate::{PAGE_BYTES, ZEROS, proc};
 
-/// The name of a memfd that stands for a shared anonymous mapping.
+/// The name of a memfd that replaces a shared anonymous mapping.
 pub const MEMFD_NAME: &str = "fatewire-shared";
 
-/// An `mmap` that the stub is making. If it gives up, the thread makes its call again, and that one is left alone.
+/// An `mmap` that the stub is making for a thread. If the stub gives up, the thread repeats its original call, and the
+/// tracer lets that one run unchanged.
 pub struct Job {
-    /// The tenant's call, and the `mmap` that stands for it.
+    /// The program's original call, and the `mmap` that replaces it.
     call: Registers,
     map: Registers,
     file: Arc<File>,
@@ -43,12 +47,13 @@ pub struct Job {
     handover: Handover,
 }
 
-/// How far a job has come with getting its address space a userfaultfd for shared memory.
+/// The progress of a job in obtaining a userfaultfd for shared memory, if its address space has none yet.
 enum Handover {
     None,
     /// The stub will send one on this socket.
     Awaited(OwnedFd),
-    /// It has come, and may be waiting for the processor blade to enable it.
+    /// The pager has received the userfaultfd. `is_asked` says that it has asked to have it enabled, which the
+    /// processor blade may have yet to do.
     Received {
         uffd: Uffd,
         is_asked: bool,
@@ -56,27 +61,29 @@ enum Handover {
 }
 
 impl Job {
-    /// The object that it is about to map once more.
+    /// The existing object that this job is about to map again, if any.
     pub fn object(&self) -> Option<&Object> {
         if let Purpose::Attach(object) = &self.purpose { Some(object) } else { None }
     }
 }
 
-/// What a job's mapping is of.
+/// What a job maps.
 #[derive(Clone)]
 pub enum Purpose {
     /// New anonymous memory.
     Anonymous(Arc<Object>),
+    /// The program's own memfd, which is not paged yet.
     Candidate,
-    /// A segment that is about to be marked for removal, and one that has been.
+    /// The file behind a System V segment that is about to be marked for removal, in place of its attachment.
     Replace(Arc<Object>, Arc<Attachment>),
+    /// A segment that is already marked, to emulate `shmat`.
     Attach(Arc<Object>),
 }
 
-/// A memfd of the tenant's that is mapped, and may still have descriptors.
+/// A memfd that the program has mapped. It may be paged once all of its descriptors have been closed.
 pub struct Candidate {
     file: Arc<File>,
-    /// The numbers of its device and of the file.
+    /// The file's device and inode numbers.
     pub id: (u64, u64),
 }
 
@@ -91,7 +98,7 @@ impl From<io::Error> for Reason {
 }
 
 impl Tracer {
-    /// Deals with the entry of a shared `mmap`, unless it is of an ordinary file.
+    /// Handles the entry of a shared `mmap` of anonymous memory or of a memfd. Returns `None` for any other file.
     pub(super) fn enter_shared_memory(&mut self, id: Tracee, call: Registers) -> Option<Handled> {
         let name = || fs::read_link(format!("/proc/{}/fd/{}", id.0, int(call.r8)));
         let is_anonymous = has(call.r10, libc::MAP_ANONYMOUS) || proc::is_zero_device(id, call.r8);
@@ -105,10 +112,11 @@ impl Tracer {
             return Some(self.resume(id, Resume::Run(0)));
         } else if self.thread(id).small.is_some() {
             return Some(self.attach_before(id, call));
-        } else if let Err(unhandled) = self.lock_channel(id) {
+        } else if let Err(unhandled) = self.wait_for_owner(id) {
             return Some(Err(unhandled));
         }
-        // It would be filled before it could be registered, however large it is.
+        // Drop `MAP_POPULATE` for anonymous memory. The kernel would otherwise allocate the whole mapping, however
+        // large, before the pager could register it.
         let unwanted = libc::MAP_ANONYMOUS | if is_anonymous { libc::MAP_POPULATE } else { 0 };
         let map = Registers { r10: call.r10 & !u64::from(unwanted.cast_unsigned()), ..call };
         Some(match self.file_to_map(id, &call, is_anonymous) {
@@ -165,7 +173,7 @@ impl Tracer {
         let given =
             (!has(call.r10, libc::MAP_ANONYMOUS)).then(|| take_descriptor(id, int(call.r8).cast_unsigned().into()));
         let given = given.transpose()?;
-        // The pager's descriptor must allow no more than the tenant's.
+        // The pager's descriptor must allow no more than the program's.
         if given
             .as_ref()
             .is_some_and(|fd| !rustix::fs::fcntl_getfl(fd).is_ok_and(|it| it & OFlags::RWMODE == OFlags::RDWR))
@@ -187,7 +195,7 @@ impl Tracer {
         Object::new(&self.pager, file.try_clone()?, id)
     }
 
-    /// What keeps all of the task's shared memory from being paged.
+    /// Fails if something keeps all of the task's shared memory from being paged.
     fn check_obstacles(&self) -> Result<(), Reason> {
         if let Some(reason) = self.shared.inhibitor.clone() {
             Err(reason)
@@ -200,7 +208,9 @@ impl Tracer {
         }
     }
 
-    /// Marks the tenant's open file with a lock, which lasts exactly as long as that does.
+    /// Records the program's memfd as a [`Candidate`], and returns the pager's own open file description of it. It puts
+    /// a shared `flock` on the program's description, so that the lock's release shows when the last descriptor is
+    /// closed.
     fn add_candidate(&mut self, id: Tracee, fd: u64, memfd: File) -> Result<Arc<File>, Reason> {
         let file_id = id_of(&memfd)?;
         if let Some(known) = self.shared.candidates.iter().find(|known| known.id == file_id) {
@@ -211,7 +221,9 @@ impl Tracer {
         {
             return Err(Reason::Memfd);
         }
-        // A lease overlooks only the open file that `memfd_create` gave. So if it is granted, this is that one.
+        // The kernel refuses a lease while the file has another open description, except for the one that
+        // `memfd_create` returned. So a granted lease proves that `memfd` is that description, and that there is no
+        // other.
         let file = reopen(&memfd)?;
         shmem::take_lease(&file)?;
         shmem::end_lease(&file);
@@ -221,7 +233,8 @@ impl Tracer {
         Ok(file)
     }
 
-    /// Deals with a trap of the stub while it makes a mapping.
+    /// Handles a trap of the stub while it makes a mapping. The stub traps to get its descriptors, to make the `mmap`,
+    /// and to report the result.
     pub(in crate::trace) fn follow_mapping(&mut self, id: Tracee, now: Registers) -> Handled {
         let Some(Job { call, map, file, purpose, .. }) = self.shared.jobs.get(&id) else { return Ok(()) };
         let (call, map, file, purpose) = (*call, *map, Arc::clone(file), purpose.clone());
@@ -233,7 +246,7 @@ impl Tracer {
         } else if now.rdi == trap::MAP {
             self.adopt_shared_uffd(id, &space)?;
             if space.shared_uffd.get().is_none() {
-                // The trap fails as a call, and the stub gives up.
+                // The trap then runs as a system call and fails, so the stub gives up.
                 return self.resume(id, Resume::Run(0));
             }
             let Registers { orig_rax, rdi, rsi, rdx, r10, r9, .. } = map;
@@ -248,8 +261,8 @@ impl Tracer {
             return self.end_mapping(id, again(call));
         }
         let new = span(now.rdx, map.rsi);
-        // An eviction that is under way has not write-protected the new mapping.
-        self.hold_shared(id, new.clone(), |object, _| Hold::for_remapping(object))?;
+        // Wait for any eviction that is under way, because it has not write-protected the new mapping.
+        self.guard_shared(id, new.clone(), |object, _| EvictionGuard::for_remapping(object))?;
         let events = space.caught_up().filter(|_| !is_evicting(&space, new.clone())).ok_or(Unhandled::Wait)?;
         space.table().unmap(new.clone());
         drop(events);
@@ -303,19 +316,20 @@ impl Tracer {
         if uffd.register(sentinel..sentinel + PAGE).is_ok()
             && matches!(uffd.fill(sentinel, &ZEROS[..PAGE_BYTES]), Ok(_) | Err(FillError::Present))
         {
-            self.pager.add_shared_uffd(space, uffd).map_err(to("anchor a userfaultfd"))?;
+            self.pager.add_shared_uffd(space, uffd).map_err(to("add a userfaultfd for shared memory"))?;
         }
         Ok(())
     }
 
-    /// Begins to answer these address spaces' faults on an object, and says whether it could be evicted. None of them
-    /// may be copying or moving a mapping.
+    /// Registers the mappings of `object` in `spaces`, so that the pager serves their faults. Returns whether the
+    /// object may be evicted. None of the spaces may be copying or moving a mapping.
     fn adopt_shared(&mut self, object: &Arc<Object>, spaces: &[Arc<Space>]) -> bool {
         self.pager.objects.add(object);
         let adopted = spaces.iter().try_for_each(|space| register(space, object)).and_then(|()| object.find_pages());
         let reason = adopted.err().map(Reason::from).or(self.shared.inhibitor.clone());
-        self.shared.reasons.extend(reason.clone().map(|reason| (object.file, reason)));
-        reason.is_none()
+        let Some(reason) = reason else { return true };
+        self.shared.reasons.insert(object.file, reason);
+        false
     }
 
     /// Begins to page the memfds that have lost their last descriptors.
@@ -330,7 +344,7 @@ impl Tracer {
         for candidate in self.shared.candidates.extract_if(.., is_closed).collect::<Vec<_>>() {
             let leaders = self.program_threads().filter(|(_, thread)| thread.leads_process);
             let processes: Vec<Tracee> = leaders.map(|(id, _)| *id).filter(|id| !self.is_helper(*id)).collect();
-            // The program may have taken the lock off itself.
+            // Look for descriptors too, because the program may have released the `flock` itself.
             let is_unfit = |id: &Tracee| survey::has_descriptor_of(*id, candidate.id) || has_locked(*id, &candidate);
             let is_fit = !self.shared.has_collapsed && allows_holes(&candidate.file) && !processes.iter().any(is_unfit);
             if is_fit
@@ -338,7 +352,7 @@ impl Tracer {
                 && let Ok(object) = self.new_object(&candidate.file, candidate.id)
                 && self.adopt_shared(&object, &spaces)
             {
-                self.hold_last_futexes();
+                self.guard_last_futexes();
                 object.allow_eviction();
             }
         }
@@ -358,6 +372,7 @@ fn id_of(file: &File) -> io::Result<(u64, u64)> {
     file.metadata().map(|about| (about.dev(), about.ino()))
 }
 
+/// Whether the process has locked any mapping of the candidate into memory, as with `mlock`.
 fn has_locked(id: Tracee, candidate: &Candidate) -> bool {
     let is_locked = |flags: &str| flags.split(' ').any(|flag| flag == "lo");
     let maps_it = |start| {
@@ -367,15 +382,16 @@ fn has_locked(id: Tracee, candidate: &Candidate) -> bool {
         && proc::mapping_flags(id).into_iter().flatten().any(|(at, flags)| is_locked(&flags) && maps_it(at.start))
 }
 
-/// A seal against writing forbids holes. One against shrinking is what a device asks for before it pins the pages.
+/// Whether the memfd's seals let its pages be evicted. A seal against writing makes the kernel refuse to punch holes. A
+/// seal against shrinking suggests that a device will pin the pages, since drivers require that seal first.
 fn allows_holes(memfd: &File) -> bool {
     let forbidding = SealFlags::WRITE | SealFlags::FUTURE_WRITE | SealFlags::SHRINK;
     rustix::fs::fcntl_get_seals(memfd).is_ok_and(|seals| !seals.intersects(forbidding))
 }
 
-/// A memfd that stands for a shared anonymous mapping of this length.
+/// Creates the memfd that replaces a shared anonymous mapping of this length.
 fn new_file(bytes: u64) -> io::Result<File> {
-    // Passing the limit would raise a signal.
+    // Exceeding `RLIMIT_FSIZE` would raise `SIGXFSZ`.
     let fits = |bytes: &u64| getrlimit(Resource::Fsize).current.is_none_or(|most| *bytes <= most);
     let bytes = bytes.checked_next_multiple_of(PAGE).filter(fits).ok_or(rustix::io::Errno::FBIG)?;
     let memfd = File::from(rustix::fs::memfd_create(MEMFD_NAME, MemfdFlags::CLOEXEC)?);
@@ -383,7 +399,7 @@ fn new_file(bytes: u64) -> io::Result<File> {
     reopen(&memfd)
 }
 
-/// Only a file that has been opened by name can have a lease.
+/// Opens a memfd again through `/proc`, because only a file that was opened by name can have a lease.
 fn reopen(memfd: &File) -> io::Result<File> {
     File::options().read(true).write(true).open(format!("/proc/self/fd/{}", memfd.as_raw_fd()))
 }

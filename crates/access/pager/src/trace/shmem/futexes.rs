@@ -1,20 +1,22 @@
-//! Futexes in shared memory.
+//! Keeps the pages of futexes in shared memory local while threads use them.
 //!
-//! The kernel knows such a futex by its file and offset, so a waiter outlasts an eviction. But a call fails with
-//! `EFAULT` if its page leaves the file just as the kernel looks it up, and the C library then aborts or loses a wake.
-//! So each call that is not marked as private stops, and its pages stay until the thread's next such call.
+//! The kernel identifies such a futex by its file and offset, so evicting its page does not disturb a waiter. But a
+//! call fails with `EFAULT` if the page leaves the file just as the kernel looks it up, and the C library then aborts
+//! or loses a wake-up. So every `futex` call without `FUTEX_PRIVATE_FLAG` is traced, and its pages stay local until the
+//! thread's next such call.
 
 use std::sync::Arc;
 
 use fatewire_sys::ptrace::{Resume, Tracee};
 
 use crate::abi::PAGE;
-use crate::shmem::Hold;
+use crate::shmem::EvictionGuard;
 use crate::trace::entry::int;
 use crate::trace::memory::kept::{FUTEX_OPERATION, FUTEX_WRITES};
 use crate::trace::{Handled, Tracer, Unhandled};
 
-/// `futex_waitv`, `futex_wake`, `futex_wait` and `futex_requeue`. The filter cannot see whether some of them are private.
+/// `futex_waitv`, `futex_wake`, `futex_wait` and `futex_requeue`. Some of them pass their flags in memory, where the
+/// seccomp filter cannot see whether the futex is private.
 pub const FUTEX2_CALLS: [i64; 4] = [449, 454, 455, 456];
 
 /// The operations whose fifth argument is another futex.
@@ -26,21 +28,23 @@ const TWO_FUTEXES: [i32; 5] = [
     libc::FUTEX_CMP_REQUEUE_PI,
 ];
 
-/// The pages of a thread's last call. A wait that a signal interrupts starts again without a stop, and needs them still.
-pub(super) struct Held {
+/// The pages of a thread's last `futex` call, and their guards. The guards outlast the call, because a wait that a
+/// signal interrupts restarts without the tracer seeing it.
+pub(super) struct GuardedFutexes {
     pages: Vec<u64>,
-    holds: Vec<Hold>,
+    guards: Vec<EvictionGuard>,
 }
 
 impl Tracer {
-    /// Deals with the entry of `futex`, unless it writes to a futex, which may be in private memory.
+    /// Handles the entry of `futex`, by guarding its pages. Returns `None` if the operation writes to a futex, because
+    /// the caller must then also handle it as private memory.
     pub(super) fn enter_shared_futex(&mut self, id: Tracee) -> Option<Handled> {
         let call = id.registers().ok()?;
         let operation = int(call.rsi) & FUTEX_OPERATION.cast_signed();
         if self.maps_objects(id) {
             let second = TWO_FUTEXES.contains(&operation).then_some(call.r8);
             if let Err(unhandled) =
-                self.hold_futexes(id, [call.rdi].into_iter().chain(second).map(|at| at / PAGE).collect())
+                self.guard_futexes(id, [call.rdi].into_iter().chain(second).map(|at| at / PAGE).collect())
             {
                 return Some(Err(unhandled));
             }
@@ -48,29 +52,31 @@ impl Tracer {
         FUTEX_WRITES.iter().all(|(writing, _)| *writing != operation).then(|| self.resume(id, Resume::Run(0)))
     }
 
-    fn hold_futexes(&mut self, id: Tracee, pages: Vec<u64>) -> Handled {
+    fn guard_futexes(&mut self, id: Tracee, pages: Vec<u64>) -> Handled {
         let Some(space) = self.image(id).map(|image| Arc::clone(&image.space)) else { return Ok(()) };
-        let mut held = Held { pages, holds: Vec::new() };
-        for &page in &held.pages {
+        let mut guarded = GuardedFutexes { pages, guards: Vec::new() };
+        for &page in &guarded.pages {
             let windows = self.windows(id, page..page + 1)?;
-            held.holds.extend(windows.into_iter().map(|window| Hold::pages(window.object, window.pages)));
+            guarded.guards.extend(windows.into_iter().map(|window| EvictionGuard::pages(window.object, window.pages)));
         }
-        let missing = held.holds.iter_mut().map(|hold| hold.is_ready(&space)).filter(|is_ready| !is_ready).count();
-        self.shared.futexes.insert(id, held);
+        let missing =
+            guarded.guards.iter_mut().map(|guard| guard.is_ready(&space)).filter(|is_ready| !is_ready).count();
+        self.shared.futexes.insert(id, guarded);
         if missing == 0 { Ok(()) } else { Err(Unhandled::Wait) }
     }
 
-    /// Holds the pages of each thread's last call again, since they may be in an object that is new.
-    pub(super) fn hold_last_futexes(&mut self) {
-        let calls: Vec<_> = self.shared.futexes.iter().map(|(id, held)| (*id, held.pages.clone())).collect();
+    /// Renews the guards for each thread's last `futex` call, since its pages may be in an object that has just been
+    /// added.
+    pub(super) fn guard_last_futexes(&mut self) {
+        let calls: Vec<_> = self.shared.futexes.iter().map(|(id, guarded)| (*id, guarded.pages.clone())).collect();
         for (id, pages) in calls {
             // All of a new object is local, so there is nothing to wait for.
-            let _ = self.hold_futexes(id, pages);
+            let _ = self.guard_futexes(id, pages);
         }
     }
 
-    /// Lets go of all that was held for a thread that has left its address space.
-    pub(in crate::trace) fn forget_shared_holds(&mut self, id: Tracee) {
+    /// Drops the guards and the mapping job of a thread that has left its address space.
+    pub(in crate::trace) fn forget_shared_guards(&mut self, id: Tracee) {
         self.release_shared(id);
         self.shared.futexes.remove(&id);
         self.shared.jobs.remove(&id);

@@ -1,4 +1,5 @@
-//! The calls that make or change shared memory, and the rules under which it stays local. See [`crate::shmem`].
+//! Handles the system calls that create or change shared memory, and decides when that memory must stay local.
+//! [`crate::shmem`] does the paging itself.
 
 mod adoption;
 mod futexes;
@@ -21,9 +22,9 @@ use super::{Handled, Phase, Tracer, Unhandled, to};
 use crate::abi::PAGE;
 use crate::memory::space::{Space, pages};
 use crate::proc;
-use crate::shmem::{Hold, Object, Window};
+use crate::shmem::{EvictionGuard, Object, Window};
 
-/// A smaller mapping is not worth two descriptors and a table.
+/// The smallest shared mapping that is paged. A smaller one is not worth two descriptors and a table.
 const PAGED_BYTES_MIN: u64 = 256 << 10;
 const EVERYTHING: Range<u64> = 0..u64::MAX;
 
@@ -59,15 +60,16 @@ pub enum Reason {
 /// What the tracer knows of the task's shared memory.
 #[derive(Default)]
 pub struct Shared {
-    /// Why no shared memory of the task's may be evicted any more.
+    /// If set, why none of the task's shared memory may be evicted any more.
     inhibitor: Option<Reason>,
-    /// Why a mapping of a size worth paging was last left alone.
+    /// The latest reason for which a mapping that was large enough to page was left unpaged.
     refusal: Option<Reason>,
-    /// Why these objects stay local, by their files.
+    /// Why each object that stays local for good does so, by [`Object::file`].
     reasons: HashMap<(u64, u64), Reason>,
-    /// What is held for each thread's call, and for its last call on a shared futex.
-    holds: HashMap<Tracee, Vec<(u64, Hold)>>,
-    futexes: HashMap<Tracee, futexes::Held>,
+    /// The guards for each thread's current call, each with the page of the address space at which its range begins.
+    guards: HashMap<Tracee, Vec<(u64, EvictionGuard)>>,
+    /// The guards for each thread's last call on a shared futex.
+    futexes: HashMap<Tracee, futexes::GuardedFutexes>,
     jobs: HashMap<Tracee, adoption::Job>,
     candidates: Vec<adoption::Candidate>,
     /// Whether the task has asked for huge pages, which any of its memfds may then have.
@@ -78,7 +80,8 @@ pub struct Shared {
 }
 
 impl Tracer {
-    /// Deals with the entry of a call if it concerns only shared memory.
+    /// Handles the entry of a system call that affects shared memory. Returns `None` if the caller must go on to handle
+    /// the call.
     pub(super) fn enter_shared_call(&mut self, id: Tracee, number: i64) -> Option<Handled> {
         let is_candidate = [libc::SYS_mmap, libc::SYS_madvise, libc::SYS_process_madvise].contains(&number);
         let entered = match number {
@@ -91,10 +94,15 @@ impl Tracer {
                 Ok(())
             }
             libc::SYS_mlock | libc::SYS_mlock2 | libc::SYS_remap_file_pages => self.enter_keeping_call(id),
-            _ if FUTEX2_CALLS.contains(&number) => self.inhibitor_shared(Reason::Call("futex_waitv or one of its kin")),
+            _ if FUTEX2_CALLS.contains(&number) => {
+                self.inhibit_shared_eviction(Reason::Call("futex_waitv or one of its kin"))
+            }
             _ if is_candidate => return self.enter_by_arguments(id, &id.registers().ok()?),
-            // These calls have more to them.
-            libc::SYS_io_uring_setup => return self.inhibitor_shared(Reason::Call("io_uring_setup")).err().map(Err),
+            // The next three calls also affect private memory, so they return `None` unless they must wait or have
+            // failed.
+            libc::SYS_io_uring_setup => {
+                return self.inhibit_shared_eviction(Reason::Call("io_uring_setup")).err().map(Err);
+            }
             libc::SYS_fork | libc::SYS_clone if self.maps_objects(id) && !may_inspect(id) => {
                 let is_fork = number == libc::SYS_fork || !has(id.registers().ok()?.rdi, libc::CLONE_VM);
                 return is_fork.then(|| self.share_with_unpaged_child(id))?.err().map(Err);
@@ -105,6 +113,7 @@ impl Tracer {
         Some(entered.and_then(|()| self.resume(id, Resume::Run(0))))
     }
 
+    /// Handles the entry of `mmap`, `madvise` or `process_madvise`, if its flags or advice affect shared memory.
     fn enter_by_arguments(&mut self, id: Tracee, call: &Registers) -> Option<Handled> {
         let number = call.orig_rax.cast_signed();
         let entered = match (number, int(if number == libc::SYS_madvise { call.rdx } else { call.r10 })) {
@@ -115,26 +124,33 @@ impl Tracer {
                 self.shared.has_collapsed = true;
                 self.enter_keeping_call(id)
             }
-            // Its ranges are in memory. It fails as it did before Linux 6.13.
+            // This is `process_madvise`, whose ranges are in the program's memory and not in registers. Refuse it with
+            // `EINVAL`, as Linux did before 6.13.
             (_, libc::MADV_REMOVE) if self.maps_objects(id) => return Some(self.answer(id, *call, -libc::EINVAL)),
             (_, libc::MADV_REMOVE) => Ok(()),
-            (_, libc::MADV_COLLAPSE) => self.inhibitor_shared(Reason::Call("process_madvise with MADV_COLLAPSE")),
+            (_, libc::MADV_COLLAPSE) => {
+                self.inhibit_shared_eviction(Reason::Call("process_madvise with MADV_COLLAPSE"))
+            }
             _ => return None,
         };
         Some(entered.and_then(|()| self.resume(id, Resume::Run(0))))
     }
 
-    /// Waits while another thread of this one's address space is in a traced call.
-    fn lock_channel(&mut self, id: Tracee) -> Handled {
+    /// Returns [`Unhandled::Wait`] while another thread of the same address space is in an exclusive traced call or in
+    /// the stub.
+    fn wait_for_owner(&mut self, id: Tracee) -> Handled {
         let is_taken = self.image(id).is_some_and(|image| image.owner.is_some_and(|owner| owner != id));
         if is_taken { Err(Unhandled::Wait) } else { Ok(()) }
     }
 
-    /// Takes over a forked child's userfaultfd for shared memory, and opens its mappings if it may have inherited an object.
+    /// Gives a forked child's space the userfaultfd for shared memory that the fork created. Opens the child's
+    /// `/proc/PID/maps` if it may have inherited an object.
     pub(super) fn inherit_shared(&mut self, parent: Tracee, child: Tracee, place: u32) -> Handled {
         let uffd = self.image(parent).and_then(|image| image.space.exclusive().forked_shared_uffd.take());
         if let Some(uffd) = uffd {
-            self.pager.add_shared_uffd(&self.images[&place].space, uffd).map_err(to("anchor a userfaultfd"))?;
+            self.pager
+                .add_shared_uffd(&self.images[&place].space, uffd)
+                .map_err(to("add a userfaultfd for shared memory"))?;
         }
         if self.maps_objects(parent) {
             match Maps::open(child.0) {
@@ -160,20 +176,21 @@ impl Tracer {
         is_any && self.image(id).is_some_and(|image| image.space.maps.get().is_some())
     }
 
-    /// What these pages of the thread's address space show of the objects.
+    /// The parts of objects that the thread's address space maps within `pages`.
     pub(super) fn windows(&mut self, id: Tracee, pages: Range<u64>) -> Result<Vec<Window>, Unhandled> {
         let Some(space) = self.image(id).map(|image| Arc::clone(&image.space)) else { return Ok(Vec::new()) };
         self.pager.objects.within(&space, pages).map_err(to("read a program's mappings"))
     }
 
-    /// Deals with `MADV_REMOVE`. Pages neither come nor go until it ends, so that the table can follow it.
+    /// Handles the entry of `madvise` with `MADV_REMOVE`. The affected objects are neither filled nor evicted until the
+    /// call returns, so that their tables can record exactly what it removed.
     fn enter_removal(&mut self, id: Tracee, call: &Registers) -> Handled {
         if !self.maps_objects(id) {
             return self.resume(id, Resume::Run(0));
         }
-        self.lock_channel(id)?;
+        self.wait_for_owner(id)?;
         self.own(id);
-        self.hold_shared(id, span(call.rdi, call.rsi), Hold::for_removal)?;
+        self.guard_shared(id, span(call.rdi, call.rsi), EvictionGuard::for_removal)?;
         self.thread(id).phase = Phase::Calling(Call::Remove);
         self.resume(id, Resume::UntilCallExit)
     }
@@ -188,56 +205,58 @@ impl Tracer {
         } else {
             first_unremovable(id, &range).unwrap_or(range.start)
         };
-        for (first, hold) in self.shared.holds.get(&id).into_iter().flatten() {
-            hold.note_removed(end.saturating_sub(*first));
+        for (first, guard) in self.shared.guards.get(&id).into_iter().flatten() {
+            guard.note_removed(end.saturating_sub(*first));
         }
         self.release(id);
         self.resume(id, Resume::Run(0))
     }
 
-    /// Holds the shared memory behind these pages until the thread's call ends, and waits until it is ready.
-    pub(super) fn hold_shared(
+    /// Guards the shared memory that is mapped at `pages` until the thread's call ends. `guard` creates the guard for
+    /// each mapping. Returns [`Unhandled::Wait`] until all of the guards are ready.
+    pub(super) fn guard_shared(
         &mut self,
         id: Tracee,
         pages: Range<u64>,
-        hold: impl Fn(Arc<Object>, Range<u64>) -> Hold,
+        guard: impl Fn(Arc<Object>, Range<u64>) -> EvictionGuard,
     ) -> Handled {
         let Some(space) = self.image(id).map(|image| Arc::clone(&image.space)) else { return Ok(()) };
-        self.hold_shared_of(id, &space, pages, hold)
+        self.guard_shared_of(id, &space, pages, guard)
     }
 
-    /// The same for the pages of any address space.
-    pub(super) fn hold_shared_of(
+    /// Works like [`Tracer::guard_shared`], for `pages` of `space`, which need not be the thread's own.
+    pub(super) fn guard_shared_of(
         &mut self,
         id: Tracee,
         space: &Arc<Space>,
         pages: Range<u64>,
-        hold: impl Fn(Arc<Object>, Range<u64>) -> Hold,
+        guard: impl Fn(Arc<Object>, Range<u64>) -> EvictionGuard,
     ) -> Handled {
         let mut is_ready = true;
         for Window { object, pages, first } in self.pager.objects.within(space, pages).unwrap_or_default() {
-            let holds = self.shared.holds.entry(id).or_default();
-            let wanted = hold(object, pages);
-            let index = holds.iter().position(|(at, held)| *at == first && held.covers(&wanted)).unwrap_or_else(|| {
-                holds.push((first, wanted));
-                holds.len() - 1
+            let guards = self.shared.guards.entry(id).or_default();
+            let wanted = guard(object, pages);
+            let index = guards.iter().position(|(at, old)| *at == first && old.covers(&wanted)).unwrap_or_else(|| {
+                guards.push((first, wanted));
+                guards.len() - 1
             });
-            is_ready &= holds[index].1.is_ready(space);
+            is_ready &= guards[index].1.is_ready(space);
         }
         if is_ready { Ok(()) } else { Err(Unhandled::Wait) }
     }
 
-    /// Waits until none of the shared memory that the thread maps is being evicted, and lets none be until its call ends.
+    /// Pauses eviction of all the shared memory that the thread maps until its call ends, and waits for the evictions
+    /// that are under way.
     pub(super) fn pause_shared_eviction(&mut self, id: Tracee) -> Handled {
-        self.hold_shared(id, EVERYTHING, |object, _| Hold::for_remapping(object))
+        self.guard_shared(id, EVERYTHING, |object, _| EvictionGuard::for_remapping(object))
     }
 
-    /// Brings back all the shared memory that the thread maps, and holds it until the thread's call ends.
-    pub(super) fn hold_all_shared(&mut self, id: Tracee) -> Handled {
-        self.hold_shared(id, EVERYTHING, |object, _| Hold::whole(object))
+    /// Fetches all the shared memory that the thread maps, and keeps it local until the thread's call ends.
+    pub(super) fn guard_all_shared(&mut self, id: Tracee) -> Handled {
+        self.guard_shared(id, EVERYTHING, |object, _| EvictionGuard::whole(object))
     }
 
-    /// How many of those pages are remote.
+    /// The number of remote pages in the objects that the thread maps.
     pub(super) fn remote_shared_pages(&mut self, id: Tracee) -> usize {
         let mut objects: Vec<_> = self.windows(id, EVERYTHING).into_iter().flatten().map(|it| it.object).collect();
         objects.sort_by_key(|object| object.file);
@@ -246,26 +265,27 @@ impl Tracer {
     }
 
     pub(super) fn release_shared(&mut self, id: Tracee) {
-        self.shared.holds.remove(&id);
+        self.shared.guards.remove(&id);
     }
 
-    /// Makes the thread's shared memory local for good, before it forks a child whose faults nobody would hear.
+    /// Makes the thread's shared memory local for good, before it forks a child whose faults the pager cannot serve.
     pub(super) fn share_with_unpaged_child(&mut self, id: Tracee) -> Handled {
         self.shared.candidates.clear();
         self.keep_shared(id, EVERYTHING, &Reason::UnpagedProcess)?;
-        self.hold_all_shared(id)
+        self.guard_all_shared(id)
     }
 
-    /// Deals with a call after which the objects at its addresses must not be evicted.
+    /// Handles the entry of `mlock`, `mlock2`, `remap_file_pages` or `MADV_COLLAPSE`. The objects in the call's range
+    /// must never be evicted again.
     fn enter_keeping_call(&mut self, id: Tracee) -> Handled {
         let call = id.registers()?;
         let pages = span(call.rdi, call.rsi);
         match call.orig_rax.cast_signed() {
             libc::SYS_madvise => self.keep_shared(id, pages, &Reason::Call("madvise with MADV_COLLAPSE")),
-            // It replaces the mapping with one that is not registered.
+            // This call replaces the mapping with one that has no userfaultfd, so every page must come back first.
             libc::SYS_remap_file_pages => {
                 self.keep_shared(id, pages.clone(), &Reason::Call("remap_file_pages"))?;
-                self.hold_shared(id, pages, |object, _| Hold::whole(object))?;
+                self.guard_shared(id, pages, |object, _| EvictionGuard::whole(object))?;
                 self.release_shared(id);
                 Ok(())
             }
@@ -273,14 +293,14 @@ impl Tracer {
         }
     }
 
-    /// Evicts no more of the objects behind these pages, and waits for the evictions that are under way.
+    /// Stops evicting the objects that are mapped at `pages` for good, and waits for the evictions that are under way.
     fn keep_shared(&mut self, id: Tracee, pages: Range<u64>, reason: &Reason) -> Handled {
         let objects = self.windows(id, pages)?.into_iter().map(|window| window.object).collect();
         self.keep_objects(objects, reason)
     }
 
-    /// The same for all of the task's shared memory, now and later.
-    pub(super) fn inhibitor_shared(&mut self, reason: Reason) -> Handled {
+    /// Works like [`Tracer::keep_shared`], for all of the task's shared memory, including any that it creates later.
+    pub(super) fn inhibit_shared_eviction(&mut self, reason: Reason) -> Handled {
         let reason = self.shared.inhibitor.get_or_insert(reason).clone();
         self.keep_objects(self.pager.objects.all(), &reason)
     }
@@ -295,7 +315,8 @@ impl Tracer {
     }
 }
 
-/// The page at which the kernel stops a removal of these pages, having dealt with those before it.
+/// The first page in `range` whose mapping refuses `MADV_REMOVE`. The kernel stops there, having removed the pages
+/// before it.
 fn first_unremovable(id: Tracee, range: &Range<u64>) -> Option<u64> {
     let mut mappings = proc::mapping_flags(id).ok()?.into_iter().map(|(addresses, flags)| (pages(addresses), flags));
     let refusing = mappings.find(|(mapping, flags)| {
@@ -305,7 +326,8 @@ fn first_unremovable(id: Tracee, range: &Range<u64>) -> Option<u64> {
     refusing.map(|(mapping, _)| mapping.start.max(range.start))
 }
 
-/// Whether the kernel may back shared memory with large pages. Making a hole in one zeroes that part in place.
+/// Whether the kernel may back shared memory with huge pages. Eviction is then unsafe, because punching a hole in a
+/// huge page zeroes that part in place.
 fn allows_huge_pages() -> bool {
     const FOLDER: &str = "/sys/kernel/mm/transparent_hugepage";
     let sizes = fs::read_dir(FOLDER).into_iter().flatten().flatten().map(|entry| entry.path());

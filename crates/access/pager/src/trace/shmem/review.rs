@@ -1,4 +1,6 @@
-//! What happens to shared memory with no call that stops: its last mapping goes, or an outsider reaches for it.
+//! A periodic review of shared memory, for changes that no traced call reveals. It finds objects that are no longer
+//! mapped, memfds and segments that can now be paged, and *outsiders*: processes that reach an object other than
+//! through the task's mappings. It also counts the shared memory that stays local.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -12,33 +14,35 @@ use super::survey::Survey;
 use super::{EVERYTHING, Reason, allows_huge_pages};
 use crate::memory::space::Space;
 use crate::memory::table::PageCounts;
-use crate::shmem::{Hold, Object};
+use crate::shmem::{EvictionGuard, Object};
 use crate::trace::memory::calls::Call;
 use crate::trace::{Phase, Tracer};
 
 const PERIOD: Duration = Duration::from_millis(100);
-/// The least time between surveys, and how many times as long as the last one took it is at least.
+/// The pause after a [`Survey`] is at least `SURVEY_PERIOD`, and at least `SURVEY_PAUSE_FACTOR` times as long as that survey
+/// took.
 const SURVEY_PERIOD: Duration = Duration::from_millis(500);
-const SURVEY_REST: u32 = 50;
-/// An address space that outlasts its last thread by this long is being read by someone who waits for a page.
+const SURVEY_PAUSE_FACTOR: u32 = 50;
+/// If an address space outlasts its last thread by this long, an outsider is assumed to be reading it and waiting for a
+/// page. The objects that it maps are then made local.
 const LINGERING_MAX: Duration = Duration::from_secs(10);
-/// A reason is given on stderr once it keeps more than the cap divided by this local.
+/// A [`Reason`] is printed on stderr once the memory that it keeps local exceeds the cap divided by this.
 const NOTICE_SHARE: i64 = 8;
 
 #[derive(Default)]
 pub struct Review {
-    /// When the next is due, once the task has made any shared memory.
+    /// When the next review is due. It is `None` until the task first creates shared memory.
     due: Option<Instant>,
     /// The survey under way. It runs on a thread of its own, since it may take long.
     running: Option<JoinHandle<(Survey, Duration)>>,
     survey_due: Option<Instant>,
     survey: Survey,
-    /// The objects that are being brought back for an outsider.
-    returning: Vec<Hold>,
-    /// The address spaces whose threads have gone, and since when. Whoever still has hold of one would put zeros into
-    /// an object if its userfaultfd were closed.
+    /// The guards of the objects whose pages are all being fetched, because an outsider is waiting for them.
+    returning: Vec<EvictionGuard>,
+    /// The address spaces that still exist after their last thread has gone, and since when. Their userfaultfds must
+    /// stay open, or an outsider's access to such a space would fill an object's holes with zeros.
     lingering: Vec<(Arc<Space>, Instant)>,
-    /// What the budget has been told.
+    /// The shared memory that stays local, as last reported to the budget.
     counted: PageCounts,
 }
 
@@ -49,7 +53,7 @@ impl Review {
 }
 
 impl Tracer {
-    /// Looks over the shared memory if that is due. Says whether something waits for pages.
+    /// Reviews the shared memory if that is due. Returns whether pages are still being fetched for an outsider.
     pub(in crate::trace) fn review_shared(&mut self) -> bool {
         if self.shared.review.due.is_some_and(|due| due <= Instant::now()) && !self.dying {
             self.notice_outsiders();
@@ -62,28 +66,32 @@ impl Tracer {
         }
         let returning = &mut self.shared.review.returning;
         if let Some(image) = self.images.values().next() {
-            for hold in returning.extract_if(.., |hold| hold.is_ready(&image.space)) {
-                hold.object().memory.end_lease();
+            for guard in returning.extract_if(.., |guard| guard.is_ready(&image.space)) {
+                guard.object().memory.end_lease();
             }
         }
         self.progressed |= !returning.is_empty() && !self.frozen;
         !returning.is_empty()
     }
 
-    /// Takes note that an address space has lost its last thread.
+    /// Records that an address space has lost its last thread.
     pub(in crate::trace) fn close_shared(&mut self, space: &Arc<Space>) {
         let lingering = &mut self.shared.review.lingering;
-        lingering.extend(space.maps.get().map(|_| (Arc::clone(space), Instant::now())));
+        if space.maps.get().is_some() {
+            lingering.push((Arc::clone(space), Instant::now()));
+        }
         lingering.retain(|(space, _)| exists(space));
         if self.images.is_empty() {
             self.forget_unmapped_objects();
         }
     }
 
+    /// Makes an object local for good if an outsider has opened its file, which breaks the pager's lease on it, or
+    /// keeps alive an address space that maps it.
     fn notice_outsiders(&mut self) {
         if self.pager.objects.cannot_check_pins() {
-            // No thread waits for the evictions that are under way.
-            let _ = self.inhibitor_shared(Reason::NoPinCheck);
+            // The result is ignored, because no thread has to wait for the evictions that are under way.
+            let _ = self.inhibit_shared_eviction(Reason::NoPinCheck);
         }
         for object in self.pager.objects.all() {
             if self.shared.reasons.get(&object.file) != Some(&Reason::Outsider) && !object.memory.is_leased() {
@@ -95,27 +103,34 @@ impl Tracer {
                 let windows = self.pager.objects.within(&space, EVERYTHING).unwrap_or_default();
                 let is_whole = |object: &Object| object.keep_local() && object.remote_pages() == 0;
                 let is_safe = windows.iter().all(|window| is_whole(&window.object));
-                windows.into_iter().for_each(|window| self.bring_back(window.object));
+                for window in windows {
+                    self.bring_back(window.object);
+                }
                 if is_safe {
                     continue;
                 }
             }
-            self.shared.review.lingering.extend(exists(&space).then_some((space, since)));
+            if exists(&space) {
+                self.shared.review.lingering.push((space, since));
+            }
         }
     }
 
     fn bring_back(&mut self, object: Arc<Object>) {
         if self.shared.reasons.insert(object.file, Reason::Outsider) != Some(Reason::Outsider) {
             object.keep_local();
-            self.shared.review.returning.push(Hold::whole(object));
+            self.shared.review.returning.push(EvictionGuard::whole(object));
         }
     }
 
-    /// Only `fork` and `mremap` could hide a mapping from this search, and neither can begin while the tracer is here.
+    /// Removes the objects that no address space maps any more. Only `fork` and `mremap` could hide a mapping from the
+    /// search. It gives up if either is under way, and neither can start meanwhile, because this thread is the tracer.
     fn forget_unmapped_objects(&mut self) {
         let mut unseen: BTreeSet<_> = self.pager.objects.all().iter().map(|object| object.file).collect();
         for job in self.shared.jobs.values() {
-            job.object().inspect(|object| _ = unseen.remove(&object.file));
+            if let Some(object) = job.object() {
+                unseen.remove(&object.file);
+            }
         }
         for image in self.images.values().filter(|image| image.space.maps.get().is_some()) {
             let phase = image.owner.and_then(|owner| self.threads.get(&owner)).map(|thread| &thread.phase);
@@ -123,13 +138,17 @@ impl Tracer {
                 return;
             }
             match self.pager.objects.within(&image.space, EVERYTHING) {
-                Ok(windows) => windows.iter().for_each(|window| _ = unseen.remove(&window.object.file)),
+                Ok(windows) => {
+                    for window in &windows {
+                        unseen.remove(&window.object.file);
+                    }
+                }
                 Err(error) if error.raw_os_error() == Some(libc::ESRCH) => {}
                 Err(_) => return,
             }
         }
         let is_returning = |object: &Arc<Object>| {
-            self.shared.review.returning.iter().any(|hold| Arc::ptr_eq(hold.object(), object))
+            self.shared.review.returning.iter().any(|guard| Arc::ptr_eq(guard.object(), object))
                 && !self.images.is_empty()
         };
         for object in self.pager.objects.all().iter().filter(|it| unseen.contains(&it.file) && !is_returning(it)) {
@@ -144,11 +163,11 @@ impl Tracer {
         let review = &mut self.shared.review;
         if let Some(thread) = review.running.take_if(|thread| thread.is_finished()) {
             let (survey, took) = thread.join().unwrap_or_default();
-            review.survey_due = Some(Instant::now() + SURVEY_PERIOD.max(SURVEY_REST * took));
+            review.survey_due = Some(Instant::now() + SURVEY_PERIOD.max(SURVEY_PAUSE_FACTOR * took));
             review.survey = survey;
-            // No thread waits for the evictions that are under way.
+            // The result is ignored, because no thread has to wait for the evictions that are under way.
             if self.pager.objects.is_any() && allows_huge_pages() {
-                let _ = self.inhibitor_shared(Reason::HugePages);
+                let _ = self.inhibit_shared_eviction(Reason::HugePages);
             }
         } else if review.running.is_none() && review.survey_due.is_none_or(|due| due <= Instant::now()) {
             let objects: Vec<u64> = self.pager.objects.all().iter().map(|object| object.file.1).collect();
@@ -166,13 +185,13 @@ impl Tracer {
     fn count_shared(&mut self) {
         let mut pages = BTreeMap::<Reason, i64>::new();
         for (reason, kib) in &self.shared.review.survey.unpaged {
-            // A large mapping that was never refused has become an object since the survey began.
+            // If no mapping was ever refused, a large one without a reason has become paged since the survey began.
             if let Some(reason) = reason.as_ref().or(self.shared.refusal.as_ref()) {
                 *pages.entry(reason.clone()).or_default() += kib / 4;
             }
         }
         for object in self.pager.objects.all() {
-            // Only a segment that still has its id stays local without a reason of its own.
+            // An object that stays local and is not in `reasons` is a System V segment that still has its id.
             let reason = self.shared.reasons.get(&object.file).unwrap_or(&Reason::SystemV);
             *pages.entry(reason.clone()).or_default() += object.kept_pages();
         }
@@ -191,6 +210,7 @@ impl Tracer {
     }
 }
 
+/// Whether the kernel still has this address space.
 fn exists(space: &Space) -> bool {
     space.maps.get().is_some_and(|maps| maps.at(0).is_ok())
 }

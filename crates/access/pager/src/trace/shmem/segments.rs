@@ -1,11 +1,12 @@
-//! System V segments.
+//! Pages System V shared memory segments.
 //!
-//! The kernel refuses to register an attached segment with a userfaultfd, and nothing can make another process wait at
-//! `shmat`. So a segment is paged only once the kernel has forgotten its id. When the tenant marks one for removal, its
-//! mapping is replaced by one of the file behind the segment. The id then goes with the last true attachment.
+//! The kernel refuses to register an attached segment with a userfaultfd, and the pager cannot make a process outside
+//! the task wait at `shmat`. So a segment is paged only once its id no longer exists. When the program marks a segment
+//! for removal, the stub replaces its attachment with an ordinary mapping of the file behind the segment. The kernel
+//! then frees the id when the last real attachment ends.
 //!
-//! Linux lets a process attach a segment that is marked, and some programs rely on that. For processes outside the
-//! task the pager keeps the id alive for a while, and for the task's own it answers `shmat` and `shmdt` itself.
+//! Linux lets a process attach a marked segment, and some programs rely on that. For processes outside the task, the
+//! pager keeps the id alive for a while. For the task's own processes, it emulates `shmat` and `shmdt`.
 
 use std::fs::File;
 use std::io;
@@ -20,7 +21,7 @@ use super::adoption::Purpose;
 use super::{PAGED_BYTES_MIN, Reason};
 use crate::abi::PAGE;
 use crate::proc;
-use crate::shmem::{Hold, Object, file_of, segment_of, shared_mappings};
+use crate::shmem::{EvictionGuard, Object, file_of, segment_of, shared_mappings};
 use crate::trace::entry::int;
 use crate::trace::memory::calls::has;
 use crate::trace::{Handled, Tracer, Unhandled};
@@ -28,7 +29,7 @@ use crate::trace::{Handled, Tracer, Unhandled};
 /// The least time for which a process outside the task can still attach a marked segment.
 const GRACE: Duration = Duration::from_secs(1);
 
-/// A marked segment that has become an object.
+/// A segment that is marked for removal, and that the pager has as an [`Object`].
 pub struct Segment {
     pub object: Arc<Object>,
     id: i32,
@@ -38,11 +39,13 @@ pub struct Segment {
     users: Option<String>,
     /// The pager's own attachment, which keeps the id alive.
     attachment: Option<Arc<Attachment>>,
+    /// Whether the kernel has freed the id.
     is_forgotten: bool,
 }
 
 impl Tracer {
-    /// Deals with the entry of `shmctl` with `IPC_RMID`. The thread makes the call once its mapping has been replaced.
+    /// Handles the entry of `shmctl` with `IPC_RMID`. If the segment can be paged, the stub first replaces its
+    /// attachment, and the thread then repeats the call.
     pub(super) fn enter_segment_removal(&mut self, id: Tracee) -> Handled {
         let (call, is_retry) = (id.registers()?, self.shared.jobs.remove(&id).is_some());
         let Some(mapping) = sole_attachment(id, int(call.rdi)).filter(|_| !is_retry) else {
@@ -51,8 +54,8 @@ impl Tracer {
         if self.thread(id).small.is_some() {
             return self.attach_before(id, call);
         }
-        self.lock_channel(id)?;
-        // Another thread could detach the segment meanwhile, and use its addresses for something else.
+        self.wait_for_owner(id)?;
+        // Only a lone thread is safe. Another could detach the segment meanwhile, and reuse its addresses.
         let is_alone = self.image(id).is_some_and(|image| image.users == 1);
         let open = |tracer: &Self| {
             let path = format!("/proc/{}/map_files/{:x}-{:x}", id.0, mapping.addresses.start, mapping.addresses.end);
@@ -69,7 +72,7 @@ impl Tracer {
         self.begin_job(id, call, map, file.into(), purpose)
     }
 
-    /// Makes an object of a segment whose mapping has been replaced. It stays local for now.
+    /// Records a segment whose attachment the thread `marker` has replaced. It stays local until its id has been freed.
     pub(super) fn add_segment(
         &mut self,
         marker: Tracee,
@@ -89,20 +92,23 @@ impl Tracer {
         });
     }
 
-    /// Lets go of the ids of marked segments if memory is short, and begins to page those whose ids have gone.
+    /// Drops the pager's own attachments of marked segments if memory is short, so that the kernel frees their ids.
+    /// Starts to page the segments whose ids have been freed.
     pub(super) fn review_segments(&mut self) {
         let is_short = self.pager.budget.has_evicted() || self.pager.budget.pinned() > self.pager.budget.cap() / 2;
         for segment in self.shared.segments.iter_mut().filter(|segment| !segment.is_forgotten) {
             let may_page = !self.shared.reasons.contains_key(&segment.object.file);
             segment.attachment.take_if(|_| may_page && is_short && segment.marked.elapsed() > GRACE);
             segment.is_forgotten = segment.attachment.is_none() && !segment::exists(segment.id);
-            // Other attachments may have added pages.
+            // Scan the file again, because other attachments may have added pages to it.
             if segment.is_forgotten && may_page && segment.object.find_pages().is_ok() {
                 segment.object.allow_eviction();
             }
         }
     }
 
+    /// Handles the entry of `shmat`. For a segment that the pager has taken over, the stub emulates the call with
+    /// `mmap`.
     pub(super) fn enter_segment_attachment(&mut self, id: Tracee) -> Handled {
         self.shared.review.begin();
         let call = id.registers()?;
@@ -112,19 +118,20 @@ impl Tracer {
         let (object, file, has_id) =
             (Arc::clone(&segment.object), Arc::clone(&segment.file), segment.attachment.is_some());
         let is_same = proc::shares_ipc_namespace(id) && !(segment.is_forgotten && segment::exists(segment.id));
-        // Another user's permission is for the kernel to check.
+        // If the caller has other user ids, leave the call to the kernel, which checks its permission.
         let is_same = is_same && proc::users(id) == segment.users;
         if is_same && self.thread(id).small.is_some() {
             return self.attach_before(id, call);
         }
-        self.lock_channel(id)?;
-        // The mapping of another segment with this id would look like one of the object. A new mapping that replaces
-        // or locks memory could be touched before it is registered.
+        self.wait_for_owner(id)?;
+        // The object must become local for good in two cases. A mapping of a different segment with the same id would
+        // be mistaken for the object. And a mapping that replaces or locks memory could be touched before it is
+        // registered.
         let is_fit = is_same && self.prepare_mapping(id).is_ok() && !has(call.rdx, libc::SHM_REMAP);
         if !is_fit {
             self.keep_objects(vec![Arc::clone(&object)], &Reason::SystemV)?;
             let space = self.images.values().next().map(|image| Arc::clone(&image.space));
-            if space.is_some_and(|space| !Hold::whole(Arc::clone(&object)).is_ready(&space)) {
+            if space.is_some_and(|space| !EvictionGuard::whole(Arc::clone(&object)).is_ready(&space)) {
                 return Err(Unhandled::Wait);
             }
         }
@@ -146,13 +153,14 @@ impl Tracer {
         )
     }
 
-    /// Deals with the entry of `shmdt`, which the kernel would refuse for a mapping that has been replaced.
+    /// Handles the entry of `shmdt`. The kernel would refuse it for an attachment that was replaced, so it becomes
+    /// `munmap`.
     pub(super) fn enter_segment_detachment(&mut self, id: Tracee) -> Handled {
         let call = id.registers()?;
         let first = Maps::open(id.0).ok().and_then(|maps| Some((maps.at(call.rdi).ok()??, maps)));
         let is_start =
             |(it, _): &(Mapping, Maps)| segment_of(it).is_some() && (it.addresses.start, it.offset) == (call.rdi, 0);
-        // For a true attachment, `munmap` does the same.
+        // A real attachment looks the same here, and `munmap` detaches it just as `shmdt` would.
         let Some((first, maps)) = first.filter(is_start).filter(|_| self.shared.has_replaced_segment) else {
             return self.resume(id, Resume::Run(0));
         };
@@ -166,13 +174,14 @@ impl Tracer {
     }
 }
 
-/// The `mmap` that stands for a call on a segment.
+/// The registers of the `mmap` that replaces `call`, a call on a segment.
 fn mapping_call(call: Registers, start: u64, bytes: u64, protection: i32, flags: i32) -> Registers {
     let [rdx, r10] = [protection, flags | libc::MAP_SHARED].map(|bits| bits.cast_unsigned().into());
     Registers { orig_rax: libc::SYS_mmap.cast_unsigned(), rdi: start, rsi: bytes, rdx, r10, r9: 0, ..call }
 }
 
-/// The thread's mapping of a segment, if it has just one, of a size worth paging, and a new one would be the same.
+/// The thread's attachment of `segment`, if it has exactly one, which is large enough to page, is readable and
+/// writable, and has no flags that a new mapping would lose.
 fn sole_attachment(id: Tracee, segment: i32) -> Option<Mapping> {
     let all = Maps::open(id.0).and_then(|maps| shared_mappings(&maps, 0..u64::MAX));
     let mut found = all.ok()?.into_iter().filter(|mapping| segment_of(mapping) == Some(segment));

@@ -1,4 +1,5 @@
-//! What only `/proc` shows of a task's shared memory: how much is not paged, and who has a descriptor of it.
+//! Reads from `/proc` how much of a task's shared memory is not paged, and whether a process has a descriptor of a
+//! file.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -16,12 +17,13 @@ const ANONYMOUS: &str = "/dev/zero (deleted)";
 
 #[derive(Default)]
 pub struct Survey {
-    /// The KiB of shared memory that has no object, by the reason for that. `None` stands for large anonymous mappings.
+    /// The KiB of shared memory that is not paged, by reason. The key `None` is for anonymous mappings that are large
+    /// enough to page, whose reason `/proc` does not show.
     pub unpaged: BTreeMap<Option<Reason>, i64>,
 }
 
 impl Survey {
-    /// Looks at these processes. `objects` has the numbers of the files that are paged.
+    /// Measures the unpaged shared memory of `processes`. `objects` has the inode numbers of the files that are paged.
     pub fn take(processes: &[Tracee], objects: &[u64]) -> Self {
         let mut survey = Self::default();
         for &id in processes {
@@ -48,7 +50,8 @@ impl Survey {
     }
 }
 
-/// The reason and the length of a line of `maps`, if it is of shared memory that has no object.
+/// Parses a line of `/proc/PID/maps`. If it is shared memory that is not paged, returns the reason and the length in
+/// bytes.
 fn unpaged(line: &str, objects: &[u64]) -> Option<(Option<Reason>, u64)> {
     let bytes = proc::addresses(line).map(|range| range.end - range.start)?;
     let mut fields = line.splitn(6, ' ').skip(1);
@@ -68,7 +71,7 @@ fn unpaged(line: &str, objects: &[u64]) -> Option<(Option<Reason>, u64)> {
     Some((reason, bytes))
 }
 
-/// Whether the process has a descriptor of the file that has these numbers.
+/// Whether the process has a descriptor of the file with these device and inode numbers.
 pub fn has_descriptor_of(id: Tracee, file: (u64, u64)) -> bool {
     let entries = fs::read_dir(format!("/proc/{}/fd", id.0)).into_iter().flatten().flatten();
     let mut files = entries.filter_map(|it| statx(CWD, it.path(), AtFlags::STATX_DONT_SYNC, StatxFlags::INO).ok());

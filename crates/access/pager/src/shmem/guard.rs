@@ -1,4 +1,5 @@
-//! Keeping shared pages in place while the kernel does something to them for which it cannot wait.
+//! Guards that suspend eviction of shared pages during a system call that cannot wait for a fault, or that would race
+//! with an eviction.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -11,11 +12,12 @@ use crate::memory::table::State;
 use crate::pager::ring;
 use crate::threads::lock;
 
-/// How many pages a hold has on their way at a time.
+/// The most pages that one guard fetches at a time.
 const FETCH_PAGES: usize = 256;
 
-/// Pages of an object that are not evicted for as long as this value lives.
-pub struct Hold {
+/// Keeps pages of an object from being evicted until it is dropped. The caller polls [`EvictionGuard::is_ready`] before it lets
+/// the system call run.
+pub struct EvictionGuard {
     object: Arc<Object>,
     pages: Range<u64>,
     kind: Kind,
@@ -31,24 +33,25 @@ enum Kind {
     Remapping,
 }
 
-impl Hold {
-    /// Holds a few pages, which are ready once each is in the file.
+impl EvictionGuard {
+    /// Guards a few pages. The guard is ready once each of them is in the file.
     pub fn pages(object: Arc<Object>, pages: Range<u64>) -> Self {
         Self::new(object, pages, Kind::Pages)
     }
 
-    /// Holds a whole object, which is ready once every hole in its file stands for zeros.
+    /// Guards a whole object. The guard is ready once every evicted page is back, so that any hole in the file really
+    /// holds zeros.
     pub fn whole(object: Arc<Object>) -> Self {
         let pages = 0..object.pages;
         Self::new(object, pages, Kind::Whole)
     }
 
-    /// Keeps pages from entering or leaving the file while the tenant has these removed from it.
+    /// Stops all fills and evictions of the object while the program removes `pages` from it with `MADV_REMOVE`.
     pub fn for_removal(object: Arc<Object>, pages: Range<u64>) -> Self {
         Self::new(object, pages, Kind::Removal)
     }
 
-    /// Keeps an object from being evicted while the tenant copies, moves or adds a mapping of it.
+    /// Keeps an object from being evicted while the program copies, moves or adds a mapping of it.
     pub fn for_remapping(object: Arc<Object>) -> Self {
         Self::new(object, 0..0, Kind::Remapping)
     }
@@ -62,7 +65,7 @@ impl Hold {
                 contents.table.keep(page);
             }
         } else if kind == Kind::Removal {
-            // These fetches are cancelled, and their threads will fault again.
+            // Cancel the fetches of the pages that will be removed. Their threads will fault again.
             for (page, entry) in contents.table.used_pages(pages.clone()).collect::<Vec<_>>() {
                 if entry.state() == State::Fetching {
                     contents.table.set(page, State::Absent);
@@ -77,7 +80,7 @@ impl Hold {
         &self.object
     }
 
-    /// Whether this hold makes `other` needless.
+    /// Whether this guard already does all that `other` would.
     pub fn covers(&self, other: &Self) -> bool {
         let Self { object, pages, kind, .. } = other;
         Arc::ptr_eq(&self.object, object)
@@ -86,7 +89,8 @@ impl Hold {
             && pages.end <= self.pages.end
     }
 
-    /// Says whether the pages are ready, and asks for some of those that are not. `space` is any of the task's.
+    /// Returns whether the guard is ready, and if not, starts to fetch some of the missing pages. `space` may be any of
+    /// the task's address spaces, since the pages go into the file.
     pub fn is_ready(&mut self, space: &Arc<Space>) -> bool {
         let (object, mut contents) = (&self.object, self.object.lock());
         if matches!(self.kind, Kind::Removal | Kind::Remapping) {
@@ -118,13 +122,13 @@ impl Hold {
         false
     }
 
-    /// Takes note that the kernel has removed this many of the pages, from the first on. They read as zeros.
+    /// Records that the kernel has removed the first `count` of the guarded pages, which now read as zeros.
     pub fn note_removed(&self, count: u64) {
         self.object.lock().table.discard(self.pages.start..self.pages.end.min(self.pages.start.saturating_add(count)));
     }
 }
 
-impl Drop for Hold {
+impl Drop for EvictionGuard {
     fn drop(&mut self) {
         let mut contents = self.object.lock();
         contents.pauses -= u32::from(self.kind != Kind::Pages);
