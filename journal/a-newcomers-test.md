@@ -22,8 +22,7 @@ All five answers led to a file that must change, and two were complete. The tabl
 ## Can a comment be restated?
 
 A script drew whole blocks of comments from the 8,802 in the Rust files under `crates/` and `testing/`, with Python's
-`random.Random(seed).sample`. The model saw each with the next three lines, restated it, and then read the code around
-all that it was not sure of, and around about half of the others.
+`random.Random(seed).sample`. The model saw each with the next three lines, restated it, and then read the code around it.
 
 | Seed | Drawn | Not restated | Which |
 | --- | --- | --- | --- |
@@ -33,5 +32,7 @@ all that it was not sure of, and around about half of the others.
 None was restated wrongly. Three more were right only by a guess: `LANES_MAX`, `poll` in `idle.rs` and `blades_to_rebuild_on`.
 Each failure leaned on a word that is explained elsewhere in its file or crate. Three of the five were in the pager.
 
-The five were rewritten, and so were the first two of the guesses. The sample drew four blocks from the paging of shared
-memory and from `--local auto`, which had not yet had their rewrite in plain sentences.
+The five were rewritten, and so were the first two of the guesses. The rest of the pager's `remote/`, which had two failures,
+was read through. The sample drew four blocks from the paging of shared memory and from `--local auto`, and all four
+passed, although most comments there then needed rewriting. So this test is lenient: the model had just read the
+architecture page, and short comments on fields pass easily.

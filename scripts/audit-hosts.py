@@ -10,7 +10,7 @@ import socket
 import sys
 from pathlib import Path
 
-from auditor import checker, hosts, keeper, selftest
+from auditor import checker, host_workload, hosts, selftest
 from auditor.rack import AuditRack
 from auditor.scorecard import Scorecard
 
@@ -33,7 +33,7 @@ def main() -> int:
     args.out.mkdir(parents=True, exist_ok=True)
     rack, score = AuditRack(args.binary, args.out, args.dir), Scorecard("hosts")
     if args.role == "keep":
-        keeper.keep(rack, args.dir, socket.gethostbyname(args.address), args.others, args.port)
+        host_workload.keep(rack, args.dir, socket.gethostbyname(args.address), args.others, args.port)
     checker.locate(args.binary)
     print(f"the checkers rejected all {selftest.run()} wrong records")
     hosts.record(rack, score, args.port, args.seconds, args.only)

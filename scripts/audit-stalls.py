@@ -32,16 +32,16 @@ def note(what: str, began: float, **fields: object) -> None:
     sys.stdout.flush()
 
 
-def use(rack: AuditRack, habit: str, until: float) -> None:
+def use(rack: AuditRack, pattern: str, until: float) -> None:
     """Runs one client. It has only one request in flight, so every read must return the last write."""
-    name = f"{habit}-{secrets.token_hex(3)}"
-    rack.must("volume" if habit == "flush" else "region", "create", name, "--size", "1MiB")
+    name = f"{pattern}-{secrets.token_hex(3)}"
+    rack.must("volume" if pattern == "flush" else "region", "create", name, "--size", "1MiB")
     disk, values, latest = Disk(rack.export(name, [name])[name]), itertools.count(2), [1] * PAGES
 
     def timed(request: Callable[..., T], *args: object) -> T:
         began, answer = time.time(), request(*args)
         if (took := time.time() - began) > SHORTEST:
-            note(habit, began, took=took)
+            note(pattern, began, took=took)
         return answer
 
     def check(page: int) -> None:
@@ -52,18 +52,18 @@ def use(rack: AuditRack, habit: str, until: float) -> None:
         disk.write(page, stamp(name, page, 1))
     rounds = 0
     while time.time() < until:
-        if habit != "read":
+        if pattern != "read":
             page = random.randrange(PAGES)
             latest[page] = next(values)
             timed(disk.write, page, stamp(name, page, latest[page]))
-        if habit == "flush":
+        if pattern == "flush":
             timed(disk.flush)
         check(random.randrange(PAGES))
         rounds += 1
         time.sleep(0.002)
     for page in range(PAGES):
         check(page)
-    note("done", time.time(), client=habit, rounds=rounds)
+    note("done", time.time(), client=pattern, rounds=rounds)
     rack.must("stop", name)
 
 
@@ -102,7 +102,7 @@ def main() -> int:
     args.out.mkdir(parents=True, exist_ok=True)
     rack, until = AuditRack(args.binary, args.out, args.dir), time.time() + args.seconds
     with ThreadPoolExecutor(6) as pool:
-        clients = [pool.submit(use, rack, habit, until) for habit in ("read", "write", "flush")]
+        clients = [pool.submit(use, rack, pattern, until) for pattern in ("read", "write", "flush")]
         clients += [pool.submit(run_program, rack, kind, until) for kind in ("threads", "forks")]
         clients.append(pool.submit(ask_status, rack, until))
     errors = [error for client in clients if (error := client.exception())]

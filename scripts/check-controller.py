@@ -65,14 +65,14 @@ def settled(rack: Hosts) -> Status:
     return rack.wait_until("a leader off the active switch's host", apart)
 
 
-def standings(rack: Hosts) -> list[Status]:
+def raft_states(rack: Hosts) -> list[Status]:
     return [
-        standing for replica in json.loads(rack.ask("controller", "list", "--json")) for standing in replica["racks"]
+        raft for replica in json.loads(rack.ask("controller", "list", "--json")) for raft in replica["racks"]
     ]
 
 
 def term(rack: Hosts) -> int:
-    return max(int(standing["term"]) for standing in standings(rack))
+    return max(int(raft["term"]) for raft in raft_states(rack))
 
 
 def await_leader_off(rack: Hosts, *hosts: str) -> None:
@@ -149,7 +149,7 @@ def leader_cut_from_a_replica(rack: Hosts) -> None:
     other = next(host for host in REPLICAS if host not in (leader, active))
     with rack.dropping(both_ways([leader], [other])):
         await_leader_off(rack, leader, other)
-        check("every replica keeps its vote", not any(standing["without_vote"] for standing in standings(rack)))
+        check("every replica keeps its vote", not any(raft["without_vote"] for raft in raft_states(rack)))
 
 
 def leader_cut_from_a_processor(rack: Hosts) -> None:

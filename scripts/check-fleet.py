@@ -81,15 +81,15 @@ class Machine:
         """The rack's Raft term, and each of its blades' and switches' epoch and whether it is dead."""
         replicas = self.ask("controller", "list", "--rack", self.rack)
         parts = [part for part in self.ask("status", "--rack", self.rack)["parts"] if part["kind"] != "controller"]
-        term = max(standing["term"] for replica in replicas for standing in replica["racks"])
+        term = max(raft["term"] for replica in replicas for raft in replica["racks"])
         return term, {part["name"]: (part["epoch"], part["state"] == "dead") for part in parts}
 
     def count(self, before: tuple[int, dict[str, tuple[int, bool]]]) -> Json:
         """Counts the elections, takeovers and deaths since `before`. Each takeover shows as the death of the old
         switch.
         """
-        term, lives = self.census()
-        deaths = {name: epoch + dead - before[1][name][0] - before[1][name][1] for name, (epoch, dead) in lives.items()}
+        term, after = self.census()
+        deaths = {name: epoch + dead - before[1][name][0] - before[1][name][1] for name, (epoch, dead) in after.items()}
         takeovers = sum(count for name, count in deaths.items() if "switch" in name)
         return {"elections": term - before[0], "takeovers": takeovers, "deaths": sum(deaths.values()) - takeovers}
 

@@ -29,7 +29,7 @@ def active_host(status: Status) -> str | None:
     return next((str(part["host"]) for part in status["parts"] if part["role"] == "active"), None)
 
 
-def lives(status: Status) -> dict[str, int]:
+def epochs(status: Status) -> dict[str, int]:
     """The epoch of each blade and processor."""
     return {part["name"]: part["epoch"] for part in status["parts"] if part["kind"] not in ("switch", "controller")}
 
@@ -67,7 +67,7 @@ class Faults:
         with self.rack.dropping(self.dice.choice([[(host, CLIENT)], [(CLIENT, host)], both_ways([host], [CLIENT])])):
             time.sleep(2)
             self.rack.wait_until("a takeover", lambda it: active_host(it) not in (host, None))
-        before, after = lives(status), lives(self.rack.await_health())
+        before, after = epochs(status), epochs(self.rack.await_health())
         if dead := sorted(name for name in before if before[name] != after[name]):
             sys.exit(f"{', '.join(dead)} died of a cut between {host} and {CLIENT}, which a takeover mends")
 

@@ -15,7 +15,7 @@ from .rack import AuditRack
 from .scorecard import Scorecard
 
 PAGES = 16
-PAUSES = {"busy": 0.01, "idle": 4.0, "flushing": 0.02, "clean": 0.5}  # Seconds between rounds, for each habit.
+PAUSES = {"busy": 0.01, "idle": 4.0, "flushing": 0.02, "clean": 0.5}  # Seconds between rounds, for each pattern.
 
 
 @dataclass

@@ -18,7 +18,7 @@ from .scorecard import Scorecard
 from .storm import inject_faults
 
 OPTIONS = ["--busy-rate", "10", "--memory", "6"]
-SEATS = ["hot"] * 8 + ["near", "near", "far", "far"]
+RACER_REGIONS = ["hot"] * 8 + ["near", "near", "far", "far"]
 CALM = 14  # Seconds without a fault, in which the rack may move a region off a pipeline and off a blade.
 Record = tuple[list[Op], list[str]]
 
@@ -39,15 +39,15 @@ class Crowd:
     def __init__(self, rack: AuditRack, pool: ProcessPoolExecutor) -> None:
         self.rack, self.pool, self.stop = rack, pool, rack.folder / "stop"
         self.records: dict[str, Future[Record]] = {}
-        self.seated: dict[int, str] = {}
+        self.current_tasks: dict[int, str] = {}
         self.homes: dict[str, str] = {}
         self.crashed: set[str] = set()
 
     def replenish(self) -> None:
-        for seat, region in enumerate(SEATS):
-            if seat not in self.seated or self.records[self.seated[seat]].done():
-                task = self.seated[seat] = f"racer{len(self.records)}"
-                self.homes[task] = PROCESSORS[seat % len(PROCESSORS)]
+        for index, region in enumerate(RACER_REGIONS):
+            if index not in self.current_tasks or self.records[self.current_tasks[index]].done():
+                task = self.current_tasks[index] = f"racer{len(self.records)}"
+                self.homes[task] = PROCESSORS[index % len(PROCESSORS)]
                 uri = self.rack.export(task, [region], "--on", self.homes[task])[region]
                 self.records[task] = self.pool.submit(client, task, region, uri, len(self.records), self.stop)
 
@@ -56,9 +56,9 @@ class Crowd:
         rows = self.rack.rows("tasks")
         self.rack.pause(draw.choice(self.rack.rows("regions")["hot"]["blades"]))
         time.sleep(0.06)
-        for seat in draw.sample(range(SEATS.count("hot")), 3):
-            if pid := rows[self.seated[seat]]["pid"]:
-                self.crashed.add(self.seated[seat])
+        for index in draw.sample(range(RACER_REGIONS.count("hot")), 3):
+            if pid := rows[self.current_tasks[index]]["pid"]:
+                self.crashed.add(self.current_tasks[index])
                 send(pid, signal.SIGKILL)
         time.sleep(draw.choice([0.002, 0.02, 0.1]))
         if draw.random() < 0.3:
@@ -71,7 +71,7 @@ def play(rack: AuditRack, score: Scorecard, draw: random.Random, seconds: float)
     # The rack assigns pipelines and blades in rotation, so the unused regions in between make the used ones share them.
     for name in ["hot", "gap0", "near", "gap1", "far"]:
         rack.must("region", "create", name, "--size", "1MiB")
-    with ProcessPoolExecutor(len(SEATS), multiprocessing.get_context("spawn")) as pool:
+    with ProcessPoolExecutor(len(RACER_REGIONS), multiprocessing.get_context("spawn")) as pool:
         crowd = Crowd(rack, pool)
         try:
             crowd.replenish()
@@ -90,7 +90,7 @@ def play(rack: AuditRack, score: Scorecard, draw: random.Random, seconds: float)
         finally:
             crowd.stop.touch()
     ops = [op for record in crowd.records.values() for op in record.result()[0]]
-    for region in sorted(set(SEATS)):
+    for region in sorted(set(RACER_REGIONS)):
         task, disk = rack.attach(region)
         last = [op for page in set(HOT) for op in look(task, region, disk, page)]
         score.tally("1", len(last), unlinearizable([op for op in ops if op.write and op.region == region] + last))

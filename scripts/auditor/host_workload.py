@@ -67,7 +67,7 @@ def keep(rack: AuditRack, cluster: Path, address: str, others: list[str], port: 
             body = json.dumps(told | {"exports": exports.copy(), "programs": ended.copy()})
             self.wfile.write(b"HTTP/1.0 200 OK\r\n\r\n" + body.encode())
 
-    for seat in range(EXPORTS):
-        threading.Thread(target=keep_export, args=(rack, address, port + 1 + seat, exports), daemon=True).start()
+    for index in range(EXPORTS):
+        threading.Thread(target=keep_export, args=(rack, address, port + 1 + index, exports), daemon=True).start()
     threading.Thread(target=keep_program, args=(rack, ended), daemon=True).start()
     ThreadingHTTPServer((address, port), Reporter).serve_forever()

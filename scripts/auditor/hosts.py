@@ -18,7 +18,7 @@ from driver import Json
 
 from . import canaries, minorities
 from .history import Op, late_acks, stamp, unfenced, unlinearizable, value_of
-from .keeper import TARGETS
+from .host_workload import TARGETS
 from .moments import WINDOW, Reading, place
 from .nbd import Disk, Refused
 from .racer import HOT, look, overlaps, race
@@ -93,11 +93,11 @@ class Recorder:
         self.loops.append(self.pool.submit(loop))
 
     def ask(self, host: str, address: str) -> None:
-        with contextlib.closing(HTTPConnection(address, self.port, timeout=1)) as keeper:
-            keeper.connect()
+        with contextlib.closing(HTTPConnection(address, self.port, timeout=1)) as connection:
+            connection.connect()
             asked = now()
-            keeper.request("GET", f"/{self.incarnations.known(address)}")
-            told = json.load(keeper.getresponse())
+            connection.request("GET", f"/{self.incarnations.known(address)}")
+            told = json.load(connection.getresponse())
         self.readings[host].append(Reading(asked, told["unix_ns"], now()))
         self.incarnations.hear(address, told["probes"], asked / 1e9, now() / 1e9)
         self.programs |= told["programs"]

@@ -64,7 +64,7 @@ def play(rack: AuditRack, score: Scorecard, draw: random.Random, seconds: float)
         return wait_for(lambda: all(canary.rounds > then for canary, then in zip(watch, rounds, strict=True)))
 
     with ThreadPoolExecutor() as threads:
-        keepers = [threads.submit(keep, canary) for canary in watch]
+        futures = [threads.submit(keep, canary) for canary in watch]
         try:
             all_have_read()
             for how, switch in itertools.cycle(draw.sample(cases, len(cases))):
@@ -76,8 +76,8 @@ def play(rack: AuditRack, score: Scorecard, draw: random.Random, seconds: float)
                 score.seen[f"all storage {how}"] += 1
         finally:
             stop.set()
-    for keeper, canary in zip(keepers, watch, strict=True):
-        keeper.result()
+    for future, canary in zip(futures, watch, strict=True):
+        future.result()
         canary.turn()
     intervals = [interval for canary in watch for interval in canary.intervals]
     (rack.folder / "spells.json").write_text(json.dumps([vars(interval) for interval in intervals]))

@@ -244,18 +244,18 @@ fn no_switch_takes_over_without_a_majority() {
 /// third, which never had the entry.
 fn forget(old_copy: bool) {
     let cluster = Cluster::up();
-    let [keeper, forgetful, absent] = three(&cluster);
+    let [intact, forgetful, absent] = three(&cluster);
     let copy = back_up(&cluster, &forgetful);
     cluster.kill(&absent);
     create(&cluster, "promised");
     cluster.kill(&forgetful);
     let log = log_of(&cluster, &forgetful);
     if old_copy { std::fs::write(log, copy) } else { std::fs::remove_dir_all(log.parent().unwrap()) }.unwrap();
-    cluster.pause(&keeper);
+    cluster.pause(&intact);
     cluster.ok(&["start", &forgetful, &absent, "--no-wait"]);
 
-    let advice = format!("fatewire controller replace {keeper} --force");
-    wait_until("both to ask for the keeper", || {
+    let advice = format!("fatewire controller replace {intact} --force");
+    wait_until("both to ask for the intact replica", || {
         [&forgetful, &absent]
             .iter()
             .all(|it| report(&cluster, it).and_then(|it| it.trouble).is_some_and(|why| why.contains(&advice)))
@@ -264,10 +264,10 @@ fn forget(old_copy: bool) {
     let status = cluster.status();
     assert!(status.stale && status.parts.iter().all(|part| part.state != PartHealth::Live), "{status:?}");
 
-    cluster.resume(&keeper);
+    cluster.resume(&intact);
     cluster.wait_part(&forgetful, PartHealth::Live);
     cluster.wait_part(&absent, PartHealth::Live);
-    cluster.kill(&keeper);
+    cluster.kill(&intact);
     assert!(has_region(&cluster, "promised"));
 }
 

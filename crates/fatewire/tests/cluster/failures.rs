@@ -181,7 +181,7 @@ fn pause_until_dead(cluster: &Cluster, part: &str) {
 
 fn resume_and_rejoin(cluster: &Cluster, part: &str) {
     cluster.resume(part);
-    assert!(cluster.wait_part(part, PartHealth::Live).epoch.0 > 1, "it came back as its old life");
+    assert!(cluster.wait_part(part, PartHealth::Live).epoch.0 > 1, "it came back under its old epoch");
 }
 
 #[test]

@@ -39,16 +39,16 @@ import os, socket, sys
 pid, user = map(int, sys.argv[1:])
 memory = os.open(f'/proc/{pid}/mem', os.O_RDWR)
 tracer = open(f'/proc/{pid}/status').read().split('TracerPid:')[1].split()[0]
-door = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+channel = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
 os.seteuid(user)
-door.connect('\\0fatewire-debug-' + tracer)
+channel.connect('\\0fatewire-debug-' + tracer)
 os.seteuid(0)
 try:
-    if not door.recv(1024):
+    if not channel.recv(1024):
         raise ConnectionError
-    socket.send_fds(door, [b'0'], [memory])
-    door.send(bytes(1))
-    print(bool(door.recv(1024)))
+    socket.send_fds(channel, [b'0'], [memory])
+    channel.send(bytes(1))
+    print(bool(channel.recv(1024)))
 except ConnectionError:
     print(False)
 ";

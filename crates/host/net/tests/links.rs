@@ -398,7 +398,7 @@ fn stop_reading(part: &Part) {
 }
 
 #[test]
-fn noise_and_silence_at_the_door_harm_nobody() {
+fn noise_and_silence_before_the_handshake_harm_nobody() {
     let part = Part::start();
     let _silent: Vec<_> = (0..50).map(|_| TcpStream::connect(part.address).unwrap()).collect();
     let mut random = StdRng::seed_from_u64(3);

@@ -10,7 +10,7 @@ use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
-pub const HELD: &str = "the switch holds this task or region until the controller has ruled on a death; \
+pub const HELD: &str = "the switch holds this task or region until the controller has decided on a death; \
     which part is at fault is not known here, and `fatewire status` names it";
 const UNLEASED: &str = "the switch has a lease from neither its standby nor a controller majority; \
     it is not known whether they, it or the network is at fault";

@@ -28,7 +28,7 @@ fn with_mount(class: &str) -> (Unmount, Cluster) {
 
 /// A script that writes to the mount, keeps each file open only briefly, and exits at its first I/O error.
 const WRITER: &str =
-    "set -e; echo life >> mnt/lives; sync mnt/lives; echo alive; while :; do echo > mnt/x; sleep 0.01; done";
+    "set -e; echo start >> mnt/starts; sync mnt/starts; echo alive; while :; do echo > mnt/x; sleep 0.01; done";
 
 fn victims(cluster: &Cluster, part: &str) -> String {
     cluster.ok(&["what-if", part])
@@ -105,7 +105,7 @@ fn a_mount_comes_back_and_then_its_user() {
         assert!(victims(&cluster, &mount.processor).contains("writer"));
         failure(&mount);
         nth_start(&cluster, "writer", starts);
-        assert_eq!(fs::read_to_string(cluster.scratch("mnt/lives")).unwrap().lines().count(), starts);
+        assert_eq!(fs::read_to_string(cluster.scratch("mnt/starts")).unwrap().lines().count(), starts);
         if starts == 2 {
             assert!(cluster.ok(&["why", "writer"]).contains("uses the file system of task mount"));
         } else if starts == 5 {

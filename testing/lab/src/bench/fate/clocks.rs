@@ -35,10 +35,10 @@ pub struct Declaration {
     /// sooner.
     pub proposed: Time,
     /// When the first replica gave its early verdict.
-    pub ruled: Time,
-    /// How much too early `ruled` may be, because the clocks differ or because the leader's own time is unknown.
+    pub decided: Time,
+    /// How much too early `decided` may be, because the clocks differ or because the leader's own time is unknown.
     pub error: Duration,
-    /// The part of `error` that is due to the leader's time being unknown. It runs from `ruled` to the first early
+    /// The part of `error` that is due to the leader's time being unknown. It runs from `decided` to the first early
     /// verdict that some replica remembers.
     pub unwitnessed: Duration,
 }
@@ -90,7 +90,7 @@ pub fn place(before: &[Reading], after: &[Reading], kill: Time, stamp: u64, last
         let place = |it: &Reading| Some((it.place(said.declared_at.0, it.theirs.monotonic.0, kill)?, it.error));
         readings_of(&said.replica).into_iter().filter_map(place)
     });
-    let (ruled, error) = early_verdicts.min()?;
+    let (decided, error) = early_verdicts.min()?;
 
     // A stamp that falls outside these bounds is from another leader, or from a clock that was set meanwhile.
     let leader = before.iter().find(|it| it.leads);
@@ -100,17 +100,17 @@ pub fn place(before: &[Reading], after: &[Reading], kill: Time, stamp: u64, last
         .flat_map(|it| readings_of(&it.replica))
         .filter_map(place)
         .min()
-        .filter(|(at, _)| *at <= ruled);
+        .filter(|(at, _)| *at <= decided);
     let Some((stamped, stamp_error)) = stamped else {
-        return last.then_some(Declaration { proposed: ruled, ruled, error, unwitnessed: Duration::ZERO });
+        return last.then_some(Declaration { proposed: decided, decided, error, unwitnessed: Duration::ZERO });
     };
     // A legitimate acknowledgement may come just before the proposal, so `proposed` takes the latest time that the
     // stamp's error allows.
-    let proposed = ruled.min(stamped + stamp_error);
+    let proposed = decided.min(stamped + stamp_error);
     let remembers = |it: &Reading| leader.is_some_and(|leader| (&it.replica, it.pid) == (&leader.replica, leader.pid));
-    let earliest = if last && after.iter().any(remembers) { ruled } else { stamped };
-    let unwitnessed = ruled.since(earliest);
-    Some(Declaration { proposed, ruled: earliest, error: unwitnessed + error, unwitnessed })
+    let earliest = if last && after.iter().any(remembers) { decided } else { stamped };
+    let unwitnessed = decided.since(earliest);
+    Some(Declaration { proposed, decided: earliest, error: unwitnessed + error, unwitnessed })
 }
 
 #[cfg(test)]
@@ -141,7 +141,7 @@ mod tests {
 
     fn placed(after: &[Reading], stamp: u64, last: bool) -> Option<(u64, u64, u128)> {
         let found = place(&[reading(0, 9_000), reading(1, 9_000)], after, KILL, stamp, last)?;
-        Some((found.proposed.0 / MS, found.ruled.0 / MS, found.error.as_millis()))
+        Some((found.proposed.0 / MS, found.decided.0 / MS, found.error.as_millis()))
     }
 
     #[test]
@@ -150,7 +150,7 @@ mod tests {
     }
 
     #[test]
-    fn a_replica_that_has_not_ruled_yet_does_not_count() {
+    fn a_replica_that_has_not_decided_yet_does_not_count() {
         let behind = Reading { declared_at: Time(3_600_000 * MS + 5_000 * MS), ..reading(1, 11_000) };
         assert_eq!(placed(&[reading(0, 11_000), behind], STAMP, true), Some((10_011, 10_019, 2)));
     }

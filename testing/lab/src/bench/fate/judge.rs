@@ -56,7 +56,7 @@ pub fn judge(
     let only = declarations().all(|event| event.seq == death.seq || event.tasks.is_empty());
     let placed = clocks::place(&timeline.clocks, &readings, timeline.killed, death.unix_ns, only);
     // An acknowledgement counts as late from the proposal on, which is earlier than any replica's applying it.
-    let Declaration { proposed, ruled: declared, error, unwitnessed } =
+    let Declaration { proposed, decided: declared, error, unwitnessed } =
         placed.context("no controller replica can say when the blade was declared dead; run it again")?;
 
     let rows = || 0..scenario.members();
