@@ -278,3 +278,23 @@ fn a_core_that_never_comes_back_hides_no_death_for_good() {
         }
     });
 }
+
+/// The switch sends no heartbeats while it is paused, so every blade has been quiet for too long when it resumes.
+#[test]
+fn a_switch_that_was_paused_holds_no_task_for_the_silence_that_it_caused() {
+    play(|it| {
+        let region = it.rig.create(Class::UNMIRRORED, vec![0], |_| {}).unwrap();
+        let task = it.rig.start_task(TaskSpec::on(it.p1, &[region]));
+        it.rig.request(task, Write, region, 0);
+        it.answered(task);
+        // Remove the standby, which would take over during the pause.
+        it.fault(Fault::Crash(it.s1));
+        it.await_death(it.s1);
+        it.rig.run_for(3 * SECOND);
+        let pause = it.fault(Fault::Pause(it.s0));
+        it.rig.run_for(3 * SECOND);
+        it.lift(&pause);
+        assert_eq!(it.rig.run_until_sent(3 * SECOND, "Hold"), None);
+        assert!(!it.has_failed(task));
+    });
+}
