@@ -401,6 +401,46 @@ When that processor dies with the others, nothing that survives can tell a lost 
 a write first waits for a sync or for another witness. When it dies earlier, the doubt lasts longer than it must: a flush at the first
 suspicion, rather than after the declaration, would shorten it at no cost to writes.
 
+## After the redesign
+
+A model that had written none of the rack repeated the audit after the retry table moved to disk and shared memory became paged by default.
+It found no wrong answer, lost write or wrong domain. It added two scenarios, and showed that each fails on a faulty build:
+
+| Scenario | Faulty build | Result |
+| --- | --- | --- |
+| `sharers` | Eviction ignores the check for pins | An asynchronous direct read was lost in two programs within 30 s. |
+| `repairs` | `untaint` and `reset` return without waiting for the switch | The first request after the first `untaint` failed. |
+
+| Run | Commit | Checks of promise 3 | Worst notice | Result |
+| --- | --- | --- | --- | --- |
+| `audit.py`, seed 32 | ae4301e | 270,007 | 2.9 ms | Kept |
+| Five network namespaces, 39 faults. Of these, 13 were `inject` on a host with no replica. | ae4301e | 426,398 | 3.3 ms | Kept |
+| `audit.py`, seeds 34 (sockets) and 35 | 4cc760d, before its rebase | 729,523 | 32.4 ms | Kept |
+| Six 4-core virtual machines: partitions, pauses, a slow link, power cuts and wiped disks | The same | 520,732 | 7.9 ms | **Promises 7 and 10 failed.** See below. |
+| The same machines. Both storage hosts lost power five times, twice with both switches. | The same | 37,034 | | Kept. The cuts dropped 64 unflushed pages, and no flushed one. |
+| The first plan of faults, corrected | 8caf0df | 417,531 | 13.3 ms | Kept |
+| `audit.py`, seed 36 (sockets), on one 8-core machine | 8caf0df | 675,897 | 4.0 ms | Kept |
+| `chaos`, seed 38, 1.9 M operations | 8caf0df | | 5.8 ms | Kept. Promise 6 was untested. |
+
+Each whole run of `audit.py` also upgraded racks from 6ad22e0.
+
+The run that failed had a mistake in its plan. It cut one storage host off, and seven seconds later wiped the other, which by then had
+the only current copy. The rack never served the stale copy, so five volumes stayed unavailable and their exports got errors. The
+corrected plan wipes the stale copy and cuts off the current one. The checkers are unchanged.
+
+### Findings
+
+The auditor also compared 31 unusual uses of shared memory with native runs, as root and as an ordinary user. Thirty gave the
+native result. The last had thousands of mappings, and did not finish in 100 s.
+
+| Finding | Cause | Outcome |
+| --- | --- | --- |
+| A program with 4,000 shared mappings of 256 KiB took 85 s under a cap of 24 MiB. On 6ad22e0, 12,000 took 0.3 s. | A reclaimer slept whenever private memory had the turn and nothing to evict. Each batch also listed every shared mapping of every process. | The auditor fixed both in 4cc760d. It takes 11 s on the same busy host, and 38 s with only the first fix. Most of the rest is in `mmap`. |
+| Filling 256 MiB of shared memory under a cap of 96 MiB took 0.7 s alone, 1.2 s with 30 idle children, and 5 to 8 s with 300. | Two thirds of a profile of the pager is the check for pins: the kernel's migration visits every mapping for each page. | Open |
+| After the failed run, `status` said that each volume "waits for" a storage blade that was live and empty. The manual says to start that blade. | The note names the group's members, and does not say that one has returned without its copy. | Open |
+
+We first blamed the listing of mappings alone for the 85 s. Fixing it gave 67 s, and `strace` then showed the sleeps.
+
 ## Not covered
 
 The audit does not cover full tables, the client library outside `gaps`, `volume mount`, restarts of detached tasks, upgrades across

@@ -107,6 +107,7 @@ the outsider's within seven rounds. The price, in one run of the benchmark above
 - A segment that keeps its id stays local, as with PostgreSQL's `shared_memory_type = sysv`. Nothing makes `shmat` wait. Cutting the
   segment's file would make it fail, which breaks programs that share on purpose.
 - A lease holds an opener for only 45 s by default, so a task that is stalled for longer lets it see holes.
+- Eviction slows with the number of processes that map the memory, [about tenfold with 300](audit.md#findings).
 - Evicted shared pages do not go to the compressed cache.
 
 ## Wrong guesses
