@@ -437,7 +437,7 @@ native result. The last had thousands of mappings, and did not finish in 100 s.
 | --- | --- | --- |
 | A program with 4,000 shared mappings of 256 KiB took 85 s under a cap of 24 MiB. On 6ad22e0, 12,000 took 0.3 s. | A reclaimer slept whenever private memory had the turn and nothing to evict. Each batch also listed every shared mapping of every process. | The auditor fixed both in 4cc760d. It takes 11 s on the same busy host, and 38 s with only the first fix. Most of the rest is in `mmap`. |
 | Filling 256 MiB of shared memory under a cap of 96 MiB took 0.7 s alone, 1.2 s with 30 idle children, and 5 to 8 s with 300. | Two thirds of a profile of the pager is the check for pins: the kernel's migration visits every mapping for each page. | Open |
-| After the failed run, `status` said that each volume "waits for" a storage blade that was live and empty. The manual says to start that blade. | The note names the group's members, and does not say that one has returned without its copy. | Open |
+| After the failed run, `status` said that each volume "waits for" a storage blade that was live and empty. The manual says to start that blade. | The note names the group's members, and does not say that one has returned without its copy. | The note now says so, and what to do. |
 
 We first blamed the listing of mappings alone for the 85 s. Fixing it gave 67 s, and `strace` then showed the sleeps.
 

@@ -160,7 +160,18 @@ impl Rack {
                 present(&self.state, group).filter(|part| self.view().parts[part].state == PartState::Live).count();
             if live == 0 {
                 let holders = || self.names(group.members.iter().map(|incarnation| incarnation.part)).join(" and ");
-                status.degrade_to(RegionHealth::Unavailable, || format!("it waits for {}", holders()));
+                // A member is accepted again only once its disk is known to be current, so a wiped one never is.
+                let have_all_returned = group.members.iter().all(|member| {
+                    self.view().parts.get(&member.part).is_some_and(|row| row.state == PartState::Live)
+                });
+                status.degrade_to(RegionHealth::Unavailable, || match have_all_returned {
+                    true => format!(
+                        "it waits for a current copy on {}, now live again; if this lasts, that copy is gone, so \
+                         put the blade's folder back and restart it, or delete the volume",
+                        holders()
+                    ),
+                    false => format!("it waits for {}", holders()),
+                });
             } else if live < group.replicas.into() {
                 status.degrade_to(RegionHealth::Degraded, || match &rebuilding_on {
                     Some(blade) => format!("a copy is being rebuilt on {blade}"),

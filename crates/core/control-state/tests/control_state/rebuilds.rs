@@ -121,10 +121,12 @@ fn a_volume_with_no_copy_in_reach_waits_and_loses_nothing() {
     let user = rig.add(task("user", "mirrored", &["v"])).task;
     rig.kill(&["d0", "d1"]);
     rig.pass_time();
+    assert_eq!(rig.shown("v").cause.unwrap(), "it waits for d0 and d1");
     for name in ["d0", "d1"] {
         rig.join(name).unwrap();
     }
     assert_eq!((rig.shown("v").state, rig.rebuilding().len()), (RegionHealth::Unavailable, 0));
+    assert!(rig.shown("v").cause.unwrap().contains("if this lasts, that copy is gone"));
     rig.refused(settling(&rig, group, &["d2"], Vec::new()), "blades that hold it");
     rig.ok(settling(&rig, group, &["d0", "d1"], vec![user, TaskId(999)]));
     assert_eq!((rig.shown("v").state, row(&rig, group).floor.unwrap().seq), (RegionHealth::Healthy, 5));
