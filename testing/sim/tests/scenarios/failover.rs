@@ -5,6 +5,7 @@ use crate::scene::{play, play_on};
 use fatewire_check::oracle::Class;
 use fatewire_sim::Verb::{Read, Write};
 use fatewire_sim::{Fault, MILLISECOND, Rig, SECOND};
+use fatewire_wire::view::{PartKind, View};
 
 #[test]
 fn a_write_sent_again_to_a_new_switch_applies_once() {
@@ -249,5 +250,27 @@ fn a_processor_that_has_not_heard_that_it_joined_lives_until_it_falls_silent() {
         it.fault(Fault::Pause(it.p0));
         it.rig.run_for(2 * SECOND);
         assert!(!lives(&it.rig));
+    });
+}
+
+#[test]
+fn a_processor_that_has_yet_to_hear_of_its_own_join_is_not_declared_dead() {
+    play(|it| {
+        let processor = *it.rig.parts(PartKind::Processor).last().unwrap();
+        let crash = it.fault(Fault::Crash(processor));
+        it.await_death(processor);
+        it.lift(&crash);
+        let joined = |view: &View| {
+            let processors = view.parts.values().filter(|row| row.kind == PartKind::Processor);
+            processors.map(|row| (row.epoch, row.state.clone())).collect::<Vec<_>>()
+        };
+        let before = joined(it.rig.view());
+        it.rig.require("the join", |rig| joined(rig.view()) != before);
+        for controller in it.controllers() {
+            it.delay(controller, processor);
+        }
+        let after = joined(it.rig.view());
+        it.rig.run_for(30 * SECOND);
+        assert_eq!(joined(it.rig.view()), after);
     });
 }
