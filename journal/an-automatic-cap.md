@@ -23,8 +23,8 @@ with four threads at it. A miss takes tens of microseconds.
 ## Who admits a change
 
 The controller does, since it alone knows the quota. The processor blade proposes each change, one at a time for a task, and writes the
-outcome in the gate. An automatic cap moves ten times a second, so it reserves 1.125 times its size, and asks again only when it has
-outgrown that or holds 1.25 times. A service's new cap comes back in its next attempt's admission, so its command line stays as it was.
+outcome in the control page. An automatic cap moves ten times a second, so it reserves 1.125 times its size, and asks again only when it has
+outgrown that or holds 1.25 times. A service's new cap comes back in its next attempt's admission.
 
 Lowering a cap had two traps. Small processes and the compressed cache are not evictable, and either could be larger than the whole new
 cap, so that faults would wait for ever. The cache is now cut down at once. A small process is interrupted wherever it is and attached to,
@@ -51,3 +51,22 @@ eviction and its return would tell the two apart. I did not try that.
 
 The first real runs showed a second fault: loading the cache from a cap of 64 MiB ran up the whole debt, which then held the cap at 230 MiB
 for 35 s. So the first ten seconds make no debt.
+
+## Real runs
+
+`scripts/bench-auto.py`, with a budget of 5%. Each cell is one run: the stalled share, and the memory over the best fixed cap's.
+
+| Aim, and the most debt | Machine | `window` | `swell` | `zipf` |
+| --- | --- | --- | --- | --- |
+| 0.92, 25 s of the budget | 8 cores, two rates | 5.4%, 0.78; 5.1% | 9.0%; 7.0% | 4.0%; 5.1% |
+| 0.92, 100 s | 8 cores | 4.3% | 4.9% | 5.5% |
+| 0.85, 100 s | 8 cores | 3.9% | 6.1% | 5.1% |
+| 0.88, 100 s (adc627f) | 32 cores, three loads at once | 4.8%, **2.36** | 6.0%, 0.97 | 3.2% |
+| **0.95, 100 s** (040b3d1) | 32 cores, two loads at once | 5.2%, 1.01 | 5.4%, 0.76 | Not run |
+
+Where no ratio is given, no fixed cap of the sweep kept to the budget. **The chosen law misses the budget by up to a twelfth, with the memory of the best fixed cap or less.**
+
+The model was too kind. One move of a real hot set overspends more than the first law remembered, hence the larger debt. But most of that
+stall is the first fetch of pages that were evicted long before, and no cap above the hot set lowers it: in the run at adc627f every fixed cap from 90 to 220 MiB stalled for
+4.2 to 4.4%. A law that aims below such a plateau grows for nothing, which is the 2.36. In the runs on 8 cores that ended far over the budget, the cap mostly rose
+throughout, so there was little left for it to do. Telling the two kinds of miss apart by the age of the eviction is still the next thing to try.

@@ -40,7 +40,9 @@ of 881 and 737. A lone flushed writer gave 329 to 4,033 a second before and 664 
 | Processor seconds for the same, two runs | 0.79; 0.75 | 1.01; 0.93 |
 | Write calls for each flushed write | 3.0 | 3.0 |
 
-That is 1.4% more bytes, and about 0.4 µs more for each page. The rates should be measured again on a quiet machine.
+That is 1.4% more bytes, and about 0.4 µs more for each page. On a quiet machine, in three alternating runs of `scripts/bench-volumes`, 6ad22e0 and 8caf0df
+did 25,810 (25,746–28,534) and 27,482 (23,455–27,494) flushed writes a second from 64 writers, and 2,302 (1,964–2,412) and 2,350 (2,149–2,366) from one.
+Bulk writes ran at 625 (561–671) and 589 (444–607) MiB/s.
 
 ## The design
 
