@@ -1,7 +1,45 @@
 # Failures, measured
 
-Silent parts cost far less than they did, and rebuilds are two and a half times as fast. Crashes cost about the same. The rate on sockets
-and the switch's memory got worse, and so did the median stall with no fault and with a killed blade.
+Silent parts cost far less than they did, and rebuilds are faster. Crashes cost about the same, and a killed switch somewhat more. The
+[rate on sockets](pages-by-reference.md#why-it-was-removed) got worse.
+
+## At the end
+
+6ad22e0 and 8caf0df took turns three times on a 32-core machine of AMD family 26. Cells are the median and the worst run, in milliseconds. No answer was wrong.
+
+| What | Target | Old | New | Verdict |
+| --- | --- | --- | --- | --- |
+| Longest stall: no fault | 10 | 33 · 35 | 34 · 48 | Missed |
+| A blade is killed | 20 | 36 · 38 | 28 · 44 | Missed |
+| The switch is killed | 40 | 48 · 51 | **57 · 71** | Missed. At 393c3d8 it was 45 · 50, against 42 · 47. |
+| A blade is silent: reads | 150 | 913 · 965 | 21 · 27 | Met |
+| The switch is silent | 300 | 1,040 · 1,711 | 139 · 147 | Met |
+| The switch and the leader are silent | 300 | 1,191 · 1,191 | 194 · 197 | Met |
+| Declaration to last notice: library · programs | Median 10, worst 50 | 13 · 17; 32 · 41 | 9.3 · 10; 19 · 31 | Met for the library |
+| Kill to last notice: library · programs | 50 | 31 · 39; 87 · 95 | 28 · 33; 66 · 90 | Met for the library |
+| A paged cache's longest request: no fault | | 308 · 444 | 282 · 350 | |
+| A blade is killed | | 920 · 944 | 235 · 546 | |
+| The switch is killed | | 702 · 968 | 370 · 457 | |
+| A blade is silent | 150 | 2,184 · 2,479 | 817 · 927 | Missed |
+| The switch is silent | 300 | 2,449 · 2,512 | 458 · 720 | Missed |
+
+The cache's p99 is within a tenth of its longest request in every row, because [its stall is a backlog](a-silent-blade.md).
+
+Later, in 18 runs with library tasks, the last notice came 12 ms after the declaration at the median and 20 at worst. In 17 runs with programs it came after 22 and 28.
+So the median of 10 is missed there. The target asks for 100 runs, and we ran out of time.
+
+Rebuilds vary more from hour to hour than from commit to commit. The target is 2 GiB a second, with tenants' p99 at most doubled:
+
+| Run, median of three | After a kill: GiB/s, and p99 over before | In a drain |
+| --- | --- | --- |
+| 393c3d8 · 6ad22e0 | 2.2 and 4.1 · 0.86 and 1.6 | 1.3 and 9 · 0.76 |
+| 040b3d1, beside other work | 2.2 and 1.8 | 2.0 and 5.5 |
+| 8caf0df, beside a build | 0.25 and 1.5 | 0.89 and 3.8 |
+| 8caf0df · 6ad22e0 | 1.3 and 5 · 0.64 and 4.6 | 0.94 and **26** · 0.50 and 1.6 |
+
+A rebuild is about twice as fast as it was, and in a drain tenants pay for that with a p99 of 8 ms, where it was 3.
+
+## Halfway
 
 Old is commit 6ad22e0, whose default is sockets, and new is a3c25a8, whose default is shared memory. They took turns three times on an otherwise
 idle 32-core machine, with [the performance page's commands](../docs/performance.md#failures). Cells are medians and ranges. No answer was wrong.

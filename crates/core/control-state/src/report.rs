@@ -161,9 +161,10 @@ impl Rack {
             if live == 0 {
                 let holders = || self.names(group.members.iter().map(|incarnation| incarnation.part)).join(" and ");
                 // A member is accepted again only once its disk is known to be current, so a wiped one never is.
-                let have_all_returned = group.members.iter().all(|member| {
-                    self.view().parts.get(&member.part).is_some_and(|row| row.state == PartState::Live)
-                });
+                let have_all_returned = group
+                    .members
+                    .iter()
+                    .all(|member| self.view().parts.get(&member.part).is_some_and(|row| row.state == PartState::Live));
                 status.degrade_to(RegionHealth::Unavailable, || match have_all_returned {
                     true => format!(
                         "it waits for a current copy on {}, now live again; if this lasts, that copy is gone, so \
