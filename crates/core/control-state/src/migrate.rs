@@ -24,9 +24,11 @@ const RULES_OF_SHARES: u64 = 1;
 pub(crate) const RULES_OF_DEPARTURES: u64 = 3;
 /// The rules that came with protocol 2. They are the first that are put in force by a dedicated log entry.
 pub(crate) const RULES_OF_PROTOCOL_2: u64 = 4;
+/// The rules that came with protocol 3.
+pub(crate) const RULES_OF_PROTOCOL_3: u64 = 5;
 
 /// The rules of this release. A leader commits an entry that puts them in force before it commits its first command.
-pub const RULES: u64 = RULES_OF_PROTOCOL_2;
+pub const RULES: u64 = RULES_OF_PROTOCOL_3;
 
 impl Rack {
     /// The state to which a log's first entry is applied. It has the oldest rules, because an earlier release may have
