@@ -13,6 +13,15 @@ need() {
     for tool in "$@"; do
         PATH="$PATH:/usr/sbin:/sbin" command -v "${tool%%:*}" > /dev/null || packages+=("${tool#*:}")
     done
+    need_packages "${packages[@]}"
+}
+
+# Installs those of these Debian or Ubuntu packages that are missing.
+need_packages() {
+    local package packages=()
+    for package in "$@"; do
+        [ "$(dpkg-query -W -f '${db:Status-Status}' "$package" 2> /dev/null)" = installed ] || packages+=("$package")
+    done
     [ ${#packages[@]} = 0 ] && return
     if ! command -v apt-get > /dev/null; then
         echo "install these with your system's package manager, and try again: ${packages[*]}" >&2
@@ -21,4 +30,13 @@ need() {
     echo "installing ${packages[*]}"
     as_root apt-get update -qq
     as_root env DEBIAN_FRONTEND=noninteractive apt-get install -qq -y --no-install-recommends "${packages[@]}"
+}
+
+# Installs the programs that the tests drive.
+need_test_programs() {
+    need cc:gcc g++:g++ make:make python3:python3 redis-server:redis-server redis-cli:redis-tools \
+        memcached:memcached javac:default-jdk-headless go:golang-go gdb:gdb bwrap:bubblewrap \
+        fio:fio qemu-img:qemu-utils nbdcopy:libnbd-bin nbdsh:python3-libnbd \
+        fusermount3:fuse3 e2fsck:e2fsprogs sqlite3:sqlite3 jq:jq chromium:chromium \
+        pg_ctlcluster:postgresql ip:iproute2 nft:nftables xz:xz-utils vde_switch:vde-switch wirefilter:vde-wirefilter
 }

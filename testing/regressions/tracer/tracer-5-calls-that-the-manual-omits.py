@@ -1,0 +1,7 @@
+#!/usr/bin/env python3
+# expected to fail: calls that the manual omits
+"""An ignored signal ends a lingering close, shortens recvmsg with SO_PASSCRED, and kills a filtered writev."""
+
+from tracerlib import *
+
+scenes(["linger", "credentials", "vectored"], ["child"], "an ignored signal showed")

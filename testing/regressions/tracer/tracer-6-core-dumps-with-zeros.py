@@ -1,0 +1,53 @@
+#!/usr/bin/env python3
+# expected to fail: core dumps with zeros
+"""Core dumps that silently have zeros for remote pages: after a seccomp kill, under `fatewire debug`, and (K11) when
+the limit is below the remote size. Give "k11" as an argument for the last."""
+
+import glob
+import struct
+from pathlib import Path
+
+from tracerlib import *
+
+MARK = struct.pack("<Q", 0x214547415045484D + 0x700000000000000)
+
+
+def dump(rack, program, cap, scene, limit):
+    """How many of the 8,192 marked pages are in the dump, and how many read as zeros in it."""
+    process = rack.start(cap, program, scene, limit)
+    if scene == "debug":
+        pid = process.stdout.readline().strip()
+        rack.fw("debug", pid, "--", "-batch", "-ex", "set var go = 1", "-ex", "continue", "-ex", "continue", timeout=60)
+    finish(process, 60)
+    cores = glob.glob(rack.folder + "/core") + glob.glob(rack.folder + "/core.*")
+    if not cores:
+        raise SetUpFailed("no core was dumped in the working folder")
+    data = Path(cores[0]).read_bytes()
+    for core in cores:
+        os.remove(core)
+    start, count = struct.unpack_from("<Q", data, 32)[0], struct.unpack_from("<H", data, 56)[0]
+    headers = [struct.unpack_from("<IIQQQQ", data, start + 56 * index) for index in range(count)]
+    _, _, offset, _, _, size = max(headers, key=lambda header: header[5])
+    pages = [data[at : at + 8] for at in range(offset, min(offset + size, len(data)), 4096)]
+    found, zeros = pages.count(MARK), pages.count(bytes(8))
+    print(
+        f"{scene}, limit {limit} MiB, {'under run' if cap else 'natively'}: {found} pages right, {zeros} zeros, {len(data) >> 10} KiB long"
+    )
+    return zeros > 64
+
+
+def test():
+    with Rack() as rack:
+        program = rack.build("cores.c", "-g")
+        cases = [("abort", 16)] if sys.argv[1:] == ["k11"] else [("filter", 1024), ("debug", 1024)]
+        if dump(rack, program, None, *cases[0]):
+            raise SetUpFailed("the native dump has zeros")
+        wrong = [
+            scene
+            for scene, limit in ([("abort", 1024)] if CONTROL else cases)
+            if dump(rack, program, "8MiB", scene, limit)
+        ]
+        return bool(wrong), "dumps with zeros in place of data: " + (", ".join(wrong) or "none")
+
+
+main(test)
