@@ -116,6 +116,27 @@ static void a_subreaper_that_reads_signals_gets_one_for_each_child(void) {
     }
 }
 
+static void *send_ignored_signals(void *target) {
+    for (;; usleep(20)) MUST(!pthread_kill(*(pthread_t *)target, SIGWINCH));
+}
+
+/* The tracer resumes each wait again and again, so evictors end at every step of that. */
+static void a_subreaper_whose_waits_are_being_resumed_gets_no_other_result(void) {
+    sigset_t set;
+    static pthread_t self, other;
+    MUST(!sigemptyset(&set) && !sigaddset(&set, SIGCHLD) && !sigprocmask(SIG_BLOCK, &set, NULL));
+    self = pthread_self();
+    MUST(!prctl(PR_SET_CHILD_SUBREAPER, 1) && !pthread_create(&other, NULL, send_ignored_signals, &self));
+    for (int round = 0; round < 100; round++) {
+        siginfo_t info;
+        pid_t child = fork();
+        if (child == 0) map(LARGE, 0), _exit(0);
+        MUST(sigtimedwait(&set, &info, &(struct timespec){.tv_sec = 60}) == SIGCHLD && info.si_pid == child);
+        reap(child);
+        MUST(sigtimedwait(&set, &info, &(struct timespec){.tv_nsec = 5000000}) == -1 && errno == EAGAIN);
+    }
+}
+
 static void *wait_for_all(void *reaped) {
     while (waitpid(-1, NULL, __WALL) > 0) __atomic_add_fetch((int *)reaped, 1, __ATOMIC_RELAXED);
     MUST(errno == ECHILD);
@@ -410,6 +431,7 @@ static const struct scene scenes[] = {
     SCENE(a_program_grows_with_a_file_open_that_its_own_thread_serves),
     SCENE(a_program_maps_and_runs_a_file_that_its_own_child_serves),
     SCENE(a_subreaper_that_reads_signals_gets_one_for_each_child),
+    SCENE(a_subreaper_whose_waits_are_being_resumed_gets_no_other_result),
     SCENE(a_program_writes_to_a_mapping_that_its_own_child_serves), SCENE(an_exec_closes_a_file_that_the_task_serves_slowly),
     {NULL, NULL},
     SCENE(nothing), SCENE(grow), SCENE(supervise), SCENE(check_descriptors), SCENE(grow_and_fork), SCENE(many_children),

@@ -133,18 +133,30 @@ impl Tracee {
     /// For a [`Stop::CallEntry`], returns the call's `AUDIT_ARCH` value, its number, and the `SECCOMP_RET_DATA` of the
     /// filter that stopped it.
     pub fn call(self) -> io::Result<(u32, i64, u32)> {
-        const GET_SYSCALL_INFO: libc::c_uint = 0x420E;
         const AT_SECCOMP_STOP: u32 = 3;
-        let mut words = [0_u32; 22];
-        // SAFETY: the request fills no more of a `ptrace_syscall_info` than the size given.
-        check(unsafe {
-            libc::syscall(libc::SYS_ptrace, u64::from(GET_SYSCALL_INFO), self.0, size_of_val(&words), &raw mut words)
-        })?;
+        let words = self.call_information()?;
         // SIGKILL has moved the thread on to another stop.
         if words[0] & 0xFF != AT_SECCOMP_STOP {
             return Err(rustix::io::Errno::SRCH.into());
         }
         Ok((words[1], words[6].into(), words[20]))
+    }
+
+    /// Whether the thread is stopped at the entry of a call because it was resumed with [`Resume::UntilCallExit`]
+    /// outside one. That stop is reported as a [`Stop::CallExit`].
+    pub fn is_entering_call(self) -> bool {
+        const AT_ENTRY_STOP: u32 = 1;
+        self.call_information().is_ok_and(|words| words[0] & 0xFF == AT_ENTRY_STOP)
+    }
+
+    fn call_information(self) -> io::Result<[u32; 22]> {
+        const GET_SYSCALL_INFO: libc::c_uint = 0x420E;
+        let mut words = [0_u32; 22];
+        // SAFETY: the request fills no more of a `ptrace_syscall_info` than the size given.
+        check(unsafe {
+            libc::syscall(libc::SYS_ptrace, u64::from(GET_SYSCALL_INFO), self.0, size_of_val(&words), &raw mut words)
+        })?;
+        Ok(words)
     }
 
     /// Writes the registers.

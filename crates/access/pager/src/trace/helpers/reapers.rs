@@ -10,7 +10,6 @@ use std::time::{Duration, Instant};
 use fatewire_sys::ptrace::{Resume, Stop, Tracee};
 
 use crate::proc;
-use crate::trace::blocking::signals::again;
 use crate::trace::{Handled, Phase, Tracer, Unhandled};
 
 /// The longest that a reaper is kept stopped. It is generous because the evictor's exit may have to free all of a
@@ -51,7 +50,7 @@ impl Tracer {
             let threads = proc::threads(reaper).into_iter().filter(|id| id.interrupt().is_ok()).collect();
             ReaperPause { evictor, reaper, threads, since: Instant::now(), stage: Stage::Ending, has_news: false }
         });
-        let is_awake = |id: &Tracee| matches!(proc::state(*id), Some('R' | 'S'));
+        let is_awake = |id: &Tracee| matches!(proc::state(*id), Some('R' | 'S')) || id.is_entering_call();
         if pause.evictor != evictor || (pause.since.elapsed() < PAUSE_MAX && pause.threads.iter().any(is_awake)) {
             return Err(Unhandled::Wait);
         }
@@ -85,6 +84,9 @@ impl Tracer {
             Stage::Taking(..) if !is_gone => return Err(Unhandled::Wait),
             _ if is_gone => pause.threads.retain(|thread| *thread != id),
             _ if self.dying || pause.since.elapsed() > PAUSE_MAX => pause.threads.clear(),
+            // The thread is entering a resumed blocking call, which could read the signal. It makes that call now, before
+            // the signal is sent, and the interrupt cuts the call short again.
+            Stage::Ending if id.is_entering_call() => id.interrupt()?,
             Stage::Sent(chosen) if chosen.is_none_or(|chosen| chosen == id || !pause.threads.contains(&chosen)) => {
                 pause.stage = Stage::Sent(Some(id));
                 return self.approach_signal(id, stop);
@@ -96,19 +98,11 @@ impl Tracer {
     }
 
     fn approach_signal(&mut self, id: Tracee, stop: Stop) -> Result<bool, Unhandled> {
-        let is_finishing = self.threads.get(&id).is_some_and(|thread| matches!(thread.phase, Phase::Finishing(_)));
         let is_free = self.threads.get(&id).is_some_and(|it| matches!(it.phase, Phase::Running | Phase::Finishing(_)));
         if matches!(stop, Stop::GroupStop(_)) || !proc::is_pending_for_process(id, libc::SIGCHLD) {
             self.reaper_pause = None;
         } else if stop != Stop::Paused {
             id.interrupt()?;
-            // The thread is entering a resumed blocking call, which could read the signal before the interrupt takes
-            // effect. So rewind it, and it makes the call later.
-            let call = id.registers()?;
-            if is_finishing && stop == Stop::CallExit && call.rax.cast_signed() == -i64::from(libc::ENOSYS) {
-                id.set_registers(&again(call))?;
-                return Ok(id.resume(Resume::Run(0)).map(|()| true)?);
-            }
         } else if is_free {
             let mask = id.swap_signal_mask(!(1 << (libc::SIGCHLD - 1)))?;
             if let Some(pause) = &mut self.reaper_pause {
