@@ -17,6 +17,7 @@ use crate::cap::usage::Gauges;
 use crate::evict::inhibit::Inhibitor;
 use crate::evict::prefetched::Streams;
 use crate::fault::fill::Run;
+use crate::fault::queue::FaultQueue;
 use crate::fault::server;
 use crate::fault::stalls::Totals;
 use crate::memory::fork::Sharing;
@@ -67,7 +68,7 @@ pub struct Pager {
     /// Held by the server that is reading faults.
     pub listening: Mutex<()>,
     /// Pages that the tracer needs to be local. Servers handle them like faults.
-    pub requests: Mutex<VecDeque<Fault>>,
+    pub requests: Mutex<FaultQueue>,
     /// An eventfd that wakes a server when `requests` has grown.
     pub request_doorbell: OwnedFd,
     /// Runs of read-ahead, which any server starts when it has nothing more urgent. `readahead_queued` is the queue's
@@ -229,7 +230,7 @@ impl Pager {
 
     /// Asks a server to bring in a page, as if a thread had faulted on it.
     pub fn request(&self, space: &Arc<Space>, page: u64) {
-        lock(&self.requests).push_back(Fault::new(space, page * PAGE, false, std::time::Instant::now()));
+        lock(&self.requests).push(Fault::new(space, page * PAGE, false, std::time::Instant::now()));
         ring(&self.request_doorbell);
     }
 

@@ -13,7 +13,7 @@ fn every_scene_plays_as_it_would_natively() {
     assert!(names.lines().count() > 10);
     for name in names.lines() {
         let ended = cluster.run(&["run", "--local", "4MiB", "--", &scenes, name]);
-        assert_eq!((ended.status.code(), &*ended.stdout), (Some(0), "right\n"), "{name}: {ended:?}");
+        assert!(ended.status.success() && ended.stdout == "right\n", "{ended:?}\nthe scene that failed: {name}");
     }
     let unpaged = output(cluster.program(&scenes).arg("every_kind_of_anonymous_memory_is_capped"));
     assert!(unpaged.stderr.contains("KiB are local"), "the check of the cap cannot fail: {unpaged:?}");

@@ -4,6 +4,7 @@ pub mod fetch;
 pub mod fill;
 pub mod overcommit;
 pub mod polling;
+pub mod queue;
 pub mod readahead;
 pub mod server;
 pub mod spin_wait;

@@ -5,7 +5,6 @@
 //! [`super::spin_wait`]). Otherwise it sleeps on the userfaultfds. A server that is mostly busy activates another, and
 //! one that is mostly idle parks.
 
-use std::collections::VecDeque;
 use std::mem::MaybeUninit;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -19,6 +18,7 @@ use crate::abi::PAGE;
 use crate::fault::fetch::Fetcher;
 use crate::fault::fill::{RUN_PAGES_MAX, Run};
 use crate::fault::polling::Polling;
+use crate::fault::queue::FaultQueue;
 use crate::fault::{readahead, spin_wait};
 use crate::memory::fork;
 use crate::memory::space::{Fault, Space, WAITERS_MAX};
@@ -57,7 +57,7 @@ pub fn run(pager: &Arc<Pager>) -> Result<(), Failure> {
     let mut server = Server {
         pager,
         fetcher: Fetcher::new(pager),
-        faults: VecDeque::new(),
+        faults: FaultQueue::default(),
         polling: Polling::new(now),
         last_space: None,
         passed_over: None,
@@ -92,9 +92,8 @@ pub fn run(pager: &Arc<Pager>) -> Result<(), Failure> {
 struct Server<'a> {
     pager: &'a Arc<Pager>,
     fetcher: Fetcher<'a>,
-    /// Faults that have not been started yet. There is about one for each blocked thread, or more if a thread has been
-    /// woken and faulted again.
-    faults: VecDeque<Fault>,
+    /// Faults that have not been started yet.
+    faults: FaultQueue,
     polling: Polling,
     /// The space of the last spinning fault, cached to save a lookup.
     last_space: Option<Arc<Space>>,
@@ -112,9 +111,11 @@ struct Server<'a> {
 impl Server<'_> {
     /// Does one round of the available work, and returns whether there was any.
     fn step(&mut self, now: Instant) -> Result<bool, Failure> {
-        let mut worked = self.claim_spinning_fault(now);
+        let mut worked = self.serve_spinning_fault(now)?;
+        let mut has_heard = false;
         if !worked && now - self.listened >= LISTEN_PERIOD {
-            worked |= self.listen(now)?;
+            has_heard = self.listen(now)?;
+            worked = has_heard;
             self.listened = if self.pager.spin_table().is_some() && self.polling.is_allowed(now) {
                 now
             } else {
@@ -126,19 +127,18 @@ impl Server<'_> {
         let tries = if worked || now - self.tried >= TRY_PERIOD { self.faults.len().min(FAULTS_AT_ONCE) } else { 0 };
         for _ in 0..tries {
             self.tried = now;
-            let Some(fault) = self.faults.pop_front() else { break };
+            let Some(fault) = self.faults.pop() else { break };
             if self.serve(&fault)? {
                 worked = true;
-            } else if fault.is_spinning {
-                // A spinning thread has interrupts off, which delays TLB flushes and so the eviction that it may be
-                // waiting for. Release it, and it will sleep on the userfaultfd.
-                fault.space.release(fault.address / PAGE..fault.address / PAGE + 1);
             } else {
-                self.faults.push_back(fault);
+                self.faults.push(fault);
             }
         }
         worked |= self.fetcher.collect()?;
-        if let Some(run) = self.fetcher.ready.pop_front() {
+        // Threads that cannot sleep repeat their faults until they are filled, and that makes listening slow. So while
+        // faults arrive on the userfaultfds, fill all that is ready before listening again.
+        for _ in 0..if has_heard { self.fetcher.ready.len() } else { 1 } {
+            let Some(run) = self.fetcher.ready.pop_front() else { break };
             let unfinished = run.fill(self.pager);
             worked |= unfinished.is_none();
             self.fetcher.ready.extend(unfinished);
@@ -146,22 +146,25 @@ impl Server<'_> {
         Ok(worked || self.take_readahead()?)
     }
 
-    fn claim_spinning_fault(&mut self, now: Instant) -> bool {
-        let Some(spin_table) = self.pager.spin_table() else { return false };
-        let Some(core) = spin_table.posted().next() else { return false };
+    fn serve_spinning_fault(&mut self, now: Instant) -> Result<bool, Failure> {
+        let Some(spin_table) = self.pager.spin_table() else { return Ok(false) };
+        let Some(core) = spin_table.posted().next() else { return Ok(false) };
         if !self.fetcher.is_empty() && self.passed_over.replace(core) != Some(core) {
-            return false;
+            return Ok(false);
         }
         self.passed_over = None;
-        let Some(spinning) = spin_table.claim(core) else { return false };
+        let Some(spinning) = spin_table.claim(core) else { return Ok(false) };
         if self.last_space.as_ref().is_none_or(|space| space.place != spinning.space || space.is_closed()) {
             self.last_space = self.pager.space(spinning.space);
         }
-        match &self.last_space {
-            Some(space) => self.faults.push_front(Fault::spinning(space, spinning.address, now)),
-            None => spin_table.release(spinning.space, spinning.address..spinning.address + 1),
+        let fault = self.last_space.as_ref().map(|space| Fault::spinning(space, spinning.address, now));
+        // A spinning thread has interrupts off, which delays TLB flushes and so the eviction that it may be waiting for.
+        // If it cannot be served at once, release it, and it will sleep on the userfaultfd.
+        if !fault.map_or(Ok(false), |fault| self.serve(&fault))? {
+            let start = spinning.address / PAGE * PAGE;
+            spin_table.release(spinning.space, start..start + PAGE);
         }
-        true
+        Ok(true)
     }
 
     /// Starts one run from the shared read-ahead queue, and returns whether it did.
@@ -261,7 +264,7 @@ impl Server<'_> {
 
     /// Starts handling a fault. Returns false if the fault must be retried later.
     fn serve(&mut self, fault: &Fault) -> Result<bool, Failure> {
-        let &Fault { ref space, address, write, heard, is_spinning, is_shared } = fault;
+        let &Fault { ref space, address, write, heard, is_spinning, is_shared, .. } = fault;
         let (pager, page) = (self.pager, address / PAGE);
         let events = space.steady();
         if events.closed {
@@ -302,6 +305,8 @@ impl Server<'_> {
                     return Ok(false);
                 }
             }
+            // Read-ahead has seen a fault on this page already, and would take a repeat for a stream's progress.
+            State::Fetching if table.stalls.is_awaited(page) => return Ok(true),
             State::Fetching => {}
             // The page may have been filled before this fault happened, and then that fill wakes nobody. So retry once
             // it has finished.

@@ -80,8 +80,12 @@ pub struct Stalls {
 }
 
 impl Stalls {
+    pub fn is_awaited(&self, page: u64) -> bool {
+        self.waiting.iter().any(|wait| wait.page == page)
+    }
+
     pub fn begin(&mut self, page: u64, heard: Instant, is_remote: bool) {
-        if self.waiting.iter().all(|wait| wait.page != page) {
+        if !self.is_awaited(page) {
             self.waiting.push(Wait { page, heard, is_remote });
         }
     }

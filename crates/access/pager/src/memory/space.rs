@@ -1,7 +1,7 @@
 //! One address space of the program: its userfaultfds, its page table, and the handling of the events that keep that
 //! table up to date.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::ops::{Deref, DerefMut, Range};
 use std::os::fd::OwnedFd;
@@ -23,6 +23,7 @@ use zerocopy::IntoBytes;
 use crate::abi::{PAGE, area};
 use crate::evict::clock::{Observation, Victim};
 use crate::evict::evictor::Evictor;
+use crate::fault::queue::FaultQueue;
 use crate::memory::fork::Family;
 use crate::memory::table::{CHUNK_PAGES, PageCounts, Table, index};
 use crate::pager::{Pager, ring};
@@ -104,6 +105,8 @@ pub struct Fault {
     /// Whether the access is known to be a write. It is always false for a spinning fault, which does not report the
     /// kind of access.
     pub write: bool,
+    /// The thread's id, if a userfaultfd reported the fault, and otherwise zero.
+    pub thread: i32,
     pub heard: Instant,
     pub is_spinning: bool,
     /// Whether [`Space::shared_uffd`] reported it.
@@ -112,7 +115,7 @@ pub struct Fault {
 
 impl Fault {
     pub fn new(space: &Arc<Space>, address: u64, write: bool, heard: Instant) -> Self {
-        Self { space: Arc::clone(space), address, write, heard, is_spinning: false, is_shared: false }
+        Self { space: Arc::clone(space), address, write, thread: 0, heard, is_spinning: false, is_shared: false }
     }
 
     pub fn spinning(space: &Arc<Space>, address: u64, heard: Instant) -> Self {
@@ -288,12 +291,7 @@ impl Space {
     }
 
     /// Reads one of the two userfaultfds, applies its events to the table, and appends its faults to `faults`.
-    pub fn receive(
-        self: &Arc<Self>,
-        faults: &mut VecDeque<Fault>,
-        is_shared: bool,
-        now: Instant,
-    ) -> Result<(), Failure> {
+    pub fn receive(self: &Arc<Self>, faults: &mut FaultQueue, is_shared: bool, now: Instant) -> Result<(), Failure> {
         let mut events = self.exclusive();
         // A forking thread sends its event some time after it has copied the address space. Read nothing until it has.
         // If another thread's later unmap were applied first, the child's table would lose pages that the child still
@@ -320,7 +318,7 @@ impl Space {
             }
             match message {
                 Message::Fault { address, write, thread } => {
-                    faults.push_back(Fault::new(self, address, write, now));
+                    faults.push(Fault { thread, ..Fault::new(self, address, write, now) });
                     if self.threads.load(Relaxed) > WAITERS_MAX {
                         lock(&self.faulters).insert(thread);
                     }
@@ -344,7 +342,7 @@ impl Space {
     fn receive_shared(
         self: &Arc<Self>,
         events: &mut Events,
-        faults: &mut VecDeque<Fault>,
+        faults: &mut FaultQueue,
         now: Instant,
     ) -> Result<bool, Failure> {
         let Some(uffd) = self.shared_uffd.get() else { return Ok(false) };
@@ -353,7 +351,7 @@ impl Space {
         for message in messages {
             match message {
                 Message::Fault { address, write, thread } => {
-                    faults.push_back(Fault { is_shared: true, ..Fault::new(self, address, write, now) });
+                    faults.push(Fault { thread, is_shared: true, ..Fault::new(self, address, write, now) });
                     self.pager.parallelism.record_fault(thread);
                 }
                 Message::Fork(uffd) => {
