@@ -2,13 +2,15 @@
 //! its contents.
 
 mod closing;
+mod digest;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::num::NonZeroU32;
 use std::ops::Range;
 
 use rangemap::RangeSet;
-use xxhash_rust::xxh3::xxh3_128_with_secret;
+
+pub use self::digest::{Digest, DigestKey};
 
 const RECORDS_PER_BLOCK: usize = 256;
 const STRIPE_RUN_PAGES: u32 = 16;
@@ -24,24 +26,6 @@ impl Slot {
 
     pub fn page(self) -> u32 {
         self.0.get() - 1
-    }
-}
-
-/// 96 bits of a keyed hash of a page. Equal digests are taken to mean equal contents.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Digest([u8; 12]);
-
-/// The random key of the digests. The program and its clients cannot know it, so they cannot craft collisions.
-pub struct DigestKey([u8; 1024]);
-
-impl DigestKey {
-    pub fn random() -> Self {
-        Self(rand::random())
-    }
-
-    pub fn digest(&self, page: &[u8]) -> Digest {
-        let hash = xxh3_128_with_secret(page, &self.0).to_le_bytes();
-        Digest(std::array::from_fn(|index| hash[index]))
     }
 }
 
