@@ -48,8 +48,7 @@ pub mod area {
 /// The system call with which the stub traps to the tracer: `mremap`, with flags that make it fail. The pager's filter
 /// always traces it. A container's filter allows it, which would not be true of a made-up number.
 pub const TRAP_CALL: u32 = 25;
-/// A magic value that makes the pager's filter pass a call without a stop. It goes in the sixth argument, or the third
-/// of `futex`.
+/// A magic value that makes the pager's filter pass a call without a stop. It goes in the sixth argument.
 pub const UNTRACED: u32 = 0xFA7E_57AB;
 
 /// The stub's jobs. The job is the stub's first argument, and the address of its area is the second.
@@ -62,8 +61,6 @@ pub mod job {
     pub const ENABLE_RING: u64 = 2;
     /// Receive a descriptor, and have it mapped. If the third argument is not zero, first make a userfaultfd for shared memory.
     pub const MAP_SHARED: u64 = 3;
-    /// Replace the read-only bytes from the third argument up to the fourth by an anonymous copy.
-    pub const COPY: u64 = 4;
 }
 
 /// Why the stub traps: the call's first argument.
@@ -90,18 +87,9 @@ pub mod action {
     pub const UNSHARE: u32 = 3;
     /// Only empty the staging buffer, which every command that uses one does first. This command has no answer.
     pub const EMPTY: u32 = 4;
-    /// Lazily free the pages (`MADV_FREE`), and before the outcomes send one byte with a pipe that holds them. A page
-    /// reported as taken is still mapped, and must be named in a [`KEEP`] unless it is seen to have gone.
-    ///
-    /// This action and those below use no staging buffer.
-    pub const FREE: u32 = 5;
-    /// Have the kernel reclaim what it can between each pair of addresses.
-    pub const PAGE_OUT: u32 = 6;
-    /// Cancel the lazy freeing of the pages. Those that the kernel has already reclaimed are reported as taken.
-    pub const KEEP: u32 = 7;
     /// Start a thread, and send one byte with its channel. The command gives the thread's stack in place of a staging
     /// buffer. The first outcome is `TAKEN` if the thread is running.
-    pub const ADD_THREAD: u32 = 8;
+    pub const ADD_THREAD: u32 = 5;
 }
 
 /// What happened to a page. The evictor answers with [`BATCH_PAGES`] of these bytes, and puts each page that it took at
@@ -115,8 +103,6 @@ pub mod outcome {
     pub const BUSY: u8 = 2;
     /// The page's mapping is locked, or its permissions do not suit the action.
     pub const REFUSED: u8 = 3;
-    /// The kernel or a seccomp filter does not allow this action on any page.
-    pub const UNSUPPORTED: u8 = 4;
 }
 
 /// The evictor's exit code when it has taken pages that it can neither hand over nor put back.

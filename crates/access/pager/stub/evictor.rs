@@ -5,7 +5,6 @@ use core::mem::MaybeUninit;
 use crate::abi::area::BUFFER_BYTES;
 use crate::abi::{BATCH_PAGES, Command, PAGE, STRANDED, THREAD_FLAGS, action, area, outcome};
 use crate::kernel::{self, EXECUTABLE, Fd, READABLE, Result, WRITABLE, call};
-use crate::reclaim;
 
 const STAGING_BYTES: u64 = area::SCRATCH - area::STAGING;
 /// The evictor's descriptor numbers. They are fixed because the launcher closes all other descriptors first.
@@ -20,7 +19,7 @@ const PRIVATE_ANONYMOUS_FIXED: u64 = 0x32;
 const ADVISE_DONTNEED: u64 = 4;
 const ADVISE_WIPEONFORK: u64 = 18;
 const ADVISE_COLD: u64 = 20;
-pub const ADVISE_POPULATE_WRITE: u64 = 23;
+const ADVISE_POPULATE_WRITE: u64 = 23;
 
 // Resources that have limits.
 const CPU: u64 = 0;
@@ -99,12 +98,7 @@ fn confine() -> Result<()> {
     const NO_NEW_PRIVILEGES: u64 = 38;
     const SET_FILTER: u64 = 1;
     const ALLOW_SPECULATION: u64 = 4;
-    const CALLS: [u64; 21] = [
-        kernel::PROCESS_MADVISE,
-        kernel::FUTEX,
-        kernel::PIPE2,
-        kernel::FCNTL,
-        kernel::VMSPLICE,
+    const CALLS: [u64; 16] = [
         kernel::SENDMSG,
         kernel::CLOSE,
         kernel::PKEY_MPROTECT,
@@ -201,13 +195,10 @@ fn obey(channel: u64, scratch: u64) -> Result<()> {
 
     // Empty the buffer even if the pager already has, because the program's `mlockall` may have locked and filled it
     // since.
-    if !matches!(action, action::FREE | action::PAGE_OUT | action::KEEP | action::UNSHARE | action::ADD_THREAD) {
+    if !matches!(action, action::UNSHARE | action::ADD_THREAD) {
         empty_buffer(buffer)?;
     }
     match action {
-        action::PAGE_OUT => reclaim::page_out(pages),
-        action::FREE => reclaim::free(channel, pages, outcomes)?,
-        action::KEEP => reclaim::keep(pages, outcomes),
         action::ADD_THREAD => add_thread(channel, scratch, buffer, outcomes)?,
         action::MOVE => take(pages, buffer, outcomes),
         action::MOVE_EXECUTABLE => {
@@ -228,7 +219,7 @@ fn obey(channel: u64, scratch: u64) -> Result<()> {
     transfer(kernel::WRITE, channel, outcomes.as_ptr() as u64, BATCH_PAGES as u64)
 }
 
-pub fn for_each_run(pages: &[u64], mut visit: impl FnMut(u64, usize)) {
+fn for_each_run(pages: &[u64], mut visit: impl FnMut(u64, usize)) {
     for run in pages.chunk_by(|a, b| a + PAGE == *b) {
         if let Some(first) = run.first() {
             visit(*first, run.len());
@@ -351,7 +342,7 @@ fn take_once_unpinned(source: u64, target: u64) -> Result<u8> {
 
 /// Stores an outcome. The store is volatile because the compiler would turn a loop of plain stores into a call to
 /// `memset`, which the stub does not have.
-pub fn set(place: &mut u8, outcome: u8) {
+fn set(place: &mut u8, outcome: u8) {
     // SAFETY: a reference is valid for a write.
     unsafe { core::ptr::write_volatile(place, outcome) }
 }
@@ -380,13 +371,13 @@ fn protect_buffer(buffer: u64, protection: u64) -> Result<()> {
     unsafe { call(kernel::MPROTECT, [buffer, BUFFER_BYTES, protection, 0, 0]) }.map(drop)
 }
 
-pub fn advise(address: u64, bytes: u64, advice: u64) -> Result<()> {
-    // SAFETY: advice that changes contents is given only for the staging area, and for pages that have been copied.
+fn advise(address: u64, bytes: u64, advice: u64) -> Result<()> {
+    // SAFETY: advice that changes contents is given only for the staging area.
     unsafe { call(kernel::MADVISE, [address, bytes, advice, 0, 0]) }.map(drop)
 }
 
 /// Reads or writes all of a buffer on a channel.
-pub fn transfer(direction: u64, channel: u64, mut address: u64, mut bytes: u64) -> Result<()> {
+fn transfer(direction: u64, channel: u64, mut address: u64, mut bytes: u64) -> Result<()> {
     while bytes > 0 {
         // SAFETY: every caller passes a buffer of its own.
         match unsafe { call(direction, [channel, address, bytes, 0, 0]) }? {

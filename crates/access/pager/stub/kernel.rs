@@ -11,7 +11,6 @@ pub const WRITE: u64 = 1;
 pub const CLOSE: u64 = 3;
 pub const MMAP: u64 = 9;
 pub const MPROTECT: u64 = 10;
-pub const MUNMAP: u64 = 11;
 pub const IOCTL: u64 = 16;
 pub const MREMAP: u64 = 25;
 pub const MADVISE: u64 = 28;
@@ -21,33 +20,24 @@ pub const RECVMSG: u64 = 47;
 pub const SOCKETPAIR: u64 = 53;
 pub const CLONE: u64 = 56;
 pub const WAIT4: u64 = 61;
-pub const FCNTL: u64 = 72;
 pub const CHDIR: u64 = 80;
 pub const GETRLIMIT: u64 = 97;
 pub const SETSID: u64 = 112;
 pub const MUNLOCK: u64 = 150;
 pub const PRCTL: u64 = 157;
 pub const SETRLIMIT: u64 = 160;
-pub const FUTEX: u64 = 202;
 pub const EXIT_GROUP: u64 = 231;
-pub const VMSPLICE: u64 = 278;
-pub const PIPE2: u64 = 293;
 pub const SECCOMP: u64 = 317;
 pub const USERFAULTFD: u64 = 323;
 pub const PKEY_MPROTECT: u64 = 329;
 pub const IO_URING_SETUP: u64 = 425;
 pub const CLOSE_RANGE: u64 = 436;
-pub const PROCESS_MADVISE: u64 = 440;
 
-pub const EPERM: u64 = 1;
 pub const ENOENT: u64 = 2;
 pub const EINTR: u64 = 4;
-pub const EBADF: u64 = 9;
 pub const EAGAIN: u64 = 11;
-pub const EACCES: u64 = 13;
 pub const EBUSY: u64 = 16;
 pub const EMFILE: u64 = 24;
-pub const ENOSYS: u64 = 38;
 
 pub const READABLE: u64 = 1;
 pub const WRITABLE: u64 = 2;
@@ -60,19 +50,10 @@ pub type Result<T = u64> = core::result::Result<T, u64>;
 ///
 /// # Safety
 /// The arguments must be valid for the call.
-pub unsafe fn call(number: u64, arguments: [u64; 5]) -> Result {
+pub unsafe fn call(number: u64, [a, b, c, d, e]: [u64; 5]) -> Result {
     // The sixth argument of `mmap` is its offset, so it cannot carry `UNTRACED`. [`map`] sets a flag for the filter
     // instead.
     let sixth = if number == MMAP { 0 } else { u64::from(UNTRACED) };
-    // SAFETY: the caller vouches for the arguments.
-    unsafe { call_with_sixth(number, arguments, sixth) }
-}
-
-/// Makes a call that has six arguments of its own.
-///
-/// # Safety
-/// The arguments must be valid for the call.
-pub unsafe fn call_with_sixth(number: u64, [a, b, c, d, e]: [u64; 5], sixth: u64) -> Result {
     let result: u64;
     // SAFETY: the caller vouches for the arguments, and the instruction changes only the registers named.
     unsafe {

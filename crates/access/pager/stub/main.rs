@@ -10,7 +10,6 @@
 mod abi;
 mod evictor;
 mod kernel;
-mod reclaim;
 
 use abi::{PAGE, area, job, trap};
 use kernel::{Fd, READABLE, Result, WRITABLE, call};
@@ -32,13 +31,12 @@ extern "C" fn _start() -> ! {
     )
 }
 
-extern "C" fn run(job: u64, base: u64, argument: u64, end: u64) -> ! {
+extern "C" fn run(job: u64, base: u64, argument: u64) -> ! {
     let result = match job {
         job::ATTACH => attach().map(|()| 0),
         job::START_EVICTOR => evictor::start(base).map(|()| 0),
         job::ENABLE_RING => enable_ring(argument),
         job::MAP_SHARED => map_shared(argument != 0),
-        job::COPY => copy(argument, end - argument).map(|()| 0),
         _ => Ok(0),
     };
     loop {
@@ -89,22 +87,6 @@ fn enable_ring(ring: u64) -> Result {
     const ENABLE_RINGS: u64 = 12;
     // SAFETY: the call takes no pointers.
     unsafe { call(IO_URING_REGISTER, [ring, ENABLE_RINGS, 0, 0, 0]) }
-}
-
-/// Replaces a read-only range with an anonymous copy. It runs while the process has one thread. If it fails, nothing
-/// has changed.
-fn copy(address: u64, bytes: u64) -> Result<()> {
-    const PRIVATE_ANONYMOUS_POPULATED: u64 = 0x8022;
-    const TO_ADDRESS: u64 = 3;
-    // SAFETY: the kernel chooses the copy's address, and the copy replaces only the bytes that it equals.
-    unsafe {
-        let copy = kernel::map(0, bytes, READABLE | WRITABLE, PRIVATE_ANONYMOUS_POPULATED, u64::MAX)?;
-        core::arch::asm!("rep movsb", inout("rdi") copy => _, inout("rsi") address => _, inout("rcx") bytes => _, options(nostack));
-        call(kernel::MPROTECT, [copy, bytes, READABLE, 0, 0])
-            .and_then(|_| call(kernel::MREMAP, [copy, bytes, bytes, TO_ADDRESS, address]))
-            .inspect_err(|_| _ = call(kernel::MUNMAP, [copy, bytes, 0, 0, 0]))
-            .map(drop)
-    }
 }
 
 #[panic_handler]

@@ -20,11 +20,11 @@ fn every_scene_plays_as_it_would_natively() {
 }
 
 #[test]
-fn relocated_tables_are_evicted_and_stay_read_only() {
+fn relocated_tables_stay_read_only_and_a_discard_brings_back_the_files_bytes() {
     let cluster = Cluster::up_with(SMALL);
     let program = build(&cluster, "relocated", &["-fPIE", "-pie"]);
     assert_eq!(cluster.run(&["run", "--local", "12MiB", "--", &program]).ok(), "right\n");
-    assert!(output(&mut cluster.program(&program)).stderr.contains("of the table are local"));
+    assert_eq!(output(&mut cluster.program(&program)).ok(), "right\n", "the program is wrong");
 }
 
 #[test]

@@ -1,33 +1,25 @@
-/* Has a large table that the loader relocates and makes read-only. It must be evicted, and stay what it was. */
+/* Has a large table that the loader relocates and makes read-only. While other memory is evicted, it must stay what it
+ * was: a private mapping of the program's file. */
 #include "check.h"
 
-enum { ENTRIES = 1 << 19, TABLE_PAGES = ENTRIES * 8 / PAGE, LARGE = 32 * MIB };
+enum { ENTRIES = 1 << 18, LARGE = 32 * MIB, CONSTANT = 77, ROUNDS = 20 };
 
-/* Each entry holds its own address. */
-extern void *const table[ENTRIES];
-__asm__(".pushsection .data.rel.ro\n.balign 4096\ntable:\n.rept 1 << 19\n.quad .\n.endr\n.popsection");
-
-static int local_pages(void) {
-    unsigned char is_local[TABLE_PAGES];
-    int count = 0;
-    MUST(!mincore((void *)table, sizeof table, is_local));
-    for (int page = 0; page < TABLE_PAGES; page++) count += is_local[page] & 1;
-    return count;
-}
+/* Each entry holds its own address, and a constant that is in the file. */
+extern const volatile struct { const volatile void *address; long constant; } table[ENTRIES];
+__asm__(".pushsection .data.rel.ro\n.balign 4096\ntable:\n.rept 1 << 18\n.quad ., 77\n.endr\n.popsection");
 
 static void verify(void) {
-    for (int i = 0; i < ENTRIES; i++) MUST(table[i] == &table[i]);
+    for (int i = 0; i < ENTRIES; i++) MUST(table[i].address == &table[i] && table[i].constant == CONSTANT);
 }
 
 int main(void) {
-    for (int round = 0; local_pages() > TABLE_PAGES / 8; round++) {
-        if (round == 200) WRONG("%d pages of the table are local", local_pages());
-        MUST(!munmap(memset(map(LARGE, 0), 1, LARGE), LARGE));
-    }
+    for (int round = 0; round < ROUNDS; round++) MUST(!munmap(memset(map(LARGE, 0), 1, LARGE), LARGE));
     pid_t child = fork();
     verify();
-    if (child == 0) prctl(PR_SET_DUMPABLE, 0), *(void *volatile *)table = NULL, _exit(0);
+    if (child == 0) prctl(PR_SET_DUMPABLE, 0), *(volatile char *)table = 0, _exit(0);
     int status;
     MUST(waitpid(child, &status, 0) == child && WIFSIGNALED(status) && WTERMSIG(status) == SIGSEGV);
+    MUST(!madvise((void *)table, sizeof table, MADV_DONTNEED));
+    for (int i = 0; i < ENTRIES; i++) MUST(table[i].constant == CONSTANT);
     puts("right");
 }

@@ -6,7 +6,7 @@
 #include <sys/socket.h>
 #include <sys/un.h>
 
-enum { THREADS = 4, PAGES = 1024, TAGS = 64, AT_ONCE = 16, ROUNDS = 150 };
+enum { THREADS = 4, PAGES = 1024, TAGS = 64, AT_ONCE = 16, ROUNDS = 1500 };
 
 static char *memory;
 static uint64_t tags[PAGES];

@@ -54,15 +54,6 @@ pub fn release() -> String {
     rustix::system::uname().release().to_string_lossy().into_owned()
 }
 
-/// Whether the host is known to have no swap. A seccomp filter may refuse the question.
-pub fn has_no_swap() -> bool {
-    // SAFETY: the structure is plain integers, and the call writes only to it.
-    unsafe {
-        let mut info: libc::sysinfo = std::mem::zeroed();
-        libc::sysinfo(&raw mut info) == 0 && info.totalswap == 0
-    }
-}
-
 /// Whether the kernel has this major and minor version, or a later one.
 pub fn is_at_least(wanted: (u32, u32)) -> bool {
     version(&release()).is_some_and(|version| version >= wanted)

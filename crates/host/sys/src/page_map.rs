@@ -1,11 +1,9 @@
-//! Queries another address space through its `/proc/PID/pagemap`, and asks the kernel to reclaim its pages.
+//! Queries another address space through its `/proc/PID/pagemap`.
 
 use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
-
-use rustix::process::{Pid, PidfdFlags, pidfd_open};
 
 use crate::raw::check;
 
@@ -28,22 +26,4 @@ pub fn registered(page_map: &File, mut addresses: Range<u64>) -> io::Result<Vec<
         addresses.start = if filled.len() == regions.len() { filled[filled.len() - 1][1] } else { addresses.end };
     }
     Ok(found)
-}
-
-/// Has the kernel reclaim what it can at these addresses of another process. It stops at a range that it refuses.
-pub fn page_out(process: i32, ranges: impl Iterator<Item = Range<u64>>) -> io::Result<()> {
-    let process = pidfd_open(Pid::from_raw(process).ok_or(io::ErrorKind::NotFound)?, PidfdFlags::empty())?;
-    let vector: Vec<[u64; 2]> = ranges.map(|range| [range.start, range.end - range.start]).collect();
-    // SAFETY: `vector` is laid out as `iovec`s, and its addresses are another process's.
-    check(unsafe {
-        libc::syscall(
-            libc::SYS_process_madvise,
-            process.as_raw_fd(),
-            vector.as_ptr(),
-            vector.len(),
-            libc::MADV_PAGEOUT,
-            0,
-        )
-    })
-    .map(drop)
 }

@@ -60,9 +60,6 @@ impl Meter {
             let paged = || charged.load(Relaxed);
             let (before, status) = (paged(), proc::read(thread, "status").unwrap_or_default());
             let unpaged = (pages(&status, "RssAnon:") - before.max(paged())).max(0);
-            if let Some(space) = pager.space(place) {
-                space.unpaged_pages.store(unpaged, Relaxed);
-            }
             self.spaces.insert(place, unpaged + kernel_pages(&status) + SPACE_PAGES);
             self.next = place + 1;
         }

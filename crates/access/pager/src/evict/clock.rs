@@ -23,8 +23,7 @@ pub struct Recency {
     /// Sets the lifetime that the page gets when it is brought in. The lifetime doubles every [`RANKS_PER_DOUBLING`]
     /// ranks.
     pub rank: u8,
-    /// The remaining lifetime, in the low seven bits. The top bit, [`SURVIVED`], means that the kernel declined to
-    /// reclaim the page.
+    /// The remaining lifetime.
     lifetime: u8,
 }
 
@@ -40,7 +39,6 @@ const RANK_AT_ONCE: u8 = 24;
 pub const RANK_MAX: u8 = 18;
 /// How much each pass of the hand subtracts from a page's lifetime.
 const STEPS_PER_TURN: u8 = 4;
-const SURVIVED: u8 = 0x80;
 
 impl Recency {
     /// The new rank of a page that faults back in at `now`. Being absent for a quarter as long earns twice the
@@ -59,7 +57,7 @@ impl Recency {
         let power = if rank == SCANNED { RANKS_PER_DOUBLING } else { rank };
         let lifetime = ((steps + u32::from(power) % steps) << (power / RANKS_PER_DOUBLING)) / steps;
         self.rank = rank;
-        self.lifetime = u8::try_from(lifetime).unwrap_or(u8::MAX).min(!SURVIVED);
+        self.lifetime = u8::try_from(lifetime).unwrap_or(u8::MAX);
     }
 
     pub fn leave(&mut self, now: Moment, is_unwritable: bool) {
@@ -72,19 +70,9 @@ impl Recency {
         now.wrapping_sub(self.evicted) < MOMENTS_PER_CAP / 4 * 3
     }
 
-    /// Records that the kernel declined to reclaim the page, most likely because the program had just written to it.
-    pub fn survive(&mut self) {
-        self.arrive(RANK_MAX);
-        self.lifetime |= SURVIVED;
-    }
-
-    pub fn has_survived(self) -> bool {
-        self.lifetime & SURVIVED != 0
-    }
-
     /// Subtracts one pass from the page's lifetime. Returns true if the lifetime had already run out.
     fn age(&mut self) -> bool {
-        let left = self.lifetime & !SURVIVED;
+        let left = self.lifetime;
         self.lifetime -= left.min(STEPS_PER_TURN);
         left == 0
     }
@@ -99,19 +87,9 @@ impl Observation {
         self.0 >> 63 & 1 == 1
     }
 
-    /// Whether the page table has no entry at all for the page, not even a swap entry.
-    pub fn is_empty(self) -> bool {
-        self.0 >> 62 == 0
-    }
-
     /// Whether the page is a guard page or is swapped out. Older kernels report both with the same bit.
     pub fn is_guard(self) -> bool {
         self.0 >> 62 & 1 == 1
-    }
-
-    /// Whether the page is anonymous and mapped only by this process.
-    pub fn is_own(self) -> bool {
-        self.is_present() && !self.is_shared() && self.0 >> 61 & 1 == 0
     }
 
     /// Whether another process maps the page too, as it does after a fork.

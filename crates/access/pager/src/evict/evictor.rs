@@ -1,25 +1,22 @@
 //! The pager's client for an evictor: the helper process that removes pages from inside an address space.
 //! `stub/evictor.rs` is the other end.
 
-use std::fs::{File, FileType};
+use std::fs::File;
 use std::io::{self, IoSliceMut, Read, Write};
 use std::mem::MaybeUninit;
 use std::net::Shutdown;
-use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::{FileExt, FileTypeExt};
 use std::os::unix::net::UnixStream;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
-use fatewire_sys::page_map;
 use fatewire_sys::ptrace::Tracee;
 use rustix::io::retry_on_intr;
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
 use zerocopy::IntoBytes;
 
 use crate::abi::{BATCH_PAGES, BUFFERS, Command, PAGE, THREADS, action, area, outcome};
-use crate::memory::space::addresses;
 use crate::threads::lock;
 use crate::{PAGE_BYTES, ZEROS, proc};
 
@@ -139,13 +136,6 @@ impl Evictor {
             let _ = channel.stream.shutdown(Shutdown::Both);
         }
     }
-
-    /// Pages out `spans` from the calling thread, which leaves the evictor free for the next batch. This needs
-    /// `CAP_SYS_NICE`. Returns whether the kernel allowed it.
-    pub fn page_out_from_here(&self, spans: &[Range<u64>]) -> bool {
-        let spans = spans.iter().map(|span| addresses(span.clone()));
-        self.process().is_ok_and(|(process, _)| page_map::page_out(process.0, spans).is_ok())
-    }
 }
 
 impl Channel {
@@ -166,9 +156,9 @@ impl Channel {
         Ok(outcomes)
     }
 
-    /// Receives one byte, and returns the attached descriptor if `is_expected` accepts its type. The check stops the
+    /// Receives one byte, and returns the attached descriptor if it is a socket. The check stops the
     /// program from having the pager read or write an arbitrary file with the pager's privileges.
-    fn receive_file(&self, is_expected: fn(&FileType) -> bool) -> io::Result<Option<File>> {
+    fn receive_socket(&self) -> io::Result<Option<File>> {
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
         let mut control = RecvAncillaryBuffer::new(&mut space);
         retry_on_intr(|| {
@@ -178,7 +168,7 @@ impl Channel {
             RecvAncillaryMessage::ScmRights(mut descriptors) => descriptors.next().map(File::from),
             _ => None,
         });
-        Ok(file.filter(|file| file.metadata().is_ok_and(|found| is_expected(&found.file_type()))))
+        Ok(file.filter(|file| file.metadata().is_ok_and(|found| found.file_type().is_socket())))
     }
 }
 
@@ -187,14 +177,6 @@ impl<'a> ChannelGuard<'a> {
     pub fn ask(&self, action: u32, pages: &[u64]) -> io::Result<Vec<u8>> {
         self.channel.send(action, 0, pages)?;
         self.channel.receive_outcomes(pages.len())
-    }
-
-    /// Has the evictor lazily free `pages`. The pages reported as `TAKEN` are a prefix of `pages`, and their contents
-    /// can be read in order from the returned pipe.
-    pub fn free(&self, pages: &[u64]) -> io::Result<(Vec<u8>, Option<File>)> {
-        self.channel.send(action::FREE, 0, pages)?;
-        let pipe = self.channel.receive_file(FileType::is_fifo)?;
-        Ok((self.channel.receive_outcomes(pages.len())?, pipe))
     }
 
     /// Locks a free staging buffer of this channel, or waits for one.
@@ -222,7 +204,7 @@ impl<'a> ChannelGuard<'a> {
         let thread = self.evictor.channels().count();
         let stack = self.evictor.stub + area::EVICTOR_STACK + thread as u64 * area::STACK_BYTES;
         self.channel.send(action::ADD_THREAD, stack, &[])?;
-        let socket = self.channel.receive_file(FileType::is_socket)?;
+        let socket = self.channel.receive_socket()?;
         if let (Some(socket), [outcome::TAKEN]) = (socket, &self.channel.receive_outcomes(1)?[..]) {
             self.evictor.add_channel(thread, OwnedFd::from(socket).into());
         }

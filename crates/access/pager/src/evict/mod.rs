@@ -4,7 +4,6 @@ pub mod clock;
 pub mod evictor;
 pub mod inhibit;
 pub mod prefetched;
-mod spans;
 mod store;
 mod take;
 mod victims;
@@ -69,9 +68,12 @@ impl Reclaimer<'_> {
         self.pause = PAUSE_MIN;
         // The cap, and with it the batch size, may have fallen since the victims were chosen.
         for batch in victims.chunks(budget.batch()).filter(|_| space.under_clock.load(Relaxed)) {
-            growth::grow_ahead(pager);
             let caches = is_worth_caching && pager.cache.is_on();
-            relatives.evict_together(pager, &space, batch, |space, batch| self.evict(space, batch, caches))?;
+            relatives.evict_together(pager, &space, batch, |space, batch| {
+                // Each relative may need a new slot for every page.
+                growth::grow_ahead(pager);
+                self.evict(space, batch, caches)
+            })?;
         }
         pager.report();
         Ok(())

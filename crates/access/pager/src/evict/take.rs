@@ -1,19 +1,16 @@
 //! Taking victims out of an address space, and storing them.
 
-use std::io::{self, Read};
-use std::os::unix::fs::FileExt;
+use std::io;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Instant;
 
-use zerocopy::IntoBytes;
-
-use super::{Reclaimer, spans};
+use super::Reclaimer;
 use crate::Failure;
 use crate::abi::{action, outcome};
-use crate::evict::clock::{self, Observation, Victim};
-use crate::evict::evictor::{ChannelGuard, Evictor};
+use crate::evict::clock::{self, Victim};
+use crate::evict::evictor::Evictor;
 use crate::memory::space::Space;
-use crate::memory::table::{CHUNK_PAGES, State};
+use crate::memory::table::State;
 use crate::pager::Pager;
 
 /// The pages that the evictor left in place.
@@ -35,24 +32,9 @@ impl Reclaimer<'_> {
     /// Evicts `victims`, trying each way of removing a page from the cheapest up. A page for which every way fails is
     /// marked `Pinned`.
     pub(super) fn evict(&mut self, space: &Space, victims: &[Victim], caches: bool) -> Result<(), Failure> {
-        let mut pages: Vec<u64> = victims.iter().map(|victim| victim.page).collect();
-        if may_reclaim(space) {
-            let spans;
-            (spans, pages) = spans::divide(&space.table(), victims);
-            let Left { busy, refused } = self.reclaim(space, &spans, caches)?;
-            // A page that the kernel did not reclaim was most likely just written. If it is really pinned, the next
-            // attempt moves it and finds that out.
-            for page in busy {
-                let mut table = space.table();
-                if table.get(page).state() == State::Resident {
-                    table.set(page, State::Resident).recency.survive();
-                }
-            }
-            pages.extend(refused);
-            pages.sort_unstable();
-        }
+        let pages: Vec<u64> = victims.iter().map(|victim| victim.page).collect();
         let shared = victims.iter().filter(|victim| victim.seen.is_shared()).map(|victim| victim.page);
-        unshare(space, &shared.filter(|page| pages.contains(page)).collect::<Vec<_>>());
+        unshare(space, &shared.collect::<Vec<_>>());
         let mut take = |action, pages: &[u64]| self.take(space, action, pages, caches);
         let first = take(action::MOVE, &pages)?;
         // A page stays copy-on-write after the other side of a fork has exited, and `pagemap` does not show that. So
@@ -81,51 +63,9 @@ impl Reclaimer<'_> {
         Ok(())
     }
 
-    /// Has the kernel reclaim the pages in `spans` that are still local, and stores them.
-    fn reclaim(&mut self, space: &Space, spans: &[Vec<u64>], caches: bool) -> Result<Left, Failure> {
-        if spans.is_empty() {
-            return Ok(Left::default());
-        }
-        let present = space.evictor();
-        let Some(evictor) = present.clone() else { return Ok(Left { busy: Vec::new(), refused: spans.concat() }) };
-        let pager = self.pager;
-        let channel = lock_any_channel(pager, space, &evictor);
-        let claim = claim(self.pager, space, &spans.concat(), action::FREE);
-        if claim.pages.is_empty() {
-            return Ok(Left::default());
-        }
-        let answer = channel.free(&claim.pages);
-        drop((channel, present));
-        let outcomes = match answer {
-            Ok((outcomes, mut pipe)) => {
-                let read = |_, data: &mut [u8]| pipe.as_mut().ok_or(io::ErrorKind::NotFound)?.read_exact(data);
-                self.store(space, &claim.pages, &outcomes, caches, read)?.map(|()| outcomes)
-            }
-            Err(error) => Err(error),
-        };
-        let outcomes = outcomes.and_then(|mut outcomes| {
-            let spans: Vec<_> = spans.iter().map(|span| span[0]..span[span.len() - 1] + 1).collect();
-            if outcomes.contains(&outcome::TAKEN) && !evictor.page_out_from_here(&spans) {
-                let bounds: Vec<u64> = spans.iter().flat_map(|span| [span.start, span.end]).collect();
-                lock_any_channel(pager, space, &evictor).ask(action::PAGE_OUT, &bounds)?;
-            }
-            // A lazily freed page that is still present could be dropped later, when the stored copy is stale. So
-            // cancel the lazy free.
-            let survivors = survivors(space, &claim.pages, &outcomes);
-            if !survivors.is_empty() {
-                let pages: Vec<u64> = survivors.iter().map(|index| claim.pages[*index]).collect();
-                let kept = lock_any_channel(pager, space, &evictor).ask(action::KEEP, &pages)?;
-                for (index, outcome) in survivors.into_iter().zip(kept) {
-                    outcomes[index] = outcome;
-                }
-            }
-            space.must_move_pages.fetch_or(outcomes.contains(&outcome::UNSUPPORTED), SeqCst);
-            Ok(outcomes)
-        });
-        self.settle(space, &evictor, &claim, outcomes)
-    }
-
     /// Has the evictor move those of `pages` that are still local into a staging buffer, and stores them.
+    ///
+    /// It needs no channel once it has claimed them, because another channel's command may be waiting for one of them.
     fn take(&mut self, space: &Space, action: u32, pages: &[u64], caches: bool) -> Result<Left, Failure> {
         if pages.is_empty() {
             return Ok(Left::default());
@@ -133,7 +73,7 @@ impl Reclaimer<'_> {
         let present = space.evictor();
         let Some(evictor) = present.clone() else { return Ok(Left { busy: pages.into(), refused: Vec::new() }) };
         let channel = if action == action::MOVE {
-            lock_any_channel(self.pager, space, &evictor)
+            evictor.lock_any_channel(|| !space.forbids_threads.load(SeqCst) && self.pager.spare_descriptors() > 0)
         } else {
             evictor.lock_first_channel()
         };
@@ -197,12 +137,6 @@ impl Reclaimer<'_> {
     }
 }
 
-/// Locks any of the evictor's channels. It adds no evictor thread if the space must move its pages, because a seccomp
-/// filter that forbids reclaim may forbid threads too.
-fn lock_any_channel<'a>(pager: &Pager, space: &Space, evictor: &'a Evictor) -> ChannelGuard<'a> {
-    evictor.lock_any_channel(|| !space.must_move_pages.load(SeqCst) && pager.spare_descriptors() > 0)
-}
-
 /// Runs an evictor command that may itself block on a fault, and lets faults exceed the cap meanwhile. `pages` are the
 /// pages that the command touches. The caller must hold the first channel, so only one such command runs at a time.
 fn with_overcommit<T>(space: &Space, pages: &[u64], command: impl FnOnce() -> T) -> T {
@@ -210,36 +144,6 @@ fn with_overcommit<T>(space: &Space, pages: &[u64], command: impl FnOnce() -> T)
     let answer = command();
     space.table().overcommit.command = None;
     answer
-}
-
-/// Whether this space's pages may be evicted by kernel reclaim. On a host with swap, reclaim would also swap out the
-/// other pages in each span.
-fn may_reclaim(space: &Space) -> bool {
-    !must_move(space) && fatewire_sys::kernel::has_no_swap()
-}
-
-/// Whether only moving is safe. If the space has unpaged mappings, one could replace a victim's mapping, and reclaim
-/// would then destroy its data.
-fn must_move(space: &Space) -> bool {
-    space.must_move_pages.load(SeqCst) || space.has_unregistered.load(SeqCst)
-}
-
-/// The indices in `pages` of those that the evictor lazily freed, and that `pagemap` does not show to be gone.
-fn survivors(space: &Space, pages: &[u64], outcomes: &[u8]) -> Vec<usize> {
-    let (mut survivors, mut index, mut words) = (Vec::new(), 0, [0_u64; 512]);
-    for group in pages.chunk_by(|a, b| a < b && a / CHUNK_PAGES == b / CHUNK_PAGES) {
-        let offset = |page: u64| crate::memory::table::index(page - group[0]);
-        let words = &mut words[..=offset(group[group.len() - 1])];
-        let is_known =
-            space.page_map.get().is_some_and(|map| map.read_exact_at(words.as_mut_bytes(), group[0] * 8).is_ok());
-        for page in group {
-            if outcomes[index] == outcome::TAKEN && !(is_known && Observation(words[offset(*page)]).is_empty()) {
-                survivors.push(index);
-            }
-            index += 1;
-        }
-    }
-    survivors
 }
 
 fn unshare(space: &Space, pages: &[u64]) {
@@ -257,7 +161,7 @@ fn claim(pager: &Pager, space: &Space, pages: &[u64], action: u32) -> Claim {
     let mut table = space.table();
     let must_stay = pager.inhibitor.is_set() || space.page_map.get().is_none();
     let mut claim = Claim { action, ..Claim::default() };
-    if table.is_paused() || (action == action::FREE && must_move(space)) {
+    if table.is_paused() {
         return claim;
     }
     let unsettled = table.unsettled.as_ref().map_or(0..0, |call| call.pages.clone());

@@ -64,8 +64,6 @@ pub struct Space {
     table: Mutex<Table>,
     /// A copy of the table's count of local pages, readable without the lock.
     pub local_pages: AtomicI64,
-    /// The anonymous pages that are not paged, at the last measurement.
-    pub unpaged_pages: AtomicI64,
     /// How many paged pages this space shared with older relatives, at the last measurement.
     pub inherited: AtomicI64,
     /// A copy of [`Table::is_paused`].
@@ -86,8 +84,8 @@ pub struct Space {
     /// Whether the space has anonymous mappings that are not paged. One of them could replace a victim's mapping during
     /// an eviction.
     pub has_unregistered: AtomicBool,
-    /// Whether pages may be evicted only by moving them, and not by kernel reclaim.
-    pub must_move_pages: AtomicBool,
+    /// Whether a seccomp filter of the program keeps the evictor from starting threads.
+    pub forbids_threads: AtomicBool,
     /// The evictor, if there is one. Reclaimers hold the read lock from claiming pages until the evictor has answered.
     pub evictor: RwLock<Option<Arc<Evictor>>>,
     /// Whether the clock visits this space. It is set after the first attempt to start an evictor, successful or not.
@@ -152,7 +150,6 @@ impl Space {
             overtaken: 0.into(),
             table: Mutex::new(table),
             local_pages: (counts.charged + counts.pinned).into(),
-            unpaged_pages: 0.into(),
             inherited: 0.into(),
             is_paused: false.into(),
             process: OnceLock::new(),
@@ -163,7 +160,7 @@ impl Space {
             page_map: OnceLock::new(),
             maps: OnceLock::new(),
             has_unregistered: false.into(),
-            must_move_pages: false.into(),
+            forbids_threads: false.into(),
             evictor: RwLock::default(),
             under_clock: false.into(),
             hand: Mutex::default(),

@@ -158,9 +158,6 @@ struct Image {
     has_had_evictor: bool,
     /// This space's part of [`Tracer::unevictable`].
     unevictable: u64,
-    /// The lowest value of [`Space::unpaged_pages`] since the tracer last searched the space for relocated read-only
-    /// data (RELRO) to make pageable. It searches again once the count has grown enough above this.
-    unpaged_when_copied: i64,
     /// Whether the space has used `MADV_DONTFORK` or `MADV_WIPEONFORK`, so that a fork may leave out some memory.
     hides_from_forks: bool,
     /// Whether `mlockall` may make the kernel fill a mapping before it is registered.
@@ -451,7 +448,6 @@ impl Tracer {
             heap_end,
             has_had_evictor: false,
             unevictable: 0,
-            unpaged_when_copied: 0,
             hides_from_forks,
             locks_new_mappings,
             has_registered: Arc::default(),

@@ -4,7 +4,6 @@
 use std::fs::File;
 use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
-use std::ops::Range;
 use std::os::fd::{BorrowedFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
@@ -22,14 +21,13 @@ use super::lower_cap::ForcedAttach;
 use super::unpaged::{CODE_SEGMENT_64_BIT, Obstacle};
 use crate::abi::{TRAP_CALL, area, job, trap};
 use crate::evict::evictor::Evictor;
-use crate::memory::space::{Origin, addresses, pages};
+use crate::memory::space::{Origin, pages};
 use crate::memory::table::Table;
 use crate::proc::{self, Layout};
 use crate::threads;
 use crate::trace::file_io::rings::has_ring;
 use crate::trace::memory::calls::open_page_map;
 use crate::trace::memory::mappings::adopt_used;
-use crate::trace::memory::relocations::adopt_copy;
 use crate::trace::{Handled, Phase, Thread, Tracer, Unhandled, to};
 
 const STUB: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/stub.bin"));
@@ -80,8 +78,6 @@ enum Step {
     StartEvictor,
     EnableRing,
     MapShared,
-    /// The stub is copying the last of these runs of RELRO pages.
-    Copy(Vec<Range<u64>>),
 }
 
 impl Tracer {
@@ -226,9 +222,9 @@ impl Tracer {
         if let Some(obstacle) = self.obstacle_to_evicting(id) {
             return self.end_job(id, Some(obstacle));
         }
-        let forbids_reclaiming = self.threads[&id].confinement.forbids_reclaiming;
+        let forbids_threads = self.threads[&id].confinement.forbids_threads;
         if let Some(image) = self.image(id) {
-            image.space.must_move_pages.fetch_or(forbids_reclaiming, SeqCst);
+            image.space.forbids_threads.store(forbids_threads, SeqCst);
             // Let other threads make traced calls meanwhile. The launcher closes its copies of the descriptors, which
             // can block on a FUSE file system that one of those threads serves.
             image.owner = None;
@@ -259,30 +255,6 @@ impl Tracer {
         if let Phase::InStub(injection) = &mut self.thread(id).phase {
             injection.registers = registers;
         }
-        self.restore_thread(id, false)
-    }
-
-    /// Has a thread copy these runs of relocated pages, and then go on with `registers`.
-    pub(in crate::trace) fn copy_relocations(
-        &mut self,
-        id: Tracee,
-        registers: Registers,
-        runs: Vec<Range<u64>>,
-    ) -> Handled {
-        self.begin_injection(id, registers, false, Step::Copy(runs))?;
-        self.copy_next(id)
-    }
-
-    fn copy_next(&mut self, id: Tracee) -> Handled {
-        let Some(stub) = self.image(id).map(|image| image.space.origin.stub) else { return Ok(()) };
-        if let Phase::InStub(injection) = &self.threads[&id].phase
-            && let Step::Copy(runs) = &injection.step
-            && let Some(Range { start, end }) = runs.last().cloned().map(addresses)
-        {
-            return self
-                .redirect(id, Registers { rdx: start, rcx: end, ..entering(stub, job::COPY, injection.registers) });
-        }
-        self.pager.make_room();
         self.restore_thread(id, false)
     }
 
@@ -388,12 +360,6 @@ impl Tracer {
             Step::Done => Ok(()),
             Step::MapShared => self.follow_mapping(id, now),
             Step::EnableRing => self.restore_thread(id, false),
-            Step::Copy(runs) => {
-                if let (Some(run), Ok(()), Some(image)) = (runs.pop(), succeeded(now.rsi), self.image(id)) {
-                    adopt_copy(&image.space, run);
-                }
-                self.copy_next(id)
-            }
             Step::StartEvictor => {
                 let has_evictor = self.image(id).is_some_and(|image| image.space.evictor().is_some());
                 let obstacle = match succeeded(now.rsi) {

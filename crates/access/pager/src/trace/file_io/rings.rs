@@ -39,7 +39,7 @@ impl Tracer {
         self.bring_in(id, Arc::clone(space), span(address, 8))?;
         let flags = id.read_word(address);
         if flags.as_ref().is_ok_and(|flags| flags & SETUP_IN_OWN_MEMORY != 0) {
-            self.stop_reclaiming(id, space)?;
+            self.note_pins(id)?;
         }
         let error = match flags {
             Ok(flags) if flags & SETUP_WITHOUT_DESCRIPTOR != 0 => libc::EINVAL,
@@ -67,11 +67,7 @@ impl Tracer {
 
     pub(in crate::trace) fn enter_ring_register(&mut self, id: Tracee, registers: &Registers) -> Handled {
         if registers.rsi & u64::from(i32::MAX.cast_unsigned()) != u64::from(ring::ENABLE) {
-            if let Some(image) = self.image(id) {
-                image.has_registered.store(true, SeqCst);
-                let space = Arc::clone(&image.space);
-                self.stop_reclaiming(id, &space)?;
-            }
+            self.note_pins(id)?;
         } else if registers.rsi != u64::from(ring::ENABLE) || !self.restrict(id, registers.rdi) {
             refuse(id, registers, libc::EBADFD)?;
         }
@@ -85,11 +81,13 @@ impl Tracer {
         take_descriptor(id, fd).and_then(|ring| ring::forbid(&ring, &[ring::ADVICE, arrivals].concat())).is_ok()
     }
 
-    /// Makes the space evict only by moving pages. A ring writes to its pinned pages without marking them dirty, so
-    /// kernel reclaim could lose a write.
-    fn stop_reclaiming(&mut self, id: Tracee, space: &Space) -> Handled {
-        space.must_move_pages.store(true, SeqCst);
-        self.pause_eviction(id, space)
+    /// Records that a ring is about to pin pages, which rules out the eviction of read-only pages. It waits for any such
+    /// eviction that has begun.
+    fn note_pins(&mut self, id: Tracee) -> Handled {
+        let Some(image) = self.image(id) else { return Ok(()) };
+        image.has_registered.store(true, SeqCst);
+        let space = Arc::clone(&image.space);
+        self.pause_eviction(id, &space)
     }
 }
 

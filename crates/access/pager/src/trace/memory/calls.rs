@@ -241,15 +241,13 @@ impl Tracer {
             (Call::Guard, _) => exit_guard(&space, &registers),
             _ => {}
         }
-        let has_grown = !new.is_empty();
         adopt(image, new);
         drop(events);
         if (registers.rdx, registers.r10) != given {
             id.set_registers(&registers)?;
         }
         self.release(id);
-        let relocations = if has_grown { self.relocations_to_copy(id) } else { Vec::new() };
-        if relocations.is_empty() { self.go_on(id, false) } else { self.copy_relocations(id, registers, relocations) }
+        self.go_on(id, false)
     }
 
     /// Creates an [`Image`] for the address space that this thread's fork has made, and returns its place.

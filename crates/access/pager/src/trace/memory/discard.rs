@@ -1,7 +1,7 @@
 //! Follows discards: `MADV_DONTNEED`, through `madvise` or `process_madvise`.
 //!
-//! They are traced because userfaultfd's remove events are turned off. Those events would also fire for every page that
-//! the evictor frees.
+//! They are traced because userfaultfd's remove events are turned off. Such an event comes before the pages go, and even
+//! if the call then fails.
 
 use std::ops::Range;
 use std::sync::Arc;

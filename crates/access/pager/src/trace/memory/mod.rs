@@ -6,5 +6,4 @@ pub mod discard;
 pub mod kept;
 pub mod mappings;
 pub mod memory_file;
-pub mod relocations;
 pub mod starvation;

@@ -28,10 +28,8 @@ pub struct Confinement {
     attach: Option<&'static str>,
     /// The name of the first forbidden call among those that an evictor needs.
     evict: Option<&'static str>,
-    /// Whether an evictor could only move pages, and not have the kernel reclaim them.
-    pub forbids_reclaiming: bool,
-    /// Whether the stub may not replace RELRO pages with anonymous copies.
-    pub forbids_copying: bool,
+    /// Whether an evictor must make do with one thread.
+    pub forbids_threads: bool,
 }
 
 impl Confinement {
@@ -49,26 +47,16 @@ impl Confinement {
         let optional = &stub_calls::MAKE_EXECUTABLE;
         let is_fatal = !allows(optional) && verdict(filter, optional) != libc::SECCOMP_RET_ERRNO;
         let evict = first_forbidden(stub_calls::EVICT).or(is_fatal.then_some(optional.0));
-        let forbids_reclaiming = first_forbidden(stub_calls::RECLAIM).is_some();
-        let forbids_copying = first_forbidden(stub_calls::COPY).is_some();
-        Self {
-            is_unknown: false,
-            attach: first_forbidden(stub_calls::ATTACH),
-            evict,
-            forbids_reclaiming,
-            forbids_copying,
-        }
+        let forbids_threads = first_forbidden(stub_calls::ADD_THREAD).is_some();
+        Self { is_unknown: false, attach: first_forbidden(stub_calls::ATTACH), evict, forbids_threads }
     }
 
     fn and(self, other: Self) -> Self {
-        let is_unknown = self.is_unknown || other.is_unknown;
-        let forbids_reclaiming = self.forbids_reclaiming || other.forbids_reclaiming;
         Self {
-            is_unknown,
+            is_unknown: self.is_unknown || other.is_unknown,
             attach: self.attach.or(other.attach),
             evict: self.evict.or(other.evict),
-            forbids_reclaiming,
-            forbids_copying: self.forbids_copying || other.forbids_copying || is_unknown,
+            forbids_threads: self.forbids_threads || other.forbids_threads,
         }
     }
 }

@@ -169,8 +169,7 @@ pub fn program(watches_arrivals: bool, has_maps: bool) -> Vec<Instruction> {
     ];
     // `futex` is among the most frequent calls and cannot be cached, so it is decided first.
     let (verdicts, futex) = (FUTEX_WRITES.len() + 2, u32::try_from(libc::SYS_futex).expect("call numbers are small"));
-    program.extend([branch(IF_EQUAL, futex, 0, verdicts + 5), step(LOAD, argument(2))]);
-    program.push(branch(IF_EQUAL, UNTRACED, FUTEX_WRITES.len() + 3, 0));
+    program.push(branch(IF_EQUAL, futex, 0, verdicts + 3));
     let unless_private = branch(IF_ANY_SET, libc::FUTEX_PRIVATE_FLAG.cast_unsigned(), 0, FUTEX_WRITES.len() + 2);
     program.extend([step(LOAD, argument(1)), unless_private, step(AND, FUTEX_OPERATION)]);
     for (index, (operation, _)) in FUTEX_WRITES.iter().enumerate() {

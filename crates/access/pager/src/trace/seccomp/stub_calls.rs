@@ -1,6 +1,6 @@
 //! The system calls that the code in `stub/` makes, for checking against a program's seccomp filter.
 
-use crate::abi::{PAGE, UNTRACED, area};
+use crate::abi::{PAGE, area};
 
 /// A call's name, its number, and its first arguments.
 pub type Call = (&'static str, i64, &'static [u64]);
@@ -8,7 +8,6 @@ pub type Call = (&'static str, i64, &'static [u64]);
 /// A placeholder for any pointer argument.
 pub const ADDRESS: u64 = 0x7F00_0000_0000;
 const NONE: u64 = u64::MAX;
-const OWN_THREAD: u64 = (-10_000_i64).cast_unsigned();
 
 const TRAP: Call = ("mremap", libc::SYS_mremap, &[0, 0, 0, NONE, 0, 0]);
 const SOCKETPAIR: Call = ("socketpair", libc::SYS_socketpair, &[1, 1, 0, ADDRESS]);
@@ -66,27 +65,11 @@ pub const EVICT: &[Call] = &[
     TRAP,
 ];
 
-/// The calls with which an evictor uses kernel reclaim and starts threads. It can work without them.
-pub const RECLAIM: &[Call] = &[
-    ("process_madvise", libc::SYS_process_madvise, &[OWN_THREAD, ADDRESS, 1, 8, 0]),
-    ("process_madvise", libc::SYS_process_madvise, &[OWN_THREAD, ADDRESS, 1, 23, 0]),
-    ("madvise", libc::SYS_madvise, &[ADDRESS, PAGE, 21]),
-    ("futex", libc::SYS_futex, &[ADDRESS, 133, UNTRACED as u64, 0, ADDRESS, 0x1000_0801]),
-    ("pipe2", libc::SYS_pipe2, &[ADDRESS, 0]),
-    ("fcntl", libc::SYS_fcntl, &[3, 1031, PAGE]),
-    ("vmsplice", libc::SYS_vmsplice, &[3, ADDRESS, 1, 2]),
+/// The calls with which an evictor starts more threads. It can work without them.
+pub const ADD_THREAD: &[Call] = &[
     ("sendmsg", libc::SYS_sendmsg, &[0, ADDRESS]),
     ("close", libc::SYS_close, &[2]),
     ("clone", libc::SYS_clone, &[crate::abi::THREAD_FLAGS, ADDRESS]),
-];
-
-/// The calls that replace RELRO pages with a copy.
-pub const COPY: &[Call] = &[
-    ("mmap", libc::SYS_mmap, &[0, PAGE, 3, 0x8822, NONE, 0]),
-    ("mprotect", libc::SYS_mprotect, &[ADDRESS, PAGE, 1]),
-    ("mremap", libc::SYS_mremap, &[ADDRESS, PAGE, PAGE, 3, ADDRESS]),
-    ("munmap", libc::SYS_munmap, &[ADDRESS, PAGE]),
-    TRAP,
 ];
 
 /// The call with which an evictor takes executable pages. It is allowed to fail, as it does under a W^X policy.
