@@ -1,6 +1,6 @@
 /* Processes that check and change one piece of shared memory in many ways, until stdin closes.
  *
- *     sharers anonymous|memfd|segment SCRATCH_FILE
+ *     sharers anonymous|segment SCRATCH_FILE
  *     sharers outside PID ADDRESS
  *
  * The first form prints `at` with its pid and an address, and then `ok` and the time at which each round began. The second
@@ -161,10 +161,8 @@ static void *map_shared(const char *kind, size_t length) {
         MUST(!shmctl(id, IPC_RMID, NULL) && start != MAP_FAILED);
         return start;
     }
-    int file = strcmp(kind, "memfd") ? -1 : memfd_create("sharers", 0);
-    MUST(file < 0 || !ftruncate(file, length));
-    void *start = mmap(NULL, length, PROT_READ | PROT_WRITE, MAP_SHARED | (file < 0 ? MAP_ANONYMOUS : 0), file, 0);
-    MUST(start != MAP_FAILED && (file < 0 || !close(file)));
+    void *start = mmap(NULL, length, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+    MUST(start != MAP_FAILED);
     return start;
 }
 

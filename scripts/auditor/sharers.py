@@ -13,7 +13,7 @@ from .scorecard import Scorecard
 from .storm import inject_faults
 from .tenants import build
 
-KINDS = ["anonymous", "memfd", "segment"]
+KINDS = ["anonymous", "segment"]
 CAPS = ["12MiB", "20MiB"]  # The program shares 32 MiB.
 FAULTS = ["memory", "active", "pager", "resize", "move", "memory", "processor", "end"]
 TARGET_HAS_GONE = 5

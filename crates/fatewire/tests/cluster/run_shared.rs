@@ -82,7 +82,7 @@ fn shared_memory_comes_back_for_a_child_that_cannot_be_paged() {
 fn an_ordinary_users_shared_memory_is_paged_until_a_child_is_hidden_from_the_pager() {
     let cluster = Cluster::up_with(SMALL);
     let (program, run) = (build(&cluster, "shared", &[]), as_nobody(&cluster));
-    for scene in ["a_memfd_is_paged_once_its_descriptors_are_closed", "forks_after_forbidding_inspection"] {
+    for scene in ["a_child_keeps_what_its_parent_has_unmapped", "forks_after_forbidding_inspection"] {
         assert_eq!(output(&mut run(&["4MiB", "--", &program, scene])).ok(), "right\n");
     }
 }

@@ -3,6 +3,7 @@
 #include "check.h"
 #include <linux/futex.h>
 #include <linux/io_uring.h>
+#include <sys/file.h>
 #include <sys/shm.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
@@ -270,56 +271,27 @@ static void a_mapping_is_made_without_free_descriptors_and_fails_as_it_would(voi
     must_stay_local(fill(share(BYTES), PAGES));
 }
 
-/* A memfd with its pages stamped by `write`, and a last one that is partly there. */
-static char *map_memfd(int *file, int flags) {
-    char *source = fill(map(BYTES + PAGE, 0), PAGES + 1);
-    MUST((*file = memfd_create("scene", flags)) >= 0 && write(*file, source, BYTES + 8) == BYTES + 8 && !munmap(source, BYTES + PAGE));
-    char *memory = mmap(NULL, BYTES + PAGE, RW, MAP_SHARED, *file, 0);
-    MUST(memory != MAP_FAILED);
-    return memory;
-}
-
-static void a_memfd_is_paged_once_its_descriptors_are_closed(void) {
-    int file;
-    char *memory = map_memfd(&file, 0), *upper = mmap(NULL, BYTES / 2, RW, MAP_SHARED, file, BYTES / 2), byte;
-    MUST(!fallocate(file, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, PAGE));
-    int tube[2];
-    MUST(!pipe(tube));
-    pid_t child = fork();
-    if (!child) MUST(!close(file) && read(tube[0], &byte, 1) == 1), verify(memory, 1, PAGES, "in a child"), _exit(0);
-    MUST(!close(file));
-    chill(memory, PAGES);
-    MUST(write(tube[1], "", 1) == 1);
-    reap(child);
-    chill(memory, PAGES);
-    for (size_t i = 0; i < PAGES / 2; i++) expect(upper + i * PAGE, PAGES / 2 + i + 1, "through a second mapping");
-    verify_zeros(memory, 0, 1, "in a hole");
-    MUST(*(uint64_t *)(memory + BYTES) == PAGES + 1);
-}
-
-static void a_memfd_that_can_still_be_reached_stays_local(void) {
-    enum { OPEN, IN_A_SOCKET, OPENED_AGAIN, MAPPED_PRIVATELY, SEALED, LOCKED, WAYS };
-    char *memories[WAYS], path[99], *copy = map(BYTES, 0), *private = NULL;
-    int files[WAYS], ends[2], again = -1, closed;
+/* The pager cannot know that a memfd has no descriptor left, so it leaves the file alone. */
+static void a_memfd_stays_local_and_keeps_its_locks(void) {
+    char byte, *copy = map(BYTES, 0);
+    int file = memfd_create("scene", 0), ends[2];
     union { struct cmsghdr header; char bytes[CMSG_SPACE(sizeof(int))]; } control = {{CMSG_LEN(sizeof(int)), SOL_SOCKET, SCM_RIGHTS}};
-    struct msghdr message = {.msg_iov = &(struct iovec){path, 1}, .msg_iovlen = 1, .msg_control = &control, .msg_controllen = sizeof control};
-    for (int way = 0; way < WAYS; way++) memories[way] = map_memfd(&files[way], MFD_ALLOW_SEALING);
-    memcpy(CMSG_DATA(&control.header), &files[IN_A_SOCKET], sizeof(int));
-    snprintf(path, sizeof path, "/proc/self/fd/%d", files[OPENED_AGAIN]);
-    MUST(!socketpair(AF_UNIX, SOCK_STREAM, 0, ends) && sendmsg(ends[0], &message, 0) == 1 && (again = open(path, O_RDONLY)) >= 0);
-    MUST((private = mmap(NULL, BYTES, RW, MAP_PRIVATE, files[MAPPED_PRIVATELY], 0)) != MAP_FAILED);
-    MUST(!fcntl(files[SEALED], F_ADD_SEALS, F_SEAL_FUTURE_WRITE) && !mlock(memories[LOCKED], BYTES));
-    for (int way = OPEN + 1; way < WAYS; way++) MUST(!close(files[way]));
-    /* Once a later one has gone, the pager has looked at them all. */
-    char *later = map_memfd(&closed, 0);
-    MUST(!close(closed));
-    chill(later, PAGES);
-    for (int way = 0; way < WAYS; way++) MUST(count_local(memories[way], PAGES) == PAGES);
+    struct msghdr message = {.msg_iov = &(struct iovec){&byte, 1}, .msg_iovlen = 1, .msg_control = &control, .msg_controllen = sizeof control};
+    MUST(!ftruncate(file, BYTES));
+    char *memory = fill(mmap(NULL, BYTES, RW, MAP_SHARED, file, 0), PAGES);
+    MUST(!lockf(file, F_LOCK, 0) && !munmap(mmap(NULL, BYTES, RW, MAP_SHARED, file, 0), BYTES));
+    pid_t child = fork();
+    if (!child) MUST(lockf(file, F_TLOCK, 0) && errno == EAGAIN), _exit(0);
+    reap(child);
+    MUST(!flock(file, LOCK_EX) && !flock(file, LOCK_UN));
+    memcpy(CMSG_DATA(&control.header), &file, sizeof file);
+    MUST(!socketpair(AF_UNIX, SOCK_STREAM, 0, ends) && sendmsg(ends[0], &message, 0) == 1 && !close(file));
+    remote();
+    must_stay_local(memory);
     MUST(recvmsg(ends[1], &message, 0) == 1);
-    memcpy(&files[IN_A_SOCKET], CMSG_DATA(&control.header), sizeof(int));
-    files[OPENED_AGAIN] = again;
-    for (int way = OPEN; way <= OPENED_AGAIN; way++) MUST(pread(files[way], copy, BYTES, 0) == BYTES), verify(copy, 0, PAGES, "by read");
-    verify(private, 0, PAGES, "through a private mapping");
+    memcpy(&file, CMSG_DATA(&control.header), sizeof file);
+    MUST(pread(file, copy, BYTES, 0) == BYTES && !flock(file, LOCK_EX | LOCK_NB));
+    verify(copy, 0, PAGES, "by read");
 }
 
 static char *attach_marked(int *segment) {
@@ -455,7 +427,7 @@ static const struct { const char *name; void (*play)(void); } scenes[] = {
     SCENE(a_page_stays_for_as_long_as_it_is_pinned), SCENE(direct_reads_land_in_a_copy_of_its_mapping),
     SCENE(the_newer_futex_calls_keep_it_local), SCENE(rearranged_pages_come_back_first),
     SCENE(whoever_opens_its_file_finds_it_whole), SCENE(a_mapping_is_made_without_free_descriptors_and_fails_as_it_would),
-    SCENE(a_memfd_is_paged_once_its_descriptors_are_closed), SCENE(a_memfd_that_can_still_be_reached_stays_local),
+    SCENE(a_memfd_stays_local_and_keeps_its_locks),
     SCENE(a_request_for_huge_pages_keeps_it_local),
     SCENE(a_marked_segment_is_paged_and_can_be_attached_and_detached), SCENE(a_segment_that_others_can_attach_stays_local),
 };

@@ -104,7 +104,8 @@ impl Shmem {
 
     /// Lets others open the file.
     pub fn end_lease(&self) {
-        end_lease(&self.file);
+        // It fails only if the lease has ended already.
+        let _ = control(&self.file, libc::F_SETLEASE, libc::F_UNLCK);
     }
 
     /// Cuts the file to nothing, so that whoever still reaches it gets an error in place of zeros.
@@ -127,16 +128,10 @@ impl Drop for Shmem {
 }
 
 /// Makes anyone who opens the file wait. It fails if the file has been opened by name elsewhere, and is still open.
-pub fn take_lease(file: &File) -> io::Result<()> {
+fn take_lease(file: &File) -> io::Result<()> {
     control(file, libc::F_SETLEASE, libc::F_WRLCK)?;
     // Without an owner, the kernel sends no signal when someone waits for the lease.
     control(file, libc::F_SETOWN, 0).map(drop)
-}
-
-/// Lets others open the file.
-pub fn end_lease(file: &File) {
-    // It fails only if the lease has ended already.
-    let _ = control(file, libc::F_SETLEASE, libc::F_UNLCK);
 }
 
 fn control(file: &File, command: i32, argument: i32) -> io::Result<i64> {

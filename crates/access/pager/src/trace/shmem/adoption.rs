@@ -3,10 +3,8 @@
 //! The stub makes the mapping in the program's place, from a descriptor that the pager sends it. For anonymous memory
 //! the pager sends a new memfd, which the program can reach only through mappings.
 //!
-//! For the program's own memfd, the pager sends a second open file description of it. The mapping then holds no
-//! reference to the program's description, so the kernel releases that one when its last descriptor is closed, in
-//! whichever process. Until then the memfd is only a [`Candidate`] and stays local, because `read` would return zeros
-//! for an evicted page.
+//! The program's own memfds are not paged. A descriptor would read zeros for an evicted page, and nothing proves that
+//! none is left.
 
 use std::fs::{self, File};
 use std::io;
@@ -17,12 +15,11 @@ use std::sync::Arc;
 use fatewire_sys::maps::Maps;
 use fatewire_sys::ptrace::{Registers, Resume, Tracee};
 use fatewire_sys::segment::Attachment;
-use fatewire_sys::shmem;
 use fatewire_sys::uffd::{FillError, MemoryKind, Uffd};
-use rustix::fs::{FlockOperation, MemfdFlags, OFlags, SealFlags};
+use rustix::fs::{MemfdFlags, OFlags};
 use rustix::process::{Resource, getrlimit};
 
-use super::{PAGED_BYTES_MIN, Reason, allows_huge_pages, survey};
+use super::{PAGED_BYTES_MIN, Reason, allows_huge_pages};
 use crate::abi::{PAGE, area, trap};
 use crate::memory::space::Space;
 use crate::shmem::{EvictionGuard, Object, file_of, shared_mappings};
@@ -72,19 +69,10 @@ impl Job {
 pub enum Purpose {
     /// New anonymous memory.
     Anonymous(Arc<Object>),
-    /// The program's own memfd, which is not paged yet.
-    Candidate,
     /// The file behind a System V segment that is about to be marked for removal, in place of its attachment.
     Replace(Arc<Object>, Arc<Attachment>),
     /// A segment that is already marked, to emulate `shmat`.
     Attach(Arc<Object>),
-}
-
-/// A memfd that the program has mapped. It may be paged once all of its descriptors have been closed.
-pub struct Candidate {
-    file: Arc<File>,
-    /// The file's device and inode numbers.
-    pub id: (u64, u64),
 }
 
 impl From<io::Error> for Reason {
@@ -99,6 +87,7 @@ impl From<io::Error> for Reason {
 
 impl Tracer {
     /// Handles the entry of a shared `mmap` of anonymous memory or of a memfd. Returns `None` for any other file.
+    /// A memfd only has to be counted.
     pub(super) fn enter_shared_memory(&mut self, id: Tracee, call: Registers) -> Option<Handled> {
         let name = || fs::read_link(format!("/proc/{}/fd/{}", id.0, int(call.r8)));
         let is_anonymous = has(call.r10, libc::MAP_ANONYMOUS) || proc::is_zero_device(id, call.r8);
@@ -108,21 +97,21 @@ impl Tracer {
         self.shared.review.begin();
         let is_plain = int(call.r10) & (libc::MAP_TYPE | libc::MAP_HUGETLB) == libc::MAP_SHARED;
         let is_retry = self.shared.jobs.remove(&id).is_some();
-        if is_retry || !is_plain || call.rsi < PAGED_BYTES_MIN || (is_anonymous && call.r9 != 0) {
+        if is_retry || !is_anonymous || !is_plain || call.rsi < PAGED_BYTES_MIN || call.r9 != 0 {
             return Some(self.resume(id, Resume::Run(0)));
         } else if self.thread(id).small.is_some() {
             return Some(self.attach_before(id, call));
         } else if let Err(unhandled) = self.wait_for_owner(id) {
             return Some(Err(unhandled));
         }
-        // Drop `MAP_POPULATE` for anonymous memory. The kernel would otherwise allocate the whole mapping, however
-        // large, before the pager could register it.
-        let unwanted = libc::MAP_ANONYMOUS | if is_anonymous { libc::MAP_POPULATE } else { 0 };
+        // Drop `MAP_POPULATE`. The kernel would otherwise allocate the whole mapping, however large, before the pager
+        // could register it.
+        let unwanted = libc::MAP_ANONYMOUS | libc::MAP_POPULATE;
         let map = Registers { r10: call.r10 & !u64::from(unwanted.cast_unsigned()), ..call };
-        Some(match self.file_to_map(id, &call, is_anonymous) {
+        Some(match self.file_to_map(id, &call) {
             Ok((file, purpose)) => self.begin_job(id, call, map, file, purpose),
             Err(reason) => {
-                self.shared.refusal = is_anonymous.then_some(reason).or(self.shared.refusal.take());
+                self.shared.refusal = Some(reason);
                 self.resume(id, Resume::Run(0))
             }
         })
@@ -149,7 +138,7 @@ impl Tracer {
         }
         let space = Arc::clone(&image.space);
         self.check_obstacles()?;
-        if self.pager.objects.all().len() + self.shared.candidates.len() >= self.pager.spare_descriptors() {
+        if self.pager.objects.all().len() >= self.pager.spare_descriptors() {
             return Err(io::Error::from_raw_os_error(libc::EMFILE).into());
         }
         if space.maps.get().is_none() {
@@ -160,28 +149,17 @@ impl Tracer {
         Ok(())
     }
 
-    fn file_to_map(
-        &mut self,
-        id: Tracee,
-        call: &Registers,
-        is_anonymous: bool,
-    ) -> Result<(Arc<File>, Purpose), Reason> {
+    fn file_to_map(&mut self, id: Tracee, call: &Registers) -> Result<(Arc<File>, Purpose), Reason> {
         if has(call.r10, libc::MAP_LOCKED) {
             return Err(Reason::Locked);
         }
         self.prepare_mapping(id)?;
-        let given =
-            (!has(call.r10, libc::MAP_ANONYMOUS)).then(|| take_descriptor(id, int(call.r8).cast_unsigned().into()));
-        let given = given.transpose()?;
-        // The pager's descriptor must allow no more than the program's.
-        if given
-            .as_ref()
-            .is_some_and(|fd| !rustix::fs::fcntl_getfl(fd).is_ok_and(|it| it & OFlags::RWMODE == OFlags::RDWR))
-        {
-            return Err(io::Error::other("its descriptor is not open for writing").into());
-        }
-        if let Some(memfd) = given.filter(|_| !is_anonymous) {
-            return Ok((self.add_candidate(id, call.r8, memfd.into())?, Purpose::Candidate));
+        // The pager's descriptor must allow no more than the program's descriptor of `/dev/zero`.
+        if !has(call.r10, libc::MAP_ANONYMOUS) {
+            let given = take_descriptor(id, int(call.r8).cast_unsigned().into())?;
+            if !rustix::fs::fcntl_getfl(given).is_ok_and(|it| it & OFlags::RWMODE == OFlags::RDWR) {
+                return Err(io::Error::other("its descriptor is not open for writing").into());
+            }
         }
         let file = new_file(call.rsi)?;
         let object = self.new_object(&file, id_of(&file)?)?;
@@ -206,31 +184,6 @@ impl Tracer {
         } else {
             Ok(())
         }
-    }
-
-    /// Records the program's memfd as a [`Candidate`], and returns the pager's own open file description of it. It puts
-    /// a shared `flock` on the program's description, so that the lock's release shows when the last descriptor is
-    /// closed.
-    fn add_candidate(&mut self, id: Tracee, fd: u64, memfd: File) -> Result<Arc<File>, Reason> {
-        let file_id = id_of(&memfd)?;
-        if let Some(known) = self.shared.candidates.iter().find(|known| known.id == file_id) {
-            return Ok(Arc::clone(&known.file));
-        }
-        let is_locked = proc::read(id, &format!("fdinfo/{}", int(fd)))?.contains("lock:");
-        if is_locked || self.pager.objects.has(file_id) || memfd.metadata()?.blksize() != PAGE || !allows_holes(&memfd)
-        {
-            return Err(Reason::Memfd);
-        }
-        // The kernel refuses a lease while the file has another open description, except for the one that
-        // `memfd_create` returned. So a granted lease proves that `memfd` is that description, and that there is no
-        // other.
-        let file = reopen(&memfd)?;
-        shmem::take_lease(&file)?;
-        shmem::end_lease(&file);
-        rustix::fs::flock(&memfd, FlockOperation::NonBlockingLockShared).map_err(io::Error::from)?;
-        let file = Arc::new(file);
-        self.shared.candidates.push(Candidate { file: Arc::clone(&file), id: file_id });
-        Ok(file)
     }
 
     /// Handles a trap of the stub while it makes a mapping. The stub traps to get its descriptors, to make the `mmap`,
@@ -269,13 +222,12 @@ impl Tracer {
         match purpose {
             Purpose::Anonymous(object) => {
                 object.set_address(new);
-                if self.adopt_shared(&object, &[space]) {
+                if self.adopt_shared(&object, &space) {
                     object.allow_eviction();
                 }
             }
-            Purpose::Candidate => {}
             Purpose::Replace(object, attachment) => {
-                self.adopt_shared(&object, &[space]);
+                self.adopt_shared(&object, &space);
                 self.add_segment(id, object, file, attachment);
                 return self.end_mapping(id, again(call));
             }
@@ -321,41 +273,15 @@ impl Tracer {
         Ok(())
     }
 
-    /// Registers the mappings of `object` in `spaces`, so that the pager serves their faults. Returns whether the
-    /// object may be evicted. None of the spaces may be copying or moving a mapping.
-    fn adopt_shared(&mut self, object: &Arc<Object>, spaces: &[Arc<Space>]) -> bool {
+    /// Registers the mappings of `object` in `space`, so that the pager serves their faults. Returns whether the object
+    /// may be evicted.
+    fn adopt_shared(&mut self, object: &Arc<Object>, space: &Space) -> bool {
         self.pager.objects.add(object);
-        let adopted = spaces.iter().try_for_each(|space| register(space, object)).and_then(|()| object.find_pages());
+        let adopted = register(space, object).and_then(|()| object.find_pages());
         let reason = adopted.err().map(Reason::from).or(self.shared.inhibitor.clone());
         let Some(reason) = reason else { return true };
         self.shared.reasons.insert(object.file, reason);
         false
-    }
-
-    /// Begins to page the memfds that have lost their last descriptors.
-    pub(super) fn adopt_closed_memfds(&mut self) {
-        let sharing = || self.images.values().filter(|image| image.space.maps.get().is_some());
-        if self.shared.candidates.is_empty() || sharing().any(|image| image.owner.is_some()) {
-            return;
-        }
-        let spaces: Vec<_> = sharing().map(|image| Arc::clone(&image.space)).collect();
-        let is_closed =
-            |it: &mut Candidate| rustix::fs::flock(&it.file, FlockOperation::NonBlockingLockExclusive).is_ok();
-        for candidate in self.shared.candidates.extract_if(.., is_closed).collect::<Vec<_>>() {
-            let leaders = self.program_threads().filter(|(_, thread)| thread.leads_process);
-            let processes: Vec<Tracee> = leaders.map(|(id, _)| *id).filter(|id| !self.is_helper(*id)).collect();
-            // Look for descriptors too, because the program may have released the `flock` itself.
-            let is_unfit = |id: &Tracee| survey::has_descriptor_of(*id, candidate.id) || has_locked(*id, &candidate);
-            let is_fit = !self.shared.has_collapsed && allows_holes(&candidate.file) && !processes.iter().any(is_unfit);
-            if is_fit
-                && self.check_obstacles().is_ok()
-                && let Ok(object) = self.new_object(&candidate.file, candidate.id)
-                && self.adopt_shared(&object, &spaces)
-            {
-                self.guard_last_futexes();
-                object.allow_eviction();
-            }
-        }
     }
 }
 
@@ -372,23 +298,6 @@ fn id_of(file: &File) -> io::Result<(u64, u64)> {
     file.metadata().map(|about| (about.dev(), about.ino()))
 }
 
-/// Whether the process has locked any mapping of the candidate into memory, as with `mlock`.
-fn has_locked(id: Tracee, candidate: &Candidate) -> bool {
-    let is_locked = |flags: &str| flags.split(' ').any(|flag| flag == "lo");
-    let maps_it = |start| {
-        Maps::open(id.0).and_then(|maps| maps.at(start)).is_ok_and(|it| it.is_some_and(|it| it.file == candidate.id))
-    };
-    proc::status_field(id, "VmLck").is_some_and(|size| size != "0")
-        && proc::mapping_flags(id).into_iter().flatten().any(|(at, flags)| is_locked(&flags) && maps_it(at.start))
-}
-
-/// Whether the memfd's seals let its pages be evicted. A seal against writing makes the kernel refuse to punch holes. A
-/// seal against shrinking suggests that a device will pin the pages, since drivers require that seal first.
-fn allows_holes(memfd: &File) -> bool {
-    let forbidding = SealFlags::WRITE | SealFlags::FUTURE_WRITE | SealFlags::SHRINK;
-    rustix::fs::fcntl_get_seals(memfd).is_ok_and(|seals| !seals.intersects(forbidding))
-}
-
 /// Creates the memfd that replaces a shared anonymous mapping of this length.
 fn new_file(bytes: u64) -> io::Result<File> {
     // Exceeding `RLIMIT_FSIZE` would raise `SIGXFSZ`.
@@ -396,10 +305,6 @@ fn new_file(bytes: u64) -> io::Result<File> {
     let bytes = bytes.checked_next_multiple_of(PAGE).filter(fits).ok_or(rustix::io::Errno::FBIG)?;
     let memfd = File::from(rustix::fs::memfd_create(MEMFD_NAME, MemfdFlags::CLOEXEC)?);
     memfd.set_len(bytes)?;
-    reopen(&memfd)
-}
-
-/// Opens a memfd again through `/proc`, because only a file that was opened by name can have a lease.
-fn reopen(memfd: &File) -> io::Result<File> {
+    // Only a file that was opened by name can have a lease.
     File::options().read(true).write(true).open(format!("/proc/self/fd/{}", memfd.as_raw_fd()))
 }

@@ -28,13 +28,6 @@ const TWO_FUTEXES: [i32; 5] = [
     libc::FUTEX_CMP_REQUEUE_PI,
 ];
 
-/// The pages of a thread's last `futex` call, and their guards. The guards outlast the call, because a wait that a
-/// signal interrupts restarts without the tracer seeing it.
-pub(super) struct GuardedFutexes {
-    pages: Vec<u64>,
-    guards: Vec<EvictionGuard>,
-}
-
 impl Tracer {
     /// Handles the entry of `futex`, by guarding its pages. Returns `None` if the operation writes to a futex, because
     /// the caller must then also handle it as private memory.
@@ -54,25 +47,14 @@ impl Tracer {
 
     fn guard_futexes(&mut self, id: Tracee, pages: Vec<u64>) -> Handled {
         let Some(space) = self.image(id).map(|image| Arc::clone(&image.space)) else { return Ok(()) };
-        let mut guarded = GuardedFutexes { pages, guards: Vec::new() };
-        for &page in &guarded.pages {
+        let mut guards = Vec::new();
+        for page in pages {
             let windows = self.windows(id, page..page + 1)?;
-            guarded.guards.extend(windows.into_iter().map(|window| EvictionGuard::pages(window.object, window.pages)));
+            guards.extend(windows.into_iter().map(|window| EvictionGuard::pages(window.object, window.pages)));
         }
-        let missing =
-            guarded.guards.iter_mut().map(|guard| guard.is_ready(&space)).filter(|is_ready| !is_ready).count();
-        self.shared.futexes.insert(id, guarded);
+        let missing = guards.iter_mut().map(|guard| guard.is_ready(&space)).filter(|is_ready| !is_ready).count();
+        self.shared.futexes.insert(id, guards);
         if missing == 0 { Ok(()) } else { Err(Unhandled::Wait) }
-    }
-
-    /// Renews the guards for each thread's last `futex` call, since its pages may be in an object that has just been
-    /// added.
-    pub(super) fn guard_last_futexes(&mut self) {
-        let calls: Vec<_> = self.shared.futexes.iter().map(|(id, guarded)| (*id, guarded.pages.clone())).collect();
-        for (id, pages) in calls {
-            // All of a new object is local, so there is nothing to wait for.
-            let _ = self.guard_futexes(id, pages);
-        }
     }
 
     /// Drops the guards and the mapping job of a thread that has left its address space.

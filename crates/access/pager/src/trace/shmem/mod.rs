@@ -35,7 +35,7 @@ pub enum Reason {
     Small,
     #[error("it is in System V segments, which stay local while a process outside the task could attach them")]
     SystemV,
-    #[error("it is in memfds, which stay local while they are sealed or have a descriptor open")]
+    #[error("it is in memfds, which are not paged")]
     Memfd,
     #[error("the program has locked it")]
     Locked,
@@ -68,12 +68,10 @@ pub struct Shared {
     reasons: HashMap<(u64, u64), Reason>,
     /// The guards for each thread's current call, each with the page of the address space at which its range begins.
     guards: HashMap<Tracee, Vec<(u64, EvictionGuard)>>,
-    /// The guards for each thread's last call on a shared futex.
-    futexes: HashMap<Tracee, futexes::GuardedFutexes>,
+    /// The guards for each thread's last call on a shared futex. They outlast the call, because a wait that a signal
+    /// interrupts restarts without the tracer seeing it.
+    futexes: HashMap<Tracee, Vec<EvictionGuard>>,
     jobs: HashMap<Tracee, adoption::Job>,
-    candidates: Vec<adoption::Candidate>,
-    /// Whether the task has asked for huge pages, which any of its memfds may then have.
-    has_collapsed: bool,
     segments: Vec<segments::Segment>,
     has_replaced_segment: bool,
     review: review::Review,
@@ -120,10 +118,7 @@ impl Tracer {
             (libc::SYS_mmap, flags) if flags & libc::MAP_SHARED != 0 => return self.enter_shared_memory(id, *call),
             (libc::SYS_mmap, _) => return None,
             (libc::SYS_madvise, libc::MADV_REMOVE) => return Some(self.enter_removal(id, call)),
-            (libc::SYS_madvise, libc::MADV_COLLAPSE) => {
-                self.shared.has_collapsed = true;
-                self.enter_keeping_call(id)
-            }
+            (libc::SYS_madvise, libc::MADV_COLLAPSE) => self.enter_keeping_call(id),
             // This is `process_madvise`, whose ranges are in the program's memory and not in registers. Refuse it with
             // `EINVAL`, as Linux did before 6.13.
             (_, libc::MADV_REMOVE) if self.maps_objects(id) => return Some(self.answer(id, *call, -libc::EINVAL)),
@@ -166,14 +161,12 @@ impl Tracer {
     fn has_nothing_to_page(&mut self, id: Tracee) -> bool {
         let Ok(windows) = self.windows(id, EVERYTHING) else { return false };
         let is_kept = |it: &Window| self.shared.reasons.contains_key(&it.object.file) && it.object.remote_pages() == 0;
-        self.shared.candidates.clear();
         windows.iter().all(is_kept)
     }
 
-    /// Whether the thread's address space may map an object, or a memfd that could become one.
+    /// Whether the thread's address space may map an object.
     fn maps_objects(&mut self, id: Tracee) -> bool {
-        let is_any = self.pager.objects.is_any() || !self.shared.candidates.is_empty();
-        is_any && self.image(id).is_some_and(|image| image.space.maps.get().is_some())
+        self.pager.objects.is_any() && self.image(id).is_some_and(|image| image.space.maps.get().is_some())
     }
 
     /// The parts of objects that the thread's address space maps within `pages`.
@@ -270,7 +263,6 @@ impl Tracer {
 
     /// Makes the thread's shared memory local for good, before it forks a child whose faults the pager cannot serve.
     pub(super) fn share_with_unpaged_child(&mut self, id: Tracee) -> Handled {
-        self.shared.candidates.clear();
         self.keep_shared(id, EVERYTHING, &Reason::UnpagedProcess)?;
         self.guard_all_shared(id)
     }

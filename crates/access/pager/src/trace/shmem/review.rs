@@ -1,5 +1,5 @@
 //! A periodic review of shared memory, for changes that no traced call reveals. It finds objects that are no longer
-//! mapped, memfds and segments that can now be paged, and *outsiders*: processes that reach an object other than
+//! mapped, segments that can now be paged, and *outsiders*: processes that reach an object other than
 //! through the task's mappings. It also counts the shared memory that stays local.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -57,7 +57,6 @@ impl Tracer {
     pub(in crate::trace) fn review_shared(&mut self) -> bool {
         if self.shared.review.due.is_some_and(|due| due <= Instant::now()) && !self.dying {
             self.notice_outsiders();
-            self.adopt_closed_memfds();
             self.review_segments();
             self.forget_unmapped_objects();
             self.survey_shared();

@@ -1,11 +1,8 @@
-//! Reads from `/proc` how much of a task's shared memory is not paged, and whether a process has a descriptor of a
-//! file.
+//! Reads from `/proc` how much of a task's shared memory is not paged.
 
 use std::collections::BTreeMap;
-use std::fs;
 
 use fatewire_sys::ptrace::Tracee;
-use rustix::fs::{AtFlags, CWD, StatxFlags, makedev, statx};
 
 use super::adoption::MEMFD_NAME;
 use super::{PAGED_BYTES_MIN, Reason};
@@ -69,13 +66,6 @@ fn unpaged(line: &str, objects: &[u64]) -> Option<(Option<Reason>, u64)> {
         _ => return None,
     };
     Some((reason, bytes))
-}
-
-/// Whether the process has a descriptor of the file with these device and inode numbers.
-pub fn has_descriptor_of(id: Tracee, file: (u64, u64)) -> bool {
-    let entries = fs::read_dir(format!("/proc/{}/fd", id.0)).into_iter().flatten().flatten();
-    let mut files = entries.filter_map(|it| statx(CWD, it.path(), AtFlags::STATX_DONT_SYNC, StatxFlags::INO).ok());
-    files.any(|it| (makedev(it.stx_dev_major, it.stx_dev_minor), it.stx_ino) == file)
 }
 
 #[cfg(test)]
