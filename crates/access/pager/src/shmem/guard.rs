@@ -80,6 +80,11 @@ impl EvictionGuard {
         &self.object
     }
 
+    /// Whether it stops eviction of the whole object, and not only of some pages.
+    pub fn pauses_eviction(&self) -> bool {
+        self.kind != Kind::Pages
+    }
+
     /// Whether this guard already does all that `other` would.
     pub fn covers(&self, other: &Self) -> bool {
         let Self { object, pages, kind, .. } = other;

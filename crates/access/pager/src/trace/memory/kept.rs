@@ -145,7 +145,7 @@ impl Tracer {
 
     /// Stops keeping the thread's pages local, except for the page of its exit word and the page `also`.
     fn keep_only(&mut self, id: Tracee, also: Option<u64>) {
-        self.release_shared(id);
+        self.release_shared_pages(id);
         let Some(space) = self.image(id).map(|image| Arc::clone(&image.space)) else { return };
         let (mut table, thread) = (space.table(), self.thread(id));
         let pages: Vec<u64> = std::iter::once(thread.exit_word / PAGE).chain(also).collect();

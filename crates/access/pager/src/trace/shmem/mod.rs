@@ -261,6 +261,13 @@ impl Tracer {
         self.shared.guards.remove(&id);
     }
 
+    /// Drops the guards that keep single pages local for the thread. Those on whole objects last until its call ends.
+    pub(super) fn release_shared_pages(&mut self, id: Tracee) {
+        if let Some(guards) = self.shared.guards.get_mut(&id) {
+            guards.retain(|(_, guard)| guard.pauses_eviction());
+        }
+    }
+
     /// Makes the thread's shared memory local for good, before it forks a child whose faults the pager cannot serve.
     pub(super) fn share_with_unpaged_child(&mut self, id: Tracee) -> Handled {
         self.keep_shared(id, EVERYTHING, &Reason::UnpagedProcess)?;
