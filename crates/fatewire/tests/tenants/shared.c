@@ -239,6 +239,14 @@ static void a_request_for_huge_pages_keeps_it_local(void) {
     must_stay_local(memory);
 }
 
+static void a_guard_page_keeps_it_local(void) {
+    enum { GUARD_INSTALL = 102, GUARD_REMOVE = 103 };
+    char *memory = remote();
+    /* Linux refuses this before 6.15. */
+    MUST(madvise(memory, PAGE, GUARD_INSTALL) ? errno == EINVAL : !madvise(memory, PAGE, GUARD_REMOVE));
+    must_stay_local(memory);
+}
+
 static void the_newer_futex_calls_keep_it_local(void) {
     char *memory = remote();
     struct futex_waitv waiter = {.val = 9, .uaddr = (uintptr_t)memory, .flags = FUTEX_32};
@@ -428,7 +436,7 @@ static const struct { const char *name; void (*play)(void); } scenes[] = {
     SCENE(the_newer_futex_calls_keep_it_local), SCENE(rearranged_pages_come_back_first),
     SCENE(whoever_opens_its_file_finds_it_whole), SCENE(a_mapping_is_made_without_free_descriptors_and_fails_as_it_would),
     SCENE(a_memfd_stays_local_and_keeps_its_locks),
-    SCENE(a_request_for_huge_pages_keeps_it_local),
+    SCENE(a_request_for_huge_pages_keeps_it_local), SCENE(a_guard_page_keeps_it_local),
     SCENE(a_marked_segment_is_paged_and_can_be_attached_and_detached), SCENE(a_segment_that_others_can_attach_stays_local),
 };
 enum { UNLISTED = 8 };

@@ -2,6 +2,8 @@
 //!
 //! No call reports a page's reference count. But the kernel migrates a page to a new frame only if nothing other than
 //! the file and its mappings refers to it, so a page whose frame number changes had no pin at that moment.
+//!
+//! Part of a huge page counts as pinned too. Punching it out would zero it in place, and leave no hole.
 
 use std::fs::File;
 use std::io;
@@ -24,10 +26,14 @@ const MPOL_MF_MOVE_ALL: u64 = 4;
 /// The fields of an entry of `/proc/PID/pagemap`.
 const IS_PRESENT: u64 = 1 << 63;
 const FRAME_NUMBER: u64 = (1 << 55) - 1;
+/// The bits of an entry of `/proc/kpageflags` that mark the first and the later parts of a huge page of any size.
+const IS_COMPOUND: u64 = 1 << 15 | 1 << 16;
 
-/// Says for each of `pages`, which are ascending page numbers in `file`, whether it had no pin at some moment during the call.
+/// Says for each of `pages`, which are ascending page numbers in `file`, whether it was a small page with no pin at some
+/// moment during the call.
 ///
-/// It fails with `EPERM` without `CAP_SYS_NICE` and `CAP_SYS_ADMIN`, and with `ENOSYS` on a kernel without NUMA support.
+/// It fails with `EPERM` or `EACCES` unless the caller is root with `CAP_SYS_NICE` and `CAP_SYS_ADMIN`, and with
+/// `ENOSYS` on a kernel without NUMA support.
 pub fn find_unpinned(file: BorrowedFd<'_>, pages: &[u64]) -> io::Result<Vec<bool>> {
     // The arguments may come from another user. Only files in memory have seals.
     rustix::fs::fcntl_get_seals(file)?;
@@ -53,7 +59,16 @@ pub fn find_unpinned(file: BorrowedFd<'_>, pages: &[u64]) -> io::Result<Vec<bool
         libc::syscall(libc::SYS_mbind, window.start, window.bytes, 0_u64, 0_u64, 0_u64, MPOL_MF_MOVE_ALL)
     })?;
     let after = frame_numbers(&page_map, &runs)?;
-    Ok(before.iter().zip(&after).map(|(old, new)| old.is_some() && new.is_some() && old != new).collect())
+    let page_flags = File::open("/proc/kpageflags")?;
+    let is_free = |(old, new): (Option<u64>, Option<u64>)| match (old, new) {
+        (Some(old), Some(new)) if old != new => {
+            let mut flags = [0; 8];
+            page_flags.read_exact_at(&mut flags, new * 8)?;
+            Ok(u64::from_ne_bytes(flags) & IS_COMPOUND == 0)
+        }
+        _ => Ok(false),
+    };
+    before.into_iter().zip(after).map(is_free).collect()
 }
 
 /// The frame of each page in these runs of this process's addresses, or `None` for one that is not mapped.

@@ -66,8 +66,18 @@ impl Shmem {
         for run in runs {
             let punch = || fallocate(&self.file, punch, run.start, run.end - run.start);
             rustix::io::retry_on_intr(punch).map_err(|error| TakeError::Lost(error.into()))?;
+            if !self.is_hole(run).map_err(TakeError::Lost)? {
+                return Err(TakeError::Lost(io::Error::other("a page has become part of a huge page")));
+            }
         }
         pages.read_exact(data).map_err(TakeError::Lost)
+    }
+
+    fn is_hole(&self, run: &Range<u64>) -> io::Result<bool> {
+        match seek(&self.file, SeekFrom::Data(run.start)) {
+            Err(rustix::io::Errno::NXIO) => Ok(true),
+            data => Ok(data? >= run.end),
+        }
     }
 
     fn hold(&self, runs: &[Range<u64>], bytes: usize) -> io::Result<File> {
@@ -137,4 +147,37 @@ fn take_lease(file: &File) -> io::Result<()> {
 fn control(file: &File, command: i32, argument: i32) -> io::Result<i64> {
     // SAFETY: each command that is used here takes an integer.
     check(unsafe { libc::fcntl(file.as_raw_fd(), command, argument) })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::pins::find_unpinned;
+    use std::os::unix::fs::FileExt;
+
+    #[test]
+    fn part_of_a_huge_page_counts_as_pinned_and_taking_it_is_a_loss() {
+        const HUGE: usize = 2 << 20;
+        let memfd = rustix::fs::memfd_create("huge", rustix::fs::MemfdFlags::CLOEXEC).unwrap();
+        let file = File::options().read(true).write(true).open(format!("/proc/self/fd/{}", memfd.as_raw_fd())).unwrap();
+        file.write_all_at(&vec![1; HUGE + 4096], 0).unwrap();
+        // SAFETY: the second mapping lies within the first, whose address the kernel picks. Nothing refers to either.
+        unsafe {
+            let room = mm::mmap_anonymous(ptr::null_mut(), 2 * HUGE, ProtFlags::empty(), MapFlags::PRIVATE).unwrap();
+            let (start, flags) = ((room as usize).next_multiple_of(HUGE) as *mut _, MapFlags::SHARED | MapFlags::FIXED);
+            mm::mmap(start, HUGE, ProtFlags::READ | ProtFlags::WRITE, flags, &file, 0).unwrap();
+            // The kernel gives up with `EAGAIN` when it finds a page busy.
+            while let Err(error) = check(libc::madvise(start, HUGE, libc::MADV_COLLAPSE).into()) {
+                assert_eq!(error.kind(), io::ErrorKind::WouldBlock);
+            }
+            mm::munmap(room, 2 * HUGE).unwrap();
+        }
+        let shmem = Shmem::new(file, HUGE + 4096).unwrap();
+        assert_eq!(find_unpinned(shmem.as_fd(), &[0, 1, 511]).unwrap(), [false; 3]);
+        let mut data = [0; 4096];
+        let mut take = |page: u64| shmem.take(std::slice::from_ref(&(page * 4096..(page + 1) * 4096)), &mut data);
+        assert!(matches!(take(1), Err(TakeError::Lost(_))));
+        take(512).unwrap();
+        assert_eq!(data, [1; 4096]);
+    }
 }

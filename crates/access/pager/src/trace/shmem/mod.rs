@@ -18,6 +18,7 @@ use foldhash::HashMap;
 pub(super) use self::futexes::FUTEX2_CALLS;
 use super::entry::int;
 use super::memory::calls::{Call, has, may_inspect, span};
+use super::seccomp::filter::MADV_GUARD_INSTALL;
 use super::{Handled, Phase, Tracer, Unhandled, to};
 use crate::abi::PAGE;
 use crate::memory::space::{Space, pages};
@@ -49,7 +50,7 @@ pub enum Reason {
     UnpagedProcess,
     #[error("a process has opened its file in /proc, or holds on to the memory of one that has ended")]
     Outsider,
-    #[error("checking it for pins needs a kernel with NUMA support, and CAP_SYS_NICE and CAP_SYS_ADMIN")]
+    #[error("checking it for pins needs a kernel with NUMA support, and root with CAP_SYS_NICE and CAP_SYS_ADMIN")]
     NoPinCheck,
     #[error("paging it needs Linux 6.11")]
     OldKernel,
@@ -119,6 +120,12 @@ impl Tracer {
             (libc::SYS_mmap, _) => return None,
             (libc::SYS_madvise, libc::MADV_REMOVE) => return Some(self.enter_removal(id, call)),
             (libc::SYS_madvise, libc::MADV_COLLAPSE) => self.enter_keeping_call(id),
+            // Write protection skips a guard page, so a write could pin its page unseen once the guard has been removed.
+            (libc::SYS_madvise, MADV_GUARD_INSTALL) if self.maps_objects(id) => {
+                let reason = Reason::Call("madvise with MADV_GUARD_INSTALL");
+                return self.keep_shared(id, span(call.rdi, call.rsi), &reason).err().map(Err);
+            }
+            (libc::SYS_madvise, _) => return None,
             // This is `process_madvise`, whose ranges are in the program's memory and not in registers. Refuse it with
             // `EINVAL`, as Linux did before 6.13.
             (_, libc::MADV_REMOVE) if self.maps_objects(id) => return Some(self.answer(id, *call, -libc::EINVAL)),
