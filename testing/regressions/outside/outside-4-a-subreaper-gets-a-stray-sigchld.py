@@ -1,9 +1,5 @@
 #!/usr/bin/env python3
-# expected to fail: a subreaper gets a stray sigchld
-# alone: the bug needs many cores
-"""Repeats one scene of the project's own sandboxes.c, which makes CI fail now and then. With CONTROL=1 it runs natively."""
-
-from concurrent.futures import ThreadPoolExecutor
+"""A subreaper's `sigtimedwait` fails with ENOSYS if an evictor ends just as the wait is resumed. With CONTROL=1 it runs natively."""
 
 from trial import *
 
@@ -11,8 +7,7 @@ fw("up", "--detach")
 program = build(os.environ["FATEWIRE_SRC"] + "/crates/fatewire/tests/tenants/sandboxes.c")
 argv = [FW, "run", "--local", "4MiB", "--"] * (not CONTROL) + [
     program,
-    "a_subreaper_that_reads_signals_gets_one_for_each_child",
+    "a_subreaper_whose_waits_are_being_resumed_gets_no_other_result",
 ]
-with ThreadPoolExecutor(4) as pool:
-    wrong = sum(pool.map(lambda _: subprocess.run(argv, timeout=60, check=False).returncode != 0, range(300)))
-verdict(wrong, f"{wrong} of 300 runs got a SIGCHLD too many")
+wrong = sum(subprocess.run(argv, timeout=60, check=False).returncode != 0 for _ in range(8))
+verdict(wrong, f"{wrong} of 8 runs got a wrong result from a wait")

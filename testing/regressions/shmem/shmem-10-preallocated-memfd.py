@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: preallocated memfd
 """A closed memfd that was sized with fallocate is neither paged nor counted: 256 MiB stay local under a cap of 16, and nothing says so.
 CONTROL=1 sizes it with ftruncate."""
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: k4 unlocked memfd
 """K4: after flock(LOCK_UN), a memfd whose descriptor waits in a socket is paged, and read gives zeros.
 CONTROL=1 leaves out the flock calls."""
 

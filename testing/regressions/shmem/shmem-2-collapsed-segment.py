@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: collapsed segment
 """A System V segment that got MADV_COLLAPSE before IPC_RMID is paged, and every evicted page comes back as zeros.
 CONTROL=1 leaves out the madvise."""
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: inherited huge memfd
 """A memfd that got huge pages (MADV_COLLAPSE) before the task inherited it is paged, and every evicted page comes back as zeros.
 CONTROL=1 leaves out the madvise."""
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: record lock dropped
 """Mapping a memfd a second time silently releases the caller's fcntl locks on it, so updates under those locks are lost.
 CONTROL=1 uses the first mapping throughout."""
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: exec of a memfd
 """A memfd that was filled through a mapping cannot be executed: fexecve gives ETXTBSY.
 CONTROL=1 fills it with write."""
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: flock taken for good
 """Once a program has unlocked its mapped memfd, the pager takes an exclusive flock and keeps it, so the program can never lock it again.
 CONTROL=1 maps too little to be paged."""
 

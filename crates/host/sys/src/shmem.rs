@@ -167,7 +167,7 @@ mod tests {
             let (start, flags) = ((room as usize).next_multiple_of(HUGE) as *mut _, MapFlags::SHARED | MapFlags::FIXED);
             mm::mmap(start, HUGE, ProtFlags::READ | ProtFlags::WRITE, flags, &file, 0).unwrap();
             // The kernel gives up with `EAGAIN` when it finds a page busy.
-            while let Err(error) = check(libc::madvise(start, HUGE, libc::MADV_COLLAPSE).into()) {
+            while let Err(error) = check(libc::madvise(start, HUGE, libc::MADV_COLLAPSE)) {
                 assert_eq!(error.kind(), io::ErrorKind::WouldBlock);
             }
             mm::munmap(room, 2 * HUGE).unwrap();
