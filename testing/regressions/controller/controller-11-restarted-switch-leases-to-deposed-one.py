@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: restarted switch leases to deposed one
 """A restarted switch takes its first rows from a replica that lags, and grants leases to a switch that was deposed long ago.
 
 Host a (the active switch, ctl0, a processor and a memory blade) is cut off. The standby on b takes over, a's task is declared

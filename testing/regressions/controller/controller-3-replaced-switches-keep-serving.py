@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: replaced switches keep serving
 """Two switches that were both declared dead keep leasing to each other, so two switches serve one region at once.
 
 Hosts a and b (a switch each, and a processor, a memory blade and a storage blade on a) are cut off from the three

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: stricter class kills healthy blades
 """Healthy blades are declared dead, and a mirrored region is lost, when a stricter class comes to watch them. No fault is injected.
 
 A blade with a slow `heartbeat` has been quiet for seconds, because the switch has not asked it anything. When a stricter

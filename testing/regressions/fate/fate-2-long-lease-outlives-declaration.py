@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: long lease outlives declaration
 """A program keeps running after its paused processor has been declared dead, on a lease that the new switch knows nothing of.
 
 A processor's lease is half of its `silence`, which is that of the strictest class on it. While only a task of a patient

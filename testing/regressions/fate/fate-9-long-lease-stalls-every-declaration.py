@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: long lease stalls every declaration
 """A killed processor that is watched with a silence of 1 s is declared after 30 s, and no other death is declared meanwhile.
 
 A task of a patient class (silence 60 s) has run alone on the processor, which therefore holds a lease of 30 s. An ordinary

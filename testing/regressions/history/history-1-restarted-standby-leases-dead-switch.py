@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: restarted standby leases dead switch
 """A switch that restarts grants leases to its long-dead predecessor, which then answers a dead task with stale data.
 
 1. The active switch is cut off from the rest, together with one controller follower, one memory blade and one processor.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: replaced standby keeps leasing
 """A standby that has been declared dead and replaced keeps granting leases, so two switches serve at once, with no time limit.
 
 Hosts a and b have the switches, and a also has a processor and a memory blade. Host c has the controller and the rest.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: slow fabric kills blade
 """Healthy memory blades on slow links are declared dead after a burst of writes, which loses a mirrored region.
 
 `fatewire fabric` limits the links of a region's two blades to 1 MB/s, of which the manual says "a slow fabric kills nothing". 28 NBD connections
@@ -7,6 +6,8 @@ then write 1 MiB each at once. Each pipeline's ping queues behind its pages, and
 a write every 4 ms meanwhile. Both blades are declared dead after `last_copy_grace`, and the region is lost, with the writes that were acknowledged before.
 CONTROL=1 sends the same writes one after another. ONE=1 slows a single blade, with 8 writes: that one is declared dead after 5 s.
 """
+
+import threading
 
 import nbd
 from common import *

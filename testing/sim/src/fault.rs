@@ -3,9 +3,9 @@
 use crate::parts::PartIndex;
 use crate::{MILLISECOND, Rig};
 use fatewire_check::record::{NEVER, Nanos, Outage, Span, TaskIndex};
-use fatewire_wire::Lane;
 use fatewire_wire::command::Command;
 use fatewire_wire::view::PartKind;
+use fatewire_wire::{Epoch, Lane};
 use rand::Rng;
 
 /// How long after a fault is lifted a processor may still be reconnecting. The controller is allowed three times as
@@ -53,6 +53,9 @@ pub enum Fault {
     Drain(PartIndex),
     /// The operator declares a healthy part dead.
     DeclareDead(PartIndex),
+    /// The operator starts a switch on a spare machine, while its old process runs on behind whatever cuts it has. In
+    /// the end the operator turns the old machine off, and declares that process dead.
+    Replace(PartIndex),
 }
 
 /// The directed pairs of different parts from the first list to the second.
@@ -67,6 +70,7 @@ impl Fault {
             Crash(it) | Wipe(it) | OldDisk(it) | DiskFails(it) | Pause(it) | PauseHost(it) | DeclareDead(it) => {
                 vec![*it]
             }
+            Replace(it) => vec![*it],
             PowerLoss(parts) | Reboot(parts) | DisksLost(parts) => parts.clone(),
             Cut(a, b) | Split(a, b) | Slow(a, b, _) => [&a[..], b].concat(),
             Reset(a, b) | ResetPageLinks(a, b) => vec![*a, *b],
@@ -149,10 +153,12 @@ impl Rig {
             }
             Fault::Election => self.consensus.depose(),
             Fault::Drain(part) => _ = self.consensus.order(Command::Drain(self.parts[part].name.clone())),
-            Fault::DeclareDead(part) => {
-                let part = self.parts[part].name.clone();
-                let epoch = self.view().part_named(&part).map(|(_, row)| row.epoch).unwrap_or_default();
-                self.consensus.order(Command::DeclareDead { part, epoch });
+            Fault::DeclareDead(part) => self.declare_dead(part, self.epoch(part)),
+            Fault::Replace(index) => {
+                let (epoch, spare, part) = (self.epoch(index), self.world.add_site(), &mut self.parts[index]);
+                part.replaced = Some((std::mem::replace(&mut part.site, spare), epoch));
+                part.moves += 1;
+                self.launch(index);
             }
             Fault::Slow(ref from, ref to, delay) => {
                 for (from, to) in pairs(from, to) {
@@ -188,6 +194,12 @@ impl Rig {
                 }
             }
             Fault::PauseTask(task) => self.world.resume(self.tasks[task].process),
+            Fault::Replace(part) => {
+                let (site, epoch) = self.parts[part].replaced.take().expect("a part is replaced once at a time");
+                self.world.cut_power(site);
+                self.declare_dead(part, epoch);
+                self.revive(part);
+            }
             Fault::Drain(part) => _ = self.consensus.order(Command::Undrain(self.parts[part].name.clone())),
             Fault::Slow(ref from, ref to, delay) => {
                 for (from, to) in pairs(from, to) {
@@ -196,6 +208,14 @@ impl Rig {
             }
             _ => {}
         }
+    }
+
+    fn epoch(&self, part: PartIndex) -> Epoch {
+        self.view().part_named(&self.parts[part].name).map(|(_, row)| row.epoch).unwrap_or_default()
+    }
+
+    fn declare_dead(&mut self, part: PartIndex, epoch: Epoch) {
+        self.consensus.order(Command::DeclareDead { part: self.parts[part].name.clone(), epoch });
     }
 
     /// Starts a part, unless it is running.

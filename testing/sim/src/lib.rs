@@ -27,7 +27,7 @@ pub use hosts::Layout;
 pub use parts::{PartIndex, Shape};
 pub use recovery::Report;
 pub use rig::{Rig, TaskSpec};
-pub use storm::storm;
+pub use storm::{storm, timeouts};
 
 use fatewire_check::record::Nanos;
 use fatewire_wire::RackId;

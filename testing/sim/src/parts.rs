@@ -13,7 +13,7 @@ use fatewire_uplink::Uplink;
 use fatewire_wire::command::Join;
 use fatewire_wire::machine::StallProbe;
 use fatewire_wire::view::{Detect, PartKind, TableSizes};
-use fatewire_wire::{Boot, Endpoint, Identity, Lane, Timing};
+use fatewire_wire::{Boot, Endpoint, Epoch, Identity, Lane, Timing};
 use rand::Rng;
 use std::cell::Cell;
 use std::net::SocketAddr;
@@ -89,6 +89,10 @@ pub(crate) struct Part {
     pub kind: PartKind,
     pub host: String,
     pub site: SiteId,
+    /// The site and the row's epoch that the part left behind when [`crate::Fault::Replace`] began, while that lasts.
+    pub replaced: Option<(SiteId, Epoch)>,
+    /// How often the part has been moved to a spare machine.
+    pub moves: u32,
     /// The part's latest process, which may have ended.
     pub process: ProcessId,
     pub boot: Boot,
@@ -105,14 +109,29 @@ pub(crate) struct Part {
 impl Part {
     pub fn new(name: String, kind: PartKind, host: String, site: SiteId) -> Self {
         let (disk, boot) = (Disk::new(kind == PartKind::Storage), Boot(0));
-        let (blade, backup, processor) = Default::default();
-        Self { name, kind, host, site, process: 0, boot, blade, disk, backup, processor, faults: 0, had_fault: false }
+        let (replaced, moves, process, blade, backup, processor, faults, had_fault) = Default::default();
+        Self {
+            name,
+            kind,
+            host,
+            site,
+            replaced,
+            moves,
+            process,
+            boot,
+            blade,
+            disk,
+            backup,
+            processor,
+            faults,
+            had_fault,
+        }
     }
 
     /// Returns an address for the part. Parts on the same host share an IP address, which is a hash of the host's name.
-    /// The simulated network routes dials by name.
+    /// A spare machine has another.
     fn address(&self, port: u16) -> SocketAddr {
-        let number = self.host.bytes().fold(0_u32, |sum, byte| sum.wrapping_mul(31).wrapping_add(byte.into()));
+        let number = self.host.bytes().fold(self.moves, |sum, byte| sum.wrapping_mul(31).wrapping_add(byte.into()));
         SocketAddr::from((number.to_be_bytes(), port))
     }
 }

@@ -17,7 +17,7 @@ use fatewire_wire::command::{
 };
 use fatewire_wire::controller::RequestId;
 use fatewire_wire::machine::Exit;
-use fatewire_wire::view::{PartKind, View};
+use fatewire_wire::view::{Detect, PartKind, View};
 use fatewire_wire::{Identity, PAGE_SIZE, PipelineId, class};
 use rand::prelude::*;
 use std::collections::BTreeMap;
@@ -144,6 +144,18 @@ impl Rig {
         class::Spec { floor: self.shape.detect, ..spec }
     }
 
+    /// Applies a specification in which every class has these timeouts, and waits until it is committed.
+    pub fn change_timeouts(&mut self, detect: Detect) {
+        let id = self.order_timeouts(detect);
+        self.require("the new timeouts", |rig| rig.outcomes.get(&id).is_some_and(Result::is_ok));
+    }
+
+    pub(crate) fn order_timeouts(&mut self, detect: Detect) -> RequestId {
+        tracing::info!("the timeouts change to {detect:?}");
+        self.shape.detect = detect;
+        self.consensus.order(Command::ApplySpec { spec: self.spec(), dry_run: false })
+    }
+
     /// The simulator's time.
     pub fn now(&self) -> Nanos {
         self.world.now()
@@ -179,6 +191,11 @@ impl Rig {
     /// The controller replica that is the leader, or the first replica if there is no leader.
     pub fn leader(&self) -> PartIndex {
         self.parts.iter().position(|part| Some(part.process) == self.consensus.leader()).unwrap_or(0)
+    }
+
+    /// Makes a restarted part listen at the same address each time, as it does under a topology file.
+    pub fn fix_addresses(&mut self) {
+        self.shape.fixed_addresses = true;
     }
 
     /// Runs until `done` is true, for at most `limit`. Returns whether `done` became true.
@@ -258,7 +275,8 @@ impl Rig {
         let Some(index) = self.parts.iter().position(|part| part.process == process) else { return };
         let part = &self.parts[index];
         tracing::info!("{} exits: {exit:?}", part.name);
-        let expected = exit == Exit::Fenced || part.had_fault && part.kind == PartKind::Storage;
+        let may_give_up = part.replaced.is_some() || part.had_fault && part.kind == PartKind::Storage;
+        let expected = exit == Exit::Fenced || may_give_up;
         self.history
             .borrow_mut()
             .record

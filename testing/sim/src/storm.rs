@@ -49,6 +49,18 @@ const TRIGGERS: [&str; 27] = [
     "Survey",
 ];
 
+const QUICK: Detect = timeouts(40, 300, 1200);
+const PATIENT: Detect = timeouts(1500, 5000, 20_000);
+
+/// Builds a class's timeouts from milliseconds.
+pub const fn timeouts(heartbeat: u64, silence: u64, last_copy_grace: u64) -> Detect {
+    Detect {
+        heartbeat: Duration::from_millis(heartbeat),
+        silence: Duration::from_millis(silence),
+        last_copy_grace: Duration::from_millis(last_copy_grace),
+    }
+}
+
 /// The kinds of fault or disturbance from which a storm chooses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Incident {
@@ -69,13 +81,15 @@ enum Incident {
     Operator,
     CrashTask,
     Churn,
+    /// The classes' timeouts change while they are in use.
+    Timeouts,
     /// All the parts of one host lose power or reboot.
     HostDown,
     /// One host is cut off from another, or from all others.
     HostCut,
 }
 
-const ALL: [Incident; 18] = {
+const ALL: [Incident; 19] = {
     use Incident::*;
     [
         Crash,
@@ -96,6 +110,7 @@ const ALL: [Incident; 18] = {
         Operator,
         CrashTask,
         Churn,
+        Timeouts,
     ]
 };
 
@@ -142,7 +157,6 @@ fn shape(random: &mut SmallRng, theme: Theme) -> Shape {
     let crowded = theme == Theme::Crowd;
     let ms = Duration::from_millis;
     let usual = Shape::default();
-    let quick = Detect { heartbeat: ms(40), silence: ms(300), last_copy_grace: ms(1200) };
     let full = TableSizes { tasks: random.random_range(8..24), mappings: random.random_range(16..48), ..usual.tables };
     Shape {
         controllers: *[1, 3, 3, 3, 3, 3, 3, 5].choose(random).expect("not empty"),
@@ -157,7 +171,7 @@ fn shape(random: &mut SmallRng, theme: Theme) -> Shape {
         pipelines: random.random_range(1..=3),
         tables: if crowded { full } else { usual.tables },
         timing: Timing { round_trip: ms(*[0, 2, 8].choose(random).expect("not empty")) },
-        detect: if random.random_ratio(1, 5) { usual.detect } else { quick },
+        detect: if random.random_ratio(1, 5) { usual.detect } else { QUICK },
         rebuild_rate: if random.random() { usual.rebuild_rate } else { 1 << 20 },
         fixed_addresses: random.random(),
         eager_balancing: random.random(),
@@ -467,6 +481,15 @@ impl Storm {
                 for _ in 0..3 {
                     self.churn();
                 }
+                return None;
+            }
+            Incident::Timeouts => {
+                let span = self.span(10 * MILLISECOND, 3 * SECOND);
+                self.rig.cover("changes of timeouts");
+                self.rig.order_timeouts(PATIENT);
+                self.pass(span, None);
+                let timeouts = self.pick(&[QUICK, Detect::default()]);
+                self.rig.order_timeouts(timeouts);
                 return None;
             }
         })

@@ -1,5 +1,6 @@
 //! Applies the commands about parts: joining, promotion of a switch, and the operator's drain, remove and declare-dead.
 
+use crate::migrate::RULES_OF_PROTOCOL_3;
 use crate::query::EventKind;
 use crate::state::{PartInfo, count, kind_noun, show};
 use crate::{CommandResult, Rack, check_name, invalid};
@@ -48,6 +49,9 @@ impl Rack {
         if row.boot == *boot || self.state.parts[&id].past_boots.contains(boot) {
             return Err(Refusal::Fenced(format!("this incarnation of {name} was declared dead; it must start afresh")));
         }
+        if *kind == PartKind::Switch && self.follows(RULES_OF_PROTOCOL_3) {
+            self.check_switch_has_stopped(row, &join)?;
+        }
         // A delayed join from a dead process can arrive after its successor has joined, and must not condemn the
         // successor. Only a live process retries, so a blade is condemned only when the same process asks a second
         // time.
@@ -59,6 +63,21 @@ impl Rack {
             return Err(Refusal::Busy(format!("{name} waits for its earlier incarnation to be declared dead")));
         }
         Ok(self.grant(id, join))
+    }
+
+    /// Checks that the switch process of `row` cannot outlast `join`. A new process on the same machine shows that the
+    /// old one has ended. On another machine it shows nothing, and two switches that are cut off together keep serving
+    /// on each other's leases.
+    fn check_switch_has_stopped(&self, row: &PartRow, join: &Join) -> CommandResult {
+        let (name, old) = (&row.name, row.address.ip());
+        let has_partner = self.view().parts.values().any(|other| other.kind == PartKind::Switch && other.name != *name);
+        if row.state != PartState::Dead && old != join.address.ip() && has_partner {
+            return invalid(format!(
+                "{name} may still be running at {old}; make sure that it is off, run `fatewire declare-dead {name}`, \
+                 and start it again"
+            ));
+        }
+        Ok(())
     }
 
     fn new_part(&mut self, name: &str, kind: PartKind) -> CommandResult<PartId> {

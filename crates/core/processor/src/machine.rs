@@ -20,7 +20,7 @@ use fatewire_wire::domain::Cause;
 use fatewire_wire::machine::Exit;
 use fatewire_wire::processor::Answer;
 use fatewire_wire::switch::{ToProcessor, ToSwitch};
-use fatewire_wire::view::{Change, PartRow, TaskState, Update};
+use fatewire_wire::view::{Change, Detect, PartRow, TaskState, Update};
 use fatewire_wire::{
     Boot, Endpoint, Event, Identity, Incarnation, Io, LinkId, Machine, MapId, RackId, TaskId, Time, Timing, decode,
 };
@@ -288,9 +288,9 @@ impl<H: Host> Processor<H> {
         if self.link.is_in_doubt(now) {
             self.uplink.ping_now(now);
         }
-        let Some((me, heartbeat)) = self.own_row().map(|(me, row)| (me, row.detect.heartbeat)) else {
-            return Time::NEVER;
-        };
+        let Some((me, row)) = self.own_row() else { return Time::NEVER };
+        // No lease is longer than the default class's, so no class's heartbeats may be rarer.
+        let heartbeat = row.detect.heartbeat.min(Detect::default().heartbeat);
         if self.unfrozen.is_empty() {
             self.link.confirm(io);
         }

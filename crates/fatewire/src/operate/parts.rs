@@ -154,7 +154,10 @@ pub fn remove(global: &Global, Remove { part }: Remove) -> anyhow::Result<()> {
             bail!("{part} still runs tasks; `fatewire drain {part}` keeps new ones away until they end or are stopped")
         }
         Some(found) if found.epoch.0 > 0 => {
-            drain_part(&mut session, &part, true)?;
+            // A dead switch has nothing to hand over, and the rack may have no other to take it.
+            if (found.kind, found.state) != (PartKind::Switch, PartHealth::Dead) {
+                drain_part(&mut session, &part, true)?;
+            }
             session.commit(rack, Command::Remove(part.clone()))?;
         }
         _ => session.require_operator("remove")?,

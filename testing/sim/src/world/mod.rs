@@ -316,7 +316,9 @@ impl World {
     fn answer_dial(&mut self, index: usize) -> Option<Thread> {
         let pipe = &self.net.pipes[index];
         let (endpoint, dialler) = (pipe.dialling.as_ref()?, &self.processes[pipe.from.process]);
-        let process = self.processes.iter().rposition(|process| process.name == endpoint.name);
+        let is_there = |address: SocketAddr| address.ip() == endpoint.address.ip();
+        let process =
+            self.processes.iter().rposition(|it| it.name == endpoint.name && it.address.is_some_and(is_there));
         let target = process.map(|process| &self.processes[process]);
         let listens = target.is_some_and(|it| !it.runners.is_empty() && it.address == Some(endpoint.address));
         let silent = target.is_some_and(|it| {

@@ -274,3 +274,50 @@ fn a_processor_that_has_yet_to_hear_of_its_own_join_is_not_declared_dead() {
         assert_eq!(joined(it.rig.view()), after);
     });
 }
+
+#[test]
+fn a_restarted_switch_grants_no_lease_from_a_lagging_replica_s_rows() {
+    play(|it| {
+        it.rig.fix_addresses();
+        let crash = it.fault(Fault::Crash(it.s1));
+        it.await_death(it.s1);
+        it.lift(&crash);
+        it.rig.run_for(SECOND);
+
+        let (lagging, majority): (Vec<_>, Vec<_>) = {
+            let follower = it.controllers().into_iter().find(|replica| *replica != it.rig.leader());
+            it.controllers().into_iter().partition(|replica| Some(*replica) == follower)
+        };
+        let inside = [lagging, vec![it.s0, it.p0, it.a]].concat();
+        it.fault(Fault::Split(inside.clone(), [majority.clone(), vec![it.p1, it.b, it.c]].concat()));
+        let apart = it.fault(Fault::Split(inside, vec![it.s1]));
+        it.await_death(it.a);
+        it.await_death(it.p0);
+        it.complete(it.t1, Write, 0);
+
+        let crash = it.fault(Fault::Crash(it.s1));
+        it.fault(Fault::Slow(majority, vec![it.s1], 200 * MILLISECOND));
+        it.lift(&apart);
+        it.lift(&crash);
+        it.rig.request(it.t0, Read, it.region, 0);
+        assert_eq!(it.rig.run_until_sent(3 * SECOND, "Read group"), None);
+    });
+}
+
+#[test]
+fn a_switch_on_a_spare_machine_waits_until_its_predecessor_is_known_to_be_off() {
+    for replaces_standby in [false, true] {
+        play(|it| {
+            let outside = [it.controllers(), vec![it.p1, it.b, it.c]].concat();
+            it.fault(Fault::Split(vec![it.s0, it.s1, it.p0, it.a], outside));
+            let (replaced, other) = if replaces_standby { (it.s1, it.s0) } else { (it.s0, it.s1) };
+            let replace = it.fault(Fault::Replace(replaced));
+            it.fault(Fault::Split(vec![replaced], vec![other, it.p0, it.a]));
+            it.rig.run_for(8 * SECOND);
+            assert!(!it.is_dead(it.p0));
+            it.lift(&replace);
+            it.await_death(it.p0);
+            it.complete(it.t1, Write, 0);
+        });
+    }
+}

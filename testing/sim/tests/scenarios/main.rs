@@ -15,5 +15,6 @@ mod rebuild;
 mod scene;
 mod storms;
 mod takeovers;
+mod timeouts;
 mod volumes;
 mod watermarks;

@@ -12,8 +12,8 @@ struct Blade {
     link: Option<LinkId>,
     /// Whether a group has used the blade, or waited for it, since the last round.
     used: bool,
-    /// The number of rounds for which a ping has been unanswered. Rounds are counted in place of time, so that a stall
-    /// of this thread does not count against the blade.
+    /// The number of rounds for which the blade has sent nothing since a ping. Rounds are counted in place of time, so
+    /// that a stall of this thread does not count against the blade.
     unanswered: Option<u32>,
     /// After any group finds the blade late, all groups prefer other replicas for their reads until this time.
     avoided_until: Time,
@@ -42,10 +42,12 @@ impl Blades {
         })
     }
 
-    /// If `link` leads to a blade, records that a frame has arrived on it and returns the blade.
+    /// If `link` leads to a blade, records that a frame has arrived on it and returns the blade. Any frame shows
+    /// that the blade's data lane runs, while a ping may wait behind seconds' worth of pages on a slow link.
     pub fn heard_on(&mut self, link: LinkId, now: Time) -> Option<Incarnation> {
         let (incarnation, heard_at) = self.by_link.get_mut(&link)?;
         *heard_at = now;
+        self.blades.entry(*incarnation).or_default().unanswered = None;
         Some(*incarnation)
     }
 
@@ -66,10 +68,6 @@ impl Blades {
 
     pub fn is_avoided(&self, incarnation: Incarnation, now: Time) -> bool {
         self.blades.get(&incarnation).is_some_and(|blade| now < blade.avoided_until)
-    }
-
-    pub fn answered(&mut self, incarnation: Incarnation) {
-        self.blades.entry(incarnation).or_default().unanswered = None;
     }
 
     /// Forgets `link`, and returns the blade at its other end, if it led to one.

@@ -381,10 +381,7 @@ impl Pipeline {
         let id = match &frame {
             Outbound::Fetched(head, _) => GroupId(head.group.get()),
             Outbound::SeqPoint(point) => GroupId(point.group.get()),
-            Outbound::Control(FromBlade::Pong) => {
-                self.shared.blades.answered(from);
-                return Ok(());
-            }
+            Outbound::Control(FromBlade::Pong) => return Ok(()),
             Outbound::Control(message) => message.call().ok_or(Malformed)?.group,
         };
         if self.groups.get(&id).is_some_and(|group| !group.is_possible(from, &frame)) {

@@ -139,7 +139,7 @@ impl Supervisor {
         base.loader.apply(now, view, update);
         base.watch.own_ids.note(update);
         if update.changes.iter().any(|change| matches!(change, Change::Part(..))) {
-            base.watch.follow(view, me, io);
+            base.watch.follow(now, view, me, io);
         }
         match (&mut self.role, mine) {
             (Role::Active(role), _) => role.update(now, base, update, io),

@@ -10,8 +10,11 @@ use std::time::Duration;
 
 /// The length of a processor's lease. Its `run` tasks freeze when the lease ends, which is well before the switch
 /// treats its silence as a failure.
+///
+/// No class gets a longer lease than the default one. Every declaration in the rack may have to wait for a lease to
+/// end, and a new switch must know the longest that an earlier one can have granted.
 fn lease_length(detect: Detect, slack: Duration) -> Duration {
-    detect.silence / 2 + slack
+    detect.silence.min(Detect::default().silence) / 2 + slack
 }
 
 /// The processor blades that have not been declared dead.
@@ -57,9 +60,6 @@ impl Processors {
         all.processors.extend(
             living(view).map(|incarnation| (incarnation, Processor { inherited: true, ..Processor::default() })),
         );
-        for row in view.parts.values().filter(|row| row.kind == PartKind::Processor) {
-            all.inherited_lease = all.inherited_lease.max(lease_length(row.detect, slack));
-        }
         all
     }
 

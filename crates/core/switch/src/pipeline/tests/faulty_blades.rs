@@ -48,6 +48,21 @@ fn a_memory_blade_that_has_lost_a_confirmed_write_serves_nothing_and_its_tasks_a
     assert!(matches!(&rig.io.replies[1..], [(Status::Waiting, reason)] if reason.contains("lost")));
 }
 
+#[test]
+fn a_blade_that_acknowledges_writes_is_not_stuck_while_its_pings_wait_behind_them() {
+    let mut rig = writing(&[1, 2]);
+    for slot in 1..40 {
+        rig.request((1, 0, slot), Op::Write, 0, slot.into());
+    }
+    for seq in 1..40 {
+        rig.pass(250);
+        applied(&mut rig, 1, seq);
+    }
+    let Some(Message::Report(_, report)) = rig.io.messages.last() else { panic!("each round ends with a report") };
+    let seconds: Vec<_> = report.unanswered.iter().map(|(blade, wait)| (blade.part.0, wait.as_secs())).collect();
+    assert_eq!(seconds, [(1, 0), (2, 9)]);
+}
+
 /// Returns a random well-formed frame from a blade. It names a recent call or ticket, and its numbers are often
 /// extreme.
 fn nonsense(random: &mut StdRng, calls: &[Call], tickets: &[u64]) -> Vec<u8> {

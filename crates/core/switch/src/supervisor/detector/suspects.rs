@@ -52,10 +52,11 @@ impl Suspects {
                 if row.kind == PartKind::Storage { LANE_SILENCES_STORAGE } else { LANE_SILENCES_MEMORY };
             let lane_quiet = unanswered.get(&peer.incarnation).copied().unwrap_or_default();
             let silence = row.detect.silence + base.timing.slack();
+            let has_left = processors.has_left(now, peer.incarnation) && quiet >= silence / 2;
             let certain = match (&row.state, &peer.failed) {
                 (_, Some(reason)) => Some(Verdict::Failed(reason.clone())),
                 (PartState::Condemned(verdict), _) => Some(verdict.clone()),
-                _ => (peer.refused || processors.has_left(now, peer.incarnation)).then_some(Verdict::LinkClosed),
+                _ => (peer.refused || has_left).then_some(Verdict::LinkClosed),
             };
             let weighed = quiet.max(lane_quiet / lane_silences);
             if certain.is_some() || peer.hung_up() || weighed >= silence / 2 {

@@ -41,6 +41,9 @@ pub struct Peer {
     pub incarnation: Incarnation,
     /// When the part was last heard from, on the detector's clock.
     heard_at: Time,
+    /// The interval between heartbeats, and when the first one after `heard_at` was due, on the detector's clock.
+    heartbeat: Duration,
+    expected_at: Time,
     /// When the part last sent a frame to any pipeline, on the detector's clock.
     sent_pages_at: Time,
     /// Whether the part's link has closed since the part was last heard from.
@@ -69,6 +72,22 @@ impl Peer {
     /// Whether the part's heartbeat link or liveness link has closed, and has not been established again.
     pub fn hung_up(&self) -> bool {
         self.hung_up || self.liveness_link.cut
+    }
+
+    /// Changes the interval between heartbeats. A shorter one comes with shorter timeouts, which must not be measured
+    /// against the quiet in which the old interval asked for nothing. That quiet is forgiven only once, so repeated
+    /// changes cannot hide a death.
+    fn set_heartbeat(&mut self, now: Time, clock: Time, heartbeat: Duration) {
+        if heartbeat < std::mem::replace(&mut self.heartbeat, heartbeat) {
+            self.heard_at = self.heard_at.max(self.expected_at.min(clock));
+            self.redial.skip_wait(now);
+            self.due = now;
+        }
+    }
+
+    fn record_heard(&mut self, clock: Time) {
+        self.heard_at = clock;
+        self.expected_at = clock + self.heartbeat;
     }
 
     fn close(self, io: &mut impl Io<Mail>) {
@@ -165,10 +184,12 @@ impl Watch {
             .map(|(peer, ..)| peer.incarnation)
     }
 
-    fn fresh(&self, incarnation: Incarnation) -> Peer {
+    fn fresh(&self, incarnation: Incarnation, heartbeat: Duration) -> Peer {
         Peer {
             incarnation,
             heard_at: self.clock.now(),
+            heartbeat,
+            expected_at: self.clock.now(),
             sent_pages_at: Time(0),
             hung_up: false,
             liveness_link: LivenessLink::default(),
@@ -186,14 +207,17 @@ impl Watch {
     }
 
     /// Updates the set of watched parts to be the live parts in `view`, other than this switch and the controller's
-    /// replicas.
-    pub fn follow(&mut self, view: &View, me: Incarnation, io: &mut impl Io<Mail>) {
+    /// replicas, and watches each as its row says.
+    pub fn follow(&mut self, now: Time, view: &View, me: Incarnation, io: &mut impl Io<Mail>) {
         for (_, peer) in self.peers.extract_if(.., |_, peer| view.alive(peer.incarnation).is_none()) {
             peer.close(io);
         }
-        for (part, _) in view.parts.iter().filter(|(part, row)| **part != me.part && row.kind != PartKind::Controller) {
-            if let Some(incarnation) = view.incarnation(*part).filter(|_| !self.peers.contains_key(part)) {
-                self.peers.insert(*part, self.fresh(incarnation));
+        for (part, row) in view.parts.iter().filter(|(part, row)| **part != me.part && row.kind != PartKind::Controller)
+        {
+            if let Some(peer) = self.peers.get_mut(part) {
+                peer.set_heartbeat(now, self.clock.now(), row.detect.heartbeat);
+            } else if let Some(incarnation) = view.incarnation(*part) {
+                self.peers.insert(*part, self.fresh(incarnation, row.detect.heartbeat));
             }
         }
     }
@@ -204,7 +228,7 @@ impl Watch {
         self.switch_epoch = switch_epoch;
         self.pings_processors = false;
         for (part, old) in std::mem::take(&mut self.peers) {
-            self.peers.insert(part, self.fresh(old.incarnation));
+            self.peers.insert(part, self.fresh(old.incarnation, old.heartbeat));
             old.close(io);
         }
     }
@@ -233,7 +257,7 @@ impl Watch {
     /// Records that a frame has arrived directly from `part`.
     pub fn heard(&mut self, part: PartId) {
         let Some(peer) = self.peers.get_mut(&part) else { return };
-        peer.heard_at = self.clock.now();
+        peer.record_heard(self.clock.now());
         peer.greeted = true;
         peer.redial.answered();
         peer.hung_up = false;
@@ -248,7 +272,7 @@ impl Watch {
     /// as working.
     pub fn heard_of(&mut self, part: PartId) {
         if let Some(peer) = self.peers.get_mut(&part) {
-            peer.heard_at = self.clock.now();
+            peer.record_heard(self.clock.now());
         }
     }
 

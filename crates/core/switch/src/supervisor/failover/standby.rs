@@ -87,9 +87,12 @@ impl Standby {
         io: &mut impl Io<Mail>,
     ) {
         let Renewal { switch, asked, condition, .. } = renewal;
-        let active =
-            base.uplink.view().active_switch().filter(|(active, row)| active.epoch == switch && row.name == name);
-        let Some((active, _)) = active else { return };
+        let view = base.uplink.view();
+        let active = view.active_switch().filter(|(active, row)| active.epoch == switch && row.name == name);
+        // Rows from before this process joined come from a replica that lags. They may name a switch that an earlier
+        // process of this part has replaced.
+        let is_listed = base.uplink.me().is_some_and(|me| view.alive(me).is_some());
+        let Some((active, _)) = active.filter(|_| is_listed) else { return };
         let clock = base.watch.clock();
         self.contact.take_if(|contact| contact.renewal.switch != switch);
         let contact = self.contact.get_or_insert(Contact { renewal, since: clock, link, hung_up: false });

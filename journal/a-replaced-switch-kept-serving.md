@@ -1,0 +1,15 @@
+# A replaced switch kept serving (history-3, controller-3)
+
+Found by two model testers, and fixed by a model.
+
+**How it showed.** Both switches were cut off from the controller, and the operator started one of them on a spare machine. It took over and declared
+the far side dead. The old pair went on leasing to each other, and answered dead tasks with stale pages for as long as the partition lasted.
+
+**Cause.** The controller took a new process as proof that the old one had ended. That holds only on the same machine.
+
+**Fix.** A switch is refused at a new IP address until its predecessor is known to be off, which the operator says with `declare-dead`.
+Letting the standby's grants expire without a majority would also work, but running tasks must carry on without one.
+
+**Cost.** Moving a switch that the rack counts as alive takes one more command, also after `down`.
+
+**Tests.** `failover::a_switch_on_a_spare_machine_waits_until_its_predecessor_is_known_to_be_off` in the simulator, and the scripts `history-3` and `controller-3`.
