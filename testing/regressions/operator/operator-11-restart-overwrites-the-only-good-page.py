@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: restart overwrites the only good page
 # variants: MODE=scrub
 """One bit of one flushed page flips on one of two storage blades. A graceful `restart` of the other then destroys its good page.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: rebuild destroys good page
 # variants: HOW=restart HOW=pause FAULT=reads
 """One bit flips in one copy of a flushed page. The OTHER blade, whose copy is good, restarts with its disk intact.
 Its catch-up replaces the good page with "corrupt", so the page is gone for good. Nothing is written meanwhile.

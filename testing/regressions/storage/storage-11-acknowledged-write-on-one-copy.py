@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: acknowledged write on one copy
 """A blade acknowledges a write to part of a page that it could not apply, and nothing repairs the page.
 
 A bit has flipped in the copy that does not serve reads. The client then writes all eight sectors of that page, 512 bytes

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: drain copies from failing disk
 # variants: DRAIN=bad
 """A move copies "corrupt" from a failing disk, although the other member has the page, and then erases that member.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: scrub repair not durable
 """A page's repair is never synced, and a client's flush does not sync it either.
 
 A bit flips on r0-disk0. `scrub` repairs it, and a second `scrub` finds nothing. The client flushes. Some seconds later

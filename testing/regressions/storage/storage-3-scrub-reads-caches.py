@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: scrub reads caches
 # variants: WHERE=page
 """`scrub` checks what a blade has in memory, not what is on its disk, so it passes a damaged copy and repairs nothing.
 

@@ -1,13 +1,14 @@
 //! A blade's store, which can lose power, be wiped, rot, or be swapped for an earlier copy of itself.
 
 use fatewire_blade::store::{Content, Edit, Pages, Store, StoreError};
-use fatewire_wire::blade::CleanShutdown;
+use fatewire_wire::blade::{CleanShutdown, checksum};
 use fatewire_wire::retry_table::RetryTable;
 use fatewire_wire::{GroupId, MapId, Page, Position, TaskId};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// A page's image, or none if it fails its checksum.
 type Image = Option<Arc<Page>>;
@@ -17,6 +18,8 @@ type Image = Option<Arc<Page>>;
 pub struct Snapshot {
     pub position: Position,
     pub pages: BTreeMap<u32, Image>,
+    /// For each corrupt page, the checksum that it should have, if that is known.
+    sums: BTreeMap<u32, Option<u32>>,
     retry_table: RetryTable,
     clean_shutdowns: Vec<CleanShutdown>,
 }
@@ -28,11 +31,24 @@ struct Copy {
     unsynced: Vec<Snapshot>,
 }
 
+impl Copy {
+    /// Corrupts the image that a page has now. A loss of power does not undo that.
+    fn rot(&mut self, page: u32) {
+        let Some(Some(image)) = self.now.pages.get(&page).cloned() else { return };
+        let holds_it = |it: &&mut Snapshot| it.pages.get(&page).is_some_and(|it| it.as_ref() == Some(&image));
+        for snapshot in self.unsynced.iter_mut().chain([&mut self.now]).filter(holds_it) {
+            snapshot.pages.insert(page, None);
+            snapshot.sums.insert(page, Some(checksum(xxh3_64(&*image))));
+        }
+    }
+}
+
 /// All that is on one blade's disk, or in its memory.
 #[derive(Clone, Default)]
 pub struct Contents {
     durable: bool,
     failing: bool,
+    unreadable: bool,
     copies: BTreeMap<GroupId, Copy>,
     /// How far each copy ever came in each term, whatever has become of it since.
     reached: BTreeMap<(GroupId, u64), u64>,
@@ -93,9 +109,22 @@ impl Disk {
     /// Flips a bit in some page.
     pub fn rot(&self, random: &mut impl Rng) {
         let mut contents = self.contents();
-        if let Some(image) = contents.copies.values_mut().flat_map(|copy| copy.now.pages.values_mut()).choose(random) {
-            *image = None;
+        let pages = contents.copies.iter().flat_map(|(id, copy)| copy.now.pages.keys().map(|page| (*id, *page)));
+        if let Some((group, page)) = pages.choose(random) {
+            contents.copies.entry(group).and_modify(|copy| copy.rot(page));
         }
+    }
+
+    /// Flips a bit in this page of every copy.
+    pub fn rot_page(&self, page: u32) {
+        for copy in self.contents().copies.values_mut() {
+            copy.rot(page);
+        }
+    }
+
+    /// Makes every page unreadable, however often it is rewritten, or readable again.
+    pub fn set_unreadable(&self, unreadable: bool) {
+        self.contents().unreadable = unreadable;
     }
 }
 
@@ -126,7 +155,7 @@ pub struct Handle {
 
 impl Handle {
     fn change(&self, change: impl FnOnce(&mut Copy, bool)) -> Result<(), StoreError> {
-        let Contents { durable, failing, copies, reached } = &mut *self.disk.contents();
+        let Contents { durable, failing, copies, reached, .. } = &mut *self.disk.contents();
         if *failing {
             return Err(StoreError("the disk has failed".into()));
         }
@@ -158,7 +187,12 @@ impl Pages for Handle {
     fn read(&mut self, page: u32) -> Result<Content<'_>, StoreError> {
         let Some(image) = self.disk.peek(self.group, page) else { return Ok(Content::Hole) };
         self.last_read = image;
-        Ok(self.last_read.as_deref().map_or(Content::Corrupt, Content::Data))
+        let contents = self.disk.contents();
+        Ok(match self.last_read.as_deref() {
+            Some(image) if contents.unreadable => Content::Corrupt(Some(checksum(xxh3_64(image)))),
+            Some(image) => Content::Data(image),
+            None => Content::Corrupt(contents.copies[&self.group].now.sums[&page]),
+        })
     }
 
     fn next_filled(&self, page: u32) -> Option<u32> {
@@ -177,7 +211,10 @@ impl Pages for Handle {
                     Edit::Record(record) => now.retry_table.record(record),
                     Edit::RetryTable(table) => now.retry_table.clone_from(table),
                     Edit::CleanShutdowns(record) => now.clean_shutdowns = record.to_vec(),
-                    Edit::Poison(page) => drop(now.pages.insert(*page, None)),
+                    Edit::Poison(page, sum) => {
+                        now.pages.insert(*page, None);
+                        now.sums.insert(*page, *sum);
+                    }
                 }
             }
         })

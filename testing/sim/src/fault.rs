@@ -31,6 +31,10 @@ pub enum Fault {
     DiskFails(PartIndex),
     /// One page on a storage blade fails its checksum.
     Rot(PartIndex),
+    /// This page of each extent on a storage blade fails its checksum.
+    RotPage(PartIndex, u32),
+    /// A storage blade's disk takes writes, and fails every read of a page.
+    ReadsFail(PartIndex),
     /// The part's process is paused.
     Pause(PartIndex),
     /// A processor blade and all of its tasks are paused.
@@ -74,7 +78,7 @@ impl Fault {
             PowerLoss(parts) | Reboot(parts) | DisksLost(parts) => parts.clone(),
             Cut(a, b) | Split(a, b) | Slow(a, b, _) => [&a[..], b].concat(),
             Reset(a, b) | ResetPageLinks(a, b) => vec![*a, *b],
-            Rot(_) | Election | Drain(_) | PauseTask(_) => Vec::new(),
+            Rot(_) | RotPage(..) | ReadsFail(_) | Election | Drain(_) | PauseTask(_) => Vec::new(),
         }
     }
 
@@ -140,6 +144,8 @@ impl Rig {
                 self.observer.rotted = true;
                 self.parts[part].disk.rot(&mut self.random);
             }
+            Fault::RotPage(part, page) => self.parts[part].disk.rot_page(page),
+            Fault::ReadsFail(part) => self.parts[part].disk.set_unreadable(true),
             Fault::Pause(part) => self.world.pause(self.parts[part].process, self.random.random()),
             Fault::PauseHost(part) => {
                 for process in self.world.processes_at(self.parts[part].site) {
@@ -187,6 +193,7 @@ impl Rig {
                 self.parts[part].disk.set_failing(false);
                 self.revive(part);
             }
+            Fault::ReadsFail(part) => self.parts[part].disk.set_unreadable(false),
             Fault::Pause(part) => self.world.resume(self.parts[part].process),
             Fault::PauseHost(part) => {
                 for process in self.world.processes_at(self.parts[part].site) {

@@ -60,7 +60,7 @@ impl Pages for FakePages {
                 Edit::Record(record) => self.retry_table.record(record),
                 Edit::RetryTable(table) => self.retry_table.clone_from(table),
                 Edit::CleanShutdowns(_) => {}
-                Edit::Poison(_) => unreachable!("no unit test corrupts a page"),
+                Edit::Poison(..) => unreachable!("no unit test corrupts a page"),
             }
         }
         self.position = position;

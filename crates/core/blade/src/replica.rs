@@ -5,7 +5,7 @@
 
 use crate::flush_predictor::FlushPredictor;
 use crate::store::{Content, Edit, Pages, StoreError};
-use fatewire_wire::blade::{Apply, CHUNK_PAGES, CleanShutdown, DIGEST_PAGES, Digest, Patch, Tag};
+use fatewire_wire::blade::{Apply, CHUNK_PAGES, CleanShutdown, CorruptPage, DIGEST_PAGES, Digest, Patch, Tag};
 use fatewire_wire::page::PROBE_PAGES_MAX;
 use fatewire_wire::retry_table::RetryTable;
 use fatewire_wire::{Malformed, MapId, PAGE_SIZE, Page, Position, TaskId};
@@ -31,6 +31,8 @@ pub enum Fault {
 #[derive(Debug)]
 enum Recent {
     Wrote(u32),
+    /// A write to part of this page, which was corrupt.
+    Unapplied(u32),
     Discarded(Range<u32>),
 }
 
@@ -45,7 +47,7 @@ impl Export {
     fn push(&mut self, page: u32, content: Content<'_>) {
         match content {
             Content::Hole => {}
-            Content::Corrupt => self.shape.corrupt.push(page),
+            Content::Corrupt(sum) => self.shape.corrupt.push(CorruptPage { page, sum }),
             Content::Data(image) => {
                 self.shape.pages.push(page);
                 self.data.extend_from_slice(image);
@@ -61,7 +63,7 @@ impl Export {
 fn digest(content: Content<'_>) -> Option<u64> {
     match content {
         Content::Data(image) => Some(xxh3_64(image)),
-        Content::Hole | Content::Corrupt => None,
+        Content::Hole | Content::Corrupt(_) => None,
     }
 }
 
@@ -123,8 +125,9 @@ impl<P: Pages> Replica<P> {
         (pages, beyond.unwrap_or(range.end))
     }
 
-    /// Applies a write. It fails unless the write is the next in the group's sequence.
-    pub fn apply(&mut self, apply: &Apply, body: &[u8]) -> Result<(), Fault> {
+    /// Applies a write. It fails unless the write is the next in the group's sequence. Returns false for a write to part
+    /// of a corrupt page, which takes its place in the sequence and leaves the page corrupt.
+    pub fn apply(&mut self, apply: &Apply, body: &[u8]) -> Result<bool, Fault> {
         let position = Position { seq: apply.seq.get(), ..self.position() };
         if position.seq != self.position().seq + 1 {
             return Err(Malformed.into());
@@ -137,13 +140,21 @@ impl<P: Pages> Replica<P> {
             Recent::Discarded(range)
         } else {
             self.range(page, 1)?;
-            self.write(page, arg as usize, body, record, position)?;
-            Recent::Wrote(page)
+            self.write(page, arg as usize, body, record, position)?
         };
+        let is_applied = !matches!(recent, Recent::Unapplied(_));
         while self.tail.pop_front_if(|(seq, _)| *seq <= apply.confirmed.get()).is_some() {}
         self.tail.push_back((position.seq, recent));
 
-        Ok(())
+        Ok(is_applied)
+    }
+
+    /// The pages of the writes in the tail that [`Self::apply`] could not apply.
+    pub fn unapplied(&self) -> Vec<u32> {
+        self.tail
+            .iter()
+            .filter_map(|(_, it)| if let Recent::Unapplied(page) = it { Some(*page) } else { None })
+            .collect()
     }
 
     /// Commits a write of all or part of a page together with its retry `record`, so that a crash keeps both or neither.
@@ -154,22 +165,27 @@ impl<P: Pages> Replica<P> {
         body: &[u8],
         record: Edit<'_>,
         position: Position,
-    ) -> Result<(), Fault> {
+    ) -> Result<Recent, Fault> {
         if let (0, Ok(image)) = (offset, <&Page>::try_from(body)) {
-            return Ok(self.pages.commit(&[Edit::Write(page, image), record], position)?);
+            self.pages.commit(&[Edit::Write(page, image), record], position)?;
+            return Ok(Recent::Wrote(page));
         }
         if body.is_empty() {
-            return Ok(self.pages.commit(&[record], position)?);
+            self.pages.commit(&[record], position)?;
+            return Ok(Recent::Wrote(page));
         }
         let mut image = match self.pages.read(page)? {
             Content::Hole => [0; PAGE_SIZE],
             Content::Data(image) => *image,
-            // This replica cannot read the rest of the page, so the page stays corrupt. A repair will copy the whole
-            // page, including this write, from another replica.
-            Content::Corrupt => return Ok(self.pages.commit(&[Edit::Poison(page), record], position)?),
+            // The old checksum must go, or an image without this write could pass for the page.
+            Content::Corrupt(_) => {
+                self.pages.commit(&[Edit::Poison(page, None), record], position)?;
+                return Ok(Recent::Unapplied(page));
+            }
         };
         image.get_mut(offset..offset + body.len()).ok_or(Malformed)?.copy_from_slice(body);
-        Ok(self.pages.commit(&[Edit::Write(page, &image), record], position)?)
+        self.pages.commit(&[Edit::Write(page, &image), record], position)?;
+        Ok(Recent::Wrote(page))
     }
 
     pub fn read(&mut self, page: u32) -> Result<Content<'_>, Fault> {
@@ -197,7 +213,7 @@ impl<P: Pages> Replica<P> {
         let (mut export, mut written) = (Export::default(), BTreeSet::new());
         for (_, recent) in self.tail.iter().filter(|(at, _)| *at > seq) {
             match recent {
-                Recent::Wrote(page) => _ = written.insert(*page),
+                Recent::Wrote(page) | Recent::Unapplied(page) => _ = written.insert(*page),
                 Recent::Discarded(range) => export.shape.holes.push(range.clone()),
             }
         }
@@ -210,8 +226,9 @@ impl<P: Pages> Replica<P> {
     /// Returns the digests of the first filled pages of `range`, and the end of the part of `range` that they cover.
     pub fn digests(&mut self, range: Range<u32>) -> Result<(Vec<Digest>, u32), StoreError> {
         let (pages, end) = self.chunk(range, DIGEST_PAGES);
-        let digests = pages.into_iter().map(|page| Ok((page, digest(self.pages.read(page)?))));
-        Ok((digests.collect::<Result<_, _>>()?, end))
+        let mut digests = Vec::with_capacity(pages.len());
+        self.pages.read_uncached(&pages, |page, content| digests.push((page, digest(content))))?;
+        Ok((digests, end))
     }
 
     /// Builds one chunk of a rebuild, starting at the beginning of `range`. It omits the pages that match `have`, the
@@ -238,8 +255,17 @@ impl<P: Pages> Replica<P> {
     }
 
     /// Applies a patch from another replica, and keeps the position.
+    ///
+    /// A repair has no sequence number, so no flush would sync it. A replica at term zero is being built, and is synced
+    /// when it takes a term.
     pub fn import(&mut self, patch: &Patch<'_>) -> Result<(), Fault> {
-        self.commit_patch(patch, None, self.position())
+        if *patch != Patch::default() {
+            self.commit_patch(patch, None, self.position())?;
+            if self.position().term != 0 {
+                self.sync()?;
+            }
+        }
+        Ok(())
     }
 
     /// Applies `patch`, replaces the retry table if one is given, and takes `position`, all in one commit.
@@ -254,7 +280,7 @@ impl<P: Pages> Replica<P> {
         }
         let (images, _) = patch.data.as_chunks::<PAGE_SIZE>();
         let holes = patch.holes.iter().cloned().map(Edit::Discard);
-        let corrupt = patch.corrupt.iter().copied().map(Edit::Poison);
+        let corrupt = patch.corrupt.iter().map(|it| Edit::Poison(it.page, it.sum));
         let written = patch.pages.iter().zip(images).map(|(page, image)| Edit::Write(*page, image));
         let edits: Vec<_> = holes.chain(corrupt).chain(written).chain(retry_table.map(Edit::RetryTable)).collect();
         Ok(self.pages.commit(&edits, position)?)
@@ -272,7 +298,7 @@ impl<P: Pages> Replica<P> {
         }
         self.commit_patch(patch, table_differs.then_some(retry_table), position)?;
         let discarded = patch.holes.iter().cloned().map(Recent::Discarded);
-        let written = patch.pages.iter().chain(&patch.corrupt).copied().map(Recent::Wrote);
+        let written = patch.pages.iter().copied().chain(patch.corrupt.iter().map(|it| it.page)).map(Recent::Wrote);
         self.tail.extend(discarded.chain(written).map(|recent| (position.seq, recent)));
 
         Ok(self.sync()?)

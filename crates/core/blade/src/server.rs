@@ -95,7 +95,14 @@ impl<S: Store> Server<S> {
         self.blade.obeys(switch_epoch)?;
         match Inbound::parse(frame)? {
             Inbound::Apply(apply, body) => {
-                if let Some(visit) = self.with(link, GroupId(apply.group.get()), |copy| copy.apply(&apply, body))? {
+                let group = GroupId(apply.group.get());
+                let visit = self.with(link, group, |copy| {
+                    if !copy.apply(&apply, body)? {
+                        io.say(link, &FromBlade::Unapplied { group, seq: apply.seq.get(), page: apply.page.get() });
+                    }
+                    Ok(())
+                })?;
+                if let Some(visit) = visit {
                     visit.applied = true;
                 }
             }
@@ -133,7 +140,8 @@ impl<S: Store> Server<S> {
                 self.with(link, call.group, |copy| {
                     copy.sync()?;
                     let (retry_table, clean_shutdowns) = (copy.retry_table()?, copy.clean_shutdowns.clone());
-                    say(FromBlade::Opened { call, position: copy.position(), retry_table, clean_shutdowns })
+                    let (position, unapplied) = (copy.position(), copy.unapplied());
+                    say(FromBlade::Opened { call, position, retry_table, clean_shutdowns, unapplied })
                 })
             }
             ToBlade::Tail { call, seq } => self.with(link, call.group, |copy| {
@@ -241,7 +249,7 @@ fn answer<P: crate::Pages>(
     match copy.read(fetch.page.get())? {
         Content::Hole => send(Tag::Data, &[]),
         Content::Data(image) => send(Tag::Data, image),
-        Content::Corrupt => send(Tag::Corrupt, &[]),
+        Content::Corrupt(_) => send(Tag::Corrupt, &[]),
     }
     Ok(())
 }

@@ -18,8 +18,8 @@ pub enum Content<'a> {
     /// The page holds these bytes.
     Data(&'a Page),
     /// The page's image is missing or fails its checksum. The page stays corrupt until it is overwritten whole or
-    /// discarded.
-    Corrupt,
+    /// discarded. The value is the checksum of the image that it should hold, if that is known.
+    Corrupt(Option<u32>),
 }
 
 /// One change to a replica.
@@ -29,8 +29,8 @@ pub enum Edit<'a> {
     Write(u32, &'a Page),
     /// The pages become holes.
     Discard(Range<u32>),
-    /// The page becomes [`Content::Corrupt`].
-    Poison(u32),
+    /// The page becomes [`Content::Corrupt`], with this checksum.
+    Poison(u32, Option<u32>),
     /// Adds a write to the retry table.
     Record(RetryRecord),
     /// Replaces the retry table.
@@ -86,6 +86,14 @@ pub trait Pages: Send + 'static {
 
     /// What a page holds.
     fn read(&mut self, page: u32) -> Result<Content<'_>, StoreError>;
+
+    /// Passes each of these ascending, filled pages to `found` as a restarted blade would find it, whatever is cached.
+    fn read_uncached(&mut self, pages: &[u32], mut found: impl FnMut(u32, Content<'_>)) -> Result<(), StoreError> {
+        for &page in pages {
+            found(page, self.read(page)?);
+        }
+        Ok(())
+    }
 
     /// Hints that `page` is about to be used, so that the store can load it into the CPU's cache. The page may be out
     /// of range.

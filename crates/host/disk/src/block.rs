@@ -5,7 +5,7 @@
 //! flipped bit. Every format version twins its anchors in this way, so that any release can read the version number.
 
 use crate::Medium;
-use fatewire_wire::{PAGE_SIZE, Page};
+use fatewire_wire::{PAGE_SIZE, Page, blade};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::io;
@@ -45,6 +45,21 @@ impl Link {
     /// The link of a page whose image has been lost. Reading the page reports corruption.
     pub const LOST: Self = Self { slot: U32::ZERO, sum: U32::new(1) };
 
+    /// The link of a page whose image has been lost, which keeps that image's checksum if it is known.
+    pub fn lost(sum: Option<u32>) -> Self {
+        sum.map(|sum| Self::from((0, sum))).filter(|link| *link != Self::HOLE).unwrap_or(Self::LOST)
+    }
+
+    /// The checksum of the image that the page should hold, if it is known.
+    pub fn sum(self) -> Option<u32> {
+        (self != Self::HOLE && self != Self::LOST).then_some(self.sum.get())
+    }
+
+    /// Whether `image` matches the checksum.
+    pub fn matches(self, image: &Page) -> bool {
+        checksum(image) == self.sum.get()
+    }
+
     /// Writes an image to a slot.
     pub fn store(medium: &impl Medium, slot: u32, image: &Page) -> io::Result<Self> {
         medium.write(slot, image)?;
@@ -55,10 +70,10 @@ impl Link {
     pub fn load(self, medium: &impl Medium, into: &mut Page) -> io::Result<bool> {
         let Some(slot) = self.slot() else { return Ok(false) };
         medium.read(slot, into)?;
-        Ok(checksum(into) == self.sum.get())
+        Ok(self.matches(into))
     }
 
-    /// The slot that the link points at. `HOLE` and `LOST` have none.
+    /// The slot that the link points at. That of a hole or a lost image has none.
     pub fn slot(self) -> Option<u32> {
         Some(self.slot.get()).filter(|&slot| slot >= FIRST_SLOT)
     }
@@ -78,9 +93,8 @@ impl From<Link> for (u32, u32) {
 
 /// This is deliberately not a CRC. All pages that end in their own CRC, as some databases' pages do, have the same CRC,
 /// so a stale image could pass for a new one.
-#[expect(clippy::cast_possible_truncation, reason = "32 bits keep an index entry at 8 bytes")]
 fn checksum(image: &Page) -> u32 {
-    xxh3_64(image) as u32
+    blade::checksum(xxh3_64(image))
 }
 
 /// Writes `value` to both halves of a block. Its encoding must fit in [`PIECE_BYTES`] plus a small header.

@@ -85,6 +85,30 @@ impl Index {
         Ok(None)
     }
 
+    /// Checks the stored leaves of these ascending pages on the device. A damaged one counts as changed, so that the
+    /// next checkpoint writes it again from the cache.
+    pub fn check_leaves(&mut self, medium: &impl Medium, group: GroupId, pages: &[u32]) -> io::Result<()> {
+        let mut image = [[0; PAGE_SIZE]];
+        for pages in pages.chunk_by(|one, next| one / LEAF_PAGES == next / LEAF_PAGES) {
+            let id = (group, pages[0] / LEAF_PAGES);
+            let Some((link, slot)) = self.directory.leaves.get(&id).and_then(|link| Some((*link, link.slot()?))) else {
+                continue;
+            };
+            medium.read_device(slot, &mut image)?;
+            // A leaf that is cached as lost has nothing to save, and the device may yet read it again.
+            if !link.matches(&image[0]) && self.leaf(medium, id)?.is_some_and(|leaf| *leaf != [Link::LOST; _]) {
+                tracing::warn!(%group, first_page = id.1 * LEAF_PAGES, "rewriting a damaged index leaf from memory");
+                self.fill(medium, id, 0..0, Link::HOLE)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether the next checkpoint will write any leaf of `group`.
+    pub fn has_dirty_leaves(&self, group: GroupId) -> bool {
+        self.dirty.range((group, 0)..=(group, u32::MAX)).next().is_some()
+    }
+
     /// Applies a record, whether new or replayed.
     pub fn apply(&mut self, medium: &impl Medium, record: &Record) -> io::Result<()> {
         let group = record.group;

@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::sync::{Mutex, MutexGuard};
-use zerocopy::{Immutable, IntoBytes};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 /// Writes to consecutive blocks are gathered into one run, which is written at the latest when it has this many blocks.
 const RUN_BLOCKS_MAX: usize = 256;
@@ -43,6 +43,11 @@ pub trait Medium: Send + Sync + 'static {
     /// Reads a block. A block that was never written, or lies past the end, reads as zeros. So does a bad sector, which
     /// the checksums then detect like any other damage.
     fn read(&self, block: u32, into: &mut Page) -> io::Result<()>;
+
+    /// Reads consecutive blocks from the device, and leaves the cache as it is.
+    fn read_device(&self, first: u32, into: &mut [Page]) -> io::Result<()> {
+        (first..).zip(into).try_for_each(|(block, image)| self.read(block, image))
+    }
 
     /// Writes a block.
     fn write(&self, block: u32, image: &Page) -> io::Result<()>;
@@ -92,7 +97,7 @@ struct Run {
     unsynced: RoaringBitmap,
 }
 
-#[derive(Debug, IntoBytes, Immutable)]
+#[derive(Clone, Debug, FromBytes, IntoBytes, Immutable)]
 #[repr(C, align(4096))]
 struct Aligned(Page);
 
@@ -261,6 +266,25 @@ impl Medium for FileMedium {
             Err(error) if is_media_error(&error) => self.salvage(block, into, error),
             other => other.map(|()| self.has_read.store(true, Relaxed)),
         }
+    }
+
+    fn read_device(&self, first: u32, into: &mut [Page]) -> io::Result<()> {
+        self.submit()?;
+        let mut run = vec![Aligned([0; PAGE_SIZE]); into.len()];
+        let is_read = self.uncached().read_exact_at(run.as_mut_bytes(), bytes(first)).is_ok();
+        for ((block, into), image) in (first..).zip(into).zip(&run) {
+            if self.spares.contains_key(&block) {
+                self.read(block, into)?;
+            } else if is_read {
+                *into = image.0;
+            } else {
+                match self.read_uncached(block, into) {
+                    Err(error) if is_media_error(&error) => self.salvage(block, into, error)?,
+                    other => other?,
+                }
+            }
+        }
+        Ok(())
     }
 
     fn write(&self, block: u32, image: &Page) -> io::Result<()> {

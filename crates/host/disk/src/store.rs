@@ -204,7 +204,7 @@ impl<M: Medium> Shared<M> {
                 Change::Put(*page, Link::store(&self.medium, state.index.space.take(&self.medium)?, image)?)
             }
             Edit::Discard(pages) => Change::Discard(pages.clone()),
-            Edit::Poison(page) => Change::Put(*page, Link::LOST),
+            Edit::Poison(page, sum) => Change::Put(*page, Link::lost(*sum)),
             Edit::Record(record) => Change::Record(*record),
             Edit::RetryTable(table) => {
                 let stored = StoredTable::store(&self.medium, &mut state.index.space, table)?;
@@ -332,9 +332,36 @@ impl<M: Medium> Pages for DiskPages<M> {
         // The image is read without the lock. Only a commit through this handle could retire its slot.
         match link.load(&shared.medium, image) {
             Ok(true) => Ok(Content::Data(image)),
-            Ok(false) => Ok(Content::Corrupt),
+            Ok(false) => Ok(Content::Corrupt(link.sum())),
             Err(error) => shared.attempt(&mut *shared.lock()?, |_| Err(error.into())),
         }
+    }
+
+    fn read_uncached(&mut self, pages: &[u32], mut found: impl FnMut(u32, Content<'_>)) -> Result<(), StoreError> {
+        let (shared, group) = (&self.shared, self.group);
+        let links: Vec<_> = shared.attempt(&mut *shared.lock()?, |State { index, .. }| {
+            index.check_leaves(&shared.medium, group, pages)?;
+            pages.iter().map(|&page| Ok((page, index.find(&shared.medium, group, page)?))).collect()
+        })?;
+        let follows = |one: Link, next: Link| one.slot().is_some_and(|slot| next.slot() == Some(slot.wrapping_add(1)));
+        for run in links.chunk_by(|one, next| follows(one.1, next.1)) {
+            let mut images = vec![[0; PAGE_SIZE]; run.len()];
+            if let Some(Err(error)) = run[0].1.slot().map(|first| shared.medium.read_device(first, &mut images)) {
+                return shared.attempt(&mut *shared.lock()?, |_| Err(error.into()));
+            }
+            for (&(page, link), image) in run.iter().zip(&images) {
+                let is_good = link.slot().is_some() && link.matches(image);
+                found(page, if is_good { Content::Data(image) } else { Content::Corrupt(link.sum()) });
+            }
+        }
+        // Recovery builds a changed leaf from its stored version, which may be damaged. So a pass over the replica ends
+        // with those leaves stored afresh.
+        let is_last = pages.last().is_some_and(|last| self.next_filled(last + 1).is_none());
+        let state = shared.lock()?;
+        if is_last && state.index.has_dirty_leaves(group) {
+            drop(shared.checkpoint(state)?);
+        }
+        Ok(())
     }
 
     fn next_filled(&self, page: u32) -> Option<u32> {

@@ -44,7 +44,7 @@ fn contents(copy: &mut impl Pages) -> Contents {
     while let Some(page) = copy.next_filled(next) {
         let stamp = match copy.read(page).unwrap() {
             Content::Hole => panic!("page {page} is both filled and a hole"),
-            Content::Corrupt => None,
+            Content::Corrupt(_) => None,
             Content::Data(data) => {
                 let stamp = u64::from_le_bytes(data.as_chunks().0[0]);
                 assert!(*data == image(stamp), "page {page} is torn");
@@ -120,7 +120,7 @@ impl Trial {
                 }
                 1 => {
                     state.insert(page, None);
-                    Edit::Poison(page)
+                    Edit::Poison(page, None)
                 }
                 _ => {
                     state.insert(page, Some(*stamp));

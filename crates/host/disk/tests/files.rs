@@ -3,7 +3,7 @@
 use fatewire_blade::{Content, Edit, Pages, Store};
 use fatewire_disk::fake::{FakeDisk, TINY};
 use fatewire_disk::{DiskStore, FORMAT_VERSION, Medium};
-use fatewire_wire::blade::CleanShutdown;
+use fatewire_wire::blade::{CleanShutdown, checksum};
 use fatewire_wire::retry_table::{RetryRecord, RetryTable};
 use fatewire_wire::{
     EXTENT_PAGES_MAX, Epoch, Generation, GroupId, MapId, PAGE_SIZE, Page, PortId, Position, TaskId, Version,
@@ -72,8 +72,11 @@ fn write_sample(dir: &Path) {
     store.open(GroupId(10), 1).unwrap().commit(&[Edit::CleanShutdowns(&[SHUTDOWN])], at(1)).unwrap();
     store.open(GroupId(8), 1).unwrap().commit(&[], at(1)).unwrap();
     store.remove(GroupId(8)).unwrap();
-    copy.commit(&[Edit::Discard(1..9), Edit::Poison(5), Edit::Write(6, &[4; _]), Edit::Record(retry_record(2))], at(2))
-        .unwrap();
+    copy.commit(
+        &[Edit::Discard(1..9), Edit::Poison(5, None), Edit::Write(6, &[4; _]), Edit::Record(retry_record(2))],
+        at(2),
+    )
+    .unwrap();
     other.commit(&[Edit::RetryTable(&retry_table(&[3])), Edit::CleanShutdowns(&[SHUTDOWN])], at(1)).unwrap();
     other.sync().unwrap();
 }
@@ -94,7 +97,7 @@ fn check_sample(store: &impl Store, version: u32) {
     assert_eq!(copy.position(), at(2));
     assert_eq!(copy.read(0), Ok(Content::Data(&[1; _])));
     assert_eq!(copy.read(1), Ok(Content::Hole));
-    assert_eq!(copy.read(5), Ok(Content::Corrupt));
+    assert_eq!(copy.read(5), Ok(Content::Corrupt(None)));
     assert_eq!(copy.read(6), Ok(Content::Data(&[4; _])));
     assert_eq!(copy.next_filled(7), Some(LAST));
     assert_eq!(copy.read(LAST), Ok(Content::Data(&[3; _])));
@@ -251,5 +254,49 @@ fn a_page_reads_back_at_every_stage_of_its_way_to_the_disk() {
         for earlier in [0, 1, 200, 300, 600].map(|back| page.saturating_sub(back)) {
             assert!(copy.read(earlier) == Ok(Content::Data(&image(earlier))), "page {earlier}, after {page}");
         }
+    }
+}
+
+#[test]
+fn a_corrupt_page_names_the_checksum_that_it_should_have() {
+    let (disk, sum) = (FakeDisk::default(), Some(checksum(xxh3_64(&[1; PAGE_SIZE]))));
+    let mut copy = disk.open(TINY).unwrap().open(GroupId(1), 8).unwrap();
+    copy.commit(&[Edit::Write(0, &[1; _]), Edit::Poison(1, sum), Edit::Poison(2, Some(0))], at(1)).unwrap();
+    copy.sync().unwrap();
+    drop(copy);
+    for block in disk.pages.used_blocks() {
+        disk.pages.damage(block, |image| image[9] ^= u8::from(*image == [1; _]));
+    }
+    let mut copy = disk.open(TINY).unwrap().open(GroupId(1), 8).unwrap();
+    for (page, sum) in [(0, sum), (1, sum), (2, None)] {
+        assert_eq!(copy.read(page), Ok(Content::Corrupt(sum)));
+    }
+}
+
+#[test]
+fn an_uncached_read_rewrites_a_leaf_that_is_damaged_beneath_the_cache() {
+    for is_changed in [false, true] {
+        let disk = FakeDisk::default();
+        let open = || disk.open(TINY).unwrap().open(GroupId(1), 8).unwrap();
+        let mut copy = open();
+        copy.commit(&[Edit::Write(0, &[1; _])], at(1)).unwrap();
+        copy.sync().unwrap();
+        drop(copy);
+        let mut copy = open();
+        if is_changed {
+            copy.commit(&[Edit::Discard(1..2)], at(2)).unwrap();
+            copy.sync().unwrap();
+        }
+        let (link, mut leaves) = (checksum(xxh3_64(&[1; PAGE_SIZE])).to_le_bytes(), 0);
+        for block in disk.pages.used_blocks() {
+            disk.pages.damage(block, |image| {
+                leaves += usize::from(image[4..8] == link);
+                image[100] ^= u8::from(image[4..8] == link);
+            });
+        }
+        assert_eq!(leaves, 1);
+        copy.read_uncached(&[0], |_, content| assert_eq!(content, Content::Data(&[1; _]))).unwrap();
+        drop(copy);
+        assert_eq!(open().read(0), Ok(Content::Data(&[1; _])));
     }
 }

@@ -142,7 +142,7 @@ impl Pages for MemoryPages {
                 Edit::Record(record) => self.retry_table.record(record),
                 Edit::RetryTable(table) => self.retry_table.clone_from(table),
                 Edit::CleanShutdowns(_) => {}
-                Edit::Poison(page) => return Err(StoreError(format!("it was sent page {page} as corrupt"))),
+                Edit::Poison(page, _) => return Err(StoreError(format!("it was sent page {page} as corrupt"))),
             }
         }
         self.position = position;

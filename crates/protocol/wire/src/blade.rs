@@ -120,7 +120,7 @@ pub struct Patch<'a> {
     /// Pages that become holes.
     pub holes: Vec<Range<u32>>,
     /// Pages that are corrupt at the source, and become corrupt at the target.
-    pub corrupt: Vec<u32>,
+    pub corrupt: Vec<CorruptPage>,
     /// Pages that get the images in `data`.
     pub pages: Vec<u32>,
     /// The images, one after another.
@@ -132,13 +132,36 @@ impl Patch<'_> {
     /// Whether the patch lies within an extent of `length` pages, and has exactly one image for each entry of `pages`.
     pub fn fits(&self, length: u32) -> bool {
         self.holes.iter().all(|hole| hole.start <= hole.end && hole.end <= length)
-            && self.pages.iter().chain(&self.corrupt).all(|page| *page < length)
+            && self.pages.iter().chain(self.corrupt.iter().map(|it| &it.page)).all(|page| *page < length)
             && self.data.len() == self.pages.len() * PAGE_SIZE
     }
 }
 
 /// A page that holds data, and the hash of its image, or `None` if it fails its checksum.
 pub type Digest = (u32, Option<u64>);
+
+/// The checksum that a store keeps for a page, given the hash of its image.
+#[expect(clippy::cast_possible_truncation, reason = "32 bits keep an entry of a store's index at 8 bytes")]
+pub fn checksum(hash: u64) -> u32 {
+    hash as u32
+}
+
+/// A page that a replica cannot read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CorruptPage {
+    /// The page.
+    pub page: u32,
+    /// The [`checksum`] of the image that it should hold, if that is known. It identifies a good image on any disk.
+    pub sum: Option<u32>,
+}
+
+impl CorruptPage {
+    /// Whether the replica that sent these sorted digests has the image that this page should hold.
+    pub fn is_good_in(self, digests: &[Digest]) -> bool {
+        let hash = digests.binary_search_by_key(&self.page, |it| it.0).ok().and_then(|at| digests[at].1);
+        self.sum.is_some() && hash.map(checksum) == self.sum
+    }
+}
 
 /// Identifies one attempt at an operation on a group. The blade's reply repeats it, so that the switch can ignore
 /// replies to an abandoned attempt.
@@ -193,12 +216,12 @@ pub enum ToBlade<'a> {
         #[serde(borrow)]
         patch: Patch<'a>,
     },
-    /// Asks for digests from the start of `range`. Answered by `Digests`.
+    /// Asks for digests from the start of `range`, of what the disk holds beneath every cache. Answered by `Digests`.
     Digest { call: Call, range: Range<u32> },
     /// Asks for one chunk of pages from the start of `range`, without those that match the digests in `have`. Answered
     /// by `Patch`.
     Export { call: Call, range: Range<u32>, have: Vec<Digest> },
-    /// Applies a patch from another copy. Answered by `Done`.
+    /// Applies a patch from another copy, durably unless this copy is still being built. Answered by `Done`.
     Import {
         call: Call,
         #[serde(borrow)]
@@ -217,8 +240,15 @@ pub enum FromBlade<'a> {
     /// The blade's store has failed for this reason, and the blade is about to exit.
     Failed(String),
     /// The replica's position and retry table, which the blade has just synced. `clean_shutdowns` lists the blade's
-    /// earlier incarnations whose acknowledged writes the replica is known to have.
-    Opened { call: Call, position: Position, retry_table: RetryTable, clean_shutdowns: Vec<CleanShutdown> },
+    /// earlier incarnations whose acknowledged writes the replica is known to have. `unapplied` repeats the pages of the
+    /// `Unapplied` writes that may not have been confirmed.
+    Opened {
+        call: Call,
+        position: Position,
+        retry_table: RetryTable,
+        clean_shutdowns: Vec<CleanShutdown>,
+        unapplied: Vec<u32>,
+    },
     /// The answer to `Tail` or `Export`. An export covers the pages up to `end`, and the range from `end` to `next_end`
     /// would fill the next chunk.
     Patch {
@@ -232,6 +262,8 @@ pub enum FromBlade<'a> {
     Digests { call: Call, end: u32, digests: Vec<Digest> },
     /// An `Adopt` or `Import` has been applied.
     Done { call: Call },
+    /// Write `seq` was to part of a corrupt page, which stays corrupt. This precedes any acknowledgement of that write.
+    Unapplied { group: GroupId, seq: u64, page: u32 },
 }
 
 impl FromBlade<'_> {
@@ -241,7 +273,7 @@ impl FromBlade<'_> {
             Self::Opened { call, .. } | Self::Patch { call, .. } | Self::Digests { call, .. } | Self::Done { call } => {
                 Some(*call)
             }
-            Self::Pong | Self::Groups(_) | Self::Failed(_) => None,
+            Self::Pong | Self::Groups(_) | Self::Failed(_) | Self::Unapplied { .. } => None,
         }
     }
 }

@@ -4,6 +4,7 @@
 //! left out. Every scenario ends with recovery and a check of every promise.
 
 mod balance;
+mod corruption;
 mod derived;
 mod failover;
 mod fate;

@@ -6,7 +6,7 @@ use fatewire_sim::Verb::{Flush, Read, Write};
 use fatewire_sim::{Fault, PartIndex, SECOND, TaskSpec};
 
 /// Plays a script on a volume whose page 0 has been written and flushed since A's disk was copied.
-fn play(script: impl Fn(&mut Scene)) {
+pub fn play(script: impl Fn(&mut Scene)) {
     play_on(Class::MIRRORED, true, |it| {
         for verb in [Write, Flush] {
             it.complete(it.t0, verb, 0);

@@ -259,6 +259,9 @@ impl Group {
 
     /// Handles a blade's answer to a call. An answer to an abandoned call is ignored.
     pub fn answered(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, from: Incarnation, answer: FromBlade<'_>) {
+        if let FromBlade::Unapplied { seq, page, .. } = answer {
+            return self.unapplied(turn, from, seq, page);
+        }
         let Some(call) = answer.call() else { return };
         // The writers are reported even if this opening has been abandoned, because every opening is abandoned while a
         // dead member has not been declared.
@@ -268,7 +271,7 @@ impl Group {
         if matches!(&self.phase, Phase::Opening(opening) if opening.call == call) {
             self.opening_answered(turn, from, answer);
         } else if self.transfers.call() == Some(call) {
-            self.transfer_answered(turn, answer);
+            self.transfer_answered(turn, from, answer);
         } else if self.rebuild.as_ref().is_some_and(|rebuild| rebuild.call == call) {
             self.rebuild_answered(turn, &answer);
         } else if self.scrub.as_ref().is_some_and(|scrub| scrub.call == Some(call)) {

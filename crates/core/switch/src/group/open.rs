@@ -37,6 +37,8 @@ struct Candidate {
     /// Set if the incarnation that the row names shut down cleanly. The value is the row version with which it was last
     /// opened.
     clean_shutdown: Option<Version>,
+    /// The pages of unconfirmed writes that it could not apply.
+    unapplied: Vec<u32>,
     /// Whether the group is waiting for a reply from this candidate, to a message that it has sent or is about to send.
     owes: bool,
 }
@@ -104,6 +106,7 @@ impl Group {
             link: self.ask_to_open(turn, holder, call),
             answer: None,
             clean_shutdown: None,
+            unapplied: Vec::new(),
             owes: true,
         };
         let candidates = holders.into_iter().map(candidate).collect();
@@ -124,7 +127,8 @@ impl Group {
             return;
         };
         match (answer, &mut opening.goal) {
-            (FromBlade::Opened { position, retry_table, clean_shutdowns, .. }, None) => {
+            (FromBlade::Opened { position, retry_table, clean_shutdowns, unapplied, .. }, None) => {
+                sender.unapplied = unapplied;
                 sender.answer = Some((position, retry_table));
                 sender.owes = false;
                 let is_member = |epoch| self.assignment.row.members.contains(&Incarnation { epoch, ..from });
@@ -273,6 +277,11 @@ impl Group {
         self.reopen_delay = REOPEN_DELAY_MIN;
         self.stalled_rounds = 0;
         self.assignment.wants_writers = false;
+        for member in members {
+            for page in &member.unapplied {
+                self.unapplied(turn, member.incarnation, seq, *page);
+            }
+        }
         self.advance(turn);
         self.drive_rebuild(turn);
         self.drive_scrub(turn);

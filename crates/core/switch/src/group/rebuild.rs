@@ -53,9 +53,9 @@ pub struct Rebuild {
     pub call: Call,
     /// The pages of the next chunk. All earlier pages have been copied.
     pub next: Range<u32>,
-    /// Chunks that the rebuild target has yet to confirm.
+    /// Patches that the rebuild target has yet to confirm.
     imports: u8,
-    /// The pages in the last chunk.
+    /// The pages in the last patch.
     pages: u32,
     /// The number of pages with data that have been copied so far.
     copied: u32,
@@ -83,13 +83,13 @@ impl Group {
                 replica.whole = true;
             }
         } else {
-            self.drop_rebuild_target(turn);
+            self.drop_rebuild_target(turn, rebuild.rebuild_target);
         }
     }
 
-    fn drop_rebuild_target(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) {
+    fn drop_rebuild_target(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, target: Incarnation) {
         self.replicas.retain(|replica| replica.whole);
-        self.transfers.cancel_rebuild();
+        self.transfers.forget(target);
         self.next_transfer(turn);
     }
 
@@ -105,7 +105,7 @@ impl Group {
         turn.wake_at(turn.now + RETRY_DELAY, self.id);
         // Waking the group at once restarts the writes that were waiting for the cancelled chunk's range lock.
         turn.wake_at(turn.now, self.id);
-        self.drop_rebuild_target(turn);
+        self.drop_rebuild_target(turn, incarnation);
         self.advance(turn);
         true
     }
@@ -144,9 +144,6 @@ impl Group {
                 turn.wake_at(next_chunk, self.id);
             }
             Step::Resting(_) if rebuild.next.start < self.assignment.row.pages => {
-                let source =
-                    self.replicas.iter().filter(|replica| replica.whole).max_by_key(|it| it.punctuality.health);
-                let source = source.expect("a group serves from a member");
                 let mut range = rebuild.next.clone();
                 // The last chunk may be a long run of holes, which is not worth cutting.
                 if in_pieces && range.end < self.assignment.row.pages {
@@ -154,10 +151,8 @@ impl Group {
                     throttle.piece_started(turn.now);
                 }
                 rebuild.step = Step::Copying(turn.now);
-                self.transfer(
-                    turn,
-                    Job { from: source.incarnation, to: holder.incarnation, range, purpose: Purpose::Chunk },
-                );
+                self.rebuild = Some(rebuild);
+                return self.transfer(turn, Job { to: holder.incarnation, range, purpose: Purpose::Chunk });
             }
             Step::Resting(_) if rebuild.imports > 0 => {}
             // The target's tail starts at `start_seq`, so after a failover it could not catch up a member that has not
@@ -200,19 +195,25 @@ impl Group {
         self.drive_rebuild(turn);
     }
 
-    /// Gives the rebuild target a chunk that a member has exported.
-    pub(super) fn pass_chunk_on(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, patch: Patch<'_>, next: Range<u32>) {
-        let Some(rebuild @ &mut Rebuild { step: Step::Copying(began), .. }) = self.rebuild.as_mut() else { return };
-        let nanos = (patch.pages.len() * PAGE_SIZE) as u64 * 1_000_000_000 / self.assignment.row.rebuild_rate.max(1);
-        rebuild.quickest = rebuild.quickest.min(turn.now.since(began));
+    /// Gives the rebuild target what a member has exported of the current chunk.
+    pub(super) fn pass_chunk_on(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, patch: Patch<'_>) {
+        let Some(rebuild) = self.rebuild.as_mut() else { return };
         rebuild.pages = patch.pages.len().try_into().unwrap_or(u32::MAX);
-        rebuild.next = next;
-        rebuild.step = Step::Resting(began + Duration::from_nanos(nanos));
         rebuild.imports += 1;
         rebuild.copied = rebuild.copied.saturating_add(rebuild.pages);
         let (rebuild_target, call) = (rebuild.rebuild_target, rebuild.call);
         let link = self.replica(rebuild_target).expect("a job ends when its replica leaves").link;
         turn.io.say_with(link, &ToBlade::Import { call, patch: Patch { data: &[], ..patch } }, patch.data);
+    }
+
+    /// Ends the current chunk. The `next` one starts when the rebuild rate allows.
+    pub(super) fn chunk_copied(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, next: Range<u32>) {
+        let Some(rebuild @ &mut Rebuild { step: Step::Copying(began), .. }) = self.rebuild.as_mut() else { return };
+        let bytes = u64::from(rebuild.pages) * PAGE_SIZE as u64;
+        let nanos = bytes * 1_000_000_000 / self.assignment.row.rebuild_rate.max(1);
+        rebuild.quickest = rebuild.quickest.min(turn.now.since(began));
+        rebuild.next = next;
+        rebuild.step = Step::Resting(began + Duration::from_nanos(nanos));
         self.drive_rebuild(turn);
     }
 }

@@ -42,6 +42,13 @@ impl Group {
         }
     }
 
+    /// Notes that a transfer, for which the scrub may be waiting, has made progress.
+    pub(super) fn scrub_progressed(&mut self) {
+        if let Some(scrub) = &mut self.scrub {
+            scrub.idle_rounds = 0;
+        }
+    }
+
     pub(super) fn watch_scrub(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) {
         let Some(scrub) = &mut self.scrub else { return };
         scrub.idle_rounds += 1;
@@ -94,8 +101,8 @@ impl Group {
             let (corrupt, readable): (Vec<_>, Vec<_>) = copies.partition(|(_, found)| *found == Some(None));
             scrub.result.pages += 1;
             match readable.first() {
-                Some((good, image)) if readable.iter().all(|(_, other)| other == image) => {
-                    repairs.extend(corrupt.iter().map(|(bad, _)| (page, *good, *bad)));
+                Some((_, image)) if readable.iter().all(|(_, other)| other == image) => {
+                    repairs.extend(corrupt.iter().map(|(bad, _)| (page, *bad)));
                 }
                 _ => scrub.result.differing += 1,
             }
@@ -105,9 +112,9 @@ impl Group {
         scrub.call = None;
         scrub.cursor = end;
         scrub.idle_rounds = 0;
-        for (page, good, bad) in repairs {
-            self.repair(turn, page, good, bad);
+        for (page, bad) in repairs {
+            self.repair(page, bad);
         }
-        self.drive_scrub(turn);
+        self.next_transfer(turn);
     }
 }

@@ -24,7 +24,7 @@ use crate::tables::{Access, Tables, TaskKey};
 use fatewire_wire::blade::{Apply, Fetch, Fetched, GROUP_WINDOW, SeqPoint, Tag};
 use fatewire_wire::page::{self, Op, Request, Status};
 
-use fatewire_wire::{Incarnation, Io, MapId, PAGE_SIZE, PortId};
+use fatewire_wire::{GroupId, Incarnation, Io, MapId, PAGE_SIZE, PortId};
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use zerocopy::IntoBytes;
@@ -36,6 +36,8 @@ struct Write {
     /// Whether the write replaces the whole page.
     whole: bool,
     absorbed: bool,
+    /// Whether the write is to part of a page that is corrupt on every replica.
+    failed: bool,
 }
 
 /// The requests that share one reply. There is nearly always only one, which needs no allocation.
@@ -161,10 +163,21 @@ impl Stream {
         last.whole && last.caller.task.id != task.id && tables.access(last.caller.task) == Access::Admitted
     }
 
+    /// Makes write `seq` end with an error, because no replica could apply it.
+    pub fn fail_write(&mut self, seq: u64) {
+        if let Some(write) = self.writes.iter_mut().find(|write| write.seq == seq) {
+            write.failed = true;
+        }
+    }
+
     /// What the switch must remember of this stream when the group stops.
     pub fn served(&self, last_mapping: MapId) -> Served {
         Served { confirmed: self.confirmed, flushed: self.flushed, sequenced: self.sequenced, last_mapping }
     }
+}
+
+fn no_good_copy(group: GroupId, page: u32) -> String {
+    format!("no copy of page {page} of extent {group} passes its checksum")
 }
 
 impl Group {
@@ -174,7 +187,12 @@ impl Group {
     /// different writes under the next sequence numbers, and recovery could then choose it by mistake.
     pub fn has_room(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, request: &Request, page: u32) -> bool {
         let writes = matches!(request.op, Op::Write | Op::Discard);
-        let blocked = || self.stream.writes.len() >= GROUP_WINDOW || self.transfers.locks(page..page + request.pages());
+        let blocked = || {
+            self.stream.writes.len() >= GROUP_WINDOW
+                || self.transfers.locks(page..page + request.pages())
+                // A write from before the group opened is not on every replica, and would be acknowledged if resent.
+                || self.transfers.first_unapplied().is_some_and(|seq| seq <= self.stream.confirmed)
+        };
         self.serving()
             && !(writes && (blocked() || self.holds_writes() || self.durable() && !self.require_complete(turn)))
     }
@@ -308,7 +326,7 @@ impl Group {
         let bytes = self.retry_table.bytes();
         self.retry_table.record(&apply.retry_record());
         turn.shared.budget.add(self.assignment.row.tenant, self.retry_table.bytes() - bytes);
-        stream.writes.push_back(Write { caller, seq, page, whole: body.len() == PAGE_SIZE, absorbed });
+        stream.writes.push_back(Write { caller, seq, page, whole: body.len() == PAGE_SIZE, absorbed, failed: false });
         for replica in &mut self.replicas {
             replica.operations += 1;
             turn.io.send(replica.link, apply.as_bytes(), body);
@@ -324,7 +342,7 @@ impl Group {
         corrupt: Vec<Incarnation>,
     ) {
         let Some(replica) = self.reader(&corrupt) else {
-            let reason = format!("no copy of page {} of extent {} passes its checksum", fetch.page, self.id);
+            let reason = no_good_copy(self.id, fetch.page.get());
             turn.shared.counters.refused += 1;
             for caller in waiters.iter() {
                 turn.answer(caller, Status::Corrupt, reason.as_bytes());
@@ -405,7 +423,8 @@ impl Group {
             return self.read(turn, read.waiters, read.fetch, read.corrupt);
         }
         for bad in read.corrupt {
-            self.repair(turn, read.fetch.page.get(), from, bad);
+            self.repair(read.fetch.page.get(), bad);
+            self.next_transfer(turn);
         }
         if read.barrier > self.stream.confirmed {
             // The answer proves that its replica has applied the writes up to `read.sequenced`. That often confirms the
@@ -435,6 +454,7 @@ impl Group {
     pub(super) fn advance(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) {
         let reached = |seq_of: fn(&Replica) -> u64| self.replicas.iter().map(seq_of).min().unwrap_or(0);
         let (applied, synced) = (reached(|replica| replica.applied), reached(|replica| replica.synced));
+        let applied = self.transfers.first_unapplied().map_or(applied, |seq| applied.min(seq.saturating_sub(1)));
         let (watermark, stream) = (self.watermark(applied), &mut self.stream);
         if applied > stream.confirmed {
             stream.confirmed = applied;
@@ -444,7 +464,12 @@ impl Group {
                 if stream.dirty.get(&write.page) == Some(&write.seq) {
                     stream.dirty.remove(&write.page);
                 }
-                turn.acknowledge(&write.caller, watermark, Body::Own(&[]));
+                if write.failed {
+                    turn.shared.counters.refused += 1;
+                    turn.answer(&write.caller, Status::Corrupt, no_good_copy(self.id, write.page).as_bytes());
+                } else {
+                    turn.acknowledge(&write.caller, watermark, Body::Own(&[]));
+                }
             }
             for (_, waiters, body) in stream.held_replies.extract_if(.., |(barrier, ..)| *barrier <= applied) {
                 waiters.acknowledge(turn, watermark, &body);

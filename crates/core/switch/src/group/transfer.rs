@@ -1,13 +1,16 @@
-//! Copies a range of pages from one replica to another, while the group serves.
+//! Copies a range of pages to one replica from the others, while the group serves.
 //!
-//! The export and the import travel on the same links as the writes, and the group sequences no write to the range
-//! between the two. For those pages, both therefore happen at the same point in the sequence, so a transfer never
+//! The exports and the imports travel on the same links as the writes, and the group sequences no write to the range
+//! between them. For those pages, all therefore happen at the same point in the sequence, so a transfer never
 //! overwrites a newer write.
+//!
+//! Pages that one source cannot read are asked of the next. Only a rebuild passes on that a page is corrupt, and only
+//! if no source can read it and the target does not hold the right image already.
 
 use super::Group;
 use crate::mail::Mail;
 use crate::pipeline::Turn;
-use fatewire_wire::blade::{Call, FromBlade, ToBlade};
+use fatewire_wire::blade::{CHUNK_PAGES, Call, CorruptPage, Digest, FromBlade, Patch, ToBlade};
 use fatewire_wire::{Incarnation, Io};
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -18,7 +21,6 @@ const REPAIRS_MAX: usize = 1024;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Job {
-    pub from: Incarnation,
     pub to: Incarnation,
     pub range: Range<u32>,
     pub purpose: Purpose,
@@ -27,29 +29,34 @@ pub struct Job {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Purpose {
     Repair,
+    /// A repair that brings a replica the write with this sequence number, which it could not apply. The write is not
+    /// confirmed before that.
+    Write(u64),
     /// A chunk of a rebuild.
     Chunk,
-    /// A chunk that is exported a second time, after the other members have been asked to repair its corrupt pages at
-    /// the source.
-    MendedChunk,
-}
-
-impl Job {
-    fn repair(page: u32, good: Incarnation, bad: Incarnation) -> Self {
-        Self { from: good, to: bad, range: page..page + 1, purpose: Purpose::Repair }
-    }
-
-    fn rebuilds(&self) -> bool {
-        self.purpose != Purpose::Repair
-    }
 }
 
 struct Running {
     job: Job,
     call: Call,
-    /// Whether a repair's import has been sent. A rebuild tracks its imports itself, so that its next export need not
-    /// wait for them.
-    imported: bool,
+    /// The replicas that may still be asked. The last one has been, or is about to be. The list is empty once the last
+    /// import has been sent.
+    sources: Vec<Incarnation>,
+    /// The digests of what the target holds.
+    have: Vec<Digest>,
+    /// The pages that no source has supplied so far. It is `None` until the first has answered.
+    unread: Option<Vec<CorruptPage>>,
+    /// Where the following chunk should end.
+    next_end: u32,
+    /// A repair's unconfirmed imports. A rebuild tracks its imports itself, so that its next export need not wait for
+    /// them.
+    imports: usize,
+}
+
+impl Running {
+    fn involves(&self, incarnation: Incarnation) -> bool {
+        self.job.to == incarnation || self.sources.last() == Some(&incarnation)
+    }
 }
 
 /// A group's transfers, which run one at a time.
@@ -66,46 +73,57 @@ impl Transfers {
 
     /// Whether a write to these pages must wait.
     pub fn locks(&self, pages: Range<u32>) -> bool {
-        let locked = self.running.as_ref().filter(|running| !running.imported).map(|running| &running.job.range);
+        let locked = self.running.as_ref().filter(|it| !it.sources.is_empty()).map(|running| &running.job.range);
         locked.is_some_and(|locked| locked.start < pages.end && pages.start < locked.end)
     }
 
     pub fn involves(&self, incarnation: Incarnation) -> bool {
-        self.running.as_ref().is_some_and(|running| [running.job.from, running.job.to].contains(&incarnation))
+        self.running.as_ref().is_some_and(|running| running.involves(incarnation))
     }
 
-    /// Drops the jobs of a rebuild.
-    pub fn cancel_rebuild(&mut self) {
-        self.running.take_if(|running| running.job.rebuilds());
-        self.queue.retain(|job| !job.rebuilds());
+    /// The first write that some replica has acknowledged and yet lacks.
+    pub fn first_unapplied(&self) -> Option<u64> {
+        let jobs = self.running.iter().map(|running| &running.job).chain(&self.queue);
+        jobs.filter_map(|job| if let Purpose::Write(seq) = job.purpose { Some(seq) } else { None }).min()
+    }
+
+    /// Drops the jobs for a rebuild target that has left. A repair that might have read from it starts again.
+    pub fn forget(&mut self, target: Incarnation) {
+        if let Some(running) = self.running.take_if(|it| it.job.to == target || it.sources.contains(&target)) {
+            self.queue.push_front(running.job);
+        }
+        self.queue.retain(|job| job.to != target);
+    }
+
+    /// Queues the repair of a page. Neighbouring pages share a job, because each job costs a sync. Returns whether this
+    /// took a new job.
+    fn queue_repair(&mut self, page: u32, to: Incarnation) -> bool {
+        let mut repairs = self.queue.iter_mut().filter(|job| job.to == to && job.purpose == Purpose::Repair);
+        let takes = |it: &Range<u32>| it.contains(&page) || it.end == page && it.len() < CHUNK_PAGES;
+        if let Some(job) = repairs.rfind(|job| takes(&job.range)) {
+            job.range.end = job.range.end.max(page + 1);
+            return false;
+        }
+        let has_room = self.queue.len() < REPAIRS_MAX;
+        self.queue.extend(has_room.then_some(Job { to, range: page..page + 1, purpose: Purpose::Repair }));
+        has_room
     }
 }
 
 impl Group {
-    /// Rewrites a page that failed its checksum on `bad`.
-    pub(super) fn repair(
-        &mut self,
-        turn: &mut Turn<'_, impl Io<Mail>>,
-        page: u32,
-        good: Incarnation,
-        bad: Incarnation,
-    ) {
-        let job = Job::repair(page, good, bad);
-        if self.transfers.queue.len() < REPAIRS_MAX && !self.transfers.queue.contains(&job) {
+    /// Queues the rewriting of a page that failed its checksum on `bad`. [`Self::next_transfer`] starts it.
+    pub(super) fn repair(&mut self, page: u32, bad: Incarnation) {
+        if self.replica(bad).is_some() && self.transfers.queue_repair(page, bad) {
             tracing::warn!(group = %self.id, page, blade = self.name_of(bad), "repairing a corrupt page from its mirror");
-            self.transfer(turn, job);
         }
     }
 
-    /// Repairs the `corrupt` pages of a chunk's source from the other members, and then exports the chunk again. This
-    /// must happen before the rebuild ends, because the member with the only good image may be the one that the target
-    /// replaces.
-    fn mend_source(&mut self, chunk: Job, corrupt: &[u32]) {
-        for other in self.replicas.iter().filter(|replica| replica.whole && replica.incarnation != chunk.from) {
-            let repair = |&page| Job::repair(page, other.incarnation, chunk.from);
-            self.transfers.queue.extend(corrupt.iter().map(repair));
+    /// Handles a replica's report that write `seq` was to part of a page that is corrupt there.
+    pub(super) fn unapplied(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, to: Incarnation, seq: u64, page: u32) {
+        if self.replica(to).is_some() {
+            self.transfers.queue.push_front(Job { to, range: page..page + 1, purpose: Purpose::Write(seq) });
+            self.next_transfer(turn);
         }
-        self.transfers.queue.push_back(Job { purpose: Purpose::MendedChunk, ..chunk });
     }
 
     pub(super) fn transfer(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, job: Job) {
@@ -113,52 +131,132 @@ impl Group {
         self.next_transfer(turn);
     }
 
+    /// The replicas that hold the job's pages, with the best source last. The rebuild target counts for the pages that
+    /// it has been given, since it may have kept an image that no member can read.
+    fn sources(&self, job: &Job) -> Vec<Incarnation> {
+        let is_copied = self.rebuild.as_ref().is_some_and(|rebuild| job.range.end <= rebuild.next.start);
+        let mut sources: Vec<_> =
+            self.replicas.iter().filter(|it| it.incarnation != job.to && (it.whole || is_copied)).collect();
+        sources.sort_by_key(|it| (it.whole, it.punctuality.health));
+        sources.into_iter().map(|it| it.incarnation).collect()
+    }
+
     pub(super) fn next_transfer(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) {
-        if self.transfers.running.is_some() {
-            return;
+        while self.transfers.running.is_none() {
+            let Some(job) = self.transfers.queue.pop_front() else { return self.drive_scrub(turn) };
+            let (call, range, sources) = (turn.call(self.id), job.range.clone(), self.sources(&job));
+            let Some(&source) = sources.last() else {
+                self.repair_ended(turn, &job, false);
+                continue;
+            };
+            // A returning disk may already have most of the pages, so the target sends its digests first and gets only
+            // the pages that differ.
+            if job.purpose == Purpose::Chunk && self.durable() {
+                self.say(turn, job.to, &ToBlade::Digest { call, range });
+            } else {
+                self.say(turn, source, &ToBlade::Export { call, range, have: Vec::new() });
+            }
+            self.transfers.running =
+                Some(Running { job, call, sources, have: Vec::new(), unread: None, next_end: 0, imports: 0 });
         }
-        let Some(job) = self.transfers.queue.pop_front() else { return self.drive_scrub(turn) };
-        let (call, range) = (turn.call(self.id), job.range.clone());
-        // A returning disk may already have most of the pages, so the target sends its digests first and gets only the
-        // pages that differ.
-        if job.rebuilds() && self.durable() {
-            self.say(turn, job.to, &ToBlade::Digest { call, range });
-        } else {
-            self.say(turn, job.from, &ToBlade::Export { call, range, have: Vec::new() });
-        }
-        self.transfers.running = Some(Running { job, call, imported: false });
     }
 
     pub(super) fn say(&self, turn: &mut Turn<'_, impl Io<Mail>>, to: Incarnation, message: &ToBlade<'_>) {
         turn.io.say(self.replica(to).expect("a job ends when its replica leaves").link, message);
     }
 
-    pub(super) fn transfer_answered(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, answer: FromBlade<'_>) {
-        let Some(Running { job, call, imported }) = self.transfers.running.take() else { return };
+    pub(super) fn transfer_answered(
+        &mut self,
+        turn: &mut Turn<'_, impl Io<Mail>>,
+        from: Incarnation,
+        answer: FromBlade<'_>,
+    ) {
+        let Some(mut running) = self.transfers.running.take() else { return };
         self.stalled_rounds = 0;
-        match (answer, imported) {
-            (FromBlade::Digests { digests, .. }, false) => {
-                self.say(turn, job.from, &ToBlade::Export { call, range: job.range.clone(), have: digests });
-                self.transfers.running = Some(Running { job, call, imported });
+        self.scrub_progressed();
+        match answer {
+            FromBlade::Digests { end, digests, .. } if !running.sources.is_empty() => {
+                // Beyond `end`, the target may hold good images of which it has not told.
+                running.job.range.end = running.job.range.end.min(end);
+                running.have = digests;
+                self.export(turn, &running, running.job.range.clone());
             }
-            (FromBlade::Patch { patch, .. }, false) if job.purpose == Purpose::Chunk && !patch.corrupt.is_empty() => {
-                self.mend_source(job, &patch.corrupt);
-                self.next_transfer(turn);
-            }
-            (FromBlade::Patch { end, next_end, mut patch, .. }, false) => {
-                turn.shared.counters.copied += patch.pages.len() as u64;
-                if job.rebuilds() {
-                    self.pass_chunk_on(turn, patch, end..next_end);
-                    return self.next_transfer(turn);
+            FromBlade::Patch { end, next_end, patch, .. } if running.sources.last() == Some(&from) => {
+                if running.unread.is_none() {
+                    running.next_end = next_end;
                 }
-                // If the source's page is corrupt too, leave the target's page alone, because another repair may have
-                // just fixed it.
-                patch.corrupt.clear();
-                self.say(turn, job.to, &ToBlade::Import { call, patch });
-                self.transfers.running = Some(Running { job, call, imported: true });
+                self.exported(turn, &mut running, from, end, patch);
             }
-            (FromBlade::Done { .. }, true) => self.next_transfer(turn),
-            _ => self.transfers.running = Some(Running { job, call, imported }),
+            FromBlade::Done { .. } => running.imports = running.imports.saturating_sub(1),
+            _ => {}
+        }
+        if !running.sources.is_empty() || running.imports > 0 {
+            self.transfers.running = Some(running);
+            return;
+        }
+        if running.job.purpose == Purpose::Chunk {
+            self.chunk_copied(turn, running.job.range.end..running.next_end);
+        } else {
+            self.repair_ended(turn, &running.job, running.unread.is_some_and(|unread| unread.is_empty()));
+        }
+        self.next_transfer(turn);
+    }
+
+    fn export(&self, turn: &mut Turn<'_, impl Io<Mail>>, running: &Running, range: Range<u32>) {
+        let source = *running.sources.last().expect("the caller has checked");
+        self.say(turn, source, &ToBlade::Export { call: running.call, range, have: running.have.clone() });
+    }
+
+    /// Gives the target what a source has exported up to `end`, and asks the next source for what that one lacked.
+    fn exported(
+        &mut self,
+        turn: &mut Turn<'_, impl Io<Mail>>,
+        running: &mut Running,
+        from: Incarnation,
+        end: u32,
+        mut patch: Patch<'_>,
+    ) {
+        turn.shared.counters.copied += patch.pages.len() as u64;
+        let (is_chunk, mut unread) = (running.job.purpose == Purpose::Chunk, std::mem::take(&mut patch.corrupt));
+        for corrupt in unread.iter().filter(|_| is_chunk) {
+            self.repair(corrupt.page, from);
+        }
+        // A source stops early once it has filled a chunk. The job then ends there too.
+        if running.unread.as_ref().is_none_or(|earlier| earlier.last().is_some_and(|last| end <= last.page)) {
+            running.job.range.end = end;
+        }
+        if let Some(earlier) = &running.unread {
+            unread.retain_mut(|it| {
+                let same = earlier.iter().find(|other| other.page == it.page);
+                it.sum = it.sum.or(same.and_then(|same| same.sum));
+                same.is_some()
+            });
+        }
+        unread.retain(|it| !it.is_good_in(&running.have));
+        running.sources.pop();
+        match (unread.first(), unread.last()) {
+            (Some(first), Some(last)) if !running.sources.is_empty() => {
+                self.export(turn, running, first.page..last.page + 1);
+            }
+            _ => running.sources.clear(),
+        }
+        if is_chunk {
+            let corrupt = if running.sources.is_empty() { unread.clone() } else { Vec::new() };
+            self.pass_chunk_on(turn, Patch { corrupt, ..patch });
+        } else {
+            running.imports += 1;
+            self.say(turn, running.job.to, &ToBlade::Import { call: running.call, patch });
+        }
+        running.unread = Some(unread);
+    }
+
+    /// Lets the write that waited for this repair be confirmed. It fails if no replica could supply its page.
+    fn repair_ended(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, job: &Job, is_repaired: bool) {
+        if let Purpose::Write(seq) = job.purpose {
+            if !is_repaired {
+                self.stream.fail_write(seq);
+            }
+            self.advance(turn);
         }
     }
 }

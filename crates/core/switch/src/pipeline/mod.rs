@@ -382,6 +382,7 @@ impl Pipeline {
             Outbound::Fetched(head, _) => GroupId(head.group.get()),
             Outbound::SeqPoint(point) => GroupId(point.group.get()),
             Outbound::Control(FromBlade::Pong) => return Ok(()),
+            Outbound::Control(FromBlade::Unapplied { group, .. }) => *group,
             Outbound::Control(message) => message.call().ok_or(Malformed)?.group,
         };
         if self.groups.get(&id).is_some_and(|group| !group.is_possible(from, &frame)) {

@@ -2,7 +2,7 @@
 
 use super::rig::{PAGES, Rig, assignment, group, holder};
 use crate::mail::{Message, WatermarkReport};
-use fatewire_wire::blade::{Call, Fetched, FromBlade, Inbound, Patch, SeqPoint, Tag, ToBlade};
+use fatewire_wire::blade::{Call, CorruptPage, Fetched, FromBlade, Inbound, Patch, SeqPoint, Tag, ToBlade};
 use fatewire_wire::page::{Op, Status};
 use fatewire_wire::retry_table::RetryTable;
 use fatewire_wire::{Epoch, Event, GroupId, Machine, PAGE_SIZE, Position, encode};
@@ -74,7 +74,7 @@ fn nonsense(random: &mut StdRng, calls: &[Call], tickets: &[u64]) -> Vec<u8> {
     let [term, seq] = [(); 2].map(|()| *[0, 0, 1, 1, 1, 1, 2, 3, u64::MAX].choose(random).unwrap());
     let [page, end, next_end] = [(); 3].map(|()| *[0, 0, 1, 64, 64, PAGES, PAGES, u32::MAX].choose(random).unwrap());
     let group = GROUP.0.into();
-    match random.random_range(0..9) {
+    match random.random_range(0..10) {
         0 => SeqPoint { tag: *[Tag::Applied, Tag::Synced].choose(random).unwrap(), group, seq: seq.into() }
             .as_bytes()
             .into(),
@@ -89,13 +89,16 @@ fn nonsense(random: &mut StdRng, calls: &[Call], tickets: &[u64]) -> Vec<u8> {
                 position,
                 retry_table: RetryTable::default(),
                 clean_shutdowns: Vec::new(),
+                unapplied: vec![page; random.random_range(0..8) / 7],
             })
         }
         5 | 6 => {
-            let corrupt = vec![page; random.random_range(0..2)];
+            let corrupt =
+                vec![CorruptPage { page, sum: random.random::<bool>().then_some(1) }; random.random_range(0..2)];
             encode(&FromBlade::Patch { call, end, next_end, patch: Patch { corrupt, ..Patch::default() } })
         }
         7 => encode(&FromBlade::Digests { call, end, digests: vec![(page, random.random::<bool>().then_some(1))] }),
+        8 => encode(&FromBlade::Unapplied { group: GROUP, seq, page }),
         _ => encode(&FromBlade::Done { call }),
     }
 }

@@ -1,0 +1,104 @@
+//! Pages that one copy of a volume cannot read, during rebuilds, repairs and writes.
+
+use crate::scene::Scene;
+use crate::volumes::play;
+use fatewire_sim::Verb::{Flush, Read, Write, WriteHalf};
+use fatewire_sim::{Fault, PartIndex, SECOND, TaskSpec};
+use fatewire_wire::switch::Question;
+
+/// Plays a script twice, with A and B in either order, since only one of them serves reads.
+fn play_both_ways(script: impl Fn(&mut Scene, PartIndex, PartIndex)) {
+    play(|it| script(it, it.a, it.b));
+    play(|it| script(it, it.b, it.a));
+}
+
+/// Checks that page 0 can be read without the blade `gone`.
+#[track_caller]
+fn is_readable_without(it: &mut Scene, gone: PartIndex) {
+    it.fault(Fault::Crash(gone));
+    let reader = it.run_extra_task(TaskSpec::on(it.p1, &[it.region]), Read, 0);
+    assert!(it.rig.task_was_served(reader));
+}
+
+fn restart(it: &mut Scene, blade: PartIndex, meanwhile: impl FnOnce(&mut Scene)) {
+    let crash = it.fault(Fault::Crash(blade));
+    it.await_death(blade);
+    meanwhile(it);
+    it.lift(&crash);
+    it.rig.run_for(2 * SECOND);
+}
+
+#[test]
+fn a_returning_blade_keeps_the_page_that_its_mirror_cannot_read_and_repairs_it() {
+    play_both_ways(|it, rotten, returning| {
+        it.fault(Fault::RotPage(rotten, 0));
+        restart(it, returning, |it| it.complete(it.t0, Write, 1));
+        is_readable_without(it, returning);
+    });
+}
+
+#[test]
+fn a_returning_blade_s_old_image_never_stands_in_for_a_corrupt_page() {
+    for is_partial in [false, true] {
+        play_both_ways(|it, rotten, returning| {
+            restart(it, returning, |it| {
+                it.complete(it.t0, Write, u64::from(is_partial));
+                it.fault(Fault::RotPage(rotten, 0));
+                if is_partial {
+                    it.complete(it.t0, WriteHalf(false), 0);
+                    assert!(!it.rig.task_was_served(it.t0), "a write that no copy has was acknowledged");
+                }
+            });
+            it.complete(it.t1, Read, 0);
+            assert!(!it.rig.task_was_served(it.t1));
+            it.complete(it.t1, Write, 0);
+        });
+    }
+}
+
+#[test]
+fn a_move_takes_from_the_other_member_what_a_failing_disk_cannot_read() {
+    for drains_the_failing_one in [false, true] {
+        play_both_ways(|it, failing, good| {
+            it.fault(Fault::ReadsFail(failing));
+            it.fault(Fault::Drain(if drains_the_failing_one { failing } else { good }));
+            it.rig.run_for(2 * SECOND);
+            is_readable_without(it, good);
+        });
+    }
+}
+
+#[test]
+fn a_repair_survives_a_power_cut() {
+    play_both_ways(|it, rotten, good| {
+        it.fault(Fault::RotPage(rotten, 0));
+        it.rig.ask(Question::Scrub);
+        let cut = it.fault(Fault::PowerLoss(vec![it.a, it.b]));
+        it.lift(&cut);
+        it.rig.run_for(5 * SECOND);
+        is_readable_without(it, good);
+    });
+}
+
+#[test]
+fn a_write_to_part_of_a_corrupt_page_is_acknowledged_only_once_that_copy_has_it() {
+    for fails_over in [false, true] {
+        play_both_ways(|it, rotten, good| {
+            it.fault(Fault::RotPage(rotten, 0));
+            it.rig.request(it.t0, WriteHalf(true), it.region, 0);
+            it.until("Export");
+            let slow = it.delay(good, it.s0);
+            it.rig.run_for(SECOND / 100);
+            assert!(!it.rig.task_idle(it.t0));
+            if fails_over {
+                it.fault(Fault::Crash(it.s0));
+            } else {
+                it.lift(&slow);
+            }
+            it.answered(it.t0);
+            it.complete(it.t0, Flush, 0);
+            assert!(it.rig.task_was_served(it.t0));
+            is_readable_without(it, good);
+        });
+    }
+}
