@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: ctrl z kills a worker
 """A job that is suspended with Ctrl-Z for 11 s loses processes to SIGKILL when it goes on. With CONTROL=1 it is 3 s."""
 
 from tracerlib import *

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: robust mutex after a stall
 """A process that dies while the memory blades are paused for 13 s (within `last_copy_grace`) keeps its shared robust
 mutex for ever, though the task goes on. With CONTROL=1 the pause is 3 s."""
 

@@ -176,8 +176,10 @@ impl ProcessTree {
         }
     }
 
-    /// Publishes the recent share of stalled time, if that is due.
+    /// Publishes the recent share of stalled time, if that is due. While `waits_for_rack` is set, no wait for a page
+    /// times out.
     pub fn report_stall_share(&mut self, waits_for_rack: bool) {
+        self.tracer.waits_for_rack = waits_for_rack;
         self.pager.report_stall_share(&mut self.recent, waits_for_rack);
     }
 

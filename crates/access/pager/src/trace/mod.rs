@@ -7,6 +7,7 @@
 
 mod attach;
 mod blocking;
+mod clock;
 pub mod debug;
 mod entry;
 pub mod file_io;
@@ -30,6 +31,7 @@ use foldhash::{HashMap, HashSet};
 pub use self::attach::inject::send_descriptor;
 use self::attach::{inject, lower_cap, small, unpaged};
 use self::blocking::{finish, sleepers};
+use self::clock::{Clock, Moment};
 use self::file_io::direct;
 use self::helpers::{kill, reapers};
 use self::memory::{calls, memory_file};
@@ -39,8 +41,8 @@ use crate::memory::space::Space;
 use crate::pager::Pager;
 use crate::{Failure, Privilege};
 
-/// If a new thread's parent has not reported it within this time, the parent was killed by SIGKILL. The new thread,
-/// which has never run, is killed too.
+/// If a new process's parent has not reported it within this time, the parent was killed by SIGKILL. The new process,
+/// which has never run, is killed too. A new thread dies with its parent anyway.
 const ORPHAN_WAIT: Duration = Duration::from_secs(10);
 
 /// How long a process may outlive its evictor before the task fails. A command such as `pkill -f` matches both, and may
@@ -65,7 +67,7 @@ pub struct Tracer {
     /// The device numbers of the task's mapped files. See [`file_io::asynchronous`].
     mapped_devices: Vec<u64>,
     /// The spaces whose evictors have been killed, and when.
-    lost_evictors: Vec<(u32, Instant)>,
+    lost_evictors: Vec<(u32, Moment)>,
     /// The starved spaces, whose unmapping threads are paused, and since when. See [`memory::starvation`].
     starved: HashMap<u32, Instant>,
     /// The pages that are kept local for each thread's call.
@@ -84,6 +86,9 @@ pub struct Tracer {
     sampler: sleepers::Sampler,
     load_control: load_control::LoadControl,
     shrink: Option<lower_cap::Shrink>,
+    clock: Clock,
+    /// Whether the rack has kept the task waiting for some time.
+    pub waits_for_rack: bool,
     pub frozen: bool,
     dying: bool,
     /// Whether a waiting stop has made progress, so that it is worth retrying soon.
@@ -111,7 +116,7 @@ struct Thread {
     confinement: confinement::Confinement,
     broadcast: Option<Box<kill::Broadcast>>,
     /// When the thread's current stop started waiting for pages that may never arrive.
-    waits_since: Option<Instant>,
+    waits_since: Option<Moment>,
     /// When the thread's current stop started waiting for another thread to take an ignored signal.
     yields_since: Option<Instant>,
     sleep: Option<sleepers::Sleep>,
@@ -120,7 +125,7 @@ struct Thread {
 
 enum Phase {
     /// The thread is new, and stopped before its parent reported it.
-    Unclaimed(Instant),
+    Unclaimed(Moment),
     /// The thread's parent has reported it, and its first stop has not been handled yet.
     Starting {
         forked: bool,
@@ -246,6 +251,8 @@ impl Tracer {
             sampler: sleepers::Sampler::default(),
             load_control: load_control::LoadControl::default(),
             shrink: None,
+            clock: Clock::new(),
+            waits_for_rack: false,
             frozen: false,
             dying: false,
             progressed: false,
@@ -274,6 +281,7 @@ impl Tracer {
 
     /// Tries the waiting stops again, and says whether any is left.
     pub fn retry(&mut self) -> bool {
+        self.clock.tick(Instant::now(), (self.frozen || self.waits_for_rack) && !self.dying);
         for _ in 0..self.waiting.len() {
             let Some((id, stop)) = self.waiting.pop_front() else { break };
             self.attempt(id, stop);
@@ -283,7 +291,7 @@ impl Tracer {
         self.scan_descriptors();
         let is_fetching = self.review_shared();
         let overdue: Vec<_> =
-            self.lost_evictors.extract_if(.., |(_, when)| when.elapsed() > LOST_EVICTOR_WAIT).collect();
+            self.lost_evictors.extract_if(.., |(_, when)| self.clock.since(*when) > LOST_EVICTOR_WAIT).collect();
         for (place, _) in overdue {
             let mut users = self.threads.iter().filter(|(_, thread)| thread.image == Some(place));
             if users.any(|(id, _)| !self.is_leaving(*id)) {
@@ -361,7 +369,7 @@ impl Tracer {
                     _ if self.first_to_go.contains(&id) => {}
                     Stop::Exited(STRANDED) => self.pager.fail(Failure::StrandedPage),
                     Stop::Exited(_) if self.images.get(&place).is_some_and(|image| image.space.forget_evictor()) => {}
-                    _ => self.lost_evictors.push((place, Instant::now())),
+                    _ => self.lost_evictors.push((place, self.clock.now())),
                 }
             }
             self.leave_image(id);
@@ -380,15 +388,17 @@ impl Tracer {
         let is_throttled = self.is_throttled(id);
         let is_from_helper = stop == Stop::Signal(libc::SIGCHLD) && self.is_signal_from_helper(id);
         let is_32_bit = self.is_32_bit(id);
-        let alone = self.threads.len() <= 1;
-        let thread = self.threads.entry(id).or_insert_with(|| Thread::new(id, Phase::Unclaimed(Instant::now())));
+        let orphan_wait = if self.threads.len() <= 1 { ORPHAN_WAIT / 100 } else { ORPHAN_WAIT };
+        let thread = self.threads.entry(id).or_insert_with(|| Thread::new(id, Phase::Unclaimed(self.clock.now())));
         if self.dying {
             return Ok(id.signal_process(libc::SIGKILL)?);
         }
         match (&thread.phase, stop) {
-            (Phase::Unclaimed(since), _)
-                if since.elapsed() > ORPHAN_WAIT || (alone && since.elapsed() > ORPHAN_WAIT / 100) =>
-            {
+            (&Phase::Unclaimed(since), _) if thread.leads_process && self.clock.since(since) > orphan_wait => {
+                // The parent's report may itself be waiting.
+                if self.waiting.iter().any(|(_, stop)| *stop == Stop::Spawned) {
+                    return Err(Unhandled::Wait);
+                }
                 Ok(id.signal_process(libc::SIGKILL)?)
             }
             (Phase::Unclaimed(_), _) => Err(Unhandled::Wait),

@@ -5,11 +5,12 @@
 //! threads are kept stopped while the evictor exits. One of them is then resumed with only SIGCHLD unblocked. It stops
 //! for that signal before it runs any user code, and the tracer discards the signal.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use fatewire_sys::ptrace::{Resume, Stop, Tracee};
 
 use crate::proc;
+use crate::trace::clock::Moment;
 use crate::trace::{Handled, Phase, Tracer, Unhandled};
 
 /// The longest that a reaper is kept stopped. It is generous because the evictor's exit may have to free all of a
@@ -21,7 +22,7 @@ pub struct ReaperPause {
     evictor: Tracee,
     reaper: Tracee,
     threads: Vec<Tracee>,
-    since: Instant,
+    since: Moment,
     stage: Stage,
     /// Whether a real child of the reaper has exited meanwhile, so that its SIGCHLD may have merged with the evictor's.
     has_news: bool,
@@ -42,16 +43,17 @@ impl Tracer {
     /// Stops the reaper's threads, and waits until none of them can read a signal. The evictor may then leave its exit
     /// stop.
     pub(in crate::trace) fn pause_reaper(&mut self, reaper: Tracee, evictor: Tracee) -> Handled {
-        self.reaper_pause.take_if(|pause| pause.since.elapsed() > PAUSE_MAX && pause.evictor != evictor);
+        self.reaper_pause.take_if(|pause| self.clock.since(pause.since) > PAUSE_MAX && pause.evictor != evictor);
         if self.dying || self.is_leaving(reaper) {
             return Ok(());
         }
         let pause = self.reaper_pause.get_or_insert_with(|| {
             let threads = proc::threads(reaper).into_iter().filter(|id| id.interrupt().is_ok()).collect();
-            ReaperPause { evictor, reaper, threads, since: Instant::now(), stage: Stage::Ending, has_news: false }
+            ReaperPause { evictor, reaper, threads, since: self.clock.now(), stage: Stage::Ending, has_news: false }
         });
         let is_awake = |id: &Tracee| matches!(proc::state(*id), Some('R' | 'S')) || id.is_entering_call();
-        if pause.evictor != evictor || (pause.since.elapsed() < PAUSE_MAX && pause.threads.iter().any(is_awake)) {
+        if pause.evictor != evictor || (self.clock.since(pause.since) < PAUSE_MAX && pause.threads.iter().any(is_awake))
+        {
             return Err(Unhandled::Wait);
         }
         Ok(())
@@ -83,7 +85,7 @@ impl Tracer {
             }
             Stage::Taking(..) if !is_gone => return Err(Unhandled::Wait),
             _ if is_gone => pause.threads.retain(|thread| *thread != id),
-            _ if self.dying || pause.since.elapsed() > PAUSE_MAX => pause.threads.clear(),
+            _ if self.dying || self.clock.since(pause.since) > PAUSE_MAX => pause.threads.clear(),
             // The thread is entering a resumed blocking call, which could read the signal. It makes that call now, before
             // the signal is sent, and the interrupt cuts the call short again.
             Stage::Ending if id.is_entering_call() => id.interrupt()?,

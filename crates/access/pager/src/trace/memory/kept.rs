@@ -4,7 +4,7 @@
 //! thread.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use fatewire_sys::ptrace::{Registers, Resume, Tracee};
 
@@ -63,14 +63,16 @@ impl Tracer {
         }
         // A task that is being killed may have lost its remote pages, so it must not wait for them.
         let space = self.image(id).map(|image| Arc::clone(&image.space)).filter(|_| !self.dying);
-        if space.is_some_and(|space| self.prepare_exit(id, &space).is_err()) && (self.frozen || self.is_patient(id)) {
+        if space.is_some_and(|space| self.prepare_exit(id, &space).is_err()) && self.is_patient(id) {
             return Err(Unhandled::Wait);
         }
         Ok(id.resume(Resume::Run(0))?)
     }
 
     fn is_patient(&mut self, id: Tracee) -> bool {
-        self.thread(id).waits_since.get_or_insert_with(Instant::now).elapsed() < WAIT_MAX
+        let now = self.clock.now();
+        let since = *self.thread(id).waits_since.get_or_insert(now);
+        self.clock.since(since) < WAIT_MAX
     }
 
     /// Brings in the pages that the kernel accesses when a thread exits or calls exec: its `clear_child_tid` word and
