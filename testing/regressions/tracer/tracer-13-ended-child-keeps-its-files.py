@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: ended child keeps its files
 """After `waitpid` has returned, a paged child's evictor still holds its address space: its program file is busy, and
 the `flock` on a file that it mapped is still held. With CONTROL=1 the child is small, and has no evictor."""
 

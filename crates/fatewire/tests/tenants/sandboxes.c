@@ -4,6 +4,7 @@
 
 #include <linux/fuse.h>
 #include <sched.h>
+#include <sys/file.h>
 #include <sys/mount.h>
 #include <sys/resource.h>
 #include <sys/signalfd.h>
@@ -134,6 +135,36 @@ static void a_subreaper_whose_waits_are_being_resumed_gets_no_other_result(void)
         MUST(sigtimedwait(&set, &info, &(struct timespec){.tv_sec = 60}) == SIGCHLD && info.si_pid == child);
         reap(child);
         MUST(sigtimedwait(&set, &info, &(struct timespec){.tv_nsec = 5000000}) == -1 && errno == EAGAIN);
+    }
+}
+
+/* Succeeds only if no other description of the file that is open as descriptor 9 has a lock. */
+static void take_lock(void) {
+    int file = open("/proc/self/fd/9", O_RDONLY);
+    MUST(!flock(file, LOCK_EX | LOCK_NB) && !close(file));
+}
+
+static void *exec_from_thread(void *scene) { return exec_scene(scene), NULL; }
+
+/* Only a mapping keeps each child's lock, so the lock ends with its address space. */
+static void a_process_that_has_ended_or_execed_holds_no_file(void) {
+    MUST(dup2(memfd_create("locked", 0), 9) == 9);
+    for (int round = 0; round < 40; round++) {
+        pid_t child = fork();
+        if (child == 0) {
+            pthread_t other;
+            int file = open("/proc/self/fd/9", O_RDONLY), ending = round % 5;
+            MUST(!flock(file, LOCK_EX) && mmap(NULL, PAGE, PROT_READ, MAP_SHARED, file, 0) != MAP_FAILED && !close(file));
+            grow_by(2 * MIB);
+            if (ending == 1) raise(SIGKILL);
+            if (ending == 2) exec_scene("take_lock");
+            if (ending > 2) MUST(!pthread_create(&other, NULL, ending == 3 ? sleep_for_ever : exec_from_thread, "take_lock"));
+            if (ending == 4) pause();
+            _exit(0);
+        }
+        int status;
+        MUST(waitpid(child, &status, 0) == child && status == (round % 5 == 1 ? SIGKILL : 0));
+        take_lock();
     }
 }
 
@@ -431,13 +462,14 @@ static const struct scene scenes[] = {
     SCENE(a_program_grows_with_a_file_open_that_its_own_thread_serves),
     SCENE(a_program_maps_and_runs_a_file_that_its_own_child_serves),
     SCENE(a_subreaper_that_reads_signals_gets_one_for_each_child),
+    SCENE(a_process_that_has_ended_or_execed_holds_no_file),
     SCENE(a_subreaper_whose_waits_are_being_resumed_gets_no_other_result),
     SCENE(a_program_writes_to_a_mapping_that_its_own_child_serves), SCENE(an_exec_closes_a_file_that_the_task_serves_slowly),
     {NULL, NULL},
     SCENE(nothing), SCENE(grow), SCENE(supervise), SCENE(check_descriptors), SCENE(grow_and_fork), SCENE(many_children),
     SCENE(hold_local_memory), SCENE(read_only_memory), SCENE(a_filter_kills_for_io_uring), SCENE(data_is_limited),
     SCENE(a_filter_kills_for_userfaultfd), SCENE(no_process_may_be_started), SCENE(an_exec_follows_an_unshare),
-    SCENE(an_unpaged_process_waits), SCENE(standard_error_is_full), SCENE(each_call_is_forbidden_in_turn),
+    SCENE(an_unpaged_process_waits), SCENE(standard_error_is_full), SCENE(each_call_is_forbidden_in_turn), SCENE(take_lock),
 };
 
 int main(int count, char **arguments) {

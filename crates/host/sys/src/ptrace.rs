@@ -116,6 +116,12 @@ impl Tracee {
         }
     }
 
+    /// Works like [`Tracee::resume`], unless SIGKILL has moved the thread on to its [`Stop::Exiting`], which would then go
+    /// unreported.
+    pub fn resume_unless_killed(self, how: Resume) -> io::Result<()> {
+        if self.has_left_stop() { Ok(()) } else { self.resume(how) }
+    }
+
     /// Makes the thread stop before it runs any more of its own code.
     pub fn interrupt(self) -> io::Result<()> {
         self.command(libc::PTRACE_INTERRUPT, 0, 0)

@@ -58,6 +58,8 @@ impl Tracer {
             }
             _ if !is_paged => self.enter_unpaged_call(id),
             libc::SYS_futex => self.enter_futex(id).unwrap_or_else(|| self.enter_call(id)),
+            // A thread that is killed during this call skips its exit stop.
+            libc::SYS_exit => self.enter_call(id).map(|()| self.note_finished(id)),
             _ => self.enter_call(id),
         }
     }

@@ -121,6 +121,10 @@ struct Thread {
     yields_since: Option<Instant>,
     sleep: Option<sleepers::Sleep>,
     forced_attach: Option<lower_cap::ForcedAttach>,
+    /// Whether it is exiting or has called exec, and needs no more pages of its address space.
+    has_finished: bool,
+    /// The threads of an evictor that must end before this one goes on.
+    outlasts: Vec<Tracee>,
 }
 
 enum Phase {
@@ -156,6 +160,8 @@ enum Phase {
 struct Image {
     space: Arc<Space>,
     users: usize,
+    /// How many of the users have finished with it.
+    finished: usize,
     /// The thread that is in an exclusive traced call or in the stub. The traced calls of other threads wait for it.
     owner: Option<Tracee>,
     /// The program break.
@@ -209,6 +215,8 @@ impl Thread {
             yields_since: None,
             sleep: None,
             forced_attach: None,
+            has_finished: false,
+            outlasts: Vec::new(),
         }
     }
 
@@ -317,7 +325,7 @@ impl Tracer {
         if std::mem::replace(&mut self.frozen, false) {
             for (id, thread) in &mut self.threads {
                 if let Some(how) = thread.parked.take() {
-                    let _ = id.resume(how);
+                    let _ = id.resume_unless_killed(how);
                 }
             }
         }
@@ -438,7 +446,7 @@ impl Tracer {
             self.thread(id).parked = Some(how);
             return Ok(());
         }
-        Ok(id.resume(how)?)
+        Ok(id.resume_unless_killed(how)?)
     }
 
     fn thread(&mut self, id: Tracee) -> &mut Thread {
@@ -454,6 +462,7 @@ impl Tracer {
         let image = Image {
             space,
             users: 0,
+            finished: 0,
             owner,
             heap_end,
             has_had_evictor: false,
@@ -467,7 +476,9 @@ impl Tracer {
 
     fn join_image(&mut self, id: Tracee, place: u32) {
         self.thread(id).image = Some(place);
+        let has_finished = self.thread(id).has_finished;
         if let Some(image) = self.image(id) {
+            image.finished += usize::from(has_finished);
             image.users += 1;
             image.space.threads.store(image.users, Relaxed);
             let _ = image.space.process.set(id);
@@ -486,6 +497,7 @@ impl Tracer {
             image.space.table().let_go(page);
         }
         image.users -= 1;
+        image.finished -= usize::from(std::mem::take(&mut thread.has_finished));
         image.space.threads.store(image.users, Relaxed);
         if image.users == 0 {
             let space = Arc::clone(&image.space);
@@ -493,13 +505,9 @@ impl Tracer {
             self.images.remove(&space.place);
             self.pager.remove_space(&space);
             self.close_shared(&space);
-            // Kill the space's evictor. It may be blocked on the userfaultfd, which nobody will read again.
-            let is_its_evictor =
-                |_: &Tracee, thread: &mut Thread| matches!(thread.phase, Phase::Evictor(place) if place == space.place);
-            for (id, _) in self.threads.extract_if(is_its_evictor) {
-                let _ = id.signal_process(libc::SIGKILL);
-            }
-            self.lost_evictors.retain(|(place, _)| *place != space.place);
+            // The evictor is still there if the last thread skipped its exit stop. It may be blocked on the
+            // userfaultfd, which nobody will read again.
+            self.kill_evictor(space.place);
         }
     }
 }

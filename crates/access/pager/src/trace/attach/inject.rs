@@ -85,10 +85,12 @@ impl Tracer {
     pub(in crate::trace) fn begin_image(&mut self, id: Tracee) -> Handled {
         // If a thread other than the main one called exec, it now has the main thread's id. `former` is its old id.
         let former = id.other()?;
+        self.execing.remove(&former);
+        self.note_finished(former);
+        self.outlast_evictor(id)?;
         let confinement = self.threads.get(&former).map(|thread| thread.confinement).unwrap_or_default();
         let was_unpaged = self.threads.get(&former).is_none_or(Thread::is_unpaged);
         self.waiting.retain(|(waiter, _)| *waiter != former);
-        self.execing.remove(&former);
         for gone in [former, id] {
             self.leave_image(gone);
             self.threads.remove(&gone);

@@ -8,6 +8,7 @@
 //! - An exiting helper is kept in its exit stop until none of its parent's threads is in a wait.
 //! - The parent's next wait first reaps that helper, and is then restarted.
 
+mod dismissal;
 pub mod kill;
 pub mod reapers;
 

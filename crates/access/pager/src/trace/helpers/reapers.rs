@@ -59,6 +59,13 @@ impl Tracer {
         Ok(())
     }
 
+    /// Whether the SIGCHLD of this evictor has yet to be removed, and that can happen while `waiter` stays stopped.
+    pub(super) fn is_pausing_for(&self, evictor: Tracee, waiter: Tracee) -> bool {
+        self.reaper_pause.as_ref().is_some_and(|pause| {
+            pause.evictor == evictor && !pause.threads.contains(&waiter) && self.clock.since(pause.since) < PAUSE_MAX
+        })
+    }
+
     /// Examines any thread's stop while a reaper is paused, and returns whether it has handled that stop.
     pub(in crate::trace) fn follow_reaper(&mut self, id: Tracee, stop: Stop) -> Result<bool, Unhandled> {
         let Some(pause) = &mut self.reaper_pause else { return Ok(false) };
@@ -71,7 +78,11 @@ impl Tracer {
         if !pause.threads.contains(&id) {
             return Ok(false);
         }
-        let is_gone = has_ended || matches!(stop, Stop::Exiting | Stop::Exec);
+        // An exec leaves one thread, which has the main thread's id.
+        if stop == Stop::Exec {
+            pause.threads = vec![id];
+        }
+        let is_gone = has_ended || stop == Stop::Exiting;
         match pause.stage {
             // A thread that was interrupted while already stopped reports one more stop before it checks for signals.
             Stage::Taking(taker, _)

@@ -66,6 +66,7 @@ impl Tracer {
         if space.is_some_and(|space| self.prepare_exit(id, &space).is_err()) && self.is_patient(id) {
             return Err(Unhandled::Wait);
         }
+        self.outlast_evictor(id)?;
         Ok(id.resume(Resume::Run(0))?)
     }
 
