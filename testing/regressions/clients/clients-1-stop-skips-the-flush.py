@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: stop skips the flush
 """`stop` and `down` report success and throw away a mount's cached writes, when its path no longer leads to it.
 
 Each case mounts a volume, writes 8 MiB without fsync, ends the mount in an orderly way, mounts the volume again and

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: stop hides a failed flush
 """`fatewire stop` exits 0 when a mount could not write what it had cached.
 
 A file is written and closed, both storage blades are stopped cleanly, and the mount is stopped.

@@ -1,6 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: killed mount never exits
-# alone: while the bug lasts, every loop mount on the host waits for it
 """A mount that is killed just after its processor blade can hang in the kernel for good, and block every later mount.
 
 When its task fails, the mount's main thread shuts ext4 down, which writes through the process's own FUSE threads. SIGKILL

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: old task unmounts its successor
 """After `umount PATH && fatewire volume mount OTHER PATH`, the first mount's task unmounts the second.
 
 Files that are then written and fsynced go to the folder beneath, and not to the volume. The script swaps two volumes on

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: o sync on a mapped volume
 """O_SYNC, O_DSYNC and RWF_DSYNC writes to a volume under `run --map` return without a flush, and a power cut loses them.
 
 The storage blades' folders lie on an ext4 image of their own. A power cut is that file system shut down without

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: mapped file starts with size zero
 """Under `run --map` as root, the kernel takes the file for empty until somebody calls stat on it.
 
 So an append overwrites the start of the volume in place of failing with ENOSPC, an aligned AIO read returns 0 bytes,

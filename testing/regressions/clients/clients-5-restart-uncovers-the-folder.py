@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: restart uncovers the folder
 """While `fatewire restart` replaces the processor blade of a mount with `restart = true`, the folder beneath is bare.
 
 A program outside `run` writes numbered files on the mount, and fsyncs each and the folder. It ignores errors. Every file

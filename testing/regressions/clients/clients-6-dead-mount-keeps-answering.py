@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: dead mount keeps answering
 """A mount whose processor blade is paused and declared dead goes on answering reads, stale, and taking writes.
 
 The volume is mounted again elsewhere and a file is changed there. The first mount, whose task has failed, must give

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: bind mount answers after stop
 """After `fatewire stop`, a bind mount of the file system (as a container has) goes on answering from its cache.
 
 The volume is mounted again and a file is changed. A read through the old bind mount, or through a descriptor opened

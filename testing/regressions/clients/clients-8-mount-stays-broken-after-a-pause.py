@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: mount stays broken after a pause
 """A pause of the storage blades for over 30 s breaks a mount for good, while its task runs on and the rack says healthy.
 
 A mount with `restart = true` has a program that makes an empty file and fsyncs it ten times a second. Both storage blades

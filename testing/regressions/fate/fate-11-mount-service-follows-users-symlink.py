@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: mount service follows users symlink
 """When a mount starts again, root follows a symbolic link that the tenant's user has put in its path.
 
 The operator mounts bob's volume in bob's home, with `restart = true`. Bob renames the folder above the mount point and puts

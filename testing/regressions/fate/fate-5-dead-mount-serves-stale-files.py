@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: dead mount serves stale files
 # variants: HOW=cut
 """A mount whose processor is paused keeps answering after it has been declared dead, with stale data.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: stop hides a failed flush
 # variants: MODE=down
 """`stop` (or with MODE=down, `down`) exits with 0 though the export's last flush failed, and its acknowledged write is then lost.
 

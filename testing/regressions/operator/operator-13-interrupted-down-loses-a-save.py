@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: interrupted down loses a save
 """Ctrl-C of `down` unmounts at once, while a program on another processor is still saving to the mount.
 
 The program's synced file lands in the folder beneath, and a second `down` reports success. CONTROL=1 leaves Ctrl-C out.

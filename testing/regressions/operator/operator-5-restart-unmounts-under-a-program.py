@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: restart unmounts under a program
 # variants: MODE=service
 """`restart` of the processor that holds a mount unmounts it under a program that runs on another processor.
 

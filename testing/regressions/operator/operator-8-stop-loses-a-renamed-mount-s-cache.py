@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: stop loses a renamed mount s cache
 # variants: MODE=down
 """After a folder above a mount has been renamed, `stop` and `down` write nothing that is cached, and report success.
 

@@ -1,177 +1,136 @@
-//! Mounts ext4 on a volume. The volume is served as a FUSE file, and the kernel mounts that file through a loop device.
+//! The ext4 file system on an [`Image`](crate::Image), which the kernel reaches through a loop device.
+//!
+//! Every call here may wait for the image, so none may be made in the process that serves it. See [`run`].
 
-use crate::fuse::{Users, show};
-use crate::{Device, Error, run};
+use crate::mount_point::{self, MountPoint};
+use crate::{Error, run};
+use fatewire_sys::loop_device;
 use fatewire_sys::mount::{Cached, shut_down};
-use rustix::fs::{CWD, OFlags};
-use rustix::mount::{MoveMountFlags, OpenTreeFlags, UnmountFlags, move_mount, open_tree, unmount};
-use std::fs::{self, File};
+use rustix::fs::{Mode, OFlags, openat, syncfs};
+use rustix::io::Errno;
+use rustix::mount::{
+    FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsconfig_set_flag, fsconfig_set_string, fsmount, fsopen,
+};
+use serde::{Deserialize, Serialize};
+use std::fs::File;
 use std::io;
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
-use std::path::{Path, PathBuf};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::process::Command;
-use std::sync::Arc;
-use std::thread::JoinHandle;
 
-/// The smallest volume on which ext4 has a journal and room to be of use.
-pub const VOLUME_BYTES_MIN: u64 = 16 << 20;
+/// Identifies a file system, wherever it is mounted and whatever else has its path or its loop device later.
+///
+/// It holds no descriptor, because one would make `umount` fail as busy, or return before the cache is written.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct FileSystem {
+    loop_number: u32,
+    disk_sequence: u64,
+    /// The id of the mount that [`Unattached::attach`] puts on a folder.
+    mount: u64,
+}
 
-const MAGIC_OFFSET: u64 = 1080;
-const MAGIC: [u8; 2] = 0xEF53_u16.to_le_bytes();
-
-/// A file system that lives on a device for as long as this process serves it.
+/// A file system that is mounted, but on no folder yet.
 #[derive(Debug)]
-pub struct Mounted {
-    place: MountPoint,
-    server: JoinHandle<io::Result<()>>,
+pub struct Unattached {
+    file_system: FileSystem,
+    mount: OwnedFd,
+    root: OwnedFd,
 }
 
-impl Mounted {
-    /// Mounts the device's file system on a folder, which is made if need be. Only a blank device is formatted.
-    ///
-    /// With `replace_dead`, the new file system replaces one that is already mounted there, if that one's device has
-    /// failed.
-    pub fn new(device: Arc<impl Device>, path: &Path, replace_dead: bool) -> Result<Self, Error> {
-        if !rustix::process::geteuid().is_root() {
-            return Err(Error::NotRoot);
+impl Unattached {
+    /// Mounts the file system in `image`. With `format` it is made first.
+    pub fn new(image: &Path, format: bool) -> Result<Self, Error> {
+        if format {
+            // The block size is the page size, because the rack writes a page atomically and so no block can be torn.
+            run(Command::new("mkfs.ext4").args(["-q", "-F", "-b", "4096", "-m", "0"]).arg(image))?;
         }
-        let (path, vacant) = mount_point(path)?;
-        if !(vacant || (replace_dead && has_failed_device(&path))) {
-            return Err(Error::Occupied(path));
-        }
-        let blank = needs_format(&*device)?;
-        // `PR_SET_IO_FLUSHER` keeps this process's allocations from waiting for dirty pages that it must write itself,
-        // which would deadlock. Containers may refuse the call, so the error is ignored.
-        let _ = rustix::process::configure_io_flusher_behavior(true);
-
-        let private = tempfile::Builder::new().permissions(fs::Permissions::from_mode(0o700)).tempdir();
-        let private = private.map_err(|error| Error::Path(std::env::temp_dir(), error))?;
-        let image = private.path().join("volume");
-        let server = show(device, &image, Users::FileSystem)?;
-        let mounted = if vacant {
-            format_and_mount(&image, blank, &path)
-        } else {
-            let (staging, _) = mount_point(&private.path().join("staging"))?;
-            format_and_mount(&image, blank, &staging).and_then(|()| replace(&staging, &path))
-        };
-        // The loop device holds the FUSE file open, so the file's own mount can be detached now.
-        unmount(&image, UnmountFlags::DETACH).map_err(|error| Error::Fuse(error.into()))?;
-        mounted?;
-        let device_number = fs::metadata(&path).map_err(|error| Error::Path(path.clone(), error))?.dev();
-        Ok(Self { place: MountPoint { path, device_number }, server })
-    }
-
-    /// Whether the file system has been unmounted by someone else, and the kernel has closed the FUSE file after its
-    /// last write.
-    pub fn is_released(&self) -> bool {
-        self.server.is_finished()
-    }
-
-    /// Flushes the file system and unmounts it. Programs that still use it get I/O errors from then on.
-    pub fn unmount(self) -> Result<(), Error> {
-        let place = &self.place;
-        if place.root().is_none() {
-            return Ok(());
-        }
-        // `umount` alone reports no write error, and writes nothing while another mount namespace has the file system.
-        let synced = run(Command::new("sync").arg("--file-system").arg(&place.path));
-        let closed = run(Command::new("mount").args(["-o", "remount,ro"]).arg(&place.path));
-        let unmounted = closed.and_then(|()| run(Command::new("umount").arg(&place.path))).or_else(|_busy| {
-            place.shut_down(Cached::Flush)?;
-            run(Command::new("umount").arg("--lazy").arg(&place.path))
+        let image = File::options().read(true).write(true).open(image).map_err(Error::Fuse)?;
+        let (device, loop_number) = loop_device::attach(&image).map_err(Error::Loop)?;
+        let disk_sequence = loop_device::sequence(&device).map_err(Error::Loop)?;
+        let mounted = mount_privately(loop_number, "rw").and_then(|mount| {
+            let file_system = FileSystem { loop_number, disk_sequence, mount: mount_point::mount_id(&mount)? };
+            Ok(Self { file_system, root: open_root(&mount)?, mount })
         });
-        synced.and(unmounted)
+        mounted.map_err(|error| Error::Ext4(error.into()))
     }
 
-    /// Returns where the file system is mounted.
-    pub fn place(&self) -> &MountPoint {
-        &self.place
-    }
-}
-
-/// Identifies a mounted file system in a form that can be passed to another process.
-#[derive(Clone, Debug)]
-pub struct MountPoint {
-    /// The mount point, as an absolute path.
-    pub path: PathBuf,
-    /// The file system's device number, which tells it apart from one that is mounted on the same folder later.
-    pub device_number: u64,
-}
-
-impl MountPoint {
-    /// Shuts the file system down, so that every call on it fails. It stays mounted, so that no program writes to the
-    /// folder beneath by mistake.
-    pub fn fail(&self) -> Result<(), Error> {
-        self.shut_down(Cached::Drop)
+    /// The file system.
+    pub fn file_system(&self) -> FileSystem {
+        self.file_system
     }
 
-    fn shut_down(&self, cached: Cached) -> Result<(), Error> {
-        let outcome = self.root().map_or(Ok(()), |root| shut_down(root, cached));
-        outcome.map_err(|error| Error::Path(self.path.clone(), error))
+    /// The file system's root folder.
+    pub fn root(&self) -> BorrowedFd<'_> {
+        self.root.as_fd()
     }
 
-    fn root(&self) -> Option<File> {
-        File::open(&self.path).ok().filter(|root| root.metadata().is_ok_and(|root| root.dev() == self.device_number))
+    /// Puts the file system on a folder.
+    pub fn attach(self, place: MountPoint) -> Result<(), Error> {
+        place.cover(&self.mount)
     }
 }
 
-/// Makes a folder if need be. Returns its absolute path, and whether nothing is mounted on it.
-fn mount_point(path: &Path) -> Result<(PathBuf, bool), Error> {
-    if fs::metadata(path).is_ok_and(|found| !found.is_dir()) {
-        return Err(Error::NotAFolder(path.into()));
+impl FileSystem {
+    /// Shuts the file system down, so that calls on it fail. What is cached is lost. It stays mounted, so that no
+    /// program writes to the folder beneath by mistake.
+    pub fn fail(self) -> Result<(), Error> {
+        self.with_root(|root| shut_down(root, Cached::Drop)).map_err(Error::ShutDown)
     }
-    let look = || {
-        fs::create_dir_all(path)?;
-        let folder = path.canonicalize()?;
-        let vacant =
-            fs::metadata(&folder)?.dev() == fs::metadata(folder.join(".."))?.dev() && folder.parent().is_some();
-        Ok((folder, vacant))
-    };
-    look().map_err(|error| Error::Path(path.into(), error))
+
+    /// Like [`FileSystem::fail`], but first writes what is cached. It shuts down even if that fails.
+    pub fn close(self) -> Result<(), Error> {
+        let closed = self.with_root(|root| {
+            // Only `syncfs` reports that a file's data could not be written.
+            let flushed = syncfs(root).map_err(io::Error::from).and_then(|()| shut_down(root, Cached::Flush));
+            flushed.and(shut_down(root, Cached::Drop))
+        });
+        closed.map_err(Error::Flush)
+    }
+
+    /// Takes the file system off the folder that it was attached to, if it is still there. Other mounts of it stay.
+    pub fn unmount(self) -> Result<(), Error> {
+        let unmount = || match self.open_device()? {
+            Some(device) => mount_point::unmount(self.mount, device.metadata()?.rdev()),
+            None => Ok(()),
+        };
+        unmount().map_err(Error::Unmount)
+    }
+
+    /// Calls `act` with the root folder, unless the file system is gone. A second mount of a device gets the same file
+    /// system as the first, so this works even if no path leads there.
+    fn with_root(self, act: impl FnOnce(BorrowedFd<'_>) -> io::Result<()>) -> io::Result<()> {
+        let Some(_device) = self.open_device()? else { return Ok(()) };
+        let mount = match mount_privately(self.loop_number, "rw") {
+            // The file system has been made read-only, and a second mount must agree.
+            Err(Errno::BUSY) => mount_privately(self.loop_number, "ro"),
+            other => other,
+        };
+        act(open_root(&mount?)?.as_fd())
+    }
+
+    /// Opens the loop device, unless it has been released. While it is open, it cannot be given to another file.
+    fn open_device(self) -> io::Result<Option<File>> {
+        match File::open(loop_device::path(self.loop_number)) {
+            Ok(device) => Ok((loop_device::sequence(&device)? == self.disk_sequence).then_some(device)),
+            Err(error) if Errno::from_io_error(&error) == Some(Errno::NXIO) => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
 }
 
-/// Whether the file system on a folder lies on a loop device that can no longer be read.
-fn has_failed_device(folder: &Path) -> bool {
-    #[repr(align(4096))]
-    struct Block([u8; 4096]);
-    let probe = || {
-        let number = fs::metadata(folder).ok()?.dev();
-        let entry = format!("/sys/dev/block/{}:{}/loop", rustix::fs::major(number), rustix::fs::minor(number));
-        let node = Path::new("/dev").join(fs::canonicalize(entry).ok()?.parent()?.file_name()?);
-        let device = rustix::fs::open(node, OFlags::DIRECT | OFlags::CLOEXEC, rustix::fs::Mode::empty()).ok()?;
-        rustix::io::read(device, &mut Block([0; 4096]).0).err()
-    };
-    probe().is_some_and(|error| error != rustix::io::Errno::INVAL)
+/// Mounts a loop device on no folder. `access` is `rw` or `ro`.
+fn mount_privately(loop_number: u32, access: &str) -> rustix::io::Result<OwnedFd> {
+    let context = fsopen("ext4", FsOpenFlags::FSOPEN_CLOEXEC)?;
+    fsconfig_set_string(&context, "source", loop_device::path(loop_number))?;
+    fsconfig_set_string(&context, "errors", "remount-ro")?;
+    fsconfig_set_flag(&context, "discard")?;
+    fsconfig_set_flag(&context, access)?;
+    fsconfig_create(&context)?;
+    let limits = MountAttrFlags::MOUNT_ATTR_NOSUID | MountAttrFlags::MOUNT_ATTR_NODEV;
+    fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, limits)
 }
 
-/// Moves the file system on `staging` under the one on `path`, and then unmounts that. The folder beneath them is
-/// never uncovered, so no program writes there by mistake.
-fn replace(staging: &Path, path: &Path) -> Result<(), Error> {
-    let tree = open_tree(CWD, staging, OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC);
-    let beneath = MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH | MoveMountFlags::MOVE_MOUNT_BENEATH;
-    let moved =
-        unmount(staging, UnmountFlags::DETACH).and(tree).and_then(|tree| move_mount(tree, "", CWD, path, beneath));
-    moved.and_then(|()| unmount(path, UnmountFlags::DETACH)).map_err(|error| Error::Path(path.into(), error.into()))
-}
-
-fn needs_format(device: &impl Device) -> Result<bool, Error> {
-    if device.bytes() < VOLUME_BYTES_MIN {
-        return Err(Error::TooSmall);
-    }
-    let mut magic = [0; 2];
-    device.read(MAGIC_OFFSET, &mut magic).map_err(Error::Device)?;
-    if magic == MAGIC {
-        return Ok(false);
-    }
-    // A device without an ext4 superblock may still hold other data, so it is formatted only if it is entirely blank.
-    if device.is_blank().map_err(Error::Device)? { Ok(true) } else { Err(Error::Foreign) }
-}
-
-fn format_and_mount(image: &Path, blank: bool, path: &Path) -> Result<(), Error> {
-    if blank {
-        // The block size is the page size, because the rack writes a page atomically and so no block can be torn.
-        run(Command::new("mkfs.ext4").args(["-q", "-F", "-b", "4096", "-m", "0"]).arg(image))?;
-    }
-    let options = "loop,discard,nosuid,nodev,errors=remount-ro";
-    run(Command::new("mount").args(["-t", "ext4", "-o", options]).arg(image).arg(path))
+fn open_root(mount: &OwnedFd) -> rustix::io::Result<OwnedFd> {
+    openat(mount, ".", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())
 }

@@ -54,14 +54,15 @@ fn start(device: Arc<impl Device>, path: &Path, users: Users) -> io::Result<Join
     // starts.
     let options = CString::new(format!("fd={fd},rootmode=100000,user_id={user},group_id={group},allow_other"))?;
     mount("fatewire", path, "fuse.fatewire", MountFlags::NOSUID | MountFlags::NODEV, options.as_c_str())?;
-    let file = OneFile(device, WholePages::new((users == Users::Programs).then(|| device_number(path)).transpose()?));
+    let file =
+        OneFile(device, WholePages::new((users == Users::Programs).then(|| device_number(path)).transpose()?), users);
     let mut config = Config::default();
     config.n_threads = Some(THREADS_PER_FILE);
     let session = Session::from_fd(file, fuse.into(), SessionACL::All, config)?;
     thread::Builder::new().name("files".into()).spawn(|| session.run())
 }
 
-struct OneFile<D>(Arc<D>, WholePages);
+struct OneFile<D>(Arc<D>, WholePages, Users);
 
 impl<D: Device> OneFile<D> {
     /// Replies with the current time as the file's modification time, because another task may write to the device at
@@ -85,7 +86,10 @@ impl<D: Device> OneFile<D> {
             blksize: BLOCK_BYTES,
             flags: 0,
         };
-        reply.attr(&Duration::ZERO, &attributes);
+        // `losetup` and `mount -o loop` ask for the attributes of every loop device's file. Cached ones keep them from
+        // waiting for a mount that is paused.
+        let valid_for = if self.2 == Users::FileSystem { Duration::from_secs(u32::MAX.into()) } else { Duration::ZERO };
+        reply.attr(&valid_for, &attributes);
     }
 
     /// Returns how many of the `bytes` at `offset` lie within the file.
@@ -160,7 +164,7 @@ impl<D: Device> Filesystem for OneFile<D> {
         offset: u64,
         data: &[u8],
         _: WriteFlags,
-        _: OpenFlags,
+        flags: OpenFlags,
         _: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
@@ -168,7 +172,9 @@ impl<D: Device> Filesystem for OneFile<D> {
         if data.is_empty() {
             return reply.error(Errno::ENOSPC);
         }
-        match self.1.write(&*self.0, request.pid(), offset, data) {
+        // Under direct I/O the kernel sends no `fsync` for a synchronous write. It sets `O_DSYNC` for every kind of one.
+        let flush = |()| if flags.0 & libc::O_DSYNC == 0 { Ok(()) } else { Ok(self.0.flush()?) };
+        match self.1.write(&*self.0, request.pid(), offset, data).and_then(flush) {
             Ok(()) => reply.written(data.len().try_into().expect("a request's length is a u32")),
             Err(cause) => reply.error(errno(&cause)),
         }

@@ -1,18 +1,23 @@
 //! Regions and volumes as files, and file systems on volumes.
 //!
 //! A [`Device`] (a [`Remote`], on a cluster) is served through FUSE as one file that nothing caches.
-//! [`Maps`] gives such files to a task's programs, and [`Mounted`] puts ext4 on one.
+//! [`Maps`] gives such files to a task's programs, and a [`FileSystem`] is ext4 on one.
 
 mod call;
 mod ext4;
+mod folder;
 mod fuse;
+mod image;
 mod maps;
+mod mount_point;
 mod remote;
 mod users;
 mod whole_pages;
 
-pub use ext4::{MountPoint, Mounted, VOLUME_BYTES_MIN};
+pub use ext4::{FileSystem, Unattached};
+pub use image::{Image, VOLUME_BYTES_MIN, needs_format};
 pub use maps::{MAPS_MAX, Map, Maps};
+pub use mount_point::MountPoint;
 pub use remote::Remote;
 pub use users::OpenWatcher;
 
@@ -51,6 +56,8 @@ pub enum Error {
     NotAFile(PathBuf),
     #[error("{0:?} is not a folder; name a folder, or a path where one can be made")]
     NotAFolder(PathBuf),
+    #[error("{0:?} is a symbolic link that a user other than root could have placed; name the folder's real path")]
+    Link(PathBuf),
     #[error("something is already mounted on {0:?}; unmount it, or choose another folder")]
     Occupied(PathBuf),
     #[error("cannot mount through /dev/fuse: {0}; load the fuse module and let this user open that device")]
@@ -69,9 +76,19 @@ pub enum Error {
     Foreign,
     #[error("cannot see which programs use it ({0}); that needs fanotify, with CONFIG_FANOTIFY_ACCESS_PERMISSIONS")]
     Watch(io::Error),
+    #[error("cannot get a loop device: {0}; that needs /dev/loop-control and /dev/loop*")]
+    Loop(io::Error),
+    #[error("the kernel refused its file system: {0}; `dmesg` says why")]
+    Ext4(io::Error),
+    #[error("cannot write what its file system had cached: {0}")]
+    Flush(io::Error),
+    #[error("cannot shut its file system down: {0}")]
+    ShutDown(io::Error),
+    #[error("cannot unmount its file system: {0}")]
+    Unmount(io::Error),
     #[error(transparent)]
     Device(io::Error),
-    #[error("cannot start {0}: {1}; install coreutils, e2fsprogs and util-linux")]
+    #[error("cannot start {0}: {1}; install coreutils and e2fsprogs")]
     NoTool(String, io::Error),
     #[error("{0} failed: {1}")]
     Tool(String, String),

@@ -67,11 +67,9 @@ impl Maps {
         let mut devices = Vec::new();
         for (map, mapping) in self.0.iter().zip(task.maps()) {
             show(Remote::new(task, mapping), &map.path, Users::Programs)?;
-            // Until the first `stat`, the kernel assumes that root owns the file. Root is not mapped in an ordinary
-            // user's namespace, so writes would be refused. `test -e` makes that first `stat`.
-            if !rustix::process::geteuid().is_root() {
-                run(Command::new("test").arg("-e").arg(&map.path))?;
-            }
+            // Until the first `stat`, the kernel assumes that the file is empty and that root owns it, so it would append
+            // at offset 0, and refuse writes in an ordinary user's namespace. `test -e` makes that first `stat`.
+            run(Command::new("test").arg("-e").arg(&map.path))?;
             devices.push(device_number(&map.path).map_err(|error| Error::Path(map.path.clone(), error))?);
         }
         Ok(devices)

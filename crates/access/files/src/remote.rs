@@ -1,9 +1,9 @@
 //! A task's mapping as a [`Device`].
 
 use crate::Device;
-use fatewire_client::{Attachment, Error, Port, Task};
+use fatewire_client::{Attachment, Error, Port, Task, pipelined};
 use std::io;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 
 /// A region or a volume. Every call goes to the switch, and so counts as a touch of the task that maps it.
 pub struct Remote {
@@ -12,20 +12,49 @@ pub struct Remote {
     /// Ports that no call is using. A port is opened only when none is idle, so their number never exceeds the peak of
     /// concurrent calls.
     idle: Mutex<Vec<Port>>,
+    options: pipelined::Options,
+    failure: OnceLock<String>,
 }
 
 impl Remote {
     /// One of the task's mappings.
     pub fn new(task: &Task, attachment: &Attachment) -> Arc<Self> {
-        Arc::new(Self { task: task.clone(), attachment: attachment.clone(), idle: Mutex::default() })
+        Self::with(task, attachment, task.port_options())
+    }
+
+    /// Like [`Remote::new`], but its calls never time out. A file system cannot survive a write that fails, and still
+    /// less one that takes effect after it has failed.
+    pub fn without_deadline(task: &Task, attachment: &Attachment) -> Arc<Self> {
+        Self::with(task, attachment, pipelined::Options { deadline: None, ..task.port_options() })
+    }
+
+    fn with(task: &Task, attachment: &Attachment, options: pipelined::Options) -> Arc<Self> {
+        let (idle, failure) = Default::default();
+        Arc::new(Self { task: task.clone(), attachment: attachment.clone(), idle, options, failure })
+    }
+
+    /// The first error that has lost a change, or that shows the task to be dead.
+    pub fn failure(&self) -> Option<&str> {
+        self.failure.get().map(String::as_str)
+    }
+
+    fn note_failure(&self, error: &impl ToString) {
+        self.failure.get_or_init(|| error.to_string());
+    }
+
+    fn change(&self, request: impl FnOnce(&mut Port, &Attachment) -> Result<(), Error>) -> io::Result<()> {
+        self.call(request).inspect_err(|error| self.note_failure(error))
     }
 
     fn call<T>(&self, request: impl FnOnce(&mut Port, &Attachment) -> Result<T, Error>) -> io::Result<T> {
         let idle = || self.idle.lock().expect("a panic ends the process");
         let port = idle().pop();
-        let mut port = port.map_or_else(|| self.task.port(), Ok).map_err(io::Error::other)?;
+        let mut port = port.map_or_else(|| self.task.port_with(self.options), Ok).map_err(io::Error::other)?;
         let outcome = request(&mut port, &self.attachment);
         idle().push(port);
+        if let Err(error @ Error::Failed(_)) = &outcome {
+            self.note_failure(error);
+        }
         outcome.map_err(io::Error::other)
     }
 }
@@ -40,15 +69,15 @@ impl Device for Remote {
     }
 
     fn write(&self, offset: u64, data: &[u8]) -> io::Result<()> {
-        self.call(|port, to| port.write(to, offset, data))
+        self.change(|port, to| port.write(to, offset, data))
     }
 
     fn zero(&self, offset: u64, bytes: u64) -> io::Result<()> {
-        self.call(|port, to| port.discard(to, offset, bytes))
+        self.change(|port, to| port.discard(to, offset, bytes))
     }
 
     fn flush(&self) -> io::Result<()> {
-        self.call(Port::flush)
+        self.change(Port::flush)
     }
 
     fn is_blank(&self) -> io::Result<bool> {

@@ -1,17 +1,23 @@
-//! Finding the programs that use a mounted file system.
+//! Finding the programs that use a mounted file system, and making them wait.
 //!
 //! With fanotify's permission events, the kernel asks this process before each `open` on the file system. A program
 //! under `fatewire run` is recognised by its tracer, which is the `run` process. Its first `open` waits until the
-//! caller has recorded that the task depends on the mount. Every other `open` is allowed at once.
+//! caller has recorded that the task depends on the mount. Every other `open` is allowed at once, unless
+//! the watcher is paused.
 
-use crate::{Error, MountPoint};
-use nix::errno::Errno;
+use crate::{Error, mount_point};
 use nix::sys::fanotify::{EventFFlags, Fanotify, FanotifyEvent, InitFlags, MarkFlags, MaskFlags, Response};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Pid, PidfdFlags, pidfd_open};
 use std::collections::HashMap;
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
 use std::sync::{Mutex, PoisonError};
+
+/// Adds or removes the exemption of reads. The kernel decides when a file is opened whether its reads can be watched, so
+/// they always are, and are exempt except during a pause.
+const EXEMPTION: MarkFlags = MarkFlags::FAN_MARK_FILESYSTEM
+    .union(MarkFlags::FAN_MARK_IGNORED_MASK)
+    .union(MarkFlags::FAN_MARK_IGNORED_SURV_MODIFY);
 
 /// Receives and answers the fanotify permission events of one file system.
 ///
@@ -20,6 +26,10 @@ use std::sync::{Mutex, PoisonError};
 #[derive(Debug)]
 pub struct OpenWatcher {
     group: Fanotify,
+    device: u64,
+    report: fn(u32),
+    /// The calls that wait for the end of a pause. It is `None` while there is no pause.
+    held: Mutex<Option<Vec<FanotifyEvent>>>,
     /// The tracers seen so far, keyed by the `TracerPid` of the programs that they trace.
     tracers: Mutex<HashMap<u32, Tracer>>,
 }
@@ -53,33 +63,61 @@ fn status_field(pid: u32, name: &str) -> Option<u32> {
 }
 
 impl OpenWatcher {
-    /// Makes every open on the file system wait for [`OpenWatcher::serve`].
-    pub fn watch(place: &MountPoint) -> Result<Self, Error> {
+    /// Makes every open on the file system of `root` wait for [`OpenWatcher::serve`]. `report` is called with the process
+    /// id of each new tracer, and the caller must then call [`OpenWatcher::answer`] with that id.
+    pub fn watch(root: BorrowedFd<'_>, report: fn(u32)) -> Result<Self, Error> {
         let watch = || {
             let flags = InitFlags::FAN_CLASS_CONTENT | InitFlags::FAN_CLOEXEC | InitFlags::FAN_UNLIMITED_QUEUE;
             let group = Fanotify::init(flags, EventFFlags::O_CLOEXEC | EventFFlags::O_NONBLOCK)?;
-            let (how, what) = (
-                MarkFlags::FAN_MARK_ADD | MarkFlags::FAN_MARK_FILESYSTEM,
-                MaskFlags::FAN_OPEN_PERM | MaskFlags::FAN_ONDIR,
-            );
-            group.mark(how, what, rustix::fs::CWD, Some(&place.path))?;
-            Ok(Self { group, tracers: Mutex::default() })
+            let calls = MaskFlags::FAN_OPEN_PERM | MaskFlags::FAN_ACCESS_PERM | MaskFlags::FAN_ONDIR;
+            group.mark(MarkFlags::FAN_MARK_ADD | MarkFlags::FAN_MARK_FILESYSTEM, calls, root, Some("."))?;
+            group.mark(MarkFlags::FAN_MARK_ADD | EXEMPTION, MaskFlags::FAN_ACCESS_PERM, root, Some("."))?;
+            let device = rustix::fs::fstat(root)?.st_dev;
+            Ok(Self { group, device, report, held: Mutex::default(), tracers: Mutex::default() })
         };
-        watch().map_err(|error: Errno| Error::Watch(error.into()))
+        watch().map_err(Error::Watch)
     }
 
-    /// Handles permission events for ever. `report` is called with the process id of each new tracer, and the caller
-    /// must then call [`OpenWatcher::answer`] with that id.
-    pub fn serve(&self, report: impl Fn(u32)) -> ! {
+    /// Handles permission events for ever.
+    pub fn serve(&self) -> ! {
         loop {
             // An error here means that the kernel could not open an event's file for this process. It has then denied
-            // that one `open` itself.
-            let opens = self.group.read_events().unwrap_or_default();
-            for open in opens {
-                if let Some(new_tracer) = self.screen(open) {
-                    report(new_tracer);
-                }
+            // that one call itself.
+            for call in self.group.read_events().unwrap_or_default() {
+                self.admit(call);
             }
+        }
+    }
+
+    /// Begins or ends a pause, in which the opens and reads of other processes wait.
+    pub fn set_paused(&self, paused: bool) {
+        let mut held = self.held.lock().unwrap_or_else(PoisonError::into_inner);
+        if held.is_some() == paused {
+            return;
+        }
+        let released = std::mem::replace(&mut *held, paused.then(Vec::new));
+        drop(held);
+        // The mark can be named only through a path. If none leads to the file system, only opens wait.
+        if let Some(root) = mount_point::find_root(self.device) {
+            let change = if paused { MarkFlags::FAN_MARK_REMOVE } else { MarkFlags::FAN_MARK_ADD };
+            let _ = self.group.mark(change | EXEMPTION, MaskFlags::FAN_ACCESS_PERM, root, Some("."));
+        }
+        for call in released.into_iter().flatten() {
+            self.admit(call);
+        }
+    }
+
+    fn admit(&self, call: FanotifyEvent) {
+        if call.pid().cast_unsigned() == std::process::id() {
+            return self.respond(call, Response::FAN_ALLOW);
+        }
+        if let Some(held) = &mut *self.held.lock().unwrap_or_else(PoisonError::into_inner) {
+            return held.push(call);
+        }
+        if !call.mask().contains(MaskFlags::FAN_OPEN_PERM) {
+            self.respond(call, Response::FAN_ALLOW);
+        } else if let Some(new_tracer) = self.screen(call) {
+            (self.report)(new_tracer);
         }
     }
 

@@ -231,6 +231,8 @@ impl Rack {
         let shared = self.index.maps_of_task.of(id).filter(|mapping| Some(*mapping) != info.private);
         TaskStatus {
             maps: shared.map(|mapping| (mapping, self.state.regions[&region(mapping)].name.clone())).collect(),
+            mounts: self.view().tasks[&id].mounts.clone(),
+            restarts: self.state.services.restarts(id),
             private: info.private.map(|mapping| self.region_status(region(mapping))),
             ..self.task_status(id, info, self.view().tasks[&id].processor, &self.blades_of_task(id))
         }
@@ -265,6 +267,8 @@ impl Rack {
             held: false,
             waiting: None,
             maps: Vec::new(),
+            mounts: Vec::new(),
+            restarts: false,
             private: None,
         }
     }

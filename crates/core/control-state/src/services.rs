@@ -102,6 +102,11 @@ impl Services {
         self.all.values().any(|service| service.task == Some(task))
     }
 
+    /// Whether a task is the present attempt of a service that restarts.
+    pub fn restarts(&self, task: TaskId) -> bool {
+        self.all.values().any(|service| service.task == Some(task) && service.restart)
+    }
+
     /// If `task` is the attempt of a service, keeps its new cap for that service's later attempts.
     pub fn keep_cap(&mut self, task: TaskId, cap: Cap) {
         if let Some(service) = self.all.values_mut().find(|service| service.task == Some(task)) {

@@ -33,8 +33,10 @@ impl<H: Host> Processor<H> {
         let (client, message) = match local {
             HostEvent::Message(client, message) => (client, message),
             HostEvent::Gone(client) => return self.on_gone(now, client),
-            HostEvent::Shutdown => return self.shut_down(now, None, None),
-            HostEvent::OperatorShutdown(client, timeout) => return self.shut_down(now, Some(client), timeout),
+            HostEvent::Shutdown => return self.on_sigterm(now),
+            HostEvent::OperatorShutdown { client, timeout, unmount } => {
+                return self.shut_down(now, Some(client), timeout, unmount);
+            }
             HostEvent::Exited { service, attempt, status } => return self.services.on_exit(service, attempt, status),
             HostEvent::Reply(link, answer) => return self.replies.push((link, answer)),
             HostEvent::Detach(client, caller, call) => return self.on_detach(now, client, caller, call),
@@ -239,8 +241,10 @@ impl<H: Host> Processor<H> {
         } else if self.held.contains(&id) {
             self.hold(now, id);
         }
-        if withdrawn || self.shutdown.is_some() {
+        if withdrawn {
             self.stop(now, id, None);
+        } else if self.shutdown.is_some() {
+            self.stop_for_shutdown(now, id);
         }
         let welcome = Welcome { admission, rack: self.rack, ticket: self.host.ticket(id), timing: self.timing };
         self.answer(client, Ok(Answer::Welcome(Box::new(welcome))));
@@ -281,6 +285,7 @@ impl<H: Host> Processor<H> {
         if self.tasks[&id].control_page.gauge(Gauge::Pid).load(Relaxed) == 0 {
             self.services.task_closed_early(id, status);
         }
+        self.note_failed_flush(id, status);
         let task = self.task(id);
         if task.stage == Stage::Running && task.fails_on == FailsOn::Error && status != 0 && !task.obeyed_stop() {
             task.stage = Stage::Crashed;

@@ -133,9 +133,9 @@ impl<H: Host> Processor<H> {
         // program.
         let lapsed = self.lease < now + length / 2;
         self.lease = self.lease.max(asked.min(now) + length);
-        for (id, task) in self.tasks.iter().filter(|(id, task)| task.runs_program() && !self.held.contains(id)) {
+        for (id, task) in self.tasks.iter().filter(|(id, task)| task.needs_lease() && !self.held.contains(id)) {
             task.control_page.set_lease(self.lease);
-            if lapsed {
+            if lapsed && task.runs_program() {
                 self.to_ring.push(*id);
             }
         }

@@ -22,8 +22,9 @@ pub enum HostEvent {
     Gone(ClientId),
     /// The process has received SIGTERM. The processor must stop every task, and then exit.
     Shutdown,
-    /// A client that has shown the operator's credential has sent [`FromTask::Shutdown`], with this timeout.
-    OperatorShutdown(ClientId, Option<Duration>),
+    /// A client that has shown the operator's credential has sent [`FromTask::Shutdown`].
+    #[allow(missing_docs, reason = "the fields are that message's")]
+    OperatorShutdown { client: ClientId, timeout: Option<Duration>, unmount: bool },
     /// A client has sent [`Call::Detach`]. The account is the one that the kernel reports for the client's process.
     Detach(ClientId, Account, Call),
     /// The process of a [`BlockingJob::Launch`] has ended, or could not start.

@@ -2,15 +2,16 @@
 //! programs may be saving their data.
 //!
 //! A program may use a mount on another processor of the host, so the operator can hold back the second step until
-//! every processor has finished the first.
+//! every processor has finished the first. If the operator goes away meanwhile, the second step never begins, and the
+//! processor returns to service.
 
 use crate::Processor;
 use crate::host::{ClientId, Host};
 use crate::task::{Stage, Task};
-use fatewire_wire::Time;
 use fatewire_wire::command::TaskKind;
 use fatewire_wire::local::FromProcessor;
 use fatewire_wire::stop::END_WAIT;
+use fatewire_wire::{TaskId, Time};
 use std::time::Duration;
 
 /// The most kills that one step reports, so that they fit in a packet. `fatewire status` has them all.
@@ -18,9 +19,11 @@ const KILLS_LISTED_MAX: usize = 64;
 
 /// A shutdown that is under way.
 pub(crate) struct Shutdown {
-    /// The operator's connection, which is told when each step begins and ends.
+    /// The operator's connection, which is told when each step begins and ends. It is `None` once that has ended.
     caller: Option<ClientId>,
     timeout: Option<Duration>,
+    /// Whether the operator has asked for mounts to be unmounted.
+    unmount: bool,
     /// Whether the second step may begin.
     released: bool,
     step: Step,
@@ -50,7 +53,7 @@ impl Shutdown {
     }
 
     pub fn on_client_gone(&mut self, client: ClientId) {
-        self.released |= self.caller == Some(client);
+        self.caller.take_if(|caller| *caller == client);
     }
 
     pub fn due(&self) -> Time {
@@ -59,17 +62,20 @@ impl Shutdown {
 }
 
 impl<H: Host> Processor<H> {
-    /// Begins a shutdown for the operator's connection `caller`. `None` stands for SIGTERM, which also allows the
-    /// second step to begin.
-    pub(crate) fn shut_down(&mut self, now: Time, caller: Option<ClientId>, timeout: Option<Duration>) {
-        match (&mut self.shutdown, caller) {
-            (Some(shutdown), None) => shutdown.released = true,
-            (earlier, _) => {
-                let released = caller.is_none() || earlier.as_ref().is_some_and(|it| it.released);
-                let killed = earlier.take().map_or_else(Vec::new, |it| it.killed);
-                self.begin_step(now, Shutdown { caller, timeout, released, step: Step::Programs, due: now, killed });
-            }
+    /// Allows the second step to begin. A shutdown is begun if none is under way.
+    pub(crate) fn on_sigterm(&mut self, now: Time) {
+        match &mut self.shutdown {
+            Some(shutdown) => shutdown.released = true,
+            None => self.shut_down(now, None, None, false),
         }
+    }
+
+    /// Begins a shutdown for the operator's connection `caller`, or for SIGTERM.
+    pub(crate) fn shut_down(&mut self, now: Time, caller: Option<ClientId>, timeout: Option<Duration>, unmount: bool) {
+        let earlier = self.shutdown.take();
+        let released = caller.is_none() || earlier.as_ref().is_some_and(|it| it.released);
+        let killed = earlier.map_or_else(Vec::new, |it| it.killed);
+        self.begin_step(now, Shutdown { caller, timeout, unmount, released, step: Step::Programs, due: now, killed });
     }
 
     fn begin_step(&mut self, now: Time, mut shutdown: Shutdown) {
@@ -84,8 +90,18 @@ impl<H: Host> Processor<H> {
         }
         self.shutdown = Some(shutdown);
         for id in ids {
-            self.stop(now, id, timeout);
+            self.stop_for_shutdown(now, id);
         }
+    }
+
+    /// Stops a task on the terms of the shutdown that is under way.
+    pub(crate) fn stop_for_shutdown(&mut self, now: Time, id: TaskId) {
+        let Some(Shutdown { timeout, unmount, .. }) = self.shutdown else { return };
+        let task = self.task(id);
+        if !unmount && task.stop_at.is_none() {
+            task.control_page.keep_folder_covered();
+        }
+        self.stop(now, id, timeout);
     }
 
     /// Advances the shutdown as far as possible, and returns whether it has finished.
@@ -112,7 +128,8 @@ impl<H: Host> Processor<H> {
             shutdown.step = Step::HeldBack;
             shutdown.due = Time::NEVER;
         }
-        let Some(shutdown) = self.shutdown.take_if(|it| it.released) else { return false };
+        let shutdown = self.shutdown.take_if(|it| it.released || it.caller.is_none());
+        let Some(shutdown) = shutdown.filter(|it| it.released) else { return false };
         self.begin_step(now, Shutdown { step: Step::Others, ..shutdown });
         self.advance_shutdown(now)
     }

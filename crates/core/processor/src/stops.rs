@@ -46,11 +46,24 @@ impl<H: Host> Processor<H> {
 
     /// Ends a running task that was asked to stop, but missed its timeout or died while stopping.
     pub(crate) fn end_as_killed(&mut self, now: Time, id: TaskId, cause: String) {
+        self.note_unclean_stop(id, cause);
+        self.close(now, id, KILLED_STATUS);
+    }
+
+    /// A program may stop with any status, but that of an export or a mount says whether its last flush succeeded.
+    pub(crate) fn note_failed_flush(&mut self, id: TaskId, status: i32) {
+        let task = &self.tasks[&id];
+        let flushes = matches!(task.kind, TaskKind::Export | TaskKind::Mount);
+        if flushes && status != 0 && task.stage == Stage::Running && task.obeyed_stop() {
+            self.note_unclean_stop(id, "could not flush, so its last writes may be lost".into());
+        }
+    }
+
+    fn note_unclean_stop(&mut self, id: TaskId, cause: String) {
         if let Some(shutdown) = &mut self.shutdown {
             shutdown.note_kill(&self.tasks[&id].name, &format!("it {cause}"));
         }
         self.task(id).killed = Some(cause);
-        self.close(now, id, KILLED_STATUS);
     }
 
     /// Tells the links that wait for a task's stop whether its end was committed. For a killed task, they are told only

@@ -63,6 +63,11 @@ impl Task {
         self.kind == TaskKind::Run
     }
 
+    /// Whether the task can act without the switch: a program on its local memory, and a mount on its cache.
+    pub fn needs_lease(&self) -> bool {
+        matches!(self.kind, TaskKind::Run | TaskKind::Mount)
+    }
+
     /// Whether the task was asked to stop, and has neither missed its timeout nor been killed.
     pub fn obeyed_stop(&self) -> bool {
         self.stop_at.is_some() && self.killed.is_none()

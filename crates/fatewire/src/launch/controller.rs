@@ -116,7 +116,7 @@ fn replace(global: &Global, config: &Config, name: &str, force: bool) -> anyhow:
     }
 
     let folder_lock = super::lock_folder(&config.folder)?;
-    process::stop_all(&config.folder, [name], None)?;
+    process::stop_all(&config.folder, [name], None, super::shutdown::Mounts::Leave)?;
     let log = config.data_dir(part).join(LOG_FILE);
     match std::fs::rename(&log, log.with_extension("replaced")) {
         Err(error) if error.kind() == ErrorKind::NotFound => {}

@@ -6,6 +6,7 @@ pub mod bundle;
 pub mod controller;
 pub mod down;
 mod loopback;
+mod mount_users;
 pub mod restart;
 pub mod start;
 mod topology;

@@ -1,7 +1,7 @@
 //! `fatewire restart`, a rolling restart of parts.
 
-use super::shutdown::Killed;
-use super::{controller, process, ready};
+use super::shutdown::{Killed, Mounts};
+use super::{controller, mount_users, process, ready};
 use crate::cli::{self, Global};
 use crate::operate::domain;
 use crate::operate::{Session, parts};
@@ -50,7 +50,9 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
             |part: &&Part| global.rack.is_none_or(|rack| part.rack == rack && part.kind != PartKind::Controller);
         chosen.extend(config.local().filter(in_rack));
         // Processor blades restart last, so that the detached tasks that restart on them are not disturbed again.
-        chosen.sort_by_key(|part| std::cmp::Reverse(part.kind));
+        // Among them, one whose mounts are in use comes after those of the users.
+        let tasks = session.status(true)?.tasks;
+        chosen.sort_by_key(|part| (std::cmp::Reverse(part.kind), mount_users::stranded(&tasks, part).is_some()));
     }
     let interrupted = Arc::new(AtomicBool::new(false));
     signal_hook::flag::register_conditional_default(SIGINT, interrupted.clone())?;
@@ -84,7 +86,7 @@ struct Stops {
 /// Stops the part if it runs, starts it, and waits until it has joined and its rack serves.
 fn replace_process(config: &Config, part: &Part, stops: &mut Stops) -> anyhow::Result<()> {
     let folder_lock = super::lock_folder(&config.folder)?;
-    let stopped = process::stop_all(&config.folder, [part.name.as_str()], stops.timeout)?;
+    let stopped = process::stop_all(&config.folder, [part.name.as_str()], stops.timeout, Mounts::Leave)?;
     stops.killed.0.extend(stopped.killed.0);
     super::foreground::start(config, &[part], folder_lock)?;
     match ready::wait(ready::TIMEOUT, || ready::serving(config, &[part]))? {
@@ -115,6 +117,7 @@ fn restart_gently(global: &Global, session: &mut Session, part: &Part, stops: &m
 /// Drains the part. If its copies or its role have nowhere to go, succeeds only if no task or region would die with the
 /// part.
 fn hand_over(global: &Global, session: &mut Session, part: &Part) -> anyhow::Result<()> {
+    mount_users::check(session, part)?;
     let Err(refusal) = parts::drain_part(session, &part.name, true) else { return Ok(()) };
     if !matches!(refusal.downcast_ref(), Some(Refusal::Full(_) | Refusal::Invalid(_))) {
         return Err(refusal);

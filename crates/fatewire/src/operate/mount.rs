@@ -1,17 +1,19 @@
 //! `fatewire volume mount`: a task that keeps a file system on a volume.
 
-pub mod guard;
+mod guard;
+pub mod guard_process;
 
 use super::Session;
 use crate::background;
 use crate::cli::{self, Global, TaskArgs};
-use anyhow::{Context, ensure};
-use fatewire_client::pipelined::Gauge;
+use anyhow::{Context, bail, ensure};
+use fatewire_client::pipelined::{self, Gauge};
 use fatewire_client::{Cause, Event, Options, Task, TaskKind};
 use fatewire_control_state::query::{Answer, Query};
-use fatewire_files::{Mounted, Remote};
+use fatewire_files::{Device, Image, MountPoint, Remote, needs_format};
 use fatewire_wire::service::{Mount, Workload};
 use guard::Guard;
+use guard_process::Order;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -19,13 +21,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-/// How often the task looks for a signal, and for an unmount by somebody else.
+/// How often the task looks for a signal, for an unmount by somebody else, and for a death that it has not been told of.
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Keep an ext4 file system on a volume, until `fatewire stop`, `umount` or `fatewire down` (needs root)
 ///
-/// A blank volume is formatted first. If the task fails, the file system gives I/O errors until you unmount it, or
-/// until its class restarts it. A program under `run` that opens a file there fails with it.
+/// A blank volume is formatted first. If the task fails, the file system gives I/O errors until you unmount it or
+/// mount it again, or its class restarts it. A program under `run` that opens a file there fails with it.
 #[derive(clap::Args)]
 #[command(after_help = "Example:
   fatewire volume create data --size 10GiB
@@ -94,7 +96,6 @@ fn start_service(global: &Global, args: &Args) -> anyhow::Result<ExitCode> {
 pub fn attempt(global: &Global, task: TaskArgs, Mount { volume, path }: Mount) -> anyhow::Result<()> {
     let args = Args { volume, path: path.into(), task };
     keep(global, &args, true, |task| {
-        std::env::set_current_dir("/")?;
         // This tells the processor blade that the attempt has started.
         task.control_page().gauge(Gauge::Pid).store(std::process::id().into(), Ordering::Relaxed);
         Ok(())
@@ -110,10 +111,11 @@ fn keep(
     ready: impl FnOnce(&Task) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
     let task = Task::open(&global.dir, &args.options(global))?;
-    let served = serve(args, &task, is_service, ready);
-    let failure = if is_service { cli::CANNOT_START } else { 1 };
+    let mut action = "mount";
+    let served = serve(args, &task, is_service, |task| ready(task).map(|()| action = "keep"));
+    let failure = if is_service && action == "mount" { cli::CANNOT_START } else { 1 };
     let closed = task.close(if served.is_err() { failure.into() } else { 0 });
-    served.with_context(|| format!("cannot mount {}", args.volume))?;
+    served.with_context(|| format!("cannot {action} {}", args.volume))?;
     closed.with_context(|| format!("task {} was ended", task.name()))
 }
 
@@ -131,30 +133,58 @@ fn serve(
     }
     let mut events = task.events()?;
 
-    let mounted = Mounted::new(Remote::new(task, volume), &args.path, is_service)?;
-    let mut guard = Guard::start(mounted.place(), task).and_then(|guard| {
-        task.set_mounted(true)?;
-        ready(task).map(|()| guard)
-    });
+    // A bad folder is refused before the volume is formatted.
+    let folder = std::path::absolute(&args.path)?;
+    MountPoint::open(&folder)?;
+    let format = needs_format(&*Remote::new(task, volume))?;
+    let device = Remote::without_deadline(task, volume);
+    watch_for_fence(task.clone(), device.clone())?;
+    let (image, guard) = Image::serve(device.clone(), |image| Guard::start(task, image, format, &folder))?;
+    let mut guard = guard?;
+    if let Err(error) = task.set_mounted(true).map_err(Into::into).and_then(|()| ready(task)) {
+        let unmount = !guard.has_replaced;
+        // The first error is the one to report.
+        let _ = guard.end(&Order::Close { unmount });
+        return Err(error);
+    }
+
     fatewire_sys::scheduling::prioritize_notices(rustix::thread::gettid());
-    while !mounted.is_released() && !signalled.load(Ordering::Relaxed) {
-        let Ok(guard) = &mut guard else { break };
-        if guard.has_died() {
-            task.crash(Cause::Crashed("its guard process died".into()));
+    let unmount = loop {
+        if let Some(cause) = if guard.has_died() { Some("its guard process died") } else { device.failure() } {
+            task.crash(Cause::Crashed(cause.into()));
+            guard.end(&Order::Fail)?;
+            bail!("{cause}");
+        }
+        if image.is_released() || signalled.load(Ordering::Relaxed) {
+            break true;
         }
         match events.next(Some(LOOK_INTERVAL)) {
             Some(Event::Stop) => {
-                // The error is ignored, because the file system must be flushed and unmounted even if the controller
-                // has no majority.
+                // The error is ignored, because the file system must be flushed even if the controller has no majority.
                 if is_service {
                     let _ = task.set_mounted(false);
                 }
-                break;
+                break !task.control_page().keeps_folder_covered();
             }
-            Some(Event::Failed(_) | Event::Ended) => return Ok(mounted.place().fail()?),
+            Some(Event::Failed(_) | Event::Ended) => return guard.end(&Order::Fail),
             _ => {}
         }
-    }
-    let unmounted = mounted.unmount();
-    guard.and(unmounted.map_err(Into::into))
+    };
+    guard.end(&Order::Close { unmount })?;
+    // Neither `umount` nor the shutdown reports every write that has failed.
+    device.failure().map_or(Ok(()), |cause| bail!("{cause}"))
+}
+
+/// Reads from the volume while the task has no lease. If the task is dead, the switch then says so, even though a
+/// paused processor blade does not.
+fn watch_for_fence(task: Task, device: Arc<Remote>) -> std::io::Result<()> {
+    let watch = move || {
+        while device.failure().is_none() {
+            std::thread::sleep(LOOK_INTERVAL);
+            if task.control_page().lease() <= pipelined::now() {
+                let _ = device.read(0, &mut [0]);
+            }
+        }
+    };
+    std::thread::Builder::new().name("fence".into()).spawn(watch).map(drop)
 }

@@ -1,5 +1,7 @@
 //! `volume mount` and `run --map`, under unmodified programs.
 
+mod endings;
+
 use crate::harness::{Background, Cluster, FATEWIRE, Output, output, signal, wait_until};
 use crate::launch::{NOBODY, as_nobody};
 use fatewire_control_state::status::{PartHealth, RegionHealth, Role, TaskHealth, TaskStatus};

@@ -64,7 +64,7 @@ pub fn local_parts<'a>(config: &'a Config, names: &[String]) -> anyhow::Result<V
 /// Stops a part if it runs here, and removes it from this host's configuration. Its data folder is kept.
 pub fn remove_part(folder: &Folder, name: &str) -> anyhow::Result<()> {
     let _folder_lock = lock_folder(folder)?;
-    process::stop_all(folder, [name], None)?;
+    process::stop_all(folder, [name], None, shutdown::Mounts::Leave)?;
     let mut config = Config::load(folder.root())?;
     config.parts.retain(|part| part.name != name);
     Ok(config.save()?)

@@ -1,6 +1,6 @@
 //! Starts, finds and stops the processes of parts.
 
-use super::shutdown::{Killed, Shutdowns};
+use super::shutdown::{Killed, Mounts, Shutdowns};
 use crate::lock;
 use anyhow::{Context, bail};
 use fatewire_config::{Config, Folder, Part};
@@ -183,12 +183,13 @@ pub fn stop_all<'a>(
     folder: &Folder,
     names: impl IntoIterator<Item = &'a str>,
     timeout: Option<Duration>,
+    mounts: Mounts,
 ) -> anyhow::Result<Stopped> {
     fatewire_net::raise_descriptor_limit();
     let found = names.into_iter().filter_map(|name| Running::find(folder, name).transpose());
     let mut running = found.collect::<anyhow::Result<Vec<_>>>()?;
     let names: Vec<_> = running.iter().map(|part| part.name).collect();
-    let mut shutdowns = Shutdowns::begin(folder, &names, timeout);
+    let mut shutdowns = Shutdowns::begin(folder, &names, timeout, mounts);
     for part in running.iter().filter(|part| shutdowns.includes(part.name)) {
         part.signal(Signal::CONT)?;
     }

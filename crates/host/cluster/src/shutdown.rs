@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 /// After waiting this long, the command tells the user what it is waiting for.
 const EXPLAIN_AFTER: Duration = Duration::from_secs(2);
 
-/// The name of each task that had to be killed, with the cause.
+/// The name of each task that had to be killed or could not flush, with the cause.
 #[derive(Default)]
 pub struct Killed(pub Vec<(String, String)>);
 
@@ -41,6 +41,15 @@ impl Killed {
     }
 }
 
+/// What becomes of the mounts on a processor blade that stops. They are flushed in either case.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Mounts {
+    /// They are unmounted.
+    Unmount,
+    /// They stay in place and give I/O errors, so that no program writes to the folder beneath.
+    Leave,
+}
+
 /// Connections to the processor blades that are shutting down. See [`FromTask::Shutdown`].
 pub struct Shutdowns {
     processors: Vec<(String, PacketSocket)>,
@@ -51,10 +60,11 @@ pub struct Shutdowns {
 impl Shutdowns {
     /// Asks the processor blades among `parts` to stop their programs. A blade that cannot be reached is skipped, and
     /// gets only the caller's SIGTERM.
-    pub fn begin(folder: &Folder, parts: &[&str], timeout: Option<Duration>) -> Self {
+    pub fn begin(folder: &Folder, parts: &[&str], timeout: Option<Duration>, mounts: Mounts) -> Self {
         let authority = Authority::load(&folder.authority()).ok();
-        let order =
-            authority.map(|it| encode(&FromTask::Shutdown { credential: it.operator().token().into(), timeout }));
+        let unmount = mounts == Mounts::Unmount;
+        let order = authority
+            .map(|it| encode(&FromTask::Shutdown { credential: it.operator().token().into(), timeout, unmount }));
         let ask = |part: &&str| {
             let socket = socket::shortened(&folder.socket(part), PacketSocket::connect).ok()?;
             socket.send(order.as_ref()?, None).ok()?;

@@ -2,6 +2,7 @@
 
 use crate::lock;
 use crate::process::{self, Stopped};
+use crate::shutdown::Mounts;
 use fatewire_config::{Config, Folder};
 use fatewire_wire::view::PartKind;
 use std::time::Duration;
@@ -49,7 +50,7 @@ pub fn stop_in_order(folder: &Folder, names: &[String], timeout: Option<Duration
     let mut all = Stopped::default();
     for now in 0..=2 {
         let names = names.iter().map(String::as_str).filter(|name| wave(name) == now);
-        let stopped = process::stop_all(folder, names, timeout)?;
+        let stopped = process::stop_all(folder, names, timeout, Mounts::Unmount)?;
         all.parts += stopped.parts;
         all.killed.0.extend(stopped.killed.0);
     }

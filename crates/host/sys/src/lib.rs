@@ -12,6 +12,7 @@ pub mod inherit;
 pub mod keep_alive;
 pub mod kernel;
 pub mod liveness_link;
+pub mod loop_device;
 pub mod mapped_buffer;
 pub mod maps;
 pub mod mount;

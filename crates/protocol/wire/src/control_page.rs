@@ -44,6 +44,10 @@ const CELLS: usize = 224;
 const _: () = assert!(PAGING + Paging::WORDS <= SWITCH.start);
 const WORDS: usize = CELLS + 2 * MAPPINGS_PER_TASK_MAX;
 
+// The bits of the word `STOP`.
+const STOP_ASKED: u64 = 1;
+const KEEP_COVERED: u64 = 2;
+
 // A cell is two words: the mapping's id, and then a tag, a generation and an edge. The tag is the low bits of the id.
 // It keeps a late answer from being recorded in a cell that has since been given to another mapping.
 const EDGE_MASK: u64 = Edge::TOUCHED.0 as u64;
@@ -220,7 +224,7 @@ impl ControlPage {
         self.word(SWITCH_EPOCH).store(switch.switch_epoch.0.into(), SeqCst);
     }
 
-    /// The time until which a `run` task may run.
+    /// The time until which a `run` task may run, and a mount may answer from its cache.
     pub fn lease(&self) -> Time {
         Time(self.word(LEASE).load(SeqCst))
     }
@@ -242,12 +246,22 @@ impl ControlPage {
 
     /// Whether `fatewire stop` has asked the task to end.
     pub fn stop_asked(&self) -> bool {
-        self.word(STOP).load(SeqCst) != 0
+        self.word(STOP).load(SeqCst) & STOP_ASKED != 0
     }
 
     /// Asks the task to end cleanly.
     pub fn ask_stop(&self) {
-        self.word(STOP).store(1, SeqCst);
+        self.word(STOP).fetch_or(STOP_ASKED, SeqCst);
+    }
+
+    /// Whether a mount that stops must leave its file system in place, because nobody has asked for it to be unmounted.
+    pub fn keeps_folder_covered(&self) -> bool {
+        self.word(STOP).load(SeqCst) & KEEP_COVERED != 0
+    }
+
+    /// Sets [`ControlPage::keeps_folder_covered`]. Call this before [`ControlPage::ask_stop`].
+    pub fn keep_folder_covered(&self) {
+        self.word(STOP).fetch_or(KEEP_COVERED, SeqCst);
     }
 
     /// The cap that a `run` task has been resized to, if any, and the bytes of local memory that it may have.

@@ -33,13 +33,15 @@ pub enum FromTask {
     /// packet. No other packet to a processor may carry a descriptor.
     PrivilegedChannel,
     /// The operator, who opens no task, asks the processor to shut down. The first step stops every program. The second
-    /// step starts at SIGTERM or when this connection ends, and stops the other tasks; then the processor exits. The
-    /// processor sends `Stopping` and then `Stopped` for each step.
+    /// step starts at SIGTERM, and stops the other tasks; then the processor exits. The processor sends `Stopping` and
+    /// then `Stopped` for each step. If this connection ends before SIGTERM, it carries on after the first step.
     Shutdown {
         /// The operator's token.
         credential: Vec<u8>,
         /// The stop timeout for every task, which overrides that of its class.
         timeout: Option<Duration>,
+        /// Whether mounts are unmounted. Otherwise they are flushed and left in place, giving I/O errors.
+        unmount: bool,
     },
     /// A pager with an automatic cap asks for this many bytes of local memory. The control page shows how many it gets.
     ReserveLocal(u64),

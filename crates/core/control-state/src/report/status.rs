@@ -212,6 +212,10 @@ pub struct TaskStatus {
     pub waiting: Option<String>,
     /// The regions and volumes that the task maps.
     pub maps: Vec<(MapId, String)>,
+    /// The ids of the mounts on which the task has opened a file.
+    pub mounts: Vec<TaskId>,
+    /// Whether the task is running, and would start again after a failure.
+    pub restarts: bool,
     /// The task's private region.
     pub private: Option<RegionStatus>,
 }

@@ -1,65 +1,111 @@
-//! The guard, a helper process that each mount starts. It tells the mount which programs use the file system. It also
-//! shuts the file system down if the mount's process is killed, since ext4 would otherwise go on answering from its
-//! cache.
-//!
-//! The two talk over the guard's stdin and stdout. The guard prints an empty line once it is watching. After that it
-//! prints the process id of each `fatewire run` whose program opens its first file there. The mount answers with a line
-//! that has the same id and `true` to allow the open, or `false` to deny it.
+//! The mount's side of its guard, the helper process in [`super::guard_process`].
 
+use super::guard_process::{Order, Report, send};
 use crate::cli;
 use anyhow::{Context, bail};
-use fatewire_client::{Error, Refusal, Task};
-use fatewire_files::{MountPoint, OpenWatcher};
-use std::io::{BufRead, BufReader, Write};
+use fatewire_client::{Error, Refusal, Task, pipelined};
+use fatewire_files::FileSystem;
+use std::io::{BufRead, BufReader};
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
-use std::process::{Child, Command, Stdio};
-use std::sync::Arc;
+use std::path::Path;
+use std::process::{Child, ChildStdin, Command, Stdio};
+use std::sync::{Arc, mpsc};
+use std::thread;
 use std::time::Duration;
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
-/// The running guard. Dropping this kills it, and leaves the file system as it is.
+/// The shortest and the longest wait between two looks at the task's lease.
+const LEASE_POLL_MIN: Duration = Duration::from_millis(1);
+const LEASE_POLL_MAX: Duration = Duration::from_millis(50);
+
+/// The running guard.
 pub struct Guard {
     process: Child,
-    /// The guard's stdin. The guard shuts the file system down when this pipe closes, as it does when the mount's
-    /// process dies.
-    _answers: Arc<std::process::ChildStdin>,
+    orders: Arc<ChildStdin>,
+    reports: mpsc::Receiver<Report>,
+    file_system: Option<FileSystem>,
+    /// Whether the file system has taken the place of a dead one.
+    pub has_replaced: bool,
 }
 
 impl Guard {
-    /// Starts the guard, and returns once it is watching. From then on, a `run` task that opens a file on the file
-    /// system depends on `task`.
-    pub fn start(place: &MountPoint, task: &Task) -> anyhow::Result<Self> {
-        let mut command = Command::new("/proc/self/exe");
-        command.arg0("fatewire").args(["volume", "guard"]).arg(&place.path).arg(place.device_number.to_string());
-        command.current_dir("/").process_group(0).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null());
-        let mut process = command.spawn()?;
-        let (answers, reports) = process.stdin.take().map(Arc::new).zip(process.stdout.take()).context("no pipes")?;
-        let guard = Self { process, _answers: answers.clone() };
-        let mut reports = BufReader::new(reports).lines().map_while(Result::ok);
-        match reports.next() {
-            Some(line) if line.is_empty() => {}
-            Some(error) => bail!(error),
-            None => bail!("its guard process ended"),
-        }
-        let task = task.clone();
-        std::thread::Builder::new().name("users".into()).spawn(move || {
-            for pid in reports.filter_map(|line| line.parse().ok()) {
-                let _ = (&*answers).write_all(format!("{pid} {}\n", add_user(&task, pid)).as_bytes());
+    /// Starts the guard, and returns once it has mounted `image` on `folder`. From then on, a `run` task that opens a
+    /// file there depends on `task`.
+    pub fn start(task: &Task, image: &Path, format: bool, folder: &Path) -> anyhow::Result<Self> {
+        let mut process = command("mount").args(format.then_some("--format")).args([image, folder]).spawn()?;
+        let (orders, lines) = process.stdin.take().map(Arc::new).zip(process.stdout.take()).context("no pipes")?;
+        let ((forward, reports), (ask, users)) = (mpsc::channel(), mpsc::channel());
+        thread::Builder::new().name("reports".into()).spawn(move || {
+            let lines = BufReader::new(lines).lines().map_while(Result::ok);
+            for report in lines.map_while(|line| serde_json::from_str(&line).ok()) {
+                match report {
+                    Report::User(pid) => drop(ask.send(pid)),
+                    other => drop(forward.send(other)),
+                }
             }
         })?;
-        Ok(guard)
+        let (mount, pipe) = (task.clone(), orders.clone());
+        thread::Builder::new().name("users".into()).spawn(move || {
+            for pid in users {
+                let _ = send(&*pipe, &Order::User { pid, accepted: add_user(&mount, pid) });
+            }
+        })?;
+        let (mount, pipe) = (task.clone(), orders.clone());
+        thread::Builder::new().name("lease".into()).spawn(move || forward_lease(&mount, &pipe))?;
+
+        let mut guard = Self { process, orders, reports, file_system: None, has_replaced: false };
+        guard.await_done().map(|()| guard)
     }
 
     pub fn has_died(&mut self) -> bool {
         self.process.try_wait().is_ok_and(|status| status.is_some())
     }
+
+    /// Has the guard carry out its last order, and waits until it has exited.
+    pub fn end(mut self, order: &Order) -> anyhow::Result<()> {
+        // A dead guard is noticed below.
+        let _ = send(&*self.orders, order);
+        let done = self.await_done();
+        self.process.wait()?;
+        done
+    }
+
+    /// Waits for the outcome of the guard's present step. If the guard dies, another process shuts the file system down.
+    fn await_done(&mut self) -> anyhow::Result<()> {
+        for report in &self.reports {
+            match report {
+                Report::Attaching { file_system, replaces } => {
+                    (self.file_system, self.has_replaced) = (Some(file_system), replaces);
+                }
+                Report::Done(outcome) => return outcome.map_err(anyhow::Error::msg),
+                Report::User(_) => {}
+            }
+        }
+        if let Some(file_system) = self.file_system {
+            command("fail").arg(serde_json::to_string(&file_system)?).output()?;
+        }
+        bail!("its guard process died")
+    }
 }
 
-impl Drop for Guard {
-    fn drop(&mut self) {
-        let _ = self.process.kill().and_then(|()| self.process.wait());
+fn command(job: &str) -> Command {
+    let mut command = Command::new("/proc/self/exe");
+    command.arg0("fatewire").args(["volume", "guard", job]).current_dir("/").process_group(0);
+    command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null());
+    command
+}
+
+/// Tells the guard of each renewal of the task's lease, until the guard has gone.
+fn forward_lease(task: &Task, orders: &ChildStdin) {
+    fatewire_sys::scheduling::prioritize_notices(rustix::thread::gettid());
+    let mut sent = None;
+    loop {
+        let lease = task.control_page().lease();
+        if sent.replace(lease) != Some(lease) && send(orders, &Order::Lease(lease)).is_err() {
+            return;
+        }
+        thread::sleep((lease.since(pipelined::now()) / 4).clamp(LEASE_POLL_MIN, LEASE_POLL_MAX));
     }
 }
 
@@ -78,32 +124,8 @@ fn add_user(task: &Task, pid: u32) -> bool {
                 task.control_page().set_waiting(&format!("a program waits to open its first file here: {error}"))
             }
         }
-        std::thread::sleep(RETRY_DELAY);
+        thread::sleep(RETRY_DELAY);
     };
     task.control_page().set_waiting("");
     accepted
-}
-
-/// Report a mounted volume's users, and fail its file system once stdin closes
-#[derive(clap::Args)]
-#[command(hide = true)]
-pub struct Args {
-    path: PathBuf,
-    device_number: u64,
-}
-
-pub fn run(Args { path, device_number }: Args) -> anyhow::Result<()> {
-    let (place, say) = (MountPoint { path, device_number }, |line: String| drop(writeln!(std::io::stdout(), "{line}")));
-    // The watcher needs a descriptor for each waiting `open`, and one for each task that uses the file system.
-    fatewire_net::raise_descriptor_limit();
-    let users = Arc::new(OpenWatcher::watch(&place).inspect_err(|error| say(error.to_string()))?);
-    say(String::new());
-    let watcher = users.clone();
-    std::thread::spawn(move || watcher.serve(|pid| say(pid.to_string())));
-    for line in std::io::stdin().lines().map_while(Result::ok) {
-        if let Some((Ok(pid), Ok(accepted))) = line.split_once(' ').map(|(pid, word)| (pid.parse(), word.parse())) {
-            users.answer(pid, accepted);
-        }
-    }
-    Ok(place.fail()?)
 }

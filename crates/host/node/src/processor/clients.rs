@@ -139,11 +139,11 @@ impl Clients {
                         let is_connected = |other| self.clients.contains_key(&other);
                         self.privileged_helpers.start(id, client.peer.uid.as_raw(), &client.socket, is_connected);
                     }
-                    FromTask::Shutdown { credential, timeout } => match self.identify(&credential) {
+                    FromTask::Shutdown { credential, timeout, unmount } => match self.identify(&credential) {
                         Some(Identity::Operator) => {
                             self.taskless.remove(&id);
-                            events
-                                .push(HostEvent::OperatorShutdown(id, timeout.map(|timeout| timeout.min(TIMEOUT_MAX))));
+                            let timeout = timeout.map(|timeout| timeout.min(TIMEOUT_MAX));
+                            events.push(HostEvent::OperatorShutdown { client: id, timeout, unmount });
                         }
                         _ => self.remove(id, events),
                     },

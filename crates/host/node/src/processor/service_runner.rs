@@ -9,7 +9,7 @@ use fatewire_sys::account;
 use fatewire_sys::workers::Workers;
 use fatewire_wire::permit::Permits;
 use fatewire_wire::processor::Answer;
-use fatewire_wire::service::{Account, ServiceRow, User};
+use fatewire_wire::service::{Account, Launch, ServiceRow, User, Workload};
 use fatewire_wire::{RackId, ServiceId};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{self, Pid, PidfdFlags, WaitOptions};
@@ -119,7 +119,8 @@ impl ServiceRunner {
         let Account { uid, gid, groups } = look_up(&row.user)?;
         self.authority.tenant(&row.tenant).save(key).map_err(io::Error::other)?;
         let mut workload = File::options().write(true).create_new(true).mode(0o600).open(workload_file(key))?;
-        workload.write_all(&fatewire_wire::encode(&row.launch.workload))?;
+        let (job, folder) = job_and_folder(&row.launch);
+        workload.write_all(&fatewire_wire::encode(&job))?;
         // `/proc/self/exe` is the release that the cluster runs. Any user can execute it, even if the file is in a
         // private folder or has been replaced.
         let mut command = Command::new("/proc/self/exe");
@@ -141,7 +142,7 @@ impl ServiceRunner {
                 "it must run as user {uid}, which takes a cluster that root started"
             )));
         }
-        account::settle(&mut command, row.launch.folder.as_ref(), row.launch.umask)?;
+        account::settle(&mut command, folder, row.launch.umask)?;
 
         let mut child = command.spawn()?;
         let exit = process::pidfd_open(Pid::from_child(&child), PidfdFlags::empty())?;
@@ -152,6 +153,15 @@ impl ServiceRunner {
         let status = child.wait()?;
         Ok(status.code().or(status.signal().map(|signal| 128 + signal)).unwrap_or(CANNOT_START))
     }
+}
+
+/// What an attempt does, and its working folder. A mount's is `/`, because changing into the caller's folder would follow
+/// whatever links a user has put in its path since.
+fn job_and_folder(launch: &Launch) -> (Workload, &Path) {
+    let (mut job, folder) = (launch.workload.clone(), Path::new(&launch.folder));
+    let Workload::Mount(_, mount) = &mut job else { return (job, folder) };
+    mount.path = folder.join(&mount.path).into();
+    (job, Path::new("/"))
 }
 
 /// The file from which an attempt reads what to do. It lies beside the attempt's credentials.

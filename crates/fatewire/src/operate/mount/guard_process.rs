@@ -1,0 +1,136 @@
+//! The guard, a helper process that makes every call on a mount's file system.
+//!
+//! The mount's own process serves the device, so it must never wait for the file system: killed in such a call, it could
+//! not exit. The guard also tells the mount which programs use the file system, and keeps ext4 from answering out of its
+//! cache when the task may be dead. It holds opens and reads while the task has no lease, and shuts the file system
+//! down if the mount's process is killed.
+//!
+//! The two exchange lines of JSON over the guard's stdin and stdout.
+
+use fatewire_client::pipelined;
+use fatewire_files::{Error, FileSystem, MountPoint, OpenWatcher, Unattached};
+use fatewire_wire::Time;
+use serde::{Deserialize, Serialize};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread;
+
+/// A message from the mount. The end of the pipe counts as `Fail`.
+#[derive(Serialize, Deserialize)]
+pub enum Order {
+    /// The task cannot be declared dead, without its processor blade's knowledge, before this time.
+    Lease(Time),
+    /// The answer to [`Report::User`].
+    User { pid: u32, accepted: bool },
+    /// Write what is cached, shut the file system down, and exit.
+    Close { unmount: bool },
+    /// Shut the file system down, and exit.
+    Fail,
+}
+
+/// A message from the guard.
+#[derive(Serialize, Deserialize)]
+pub enum Report {
+    /// The file system is about to be put on its folder. `replaces` says whether a dead one is there.
+    Attaching { file_system: FileSystem, replaces: bool },
+    /// The outcome of mounting, and later that of `Close` or `Fail`.
+    Done(Result<(), String>),
+    /// A program of the `fatewire run` with this process id waits to open its first file.
+    User(u32),
+}
+
+/// Writes a message in one piece, so that threads can share the pipe.
+pub fn send(mut pipe: impl Write, message: &impl Serialize) -> io::Result<()> {
+    pipe.write_all(format!("{}\n", serde_json::to_string(message)?).as_bytes())
+}
+
+/// An error is ignored, because the guard must finish its work even if the mount's process has died.
+fn report(report: Report) {
+    let _ = send(io::stdout(), &report);
+}
+
+/// Act on a mounted volume's file system
+#[derive(clap::Args)]
+#[command(hide = true)]
+pub struct Args {
+    #[command(subcommand)]
+    job: Job,
+}
+
+#[derive(clap::Subcommand)]
+enum Job {
+    /// Mount an image, and obey the orders on stdin
+    Mount {
+        #[arg(long)]
+        format: bool,
+        image: PathBuf,
+        folder: PathBuf,
+    },
+    /// Shut down the file system of a guard that has died
+    Fail { file_system: String },
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    // A service manager signals every process of a unit, and the mount then needs its guard to write the cache.
+    for signal in [SIGHUP, SIGINT, SIGTERM] {
+        signal_hook::flag::register(signal, Arc::default())?;
+    }
+    // The watcher needs a descriptor for each waiting call, and one for each task that uses the file system.
+    fatewire_net::raise_descriptor_limit();
+    let outcome = match args.job {
+        Job::Mount { format, image, folder } => mount(&image, format, &folder).and_then(|(file_system, watcher)| {
+            report(Report::Done(Ok(())));
+            obey(file_system, watcher)
+        }),
+        Job::Fail { file_system } => serde_json::from_str::<FileSystem>(&file_system)?.fail(),
+    };
+    report(Report::Done(outcome.map_err(|error| error.to_string())));
+    Ok(())
+}
+
+fn mount(image: &Path, format: bool, folder: &Path) -> Result<(FileSystem, Arc<OpenWatcher>), Error> {
+    let unattached = Unattached::new(image, format)?;
+    let watcher = Arc::new(OpenWatcher::watch(unattached.root(), |pid| report(Report::User(pid)))?);
+    let (file_system, place) = (unattached.file_system(), MountPoint::open(folder)?);
+    report(Report::Attaching { file_system, replaces: place.holds_dead() });
+    unattached.attach(place).map(|()| (file_system, watcher))
+}
+
+fn obey(file_system: FileSystem, watcher: Arc<OpenWatcher>) -> Result<(), Error> {
+    let ((forward, orders), (end, ending)) = (mpsc::channel(), mpsc::channel());
+    let server = watcher.clone();
+    thread::spawn(move || server.serve());
+    thread::spawn(move || {
+        fatewire_sys::scheduling::prioritize_notices(rustix::thread::gettid());
+        let lines = io::stdin().lines().map_while(Result::ok);
+        lines.map_while(|line| serde_json::from_str(&line).ok()).try_for_each(|order| forward.send(order))
+    });
+    thread::spawn(move || follow(&orders, &watcher, &end));
+
+    fatewire_sys::scheduling::prioritize_notices(rustix::thread::gettid());
+    match ending.recv() {
+        Ok(Order::Close { unmount }) => file_system.close().and(if unmount { file_system.unmount() } else { Ok(()) }),
+        _ => file_system.fail(),
+    }
+}
+
+/// Carries out the orders for the watcher, and passes on the others.
+fn follow(orders: &mpsc::Receiver<Order>, watcher: &OpenWatcher, end: &mpsc::Sender<Order>) {
+    fatewire_sys::scheduling::prioritize_notices(rustix::thread::gettid());
+    // The first lease is in the pipe already.
+    let mut lease = Time::NEVER;
+    loop {
+        let left = lease.since(pipelined::now());
+        watcher.set_paused(left.is_zero());
+        match if left.is_zero() { orders.recv().map_err(Into::into) } else { orders.recv_timeout(left) } {
+            Ok(Order::Lease(until)) => lease = until,
+            Ok(Order::User { pid, accepted }) => watcher.answer(pid, accepted),
+            Ok(order) => drop(end.send(order)),
+            Err(RecvTimeoutError::Timeout) => {}
+            Err(RecvTimeoutError::Disconnected) => return,
+        }
+    }
+}

@@ -1,0 +1,43 @@
+//! Loop devices, which show a file as a block device.
+
+use linux_raw_sys::loop_device::{LO_FLAGS_AUTOCLEAR, LOOP_CONFIGURE, LOOP_CTL_GET_FREE, loop_config};
+use rustix::io::Errno;
+use rustix::ioctl::{Getter, Setter, ioctl, opcode};
+use std::fs::File;
+use std::io;
+use std::os::fd::AsRawFd;
+
+/// The path of a loop device.
+pub fn path(number: u32) -> String {
+    format!("/dev/loop{number}")
+}
+
+/// Attaches a free loop device to `file` until the device's last close, and returns it with its number.
+pub fn attach(file: &File) -> io::Result<(File, u32)> {
+    let control = File::open("/dev/loop-control")?;
+    loop {
+        // SAFETY: this request takes no argument.
+        let free = unsafe { libc::ioctl(control.as_raw_fd(), LOOP_CTL_GET_FREE.into()) };
+        let number = u32::try_from(free).map_err(|_| io::Error::last_os_error())?;
+        // SAFETY: the struct consists of integers.
+        let mut config: loop_config = unsafe { std::mem::zeroed() };
+        config.fd = file.as_raw_fd().cast_unsigned();
+        config.info.lo_flags = LO_FLAGS_AUTOCLEAR as u32;
+        let attached = File::options().read(true).write(true).open(path(number)).and_then(|device| {
+            // SAFETY: this request reads one `loop_config`, and writes nothing.
+            unsafe { ioctl(&device, Setter::<LOOP_CONFIGURE, loop_config>::new(config)) }?;
+            Ok((device, number))
+        });
+        // These errors mean that another process has taken the device meanwhile.
+        if !attached.as_ref().is_err_and(|error| matches!(Errno::from_io_error(error), Some(Errno::BUSY | Errno::NXIO)))
+        {
+            return attached;
+        }
+    }
+}
+
+/// The disk's sequence number. A loop device gets a new one for each file, and the kernel never reuses one.
+pub fn sequence(device: &File) -> io::Result<u64> {
+    // SAFETY: this is BLKGETDISKSEQ, which writes one `u64`.
+    Ok(unsafe { ioctl(device, Getter::<{ opcode::read::<u64>(0x12, 128) }, u64>::new()) }?)
+}
