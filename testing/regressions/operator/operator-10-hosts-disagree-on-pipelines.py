@@ -6,6 +6,8 @@ Its replica computes other placements from the same log. Once it leads, `status`
 them, and reads fail. CONTROL=1 gives every host the same file. It holds if that host is refused, or if nothing changes.
 """
 
+import threading
+
 from oplib import *
 
 own_network()

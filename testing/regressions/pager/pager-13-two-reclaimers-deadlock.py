@@ -9,6 +9,7 @@ Usage: pager-13-two-reclaimers-deadlock.py [SECONDS]"""
 
 import glob
 import select
+import time
 from pathlib import Path
 
 from pagerlib import *

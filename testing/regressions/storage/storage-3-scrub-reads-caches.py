@@ -8,6 +8,8 @@ and `up` the volume is `healthy`. Then r0-disk1 dies, and flushed pages cannot b
 WHERE=leaf (default): the flip is in an index leaf, which the blade caches. WHERE=page: in a page, which the kernel caches.
 CONTROL=1 runs the scrub after `down` and `up`, when the caches are empty."""
 
+import struct
+
 from rig import *
 
 LEAF = os.environ.get("WHERE", "leaf") == "leaf"
