@@ -45,7 +45,7 @@ static void forbid(int call, unsigned action) {
     struct sock_filter steps[] = {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0), BPF_JUMP(BPF_JMP | BPF_JEQ, call, 0, 1), BPF_STMT(BPF_RET, action), BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW)};
     MUST(!prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) && !prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){4, steps}));
 }
-static int ends[2], delay;
+static int ends[2], delay, wants_all;
 static void *abort_later(void *unused) {
     usleep(delay);
     setsockopt(ends[1], SOL_SOCKET, SO_LINGER, &(struct linger){1, 0}, sizeof(struct linger));
@@ -82,7 +82,7 @@ static void *switch_clients(void *unused) {
         for (int i = 0; i < 2; i++)
             if (all[i].revents) (got = read(all[i].fd, sink, sizeof sink)) > 0 ? *(i ? &stray : &first) += got : (all[i].fd = -1);
     printf("the first client got %ld of its %zu bytes, and the second client got %ld of them\n", first, sizeof big, stray);
-    return verdict(!stray), unused;
+    return verdict(!stray && (!wants_all || first == sizeof big)), unused;
 }
 /* A thread is blocked writing to one client. Another closes that descriptor, and the next connection gets its number. */
 static void reused(void) {
@@ -90,6 +90,7 @@ static void reused(void) {
     (void)!write(ends[0], big, sizeof big);
     for (;;) pause();
 }
+static void reused_whole(void) { wants_all = 1, reused(); }
 static void *drain_later(void *unused) {
     usleep(delay);
     while (read(ends[0], sink, sizeof sink) > 0) {}
@@ -176,7 +177,7 @@ int main(int count, char **given) {
     MUST(count == 3), trigger = given[2];
     char *name = given[1];
 #define SCENE(it) if (!strcmp(name, #it)) it();
-    SCENE(reset) SCENE(broken) SCENE(reused) SCENE(pipe_write) SCENE(timed_wait) SCENE(vectored) SCENE(credentials) SCENE(linger) SCENE(early)
+    SCENE(reset) SCENE(broken) SCENE(reused) SCENE(reused_whole) SCENE(pipe_write) SCENE(timed_wait) SCENE(vectored) SCENE(credentials) SCENE(linger) SCENE(early)
     if (!strncmp(name, "sandboxed_", 10)) sandboxed(name + 10);
     return 2;
 }

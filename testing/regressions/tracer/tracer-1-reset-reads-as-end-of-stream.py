@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: reset reads as end of stream
 """A resumed call uses up its socket's error. An aborted upload then reads as complete, and a writer dies of SIGPIPE."""
 
 from tracerlib import *

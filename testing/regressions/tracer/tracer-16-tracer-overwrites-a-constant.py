@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: tracer overwrites a constant
 """Resuming `ppoll` writes the time left into its argument, even if that is a constant in read-only memory."""
 
 from tracerlib import *

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: bytes go to another client
 """A resumed write looks up its descriptor's number again, and sends the rest to whatever has that number now."""
 
 from tracerlib import *

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: local process short writes
 """The calls of a process that stays local are not resumed: writes are short, and timeouts start again."""
 
 from tracerlib import *

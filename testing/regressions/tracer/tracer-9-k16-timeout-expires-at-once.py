@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: k16 timeout expires at once
 """K16: a call is charged with the time of the sleep before it, so its timeout expires at once."""
 
 from tracerlib import *

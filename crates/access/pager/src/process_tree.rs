@@ -251,9 +251,11 @@ impl ProcessTree {
         let fds = [Some(self.pager.alarm.as_fd()), Some(self.signals.as_fd()), also];
         let fds = fds.into_iter().flatten().chain(self.tracer.debugger_sockets());
         let mut fds: Vec<_> = fds.map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN)).collect();
+        let debugger = 2 + usize::from(also.is_some())..fds.len();
+        fds.extend(self.tracer.awaited_sockets());
         let _ = poll(&mut fds, Timespec::try_from(limit).ok().as_ref());
         let [alarm, signals] = [0, 1].map(|index| !fds[index].revents().is_empty());
-        if fds[2 + usize::from(also.is_some())..].iter().any(|fd| !fd.revents().is_empty()) {
+        if fds[debugger].iter().any(|fd| !fd.revents().is_empty()) {
             self.tracer.serve_debugger();
         }
 

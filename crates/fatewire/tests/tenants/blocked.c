@@ -161,6 +161,22 @@ static void receiving(int kind, int call) {
     MUST(!memcmp(copy, data, BYTES));
 }
 
+static void abort_connection(int fd) {
+    MUST(!setsockopt(fd, SOL_SOCKET, SO_LINGER, &(struct linger){1, 0}, sizeof(struct linger)) && !close(fd));
+}
+
+/* The call returns what it has moved, and the next one reports the reset. */
+static void being_reset(int sends, int call) {
+    char *copy = map(BYTES, 0);
+    int ends[2];
+    connect_ends(TCP, ends);
+    if (!sends) MUST(write(ends[1], data, PART) == PART);
+    later(abort_connection, ends[!sends]);
+    if (sends) check(send_by(call, ends[1]) > 0, 1, 0);
+    else begin(), check(recv(ends[0], copy, BYTES, MSG_WAITALL), PART, 0);
+    MUST((sends ? write(ends[1], data, 1) : read(ends[0], copy, 1)) == -1 && errno == ECONNRESET);
+}
+
 static void send_four(int fd) { MUST(write(fd, data + 4, 4) == 4); }
 
 enum { LOW_WATER, PEEK, LEAST };
@@ -287,6 +303,7 @@ static const struct call { const char *name; void (*play)(int, int); int a, b; }
     CALL(sending, TCP, SENDMMSG), CALL(sending, TCP, SENDFILE), CALL(sending, TCP, SPLICE),
     CALL(receiving, UNIX, RECV), CALL(receiving, UNIX, RECVMSG), CALL(receiving, UNIX, WITH_CONTROL),
     CALL(receiving, UNIX, RECVMMSG), CALL(receiving, TCP, RECV), CALL(receiving, TCP, WITH_CONTROL), CALL(receiving, TCP, RECVMMSG),
+    CALL(being_reset, 0, RECV), CALL(being_reset, 1, WRITE), CALL(being_reset, 1, WRITEV), CALL(being_reset, 1, SENDMSG),
     CALL(awaiting_eight, UNIX, LOW_WATER), CALL(awaiting_eight, TCP, PEEK), CALL(awaiting_eight, TERMINAL, LEAST),
     CALL(datagrams, 0, 0), CALL(datagrams, 1, 0), CALL(generating, 0, 0), CALL(generating, 1, 0),
     CALL(timing_out, EPOLL, 0), CALL(timing_out, EPOLL2, 0), CALL(timing_out, SELECT, 0), CALL(timing_out, PPOLL, 0),

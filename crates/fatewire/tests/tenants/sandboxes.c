@@ -168,6 +168,21 @@ static void a_process_that_has_ended_or_execed_holds_no_file(void) {
     }
 }
 
+static void *interrupt_and_drain(void *pipe_end) {
+    char *bytes = map(MIB, 0);
+    usleep(100000), MUST(!kill(getpid(), SIGWINCH)), usleep(100000);
+    while (read(*(int *)pipe_end, bytes, MIB) > 0) {}
+    return NULL;
+}
+
+static void a_resumed_call_is_none_that_a_filter_kills_for(void) {
+    static int tube[2];
+    pthread_t other;
+    MUST(!pipe(tube) && !pthread_create(&other, NULL, interrupt_and_drain, tube));
+    filter(~0U, SYS_write, SECCOMP_RET_KILL_PROCESS);
+    MUST(writev(tube[1], &(struct iovec){map(MIB, 0), MIB}, 1) > 0);
+}
+
 static void *wait_for_all(void *reaped) {
     while (waitpid(-1, NULL, __WALL) > 0) __atomic_add_fetch((int *)reaped, 1, __ATOMIC_RELAXED);
     MUST(errno == ECHILD);
@@ -462,7 +477,7 @@ static const struct scene scenes[] = {
     SCENE(a_program_grows_with_a_file_open_that_its_own_thread_serves),
     SCENE(a_program_maps_and_runs_a_file_that_its_own_child_serves),
     SCENE(a_subreaper_that_reads_signals_gets_one_for_each_child),
-    SCENE(a_process_that_has_ended_or_execed_holds_no_file),
+    SCENE(a_process_that_has_ended_or_execed_holds_no_file), SCENE(a_resumed_call_is_none_that_a_filter_kills_for),
     SCENE(a_subreaper_whose_waits_are_being_resumed_gets_no_other_result),
     SCENE(a_program_writes_to_a_mapping_that_its_own_child_serves), SCENE(an_exec_closes_a_file_that_the_task_serves_slowly),
     {NULL, NULL},

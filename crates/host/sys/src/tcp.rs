@@ -13,9 +13,18 @@ pub fn bound_back_off(socket: impl AsFd, most: Duration) {
 
 /// How many bytes a blocking read of a stream socket waits for.
 pub fn receive_low_water(socket: impl AsFd) -> std::io::Result<u32> {
-    let (fd, mut bytes, mut size) = (socket.as_fd().as_raw_fd(), 0_u32, 4);
-    // SAFETY: the call writes at most `size` bytes to `bytes`.
-    let result =
-        unsafe { libc::getsockopt(fd, libc::SOL_SOCKET, libc::SO_RCVLOWAT, (&raw mut bytes).cast(), &raw mut size) };
-    crate::raw::check(result).map(|_| bytes)
+    socket_option(socket, libc::SO_RCVLOWAT).map(|[bytes]| bytes)
+}
+
+/// Whether a blocking send would wait before it has moved any byte.
+pub fn is_send_buffer_full(socket: impl AsFd) -> std::io::Result<bool> {
+    socket_option(socket, libc::SO_MEMINFO).map(|[_, _, _, size, _, queued]| queued >= size)
+}
+
+fn socket_option<const WORDS: usize>(socket: impl AsFd, name: i32) -> std::io::Result<[u32; WORDS]> {
+    let (fd, mut words) = (socket.as_fd().as_raw_fd(), [0_u32; WORDS]);
+    let mut size = libc::socklen_t::try_from(size_of_val(&words)).map_err(std::io::Error::other)?;
+    // SAFETY: the call writes at most `size` bytes to `words`.
+    let result = unsafe { libc::getsockopt(fd, libc::SOL_SOCKET, name, words.as_mut_ptr().cast(), &raw mut size) };
+    crate::raw::check(result).map(|_| words)
 }

@@ -30,7 +30,7 @@ use foldhash::{HashMap, HashSet};
 
 pub use self::attach::inject::send_descriptor;
 use self::attach::{inject, lower_cap, small, unpaged};
-use self::blocking::{finish, sleepers};
+use self::blocking::{descriptor, finish, sleepers};
 use self::clock::{Clock, Moment};
 use self::file_io::direct;
 use self::helpers::{kill, reapers};
@@ -83,6 +83,8 @@ pub struct Tracer {
     session: Option<debug::Session>,
     /// The deadlines of the blocking calls that are being resumed, each with its thread's id.
     deadlines: BTreeSet<(Instant, i32)>,
+    /// The sockets for which resumed calls are waiting, by thread.
+    awaited: HashMap<Tracee, descriptor::Awaited>,
     sampler: sleepers::Sampler,
     load_control: load_control::LoadControl,
     shrink: Option<lower_cap::Shrink>,
@@ -256,6 +258,7 @@ impl Tracer {
             debug_listener: debug::listen().ok(),
             session: None,
             deadlines: BTreeSet::new(),
+            awaited: HashMap::default(),
             sampler: sleepers::Sampler::default(),
             load_control: load_control::LoadControl::default(),
             shrink: None,
@@ -367,6 +370,9 @@ impl Tracer {
         self.end_forced_attach(id, stop)?;
         if self.follow_reaper(id, stop)? {
             return Ok(());
+        }
+        if let Stop::Exiting | Stop::Exited(_) | Stop::Killed(_) | Stop::Exec = stop {
+            self.abandon_rest(id);
         }
         if let Stop::Exited(_) | Stop::Killed(_) | Stop::Exec = stop {
             self.lose_debuggee(id, stop);

@@ -76,7 +76,7 @@ impl Tracer {
         let phase = Phase::Starting { forked };
         // The child may have been killed and reaped already.
         let exists = child.exists();
-        let confinement = self.thread(id).confinement;
+        let confinement = self.thread(id).confinement.clone();
         self.threads.insert(child, Thread { confinement, small, ..Thread::new(child, phase) });
         if self.thread(child).leads_process {
             self.helpers.add_process(child);

@@ -88,7 +88,7 @@ impl Tracer {
         self.execing.remove(&former);
         self.note_finished(former);
         self.outlast_evictor(id)?;
-        let confinement = self.threads.get(&former).map(|thread| thread.confinement).unwrap_or_default();
+        let confinement = self.threads.get(&former).map(|thread| thread.confinement.clone()).unwrap_or_default();
         let was_unpaged = self.threads.get(&former).is_none_or(Thread::is_unpaged);
         self.waiting.retain(|(waiter, _)| *waiter != former);
         for gone in [former, id] {
@@ -110,7 +110,7 @@ impl Tracer {
         } else if was_unpaged && has_ring(id) {
             Some(Obstacle::ForeignRing)
         } else {
-            confinement.against_attaching()
+            self.thread(id).confinement.against_attaching()
         };
         if let Some(obstacle) = obstacle {
             self.leave_unpaged(id, &obstacle);

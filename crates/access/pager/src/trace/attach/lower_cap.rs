@@ -112,7 +112,7 @@ impl Tracer {
             return Ok(false);
         }
         let registers = id.registers()?;
-        let asleep_since = self.asleep_since(id, registers.orig_rax.cast_signed());
+        let asleep_since = self.asleep_since(id, &registers);
         // Clear `rax` so that the kernel does not restart the interrupted call yet. The thread stops again, and gets
         // its real registers back, before it runs user code.
         let meanwhile = Registers { rax: 0, ..registers };

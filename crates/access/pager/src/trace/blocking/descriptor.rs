@@ -5,7 +5,8 @@ use std::os::fd::OwnedFd;
 use std::time::Duration;
 
 use fatewire_sys::ptrace::Tracee;
-use rustix::fs::{AtFlags, CWD, FileType, OFlags, StatxFlags};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fs::{AtFlags, CWD, FileType, OFlags, Statx, StatxFlags};
 use rustix::net::sockopt::{self, Timeout};
 use rustix::net::{AddressFamily, RecvAncillaryBuffer, RecvFlags, ReturnFlags, SocketType};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
@@ -41,15 +42,59 @@ pub struct Socket {
     pub send_timeout: Option<Duration>,
 }
 
+/// Whether a transfer on a connection would move a byte at once.
+pub enum Readiness {
+    Ready,
+    /// It would block until the socket has one of these events.
+    Blocked(Awaited),
+    /// It would move nothing, and report the connection's end or its error.
+    Ended,
+}
+
+/// A socket of the program's, and the events that a thread is waiting for.
+pub struct Awaited {
+    socket: OwnedFd,
+    events: PollFlags,
+}
+
+impl Awaited {
+    pub fn poll_fd(&self) -> PollFd<'_> {
+        PollFd::new(&self.socket, self.events)
+    }
+}
+
+impl Readiness {
+    /// Inspects a socket without taking its error.
+    pub fn of(id: Tracee, fd: u64, sends: bool) -> Option<Self> {
+        let events = if sends { PollFlags::OUT } else { PollFlags::IN | PollFlags::RDHUP };
+        let awaited = Awaited { socket: copy(id, fd)?, events };
+        let mut fds = [awaited.poll_fd()];
+        poll(&mut fds, Some(&Timespec::default())).ok()?;
+        let (found, socket) = (fds[0].revents(), &awaited.socket);
+        Some(if sends && found.contains(PollFlags::HUP) {
+            Self::Ended
+        } else if sends {
+            let is_full = found.is_empty() && fatewire_sys::tcp::is_send_buffer_full(socket).ok()?;
+            if is_full { Self::Blocked(awaited) } else { Self::Ready }
+        } else if rustix::io::ioctl_fionread(socket).ok()? > 0 {
+            Self::Ready
+        } else if found.intersects(PollFlags::HUP | PollFlags::RDHUP) {
+            Self::Ended
+        } else if found.is_empty() {
+            Self::Blocked(awaited)
+        } else {
+            Self::Ready
+        })
+    }
+}
+
 impl Descriptor {
     pub fn of(id: Tracee, fd: u64) -> Self {
         Self::inspect(id, fd).unwrap_or(Self::Other)
     }
 
     fn inspect(id: Tracee, fd: u64) -> Option<Self> {
-        // Use cached attributes, because the file system's server may be a process that the tracer has stopped.
-        let (path, wanted) = (format!("/proc/{}/fd/{}", id.0, number(fd)?), StatxFlags::TYPE | StatxFlags::INO);
-        let file = rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, wanted).ok()?;
+        let file = attributes(id, fd)?;
         match (FileType::from_raw_mode(file.stx_mode.into()), file.stx_rdev_major, file.stx_rdev_minor) {
             (FileType::RegularFile | FileType::BlockDevice, ..) => Some(Self::File),
             (FileType::Fifo, ..) => Some(Self::Pipe),
@@ -62,6 +107,19 @@ impl Descriptor {
             _ => None,
         }
     }
+}
+
+/// The device and inode numbers of a descriptor's file.
+pub type FileId = (u32, u32, u64);
+
+pub fn file_id(id: Tracee, fd: u64) -> Option<FileId> {
+    attributes(id, fd).map(|file| (file.stx_dev_major, file.stx_dev_minor, file.stx_ino))
+}
+
+/// Reads cached attributes, because the file system's server may be a process that the tracer has stopped.
+fn attributes(id: Tracee, fd: u64) -> Option<Statx> {
+    let (path, wanted) = (format!("/proc/{}/fd/{}", id.0, number(fd)?), StatxFlags::TYPE | StatxFlags::INO);
+    rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, wanted).ok()
 }
 
 /// How many bytes, up to `most`, are ready in a socket. Returns `None` at end of file, or if control data is attached

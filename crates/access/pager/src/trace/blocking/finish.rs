@@ -9,8 +9,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
+use rustix::event::{PollFd, Timespec, poll};
 
-use super::remainder::{Cursor, Expiry, INTERRUPTED, InterruptedCall, Merge, Remainder, is_interruption};
+use super::closed::CallsFile;
+use super::descriptor::Awaited;
+use super::remainder::{
+    Cursor, Expiry, INTERRUPTED, InterruptedCall, Merge, Nothing, Remainder, is_connection_error, is_interruption,
+};
 use super::signals::{SignalSets, again};
 use crate::trace::attach::small::read_if_present;
 use crate::trace::{Handled, Phase, Tracer, Unhandled};
@@ -20,6 +25,9 @@ pub struct Rest {
     /// The registers that the program will see when the call returns, with the result so far in `rax`.
     registers: Registers,
     remainder: Remainder,
+    /// What the remainder is going to wait for, if it only waits.
+    awaited: Option<Awaited>,
+    file: Option<CallsFile>,
     cursor: Cursor,
     deadline: Option<Instant>,
     stage: Stage,
@@ -40,21 +48,17 @@ impl Tracer {
     /// Starts resuming the call that a stopped thread is returning from. Returns false if there is nothing to resume.
     pub(in crate::trace) fn begin_rest(&mut self, id: Tracee, registers: Registers) -> Result<bool, Unhandled> {
         let call = registers.orig_rax.cast_signed();
-        // The `syscall` instruction leaves its return address in rcx. If rip differs, the kernel has already set up a
-        // signal handler, and the call is over.
-        if call < 0 || registers.rcx != registers.rip {
-            return Ok(false);
-        }
-        let Some((remainder, cursor)) = self.find_remainder(id, registers, Cursor::default())? else {
+        let Some((remainder, awaited, cursor)) = self.find_remainder(id, registers, Cursor::default())? else {
             self.keep_only_exit_word(id);
             return Ok(false);
         };
         let deadline = remainder.timeout.and_then(|timeout| match timeout.kind {
             Expiry::Stored { .. } => Instant::now().checked_add(timeout.length),
-            _ => self.asleep_since(id, call).checked_add(timeout.length),
+            _ => self.asleep_since(id, &registers).checked_add(timeout.length),
         });
         id.set_registers(&again(remainder.call))?;
-        let rest = Rest { registers, remainder, cursor, deadline, stage: Stage::Due };
+        let file = CallsFile::of(id, call, registers.rdi);
+        let rest = Rest { registers, remainder, awaited, file, cursor, deadline, stage: Stage::Due };
         self.thread(id).phase = Phase::Finishing(Box::new(rest));
         Ok(true)
     }
@@ -64,18 +68,28 @@ impl Tracer {
         id: Tracee,
         registers: Registers,
         cursor: Cursor,
-    ) -> Result<Option<(Remainder, Cursor)>, Unhandled> {
+    ) -> Result<Option<(Remainder, Option<Awaited>, Cursor)>, Unhandled> {
+        self.examine(id, registers, cursor, |call| {
+            call.remainder().map(|(remainder, awaited)| (remainder, awaited, call.cursor))
+        })
+    }
+
+    /// Calls `look` with an interrupted call whose arguments it can read. Returns `None` if it finds nothing.
+    pub(super) fn examine<T>(
+        &mut self,
+        id: Tracee,
+        registers: Registers,
+        cursor: Cursor,
+        look: impl FnOnce(&mut InterruptedCall<'_>) -> Result<T, Nothing>,
+    ) -> Result<Option<T>, Unhandled> {
         let space = self.image(id).map(|image| Arc::clone(&image.space));
-        if self.thread(id).is_unpaged() {
-            return Ok(None);
-        }
+        let confinement = &self.thread(id).confinement.clone();
         let read = &mut |address| match &space {
             Some(space) => self.read_kept(id, space, address),
             None => Ok(read_if_present(id, address)),
         };
-        let mut interrupted = InterruptedCall { id, registers, cursor, read };
-        match interrupted.remainder() {
-            Ok(remainder) => Ok(Some((remainder, interrupted.cursor))),
+        match look(&mut InterruptedCall { id, registers, cursor, confinement, read }) {
+            Ok(found) => Ok(Some(found)),
             Err(None) => Ok(None),
             Err(Some(unhandled)) => Err(unhandled),
         }
@@ -107,6 +121,7 @@ impl Tracer {
             registers.orig_rax = u64::MAX;
         }
         id.set_registers(&registers)?;
+        self.abandon_rest(id);
         self.thread(id).phase = Phase::Running;
         self.keep_only_exit_word(id);
         self.dispatch(id, stop)
@@ -119,6 +134,10 @@ impl Tracer {
         }
         let Some(rest) = self.rest(id) else { return Ok(()) };
         rest.stage = Stage::Entered;
+        if let Some(awaited) = rest.awaited.take() {
+            self.awaited.insert(id, awaited);
+        }
+        let Some(rest) = self.rest(id) else { return Ok(()) };
         let Some((deadline, timeout)) = rest.deadline.zip(rest.remainder.timeout) else { return Ok(()) };
         let left = deadline.saturating_duration_since(Instant::now());
         if let Expiry::Stored { address, unit } = timeout.kind {
@@ -137,6 +156,7 @@ impl Tracer {
     /// Merges the remainder's result into the original call's, and returns whether there may be more to do.
     fn merge_remainder(&mut self, id: Tracee) -> Result<bool, Unhandled> {
         let (result, is_frozen) = (id.registers()?.rax.cast_signed(), self.frozen);
+        self.awaited.remove(&id);
         let Some(rest) = self.rest(id) else { return Ok(false) };
         let (call, so_far) = (rest.registers.orig_rax.cast_signed(), rest.registers.rax.cast_signed());
         let (Remainder { merge, timeout, .. }, deadline) = (&rest.remainder, rest.deadline);
@@ -147,7 +167,8 @@ impl Tracer {
             // `EINPROGRESS`.
             _ if call == libc::SYS_connect && result == -i64::from(libc::EALREADY) => -i64::from(libc::EINPROGRESS),
             Merge::Replace if so_far <= 0 || result > 0 => result,
-            Merge::Add if result > 0 => so_far + result,
+            Merge::Add | Merge::AddOrFail if result > 0 => so_far + result,
+            Merge::AddOrFail if is_connection_error(result) => result,
             Merge::AddAt(address) if result > 0 => {
                 // Either step fails only if the program has unmapped a message that it is still using.
                 let _ = id.read_word(address).and_then(|word| id.swap_word(address, word + result.cast_unsigned()));
@@ -182,11 +203,15 @@ impl Tracer {
 
     /// Sets up the next remainder, and says whether there is one.
     fn repeat_remainder(&mut self, id: Tracee) -> Result<bool, Unhandled> {
-        let Some(&mut Rest { registers, cursor, .. }) = self.rest(id) else { return Ok(false) };
+        let Some(&mut Rest { registers, cursor, file, .. }) = self.rest(id) else { return Ok(false) };
+        if let Some((ended, rest)) = self.end_if_closed(id, registers, file)?.zip(self.rest(id)) {
+            rest.registers = ended;
+            return Ok(false);
+        }
         let found = self.find_remainder(id, registers, cursor)?;
         let Some(rest) = self.rest(id) else { return Ok(false) };
         match found {
-            Some(found) => (rest.remainder, rest.cursor) = found,
+            Some(found) => (rest.remainder, rest.awaited, rest.cursor) = found,
             // The result asks for a restart, but the kernel restarts a call only while delivering a signal, and there
             // may be none. So repeat the previous remainder.
             None if is_interruption(registers.rax.cast_signed()) => {}
@@ -199,8 +224,34 @@ impl Tracer {
         Ok(true)
     }
 
-    /// Interrupts the calls whose time is up, and returns how long the tracer may sleep.
+    /// The sockets for which threads are waiting. [`Tracer::keep_time`] must be called when one has an event.
+    pub fn awaited_sockets(&self) -> impl Iterator<Item = PollFd<'_>> {
+        self.awaited.values().map(Awaited::poll_fd)
+    }
+
+    fn wake_for_sockets(&mut self) {
+        let mut fds: Vec<_> = self.awaited_sockets().collect();
+        if !fds.is_empty() && poll(&mut fds, Some(&Timespec::default())).is_ok() {
+            let ready = self.awaited.keys().zip(fds).filter(|(_, fd)| !fd.revents().is_empty());
+            for id in ready.map(|(id, _)| *id).collect::<Vec<_>>() {
+                self.awaited.remove(&id);
+                // It fails only for a thread that has gone.
+                let _ = id.interrupt();
+            }
+        }
+    }
+
+    /// Closes the tracer's copy of the socket of a thread that will never resume its call.
+    pub(in crate::trace) fn abandon_rest(&mut self, id: Tracee) {
+        self.awaited.remove(&id);
+        if let Some(rest) = self.rest(id) {
+            rest.awaited = None;
+        }
+    }
+
+    /// Interrupts the calls whose time is up or whose sockets are ready, and returns how long the tracer may sleep.
     pub fn keep_time(&mut self) -> Duration {
+        self.wake_for_sockets();
         if self.frozen {
             return Duration::MAX;
         }

@@ -1,5 +1,6 @@
 //! Hiding ptrace stops from blocking system calls, which a stop would otherwise end early.
 
+mod closed;
 pub mod descriptor;
 pub mod finish;
 pub mod remainder;

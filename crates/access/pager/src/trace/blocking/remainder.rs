@@ -10,10 +10,10 @@ use std::time::Duration;
 use fatewire_sys::ptrace::{Registers, Tracee};
 use libc::*;
 
-use super::descriptor::{Descriptor, Socket, plain_bytes};
-use crate::proc;
+use super::descriptor::{Awaited, Descriptor, Readiness, Socket, plain_bytes};
 use crate::trace::Unhandled;
 use crate::trace::memory::calls::has;
+use crate::trace::seccomp::confinement::Confinement;
 
 pub const INTERRUPTED: i64 = -4;
 const RESTART_AS_HANDLER_SAYS: i64 = -512;
@@ -53,6 +53,8 @@ pub enum Merge {
     Replace,
     Discard,
     Add,
+    /// Like `Add`, but if the remainder takes its connection's error after all, that becomes the result.
+    AddOrFail,
     /// The result is added to the 32-bit count at this address.
     AddAt(u64),
 }
@@ -100,15 +102,21 @@ pub struct InterruptedCall<'a> {
     /// The call's arguments, and its result so far.
     pub registers: Registers,
     pub cursor: Cursor,
+    pub confinement: &'a Confinement,
     pub read: &'a mut dyn FnMut(u64) -> Result<Option<u64>, Unhandled>,
 }
 
 /// Why no remainder was produced: `None` if none is needed or possible, or `Some` if computing it has to wait for a
 /// page.
-type Nothing = Option<Unhandled>;
+pub type Nothing = Option<Unhandled>;
 
 pub fn is_interruption(result: i64) -> bool {
     [INTERRUPTED, RESTART_AS_HANDLER_SAYS, RESTART_UNLESS_HANDLED].contains(&result)
+}
+
+/// Whether a result is an error that a connection reports only once.
+pub fn is_connection_error(result: i64) -> bool {
+    [ECONNRESET, ECONNABORTED, ETIMEDOUT, EHOSTUNREACH, ENETUNREACH].map(|error| -i64::from(error)).contains(&result)
 }
 
 fn require(holds: bool) -> Result<(), Nothing> {
@@ -124,6 +132,11 @@ fn bits(flags: i32) -> u64 {
     flags.cast_unsigned().into()
 }
 
+/// A `sendto` or `recvfrom` with no address.
+fn with_flags(call: Registers, number: i64, flags: u64) -> Registers {
+    Registers { orig_rax: number.cast_unsigned(), r10: flags, r8: 0, r9: 0, ..call }
+}
+
 fn total(length: Option<Duration>, error: i32) -> Option<Timeout> {
     length.map(|length| Timeout { length, kind: Expiry::Total(error) })
 }
@@ -133,13 +146,67 @@ fn idle(length: Option<Duration>, error: i32) -> Option<Timeout> {
 }
 
 impl InterruptedCall<'_> {
-    pub fn remainder(&mut self) -> Result<Remainder, Nothing> {
+    /// The remainder. If it only waits, this also returns what for.
+    pub fn remainder(&mut self) -> Result<(Remainder, Option<Awaited>), Nothing> {
         let result = self.registers.rax.cast_signed();
-        match self.number() {
+        let remainder = match self.number() {
             SYS_io_uring_enter if result >= 0 || is_interruption(result) => self.ring_wait(),
             _ if result > 0 => self.rest(),
             _ if is_interruption(result) => self.whole(),
             _ => Err(None),
+        }?;
+        require(self.allows(&remainder.call))?;
+        self.spare_error(remainder)
+    }
+
+    /// Whether the call is a send that has moved some of its bytes, but not all.
+    pub fn has_more_to_send(&mut self) -> Result<bool, Nothing> {
+        let call = self.registers;
+        let buffers = match self.number() {
+            SYS_write | SYS_sendto => Buffers::One(call.rsi, call.rdx),
+            SYS_writev | SYS_pwritev2 => Buffers::Vector(call.rsi, low(call.rdx)),
+            SYS_sendmsg => Buffers::Message(call.rsi),
+            _ => return Ok(false),
+        };
+        Ok(call.rax.cast_signed() > 0 && self.locate(buffers, call.rax)?.is_some())
+    }
+
+    /// The program's seccomp filter might kill it for a call that it never makes itself.
+    fn allows(&self, call: &Registers) -> bool {
+        self.confinement.allows_instead(call, &self.registers)
+    }
+
+    /// Keeps a remainder from taking its connection's error.
+    ///
+    /// A call that has moved bytes leaves that error for the next call, but one that has moved none returns and clears
+    /// it. So the remainder is issued only when it can move a byte at once. Until then the thread sleeps in `pause`. On
+    /// a Unix socket the original call would have cleared the error too.
+    fn spare_error(&self, remainder: Remainder) -> Result<(Remainder, Option<Awaited>), Nothing> {
+        let (call, number) = (remainder.call, remainder.call.orig_rax.cast_signed());
+        // An interrupted `recvmmsg` leaves an error of its own on the socket, which its remainder has to take.
+        let adds = matches!(remainder.merge, Merge::Add | Merge::AddAt(_)) && self.number() != SYS_recvmmsg;
+        let (fd, sends) = match number {
+            SYS_read | SYS_recvfrom if adds => (call.rdi, false),
+            SYS_write | SYS_writev | SYS_sendto | SYS_sendfile if adds => (call.rdi, true),
+            SYS_splice if adds => (call.rdx, true),
+            _ => return Ok((remainder, None)),
+        };
+        let Some(socket) = self.socket(fd).filter(|socket| socket.is_stream) else { return Ok((remainder, None)) };
+        let pause = Registers { orig_rax: SYS_pause.cast_unsigned(), ..call };
+        match Readiness::of(self.id, fd, sends) {
+            // A send that moves nothing would also raise SIGPIPE.
+            Some(Readiness::Ended) if sends || !socket.is_unix => Err(None),
+            _ if socket.is_unix => Ok((remainder, None)),
+            // The source of a `sendfile` or `splice` may have run out, and then it would not block.
+            Some(Readiness::Blocked(awaited))
+                if ![SYS_sendfile, SYS_splice].contains(&number) && self.allows(&pause) =>
+            {
+                Ok((Remainder { call: pause, merge: Merge::Discard, ..remainder }, Some(awaited)))
+            }
+            _ if matches!(remainder.merge, Merge::Add) => {
+                Ok((Remainder { merge: Merge::AddOrFail, ..remainder }, None))
+            }
+            _ => Ok((remainder, None)),
         }
     }
 
@@ -173,6 +240,9 @@ impl InterruptedCall<'_> {
         let call = self.registers;
         let has_failed = call.rax.cast_signed() == INTERRUPTED;
         let timeout = match self.number() {
+            // These fail with `EINTR` only if the kernel could not store the time left, as in a constant.
+            SYS_ppoll if has_failed => total(self.time(call.rdx, 1)?, 0),
+            SYS_select | SYS_pselect6 if has_failed => None,
             SYS_select => self.stored(call.r8, 1000)?,
             SYS_pselect6 => self.stored(call.r8, 1)?,
             SYS_ppoll => self.stored(call.rdx, 1)?,
@@ -329,9 +399,7 @@ impl InterruptedCall<'_> {
         };
         let call = Registers { rsi, rdx, ..self.registers };
         let call = match (flags, buffers, self.cursor) {
-            (Some(flags), ..) => {
-                self.with_flags(call, SYS_sendto, flags & !bits(MSG_FASTOPEN) | bits(MSG_NOSIGNAL), buffers)?
-            }
+            (Some(flags), ..) => with_flags(call, SYS_sendto, flags & !bits(MSG_FASTOPEN) | bits(MSG_NOSIGNAL)),
             (_, Buffers::Vector(vector, count), Cursor { index, bytes, .. }) if bytes == done => {
                 let (rsi, rdx) = (vector + index * SEGMENT_BYTES, count - index);
                 Registers { orig_rax: SYS_writev.cast_unsigned(), rsi, rdx, ..call }
@@ -372,26 +440,13 @@ impl InterruptedCall<'_> {
             // take them only if no control data is attached.
             (_, Some(used)) if is_unix => {
                 match require(used == 0).and(plain_bytes(self.id, fd, call.rdx).ok_or(None))? {
-                    0 => (
-                        self.with_flags(Registers { rdx: 1, ..call }, SYS_recvfrom, bits(MSG_PEEK), buffers)?,
-                        Merge::Discard,
-                    ),
-                    rdx => (self.with_flags(Registers { rdx, ..call }, SYS_recvfrom, given, buffers)?, Merge::Add),
+                    0 => (with_flags(Registers { rdx: 1, ..call }, SYS_recvfrom, bits(MSG_PEEK)), Merge::Discard),
+                    rdx => (with_flags(Registers { rdx, ..call }, SYS_recvfrom, given), Merge::Add),
                 }
             }
-            _ => (self.with_flags(call, SYS_recvfrom, given, buffers)?, Merge::Add),
+            _ => (with_flags(call, SYS_recvfrom, given), Merge::Add),
         };
         Ok(Remainder { call, merge, timeout })
-    }
-
-    /// A `sendto` or `recvfrom` with no address.
-    fn with_flags(&self, call: Registers, number: i64, flags: u64, buffers: Buffers) -> Result<Registers, Nothing> {
-        // This changes the call's number. Do that only if the program has no seccomp filter of its own, which might
-        // kill it for a call that it never makes itself.
-        let filters = |id| proc::status_field(id, "Seccomp_filters").and_then(|count| count.parse::<u32>().ok());
-        let has_only_ours = || filters(self.id) == filters(Tracee(std::process::id().cast_signed())).map(|own| own + 1);
-        require(matches!(buffers, Buffers::One(..)) || has_only_ours())?;
-        Ok(Registers { orig_rax: number.cast_unsigned(), r10: flags, r8: 0, r9: 0, ..call })
     }
 
     /// The address and length of what is left of the buffer in which byte `done` lies.

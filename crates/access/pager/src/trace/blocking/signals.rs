@@ -76,8 +76,17 @@ impl Tracer {
         }
         let mut registers = id.registers()?;
         let (call, result) = (registers.orig_rax.cast_signed(), registers.rax.cast_signed());
-        if (signal == 0 || self.is_unseen(id, signal)?) && self.begin_rest(id, registers)? {
-            return self.resume(id, Resume::UntilCallExit);
+        // The `syscall` instruction leaves its return address in rcx. If rip differs, the kernel has already set up a
+        // signal handler, and the call is over.
+        if (signal == 0 || self.is_unseen(id, signal)?) && call >= 0 && registers.rcx == registers.rip {
+            if let Some(ended) = self.end_if_closed(id, registers, self.sampled_file(id, &registers))? {
+                id.set_registers(&ended)?;
+                self.keep_only_exit_word(id);
+                return self.resume(id, Resume::Run(signal));
+            }
+            if self.begin_rest(id, registers)? {
+                return self.resume(id, Resume::UntilCallExit);
+            }
         }
         if call >= 0 && result == INTERRUPTED && call != libc::SYS_close {
             registers.rax = RESTART_UNLESS_HANDLED.cast_unsigned();

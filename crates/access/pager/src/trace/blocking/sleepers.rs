@@ -3,11 +3,13 @@
 //!
 //! Stopping every timed call to record its start would slow down event loops. So threads are sampled periodically. If a
 //! thread has had no context switch between a sample and its stop, it was already in the same sleep at that sample.
+//! A sample also names the call and its file, for [`super::closed`].
 
 use std::time::{Duration, Instant};
 
-use fatewire_sys::ptrace::Tracee;
+use fatewire_sys::ptrace::{Registers, Tracee};
 
+use super::closed::CallsFile;
 use crate::proc::{self, word_after};
 use crate::trace::Tracer;
 
@@ -29,6 +31,46 @@ pub struct Sleep {
     seen: Instant,
     switches: u64,
     transfers: Option<u64>,
+    /// The call in which it slept, if that can be read.
+    call: Option<Call>,
+    file: Option<CallsFile>,
+}
+
+/// A call's number, its six arguments, and the thread's stack pointer and instruction pointer.
+type Call = [u64; 9];
+
+impl Sleep {
+    /// Samples a thread that has had this many context switches, unless it has just woken.
+    fn of(id: Tracee, switches: u64, former: Option<Self>) -> Option<Self> {
+        // Count first, so that a call that ends in between cannot be taken for the next.
+        let transfers = transfers(id);
+        let call = match proc::read(id, "syscall") {
+            Ok(text) => Some(parse_call(&text)?),
+            Err(_) => None,
+        };
+        // A read or write may have slept many times, and its descriptor may have been closed since the first.
+        let is_same = |former: &Self| (former.call, former.transfers) == (call, transfers) && former.is_counted();
+        let current = || call.and_then(|call| CallsFile::of(id, call[0].cast_signed(), call[1]));
+        let file = former.filter(is_same).and_then(|former| former.file).or_else(current);
+        Some(Self { seen: Instant::now(), switches, transfers, call, file })
+    }
+
+    /// Whether the end of its call shows in `transfers`.
+    fn is_counted(&self) -> bool {
+        self.transfers.is_some() && self.call.is_some_and(|call| own_transfers(call[0]) > 0)
+    }
+
+    /// Whether nothing shows that the thread has begun another call before the one that has these registers.
+    fn fits(&self, id: Tracee, now: &Registers) -> bool {
+        let call = [now.orig_rax, now.rdi, now.rsi, now.rdx, now.r10, now.r8, now.r9, now.rsp, now.rip];
+        self.call.is_none_or(|sampled| sampled == call)
+            && transfers(id) <= self.transfers.map(|transfers| transfers + own_transfers(now.orig_rax))
+    }
+
+    /// Whether the thread has not slept again. The ptrace stop itself adds one context switch.
+    fn is_last(&self, id: Tracee) -> bool {
+        switches(id).is_some_and(|(switches, _)| switches == self.switches + 1)
+    }
 }
 
 #[derive(Default)]
@@ -68,7 +110,7 @@ impl Tracer {
             if let Some((switches, true)) = switches(id)
                 && thread.sleep.is_none_or(|sleep| sleep.switches != switches)
             {
-                thread.sleep = Some(Sleep { switches, transfers: transfers(id), seen: Instant::now() });
+                thread.sleep = Sleep::of(id, switches, thread.sleep).or(thread.sleep);
             }
         }
         if !self.sampler.left.is_empty() {
@@ -82,25 +124,44 @@ impl Tracer {
     /// which would otherwise invalidate its sample.
     pub(in crate::trace) fn backdate_sleep(&mut self, id: Tracee, seen: Instant) {
         let before_this_stop = |(switches, _): (u64, bool)| switches.saturating_sub(1);
-        self.thread(id).sleep =
-            switches(id).map(before_this_stop).map(|switches| Sleep { seen, switches, transfers: transfers(id) });
+        self.thread(id).sleep = switches(id).map(before_this_stop).map(|switches| Sleep {
+            seen,
+            switches,
+            transfers: transfers(id),
+            call: None,
+            file: None,
+        });
     }
 
     /// The earliest time at which this stopped thread is known to have been in its current call.
-    pub(in crate::trace) fn asleep_since(&self, id: Tracee, call: i64) -> Instant {
-        use libc::{SYS_preadv2, SYS_pwritev2, SYS_read, SYS_readv, SYS_write, SYS_writev};
-        let own_transfers = match call {
-            libc::SYS_sendfile => 2,
-            _ => [SYS_read, SYS_readv, SYS_preadv2, SYS_write, SYS_writev, SYS_pwritev2].contains(&call).into(),
-        };
-        // The ptrace stop itself adds one context switch. A thread that woke, and was interrupted in its next call
-        // before sleeping, shows the same count. But it has usually read or written something in between, which
-        // `transfers` reveals.
-        let is_same = |sleep: &Sleep| {
-            switches(id).is_some_and(|(switches, _)| switches == sleep.switches + 1)
-                && transfers(id) <= sleep.transfers.map(|transfers| transfers + own_transfers)
-        };
-        self.threads[&id].sleep.filter(is_same).map_or_else(Instant::now, |sleep| sleep.seen)
+    pub(in crate::trace) fn asleep_since(&self, id: Tracee, call: &Registers) -> Instant {
+        let sleep = self.threads[&id].sleep.filter(|sleep| sleep.is_last(id) && sleep.fits(id, call));
+        sleep.map_or_else(Instant::now, |sleep| sleep.seen)
+    }
+
+    /// The file that this stopped thread's call had when it was sampled.
+    pub(super) fn sampled_file(&self, id: Tracee, call: &Registers) -> Option<CallsFile> {
+        let sleep = self.threads[&id].sleep?;
+        let mut file = sleep.file.filter(|_| sleep.fits(id, call))?;
+        file.is_sure = sleep.is_counted();
+        (file.is_sure || sleep.is_last(id)).then_some(file)
+    }
+}
+
+/// Parses `/proc/PID/syscall`.
+fn parse_call(text: &str) -> Option<Call> {
+    let mut words = text.split_whitespace();
+    let number = words.next()?.parse().ok();
+    let others = words.map(|word| u64::from_str_radix(word.strip_prefix("0x")?, 16).ok());
+    std::iter::once(number).chain(others).collect::<Option<Vec<_>>>()?.try_into().ok()
+}
+
+/// How much a call with this number adds to a thread's [`transfers`].
+fn own_transfers(number: u64) -> u64 {
+    use libc::{SYS_preadv2, SYS_pwritev2, SYS_read, SYS_readv, SYS_write, SYS_writev};
+    match number.cast_signed() {
+        libc::SYS_sendfile => 2,
+        call => [SYS_read, SYS_readv, SYS_preadv2, SYS_write, SYS_writev, SYS_pwritev2].contains(&call).into(),
     }
 }
 

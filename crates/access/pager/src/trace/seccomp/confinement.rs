@@ -20,9 +20,10 @@ use crate::trace::entry::int;
 use crate::trace::seccomp::bpf;
 use crate::trace::{Handled, Phase, Tracer};
 
-/// What a thread's filters keep the stub from doing.
-#[derive(Clone, Copy, Default)]
+/// A thread's own filters, and what they keep the stub from doing.
+#[derive(Clone, Default)]
 pub struct Confinement {
+    filters: Vec<Arc<[bpf::Instruction]>>,
     is_unknown: bool,
     /// The name of the first forbidden call among those that attaching needs.
     attach: Option<&'static str>,
@@ -33,26 +34,41 @@ pub struct Confinement {
 }
 
 impl Confinement {
-    pub fn against_attaching(self) -> Option<Obstacle> {
+    pub fn against_attaching(&self) -> Option<Obstacle> {
         self.attach.map(Obstacle::Forbidden).or(self.is_unknown.then_some(Obstacle::UnknownFilter))
     }
 
-    pub fn against_evicting(self) -> Option<Obstacle> {
+    pub fn against_evicting(&self) -> Option<Obstacle> {
         self.evict.map(Obstacle::Forbidden).or(self.is_unknown.then_some(Obstacle::UnknownFilter))
     }
 
+    /// Whether the thread may be made to issue `call` in place of `own`, a call that its filters have let through.
+    pub fn allows_instead(&self, call: &Registers, own: &Registers) -> bool {
+        let arguments = [call.rdi, call.rsi, call.rdx, call.r10, call.r8, call.r9];
+        let allows =
+            |filter: &Arc<[_]>| is_allowing(evaluate(filter, call.orig_rax.cast_signed(), call.rip, &arguments));
+        self.filters.iter().all(allows) && (!self.is_unknown || call.orig_rax == own.orig_rax)
+    }
+
     fn of(filter: &[bpf::Instruction]) -> Self {
-        let allows = |call: &Call| matches!(verdict(filter, call), libc::SECCOMP_RET_ALLOW | libc::SECCOMP_RET_LOG);
+        let allows = |call: &Call| is_allowing(verdict(filter, call));
         let first_forbidden = |calls: &[Call]| calls.iter().find(|call| !allows(call)).map(|call| call.0);
         let optional = &stub_calls::MAKE_EXECUTABLE;
         let is_fatal = !allows(optional) && verdict(filter, optional) != libc::SECCOMP_RET_ERRNO;
         let evict = first_forbidden(stub_calls::EVICT).or(is_fatal.then_some(optional.0));
         let forbids_threads = first_forbidden(stub_calls::ADD_THREAD).is_some();
-        Self { is_unknown: false, attach: first_forbidden(stub_calls::ATTACH), evict, forbids_threads }
+        Self {
+            filters: vec![filter.into()],
+            is_unknown: false,
+            attach: first_forbidden(stub_calls::ATTACH),
+            evict,
+            forbids_threads,
+        }
     }
 
-    fn and(self, other: Self) -> Self {
+    fn and(&self, other: &Self) -> Self {
         Self {
+            filters: [&self.filters[..], &other.filters].concat(),
             is_unknown: self.is_unknown || other.is_unknown,
             attach: self.attach.or(other.attach),
             evict: self.evict.or(other.evict),
@@ -62,9 +78,19 @@ impl Confinement {
 }
 
 fn verdict(filter: &[bpf::Instruction], &(_, number, given): &Call) -> u32 {
+    evaluate(filter, number, stub_calls::ADDRESS, given)
+}
+
+fn is_allowing(verdict: u32) -> bool {
+    matches!(verdict, libc::SECCOMP_RET_ALLOW | libc::SECCOMP_RET_LOG)
+}
+
+/// The action of a filter for a call from the instruction that ends at `address`. Arguments that are not `given` are the
+/// stub's.
+fn evaluate(filter: &[bpf::Instruction], number: i64, address: u64, given: &[u64]) -> u32 {
     // This is laid out as `seccomp_data`.
     let call = u64::from(ARCHITECTURE_X86_64) << 32 | number.cast_unsigned();
-    let mut data = [call, stub_calls::ADDRESS, 0, 0, 0, 0, 0, UNTRACED.into()];
+    let mut data = [call, address, 0, 0, 0, 0, 0, UNTRACED.into()];
     data[2..2 + given.len()].copy_from_slice(given);
     bpf::run(filter, data.as_bytes()).unwrap_or(libc::SECCOMP_RET_KILL_THREAD) & libc::SECCOMP_RET_ACTION_FULL
 }
@@ -120,10 +146,10 @@ impl Tracer {
     /// every thread of the process.
     pub(in crate::trace) fn confine(&mut self, id: Tracee, filter: Option<&[bpf::Instruction]>, is_for_all: bool) {
         let new = filter.map_or(Confinement { is_unknown: true, ..Confinement::default() }, Confinement::of);
-        let all = self.thread(id).confinement.and(new);
+        let all = self.thread(id).confinement.and(&new);
         for bound in if is_for_all { proc::threads(id) } else { vec![id] } {
             if let Some(thread) = self.threads.get_mut(&bound) {
-                thread.confinement = all;
+                thread.confinement = all.clone();
             }
         }
     }

@@ -1,0 +1,70 @@
+//! Ends an interrupted call whose descriptor another thread has closed meanwhile.
+//!
+//! A blocked call keeps its file, but a restart or a remainder looks up the descriptor's number again, and would reach
+//! whatever has that number by then. The call's own file has gone with the interruption, so the call cannot go on.
+#![allow(non_upper_case_globals, reason = "libc names the calls so")]
+
+use fatewire_sys::ptrace::{Registers, Tracee};
+use libc::*;
+
+use super::descriptor::{FileId, file_id};
+use super::remainder::{Cursor, INTERRUPTED, is_interruption};
+use crate::trace::{Tracer, Unhandled};
+
+/// The calls that can block on the descriptor in their first argument.
+const CALLS: [i64; 17] = [
+    SYS_write,
+    SYS_writev,
+    SYS_pwritev2,
+    SYS_sendto,
+    SYS_sendmsg,
+    SYS_sendmmsg,
+    SYS_sendfile,
+    SYS_splice,
+    SYS_read,
+    SYS_readv,
+    SYS_preadv2,
+    SYS_recvfrom,
+    SYS_recvmsg,
+    SYS_recvmmsg,
+    SYS_accept,
+    SYS_accept4,
+    SYS_connect,
+];
+
+/// The file on which a call was blocked.
+#[derive(Clone, Copy)]
+pub struct CallsFile {
+    id: FileId,
+    /// Whether it cannot have been the file of an earlier call with the same arguments.
+    pub is_sure: bool,
+}
+
+impl CallsFile {
+    /// The file of a call that is in progress, and whose first argument is `fd`.
+    pub fn of(id: Tracee, number: i64, fd: u64) -> Option<Self> {
+        CALLS.contains(&number).then(|| file_id(id, fd))?.map(|id| Self { id, is_sure: true })
+    }
+}
+
+impl Tracer {
+    /// If the call's descriptor no longer refers to `file`, returns the registers with which the call ends.
+    ///
+    /// It fails with `EBADF` unless it has received something, so that the program does not send the rest to that number
+    /// itself. If `file` is not sure, the call ends as a signal would end it.
+    pub(super) fn end_if_closed(
+        &mut self,
+        id: Tracee,
+        call: Registers,
+        file: Option<CallsFile>,
+    ) -> Result<Option<Registers>, Unhandled> {
+        let Some(file) = file.filter(|file| file_id(id, call.rdi) != Some(file.id)) else { return Ok(None) };
+        let has_more = self.examine(id, call, Cursor::default(), |call| call.has_more_to_send())? == Some(true);
+        let result = match call.rax.cast_signed() {
+            result if file.is_sure && (has_more || is_interruption(result)) => -i64::from(EBADF),
+            result if is_interruption(result) => INTERRUPTED,
+            result => result,
+        };
+        Ok(Some(Registers { orig_rax: u64::MAX, rax: result.cast_unsigned(), ..call }))
+    }
+}

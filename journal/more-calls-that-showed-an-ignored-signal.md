@@ -1,0 +1,13 @@
+# More calls that showed an ignored signal (tracer-4, tracer-5, tracer-9, tracer-16, K16)
+
+**Found** by a model tester. Each id's script is its test.
+
+| Id | What happened | Cause | Fix |
+| --- | --- | --- | --- |
+| tracer-4 | A process that stays local got short writes, and its timeouts started again | Its calls were never resumed | They are, like a small process's |
+| tracer-5 | A filter that allows only `writev` killed the program | The remainder was a `write` | The tracer keeps each filter, and evaluates it on the remainder. If it is forbidden, the count stays short. The scene is `a_resumed_call_is_none_that_a_filter_kills_for`. |
+| tracer-9 | A timeout of 1 s expired after 1 ms | A sample of the sleep before the call was taken for the call's | A sample counts only if its call, arguments and stack pointer are the same |
+| tracer-16 | A constant timeout of `ppoll` was overwritten | The tracer wrote the time left with ptrace | `EINTR` shows that the kernel could not write there, and the tracer then keeps the deadline itself. `select` starts again. |
+
+**What is left.** The script of tracer-5 still fails: a lingering `close` has lost its socket by the time of the stop, `recvmsg` with `SO_PASSCRED` has lost the size of its control buffer, and the rest of
+that `writev` needs a vector in memory. A timeout can still be early if a thread repeats the very same call, with no read or write between, and is interrupted before that call first sleeps. Only a stop at each timed call would end that.
