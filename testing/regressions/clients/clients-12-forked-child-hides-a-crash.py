@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: forked child hides a crash
 """A library task whose process is killed stays `running` while a forked child lives, so what it half wrote is not tainted.
 
 The child never uses the task. CONTROL=1 does not fork."""

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: group mate ends clean after crash
 """A task ends cleanly after another task of its --group has died, and its half-written output stays healthy.
 
     run --group g -- producer | run --group g --fate tainted --map out:out -- cat > out

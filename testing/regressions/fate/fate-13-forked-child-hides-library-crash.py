@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: forked child hides library crash
 """A library task whose process has died goes on `running`, and taints nothing, while a child that it forked lives.
 
 The child never uses the task. It only has a copy of the socket. With CONTROL=1 the program does not fork.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: run exits before its taint
 """`run` exits with 123 before its task has been declared, so the next command takes half-written output for healthy.
 
     fatewire run --fate tainted --map out:out -- job; fatewire run --map out:out -- head out

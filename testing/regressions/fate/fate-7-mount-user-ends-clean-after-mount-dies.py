@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: mount user ends clean after mount dies
 """A program ends cleanly because its mount has died, and its half-written output stays healthy.
 
 The program copies a file from a mount to a taintable region, in the way of `cat file | filter > out`: it stops at the

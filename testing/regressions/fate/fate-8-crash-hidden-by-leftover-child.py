@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: crash hidden by leftover child
 """A job's crash or error is not reported while one of its children lives, and `stop` then turns it into a clean end.
 
 The first process starts a helper in the background, as a compiler cache or a worker pool does, writes half of its output,

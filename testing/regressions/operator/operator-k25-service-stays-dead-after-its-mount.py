@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: service stays dead after its mount
 """Known bug K25: a mount is killed alone, and a service that uses it exits on the I/O error. Does the service come back?
 
 STATUS sets the program's exit status after an error (default 0; with 1 it held). CONTROL=1 kills the program and not the mount.

@@ -12,6 +12,7 @@ use fatewire_sys::child::{Child, Received, Signals, StartFailure, act_on_signal,
 use fatewire_sys::ptrace::{self, Stop, Tracee, Wait};
 use fatewire_sys::{kernel, uffd};
 use fatewire_wire::cap::{CAP_BYTES_MIN, Share};
+use fatewire_wire::domain::Cause;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
@@ -54,6 +55,12 @@ pub enum Exit {
 }
 
 impl Exit {
+    /// The cause to give the rack, if this end is a crash.
+    pub fn crash(&self) -> Option<Cause> {
+        let Self::Signal { number, forwarded: false } = self else { return None };
+        Some(Cause::Crashed(format!("its program was killed by signal {number}")))
+    }
+
     /// The status that a shell would give it.
     pub fn status(&self) -> u8 {
         match self {
@@ -75,6 +82,10 @@ pub struct ProcessTree {
     signals: Signals,
     first: Child,
     exit: Option<Stop>,
+    /// How the first process ended, as judged by the signals that the pager had received by then.
+    verdict: Option<Exit>,
+    /// See [`ProcessTree::before_failure`].
+    before_failure: Box<dyn Fn()>,
     /// A bit for each signal that the pager has received.
     forwarded: u128,
     /// The last signal delivered to the first process, with its sender and the time.
@@ -134,12 +145,25 @@ impl ProcessTree {
             signals,
             first,
             exit: None,
+            verdict: None,
+            before_failure: Box::new(|| {}),
             forwarded: 0,
             delivered: None,
             stopped: None,
             stop_asked: false,
             active: Instant::now(),
         })
+    }
+
+    /// Registers `warn`, which is called when the first process is about to end with a signal or a status other than
+    /// zero, while its descriptors are still open.
+    pub fn before_failure(&mut self, warn: impl Fn() + 'static) {
+        self.before_failure = Box::new(warn);
+    }
+
+    /// How the first process ended, if it has ended while others live on.
+    pub fn first_exit(&self) -> Option<&Exit> {
+        self.verdict.as_ref()
     }
 
     /// The id of the first process.
@@ -229,6 +253,12 @@ impl ProcessTree {
             if !self.take_stops() {
                 return Some(self.conclude());
             }
+            if self.exit.is_some() && self.verdict.is_none() {
+                // If a terminal's signal killed the process, the pager's copy of it may still be unread.
+                self.forward_signals();
+                self.verdict = Some(self.judge());
+                return None;
+            }
             let waiting = self.tracer.retry();
             if std::mem::take(&mut self.tracer.progressed) {
                 self.active = Instant::now();
@@ -259,8 +289,8 @@ impl ProcessTree {
             self.tracer.serve_debugger();
         }
 
-        while signals && let Some(received) = self.signals.take() {
-            self.forward(received);
+        if signals {
+            self.forward_signals();
         }
         self.follow_job_control();
         if alarm {
@@ -280,6 +310,9 @@ impl ProcessTree {
                     if thread == self.first.thread && self.exit.is_none() {
                         self.note_first(thread, stop);
                     }
+                    if stop == Stop::Exiting && self.exit.is_none() && thread.is_failing_with(self.first.thread) {
+                        (self.before_failure)();
+                    }
                     self.tracer.handle(thread, stop);
                     self.active = Instant::now();
                     if self.active - began > TURN {
@@ -296,6 +329,12 @@ impl ProcessTree {
             Stop::Signal(signal) => self.delivered = thread.signal_sender().ok().map(|by| (signal, by, Instant::now())),
             Stop::GroupStop(signal) => self.stopped = Some(signal),
             _ => self.stopped = None,
+        }
+    }
+
+    fn forward_signals(&mut self) {
+        while let Some(received) = self.signals.take() {
+            self.forward(received);
         }
     }
 
@@ -346,6 +385,10 @@ impl ProcessTree {
         while let Some(received) = self.signals.take() {
             self.forwarded |= 1 << received.signal;
         }
+        self.verdict.take().unwrap_or_else(|| self.judge())
+    }
+
+    fn judge(&mut self) -> Exit {
         match (self.first.start_failure(), self.exit) {
             (Some(StartFailure::Exec(error)), _) => Exit::NotExecuted(error),
             (Some(StartFailure::Filter(error)), _) => {

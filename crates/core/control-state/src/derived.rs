@@ -7,7 +7,7 @@
 //! have closed.
 
 use crate::declare::Edges;
-use crate::migrate::RULES_OF_PROTOCOL_2;
+use crate::migrate::{RULES_OF_PROTOCOL_2, RULES_OF_PROTOCOL_3};
 use crate::shares::Table;
 use crate::{CommandResult, Rack};
 use fatewire_wire::command::{Outcome, Refusal, Reply, TaskEnd};
@@ -54,7 +54,7 @@ impl Rack {
     }
 
     /// Defers a running task's clean end until the next survey if that is needed, and returns whether it did. It is
-    /// needed if the end could create or remove a link, or if the task uses a mount and exited with an error.
+    /// needed if the end could create or remove a link, or if the death of another task could have caused it.
     pub(crate) fn defer_end(&mut self, task: TaskId, end: &TaskEnd) -> bool {
         if self.state.pending_ends.contains_key(&task) {
             return true;
@@ -67,9 +67,15 @@ impl Rack {
         let bears_on_links = self.follows(RULES_OF_PROTOCOL_2)
             && (self.taintable_mappings(task))
                 .any(|(_, row)| (may_link && may_be_open(row.region)) || self.openness_matters(row.region));
-        // A program can exit because of a dead mount's I/O errors before the mount has been declared dead. Waiting for
-        // the survey lets that death catch up with it.
-        let waits = bears_on_links || (*end != TaskEnd::exited(0) && self.uses_mount(task));
+        // A program can exit because of a dead mount's I/O errors, or because a dead task of its group has closed a
+        // pipe, before that death is declared. Waiting for the survey lets the death catch up with it.
+        let may_follow_a_death = if self.follows(RULES_OF_PROTOCOL_3) {
+            self.uses_mount(task)
+                || self.view().tasks[&task].task_group.is_some_and(|it| self.index.task_group_sizes.of(&it) > 1)
+        } else {
+            *end != TaskEnd::exited(0) && self.uses_mount(task)
+        };
+        let waits = bears_on_links || may_follow_a_death;
         if waits {
             self.record(Change::Pending(Pending::End(task), true));
             self.state.pending_ends.insert(task, end.clone());

@@ -114,7 +114,7 @@ pub(crate) struct Index {
     pub task_names: Names<TaskId>,
     pub region_names: Names<RegionId>,
     pub task_groups: Names<TaskGroupId>,
-    task_group_sizes: Tally<TaskGroupId>,
+    pub task_group_sizes: Tally<TaskGroupId>,
     /// The tasks on each processor blade, including failed tasks that still have a row.
     pub tasks_on: Relation<PartId, TaskId>,
     pub maps_of_task: Relation<TaskId, MapId>,

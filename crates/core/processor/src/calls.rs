@@ -315,6 +315,9 @@ impl<H: Host> Processor<H> {
         let cause = match cause {
             Cause::Quota(text) => Cause::Quota(plain(&text)),
             Cause::Crashed(text) => Cause::Crashed(plain(&text)),
+            // A task that is stopping may end with any status.
+            Cause::Error(_) if task.stop_at.is_some() => return,
+            Cause::Error(text) => Cause::Error(plain(&text)),
             _ => Cause::Crashed("it gave up".into()),
         };
         if let (Some(_), Cause::Crashed(text)) = (task.stop_at, &cause) {

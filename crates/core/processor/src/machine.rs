@@ -294,8 +294,7 @@ impl<H: Host> Processor<H> {
         if self.unfrozen.is_empty() {
             self.link.confirm(io);
         }
-        let touches = || self.tasks.values().filter(|task| !task.forgotten).flat_map(Task::touches).collect();
-        self.link.tick(now, me, heartbeat, touches, io)
+        self.link.tick(now, me, heartbeat, &self.tasks, io)
     }
 }
 

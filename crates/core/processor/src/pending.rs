@@ -1,5 +1,5 @@
 //! Ends and unmaps that the controller has accepted, but completes only after the switch has reported on the task's
-//! writes and mounts.
+//! writes, its task group and its mounts.
 //!
 //! A processor blade is not told when a row is deleted, so it repeats the command until the answer is final.
 
@@ -41,7 +41,7 @@ impl Pending {
                 Ok(now + now.since(since).clamp(ASK_AFTER_MIN, ASK_AFTER_MAX))
             }
             Ok(Reply::Pending(tasks)) if tasks.contains(&task) => Err(Some(Refusal::Busy(
-                "no switch has said yet who wrote its taintable regions, or that its mounts are alive; see `fatewire status`".to_owned(),
+                "no switch has said yet who wrote its taintable regions, or that its group and its mounts are alive; see `fatewire status`".to_owned(),
             ))),
             other => Err(other.as_ref().err().cloned()),
         }

@@ -4,11 +4,12 @@
 //! The switch treats a closed link as a sign that the processor has died. So the processor closes the link only when a
 //! later switch has taken over, or after a malformed frame.
 
+use crate::task::Task;
 use fatewire_wire::control_page::Switch;
-use fatewire_wire::domain::Touch;
 use fatewire_wire::redial::{Backoff, Redial};
-use fatewire_wire::switch::{ToProcessor, ToSwitch};
-use fatewire_wire::{Endpoint, Incarnation, Io, Lane, LinkId, Time};
+use fatewire_wire::switch::{Beat, ToProcessor, ToSwitch};
+use fatewire_wire::{Endpoint, Incarnation, Io, Lane, LinkId, TaskId, Time};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// The first redial is quick, because the switch may learn of its own promotion, or of this incarnation, a moment after
@@ -84,16 +85,19 @@ impl SwitchLink {
         now: Time,
         processor: Incarnation,
         heartbeat: Duration,
-        touches: impl FnOnce() -> Vec<Touch>,
+        tasks: &BTreeMap<TaskId, Task>,
         io: &mut impl Io<M>,
     ) -> Time {
         let Some(switch) = &self.switch else { return Time::NEVER };
         if self.due() <= now {
             let endpoint = || Endpoint { name: switch.name.clone(), address: switch.address, lane: Lane::Control };
             if let Some(link) = self.redial.dial(now, endpoint, io) {
-                io.say(link, &ToSwitch::Report { processor, switch: switch.switch_epoch, touches: touches() });
+                let touches = tasks.values().filter(|task| !task.forgotten).flat_map(Task::touches).collect();
+                io.say(link, &ToSwitch::Report { processor, switch: switch.switch_epoch, touches });
             }
-            io.say(self.redial.link().expect("a dial was due"), &ToSwitch::Beat(now, self.leased));
+            let failing = tasks.iter().filter(|(_, task)| task.is_failing()).map(|(id, _)| *id).collect();
+            let beat = Beat { asked: now, leased: self.leased, failing };
+            io.say(self.redial.link().expect("a dial was due"), &ToSwitch::Beat(beat));
             self.beat_at = now + heartbeat;
             self.unanswered = true;
         }

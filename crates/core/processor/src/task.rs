@@ -4,9 +4,10 @@ use crate::host::{ClientId, Signal};
 use crate::resize::CapState;
 use fatewire_wire::class::FailsOn;
 use fatewire_wire::command::TaskKind;
-use fatewire_wire::control_page::{Cell, ControlPage, MAPPINGS_PER_TASK_MAX};
+use fatewire_wire::control_page::{Cell, ControlPage, Gauge, MAPPINGS_PER_TASK_MAX};
 use fatewire_wire::domain::{Edge, Touch};
 use fatewire_wire::{LinkId, MapId, Time};
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 /// The stage of a task's life, as its processor sees it.
@@ -71,6 +72,15 @@ impl Task {
     /// Whether the task was asked to stop, and has neither missed its timeout nor been killed.
     pub fn obeyed_stop(&self) -> bool {
         self.stop_at.is_some() && self.killed.is_none()
+    }
+
+    /// Whether the task has crashed or may be crashing, and has had no notice yet.
+    pub fn is_failing(&self) -> bool {
+        match self.stage {
+            Stage::Running => self.control_page.gauge(Gauge::Failing).load(SeqCst) != 0,
+            Stage::Crashed => true,
+            Stage::Closing | Stage::Failed(_) | Stage::Ended => false,
+        }
     }
 
     pub fn has_free_cell(&self) -> bool {

@@ -3,9 +3,10 @@
 
 use crate::cli::{self, Global};
 use anyhow::bail;
-use fatewire_client::{Cause, Error, Event, Task};
+use fatewire_client::pipelined::now;
+use fatewire_client::{Error, Event, Task};
 use fatewire_control_state::status::{TaskHealth, TaskStatus};
-use fatewire_pager::{Ending, Exit};
+use fatewire_pager::Ending;
 use fatewire_wire::class::FailsOn;
 use std::time::{Duration, Instant};
 
@@ -21,10 +22,13 @@ const NOTICE_WAIT: Duration = Duration::from_secs(3);
 /// deadline.
 pub fn record(global: &Global, task: &Task, ending: Ending) -> anyhow::Result<Ending> {
     let status = match &ending {
-        Ending::Fate(_) => return Ok(ending),
-        Ending::Exit(Exit::Signal { number, forwarded: false }) => {
-            task.crash(Cause::Crashed(format!("its program was killed by signal {number}")));
-            await_notice(task);
+        Ending::Fate(_) => {
+            await_declaration(global, task);
+            return Ok(ending);
+        }
+        Ending::Exit(exit) if let Some(cause) = exit.crash() => {
+            task.crash(cause);
+            await_declaration(global, task);
             return Ok(ending);
         }
         Ending::Exit(exit) => exit.status(),
@@ -34,7 +38,7 @@ pub fn record(global: &Global, task: &Task, ending: Ending) -> anyhow::Result<En
         let obstacle = match task.close(status.into()) {
             Ok(()) => return Ok(ending),
             Err(Error::Failed(cause)) if status != 0 && task.admission().mitigation.fails_on == FailsOn::Error => {
-                cli::complain(&format!("task {name} failed: {}", await_notice(task).unwrap_or(cause)));
+                cli::complain(&format!("task {name} failed: {}", await_declaration(global, task).unwrap_or(cause)));
                 return Ok(ending);
             }
             // The task was declared failed with a domain before its end was committed. That overrides the program's own
@@ -61,8 +65,22 @@ pub fn record(global: &Global, task: &Task, ending: Ending) -> anyhow::Result<En
 }
 
 /// Waits until a task whose program has ended is declared dead, so that the caller's next command sees what it tainted.
-fn await_notice(task: &Task) -> Option<String> {
-    let (mut events, deadline) = (task.events().ok()?, Instant::now() + NOTICE_WAIT);
+/// Returns the cause.
+fn await_declaration(global: &Global, task: &Task) -> Option<String> {
+    let deadline = Instant::now() + NOTICE_WAIT;
+    let cause = await_failure(task, deadline)?;
+    // A task also fails when its processor blade's process ends, which is declared only once the blade's lease is over.
+    if !task.control_page().has_had_notice() {
+        std::thread::sleep(task.control_page().lease().since(now()).min(NOTICE_WAIT));
+        while recorded_end(global, task).is_none() && Instant::now() < deadline {
+            std::thread::sleep(RETRY_DELAY);
+        }
+    }
+    Some(cause)
+}
+
+fn await_failure(task: &Task, deadline: Instant) -> Option<String> {
+    let mut events = task.events().ok()?;
     loop {
         match events.next(Some(deadline.saturating_duration_since(Instant::now())))? {
             Event::Held(hold) => task.frozen(hold),

@@ -51,7 +51,7 @@ fn blocking_calls_do_not_show_a_failover() {
     assert_eq!(run.finish().ok(), "waiting\nright\n");
 }
 
-/// A cluster on which a paused processor blade loses its lease after 3 s, and is declared dead only after 6 s.
+/// A cluster on which a paused processor blade loses its lease after 0.5 s, and is declared dead only after 6 s.
 fn patient_cluster() -> Cluster {
     let cluster = Cluster::up_with(SMALL);
     let spec = cluster.scratch("patient.toml");

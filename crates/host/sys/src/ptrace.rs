@@ -308,10 +308,25 @@ impl Tracee {
         unsafe { libc::waitid(libc::P_PID, self.0.cast_unsigned(), info.as_mut_ptr(), peek) == 0 }
     }
 
+    /// For a [`Stop::Exiting`], whether the thread is exiting because the process of `leader` is ending with a signal or
+    /// a status other than zero. The `exit` call and a seccomp filter's SIGSYS can end one thread alone, and never count.
+    pub fn is_failing_with(self, leader: Self) -> bool {
+        // SAFETY: this request fills an unsigned long.
+        let status = unsafe { self.fetch::<u64>(libc::PTRACE_GETEVENTMSG, 0) };
+        let is_failure = |status| status != 0 && libc::WTERMSIG(status) != libc::SIGSYS;
+        status.is_ok_and(|status| i32::try_from(status).is_ok_and(is_failure))
+            && self.registers().is_ok_and(|registers| registers.orig_rax.cast_signed() != libc::SYS_exit)
+            && self.belongs_to(leader)
+    }
+
     /// Whether this thread is the first of its process.
     pub fn leads_process(self) -> bool {
+        self.belongs_to(self)
+    }
+
+    fn belongs_to(self, leader: Self) -> bool {
         // SAFETY: the call takes no pointers, and signal zero only checks the ids.
-        let result = unsafe { libc::syscall(libc::SYS_tgkill, self.0, self.0, 0) };
+        let result = unsafe { libc::syscall(libc::SYS_tgkill, leader.0, self.0, 0) };
         result == 0 || crate::raw::errno() != rustix::io::Errno::SRCH
     }
 

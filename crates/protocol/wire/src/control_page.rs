@@ -105,6 +105,9 @@ pub struct Cell {
 pub enum Gauge {
     /// The first process of a `run` task.
     Pid,
+    /// Not zero while a `run` task's program may be failing. The pager sets it before the program's descriptors close,
+    /// which is the first that other tasks can learn of it.
+    Failing,
 }
 
 /// The memory behind a control page or watermarks: a shared mapping on a real host, and a vector in the simulator.
@@ -317,6 +320,11 @@ impl ControlPage {
 
     fn kept_watermarks(&self) -> MutexGuard<'_, BTreeMap<MapId, Watermarks>> {
         self.watermarks.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Whether the processor blade has delivered a failure notice. A task also fails when that blade's process ends.
+    pub fn has_had_notice(&self) -> bool {
+        self.teardown() != Time(0)
     }
 
     /// The word that holds `gauge`, for reading or writing.

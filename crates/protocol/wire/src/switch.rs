@@ -15,9 +15,8 @@ pub enum ToSwitch {
     /// `touches`, it makes its tasks' ports refuse answers from any other epoch. A switch that does not know that epoch
     /// or that incarnation yet closes the link, and the processor dials again within milliseconds.
     Report { processor: Incarnation, switch: SwitchEpoch, touches: Vec<Touch> },
-    /// A processor's heartbeat. It has the current time on the processor's clock, and the time of the last heartbeat
-    /// for which the processor has received a lease.
-    Beat(Time, Time),
+    /// A processor's heartbeat.
+    Beat(Beat),
     /// The processor confirms that the tasks of the [`ToProcessor::Hold`] with this serial get no more answers, and
     /// that their programs are frozen.
     Held(u64),
@@ -35,6 +34,17 @@ pub enum ToSwitch {
     LivenessLink,
     /// A question from a controller replica or an operator, to which the switch replies with an [`Answer`].
     Ask(Question),
+}
+
+/// A processor blade's heartbeat, which asks for a lease.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Beat {
+    /// The current time on the processor's clock.
+    pub asked: Time,
+    /// The time of the last heartbeat for which the processor has received a lease.
+    pub leased: Time,
+    /// The tasks that have crashed or may be crashing, and have had no notice yet, in order.
+    pub failing: Vec<TaskId>,
 }
 
 /// The active switch's request for a lease.

@@ -1,6 +1,8 @@
 //! Scenarios of failure domains during takeovers and controller faults, and regression tests for bugs that random
 //! storms found.
 
+mod endings;
+
 use crate::scene::{Scene, play, play_on};
 use fatewire_check::oracle::Class;
 use fatewire_sim::Verb::{Read, Write};

@@ -8,13 +8,14 @@ use std::cmp::max_by_key;
 use std::ffi::OsString;
 use std::os::fd::AsFd;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::{Duration, Instant};
 
 use fatewire_client::pipelined::now;
 use fatewire_client::{Cause, Event, Events, Task};
 use fatewire_sys::priority::{self, Priority};
 use fatewire_wire::cap::Cap;
+use fatewire_wire::class::FailsOn;
 use fatewire_wire::control_page::{Gauge, State};
 use fatewire_wire::usage::{LocalMemory, Paging};
 
@@ -91,8 +92,10 @@ impl Job<'_> {
         let private = task.private().ok_or_else(|| Failure::Remote("the task has no private region".into()))?;
         let remote = Arc::new(PrivateRegion::new(task.clone(), private.clone()));
         let cap = task.admission().cap.unwrap_or(self.cap);
-        let tree =
+        let mut tree =
             ProcessTree::start(self.command, cap.first_bytes(), self.mapped_devices, remote, privilege::find(task)?)?;
+        let control_page = task.control_page().clone();
+        tree.before_failure(move || control_page.gauge(Gauge::Failing).store(1, SeqCst));
         Ok(Supervisor {
             task,
             say,
@@ -104,6 +107,7 @@ impl Job<'_> {
             kill_at: None,
             stopping: false,
             overdue: false,
+            first_failed: None,
             wait: None,
         })
     }
@@ -125,6 +129,8 @@ struct Supervisor<'a> {
     stopping: bool,
     /// Whether the processor blade has ended the task because its stop timeout ran out.
     overdue: bool,
+    /// Once the first process has ended while others live on: whether its end failed the task.
+    first_failed: Option<bool>,
     /// When the program started waiting for the rack, and the reason that was last printed.
     wait: Option<(Instant, Option<String>)>,
 }
@@ -152,7 +158,13 @@ impl Supervisor<'_> {
             if let Some(exit) = exit {
                 break exit;
             }
+            if self.first_failed.is_none() && self.tree.has_started() && self.tree.failure().is_none() {
+                self.first_failed = self.tree.first_exit().map(|exit| self.report_first(exit));
+            }
         };
+        if self.first_failed == Some(true) {
+            return Ok(Ending::Exit(exit));
+        }
         if let (None, Some(failure)) = (&self.fate, self.tree.failure()) {
             if !self.tree.has_started() {
                 return Err(Failure::Remote(failure.to_string()));
@@ -166,6 +178,23 @@ impl Supervisor<'_> {
             *forwarded |= self.stopping;
         }
         Ok(self.fate.take().map_or(Ending::Exit(exit), Ending::Fate))
+    }
+
+    /// Fails the task at once if the end of its first process is a failure, and returns whether it is. The processes
+    /// that live on must not hide it, and a later stop must not excuse it.
+    fn report_first(&self, exit: &Exit) -> bool {
+        let fails_on_error = self.task.admission().mitigation.fails_on == FailsOn::Error;
+        let control_page = self.task.control_page();
+        let cause = if matches!(control_page.state(), State::Failed | State::Ended) {
+            None
+        } else if control_page.stop_asked() {
+            exit.crash().filter(|_| fails_on_error && !matches!(exit, Exit::Signal { number: libc::SIGTERM, .. }))
+        } else {
+            let error = || Cause::Error(format!("ended with status {}", exit.status()));
+            exit.crash().or_else(|| (fails_on_error && exit.status() != 0).then(error))
+        };
+        control_page.gauge(Gauge::Failing).store(cause.is_some().into(), SeqCst);
+        cause.map(|cause| self.task.crash(cause)).is_some()
     }
 
     fn obey(&mut self, event: Event) {
@@ -205,6 +234,7 @@ impl Supervisor<'_> {
     /// Freezes, thaws or kills the program according to the task's current state, and returns how soon to check again.
     fn enforce(&mut self) -> Duration {
         if self.tree.failure().is_some() || self.kill_at.is_some_and(|due| due <= Instant::now()) {
+            self.task.control_page().gauge(Gauge::Failing).store(1, SeqCst);
             self.tree.signal(libc::SIGKILL);
             return PATIENCE;
         }

@@ -32,11 +32,20 @@ fn a_mounts_domain_has_its_users_and_stays_within_its_tenant() {
 }
 
 #[test]
-fn an_error_exit_is_clean_only_if_the_mount_outlives_it() {
+fn an_exit_is_clean_only_if_the_mount_outlives_it() {
+    for status in [0, 1] {
+        exit_beside_a_mounts_crash(status);
+    }
+}
+
+fn exit_beside_a_mounts_crash(status: i32) {
     let (mut rig, mount) = rig();
     let [early, late] = [7, 8].map(|pid| user(&mut rig, mount, DEFAULT_TENANT, pid));
     for task in [early, late] {
-        assert_eq!(rig.ok(Command::EndTasks { tasks: vec![(task, TaskEnd::exited(1))] }), Reply::Pending(vec![task]));
+        assert_eq!(
+            rig.ok(Command::EndTasks { tasks: vec![(task, TaskEnd::exited(status))] }),
+            Reply::Pending(vec![task])
+        );
         if task == late {
             rig.ok(Command::Condemn { tasks: vec![(mount, Cause::Crashed("SIGSEGV".into()))] });
         }

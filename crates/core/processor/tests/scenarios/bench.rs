@@ -137,7 +137,7 @@ impl Bench {
             Change::Part(SWITCH.part, part("switch", PartKind::Switch, PartState::Live)),
             promotion(1),
         ]);
-        assert!(matches!(bench.reported()[..], [ToSwitch::Report { .. }, ToSwitch::Beat(_, _)]));
+        assert!(matches!(bench.reported()[..], [ToSwitch::Report { .. }, ToSwitch::Beat(_)]));
         bench
     }
 

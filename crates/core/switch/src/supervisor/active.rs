@@ -197,7 +197,7 @@ impl ActiveRole {
                     io.close(old);
                 }
             }
-            ToSwitch::Beat(asked, leased) => self.processors.beat(incarnation, asked, leased),
+            ToSwitch::Beat(beat) => self.processors.beat(incarnation, beat),
             ToSwitch::Watermarks(watermarks) => self.watermark_query.answered(incarnation, link, watermarks),
             ToSwitch::Held(serial) => self.processors.confirmed(incarnation, serial),
             _ => return Err(Malformed),
@@ -342,7 +342,7 @@ impl ActiveRole {
         if view.pending.is_empty() || self.processors.owing_touches().any(|incarnation| has_tasks(view, incarnation)) {
             return Time::NEVER;
         }
-        self.surveys.propose(now, base, &self.declaration, self.epoch)
+        self.surveys.propose(now, base, &self.processors, &self.declaration, self.epoch)
     }
 
     pub fn tick(&mut self, now: Time, base: &mut Base, io: &mut impl Io<Mail>) -> Time {

@@ -1,7 +1,7 @@
 //! The active switch's side of its links with processor blades, on which it sends leases, holds and failure notices.
 
 use crate::Mail;
-use fatewire_wire::switch::ToProcessor;
+use fatewire_wire::switch::{Beat, ToProcessor};
 use fatewire_wire::timeouts::outlast;
 use fatewire_wire::view::{Change, Detect, PartKind, RegionState, TaskState, Update, View};
 use fatewire_wire::{Incarnation, Io, LinkId, PartId, TaskId, Time};
@@ -38,6 +38,12 @@ struct Processor {
     answered: Option<(Time, Time)>,
     /// How far the leases that the processor had received lagged behind those sent to it, as of its last heartbeat.
     lag: Duration,
+    /// A lease that no heartbeat has acknowledged yet: its heartbeat's timestamp, and when this switch sent it.
+    unacknowledged: Option<(Time, Time)>,
+    /// A time on this switch's clock after which the last heartbeat was certainly sent, and the tasks that it listed as
+    /// failing.
+    beat_after: Time,
+    failing: Vec<TaskId>,
     held: Vec<TaskId>,
     /// The serial of the hold that the processor has not confirmed yet, and the expiry of the last lease sent before
     /// that hold.
@@ -106,12 +112,22 @@ impl Processors {
         }
     }
 
-    pub fn beat(&mut self, incarnation: Incarnation, asked: Time, leased: Time) {
+    pub fn beat(&mut self, incarnation: Incarnation, Beat { asked, leased, failing }: Beat) {
         let processor = self.processors.entry(incarnation).or_default();
+        if let Some((_, sent)) = processor.unacknowledged.take_if(|(lease, _)| *lease <= leased) {
+            processor.beat_after = sent;
+        }
+        processor.failing = failing;
         if processor.beat.replace(asked).is_some() {
             processor.answered = None;
         }
         processor.lag = processor.answered.map_or(Duration::ZERO, |(first, last)| last.since(first.max(leased)));
+    }
+
+    /// The latest time at which the processor is known to have been alive, and `task` on it not to have been failing.
+    pub fn well_at(&self, incarnation: Incarnation, task: TaskId) -> Time {
+        let processor = self.processors.get(&incarnation).filter(|it| it.failing.binary_search(&task).is_err());
+        processor.map_or(Time(0), |processor| processor.beat_after)
     }
 
     /// How long the processor has been missing this switch's leases, although its heartbeats arrive. This detects a
@@ -131,6 +147,7 @@ impl Processors {
             let length = lease_length(view.parts[&incarnation.part].detect, slack);
             processor.leased_until = processor.leased_until.max(now + outlast(length));
             processor.answered.get_or_insert((asked, asked)).1 = asked;
+            processor.unacknowledged.get_or_insert((asked, now));
             io.say(link, &ToProcessor::Lease { asked, length });
         }
     }

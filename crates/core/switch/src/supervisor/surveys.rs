@@ -1,16 +1,19 @@
 //! Sends the controller surveys: snapshots of which tasks have read and written which regions.
 //!
 //! The controller needs one to complete a pending step, such as a task's clean end, that could make one region derived
-//! from another or end that relation. See [`fatewire_wire::derived`].
+//! from another or end that relation. See [`fatewire_wire::derived`]. The end of a task that has a task group or a
+//! mount waits for a survey too, which the switch sends once those have outlived it.
 
 use super::Base;
 use super::declaration::Declaration;
+use super::processors::Processors;
 use fatewire_wire::command::{Command, Outcome, Reply};
 use fatewire_wire::controller::RequestId;
 use fatewire_wire::derived::{Pending, Survey};
 use fatewire_wire::domain::Edge;
+use fatewire_wire::view::{TaskRow, TaskState, View};
 use fatewire_wire::{SwitchEpoch, TaskId, Time, Version};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 const RETRY_DELAY: Duration = Duration::from_millis(20);
@@ -21,43 +24,70 @@ pub struct Surveys {
     in_flight: Option<RequestId>,
     /// The next survey must wait until the rows have reached this version, and until this time.
     not_before: (Version, Time),
-    /// For each ending task that uses a mount, the time at which the switch first saw its pending end.
-    first_seen: BTreeMap<TaskId, Time>,
+    /// The pending ends that may not be surveyed yet, each with the time at which the switch first saw it.
+    unproven: BTreeMap<TaskId, Time>,
+    /// The pending ends that may. An end never leaves this set, so each survey has all the steps of those before it.
+    proven: BTreeSet<TaskId>,
+    /// The version of the rows when there was last no step to survey, and the time at which to look again.
+    idle: (Version, Time),
 }
 
 impl Surveys {
     /// Proposes a survey for the pending steps. The caller must have restored every edge since the last failover.
     /// Returns the time at which to call again.
-    pub fn propose(&mut self, now: Time, base: &mut Base, declaration: &Declaration, switch: SwitchEpoch) -> Time {
+    pub fn propose(
+        &mut self,
+        now: Time,
+        base: &mut Base,
+        processors: &Processors,
+        declaration: &Declaration,
+        switch: SwitchEpoch,
+    ) -> Time {
         let view = base.uplink.view();
         if self.in_flight.is_some() || view.version < self.not_before.0 {
             return Time::NEVER;
         }
-        if now < self.not_before.1 {
-            return self.not_before.1;
+        let due = if view.version == self.idle.0 { self.not_before.1.max(self.idle.1) } else { self.not_before.1 };
+        if now < due {
+            return due;
+        }
+        self.prove_ends(now, view, processors, declaration);
+        let is_ready = |step: &Pending| !matches!(step, Pending::End(task) if self.unproven.contains_key(task));
+        if !view.pending.iter().any(is_ready) {
+            self.idle = (view.version, now + RETRY_DELAY);
+            return self.idle.1;
         }
         let mut survey = Survey::of(view, |id| base.loader.touch(id).filter(|touch| touch.edge != Edge::NONE));
-        self.first_seen.retain(|task, _| view.pending.contains(&Pending::End(*task)));
-        survey.steps.retain(|step| match step {
-            Pending::End(task) => self.mounts_have_outlived(now, base, declaration, *task),
-            Pending::Unmap(_) | Pending::Recheck(_) => true,
-        });
-        if survey.steps.is_empty() {
-            return now + RETRY_DELAY;
-        }
+        survey.steps.retain(is_ready);
         self.in_flight = Some(base.uplink.propose(now, Command::Survey { switch, survey }));
         Time::NEVER
     }
 
-    /// Whether every mount that `task` uses is known to have outlived the task. A program may exit only because its
-    /// mount has died, which is not a clean end. So the end waits until each mount's processor has been heard from
-    /// again, and for as long as a mount is held.
-    fn mounts_have_outlived(&mut self, now: Time, base: &Base, declaration: &Declaration, task: TaskId) -> bool {
-        let tasks = &base.uplink.view().tasks;
-        tasks.get(&task).into_iter().flat_map(|row| &row.mounts).all(|mount| {
-            let waited = now.since(*self.first_seen.entry(task).or_insert(now));
-            tasks.get(mount).is_none_or(|row| base.watch.quiet(row.processor) < waited && !declaration.holds(*mount))
-        })
+    /// Sorts the pending ends by whether everything that could have caused them has outlived them. A program may exit
+    /// only because a task of its group or one of its mounts has died, and that is not a clean end.
+    fn prove_ends(&mut self, now: Time, view: &View, processors: &Processors, declaration: &Declaration) {
+        let is_ending = |task: &TaskId| view.pending.contains(&Pending::End(*task));
+        self.proven.retain(is_ending);
+        self.unproven.retain(|task, _| is_ending(task));
+        for step in &view.pending {
+            if let Pending::End(task) = step
+                && !self.proven.contains(task)
+            {
+                self.unproven.entry(*task).or_insert(now);
+            }
+        }
+        if self.unproven.is_empty() {
+            return;
+        }
+        let well_at = fates_well_at(view, |id, row| match row.state {
+            TaskState::Failed(_) => Time::NEVER,
+            TaskState::Condemned(_) => Time(0),
+            TaskState::Running if declaration.holds(id) => Time(0),
+            TaskState::Running if is_ending(&id) => Time::NEVER,
+            TaskState::Running => view.incarnation(row.processor).map_or(Time(0), |it| processors.well_at(it, id)),
+        });
+        let outlived = self.unproven.extract_if(.., |task, seen| well_at.get(task).is_none_or(|well| well > seen));
+        self.proven.extend(outlived.map(|(task, _)| task));
     }
 
     pub fn answered(&mut self, now: Time, id: RequestId, outcome: &Outcome) {
@@ -67,5 +97,63 @@ impl Surveys {
                 _ => self.not_before.1 = now + RETRY_DELAY,
             }
         }
+    }
+}
+
+/// For each task that has a task group or a mount, returns the earliest `well_at` among all the tasks whose failure
+/// would reach it through those, directly or in a chain.
+fn fates_well_at(view: &View, well_at: impl Fn(TaskId, &TaskRow) -> Time) -> BTreeMap<TaskId, Time> {
+    let bound = || view.tasks.iter().filter(|(_, row)| row.task_group.is_some() || !row.mounts.is_empty());
+    let mut tasks: BTreeMap<_, _> = bound().map(|(id, row)| (*id, well_at(*id, row))).collect();
+    let mut task_groups = BTreeMap::new();
+    let mut changed = true;
+    while std::mem::take(&mut changed) {
+        for (id, row) in bound() {
+            let of_mount = |id: &TaskId| tasks.get(id).copied().or_else(|| Some(well_at(*id, view.tasks.get(id)?)));
+            let mut earliest = row.mounts.iter().filter_map(of_mount).fold(tasks[id], Time::min);
+            if let Some(task_group) = row.task_group {
+                let of_group = task_groups.entry(task_group).or_insert(Time::NEVER);
+                changed |= earliest < *of_group;
+                earliest = earliest.min(*of_group);
+                *of_group = earliest;
+            }
+            changed |= tasks.insert(*id, earliest) != Some(earliest);
+        }
+    }
+    tasks
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use fatewire_wire::{PartId, TaskGroupId};
+
+    #[test]
+    fn doubt_spreads_through_groups_and_from_mounts_to_their_users() {
+        // Task 1 shares a group with task 2. That uses mount 3, which shares a group with task 4. Tasks 5 and 6 use
+        // mounts 7 and 3.
+        let rows: [(u64, Option<u64>, &[u64]); 7] = [
+            (1, Some(1), &[]),
+            (2, Some(1), &[3]),
+            (3, Some(2), &[]),
+            (4, Some(2), &[]),
+            (5, None, &[7]),
+            (6, None, &[3]),
+            (7, None, &[]),
+        ];
+        let mut view = View::default();
+        for (id, task_group, mounts) in rows {
+            let (task_group, mounts) = (task_group.map(TaskGroupId), mounts.iter().copied().map(TaskId).collect());
+            view.tasks
+                .insert(TaskId(id), TaskRow { processor: PartId(1), task_group, state: TaskState::Running, mounts });
+        }
+        let waiting_for = |doubted| -> Vec<_> {
+            let well_at = fates_well_at(&view, |id, _| if id.0 == doubted { Time(0) } else { Time(1) });
+            well_at.into_iter().filter(|(_, at)| *at == Time(0)).map(|(id, _)| id.0).collect()
+        };
+        assert_eq!(waiting_for(4), [1, 2, 3, 4, 6]);
+        assert_eq!(waiting_for(1), [1, 2]);
+        assert_eq!(waiting_for(6), [6]);
+        assert_eq!(waiting_for(7), [5]);
     }
 }

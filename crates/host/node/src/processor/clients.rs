@@ -33,15 +33,19 @@ const DESCRIPTORS_PER_CLIENT: u64 = 3;
 /// How often to retry an answer that did not fit in the client's socket buffer.
 const RESEND_INTERVAL: Duration = Duration::from_millis(10);
 
+/// The bit that tells the token of a client's pidfd from that of its socket.
+const EXITED: u64 = 1 << 61;
+
 struct Client {
     socket: Arc<PacketSocket>,
     peer: UCred,
-    /// A pidfd, so that a signal never reaches a later process with the same pid. Linux gives none before 6.5, but
-    /// those kernels do not support `fatewire run` either, and only pagers need signals.
+    /// A pidfd of the process that connected. It shows that the process has ended while a forked child keeps the socket
+    /// open, and a signal through it never reaches a later process with the same pid. Linux gives none before 6.5.
     process: Option<OwnedFd>,
     /// The descriptor of the client's control page or latest watermarks, until it has been sent.
     shared: Option<OwnedFd>,
     has_task: bool,
+    has_exited: bool,
 }
 
 impl Client {
@@ -60,8 +64,8 @@ pub(super) struct Clients {
     taskless: BTreeSet<ClientId>,
     unsent: BTreeMap<ClientId, FromProcessor>,
     privileged_helpers: PrivilegedHelpers,
-    /// The sockets of clients that have been removed, until they are no longer watched.
-    closing: Vec<Arc<PacketSocket>>,
+    /// The clients that have been removed, until their descriptors are no longer watched.
+    closing: Vec<Client>,
     buffer: Vec<u8>,
 }
 
@@ -113,10 +117,24 @@ impl Clients {
         let peer = rustix::net::sockopt::socket_peercred(&socket)?;
         let process = peer_process(&socket).ok();
         self.last.0 += 1;
+        if let Some(process) = &process {
+            driver.watch(process, EXITED | self.last.0, Interest::Read)?;
+        }
         driver.watch(&socket, self.last.0, Interest::Read)?;
-        self.clients.insert(self.last, Client { socket, peer, process, shared: None, has_task: false });
+        self.clients
+            .insert(self.last, Client { socket, peer, process, shared: None, has_task: false, has_exited: false });
         self.taskless.insert(self.last);
         Ok(())
+    }
+
+    /// Returns the client that a ready descriptor's token belongs to, which must then be read. A client whose process has
+    /// ended is removed once its packets have been read.
+    pub fn ready(&mut self, token: u64) -> ClientId {
+        let id = ClientId(token & !EXITED);
+        if let Some(client) = self.clients.get_mut(&id) {
+            client.has_exited |= token & EXITED != 0;
+        }
+        id
     }
 
     /// Reads up to `most` packets from a client. A malformed packet closes that client's connection.
@@ -124,7 +142,7 @@ impl Clients {
         for _ in 0..most {
             let Some(client) = self.clients.get(&id) else { return };
             match client.socket.receive_plain(&mut self.buffer) {
-                Received::Nothing => return,
+                Received::Nothing if !client.has_exited => return,
                 Received::Packet(length, _) if let Err(other) = FromTask::check_version(&self.buffer[..length]) => {
                     let refusal = FromProcessor::Answer(Err(Refusal::Invalid(other.to_string())));
                     let _ = client.socket.send(&encode(&refusal), None);
@@ -149,14 +167,15 @@ impl Clients {
                     },
                     message => events.push(HostEvent::Message(id, message)),
                 },
-                Received::Packet(..) | Received::End => self.remove(id, events),
+                Received::Packet(..) | Received::End | Received::Nothing => self.remove(id, events),
             }
         }
     }
 
     /// Closes the sockets of the clients that have been removed.
     pub fn close_removed(&mut self, driver: &Driver<HostEvent>) -> io::Result<()> {
-        for socket in self.closing.drain(..) {
+        for Client { socket, process, .. } in self.closing.drain(..) {
+            process.map_or(Ok(()), |process| driver.unwatch(process))?;
             driver.unwatch(&socket)?;
             untrusted::close(socket);
         }
@@ -185,9 +204,7 @@ impl Clients {
     }
 
     fn remove(&mut self, id: ClientId, events: &mut Vec<HostEvent>) {
-        if let Some(client) = self.clients.remove(&id) {
-            self.closing.push(client.socket);
-        }
+        self.closing.extend(self.clients.remove(&id));
         self.taskless.remove(&id);
         events.push(HostEvent::Gone(id));
     }

@@ -98,7 +98,7 @@ pub fn run(config: &Config, name: &str, emulator: &Arc<Emulator>) -> anyhow::Res
                     driver.unwatch(&termination)?;
                     events.push(HostEvent::Shutdown);
                 }
-                id => drop(readable.insert(ClientId(id))),
+                token => drop(readable.insert(processor.host().ready(token))),
             }
         }
         if accept_again <= now() {
