@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: restart acts on an old check
 # variants: MODE=crash
 """`restart` checks what a step would cost, then waits for the folder's lock, and stops the blade without checking again.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: restart loses the majority
 """`restart` of one controller replica goes ahead while `status` says that another is cut off, and the majority is lost.
 
 The cut is a second old, so that replica still has its vote. CONTROL=1 leaves the restart out.

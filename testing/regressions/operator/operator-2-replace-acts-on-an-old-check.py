@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: replace acts on an old check
 """`controller replace` checks the other replicas, then waits for the folder's lock, and sets the log aside without checking again.
 
 A `restart` of a processor holds that lock while a slow task stops. Meanwhile each replica is replaced, a second apart and

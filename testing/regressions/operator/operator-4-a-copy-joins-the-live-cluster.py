@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: a copy joins the live cluster
 # variants: MODE=command
 """A backup copy of the folder is started beside the live cluster, while one of the live controller replicas is down.
 

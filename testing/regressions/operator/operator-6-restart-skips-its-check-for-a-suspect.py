@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: restart skips its check for a suspect
 """`restart` without --force stops a memory blade that holds a last copy, if the blade is `suspect` at that moment.
 
 One blade of two has died. The other pauses for 3 s, which it would ride out (`last_copy_grace` is 20 s), and is restarted

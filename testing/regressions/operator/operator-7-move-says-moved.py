@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: move says moved
 # variants: MODE=mirrored MODE=drain
 """`volume move` prints "moved" and exits with 0 when the blade to leave crashes in mid-move, though nothing has moved.
 

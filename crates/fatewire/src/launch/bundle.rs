@@ -1,6 +1,5 @@
 //! `fatewire credentials`, and the installation of a host's bundle, which is its copy of the cluster's secret.
 
-use super::loopback;
 use super::topology::Topology;
 use crate::cli::Global;
 use anyhow::{Context, bail, ensure};
@@ -90,7 +89,7 @@ pub fn install(config: &Config, named: Option<&Path>, usual: Option<&Path>, runn
     let authority = match (named.or(usual.filter(|usual| usual.exists())), &held) {
         (Some(bundle), _) => Authority::load(bundle)?,
         (None, Some(_)) => return Ok(()),
-        (None, None) if usual.is_none() && config.host == loopback::HOST => Authority::generate(),
+        (None, None) if usual.is_none() && config.host == fatewire_config::ONLY_HOST => Authority::generate(),
         (None, None) => {
             bail!("host {} has no bundle; make one with `fatewire credentials`, and pass --bundle", config.host)
         }

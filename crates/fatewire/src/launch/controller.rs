@@ -1,6 +1,6 @@
 //! `fatewire controller`, which lists the controller's replicas or replaces one.
 
-use super::{process, ready};
+use super::{process, ready, spare};
 use crate::cli::{self, Global};
 use anyhow::{Context, bail};
 use fatewire_config::Config;
@@ -68,15 +68,6 @@ fn list(global: &Global, mut reports: Reports) -> anyhow::Result<()> {
     global.print(&rows, || lines.join("\n"))
 }
 
-/// Whether a majority of the replicas other than `name` have caught up in every rack.
-pub(super) fn others_suffice(config: &Config, reports: &Reports, name: &str) -> bool {
-    let others = || reports.iter().filter(|(other, _)| *other != name).flat_map(|(_, report)| report);
-    config.racks().into_iter().all(|rack| {
-        let caught_up = others().filter(|report| report.racks.iter().any(|it| it.rack == rack && it.caught_up));
-        caught_up.count() > (reports.len() - 1) / 2
-    })
-}
-
 fn replace(global: &Global, config: &Config, name: &str, force: bool) -> anyhow::Result<()> {
     let part = config.part(name)?;
     if part.kind != PartKind::Controller {
@@ -87,8 +78,11 @@ fn replace(global: &Global, config: &Config, name: &str, force: bool) -> anyhow:
         bail!("only the operator may replace a controller replica");
     }
     let mut client = Client::new(config, &credentials)?;
+    // The locks come first, so that what the replicas report still holds when the log is set aside.
+    let _maintenance = (!force).then(|| super::lock_maintenance(&config.folder)).transpose()?;
+    let folder_lock = super::lock_folder(&config.folder)?;
     let reports = client.reports();
-    let lossy = !others_suffice(config, &reports, name);
+    let lossy = !spare::others_suffice(config, &reports, name, |it| it.caught_up);
     if !reports.iter().any(|(other, report)| other != name && report.is_ok()) {
         bail!("no other replica is running, so a fresh {name} would have nothing to catch up from; start one first");
     } else if lossy && !force {
@@ -115,7 +109,6 @@ fn replace(global: &Global, config: &Config, name: &str, force: bool) -> anyhow:
         return global.print(&result(false), || next);
     }
 
-    let folder_lock = super::lock_folder(&config.folder)?;
     process::stop_all(&config.folder, [name], None, super::shutdown::Mounts::Leave)?;
     let log = config.data_dir(part).join(LOG_FILE);
     match std::fs::rename(&log, log.with_extension("replaced")) {

@@ -3,15 +3,12 @@
 use super::{BLADE_BYTES, CONTROLLERS_MAX, COUNT_MAX, holds_pages};
 use anyhow::{Context, bail};
 use clap::value_parser;
-use fatewire_config::{Config, PIPELINES_MAX, Part};
+use fatewire_config::{Config, ONLY_HOST, PIPELINES_MAX, Part};
 use fatewire_wire::RackId;
 use fatewire_wire::view::PartKind;
 use socket2::{Domain, Socket, Type};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::Range;
-
-/// The name of the host in a cluster that has only one.
-pub const HOST: &str = "localhost";
 
 /// The ports from which controller replicas get theirs. They lie below the kernel's ephemeral range, so no outgoing
 /// connection can take a replica's port while that replica is down.
@@ -56,7 +53,7 @@ impl Counts {
         let before = config.parts.len();
         if before == 0 {
             config.pipelines = self.pipelines.unwrap_or(config.pipelines);
-            let replica = |number| Part::new(PartKind::Controller, RackId(0), number, HOST);
+            let replica = |number| Part::new(PartKind::Controller, RackId(0), number, ONLY_HOST);
             config.parts.extend((0..self.controllers.unwrap_or(3).into()).map(replica));
         }
         let controllers = config.of_kind(PartKind::Controller).count();
@@ -112,13 +109,14 @@ impl Counts {
         let capacity = if holds_pages(kind) { self.blade_size.unwrap_or(usual) } else { 0 };
         // A removed part may never join again, so a name is not reused if a lock file of that name exists.
         let unused = |part: &Part| config.part(&part.name).is_err() && !config.folder.lock(&part.name).exists();
-        let parts = (0..).map(|number| Part { capacity, ..Part::new(kind, rack, number, HOST) });
+        let parts = (0..).map(|number| Part { capacity, ..Part::new(kind, rack, number, ONLY_HOST) });
         let parts: Vec<_> = parts.filter(unused).take(count).collect();
         config.parts.extend(parts);
     }
 }
 
-/// Assigns ports to each controller replica, keeping its old ports if they are still free. No part may be running.
+/// Assigns ports to each controller replica, keeping the old ones if they are all free and the folder is not a
+/// copy. No part may be running.
 ///
 /// Until the returned sockets are dropped, no other `up` can pick those ports, and the replicas can listen on them.
 pub fn place_controllers(config: &mut Config) -> anyhow::Result<Vec<Socket>> {
@@ -127,22 +125,28 @@ pub fn place_controllers(config: &mut Config) -> anyhow::Result<Vec<Socket>> {
 }
 
 /// Like [`place_controllers`], but takes any new ports from the first free block among `blocks`.
-fn place_in(config: &mut Config, mut blocks: impl Iterator<Item = u16>) -> anyhow::Result<Vec<Socket>> {
-    let (mut held, mut spare) = (Vec::new(), Vec::new());
-    let mut choose = |old: Option<SocketAddr>| {
-        let kept = old.filter(|old| old.port() != 0).and_then(|old| Some((old, reserve(old, true).ok()?)));
-        if kept.is_none() && spare.is_empty() {
-            spare = blocks.find_map(reserve_block).unwrap_or_default();
-        }
-        let chosen = kept.or_else(|| spare.pop());
-        let (address, socket) =
-            chosen.context("found no free loopback port; check that the loopback interface is up")?;
+fn place_in(config: &mut Config, blocks: impl Iterator<Item = u16>) -> anyhow::Result<Vec<Socket>> {
+    let replicas = config.of_kind(PartKind::Controller);
+    let old: Vec<_> =
+        replicas.flat_map(|part| [Some(part.bind), part.http]).map(|it| it.filter(|it| it.port() != 0)).collect();
+    // If even one port is taken, another cluster may have them all, and that replica of it is merely down.
+    if !config.is_copy()
+        && let Some(held) = old.iter().map(|address| reserve((*address)?, true).ok()).collect()
+    {
+        return Ok(held);
+    }
+    let mut others = blocks.filter(|block| old.iter().flatten().all(|old| old.port() / BLOCK_PORTS != *block));
+    let mut spare = others
+        .find_map(reserve_block)
+        .context("found no free loopback port; check that the loopback interface is up")?;
+    let mut held = Vec::new();
+    let mut choose = || {
+        let (address, socket) = spare.pop().expect("a block has two ports for each replica");
         held.push(socket);
-        anyhow::Ok(address)
+        address
     };
     for part in config.parts.iter_mut().filter(|part| part.kind == PartKind::Controller) {
-        part.bind = choose(Some(part.bind))?;
-        part.http = Some(choose(part.http)?);
+        (part.bind, part.http) = (choose(), Some(choose()));
     }
     Ok(held)
 }
@@ -169,7 +173,7 @@ mod tests {
     use super::*;
 
     fn grown(steps: &[(Counts, Option<RackId>)]) -> anyhow::Result<Config> {
-        let mut config = Config::new(Default::default(), HOST);
+        let mut config = Config::new(Default::default(), ONLY_HOST);
         steps.iter().try_for_each(|(counts, only)| counts.grow(&mut config, *only)).map(|()| config)
     }
 

@@ -8,11 +8,12 @@ pub mod down;
 mod loopback;
 mod mount_users;
 pub mod restart;
+mod spare;
 pub mod start;
 mod topology;
 pub mod up;
 
-use fatewire_cluster::{foreground, local_parts, lock_folder, process, ready, shutdown};
+use fatewire_cluster::{foreground, local_parts, lock_folder, lock_maintenance, process, ready, shutdown};
 use fatewire_wire::view::PartKind;
 
 /// The most parts of one kind that a host may have in a rack. It keeps a mistyped count from starting thousands of

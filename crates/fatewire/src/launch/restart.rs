@@ -1,12 +1,11 @@
 //! `fatewire restart`, a rolling restart of parts.
 
 use super::shutdown::{Killed, Mounts};
-use super::{controller, mount_users, process, ready};
+use super::{mount_users, process, ready, spare};
 use crate::cli::{self, Global};
-use crate::operate::domain;
 use crate::operate::{Session, parts};
 use crate::tasks::stop::Timeout;
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use fatewire_cluster::lock;
 use fatewire_config::{Config, Part};
 use fatewire_control_state::status::{PartHealth, Status};
@@ -54,6 +53,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
         let tasks = session.status(true)?.tasks;
         chosen.sort_by_key(|part| (std::cmp::Reverse(part.kind), mount_users::stranded(&tasks, part).is_some()));
     }
+    let _maintenance = (!args.force).then(|| super::lock_maintenance(&config.folder)).transpose()?;
     let interrupted = Arc::new(AtomicBool::new(false));
     signal_hook::flag::register_conditional_default(SIGINT, interrupted.clone())?;
     signal_hook::flag::register(SIGINT, interrupted.clone())?;
@@ -62,7 +62,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     for (done, part) in chosen.iter().enumerate() {
         ensure!(!interrupted.load(Ordering::Relaxed), "interrupted before {}", part.name);
         if args.force || lock::holder(&config.folder, &part.name)?.is_none() {
-            replace_process(&config, part, &mut stops)?;
+            replace_process(&config, part, &mut stops, || Ok(()))?;
         } else {
             restart_gently(global, &mut session, part, &mut stops)?;
         }
@@ -83,9 +83,16 @@ struct Stops {
     killed: Killed,
 }
 
-/// Stops the part if it runs, starts it, and waits until it has joined and its rack serves.
-fn replace_process(config: &Config, part: &Part, stops: &mut Stops) -> anyhow::Result<()> {
+/// Stops the part if it runs, starts it, and waits until it has joined and its rack serves. `check` runs last before
+/// the stop, because the folder's lock may take long to get.
+fn replace_process(
+    config: &Config,
+    part: &Part,
+    stops: &mut Stops,
+    check: impl FnOnce() -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
     let folder_lock = super::lock_folder(&config.folder)?;
+    check()?;
     let stopped = process::stop_all(&config.folder, [part.name.as_str()], stops.timeout, Mounts::Leave)?;
     stops.killed.0.extend(stopped.killed.0);
     super::foreground::start(config, &[part], folder_lock)?;
@@ -99,34 +106,28 @@ fn restart_gently(global: &Global, session: &mut Session, part: &Part, stops: &m
     let name = &part.name;
     let before = await_rebuilds(session, part, u64::MAX)?;
     let config = session.config.clone();
-    if part.kind == PartKind::Controller && config.controllers().len() > 1 {
-        let spared = controller::others_suffice(&config, &session.client.reports(), name);
-        ensure!(spared, "the other replicas could not do without {name}; start them first, or add --force");
-    }
     // A part that the operator had already drained stays drained. A part that is not live has nothing to hand over.
     let row = before.parts.iter().find(|row| row.name == *name);
     let live = row.is_some_and(|row| row.state == PartHealth::Live);
-    let undrain = live && row.is_some_and(|row| !row.drained);
+    let undrain = (live || part.kind == PartKind::Controller) && row.is_some_and(|row| !row.drained);
 
     let handed_over = if live { hand_over(global, session, part) } else { Ok(()) };
-    let restarted = handed_over.and_then(|()| replace_process(&config, part, stops));
+    let restarted =
+        handed_over.and_then(|()| replace_process(&config, part, stops, || spare::check(global, session, part)));
     restarted.and(if undrain { parts::undrain_part(session, name) } else { Ok(()) })?;
     await_rebuilds(session, part, degraded_groups(&before)).map(drop)
 }
 
-/// Drains the part. If its copies or its role have nowhere to go, succeeds only if no task or region would die with the
-/// part.
+/// Drains the part. If its copies or its role have nowhere to go, succeeds only if the cluster can spare the part.
 fn hand_over(global: &Global, session: &mut Session, part: &Part) -> anyhow::Result<()> {
-    mount_users::check(session, part)?;
+    if matches!(part.kind, PartKind::Processor | PartKind::Controller) {
+        spare::check(global, session, part)?;
+    }
     let Err(refusal) = parts::drain_part(session, &part.name, true) else { return Ok(()) };
     if !matches!(refusal.downcast_ref(), Some(Refusal::Full(_) | Refusal::Invalid(_))) {
         return Err(refusal);
     }
-    let cost = domain::what_if_part(global, &part.name)?;
-    match cost.regions.first().or(cost.tasks.first()) {
-        Some(first) => bail!("{refusal}; or add --force, though {} would not survive", first.name),
-        None => Ok(()),
-    }
+    spare::check(global, session, part).context(refusal)
 }
 
 fn degraded_groups(status: &Status) -> u64 {

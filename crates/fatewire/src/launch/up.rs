@@ -7,8 +7,8 @@ use crate::cli::{self, Global};
 use anyhow::bail;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use fatewire_cluster::process::{self, Children, by_pid, idle};
-use fatewire_cluster::{catch_interrupts, foreground, ready, stop};
-use fatewire_config::{Config, Folder, Links, Part};
+use fatewire_cluster::{catch_interrupts, foreground, lock, ready, stop};
+use fatewire_config::{Config, Folder, Home, Links, ONLY_HOST, Part};
 use fatewire_wire::view::PartKind;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -132,8 +132,12 @@ pub fn bring_up(global: &Global, args: &Args, interrupted: &AtomicBool) -> anyho
     if !running {
         config.cores = fatewire_config::allowed_cores();
     }
-    let movable = !running && config.host == loopback::HOST && args.topology.is_none();
+    let movable = !running && config.host == ONLY_HOST && args.topology.is_none();
     let _reserved = movable.then(|| loopback::place_controllers(&mut config)).transpose()?;
+    if !movable && !running {
+        check_original_stopped(&config)?;
+    }
+    config.home = Some(Home::of(&folder)?);
     let usual = args.topology.as_deref().map(|file| bundle::beside(file).join(&config.host));
     bundle::install(&config, args.bundle.as_deref(), usual.as_deref(), running)?;
     config.save()?;
@@ -163,6 +167,17 @@ pub fn bring_up(global: &Global, args: &Args, interrupted: &AtomicBool) -> anyho
         bail!("the cluster does not serve: {unmet}; its parts keep trying until `fatewire down`");
     }
     Ok(Launched { config, children, unmet, exited })
+}
+
+/// A copy that has a topology's addresses takes the place of its original, which must not be running.
+fn check_original_stopped(config: &Config) -> anyhow::Result<()> {
+    let Some(original) = config.home.as_ref().filter(|_| config.is_copy()).and_then(Home::find) else { return Ok(()) };
+    for name in lock::names(&original)? {
+        if lock::holder(&original, &name)?.is_some() {
+            bail!("this folder is a copy of {:?}, where {name} runs; `fatewire down` there first", original.root());
+        }
+    }
+    Ok(())
 }
 
 /// Waits until each `started` part has joined or exited, and this host's racks are serving. Returns the condition that
@@ -199,12 +214,12 @@ fn describe(global: &Global, args: &Args, folder: &Folder) -> anyhow::Result<Con
     let mut config = match (&args.topology, &args.host, old) {
         (Some(file), Some(host), old) => {
             let config = Topology::read(file)?.config(folder.clone(), host, old.as_ref())?;
-            let Config { cores, links, busy_rate, .. } = old.unwrap_or_else(|| config.clone());
-            return Ok(Config { cores, links, busy_rate, ..config });
+            let Config { home, cores, links, busy_rate, .. } = old.unwrap_or_else(|| config.clone());
+            return Ok(Config { home, cores, links, busy_rate, ..config });
         }
-        (_, _, Some(old)) if old.host != loopback::HOST && args.counts == Counts::default() => return Ok(old),
-        (_, _, Some(old)) if old.host != loopback::HOST => bail!("change this cluster's shape in its topology file"),
-        (_, _, old) => old.unwrap_or_else(|| Config::new(folder.clone(), loopback::HOST)),
+        (_, _, Some(old)) if old.host != ONLY_HOST && args.counts == Counts::default() => return Ok(old),
+        (_, _, Some(old)) if old.host != ONLY_HOST => bail!("change this cluster's shape in its topology file"),
+        (_, _, old) => old.unwrap_or_else(|| Config::new(folder.clone(), ONLY_HOST)),
     };
     args.counts.grow(&mut config, global.rack)?;
     Ok(config)

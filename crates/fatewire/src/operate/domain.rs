@@ -86,10 +86,15 @@ struct Forecast {
     outages: Vec<String>,
 }
 
-/// Returns who would die if `part` died now.
-pub fn what_if_part(global: &Global, part: &str) -> anyhow::Result<Description> {
-    Ok(make_forecast(global, WhatIf { parts: vec![part.to_owned()], hosts: Vec::new(), tasks: Vec::new() })?
-        .description)
+/// Returns who would die if these parts of `rack` died now.
+pub fn what_if_parts(
+    global: &Global,
+    session: &mut Session,
+    rack: RackId,
+    parts: &[String],
+) -> anyhow::Result<Description> {
+    let seeds = seeds(global, &session.current(rack, false)?, parts, &[])?;
+    Ok(session.client.what_if(rack, seeds)?)
 }
 
 fn make_forecast(

@@ -119,9 +119,20 @@ fn still_holds(status: &Status, name: &str) -> anyhow::Result<ready::Unmet> {
 /// Drains a part, and if asked waits until its data and its role have gone. A processor's tasks stay.
 pub fn drain_part(session: &mut Session, part: &str, wait: bool) -> anyhow::Result<()> {
     for rack in racks_of(session, part)? {
+        let before = if wait { session.current(rack, false).ok() } else { None };
+        let holder = before.iter().flat_map(|it| &it.parts).find(|it| it.name == part && it.groups > 0);
+        let epoch = holder.filter(|it| it.state != PartHealth::Dead).map(|it| it.epoch);
         session.commit(rack, Command::Drain(part.to_owned()))?;
         if wait {
-            wait_on(session, rack, |status| still_holds(status, part))?;
+            wait_on(session, rack, |status| {
+                // A memory blade's death also leaves it with nothing, but has moved nothing.
+                let now = find_part(status, part)?;
+                let has_died = epoch.is_some_and(|epoch| now.epoch != epoch || now.state == PartHealth::Dead);
+                if now.kind == PartKind::Memory && has_died {
+                    bail!("{part} died before it was drained; `fatewire events` shows what that cost");
+                }
+                still_holds(status, part)
+            })?;
         }
     }
     Ok(())
@@ -144,6 +155,8 @@ pub fn undrain(global: &Global, args: Undrain) -> anyhow::Result<()> {
 
 pub fn remove(global: &Global, Remove { part }: Remove) -> anyhow::Result<()> {
     let mut session = Session::open(global)?;
+    session.require_operator("remove")?;
+    let _maintenance = fatewire_cluster::lock_maintenance(&session.config.folder)?;
     let rack = session.rack_of(&part)?;
     let status = session.current(rack, false)?;
     match status.parts.iter().find(|found| found.name == part) {
@@ -160,7 +173,7 @@ pub fn remove(global: &Global, Remove { part }: Remove) -> anyhow::Result<()> {
             }
             session.commit(rack, Command::Remove(part.clone()))?;
         }
-        _ => session.require_operator("remove")?,
+        _ => {}
     }
     fatewire_cluster::remove_part(&session.config.folder, &part)?;
     done(global, &part, "was removed")

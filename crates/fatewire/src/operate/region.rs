@@ -5,7 +5,7 @@ use super::table::{cell, some_of, table, word};
 use crate::cli::{FateArgs, Global, complain};
 use crate::units::{self, show_size};
 use anyhow::{Context, bail};
-use fatewire_control_state::status::{RegionStatus, Status};
+use fatewire_control_state::status::{ExtentStatus, RegionStatus, Status};
 use fatewire_wire::command::{Command, Destination, NewRegion, RegionName, Reply};
 use fatewire_wire::{PipelineId, RackId};
 use serde_json::json;
@@ -229,6 +229,10 @@ impl<'g> Regions<'g> {
             (Some(from), Some(to)) => Destination::Blade { from, to },
             _ => Destination::Pipeline(PipelineId(pipeline.context("give --from and --to, or --pipeline")?)),
         };
+        let has_arrived = |extent: &ExtentStatus| match &to {
+            Destination::Blade { from, to } => extent.blades.contains(to) && !extent.blades.contains(from),
+            Destination::Pipeline(pipeline) => extent.pipeline == *pipeline,
+        };
         let mut operator = Session::open(&Global { tenant: None, ..self.global.clone() })?;
         for group in groups {
             operator.commit(rack, Command::Move { group, to: to.clone() })?;
@@ -237,10 +241,10 @@ impl<'g> Regions<'g> {
                     Some(extent) if extent.rebuilding_on.is_some() => {
                         Ok(Some(format!("{} of {} pages of an extent are copied", extent.rebuilt_pages, extent.pages)))
                     }
-                    Some(extent) if from.as_ref().is_some_and(|from| extent.blades.contains(from)) => {
-                        bail!("a death cut the move short, and {name} stays where it was; see `fatewire events`")
-                    }
-                    _ => Ok(None),
+                    Some(extent) if has_arrived(extent) => Ok(None),
+                    _ => bail!(
+                        "a death cut the move short, and {name} has not reached its new place; see `fatewire events`"
+                    ),
                 }
             })?;
         }

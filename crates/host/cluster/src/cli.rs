@@ -24,9 +24,16 @@ pub struct Global {
 }
 
 impl Global {
-    /// Loads the cluster's configuration from its folder.
+    /// Loads the cluster's configuration from its folder, unless that is a copy.
     pub fn config(&self) -> anyhow::Result<Config> {
-        Ok(Config::load(&self.dir)?)
+        let config = Config::load(&self.dir)?;
+        anyhow::ensure!(
+            !config.is_copy(),
+            "{:?} was copied or restored, and still has the addresses of the cluster that it came from; \
+             `fatewire up` makes it a cluster of its own",
+            config.folder.root()
+        );
+        Ok(config)
     }
 
     /// The tenant that new things belong to.

@@ -38,12 +38,26 @@ pub fn catch_interrupts() -> std::io::Result<Arc<AtomicBool>> {
 /// Takes the lock that lets one command at a time change the folder or start and stop its parts. Dropping the returned
 /// file releases the lock.
 pub fn lock_folder(folder: &Folder) -> anyhow::Result<File> {
-    // The leading dot keeps this name apart from the parts' own lock files.
-    let path = folder.lock(".launcher");
-    let file = File::create(&path);
-    let file = file.with_context(|| format!("cannot open {path:?}, which takes the user who started the cluster"))?;
+    let file = open_lock(folder, ".launcher")?;
     file.lock()?;
     Ok(file)
+}
+
+/// Takes the lock that lets one command at a time take parts out of service, from its first check until they are back.
+/// Take it before [`lock_folder`].
+pub fn lock_maintenance(folder: &Folder) -> anyhow::Result<File> {
+    let file = open_lock(folder, ".maintenance")?;
+    if file.try_lock().is_err() {
+        cli::complain("waiting: another `restart`, `remove` or `controller replace` is at work in this folder");
+        file.lock()?;
+    }
+    Ok(file)
+}
+
+/// The leading dot of `name` keeps it apart from the parts' own lock files.
+fn open_lock(folder: &Folder, name: &str) -> anyhow::Result<File> {
+    let path = folder.lock(name);
+    File::create(&path).with_context(|| format!("cannot open {path:?}, which takes the user who started the cluster"))
 }
 
 /// Looks up the named parts and drops duplicates. Fails if a part belongs to another host.

@@ -4,10 +4,12 @@
 
 mod caller;
 mod folder;
+mod home;
 mod part;
 
 pub use caller::CREDENTIALS_VARIABLE;
 pub use folder::{Folder, socket};
+pub use home::Home;
 pub use part::{Part, check_name};
 
 use fatewire_wire::command::Join;
@@ -25,6 +27,9 @@ pub const FORMAT: u32 = 1;
 
 /// The most pipelines in a switch.
 pub const PIPELINES_MAX: u16 = 32;
+
+/// The name of the host in a cluster that has only one.
+pub const ONLY_HOST: &str = "localhost";
 
 /// The tenant of a command that names none.
 pub const DEFAULT_TENANT: &str = "default";
@@ -87,7 +92,7 @@ fn usual_busy_rate() -> u64 {
     20_000
 }
 
-/// A cluster, as one host sees it. Only `host`, `cores`, `links`, `busy_rate` and `folder` differ between hosts.
+/// A cluster, as one host sees it. Only `host`, `cores`, `links`, `busy_rate`, `folder` and `home` differ between hosts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Config {
     /// The version of the description, which is always [`FORMAT`].
@@ -95,6 +100,9 @@ pub struct Config {
     /// The folder that the description was loaded from.
     #[serde(skip)]
     pub folder: Folder,
+    /// The folder in which `up` last ran, unless that was an earlier release's.
+    #[serde(default)]
+    pub home: Option<Home>,
     /// This host's name.
     pub host: String,
     /// The cores that this host's parts may use. Never empty.
@@ -123,7 +131,19 @@ impl Config {
         let pipelines = u16::try_from(cores.len()).unwrap_or(u16::MAX).min(PIPELINES_MAX);
         let (timing, tables) = (Timing::LOOPBACK, TableSizes::default());
         let (host, links, busy_rate) = (host.to_owned(), Links::default(), usual_busy_rate());
-        Self { format: FORMAT, folder, host, cores, pipelines, links, busy_rate, timing, tables, parts: Vec::new() }
+        Self {
+            format: FORMAT,
+            folder,
+            home: None,
+            host,
+            cores,
+            pipelines,
+            links,
+            busy_rate,
+            timing,
+            tables,
+            parts: Vec::new(),
+        }
     }
 
     /// Reads the description in a cluster folder. `fatewire up` may add parts and racks to it at any time.
@@ -182,6 +202,14 @@ impl Config {
             return Err("a cluster needs at least one controller".to_owned());
         }
         Ok(())
+    }
+
+    /// Whether the folder is a copy whose commands would reach the original's parts. In a cluster of several hosts, a
+    /// copy whose original is not on this machine is taken to have replaced it.
+    pub fn is_copy(&self) -> bool {
+        self.home
+            .as_ref()
+            .is_some_and(|home| !home.is(&self.folder) && (self.host == ONLY_HOST || home.find().is_some()))
     }
 
     /// Looks a part up by name.
