@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: signals stall paged reads
 # alone: the bug needs many cores
 """Sixteen threads read a file into remote pages, and each gets 100 handled signals a second, as from a profiler. With CONTROL=1 they get none."""
 

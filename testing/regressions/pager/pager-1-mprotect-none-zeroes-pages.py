@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: mprotect none zeroes pages
 """A program that makes its data PROT_NONE for a moment, and then readable again, finds pages of zeros.
 
 No fault is injected. CONTROL=1 makes the same calls with PROT_READ|PROT_WRITE. It needs Linux 6.16 or later and no swap,

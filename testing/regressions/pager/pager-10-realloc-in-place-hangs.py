@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: realloc in place hangs
 """Two plain programs hang for ever after realloc has grown a buffer in place. No fault is injected.
 
 "locked" calls mlockall and grows a buffer a few times. "file" unmaps a file and then grows a buffer past the cap into the

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: k9 write through proc mem is lost
 """Known bug K9, shown: a write through /proc/self/mem to a file that is mapped over a run that is being evicted is lost.
 
 The evictor shares its core with a busy loop. With CONTROL=1 the file is mapped elsewhere. It needs two cores."""

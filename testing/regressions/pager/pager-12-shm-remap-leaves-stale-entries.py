@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: shm remap leaves stale entries
 """shmat(SHM_REMAP) over used private memory is not followed. A private file mapping that later takes those addresses, and
 is written and made read-only, goes back to the file's bytes. With CONTROL=1 the block is unmapped before shmat."""
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: fork beside munmap reverts a library
 """A thread frees a large block while another forks. The child then loads a library (or writes a private file mapping and
 makes it read-only), and later finds that the relocated tables have gone back to the file's bytes.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: forking workers region is full
 """A healthy task is ended with "its private region is full", although it has no quota and the blades are nearly empty.
 
 Workers fill the same buffer with their own data and each forks a helper. Then the first process needs room. No fault is

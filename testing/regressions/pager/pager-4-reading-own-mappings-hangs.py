@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: reading own mappings hangs
 """A program that reads each of its own rw-p mappings hangs for ever, with nothing on stderr.
 
 With CONTROL=1 the cap is so large that the process stays small, and has no evictor."""

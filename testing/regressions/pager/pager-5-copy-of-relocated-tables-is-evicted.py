@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: copy of relocated tables is evicted
 """A process with one thread finds zeros in a library's relocated tables, which it never discarded.
 
 It frees a block while an order to evict pages of that block is waiting, and allocates. `run` then copies the tables to

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: sharer killed in mremap
 """A process that shares memory with its parent (CLONE_VM) is killed inside a growing mremap that changes nothing. The
 parent later reads zeros in that block. With CONTROL=1 the helper is asked to stop, and is not killed."""
 
@@ -14,9 +13,7 @@ def test():
             raise SetUpFailed("it fails natively")
         status, output = finish(rack.start("2MiB", program, 40, 0 if CONTROL else 1), 110)
         print(f"status {status}:", *output.split("\n")[-4:], sep="\n")
-        if status not in (0, 99, 123, -9):
-            raise SetUpFailed(f"status {status}")
-    return "WRONG" in output, f"{output.count('WRONG')} of 40 blocks were lost"
+    return status != 0, f"status {status}, and {output.count('WRONG')} of 40 blocks were lost"
 
 
 main(test)

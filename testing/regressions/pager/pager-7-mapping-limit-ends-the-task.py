@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: mapping limit ends the task
 """A program that reaches vm.max_map_count, and handles the ENOMEM, is ended with 123 and a cause that is not true, once a
 read-only page is to be evicted. With CONTROL=1 it stops a thousand mappings short."""
 

@@ -80,6 +80,12 @@ pub enum Failure {
     LostEvictor,
     #[error("a read-only page that was being evicted stayed pinned by a device, or could not be made writable")]
     StrandedPage,
+    #[error("its local page at {0:#x} vanished, and would have read as zeros")]
+    VanishedPage(u64),
+    #[error("written pages of a file that it had mapped at {0:#x} were removed with the pages that were there before")]
+    ReplacedVictim(u64),
+    #[error("a process was killed while it changed memory that another shares, and the result is not known")]
+    UnknownChange,
     #[error("{0}")]
     Quota(String),
     #[error("{0}")]

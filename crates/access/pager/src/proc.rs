@@ -28,15 +28,6 @@ fn stat_field<T: FromStr>(id: Tracee, number: usize) -> io::Result<T> {
     field.and_then(|field| field.parse().ok()).ok_or_else(|| io::ErrorKind::InvalidData.into())
 }
 
-/// Whether a thread may be blocked on a userfaultfd. It returns true when `/proc` cannot tell.
-pub fn may_wait_for_pager(id: Tracee) -> bool {
-    match read(id, "wchan").unwrap_or_default().as_str() {
-        // Either the thread is running, or this kernel hides function names.
-        "0" => !stat_field(id, 3).is_ok_and(|state: char| state == 'R'),
-        function => function.is_empty() || function.contains("userfault"),
-    }
-}
-
 /// Whether a thread appears to be blocked in a discard or an unmap, waiting for the pager to read its userfaultfd
 /// event.
 pub fn is_changing_mappings(id: Tracee) -> bool {

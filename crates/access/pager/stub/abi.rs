@@ -48,7 +48,8 @@ pub mod area {
 /// The system call with which the stub traps to the tracer: `mremap`, with flags that make it fail. The pager's filter
 /// always traces it. A container's filter allows it, which would not be true of a made-up number.
 pub const TRAP_CALL: u32 = 25;
-/// A magic value that makes the pager's filter pass a call without a stop. It goes in the sixth argument.
+/// A magic value that makes the pager's filter pass a call without a stop. It goes in the sixth argument, or in place
+/// of the descriptor of an anonymous `mmap`.
 pub const UNTRACED: u32 = 0xFA7E_57AB;
 
 /// The stub's jobs. The job is the stub's first argument, and the address of its area is the second.
@@ -90,6 +91,8 @@ pub mod action {
     /// Start a thread, and send one byte with its channel. The command gives the thread's stack in place of a staging
     /// buffer. The first outcome is `TAKEN` if the thread is running.
     pub const ADD_THREAD: u32 = 5;
+    /// Unmap the pages that a [`REMAP`] has left in the scratch area.
+    pub const CLEAR_SCRATCH: u32 = 6;
 }
 
 /// What happened to a page. The evictor answers with [`BATCH_PAGES`] of these bytes, and puts each page that it took at
@@ -103,6 +106,8 @@ pub mod outcome {
     pub const BUSY: u8 = 2;
     /// The page's mapping is locked, or its permissions do not suit the action.
     pub const REFUSED: u8 = 3;
+    /// A file mapping had replaced the page's mapping. Its pages are in the scratch area, for the pager to check.
+    pub const FOREIGN: u8 = 4;
 }
 
 /// The evictor's exit code when it has taken pages that it can neither hand over nor put back.

@@ -15,7 +15,6 @@ const UFFDIO_API: u64 = 0xC018_AA3F;
 const UFFDIO_REGISTER: u64 = 0xC020_AA00;
 const UFFDIO_MOVE: u64 = 0xC028_AA05;
 const DONT_WAKE: u64 = 1;
-const PRIVATE_ANONYMOUS_FIXED: u64 = 0x32;
 const ADVISE_DONTNEED: u64 = 4;
 const ADVISE_WIPEONFORK: u64 = 18;
 const ADVISE_COLD: u64 = 20;
@@ -75,7 +74,7 @@ fn prepare(base: u64) -> Result<()> {
         call(kernel::USERFAULTFD, [USER_MODE_ONLY, 0, 0, 0, 0])?;
         let mut api = [0xAA, FEATURE_MOVE, 0_u64];
         call(kernel::IOCTL, [UFFD, UFFDIO_API, &raw mut api as u64, 0, 0])?;
-        kernel::map(base + area::GUARD, PAGE, 0, PRIVATE_ANONYMOUS_FIXED | GROWS_DOWN, u64::MAX)?;
+        kernel::map_anonymous(base + area::GUARD, PAGE, 0, GROWS_DOWN)?;
         map_staging(base + area::STAGING)?;
         kernel::spawn(0, base + area::EVICTOR_STACK, serve, base + area::SCRATCH).map(drop)
     }
@@ -195,11 +194,12 @@ fn obey(channel: u64, scratch: u64) -> Result<()> {
 
     // Empty the buffer even if the pager already has, because the program's `mlockall` may have locked and filled it
     // since.
-    if !matches!(action, action::UNSHARE | action::ADD_THREAD) {
+    if !matches!(action, action::UNSHARE | action::ADD_THREAD | action::CLEAR_SCRATCH) {
         empty_buffer(buffer)?;
     }
     match action {
         action::ADD_THREAD => add_thread(channel, scratch, buffer, outcomes)?,
+        action::CLEAR_SCRATCH => clear_scratch(scratch),
         action::MOVE => take(pages, buffer, outcomes),
         action::MOVE_EXECUTABLE => {
             if protect_buffer(buffer, READABLE | WRITABLE | EXECUTABLE).is_ok() {
@@ -277,31 +277,37 @@ fn take_unwritable(pages: &[u64], scratch: u64, buffer: u64, outcomes: &mut [u8;
         return Ok(());
     }
     if remap_if_unwritable(source, bytes, scratch)? {
-        // This advice fails on a file mapping. One must have just replaced the victim's mapping, and it loses nothing,
-        // because its pages are still in the file.
+        // This advice fails on a file mapping, which must have just replaced the victim's mapping.
         if advise(scratch, bytes, ADVISE_WIPEONFORK).is_err() {
-            set_all(outcome::ABSENT);
-        } else {
-            // The remapped pages keep their protection key, but a move needs the staging buffer's key, which is zero. A
-            // machine without protection keys refuses the first call.
-            // SAFETY: the addresses are the stub's own.
-            let protect = |number| unsafe { call(number, [scratch, bytes, READABLE | WRITABLE, 0, 0]) };
-            protect(kernel::PKEY_MPROTECT).or_else(|_| protect(kernel::MPROTECT))?;
-            for (offset, place) in (0..bytes).step_by(PAGE as usize).zip(outcomes) {
-                set(place, take_once_unpinned(scratch + offset, buffer + offset)?);
-            }
+            set_all(outcome::FOREIGN);
+            return Ok(());
+        }
+        // The remapped pages keep their protection key, but a move needs the staging buffer's key, which is zero. A
+        // machine without protection keys refuses the first call.
+        // SAFETY: the addresses are the stub's own.
+        let protect = |number| unsafe { call(number, [scratch, bytes, READABLE | WRITABLE, 0, 0]) };
+        protect(kernel::PKEY_MPROTECT).or_else(|_| protect(kernel::MPROTECT))?;
+        for (offset, place) in (0..bytes).step_by(PAGE as usize).zip(outcomes) {
+            set(place, take_once_unpinned(scratch + offset, buffer + offset)?);
         }
     }
     // Even an `mremap` that fails may have unmapped its target.
+    clear_scratch(scratch);
+    Ok(())
+}
+
+/// Maps the scratch area afresh. That fails if the program has all the mappings that it may, and nothing is lost then:
+/// the area holds no page that is needed, and the next `mremap` replaces whatever is there.
+fn clear_scratch(scratch: u64) {
     // SAFETY: the addresses are the stub's own.
-    unsafe { kernel::map(scratch, BUFFER_BYTES, 0, PRIVATE_ANONYMOUS_FIXED, u64::MAX) }.map(drop)
+    let _ = unsafe { kernel::map_anonymous(scratch, BUFFER_BYTES, 0, 0) };
 }
 
 /// Moves the page tables of a read-only range to `target`, leaving the source mapped and empty. Returns whether it did.
 ///
-/// The program may have put another mapping there since the pager looked. With this process's data limit set to one
-/// byte, the kernel refuses to remap a private writable mapping, and the tracer lets no mapping become read-only
-/// meanwhile. So anything that is taken by mistake has never been written.
+/// The program may have put another mapping there since the pager looked. The tracer keeps the program from using a
+/// private one until this command has been answered, so anything that is taken by mistake has never been written. With
+/// this process's data limit set to one byte, the kernel also refuses to remap a private writable mapping.
 fn remap_if_unwritable(source: u64, bytes: u64, target: u64) -> Result<bool> {
     const TO_ADDRESS_LEAVING_SOURCE: u64 = 7;
     let tiny = [1, u64::MAX];
@@ -329,6 +335,8 @@ fn take_once_unpinned(source: u64, target: u64) -> Result<u8> {
                 Err(kernel::ENOENT) => return Ok(outcome::ABSENT),
                 // The page may just be shared copy-on-write, so unshare it.
                 Err(kernel::EBUSY) => drop(advise(source, PAGE, ADVISE_POPULATE_WRITE)),
+                // The program has read the staging buffer.
+                Err(kernel::EEXIST) => drop(advise(target, PAGE, ADVISE_DONTNEED)),
                 // The program's `mlockall` may have locked the source or the target.
                 Err(_) => drop(call(kernel::MUNLOCK, [target, source + PAGE - target, 0, 0, 0])),
             }
@@ -347,12 +355,14 @@ fn set(place: &mut u8, outcome: u8) {
     unsafe { core::ptr::write_volatile(place, outcome) }
 }
 
+/// Maps the staging area, and registers it as the target of a move must be. Nobody answers its faults, so it is
+/// registered only for write protection, which is never set. A program that reads it gets zeros and does not wait.
 fn map_staging(staging: u64) -> Result<()> {
-    const MISSING: u64 = 1;
-    let mut register = [staging, STAGING_BYTES, MISSING, 0];
+    const WRITE_PROTECTION: u64 = 2;
+    let mut register = [staging, STAGING_BYTES, WRITE_PROTECTION, 0];
     // SAFETY: the addresses are the stub's own, and `register` is laid out as `uffdio_register`.
     unsafe {
-        kernel::map(staging, STAGING_BYTES, READABLE | WRITABLE, PRIVATE_ANONYMOUS_FIXED, u64::MAX)?;
+        kernel::map_anonymous(staging, STAGING_BYTES, READABLE | WRITABLE, 0)?;
         call(kernel::IOCTL, [UFFD, UFFDIO_REGISTER, &raw mut register as u64, 0, 0])?;
     }
     advise(staging, STAGING_BYTES, ADVISE_WIPEONFORK)

@@ -37,6 +37,7 @@ pub const ENOENT: u64 = 2;
 pub const EINTR: u64 = 4;
 pub const EAGAIN: u64 = 11;
 pub const EBUSY: u64 = 16;
+pub const EEXIST: u64 = 17;
 pub const EMFILE: u64 = 24;
 
 pub const READABLE: u64 = 1;
@@ -51,8 +52,7 @@ pub type Result<T = u64> = core::result::Result<T, u64>;
 /// # Safety
 /// The arguments must be valid for the call.
 pub unsafe fn call(number: u64, [a, b, c, d, e]: [u64; 5]) -> Result {
-    // The sixth argument of `mmap` is its offset, so it cannot carry `UNTRACED`. [`map`] sets a flag for the filter
-    // instead.
+    // The sixth argument of `mmap` is its offset, so it cannot carry `UNTRACED`.
     let sixth = if number == MMAP { 0 } else { u64::from(UNTRACED) };
     let result: u64;
     // SAFETY: the caller vouches for the arguments, and the instruction changes only the registers named.
@@ -63,15 +63,14 @@ pub unsafe fn call(number: u64, [a, b, c, d, e]: [u64; 5]) -> Result {
     decode(result)
 }
 
-/// Maps memory without a ptrace stop. It adds `MAP_DENYWRITE`, which the kernel ignores and the pager's filter lets
-/// through.
+/// Maps private anonymous memory at `address`, without a ptrace stop.
 ///
 /// # Safety
-/// With `MAP_FIXED`, the addresses must be the stub's own.
-pub unsafe fn map(address: u64, bytes: u64, protection: u64, flags: u64, fd: u64) -> Result {
-    const DENYWRITE: u64 = 0x800;
+/// The addresses must be the stub's own.
+pub unsafe fn map_anonymous(address: u64, bytes: u64, protection: u64, flags: u64) -> Result {
+    const PRIVATE_ANONYMOUS_FIXED: u64 = 0x32;
     // SAFETY: the caller vouches for the addresses.
-    unsafe { call(MMAP, [address, bytes, protection, flags | DENYWRITE, fd]) }
+    unsafe { call(MMAP, [address, bytes, protection, flags | PRIVATE_ANONYMOUS_FIXED, UNTRACED.into()]) }
 }
 
 /// Stops for the tracer.

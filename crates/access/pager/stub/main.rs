@@ -56,7 +56,7 @@ fn attach() -> Result<()> {
     let keep_alive = Fd(keep_alive.map_err(|error| error + trap::FROM_IO_URING)?);
     let channel = kernel::channel_to_pager(keep_alive.0)?;
     // SAFETY: the kernel chooses the address.
-    unsafe { kernel::map(0, PAGE, 0, SHARED, keep_alive.0) }?;
+    unsafe { call(kernel::MMAP, [0, PAGE, 0, SHARED, keep_alive.0]) }?;
     drop(keep_alive);
     make_userfaultfd(&channel)
 }

@@ -1,7 +1,7 @@
 //! The pager's record of an address space follows what the kernel really did to it.
 
 use crate::harness::{Background, Cluster, output};
-use crate::tenant::{SMALL, build};
+use crate::tenant::{SMALL, assert_fate, build};
 
 fn play(cluster: &Cluster, program: &str, scene: &str, folder: &str) {
     let file = tempfile::NamedTempFile::new_in(folder).unwrap();
@@ -23,6 +23,21 @@ fn no_change_to_an_address_space_gives_other_data() {
     if let Ok(folder) = std::env::var("FATEWIRE_TEST_NFS") {
         play(&cluster, &program, "direct_reads_land_in_the_programs_pages", &folder);
     }
+}
+
+#[test]
+fn a_process_that_is_killed_in_a_call_leaves_its_sharers_the_right_pages() {
+    let cluster = Cluster::up_with(SMALL);
+    let (program, scene) = (build(&cluster, "changes", &[]), "a_call_of_a_killed_sharer_happens_wholly_or_not_at_all");
+    assert_eq!(output(cluster.program(&program).arg(scene)).ok(), "right\n", "the scene is wrong");
+    play(&cluster, &program, scene, env!("CARGO_TARGET_TMPDIR"));
+}
+
+#[test]
+fn a_local_page_that_has_vanished_ends_the_task_and_is_not_read_as_zeros() {
+    let cluster = Cluster::up_with(SMALL);
+    let program = build(&cluster, "changes", &[]);
+    assert_fate(&cluster.run(&["run", "--local", "4MiB", "--", &program, "a_page_vanishes"]), "vanished");
 }
 
 #[test]

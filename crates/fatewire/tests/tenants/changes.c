@@ -3,6 +3,7 @@
 #include "check.h"
 #include "advise.h"
 #include <linux/sched.h>
+#include <sched.h>
 #include <sys/resource.h>
 #include <sys/shm.h>
 
@@ -288,6 +289,59 @@ static void direct_reads_land_in_the_programs_pages(void) {
     for (double end = micros() + 120e6; is_local(target); usleep(10000)) MUST(micros() < end);
 }
 
+/* What a helper that shares this process's memory does until it is killed. */
+static struct { char *at[2]; volatile int calls; } sharer;
+
+static int discard_for_ever(void *unused) {
+    for (;; sharer.calls++) madvise(sharer.at[0], BYTES, MADV_DONTNEED);
+    return !unused;
+}
+
+static int move_for_ever(void *unused) {
+    for (int from = 0;; from = !from, sharer.calls++) mremap(sharer.at[from], BYTES, BYTES, MREMAP_MAYMOVE | MREMAP_FIXED | MREMAP_DONTUNMAP, sharer.at[!from]);
+    return !unused;
+}
+
+static int fail_to_grow_for_ever(void *unused) {
+    for (;; sharer.calls++) mremap(sharer.at[0], BYTES, 2 * BYTES, 0);
+    return !unused;
+}
+
+/* Kills a helper at a varying moment of its calls on two blocks. The first block has contents, of which some are remote. */
+static void kill_a_sharer(int (*work)(void *), int round) {
+    static char stack[16 * PAGE];
+    if (!sharer.at[0]) sharer.at[0] = map(3 * BYTES, 0), sharer.at[1] = sharer.at[0] + 2 * BYTES;
+    MUST(!madvise(sharer.at[0], 3 * BYTES, MADV_DONTNEED));
+    fill(sharer.at[0], PAGES);
+    if (round % 2) MUST(!munmap(fill(map(6 * MIB, 0), 6 * MIB / PAGE), 6 * MIB)), verify(sharer.at[0], 0, PAGES / 4, "before the helper");
+    sharer.calls = 0;
+    pid_t helper = clone(work, stack + sizeof stack, CLONE_VM | SIGCHLD, NULL);
+    for (double end = micros() + mix(round) % 1000; micros() < end || (round % 4 > 1 && !sharer.calls);) sched_yield();
+    MUST(helper > 0 && !kill(helper, SIGKILL) && waitpid(helper, NULL, 0) == helper);
+    MUST(!munmap(fill(map(6 * MIB, 0), 6 * MIB / PAGE), 6 * MIB));
+}
+
+static void a_call_of_a_killed_sharer_happens_wholly_or_not_at_all(void) {
+    for (int round = 0; round < 24; round++) {
+        kill_a_sharer(fail_to_grow_for_ever, round);
+        verify(sharer.at[0], 0, PAGES, "after a growth that failed");
+        kill_a_sharer(move_for_ever, round);
+        int holder = !*(volatile uint64_t *)sharer.at[0];
+        verify(sharer.at[holder], 0, PAGES, "after a move");
+        for (int page = 0; page < PAGES; page++) expect(sharer.at[!holder] + page * PAGE, 0, "after a move away");
+        kill_a_sharer(discard_for_ever, round);
+        uint64_t is_kept = *(volatile uint64_t *)sharer.at[0];
+        for (int page = 0; page < PAGES; page++) expect(sharer.at[0] + page * PAGE, is_kept * (page + 1), "after a discard");
+    }
+}
+
+/* Drops a local page behind the pager's back, with the sixth argument that marks the calls of the pager's own code. */
+static void a_page_vanishes(void) {
+    char *page = fill(map(LARGE, 0), 1);
+    MUST(!syscall(SYS_madvise, page, PAGE, MADV_DONTNEED, 0, 0, 0xFA7E57AB));
+    expect(page, 1, "after it vanished");
+}
+
 static const struct scene scenes[] = {
     SCENE(a_refused_replacement_leaves_the_old_pages), SCENE(an_unmapping_that_meets_a_seal_leaves_every_page),
     SCENE(a_child_cannot_escape_the_tracer), SCENE(a_wipe_by_any_route_hides_remote_pages),
@@ -299,6 +353,7 @@ static const struct scene scenes[] = {
     SCENE(a_wipe_hides_remote_pages_of_a_process_that_forbids_inspection),
     SCENE(a_call_counts_whatever_the_upper_half_of_its_number),
     SCENE(the_memory_file_reaches_fresh_and_remote_pages), SCENE(direct_reads_land_in_the_programs_pages),
+    {NULL, NULL}, SCENE(a_call_of_a_killed_sharer_happens_wholly_or_not_at_all), SCENE(a_page_vanishes),
 };
 
 int main(int count, char **arguments) {

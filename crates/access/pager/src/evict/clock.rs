@@ -87,6 +87,18 @@ impl Observation {
         self.0 >> 63 & 1 == 1
     }
 
+    /// Whether the page table has no entry at all for the page, not even a swap entry.
+    pub fn is_empty(self) -> bool {
+        self.0 >> 62 == 0
+    }
+
+    /// Whether the page is anonymous, as a written page of a private file mapping is. A write-protection marker looks
+    /// like a swap entry, and is no page.
+    pub fn is_anonymous(self) -> bool {
+        let (is_file, is_protected) = (self.0 >> 61 & 1 == 1, self.0 >> 57 & 1 == 1);
+        !is_file && (self.is_present() || (self.is_guard() && !is_protected))
+    }
+
     /// Whether the page is a guard page or is swapped out. Older kernels report both with the same bit.
     pub fn is_guard(self) -> bool {
         self.0 >> 62 & 1 == 1

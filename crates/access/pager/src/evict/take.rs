@@ -6,11 +6,11 @@ use std::time::Instant;
 
 use super::Reclaimer;
 use crate::Failure;
-use crate::abi::{action, outcome};
+use crate::abi::{PAGE, action, area, outcome};
 use crate::evict::clock::{self, Victim};
-use crate::evict::evictor::Evictor;
+use crate::evict::evictor::{ChannelGuard, Evictor};
 use crate::memory::space::Space;
-use crate::memory::table::State;
+use crate::memory::table::{CHUNK_PAGES, State};
 use crate::pager::Pager;
 
 /// The pages that the evictor left in place.
@@ -32,6 +32,7 @@ impl Reclaimer<'_> {
     /// Evicts `victims`, trying each way of removing a page from the cheapest up. A page for which every way fails is
     /// marked `Pinned`.
     pub(super) fn evict(&mut self, space: &Space, victims: &[Victim], caches: bool) -> Result<(), Failure> {
+        let (victims, mut pinned) = partition_registered(space, victims);
         let pages: Vec<u64> = victims.iter().map(|victim| victim.page).collect();
         let shared = victims.iter().filter(|victim| victim.seen.is_shared()).map(|victim| victim.page);
         unshare(space, &shared.collect::<Vec<_>>());
@@ -43,7 +44,7 @@ impl Reclaimer<'_> {
         let second = take(action::MOVE, &first.busy)?;
         let third = take(action::MOVE_EXECUTABLE, &first.refused)?;
         unshare(space, &third.busy);
-        let mut pinned = [second.busy, take(action::MOVE_EXECUTABLE, &third.busy)?.busy].concat();
+        pinned.extend([second.busy, take(action::MOVE_EXECUTABLE, &third.busy)?.busy].concat());
         let mut runs: Vec<&[u64]> = third.refused.chunk_by(|a, b| a + 1 == *b).collect();
         while let Some(run) = runs.pop() {
             let Left { busy, refused } = take(action::REMAP, run)?;
@@ -88,6 +89,9 @@ impl Reclaimer<'_> {
         }
         let fill = || channel.fill(&buffer, action, &claim.pages);
         let outcomes = if action == action::REMAP { with_overcommit(space, &[], fill) } else { fill() };
+        if outcomes.as_ref().is_ok_and(|outcomes| outcomes.contains(&outcome::FOREIGN)) {
+            drop_foreign_pages(space, &channel, &claim.pages)?;
+        }
         drop((steady, channel, present));
         let outcomes = match outcomes {
             Ok(outcomes) => {
@@ -113,8 +117,12 @@ impl Reclaimer<'_> {
             pager.budget.count_evictions(outcomes.iter().filter(|outcome| **outcome == outcome::TAKEN).count());
             let (now, mut table) = (pager.budget.now(), space.table());
             for ((&page, &former), outcome) in claim.pages.iter().zip(&claim.former).zip(outcomes) {
-                if outcome == outcome::ABSENT || table.get(page).state() == State::Dropped {
+                if table.get(page).state() == State::Dropped {
                     table.forget(page);
+                } else if matches!(outcome, outcome::ABSENT | outcome::FOREIGN) {
+                    // An unmap event that is yet to be read will remove the entry. If none comes, the page has vanished,
+                    // and a fault on it must not get zeros.
+                    table.set(page, State::Pinned).recency.arrive(clock::RANK_MAX);
                 } else if outcome == outcome::TAKEN {
                     table.set(page, State::Absent).recency.leave(now, claim.action == action::REMAP);
                 } else {
@@ -135,6 +143,34 @@ impl Reclaimer<'_> {
         self.writer.finish(pager)?;
         Ok(left)
     }
+}
+
+/// The `victims` that the kernel says are registered, and the pages of the others. The evictor takes pages by address,
+/// and only a registered page comes back.
+fn partition_registered(space: &Space, victims: &[Victim]) -> (Vec<Victim>, Vec<u64>) {
+    let (mut registered, mut others) = (Vec::with_capacity(victims.len()), Vec::new());
+    for group in victims.chunk_by(|a, b| a.page / CHUNK_PAGES == b.page / CHUNK_PAGES) {
+        let ranges = space.registered(group[0].page..group[group.len() - 1].page + 1).unwrap_or_default();
+        for victim in group {
+            if ranges.iter().any(|range| range.contains(&victim.page)) {
+                registered.push(*victim);
+            } else {
+                others.push(victim.page);
+            }
+        }
+    }
+    (registered, others)
+}
+
+/// Has the evictor unmap the pages of a file that it took in place of `victims`, unless the file lacks any of them.
+fn drop_foreign_pages(space: &Space, channel: &ChannelGuard<'_>, victims: &[u64]) -> Result<(), Failure> {
+    let scratch = (space.origin.stub + area::SCRATCH) / PAGE;
+    if space.observe(scratch..scratch + victims.len() as u64).iter().any(|seen| seen.is_anonymous()) {
+        return Err(Failure::ReplacedVictim(victims[0] * PAGE));
+    }
+    // If the evictor has gone, the next command finds that out.
+    let _ = channel.ask(action::CLEAR_SCRATCH, &[]);
+    Ok(())
 }
 
 /// Runs an evictor command that may itself block on a fault, and lets faults exceed the cap meanwhile. `pages` are the
@@ -159,7 +195,7 @@ fn unshare(space: &Space, pages: &[u64]) {
 /// Marks as `Moving` those of `pages` that `action` may evict now. Pages that must stay local are marked `Pinned`.
 fn claim(pager: &Pager, space: &Space, pages: &[u64], action: u32) -> Claim {
     let mut table = space.table();
-    let must_stay = pager.inhibitor.is_set() || space.page_map.get().is_none();
+    let must_stay = pager.inhibitor.is_set();
     let mut claim = Claim { action, ..Claim::default() };
     if table.is_paused() {
         return claim;

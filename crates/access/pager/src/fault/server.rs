@@ -311,11 +311,15 @@ impl Server<'_> {
             // The page may have been filled before this fault happened, and then that fill wakes nobody. So retry once
             // it has finished.
             State::Filling => return Ok(false),
-            // The table says that the page is local. Either the fault is stale, and the fill fails, or the kernel has
-            // dropped the page at the program's request, and it must read as zeros.
+            // The table says that the page is local. Either the fault is stale, and the fill fails, or a call that is
+            // in progress has just dropped the page, and it must read as zeros.
             state @ (State::Resident | State::Pinned) => {
+                let may_be_dropped = table.unsettled.is_some();
                 table.set(page, State::Filling);
                 drop(table);
+                if !may_be_dropped && space.is_missing(page) {
+                    return Err(Failure::VanishedPage(page * PAGE));
+                }
                 let result = space.uffd.fill(page * PAGE, &ZEROS[..PAGE_BYTES]);
                 space.table().set(page, state);
                 space.set_deferred(matches!(result, Err(FillError::Later)));

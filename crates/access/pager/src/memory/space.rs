@@ -20,6 +20,7 @@ use fatewire_sys::uffd::{Message, Uffd};
 
 use zerocopy::IntoBytes;
 
+use crate::Failure;
 use crate::abi::{PAGE, area};
 use crate::evict::clock::{Observation, Victim};
 use crate::evict::evictor::Evictor;
@@ -28,7 +29,6 @@ use crate::memory::fork::Family;
 use crate::memory::table::{CHUNK_PAGES, PageCounts, Table, index};
 use crate::pager::{Pager, ring};
 use crate::threads::{self, lock};
-use crate::{Failure, proc};
 
 /// A space is *starved* when [`Space::overtaken`] reaches this value.
 const STARVED: u32 = 16;
@@ -123,8 +123,9 @@ impl Fault {
 
 #[derive(Default)]
 pub struct Events {
-    /// The thread that is forking, if other threads could be changing the mappings meanwhile.
-    pub forker: Option<Tracee>,
+    /// While a fork has yet to be reported, the unmap events that have been read. The fork may have copied the address
+    /// space before those changes, and then the child's table needs the pages.
+    postponed_unmaps: Option<Vec<Range<u64>>>,
     /// The child space of the fork in progress, once the kernel has reported it.
     pub forked_space: Option<Arc<Space>>,
     /// The child's userfaultfd for shared memory, which the kernel reports separately.
@@ -234,28 +235,55 @@ impl Space {
         found
     }
 
-    /// The parts of `range` that are registered with the userfaultfd.
-    ///
-    /// For a non-dumpable process the kernel will not say, so it returns all of `range`. The table then keeps entries
-    /// for unmapped pages until their addresses are mapped again. That is harmless, because none of that process's
-    /// pages is evicted.
-    pub fn registered(&self, range: Range<u64>) -> Vec<Range<u64>> {
-        match self.page_map.get().map(|file| page_map::registered(file, addresses(range.clone()))) {
-            Some(Ok(found)) => found.into_iter().map(pages).collect(),
-            _ => vec![range],
-        }
+    /// The parts of `range` that are registered with the userfaultfd. The kernel will not say for a non-dumpable process.
+    pub fn registered(&self, range: Range<u64>) -> Option<Vec<Range<u64>>> {
+        let found = page_map::registered(self.page_map.get()?, addresses(range)).ok()?;
+        Some(found.into_iter().map(pages).collect())
     }
 
-    /// Applies an unmap event. The kernel sends one even if the call then fails, and the addresses may already have
-    /// been reused. So only pages that are no longer registered are removed from the table.
-    fn follow_unmapping(&self, range: Range<u64>) {
-        let survivors = self.registered(range.clone());
+    /// Whether the kernel says that a page is registered, and neither present nor in swap.
+    pub fn is_missing(&self, page: u64) -> bool {
+        let mut word = 0_u64;
+        self.page_map.get().is_some_and(|map| map.read_exact_at(word.as_mut_bytes(), page * 8).is_ok())
+            && Observation(word).is_empty()
+            && self.registered(page..page + 1).is_some_and(|found| !found.is_empty())
+    }
+
+    /// Removes from the table the pages of `range` that are not registered. This is also how an unmap event is applied,
+    /// because the kernel sends one even if the call then fails, and the addresses may already have been reused.
+    ///
+    /// If the kernel will not say, the table keeps its entries until their addresses are paged again. None of them is
+    /// evicted meanwhile.
+    pub fn trim(&self, range: Range<u64>) {
+        if !self.table().covers_any(&range) {
+            return;
+        }
+        let Some(survivors) = self.registered(range.clone()) else { return };
         let (mut table, mut start) = (self.table(), range.start);
         for survivor in survivors {
             table.unmap(start..survivor.start);
             start = survivor.end;
         }
         table.unmap(start..range.end);
+    }
+
+    /// Like [`Space::trim`], after changes that no event has reported and whose addresses are not known.
+    pub fn trim_all(&self) {
+        let table = self.table();
+        let all = table.mapped.first().zip(table.mapped.last()).map_or(0..0, |(first, last)| first.start..last.end);
+        drop(table);
+        self.trim(all);
+    }
+
+    /// Postpones unmap events until the fork that a thread is about to make has been reported, or has failed.
+    pub fn begin_fork(&self) {
+        self.exclusive().postponed_unmaps.get_or_insert_default();
+    }
+
+    pub fn end_fork(&self, events: &mut Events) {
+        for range in events.postponed_unmaps.take().into_iter().flatten() {
+            self.trim(range);
+        }
     }
 
     pub fn is_closed(&self) -> bool {
@@ -290,29 +318,15 @@ impl Space {
     /// Reads one of the two userfaultfds, applies its events to the table, and appends its faults to `faults`.
     pub fn receive(self: &Arc<Self>, faults: &mut FaultQueue, is_shared: bool, now: Instant) -> Result<(), Failure> {
         let mut events = self.exclusive();
-        // A forking thread sends its event some time after it has copied the address space. Read nothing until it has.
-        // If another thread's later unmap were applied first, the child's table would lose pages that the child still
-        // has.
-        if events.closed || events.forker.is_some_and(|forker| !proc::may_wait_for_pager(forker)) {
+        if events.closed {
             return Ok(());
         }
-        // The kernel reports a fork to each userfaultfd in turn, so the forking thread may be blocked on the shared one
-        // and not have reached `uffd` yet.
-        if is_shared || events.forker.is_some() {
-            let has_forked = self.receive_shared(&mut events, faults, now)?;
-            if is_shared || has_forked {
-                return Ok(());
-            }
+        if is_shared {
+            return self.receive_shared(&mut events, faults, now);
         }
         let mut messages = Vec::new();
         self.uffd.read(&mut messages).map_err(Failure::step("read a userfaultfd"))?;
-        // Apply forks first. If the child was copied before an unmap in the same batch, it needs those pages. If it was
-        // copied after, the extra entries are unreachable and harmless.
-        messages.sort_by_key(|message| !matches!(message, Message::Fork(_)));
         for message in messages {
-            if let Message::Unmap(_) = message {
-                self.count_change();
-            }
             match message {
                 Message::Fault { address, write, thread } => {
                     faults.push(Fault { thread, ..Fault::new(self, address, write, now) });
@@ -321,29 +335,34 @@ impl Space {
                     }
                     self.pager.parallelism.record_fault(thread);
                 }
-                Message::Unmap(addresses) => self.follow_unmapping(pages(addresses)),
+                Message::Unmap(addresses) => {
+                    self.count_change();
+                    match &mut events.postponed_unmaps {
+                        Some(postponed) => postponed.push(pages(addresses)),
+                        None => self.trim(pages(addresses)),
+                    }
+                }
                 // A remap into the stub's area is the evictor removing read-only pages. The reclaimer updates the table
                 // for those.
                 Message::Remap { to, .. } if (self.origin.stub..self.origin.stub + area::BYTES).contains(&to) => {}
                 Message::Remap { from, to } => self.table().relocate(pages(from), to / PAGE),
                 Message::Fork(uffd) => {
-                    events.forker = None;
                     events.forked_space = (!events.leaves_child_unpaged).then(|| self.fork(uffd)).transpose()?;
+                    self.end_fork(&mut events);
                 }
             }
         }
         Ok(())
     }
 
-    /// Reads [`Space::shared_uffd`], and returns whether it has reported a fork.
     fn receive_shared(
         self: &Arc<Self>,
         events: &mut Events,
         faults: &mut FaultQueue,
         now: Instant,
-    ) -> Result<bool, Failure> {
-        let Some(uffd) = self.shared_uffd.get() else { return Ok(false) };
-        let (mut messages, mut has_forked) = (Vec::new(), false);
+    ) -> Result<(), Failure> {
+        let Some(uffd) = self.shared_uffd.get() else { return Ok(()) };
+        let mut messages = Vec::new();
         uffd.read(&mut messages).map_err(Failure::step("read a userfaultfd"))?;
         for message in messages {
             match message {
@@ -353,13 +372,12 @@ impl Space {
                 }
                 Message::Fork(uffd) => {
                     events.forked_shared_uffd = (!events.leaves_child_unpaged).then_some(uffd);
-                    has_forked = true;
                 }
                 // The pager asks the kernel where a shared mapping is whenever it needs to know.
                 Message::Remap { .. } | Message::Unmap(_) => {}
             }
         }
-        Ok(has_forked)
+        Ok(())
     }
 
     fn fork(self: &Arc<Self>, uffd: Uffd) -> Result<Arc<Space>, Failure> {

@@ -26,7 +26,7 @@ pub enum State {
     Fetching,
     /// A server is filling it now, and no event can be read meanwhile.
     Filling,
-    /// Local, unless the kernel has dropped it at the program's request. Its slot, if it has one, may still match its
+    /// Local, unless a call in progress has just dropped it. Its slot, if it has one, may still match its
     /// contents. The next eviction compares digests to find out.
     Resident,
     /// Local, and the last attempt to evict it failed.
@@ -234,6 +234,11 @@ impl Table {
         let chunks = self.chunks.range(pages.start / CHUNK_PAGES..pages.end.max(pages.start).div_ceil(CHUNK_PAGES));
         let entries = chunks.flat_map(|(number, chunk)| (number * CHUNK_PAGES..).zip(chunk.entries.iter().copied()));
         entries.filter(move |(page, entry)| pages.contains(page) && !entry.is_blank())
+    }
+
+    /// Whether the table says anything about these pages.
+    pub fn covers_any(&self, pages: &Range<u64>) -> bool {
+        !pages.is_empty() && (self.mapped.overlaps(pages) || self.used_pages(pages.clone()).next().is_some())
     }
 
     /// Those of these pages that have contents and are not local.

@@ -392,6 +392,7 @@ impl Tracer {
             return Ok(());
         }
         if stop == Stop::Exiting {
+            self.record_killed_call(id)?;
             let waits = !self.first_to_go.is_empty() && !self.first_to_go.contains(&id);
             return if waits { Err(Unhandled::Wait) } else { self.finish_exit(id) };
         }

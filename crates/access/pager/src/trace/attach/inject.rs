@@ -19,7 +19,7 @@ use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, Resource, Rlimit, pidfd_
 
 use super::lower_cap::ForcedAttach;
 use super::unpaged::{CODE_SEGMENT_64_BIT, Obstacle};
-use crate::abi::{TRAP_CALL, area, job, trap};
+use crate::abi::{TRAP_CALL, UNTRACED, area, job, trap};
 use crate::evict::evictor::Evictor;
 use crate::memory::space::{Origin, pages};
 use crate::memory::table::Table;
@@ -138,7 +138,7 @@ impl Tracer {
                 return Ok(false);
             }
         };
-        let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_DENYWRITE;
+        let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS;
         let mapping = Registers {
             rip: layout.vdso,
             rbp: libc::SYS_mmap.cast_unsigned(),
@@ -147,7 +147,7 @@ impl Tracer {
             rsi: area::BYTES,
             rdx: (libc::PROT_READ | libc::PROT_EXEC).cast_unsigned().into(),
             r10: flags.cast_unsigned().into(),
-            r8: u64::MAX,
+            r8: UNTRACED.into(),
             r9: 0,
             ..saved
         };

@@ -18,20 +18,27 @@ use crate::memory::table::{Entry, State};
 use crate::proc;
 use crate::trace::file_io::arrivals::{enter_receive, may_have_received};
 use crate::trace::file_io::rings::enter_taking_descriptor;
-use crate::trace::{Handled, Image, Phase, Tracer, Unhandled, to};
+use crate::trace::{Handled, Phase, Tracer, Unhandled, to};
 
 /// What the tracer remembers about a system call between its entry and its exit.
 #[derive(Clone)]
 pub enum Call {
-    /// An `mmap`, with the flags that the program gave.
+    /// An `mmap` of memory to be paged, with the flags that the program gave.
     Map {
         flags: u64,
     },
+    /// An `mmap` of private memory that is not paged. It may wait for a file system that another thread serves.
+    MapUnpaged,
+    /// A `shmat` that may replace other mappings.
+    Replace,
+    /// An `mprotect` that may make pages unwritable.
+    Protect,
     /// A `madvise` that makes holes in shared memory.
     Remove,
     Break,
     Remap {
         source: Range<u64>,
+        is_paged: bool,
         unregistered: bool,
     },
     /// A `madvise` whose advice has been replaced, with the advice that the program gave.
@@ -81,10 +88,36 @@ pub(in crate::trace) fn refuse(id: Tracee, registers: &Registers, error: i32) ->
     Ok(id.set_registers(&Registers { orig_rax: u64::MAX, rax: i64::from(-error).cast_unsigned(), ..*registers })?)
 }
 
+/// What a system call returns, unless that is an error.
+fn result_of(registers: &Registers) -> Option<u64> {
+    (registers.rax.wrapping_neg().wrapping_sub(1) >= 4095).then_some(registers.rax)
+}
+
 impl Call {
     /// Whether the space's other threads must wait with their traced calls until this one ends.
     fn is_exclusive(&self) -> bool {
-        !matches!(self, Self::Clone { .. } | Self::Exec | Self::Open | Self::Receive | Self::MemoryFile)
+        !matches!(
+            self,
+            Self::Clone { .. } | Self::Exec | Self::MapUnpaged | Self::Open | Self::Receive | Self::MemoryFile
+        )
+    }
+
+    /// Whether the call drops or moves pages that the table lists. Its effect must be recorded however it ends.
+    pub(super) fn changes_pages(&self) -> bool {
+        matches!(self, Self::Discard(_) | Self::Remap { .. } | Self::Guard | Self::Replace)
+    }
+
+    /// Records the effect of a call that [`Call::changes_pages`], given the registers with which it returns.
+    pub(super) fn record(&self, id: Tracee, space: &Space, registers: &mut Registers) {
+        match *self {
+            Self::Discard(ref discard) => discard.finish(id, space, registers),
+            Self::Remap { is_paged, unregistered, .. } => {
+                exit_mremap(space, registers, result_of(registers), is_paged, unregistered);
+            }
+            Self::Guard => exit_guard(space, registers),
+            Self::Replace => space.trim_all(),
+            _ => {}
+        }
     }
 }
 
@@ -98,14 +131,14 @@ impl Tracer {
         let mut registers = id.registers()?;
         let given = (registers.rdi, registers.rdx, registers.r10);
         let call = match registers.orig_rax.cast_signed() {
-            libc::SYS_mmap => self.enter_mmap(id, &space, &mut registers)?,
+            libc::SYS_mmap => Some(self.enter_mmap(id, &space, &mut registers)?),
             libc::SYS_brk => Some(Call::Break),
             libc::SYS_mremap => Some(self.enter_mremap(id, &space, &registers)?),
             // Wait for evictions in progress. One that was ordered for an earlier mapping at these addresses could take
             // pages from this one once it is read-only.
             libc::SYS_mprotect | libc::SYS_pkey_mprotect => {
                 self.pause_eviction(id, &space)?;
-                space.caught_up().map(|_| None).ok_or(Unhandled::Wait)?
+                space.caught_up().map(|_| Some(Call::Protect)).ok_or(Unhandled::Wait)?
             }
             libc::SYS_madvise => self.enter_madvise(id, &space, &mut registers)?,
             libc::SYS_process_madvise => self.enter_process_madvise(id, &space, &mut registers)?,
@@ -174,9 +207,7 @@ impl Tracer {
             self.fetch_everything(space)?;
         }
         space.exclusive().leaves_child_unpaged = is_full;
-        if self.image(id).is_some_and(|image| image.users > 1) {
-            space.exclusive().forker = Some(id);
-        }
+        space.begin_fork();
         Ok(Some(Call::Fork))
     }
 
@@ -190,7 +221,7 @@ impl Tracer {
         let space = Arc::clone(&image.space);
         let mut registers = id.registers()?;
         let given = (registers.rdx, registers.r10);
-        let result = (registers.rax.wrapping_neg().wrapping_sub(1) >= 4095).then_some(registers.rax);
+        let result = result_of(&registers);
 
         match (&call, result) {
             (&Call::SetUpRing { flags }, _) => return self.exit_ring_setup(id, registers, flags),
@@ -205,43 +236,42 @@ impl Tracer {
                 id.interrupt()?;
                 return self.resume(id, Resume::Run(0));
             }
+            (Call::Protect, _) => {
+                self.release(id);
+                return self.resume(id, Resume::Run(0));
+            }
             (Call::Open, Some(fd)) => self.check_opened_descriptor(id, fd)?,
             _ => {}
         }
         let Some(image) = self.image(id) else { return Ok(()) };
-        // A failed fork sends no event, so stop holding back the other threads' events for it.
-        if let Call::Fork = call {
-            space.exclusive().forker = None;
-        }
         // This call may reuse addresses that another thread has just unmapped. Apply that unmap first, or it would
         // remove the new mapping from the table.
         let events = space.caught_up().ok_or(Unhandled::Wait)?;
         let new = match (&call, result) {
-            (Call::Map { .. }, Some(address)) => span(address, registers.rsi),
+            (Call::Map { .. } | Call::MapUnpaged, Some(address)) => span(address, registers.rsi),
             (Call::Break, Some(end)) => image.heap_end.div_ceil(PAGE)..end.div_ceil(PAGE),
             _ => 0..0,
         };
-        // The evictor may be about to touch a page of the previous mapping at these addresses. It would block if it
-        // found that page registered and missing.
+        // The evictor may be about to take a page of the previous mapping at these addresses, and would get one of this
+        // mapping. Trimming first keeps any more from being claimed.
+        space.trim(new.clone());
         if is_evicting(&space, new.clone()) {
             return Err(Unhandled::Wait);
         }
-        match (call, result) {
-            (Call::Map { flags }, _) => {
+        match (&call, result) {
+            (&Call::Map { flags }, _) => {
                 registers.r10 = flags;
                 image.locks_new_mappings |= has(flags, libc::MAP_LOCKED);
+                adopt(image, new);
             }
-            (Call::Break, Some(end)) => image.heap_end = end,
-            (Call::Discard(discard), _) => discard.finish(id, &space, &mut registers),
-            (Call::Remap { source, unregistered }, _) => {
-                exit_mremap(&space, source, result.map(|address| span(address, registers.rdx)), unregistered);
+            (Call::Break, Some(end)) => {
+                image.heap_end = end;
+                adopt(image, new);
             }
-            (Call::Advise { advice }, _) => registers.rdx = advice,
-            (Call::AdviseProcess { advice }, _) => registers.r10 = advice,
-            (Call::Guard, _) => exit_guard(&space, &registers),
-            _ => {}
+            (&Call::Advise { advice }, _) => registers.rdx = advice,
+            (&Call::AdviseProcess { advice }, _) => registers.r10 = advice,
+            _ => call.record(id, &space, &mut registers),
         }
-        adopt(image, new);
         drop(events);
         if (registers.rdx, registers.r10) != given {
             id.set_registers(&registers)?;
@@ -280,6 +310,10 @@ impl Tracer {
             }
         }
         open_page_map(id, &image.space);
+        // The table was copied without the unmap events that had not been applied, and some may have come before the fork.
+        let events = image.space.exclusive();
+        image.space.trim_all();
+        drop(events);
         self.go_on(id, group_stopped)
     }
 
@@ -313,7 +347,8 @@ impl Tracer {
         drop(table);
         if let Phase::Calling(Call::Fork) = was {
             let mut events = image.space.exclusive();
-            events.forker = None;
+            // A failed fork sends no event.
+            image.space.end_fork(&mut events);
             events.forked_shared_uffd = None;
             // A fork can still fail after its copy has been reported.
             let unused = events.forked_space.take();
@@ -322,26 +357,6 @@ impl Tracer {
                 self.pager.remove_space(&space);
             }
         }
-    }
-
-    /// Cleans up after a thread that has been killed, perhaps in the middle of a traced call.
-    pub(in crate::trace) fn abandon_call(&mut self, id: Tracee) {
-        let Some(thread) = self.threads.get(&id) else { return };
-        let is_lost =
-            |image: &Image| image.space.table().unsettled.as_ref().is_some_and(|call| call.risks_unreported_move);
-        // The thread died in an `mremap` that may have moved remote pages without an event. The table can no longer be
-        // trusted, so kill every other process that uses this address space.
-        if let (Phase::Calling(Call::Remap { .. }), Some(place)) = (&thread.phase, thread.image)
-            && self.images.get(&place).is_some_and(is_lost)
-        {
-            for (other, thread) in &self.threads {
-                if *other != id && thread.image == Some(place) && (self.is_execing(*other) || !proc::is_dying(*other)) {
-                    let _ = other.signal_process(libc::SIGKILL);
-                }
-            }
-            return;
-        }
-        self.release(id);
     }
 }
 

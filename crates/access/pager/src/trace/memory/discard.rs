@@ -10,8 +10,9 @@ use fatewire_sys::ptrace::{Registers, Tracee};
 
 use super::calls::{Call, is_evicting, refuse, span};
 use crate::abi::PAGE;
+use crate::evict::clock::Victim;
 use crate::memory::space::{Space, pages};
-use crate::memory::table::{CHUNK_PAGES, Unsettled};
+use crate::memory::table::{Entry, Unsettled};
 use crate::proc;
 use crate::trace::entry::int;
 use crate::trace::{Tracer, Unhandled};
@@ -79,11 +80,11 @@ impl Tracer {
 
 impl Discard {
     /// Removes the discarded pages from the table, and restores the register that held the program's advice.
-    pub(in crate::trace) fn finish(self, id: Tracee, space: &Space, registers: &mut Registers) {
+    pub(in crate::trace) fn finish(&self, id: Tracee, space: &Space, registers: &mut Registers) {
         *(if self.is_vector { &mut registers.r10 } else { &mut registers.rdx }) = self.advice;
         let result = registers.rax.cast_signed();
         let mut bytes_done = if self.is_vector || result < 0 { result.max(0).cast_unsigned() } else { u64::MAX };
-        for [address, bytes] in self.ranges {
+        for &[address, bytes] in &self.ranges {
             let range = span(address, bytes);
             if let Some(left) = bytes_done.checked_sub(bytes) {
                 bytes_done = left;
@@ -102,7 +103,14 @@ impl Discard {
                 1.. => first_refusal(id, &range, self.advice).or(Some(range.end)),
                 _ => None,
             };
-            return forget(space, range.start..end.unwrap_or(range.start));
+            let end = end.unwrap_or(range.start);
+            forget(space, range.start..end);
+            // Whether a local page has gone need not be worked out.
+            let local = local_pages(space, end..range.end);
+            for Victim { page, .. } in local.into_iter().filter(|it| it.seen.is_empty() && space.is_missing(it.page)) {
+                space.table().discard(page..page + 1);
+            }
+            return;
         }
     }
 }
@@ -122,15 +130,17 @@ fn first_refusal(id: Tracee, range: &Range<u64>, advice: u64) -> Option<u64> {
 
 /// Makes `range` read as zeros, except for pages that another thread has touched again since the kernel dropped them.
 fn forget(space: &Space, range: Range<u64>) {
-    let is_local = |(page, entry): (u64, crate::memory::table::Entry)| entry.is_local().then_some(page);
-    let local: Vec<u64> = space.table().used_pages(range.clone()).filter_map(is_local).collect();
     let mut start = range.start;
-    for pages in local.chunk_by(|a, b| a / CHUNK_PAGES == b / CHUNK_PAGES) {
-        let pages = pages[0]..pages[pages.len() - 1] + 1;
-        for (page, _) in pages.clone().zip(space.observe(pages)).filter(|(_, seen)| seen.is_present()) {
-            space.table().discard(start..page);
-            start = page + 1;
-        }
+    for Victim { page, .. } in local_pages(space, range.clone()).into_iter().filter(|it| it.seen.is_present()) {
+        space.table().discard(start..page);
+        start = page + 1;
     }
     space.table().discard(start..range.end);
+}
+
+/// The pages of `range` that the table calls local, with what the kernel says of each.
+fn local_pages(space: &Space, range: Range<u64>) -> Vec<Victim> {
+    let is_local = |(page, entry): (u64, Entry)| entry.is_local().then_some(page);
+    let local: Vec<u64> = space.table().used_pages(range).filter_map(is_local).collect();
+    space.observe_each(&local)
 }

@@ -1,15 +1,15 @@
-//! The calls that make or move private anonymous mappings: `mmap`, `brk` and `mremap`.
+//! The calls that make, move or replace private mappings: `mmap`, `brk`, `mremap` and `shmat`.
 
 use std::ops::Range;
 use std::sync::atomic::Ordering::SeqCst;
 
-use fatewire_sys::ptrace::{Registers, Tracee};
+use fatewire_sys::ptrace::{Registers, Resume, Tracee};
 
 use super::calls::{Call, has, is_present, span};
 use crate::memory::space::{Space, addresses};
 use crate::memory::table::{State, Unsettled};
 use crate::proc;
-use crate::trace::{Image, Tracer, Unhandled};
+use crate::trace::{Handled, Image, Phase, Tracer, Unhandled};
 
 const PAGES_PER_LOOK: usize = 4096;
 
@@ -19,16 +19,16 @@ impl Tracer {
         id: Tracee,
         space: &Space,
         registers: &mut Registers,
-    ) -> Result<Option<Call>, Unhandled> {
+    ) -> Result<Call, Unhandled> {
         let flags = registers.r10;
         if !has(flags, libc::MAP_ANONYMOUS) && !proc::is_zero_device(id, registers.r8) {
-            return Ok(None);
+            return Ok(Call::MapUnpaged);
         }
         // A `MAP_GROWSDOWN` mapping grows without a system call or an event, so the table could not follow it. It is
         // not paged.
         if has(flags, libc::MAP_GROWSDOWN) {
             space.has_unregistered.store(true, SeqCst);
-            return self.pause_eviction(id, space).map(|()| None);
+            return self.pause_eviction(id, space).map(|()| Call::MapUnpaged);
         }
         // With `MAP_POPULATE`, the kernel would fill the whole mapping before it could be registered, however large it
         // is.
@@ -36,7 +36,18 @@ impl Tracer {
         // Turn a mapping of /dev/zero into an anonymous one. The kernel would let the device's mapping be registered,
         // and then refuse to fill it.
         registers.r10 |= u64::from(libc::MAP_ANONYMOUS.cast_unsigned());
-        Ok(Some(Call::Map { flags }))
+        Ok(Call::Map { flags })
+    }
+
+    /// Lets a thread make its `shmat`. With `SHM_REMAP` the call may replace paged memory, and sends no unmap event.
+    pub(in crate::trace) fn run_shmat(&mut self, id: Tracee, call: &Registers) -> Handled {
+        if self.image(id).is_none() || !has(call.rdx, libc::SHM_REMAP) {
+            return self.resume(id, Resume::Run(0));
+        }
+        self.wait_for_owner(id)?;
+        self.own(id);
+        self.thread(id).phase = Phase::Calling(Call::Replace);
+        self.resume(id, Resume::UntilCallExit)
     }
 
     /// Handles the entry to `mremap`. The userfaultfd's event updates the table, so this only keeps evictions and fills
@@ -78,35 +89,51 @@ impl Tracer {
             && !source.is_empty()
             && table.mapped.gaps(&source).next().is_none()
             && space.uffd.unregister(addresses(source.clone())).is_ok();
-        Ok(Call::Remap { source, unregistered })
+        Ok(Call::Remap { is_paged: !source.is_empty() && table.mapped.overlaps(&source), source, unregistered })
     }
 
     /// How many processes use the thread's address space.
-    fn processes_sharing(&self, id: Tracee) -> usize {
+    pub(super) fn processes_sharing(&self, id: Tracee) -> usize {
         let place = self.threads[&id].image;
         self.threads.values().filter(|thread| thread.image == place && thread.leads_process).count()
     }
 }
 
-/// Records the effects of an `mremap` that no event reported. `target` is the resulting mapping, if the call succeeded.
-pub(in crate::trace) fn exit_mremap(space: &Space, source: Range<u64>, target: Option<Range<u64>>, unregistered: bool) {
-    let target = target.unwrap_or(source.clone());
-    let growth = (target.start + (source.end - source.start)).min(target.end)..target.end;
+/// Records the effects of an `mremap` that no event reported. `result` is the mapping's address, if the call succeeded.
+pub(in crate::trace) fn exit_mremap(
+    space: &Space,
+    call: &Registers,
+    result: Option<u64>,
+    is_paged: bool,
+    unregistered: bool,
+) {
+    let source = span(call.rdi, call.rsi);
+    let target = result.map_or(source.clone(), |address| span(address, call.rdx));
+    let kept = (source.end - source.start).min(target.end - target.start);
+    let growth = target.start + kept..target.end;
     let mut table = space.table();
-    if unregistered && target.start != source.start {
-        table.relocate(source.clone(), target.start);
-        table.unmap(source.clone());
+    // A move has no event if its mapping was unregistered, or if its thread was killed before the event was read.
+    if is_paged && target.start != source.start && table.unsettled.is_some() {
+        table.relocate(source.start..source.start + kept, target.start);
+        if !has(call.r10, libc::MREMAP_DONTUNMAP) {
+            table.unmap(source.clone());
+        }
     }
     drop(table);
+    if unregistered && !register(space, target.clone()) {
+        return space.table().unmap(target);
+    }
+    if !is_paged {
+        space.trim(target.clone());
+    }
     if target.start == source.start && !growth.is_empty() {
-        for pages in space.registered(growth.clone()) {
+        let assumed = || is_paged.then(|| growth.clone()).into_iter().collect();
+        for pages in space.registered(growth.clone()).unwrap_or_else(assumed) {
             space.table().map(pages);
         }
     }
-    if unregistered && register(space, target.clone()) {
+    if unregistered {
         pin_filled(space, growth);
-    } else if unregistered {
-        space.table().unmap(target);
     }
 }
 
@@ -139,7 +166,7 @@ pub(in crate::trace) fn adopt_used(space: &Space, pages: Range<u64>, may_be_used
 
 /// Registers `pages` with the userfaultfd. That fails if another thread has already replaced the mapping, or if its
 /// kind cannot be paged.
-fn register(space: &Space, pages: Range<u64>) -> bool {
+pub(super) fn register(space: &Space, pages: Range<u64>) -> bool {
     let is_registered = space.uffd.register(addresses(pages)).is_ok();
     if !is_registered {
         space.has_unregistered.store(true, SeqCst);

@@ -4,6 +4,7 @@ pub mod advice;
 pub mod calls;
 pub mod discard;
 pub mod kept;
+pub mod killed;
 pub mod mappings;
 pub mod memory_file;
 pub mod starvation;

@@ -36,15 +36,16 @@ const TRACED: &[(i64, &[Test])] = {
     const ENABLE_RINGS: i32 = 12;
     const REGISTER_BUFFERS2: i32 = 15;
     const REGISTER_PBUF_RING: i32 = 22;
-    const KIND: i32 = MAP_TYPE | MAP_DENYWRITE | MAP_HUGETLB;
     /// The bits in the upper half of a file offset that make it at least 64 TiB. Nearly every address is that large,
     /// which identifies accesses to `/proc/PID/mem`.
     const ADDRESS: i32 = 0x7FFF_C000;
     &[
-        // Private file mappings are traced too, because the file might be /dev/zero. Those with MAP_DENYWRITE are not:
-        // only the dynamic linker and the stub set it.
-        (SYS_mmap, &[Is(argument(3), KIND | MAP_ANONYMOUS, MAP_PRIVATE | MAP_ANONYMOUS)]),
-        (SYS_mmap, &[Is(argument(3), KIND, MAP_PRIVATE)]),
+        // Private file mappings are traced too. The file might be /dev/zero, or the mapping might land on pages that are
+        // being evicted.
+        (
+            SYS_mmap,
+            &[Is(argument(3), MAP_TYPE | MAP_HUGETLB, MAP_PRIVATE), IsNot(argument(4), -1, UNTRACED.cast_signed())],
+        ),
         (SYS_mmap, &[Is(argument(3), MAP_SHARED | MAP_ANONYMOUS, MAP_SHARED), IsNot(argument(2), PROT_WRITE, 0)]),
         (SYS_mmap, &[Is(argument(3), MAP_SHARED | MAP_ANONYMOUS, MAP_SHARED | MAP_ANONYMOUS)]),
         (SYS_madvise, &[Is(argument(2), -1, MADV_REMOVE)]),

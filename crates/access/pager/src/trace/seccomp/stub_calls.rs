@@ -1,6 +1,6 @@
 //! The system calls that the code in `stub/` makes, for checking against a program's seccomp filter.
 
-use crate::abi::{PAGE, area};
+use crate::abi::{PAGE, UNTRACED, area};
 
 /// A call's name, its number, and its first arguments.
 pub type Call = (&'static str, i64, &'static [u64]);
@@ -17,8 +17,8 @@ const MAKE_WRITABLE: Call = ("mprotect", libc::SYS_mprotect, &[ADDRESS, area::BU
 /// The calls that attach the pager to a program.
 pub const ATTACH: &[Call] = &[
     ("io_uring_setup", libc::SYS_io_uring_setup, &[1, ADDRESS]),
-    ("mmap", libc::SYS_mmap, &[0, area::BYTES, 5, 0x822, NONE, 0]),
-    ("mmap", libc::SYS_mmap, &[0, PAGE, 0, 0x801, 3, 0]),
+    ("mmap", libc::SYS_mmap, &[0, area::BYTES, 5, 0x22, UNTRACED as u64, 0]),
+    ("mmap", libc::SYS_mmap, &[0, PAGE, 0, 1, 3, 0]),
     ("ioctl", libc::SYS_ioctl, &[3, 0xAA00, 0o2_004_000]),
     ("recvmsg", libc::SYS_recvmsg, &[3, ADDRESS]),
     ("sendmsg", libc::SYS_sendmsg, &[3, ADDRESS]),
@@ -44,8 +44,8 @@ pub const EVICT: &[Call] = &[
     ("ioctl", libc::SYS_ioctl, &[1, 0xC018_AA3F, ADDRESS]),
     ("ioctl", libc::SYS_ioctl, &[1, 0xC020_AA00, ADDRESS]),
     ("ioctl", libc::SYS_ioctl, &[1, 0xC028_AA05, ADDRESS]),
-    ("mmap", libc::SYS_mmap, &[ADDRESS, PAGE, 0, 0x932, NONE, 0]),
-    ("mmap", libc::SYS_mmap, &[ADDRESS, area::BUFFER_BYTES, 3, 0x832, NONE, 0]),
+    ("mmap", libc::SYS_mmap, &[ADDRESS, PAGE, 0, 0x132, UNTRACED as u64, 0]),
+    ("mmap", libc::SYS_mmap, &[ADDRESS, area::BUFFER_BYTES, 3, 0x32, UNTRACED as u64, 0]),
     ("mremap", libc::SYS_mremap, &[ADDRESS, PAGE, PAGE, 7, ADDRESS]),
     ("madvise", libc::SYS_madvise, &[ADDRESS, PAGE, 4]),
     ("madvise", libc::SYS_madvise, &[ADDRESS, PAGE, 18]),

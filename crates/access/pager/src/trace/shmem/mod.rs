@@ -140,7 +140,7 @@ impl Tracer {
 
     /// Returns [`Unhandled::Wait`] while another thread of the same address space is in an exclusive traced call or in
     /// the stub.
-    fn wait_for_owner(&mut self, id: Tracee) -> Handled {
+    pub(super) fn wait_for_owner(&mut self, id: Tracee) -> Handled {
         let is_taken = self.image(id).is_some_and(|image| image.owner.is_some_and(|owner| owner != id));
         if is_taken { Err(Unhandled::Wait) } else { Ok(()) }
     }

@@ -113,7 +113,7 @@ impl Tracer {
         self.shared.review.begin();
         let call = id.registers()?;
         let Some(segment) = self.shared.segments.iter().find(|segment| segment.id == int(call.rdi)) else {
-            return self.resume(id, Resume::Run(0));
+            return self.run_shmat(id, &call);
         };
         let (object, file, has_id) =
             (Arc::clone(&segment.object), Arc::clone(&segment.file), segment.attachment.is_some());
@@ -137,7 +137,7 @@ impl Tracer {
         }
         let may_run_stub = self.image(id).is_some() && self.thread(id).confinement.against_attaching().is_none();
         if !is_fit && (has_id || !is_same || !may_run_stub) {
-            return self.resume(id, Resume::Run(0));
+            return self.run_shmat(id, &call);
         }
         let flag = |given, then, otherwise| if has(call.rdx, given) { then } else { otherwise };
         let protection =
