@@ -99,6 +99,11 @@ impl Port {
         self.core.submit_queued(now, queued, token, mapping, op, &mut self.driver)
     }
 
+    /// See [`Core::abandon`].
+    pub fn abandon(&mut self, is_abandoned: impl Fn(u64) -> bool) {
+        self.core.abandon(is_abandoned);
+    }
+
     /// Sends the queued requests. Until the next [`Port::poll`], any event then makes the port's descriptor readable.
     pub fn flush(&mut self) {
         self.driver.flush();

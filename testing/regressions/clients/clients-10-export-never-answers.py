@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: export never answers
 """An export whose processor blade is paused and declared dead answers no command, not even with EIO after 30 s.
 
 CONTROL=1 kills the processor blade in place of pausing it."""

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: timed out write lands later
 """A write that timed out in a partition lands after a later write to the same page was acknowledged and flushed.
 
 Four hosts in network namespaces lose the network for 31 s. No majority is left, so nothing is declared dead.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: discard ignored after mapping lost region
 # variants: HOW=blade
 """A task that mapped a region while it was lost has its discards acknowledged and ignored, for as long as it runs.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: fenced nbd command never ends
 """An NBD command that the switch refuses as fenced never gets a reply while the export's processor blade is paused.
 
 The manual promises EIO after 30 s without an answer. CONTROL=1 also pauses both switches, so that no refusal comes and the deadline runs out.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: discard does nothing after reset of lost region
 """A task that maps a region while it is lost gets no extents, so after `region reset` its discards succeed and do nothing.
 
 The region is lost because the cluster went down and came up again, which loses every region until it is reset.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: old write lands after reconnect
 """Writes stall. The NBD client drops its connection, reconnects, sends them again, and then writes and flushes newer data.
 The dropped connection's writes must not land on top. With CONTROL=1 nothing stalls."""
 

@@ -474,7 +474,8 @@ impl Machine for Client {
             }
             event => {
                 if let Some(done) = self.port.as_mut().and_then(|(core, _)| core.handle(now, event, io)) {
-                    self.complete(done.token, done.result);
+                    let (token, result) = (done.token, done.result.map(<[u8]>::to_vec));
+                    self.complete(token, result.as_deref().map_err(Clone::clone));
                 }
             }
         }

@@ -86,6 +86,11 @@ impl Job {
         self.gathered.len()
     }
 
+    /// How much of the command's payload has yet to be taken from the input.
+    pub fn payload_left(&self) -> usize {
+        if self.work == Work::Write { narrow(self.end - self.next) } else { 0 }
+    }
+
     /// Sends page requests until all have gone. A write takes its payload off the front of `input`.
     pub fn issue(
         &mut self,
@@ -98,7 +103,7 @@ impl Job {
             let (page, offset) = (self.next / PAGE, narrow(self.next % PAGE));
             let page_end = self.end.min((page + 1) * PAGE);
             let length: usize = narrow(page_end - self.next);
-            // A range of pages must not leave its extent.
+            // A range of pages that leaves its extent would cost another round trip.
             let extent_end = || Extent::find(&export.extents, page).map_or(self.end.div_ceil(PAGE), Extent::end);
             let (op, next) = match self.work {
                 Work::Read => (Op::Read { page }, page_end),

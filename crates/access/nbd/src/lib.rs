@@ -4,7 +4,9 @@
 //! bytes out. [`serve`] runs sessions on sockets, in threads that each have a port of their own.
 
 mod arrivals;
+mod barrier;
 mod catalog;
+mod connection;
 mod handshake;
 mod job;
 mod placement;

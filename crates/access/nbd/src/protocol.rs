@@ -125,6 +125,13 @@ pub struct RequestHead {
     pub length: U32,
 }
 
+impl RequestHead {
+    /// How many bytes follow the header.
+    pub fn payload_bytes(&self) -> usize {
+        if self.command.get() == command::WRITE { self.length.get() as usize } else { 0 }
+    }
+}
+
 const _: () = assert!(size_of::<OptionHead>() == 16 && size_of::<RequestHead>() == 28);
 
 /// Appends the length of `fields` and then the fields.

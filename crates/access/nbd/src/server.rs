@@ -1,6 +1,8 @@
 //! Accepts NBD connections, and spreads them over worker threads.
 
 use crate::Catalog;
+use crate::barrier::Barrier;
+use crate::connection::Server;
 use crate::worker::{self, Accepted, CONNECTIONS_MAX};
 use fatewire_client::{Error, Event, Task};
 use fatewire_net::Mailbox;
@@ -40,6 +42,7 @@ impl Worker {
         task: &'a Task,
         catalog: &'a Catalog,
         connection_counts: &'a [AtomicUsize],
+        barrier: &'a Barrier,
     ) -> Result<Self, Error> {
         let mut port = task.port()?;
         catalog.exports.iter().try_for_each(|export| port.pipelined().attach(&export.attachment))?;
@@ -48,7 +51,13 @@ impl Worker {
         let own = thread.clone();
         let work = move || {
             own.get_or_init(rustix::thread::gettid);
-            worker::work(port.pipelined(), task.control_page(), catalog, connection_counts, &queue);
+            let (control_page, deadline) = (task.control_page(), task.port_options().deadline);
+            worker::work(
+                port.pipelined(),
+                &Server { control_page, catalog, barrier, deadline },
+                connection_counts,
+                &queue,
+            );
         };
         std::thread::Builder::new().name("nbd".into()).spawn_scoped(scope, work)?;
         Ok(Self { accepted: Some(accepted), waker, permits: Permits::default(), thread })
@@ -58,9 +67,9 @@ impl Worker {
         self.permits.held()
     }
 
-    fn give(&self, socket: Socket) {
+    fn give(&self, socket: Socket, number: u64) {
         if let Some(queue) = &self.accepted {
-            let _ = queue.send((socket, self.permits.take()));
+            let _ = queue.send((socket, number, self.permits.take()));
         }
         self.waker.wake();
     }
@@ -80,9 +89,10 @@ pub fn serve(task: &Task, catalog: &Catalog, listener: OwnedFd, interrupt: impl 
     let (listener, mut events) = (Socket::from(listener), task.events()?);
     listener.set_nonblocking(true)?;
     let connection_counts: Vec<_> = catalog.exports.iter().map(|_| AtomicUsize::new(0)).collect();
+    let (barrier, mut accepted) = (Barrier::new()?, 0);
     std::thread::scope(|scope| {
         // The first worker starts at once, so that a connection can be served even if starting more workers fails.
-        let mut workers = vec![Worker::start(scope, task, catalog, &connection_counts)?];
+        let mut workers = vec![Worker::start(scope, task, catalog, &connection_counts, &barrier)?];
         let listener = listener;
         fatewire_sys::scheduling::prioritize_notices(rustix::thread::gettid());
         loop {
@@ -112,14 +122,17 @@ pub fn serve(task: &Task, catalog: &Catalog, listener: OwnedFd, interrupt: impl 
                 Ok(socket) => {
                     if workers.len() < WORKERS_MAX
                         && workers.iter().all(|worker| worker.connections() > 0)
-                        && let Ok(worker) = Worker::start(scope, task, catalog, &connection_counts)
+                        && let Ok(worker) = Worker::start(scope, task, catalog, &connection_counts, &barrier)
                     {
                         workers.push(worker);
                     }
                     // If every worker is full, `socket` is dropped, and the client sees its connection close.
                     let idlest = workers.iter().min_by_key(|worker| worker.connections());
-                    if let Some(worker) = idlest.filter(|worker| worker.connections() < CONNECTIONS_MAX) {
-                        worker.give(socket);
+                    accepted += 1;
+                    if let Some(worker) = idlest.filter(|worker| worker.connections() < CONNECTIONS_MAX)
+                        && barrier.add(&socket, accepted).is_ok()
+                    {
+                        worker.give(socket, accepted);
                     }
                 }
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}

@@ -94,6 +94,24 @@ impl Session {
         }
     }
 
+    /// Takes all the input of a client that has hung up, which is at most what its socket held.
+    pub fn received_last(&mut self, now: Time, rest: &[u8]) {
+        self.resize_input((self.unread.len() + rest.len()).max(INPUT_BYTES));
+        self.input[self.unread.end..][..rest.len()].copy_from_slice(rest);
+        self.received(now, rest.len());
+        self.input_ended = true;
+    }
+
+    /// Whether the client has closed its side.
+    pub fn has_input_ended(&self) -> bool {
+        self.input_ended
+    }
+
+    /// Whether the input, once it has ended, lacks `NBD_CMD_DISC`. Such a client has given its commands up.
+    pub fn is_abandoned(&self) -> bool {
+        matches!(&self.phase, Phase::Transmission(it) if !it.disconnects_in(&self.input[self.unread.clone()]))
+    }
+
     fn resize_input(&mut self, bytes: usize) {
         let (old, unread) = (std::mem::replace(&mut self.input, vec![0; bytes].into()), self.unread.len());
         self.input[..unread].copy_from_slice(&old[std::mem::replace(&mut self.unread, 0..unread)]);

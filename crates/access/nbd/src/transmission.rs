@@ -66,6 +66,21 @@ impl Transmission {
         self.unsent.is_empty() && self.refused.is_none()
     }
 
+    /// Whether the commands in `input`, which is all that the client sent, end with `NBD_CMD_DISC`.
+    pub fn disconnects_in(&self, mut input: &[u8]) -> bool {
+        let unsent = self.unsent.iter().filter_map(|index| self.jobs[usize::from(*index)].as_ref());
+        let mut payload = unsent.map(Job::payload_left).sum::<usize>() + self.refused.as_ref().map_or(0, |it| it.0);
+        while let Some((head, rest)) = input.get(payload..).and_then(|it| RequestHead::read_from_prefix(it).ok())
+            && head.magic.get() == magic::REQUEST
+        {
+            if head.command.get() == command::DISC {
+                return true;
+            }
+            (input, payload) = (rest, head.payload_bytes());
+        }
+        false
+    }
+
     /// Sends page requests, and takes commands off the front of `input` for as long as there is room.
     /// Unless `admit` holds, each new command is refused because the server is stopping.
     pub fn advance(
@@ -110,8 +125,7 @@ impl Transmission {
                 Err((errno, why)) => {
                     let mut reply = Vec::new();
                     Reply::Error(errno, why).put(&mut reply, head.cookie.get(), self.terms.structured);
-                    let payload = if head.command.get() == command::WRITE { head.length.get() } else { 0 };
-                    self.refused = Some((payload as usize, reply));
+                    self.refused = Some((head.payload_bytes(), reply));
                 }
             }
         }

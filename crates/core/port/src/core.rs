@@ -3,6 +3,8 @@
 
 use crate::links::Links;
 use crate::op::{Completion, Error, Op};
+use crate::remainder::Remainder;
+use crate::switch_clock::SwitchClock;
 use fatewire_wire::command::Attachment;
 use fatewire_wire::control_page::{Cell, ControlPage, Delivery, State};
 use fatewire_wire::domain::Edge;
@@ -20,6 +22,9 @@ const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
 
 /// When a request has waited this long, the port publishes the reason.
 const EXPLAIN_AFTER: Duration = Duration::from_secs(1);
+
+/// The body of an answer, or the reason why there is none.
+type Outcome<'a> = Result<&'a [u8], Error>;
 
 /// The settings of a port.
 #[derive(Clone, Copy, Debug)]
@@ -71,8 +76,13 @@ struct Slot {
     stage: SlotState,
     token: u64,
     request: Request,
-    /// How many times the request has been sent with its current serial.
+    /// How many of the sendings with the current serial may have had an effect.
     sendings: u8,
+    /// A sending went on a link that has since closed, so the switch may yet start it.
+    has_strayed: bool,
+    /// See [`Core::abandon`].
+    is_abandoned: bool,
+    remainder: Option<Box<Remainder>>,
     /// A write's data, kept in case the request must be sent again.
     body: Vec<u8>,
     cell: Cell,
@@ -102,10 +112,21 @@ impl Slot {
         if self.sendings > 1 {
             return Err(Error::Broken("the region was reset while this write had no answer".into()));
         }
-        self.request.serial = serials.next().into();
         self.request.generation = generation.0.into();
-        self.sendings = 0;
+        self.restart(serials);
         Ok(())
+    }
+
+    /// Makes the slot's request a new one to the switch.
+    fn restart(&mut self, serials: &mut Serials) {
+        self.request.serial = serials.next().into();
+        self.sendings = 0;
+    }
+
+    /// Whether the request is to be neither sent again nor waited for. One that has strayed is seen through, because
+    /// only its answer shows that it cannot land later.
+    fn is_given_up(&self) -> bool {
+        self.is_abandoned && !self.has_strayed
     }
 }
 
@@ -124,6 +145,9 @@ pub struct Core {
     any_unsent: bool,
     serials: Serials,
     links: Links,
+    switch_clock: SwitchClock,
+    /// The bitmap of the last probe that was carried out in parts.
+    bitmap: Vec<u8>,
     next_review: Time,
     /// No request needs a review before this time, so the port does not wake up for one. On an overloaded host, where
     /// every answer is late, such wake-ups would take CPU time from the answers.
@@ -148,6 +172,8 @@ impl Core {
             any_unsent: false,
             serials: Serials(now.0),
             links: Links::default(),
+            switch_clock: SwitchClock::default(),
+            bitmap: Vec::new(),
             next_review: now,
             needs_review_at: now,
             waiting: None,
@@ -252,14 +278,27 @@ impl Core {
         let fresh = || u16::try_from(self.slots.len()).ok().filter(|_| self.slots.len() < SLOTS_PER_PORT);
         let number = self.free.pop().or_else(fresh).ok_or(Error::Full)?;
         let (serial, generation, mapping) = (self.serials.next().into(), generation.0.into(), mapping.0.into());
-        let request =
-            Request { op, slot: number.into(), serial, generation, mapping, page: page.into(), arg: arg.into() };
+        let (slot, page, arg, expiry) = (number.into(), page.into(), arg.into(), Time::NEVER.0.into());
+        let request = Request { op, slot, serial, generation, mapping, page, arg, expiry };
         let index = usize::from(number);
         let mut body = self.slots.get_mut(index).map(|slot| std::mem::take(&mut slot.body)).unwrap_or_default();
         data.clone_into(&mut body);
         let (stage, cell) = (SlotState::Unsent, *cell);
-        let slot =
-            Slot { stage, token, request, sendings: 0, body, cell, watermark_target, owner, since, reason: None };
+        let slot = Slot {
+            stage,
+            token,
+            request,
+            sendings: 0,
+            has_strayed: false,
+            is_abandoned: false,
+            remainder: None,
+            body,
+            cell,
+            watermark_target,
+            owner,
+            since,
+            reason: None,
+        };
         match self.slots.get_mut(index) {
             Some(place) => *place = slot,
             None => self.slots.push(slot),
@@ -269,16 +308,30 @@ impl Core {
         Ok(())
     }
 
+    /// Stops resending the writes and discards whose tokens `is_abandoned` selects. Each still gets its completion, and
+    /// cannot land on a write that begins after that.
+    pub fn abandon(&mut self, is_abandoned: impl Fn(u64) -> bool) {
+        for slot in self.slots.iter_mut().filter(|slot| slot.request.writes() && is_abandoned(slot.token)) {
+            slot.is_abandoned = true;
+        }
+    }
+
     /// Handles an event on one of the port's links, and returns the request that the event completes, if any.
     pub fn handle<'a, Mail>(
-        &mut self,
+        &'a mut self,
         now: Time,
         event: Event<'a, Mail>,
         io: &mut impl Io<Mail>,
     ) -> Option<Completion<'a>> {
         let (link, refused) = match event {
             Event::Frame(link, frame) => match self.receive(now, link, frame, io) {
-                Ok(completion) => return completion,
+                Ok(None) => return None,
+                Ok(Some((index, result))) => {
+                    let gathered = self.slots[index].remainder.take().map(|parts| self.bitmap = parts.bitmap);
+                    let Completion { token, at, result } = self.complete(now, index, result);
+                    let result = if gathered.is_some() { result.map(|_| &self.bitmap[..]) } else { result };
+                    return Some(Completion { token, at, result });
+                }
                 Err(Malformed) => (link, false),
             },
             Event::Closed { link, refused } => (link, refused),
@@ -316,7 +369,10 @@ impl Core {
         if self.any_unsent && self.control_page.state() == State::Open {
             self.any_unsent = false;
             for index in 0..self.slots.len() {
-                if self.slots[index].stage == SlotState::Unsent {
+                let slot = &self.slots[index];
+                if slot.stage == SlotState::Unsent && slot.is_given_up() {
+                    done(self.complete(now, index, Err(Error::Invalid("the write was abandoned".into()))));
+                } else if slot.stage == SlotState::Unsent {
                     self.send(now, index, io);
                 }
             }
@@ -348,14 +404,20 @@ impl Core {
                 io,
             );
             self.unsend(|_| true);
+            self.switch_clock = SwitchClock::default();
+            // The new switch fences the old one at the blades before it serves.
+            self.slots.iter_mut().for_each(|slot| slot.has_strayed = false);
         }
     }
 
     #[inline]
     fn send<Mail>(&mut self, now: Time, index: usize, io: &mut impl Io<Mail>) {
         let slot = &mut self.slots[index];
-        match self.links.route(now, slot.owner, &self.options, io) {
+        match (!slot.is_given_up()).then(|| self.links.route(now, slot.owner, &self.options, io)).flatten() {
             Some(link) => {
+                if let Some(deadline) = self.options.deadline.filter(|_| slot.request.writes()) {
+                    slot.request.expiry = self.switch_clock.reached_by(slot.since + deadline).0.into();
+                }
                 io.send(link, slot.request.as_bytes(), &slot.body);
                 slot.stage = SlotState::Sent(link);
                 slot.sendings = slot.sendings.saturating_add(1);
@@ -370,6 +432,7 @@ impl Core {
     fn unsend(&mut self, lost: impl Fn(LinkId) -> bool) {
         for slot in self.slots.iter_mut().filter(|slot| matches!(slot.stage, SlotState::Sent(link) if lost(link))) {
             slot.stage = SlotState::Unsent;
+            slot.has_strayed = true;
             slot.reason = None;
             self.any_unsent = true;
         }
@@ -381,6 +444,7 @@ impl Core {
         self.unsend(|other| other == link);
     }
 
+    /// Handles a frame from the switch, and returns the slot that it completes, with the result.
     #[inline]
     fn receive<'a, Mail>(
         &mut self,
@@ -388,12 +452,13 @@ impl Core {
         link: LinkId,
         frame: &'a [u8],
         io: &mut impl Io<Mail>,
-    ) -> Result<Option<Completion<'a>>, Malformed> {
+    ) -> Result<Option<(usize, Outcome<'a>)>, Malformed> {
         let Some(switch_epoch) = self.links.switch().map(|switch| switch.switch_epoch) else { return Ok(None) };
         let Some(greeted) = self.links.greeted(link) else { return Ok(None) };
         if !*greeted {
-            *greeted = decode::<Greeting>(frame)?.switch == switch_epoch;
-            return if *greeted { Ok(None) } else { Err(Malformed) };
+            let greeting = decode::<Greeting>(frame).ok().filter(|it| it.switch == switch_epoch).ok_or(Malformed)?;
+            (*greeted, self.switch_clock) = (true, SwitchClock::heard(now, greeting.clock));
+            return Ok(None);
         }
         let (reply, body) = Reply::parse(frame)?;
         let index = usize::from(reply.slot.get());
@@ -418,6 +483,24 @@ impl Core {
                 }
                 Err(error) => Err(error),
             },
+            Status::Expired => {
+                let reading = Time(u64::from_le_bytes(body.try_into().map_err(|_| Malformed)?));
+                self.switch_clock = SwitchClock::heard(now, reading);
+                slot.sendings -= u8::from(slot.sendings < u8::MAX);
+                self.send(now, index, io);
+                return Ok(None);
+            }
+            Status::TooLong => {
+                let pages = u32::from_le_bytes(body.try_into().map_err(|_| Malformed)?);
+                if !(1..slot.request.pages()).contains(&pages) {
+                    return Err(Malformed);
+                }
+                slot.remainder.get_or_insert_with(|| Box::new(Remainder::of(&slot.request)));
+                slot.request.arg = pages.into();
+                slot.restart(&mut self.serials);
+                self.send(now, index, io);
+                return Ok(None);
+            }
             Status::Moved => {
                 let owner = PipelineId(u16::from_le_bytes(body.try_into().map_err(|_| Malformed)?));
                 self.learn_owner(index, owner, io);
@@ -430,7 +513,7 @@ impl Core {
             // A fence is final, so it is accepted from any switch. The control page may have a more precise cause.
             Status::Fenced => {
                 let error = self.check_open().err().unwrap_or_else(|| Error::Failed(text()));
-                return Ok(Some(self.complete(now, index, Err(error))));
+                return Ok(Some((index, Err(error))));
             }
             Status::Broken => Err(Error::Broken(text())),
             Status::Invalid => Err(Error::Invalid(text())),
@@ -452,7 +535,14 @@ impl Core {
         if self.control_page.check_delivery(slot.cell, Generation(reply.generation.get()), edge, switch_epoch)
             == Delivery::Deliver
         {
-            return Ok(Some(self.complete(now, index, result)));
+            if let (Ok(answer), Some(remainder)) = (&result, &mut slot.remainder)
+                && remainder.advance(&mut slot.request, answer)
+            {
+                slot.restart(&mut self.serials);
+                self.send(now, index, io);
+                return Ok(None);
+            }
+            return Ok(Some((index, result)));
         }
         // The answer is dropped. `tick` sends the request again if the control page reopens, and the retry table keeps
         // a write from being applied twice.
@@ -480,7 +570,7 @@ impl Core {
     }
 
     #[inline]
-    fn complete<'a>(&mut self, now: Time, index: usize, result: Result<&'a [u8], Error>) -> Completion<'a> {
+    fn complete<'a>(&mut self, now: Time, index: usize, result: Outcome<'a>) -> Completion<'a> {
         let slot = &mut self.slots[index];
         slot.stage = SlotState::Free;
         slot.watermark_target = None;

@@ -11,11 +11,11 @@ pub enum Op<'a> {
     Read { page: u64 },
     /// Puts `data` at byte `offset` of a page, in one step.
     Write { page: u64, offset: usize, data: &'a [u8] },
-    /// Turns pages of one extent into holes.
+    /// Turns pages into holes, one extent at a time.
     Discard { page: u64, pages: u32 },
     /// Makes every acknowledged write to the extent that holds `page` durable.
     Flush { page: u64 },
-    /// Asks which pages of one extent hold data. The answer is a bitmap, lowest bit first.
+    /// Asks which pages hold data. The answer is a bitmap, lowest bit first.
     Probe { page: u64, pages: u32 },
 }
 
@@ -74,7 +74,8 @@ pub enum Error {
     /// No copy of the page passes its checksum.
     #[error("{0}")]
     Corrupt(String),
-    /// The deadline passed. The text says what the request was waiting for.
+    /// The deadline passed. The text says what the request was waiting for. A write cannot land on any that begins
+    /// after this.
     #[error("no answer in time: {0}")]
     TimedOut(String),
     /// The port already has as many requests in flight as it can hold.

@@ -41,28 +41,29 @@ pub fn bytes(offset: u64, length: usize) -> impl Iterator<Item = Piece> + Clone 
     })
 }
 
-/// The requests that discard `pages`. Pages beyond the extents are skipped.
+/// The requests that discard `pages`.
 pub fn discards(extents: &[Extent], pages: Range<u64>) -> impl Iterator<Item = Op<'static>> {
     runs(extents, pages, u32::MAX).map(|(page, pages)| Op::Discard { page, pages })
 }
 
-/// The requests that probe `pages`. Pages beyond the extents are skipped.
+/// The requests that probe `pages`.
 pub fn probes(extents: &[Extent], pages: Range<u64>) -> impl Iterator<Item = Op<'static>> {
     runs(extents, pages, PROBE_PAGES_MAX).map(|(page, pages)| Op::Probe { page, pages })
 }
 
 /// The requests that flush every extent with a page in `pages`.
 pub fn flushes(extents: &[Extent], pages: Range<u64>) -> impl Iterator<Item = Op<'static>> {
-    runs(extents, pages, u32::MAX).map(|(page, _)| Op::Flush { page })
+    let end = extents.last().map_or(0, Extent::end).min(pages.end);
+    runs(extents, pages.start..end, u32::MAX).map(|(page, _)| Op::Flush { page })
 }
 
 /// Splits `pages` into runs of at most `longest` pages, each within one extent. Yields each run's first page and
-/// length.
+/// length. Pages beyond the extents are covered too, because a mapping of a lost region knows none.
 fn runs(extents: &[Extent], mut pages: Range<u64>, longest: u32) -> impl Iterator<Item = (u64, u32)> {
     iter::from_fn(move || {
-        let extent = Extent::find(extents, pages.start).filter(|_| !pages.is_empty())?;
-        let length = u32::try_from(extent.end().min(pages.end) - pages.start).ok()?.min(longest);
-        let first = pages.start;
+        let first = pages.clone().next()?;
+        let end = Extent::find(extents, first).map_or(pages.end, |extent| extent.end().min(pages.end));
+        let length = u32::try_from(end - first).unwrap_or(longest).min(longest);
         pages.start += u64::from(length);
         Some((first, length))
     })

@@ -97,7 +97,7 @@ impl Scene {
 
     fn greet(&mut self, switch_epoch: u32) {
         let link = LinkId(self.io.dialled.len() as u64);
-        self.event(Event::Frame(link, &encode(&Greeting { switch: SwitchEpoch(switch_epoch) })));
+        self.event(Event::Frame(link, &encode(&Greeting { switch: SwitchEpoch(switch_epoch), clock: Time(0) })));
     }
 
     /// Answers the `nth` frame that the port has sent.
@@ -110,6 +110,10 @@ impl Scene {
         let Request { slot, serial, .. } = Request::parse(frame).unwrap().0;
         let reply = Reply { status, slot, serial, generation: 0.into(), watermark: watermark.0.into() };
         self.event(Event::Frame(*link, &[reply.as_bytes(), body].concat()));
+    }
+
+    fn request(&self, nth: usize) -> Request {
+        Request::parse(&self.io.sent[nth].1).unwrap().0
     }
 
     fn assert_sent_alike_on(&self, links: &[u64]) {
@@ -331,9 +335,10 @@ fn pieces_cover_their_range_exactly() {
         }
         assert_eq!(covered, length);
     }
-    let discards = [(7, 3), (10, 10), (20, 10)].map(|(page, pages)| Op::Discard { page, pages });
+    let discards = [(7, 3), (10, 10), (20, 10), (30, 69)].map(|(page, pages)| Op::Discard { page, pages });
     assert_eq!(split::discards(&extents(), 7..99).collect::<Vec<_>>(), discards);
     assert_eq!(split::flushes(&extents(), 9..11).count(), 2);
+    assert_eq!(split::flushes(&extents(), 0..u64::MAX).count(), 3);
 }
 
 #[test]
@@ -349,4 +354,50 @@ fn a_port_follows_an_extent_to_its_new_pipeline_whatever_it_is_attached_with() {
     let lanes: Vec<_> = scene.io.dialled.iter().map(|to| to.lane).collect();
     assert_eq!((lanes, &scene.io.closed), ([0, 7].map(|id| Lane::Data(PipelineId(id))).into(), &vec![LinkId(1)]));
     assert_eq!(scene.io.sent[1], (LinkId(2), scene.io.sent[0].1.clone()), "the write is sent again under its name");
+}
+
+#[test]
+fn a_write_expires_at_the_switch_before_its_deadline_passes_at_the_port() {
+    const READING: u64 = 77_000_000_000;
+    let mut scene = Scene::writing(Options { deadline: Some(Duration::from_secs(30)), ..Options::default() });
+    assert_eq!(scene.request(0).expiry, 0, "the switch's clock is not known yet");
+    scene.pass(10_000);
+    scene.answer(0, Status::Expired, &READING.to_le_bytes());
+    assert_eq!(scene.request(1).expiry, READING + 18_000_000_000);
+    assert_eq!(scene.request(1).serial, scene.request(0).serial);
+    scene.submit(2, Op::Read { page: 0 }).unwrap();
+    assert_eq!(scene.request(2).expiry, u64::MAX);
+    scene.crown(2);
+    scene.pass(0);
+    assert_eq!(scene.request(3).expiry, 0, "another switch has another clock");
+}
+
+#[test]
+fn an_abandoned_write_is_sent_again_only_if_an_earlier_sending_may_still_land() {
+    let mut scene = Scene::writing(Options::default());
+    scene.port.abandon(|token| token == 1);
+    scene.answer(0, Status::Retry, b"");
+    scene.pass(0);
+    assert!(matches!(scene.done[..], [(1, Err(_))]) && scene.io.sent.len() == 1);
+
+    let mut scene = Scene::writing(Options::default());
+    scene.port.abandon(|token| token == 1);
+    scene.event(Event::Closed { link: LinkId(1), refused: false });
+    scene.pass(300);
+    assert_eq!(scene.done, []);
+    scene.assert_sent_alike_on(&[1, 2]);
+}
+
+#[test]
+fn a_range_that_leaves_its_extent_is_carried_out_in_parts() {
+    let mut scene = Scene::new(Options::default());
+    scene.submit(1, Op::Probe { page: 5, pages: 12 }).unwrap();
+    scene.greet(1);
+    scene.answer(0, Status::TooLong, &3_u32.to_le_bytes());
+    scene.answer(1, Status::Ok, &[0b101]);
+    assert_eq!(scene.done, []);
+    scene.answer(2, Status::Ok, &[0b0010_0001, 1]);
+    assert_eq!([1, 2].map(|nth| (scene.request(nth).page.get(), scene.request(nth).pages())), [(5, 3), (8, 9)]);
+    assert!(scene.request(1).serial < scene.request(2).serial);
+    assert_eq!(scene.done, [(1, Ok(vec![0b0000_1101, 0b1001]))]);
 }

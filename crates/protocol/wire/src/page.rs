@@ -8,7 +8,7 @@
 //! previous reply has arrived. Resetting a region clears its retry tables, so a request also says which generation of
 //! the region its port knew: see [`Request::predates`].
 
-use crate::{Generation, Incarnation, Malformed, PAGE_SIZE, SwitchEpoch};
+use crate::{Generation, Incarnation, Malformed, PAGE_SIZE, SwitchEpoch, Time};
 use serde::{Deserialize, Serialize};
 use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{Immutable, IntoBytes, KnownLayout, TryFromBytes, Unaligned};
@@ -30,9 +30,11 @@ pub const PORT_FRAME_BYTES_MAX: usize = size_of::<Request>() + PAGE_SIZE;
 pub struct Greeting {
     /// The switch epoch that every reply on this link belongs to.
     pub switch: SwitchEpoch,
+    /// The switch's clock, for [`Request::expiry`].
+    pub clock: Time,
 }
 
-/// What a request asks for. A range must lie within one extent.
+/// What a request asks for. A range that leaves its extent gets [`Status::TooLong`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, TryFromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(u8)]
 pub enum Op {
@@ -67,6 +69,8 @@ pub struct Request {
     pub page: U64,
     /// See [`Op`].
     pub arg: U32,
+    /// The [`Time`] on the switch's clock from which it must not start this sending of the request.
+    pub expiry: U64,
 }
 
 impl Request {
@@ -83,9 +87,14 @@ impl Request {
         if fits && usize::from(request.slot.get()) < SLOTS_PER_PORT { Ok((request, body)) } else { Err(Malformed) }
     }
 
+    /// Whether this is a write or a discard.
+    pub fn writes(&self) -> bool {
+        matches!(self.op, Op::Write | Op::Discard)
+    }
+
     /// Whether this is a write or discard that its port began in a generation other than `generation`.
     pub fn predates(&self, generation: Generation) -> bool {
-        matches!(self.op, Op::Write | Op::Discard) && self.generation.get() != generation.0
+        self.writes() && self.generation.get() != generation.0
     }
 
     /// How many pages the request covers.
@@ -122,6 +131,12 @@ pub enum Status {
     /// Not final: the switch is forwarding the request to the pipeline that owns its extent, and tells the port in case
     /// the extent has moved. The body is that pipeline's number, as two little-endian bytes.
     Moved,
+    /// This sending has reached its [expiry](Request::expiry), and had no effect. The body is the switch's clock, as
+    /// eight little-endian bytes.
+    Expired,
+    /// The range leaves its extent, and this sending had no effect. The body is the number of its pages that lie in the
+    /// extent, as four little-endian bytes.
+    TooLong,
 }
 
 impl Status {
@@ -222,4 +237,4 @@ impl Watermark {
     }
 }
 
-const _: () = assert!(size_of::<Request>() == 35 && size_of::<Reply>() == 23);
+const _: () = assert!(size_of::<Request>() == 43 && size_of::<Reply>() == 23);

@@ -86,6 +86,7 @@ fn a_request_must_fit_its_page_and_its_slots() {
             mapping: 1.into(),
             page: 0.into(),
             arg: arg.into(),
+            expiry: u64::MAX.into(),
         };
         Request::parse(&[head.as_bytes(), &vec![0; body]].concat()).is_ok()
     };

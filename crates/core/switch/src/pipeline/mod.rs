@@ -194,6 +194,14 @@ impl Pipeline {
                 self.shared.ports.reply(origin, Reply::to(request, Status::Outdated, generation), Body::Own(&[]), io);
                 return None;
             }
+            Err(Stop::Expired) => {
+                self.shared.ports.turn_back(origin, request, Status::Expired, &now.0.to_le_bytes(), io);
+                return None;
+            }
+            Err(Stop::TooLong(pages)) => {
+                self.shared.ports.turn_back(origin, request, Status::TooLong, &pages.to_le_bytes(), io);
+                return None;
+            }
             Err(Stop::Refuse(status, reason)) => {
                 self.shared.counters.refused += 1;
                 self.shared.ports.tell(origin, request, status, &reason, io);
@@ -521,7 +529,9 @@ impl Machine for Pipeline {
             self.next_round = now + ROUND;
         }
         match event {
-            Event::Accepted(link, who) => self.shared.ports.accept(link, &who, self.shared.tables.switch_epoch(), io),
+            Event::Accepted(link, who) => {
+                self.shared.ports.accept(now, link, &who, self.shared.tables.switch_epoch(), io)
+            }
             Event::Frame(link, frame) => {
                 let outcome = match self.shared.blades.heard_on(link, now) {
                     Some(blade) => self.blade_frame(now, blade, frame, io),

@@ -9,7 +9,7 @@ use crate::mail::{Mail, Message, Origin};
 use crate::tables::TaskKey;
 use fatewire_wire::page::{Greeting, PORTS_PER_TASK_MAX, Reply, Request, SLOTS_PER_PORT, Status};
 use fatewire_wire::{
-    Generation, Identity, Io, Lane, LinkId, Malformed, PAGE_SIZE, PipelineId, PortId, RackId, SwitchEpoch,
+    Generation, Identity, Io, Lane, LinkId, Malformed, PAGE_SIZE, PipelineId, PortId, RackId, SwitchEpoch, Time,
 };
 use std::collections::BTreeSet;
 use zerocopy::IntoBytes;
@@ -66,11 +66,18 @@ impl Ports {
     /// Accepts and greets a port of this rack if the switch is active, and closes any other link. A ticket
     /// authenticates only the task and not the port's index, so the index is checked here: each index takes room in the
     /// retry tables.
-    pub fn accept(&mut self, link: LinkId, who: &Identity, switch_epoch: Option<SwitchEpoch>, io: &mut impl Io<Mail>) {
+    pub fn accept(
+        &mut self,
+        now: Time,
+        link: LinkId,
+        who: &Identity,
+        switch_epoch: Option<SwitchEpoch>,
+        io: &mut impl Io<Mail>,
+    ) {
         match (who, switch_epoch) {
             (&Identity::Port(rack, port), Some(switch)) if rack == self.rack && port.index < PORTS_PER_TASK_MAX => {
                 self.links.insert(link, Link { port, unanswered: 0 });
-                io.say(link, &Greeting { switch });
+                io.say(link, &Greeting { switch, clock: now });
             }
             _ => io.close(link),
         }
@@ -115,8 +122,19 @@ impl Ports {
 
     /// Replies with `status` and a `reason` in words to a request that has not been admitted.
     pub fn tell(&mut self, origin: Origin, request: &Request, status: Status, reason: &str, io: &mut impl Io<Mail>) {
-        let body = Body::Own(&reason.as_bytes()[..reason.floor_char_boundary(PAGE_SIZE)]);
-        self.reply(origin, Reply::to(request, status, Generation(0)), body, io);
+        self.turn_back(origin, request, status, &reason.as_bytes()[..reason.floor_char_boundary(PAGE_SIZE)], io);
+    }
+
+    /// Replies with `status` and `body` to a request that has not been admitted.
+    pub fn turn_back(
+        &mut self,
+        origin: Origin,
+        request: &Request,
+        status: Status,
+        body: &[u8],
+        io: &mut impl Io<Mail>,
+    ) {
+        self.reply(origin, Reply::to(request, status, Generation(0)), Body::Own(body), io);
     }
 
     /// Sends a reply on one of this pipeline's own links. A final reply gives the link its credit back.
@@ -170,7 +188,7 @@ mod tests {
         let (mut ports, mut closed) = (Ports::new(RackId(0), PipelineId(0)), Closed(Vec::new()));
         for index in [PORTS_PER_TASK_MAX - 1, PORTS_PER_TASK_MAX] {
             let port = Identity::Port(RackId(0), PortId { task: TaskId(1), index });
-            ports.accept(LinkId(index.into()), &port, Some(SwitchEpoch(1)), &mut closed);
+            ports.accept(Time(0), LinkId(index.into()), &port, Some(SwitchEpoch(1)), &mut closed);
         }
         assert_eq!(closed.0, [LinkId(PORTS_PER_TASK_MAX.into())]);
     }

@@ -1,4 +1,4 @@
-//! The checks on a request that only read the tables: the switch's lease, the task's admission, holds, the region's
+//! The checks on a request that only read the tables: its expiry, the switch's lease, the task's admission, holds, the region's
 //! state, and the translation of the page to an extent.
 
 use crate::tables::{Access, MappingEntry};
@@ -29,6 +29,10 @@ pub enum Stop {
     /// The request was first sent before the region was reset, and the region's retry records from that time are gone.
     /// The value is the region's current generation.
     Outdated(Generation),
+    /// The port may have given the request up, and told its caller so.
+    Expired,
+    /// Only this many of the request's pages lie in its extent.
+    TooLong(u32),
 }
 
 fn fenced() -> Stop {
@@ -58,6 +62,9 @@ impl Stages {
     /// Checks a request from `task`, and returns its mapping and the extent that contains its page.
     pub fn route(&mut self, now: Time, task: TaskId, request: &Request) -> Result<(&MappingEntry, Extent), Stop> {
         let (tables, id) = (&*self.tables, MapId(request.mapping.get()));
+        if now.0 >= request.expiry.get() {
+            return Err(Stop::Expired);
+        }
         if !tables.leased(now) {
             return Err(Stop::Wait(UNLEASED));
         }
@@ -94,7 +101,7 @@ impl Stages {
                 Err(Stop::Outdated(region.generation))
             }
             Some(extent) if u64::from(pages) <= extent.end() - page => Ok((mapping, *extent)),
-            Some(_) => Err(Stop::Refuse(Status::Invalid, format!("{pages} pages from page {page} leave their extent"))),
+            Some(extent) => Err(Stop::TooLong(u32::try_from(extent.end() - page).expect("fewer than `pages`"))),
             // A correct port checks its bounds, so the region must have grown, and the new extent has not reached this
             // switch yet.
             None => Err(Stop::UnknownRow(UNGROWN)),

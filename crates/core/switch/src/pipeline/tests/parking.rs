@@ -28,7 +28,16 @@ fn fill_port(pipeline: &mut Pipeline, link: u64, op: Op, body: &[u8]) {
     pipeline.handle(Time(1), Event::Accepted(LinkId(link), port), &mut NullIo);
     for slot in (0_u16..).take(SLOTS_PER_PORT) {
         let (serial, mapping, page) = (0.into(), u64::MAX.into(), 0.into());
-        let request = Request { op, slot: slot.into(), serial, generation: 0.into(), mapping, page, arg: 0.into() };
+        let request = Request {
+            op,
+            slot: slot.into(),
+            serial,
+            generation: 0.into(),
+            mapping,
+            page,
+            arg: 0.into(),
+            expiry: u64::MAX.into(),
+        };
         pipeline.handle(Time(1), Event::Frame(LinkId(link), &[request.as_bytes(), body].concat()), &mut NullIo);
     }
 }

@@ -202,6 +202,7 @@ impl Rig {
             mapping: mapping(task).0.into(),
             page: (u64::from(extent) * u64::from(PAGES) + u64::from(page)).into(),
             arg: u32::from(matches!(op, Op::Probe | Op::Discard)).into(),
+            expiry: u64::MAX.into(),
         };
         let body: &[u8] = if op == Op::Write { &[1; PAGE_SIZE] } else { &[] };
         self.hear(link, &[request.as_bytes(), body].concat());

@@ -1,0 +1,45 @@
+# A dropped NBD connection's writes landed on newer ones
+
+Id: outside-1. Found by a model tester.
+
+## How it showed
+
+Writes stalled, and the client dropped its connection, reconnected, and wrote and flushed newer data. The export then
+worked through the old connection's queue, on top of that data.
+
+## Cause
+
+Since `NBD_CMD_DISC` was made to carry out everything before it, the export carried out whatever a closed connection had
+sent. Nothing ordered that against other connections.
+
+## Fix
+
+- `barrier.rs` keeps every socket in one epoll set that reports only hang-ups. A worker asks it after reading a write,
+  and waits while any other connection has hung up and still has requests unanswered. It covers connections that were
+  open before the dropped one, as a multi-connection client's are.
+- After a hang-up the rest of the input is read. Without `NBD_CMD_DISC` in it, writes that have not started are refused, and
+  the port stops resending those that the switch turns back. That is what protects a second export's clients.
+- Over TCP a close waits behind unread data. A connection that is stalled with its input full bars the others as if it
+  had hung up, until 100 ms after its next reply, which a closed socket answers with a reset.
+
+## What was rejected
+
+- Waiting only when a connection is accepted misses the multi-connection client.
+- Closing the port's link makes the switch forget waiting writes, but gives no word of when it has.
+- Extending a suspicion at each new stall lets one busy connection starve the rest into `EIO`.
+
+## What no export can do
+
+NBD has no session id. If the hang-up has not arrived, as after a partition between client and export, the old
+connection looks like a live and quiet one, and the client's kernel may resend a write later. A second export cannot know
+of the first one's connections at all, so an export that is stopped just as it sends a write can still land it late.
+`fatewire stop` on the old export closes both holes, and the manual says so.
+
+## Cost
+
+One `epoll_wait` for each read from a socket. After a stall over TCP, other connections' writes wait 100 ms longer.
+
+## Tests
+
+`outside-1` and the four variants of `outside-1b` in `testing/regressions`, which all fail without the fix, and
+`an_abandoned_write_is_sent_again_only_if_an_earlier_sending_may_still_land`.
