@@ -1,9 +1,9 @@
 //! The ext4 file system on an [`Image`](crate::Image), which the kernel reaches through a loop device.
 //!
-//! Every call here may wait for the image, so none may be made in the process that serves it. See [`run`].
+//! Every call here may wait for the image, so none may be made in the process that serves it. See `run` in the crate's root.
 
+use crate::Error;
 use crate::mount_point::{self, MountPoint};
-use crate::{Error, run};
 use fatewire_sys::loop_device;
 use fatewire_sys::mount::{Cached, shut_down};
 use rustix::fs::{Mode, OFlags, openat, syncfs};
@@ -17,7 +17,6 @@ use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::process::Command;
 
 /// Identifies a file system, wherever it is mounted and whatever else has its path or its loop device later.
 ///
@@ -41,11 +40,10 @@ pub struct Unattached {
 impl Unattached {
     /// Mounts the file system in `image`. With `format` it is made first.
     pub fn new(image: &Path, format: bool) -> Result<Self, Error> {
-        if format {
-            // The block size is the page size, because the rack writes a page atomically and so no block can be torn.
-            run(Command::new("mkfs.ext4").args(["-q", "-F", "-b", "4096", "-m", "0"]).arg(image))?;
-        }
         let image = File::options().read(true).write(true).open(image).map_err(Error::Fuse)?;
+        if format {
+            crate::format::format(&image)?;
+        }
         let (device, loop_number) = loop_device::attach(&image).map_err(Error::Loop)?;
         let disk_sequence = loop_device::sequence(&device).map_err(Error::Loop)?;
         let mounted = mount_privately(loop_number, "rw").and_then(|mount| {

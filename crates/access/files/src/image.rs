@@ -10,12 +10,6 @@ use std::path::Path;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 
-/// The smallest volume on which ext4 has a journal and room to be of use.
-pub const VOLUME_BYTES_MIN: u64 = 16 << 20;
-
-const MAGIC_OFFSET: u64 = 1080;
-const MAGIC: [u8; 2] = 0xEF53_u16.to_le_bytes();
-
 /// A device that this process serves as a file, for as long as anybody has that file open.
 #[derive(Debug)]
 pub struct Image(JoinHandle<io::Result<()>>);
@@ -40,18 +34,4 @@ impl Image {
     pub fn is_released(&self) -> bool {
         self.0.is_finished()
     }
-}
-
-/// Whether a device is blank. One that holds anything but ext4 is refused.
-pub fn needs_format(device: &impl Device) -> Result<bool, Error> {
-    if device.bytes() < VOLUME_BYTES_MIN {
-        return Err(Error::TooSmall);
-    }
-    let mut magic = [0; 2];
-    device.read(MAGIC_OFFSET, &mut magic).map_err(Error::Device)?;
-    if magic == MAGIC {
-        return Ok(false);
-    }
-    // A device without an ext4 superblock may still hold other data, so it is formatted only if it is entirely blank.
-    if device.is_blank().map_err(Error::Device)? { Ok(true) } else { Err(Error::Foreign) }
 }

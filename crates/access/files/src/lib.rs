@@ -6,6 +6,7 @@
 mod call;
 mod ext4;
 mod folder;
+mod format;
 mod fuse;
 mod image;
 mod maps;
@@ -15,7 +16,8 @@ mod users;
 mod whole_pages;
 
 pub use ext4::{FileSystem, Unattached};
-pub use image::{Image, VOLUME_BYTES_MIN, needs_format};
+pub use format::{VOLUME_BYTES_MIN, needs_format};
+pub use image::Image;
 pub use maps::{MAPS_MAX, Map, Maps};
 pub use mount_point::MountPoint;
 pub use remote::Remote;
@@ -78,6 +80,8 @@ pub enum Error {
     Watch(io::Error),
     #[error("cannot get a loop device: {0}; that needs /dev/loop-control and /dev/loop*")]
     Loop(io::Error),
+    #[error("cannot format it: {0}")]
+    Format(io::Error),
     #[error("the kernel refused its file system: {0}; `dmesg` says why")]
     Ext4(io::Error),
     #[error("cannot write what its file system had cached: {0}")]

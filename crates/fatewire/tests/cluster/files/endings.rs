@@ -1,6 +1,6 @@
 //! The ways in which a mount ends, and what then becomes of its cache and its folder.
 
-use super::{Mount, shell, with};
+use super::{Mount, mapped, shell, with};
 use crate::harness::{Cluster, signal, wait_until};
 use crate::launch::NOBODY;
 use fatewire_control_state::status::TaskHealth;
@@ -195,4 +195,24 @@ fn a_restarted_mount_follows_no_link_in_the_folder_that_it_was_started_from() {
     signal(processes(&cluster).0, Signal::KILL);
     wait_until("the next start to be refused", || cluster.ok(&["logs", "mount"]).contains("is a symbolic link"));
     assert_eq!(fs::read_dir(cluster.scratch("guarded")).unwrap().count(), 0);
+}
+
+#[test]
+fn a_mount_that_is_killed_in_its_first_format_leaves_a_volume_that_can_be_mounted() {
+    let cluster = with("volume", "64MiB");
+    // This `mkfs.ext4` does all but its last step, which is to write the superblock.
+    let tool = r#"#!/bin/sh
+        for image; do :; done; PATH=${PATH#*:}; mkfs.ext4 "$@"
+        dd if=/dev/zero of=$image bs=4k count=1 conv=notrunc; kill -KILL $PPID"#;
+    fs::write(cluster.scratch("tool"), tool).unwrap();
+    let mount = format!("PATH=$PWD/bin:$PATH {} volume mount data mnt", crate::harness::FATEWIRE);
+    shell(&cluster, &format!("install -D tool bin/mkfs.ext4; ! {mount}")).ok();
+    drop(Mount::new(&cluster));
+    cluster.wait_task("mount", |task| task.state == TaskHealth::Exited);
+
+    // This is what a kill leaves while the new file system is being copied to the volume.
+    mapped(&cluster, "yes 'fatewire has begun to format this volume' | head -c 40M > file").ok();
+    let _mount = Mount::new(&cluster);
+    cluster.ok(&["stop", "mount"]);
+    mapped(&cluster, "e2fsck -fn file").ok();
 }
