@@ -196,6 +196,12 @@ impl Task {
         self.session().call(Call::SetMounted(mounted)).map(drop)
     }
 
+    /// For a mount: names the file system that the processor blade must shut down if this process dies.
+    #[doc(hidden)]
+    pub fn set_file_system(&self, file_system: Option<String>) {
+        self.session().say(&FromTask::FileSystem(file_system));
+    }
+
     /// For a mount: makes the `run` task that process `pid` has opened, if there is one, depend on this task.
     #[doc(hidden)]
     pub fn add_mount_user(&self, pid: u32) -> Result<(), Error> {

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: mount and guard killed together
 """A mount whose two processes are both killed, as by killing their control group, goes on answering reads and writes.
 
 The volume is mounted again elsewhere and a file is changed. CONTROL=1 kills the mount's main process alone."""

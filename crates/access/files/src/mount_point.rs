@@ -1,7 +1,8 @@
 //! Puts a file system on a folder, and takes it off. Both act on descriptors, since a path can change its meaning.
 
 use crate::{Error, folder};
-use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags, fstat, major, makedev, minor, open, statx};
+use fatewire_sys::mount::{Cached, shut_down};
+use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags, fstat, major, makedev, minor, open, openat, statx};
 use rustix::mount::{MoveMountFlags, UnmountFlags, move_mount};
 use std::ffi::OsString;
 use std::os::fd::{AsRawFd, OwnedFd};
@@ -54,6 +55,11 @@ impl MountPoint {
 
     /// Attaches a mount. It goes under a dead one, which is then unmounted, so that the folder is never uncovered.
     pub(crate) fn cover(self, mount: &OwnedFd) -> Result<(), Error> {
+        if self.holds_dead {
+            // It may have lost every process that could shut it down. One of another type may refuse the call.
+            let root = openat(&self.folder, ".", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty());
+            let _ = root.map(|root| shut_down(root, Cached::Drop));
+        }
         let mut how = MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH | MoveMountFlags::MOVE_MOUNT_T_EMPTY_PATH;
         how.set(MoveMountFlags::MOVE_MOUNT_BENEATH, self.holds_dead);
         let moved = move_mount(mount, "", &self.folder, "", how);

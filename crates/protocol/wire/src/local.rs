@@ -45,6 +45,9 @@ pub enum FromTask {
     },
     /// A pager with an automatic cap asks for this many bytes of local memory. The control page shows how many it gets.
     ReserveLocal(u64),
+    /// A mount names the file system that the processor must shut down if this connection ends, as the argument of
+    /// `fatewire volume guard fail`. It is ignored unless it comes from root.
+    FileSystem(Option<String>),
 }
 
 /// What an unprivileged pager asks its processor blade to do with the descriptor that is sent in the same packet.

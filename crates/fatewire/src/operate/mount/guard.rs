@@ -4,7 +4,6 @@ use super::guard_process::{Order, Report, send};
 use crate::cli;
 use anyhow::{Context, bail};
 use fatewire_client::{Error, Refusal, Task, pipelined};
-use fatewire_files::FileSystem;
 use std::io::{BufRead, BufReader};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
@@ -21,10 +20,12 @@ const LEASE_POLL_MAX: Duration = Duration::from_millis(50);
 
 /// The running guard.
 pub struct Guard {
+    task: Task,
     process: Child,
     orders: Arc<ChildStdin>,
     reports: mpsc::Receiver<Report>,
-    file_system: Option<FileSystem>,
+    /// The argument of `fatewire volume guard fail`.
+    file_system: Option<String>,
     /// Whether the file system has taken the place of a dead one.
     pub has_replaced: bool,
 }
@@ -54,7 +55,7 @@ impl Guard {
         let (mount, pipe) = (task.clone(), orders.clone());
         thread::Builder::new().name("lease".into()).spawn(move || forward_lease(&mount, &pipe))?;
 
-        let mut guard = Self { process, orders, reports, file_system: None, has_replaced: false };
+        let mut guard = Self { task: task.clone(), process, orders, reports, file_system: None, has_replaced: false };
         guard.await_done().map(|()| guard)
     }
 
@@ -67,6 +68,7 @@ impl Guard {
         // A dead guard is noticed below.
         let _ = send(&*self.orders, order);
         let done = self.await_done();
+        self.task.set_file_system(None);
         self.process.wait()?;
         done
     }
@@ -76,14 +78,15 @@ impl Guard {
         for report in &self.reports {
             match report {
                 Report::Attaching { file_system, replaces } => {
-                    (self.file_system, self.has_replaced) = (Some(file_system), replaces);
+                    (self.file_system, self.has_replaced) = (Some(serde_json::to_string(&file_system)?), replaces);
+                    self.task.set_file_system(self.file_system.clone());
                 }
                 Report::Done(outcome) => return outcome.map_err(anyhow::Error::msg),
                 Report::User(_) => {}
             }
         }
-        if let Some(file_system) = self.file_system {
-            command("fail").arg(serde_json::to_string(&file_system)?).output()?;
+        if let Some(file_system) = &self.file_system {
+            command("fail").arg(file_system).output()?;
         }
         bail!("its guard process died")
     }

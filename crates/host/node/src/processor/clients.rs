@@ -1,6 +1,6 @@
 //! The connections of local processes to a processor blade. [`Clients`] implements [`Host`] on them.
 
-use super::privileged_helpers::PrivilegedHelpers;
+use super::privileged_helpers::{PrivilegedHelpers, fail_file_system};
 use fatewire_net::{Authority, Driver, Interest};
 use fatewire_processor::{ClientId, Host, HostEvent, Signal};
 use fatewire_sys::account::{peer_groups, peer_process};
@@ -46,6 +46,8 @@ struct Client {
     shared: Option<OwnedFd>,
     has_task: bool,
     has_exited: bool,
+    /// See [`FromTask::FileSystem`].
+    file_system: Option<String>,
 }
 
 impl Client {
@@ -121,8 +123,10 @@ impl Clients {
             driver.watch(process, EXITED | self.last.0, Interest::Read)?;
         }
         driver.watch(&socket, self.last.0, Interest::Read)?;
-        self.clients
-            .insert(self.last, Client { socket, peer, process, shared: None, has_task: false, has_exited: false });
+        self.clients.insert(
+            self.last,
+            Client { socket, peer, process, shared: None, has_task: false, has_exited: false, file_system: None },
+        );
         self.taskless.insert(self.last);
         Ok(())
     }
@@ -156,6 +160,9 @@ impl Clients {
                     FromTask::PrivilegedChannel if client.has_task => {
                         let is_connected = |other| self.clients.contains_key(&other);
                         self.privileged_helpers.start(id, client.peer.uid.as_raw(), &client.socket, is_connected);
+                    }
+                    FromTask::FileSystem(file_system) if client.peer.uid.is_root() => {
+                        self.clients.entry(id).and_modify(|client| client.file_system = file_system);
                     }
                     FromTask::Shutdown { credential, timeout, unmount } => match self.identify(&credential) {
                         Some(Identity::Operator) => {
@@ -204,7 +211,10 @@ impl Clients {
     }
 
     fn remove(&mut self, id: ClientId, events: &mut Vec<HostEvent>) {
-        self.closing.extend(self.clients.remove(&id));
+        if let Some(mut client) = self.clients.remove(&id) {
+            client.file_system.take().into_iter().for_each(fail_file_system);
+            self.closing.push(client);
+        }
         self.taskless.remove(&id);
         events.push(HostEvent::Gone(id));
     }
