@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: forced recovery reads zeros
 # variants: KIND=volume
 """After a forced recovery that forgets a drain, a region that the remaining log does hold reads as zeros, with no error.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: forced recovery serves zeros
 # variants: MODE=region MODE=program MODE=wiped
 """A volume is flushed, and later drained to other blades while one replica is down. The other two replicas are lost, and
 `controller replace --force` goes on from the third. The old volume then shows as healthy, and reads as zeros.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: mixed up folders are erased
 # variants: MODE=log MODE=force
 """One start with storage blades' folders under each other's names erases every copy of the volumes.
 

@@ -1,6 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: an earlier folder wins after going back
-# variants: MODE=replica MODE=running
 """After the cluster has gone back to Monday's backup, one part's folder from Tuesday's backup beats the current ones.
 
 MODE=disk (the default) restores one storage blade of two while the cluster is down. MODE=replica restores one controller

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: kept copy never used
 # variants: HOW=quick
 """A volume stays unavailable for good although a blade runs with a whole, current copy.
 

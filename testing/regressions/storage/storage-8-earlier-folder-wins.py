@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: earlier folder wins
 """An earlier copy of ONE blade's folder beats the current mirror, and flushed data is silently replaced.
 
 1. A host goes down with r0-disk0, the active switch and the writer. r0-disk0 had applied some unanswered writes that

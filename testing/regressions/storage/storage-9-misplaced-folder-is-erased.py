@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: misplaced folder is erased
 """A blade that starts on another blade's folder erases it, even if that is a volume's last copy.
 
 After `down`, the four disks are mounted in the reverse order. `up` succeeds, and `status` advises putting the folders

@@ -131,6 +131,18 @@ impl Consensus {
         self.disturb();
     }
 
+    /// Continues from `rack` with a leap, as a forced recovery does.
+    pub fn recover(&mut self, mut rack: Rack) {
+        rack.leap();
+        self.rack = rack;
+        self.open.clear();
+        for index in 0..self.replicas.len() {
+            self.replicas[index].applied = None;
+            self.catch_up(index);
+        }
+        self.disturb();
+    }
+
     /// Makes the leader step down, as it would after a few late heartbeats.
     pub fn depose(&mut self) {
         self.leader = None;

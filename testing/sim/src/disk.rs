@@ -97,6 +97,11 @@ impl Disk {
         *contents = Contents { reached: std::mem::take(&mut contents.reached), ..backup };
     }
 
+    /// Exchanges the copies of two disks.
+    pub fn swap(&self, other: &Self) {
+        std::mem::swap(&mut self.contents().copies, &mut other.contents().copies);
+    }
+
     pub fn wipe(&self) {
         self.contents().copies.clear();
     }

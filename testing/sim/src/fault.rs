@@ -2,7 +2,9 @@
 
 use crate::parts::PartIndex;
 use crate::{MILLISECOND, Rig};
+use fatewire_blade::Store;
 use fatewire_check::record::{NEVER, Nanos, Outage, Span, TaskIndex};
+use fatewire_control_state::Rack;
 use fatewire_wire::command::Command;
 use fatewire_wire::view::PartKind;
 use fatewire_wire::{Epoch, Lane};
@@ -27,6 +29,8 @@ pub enum Fault {
     Wipe(PartIndex),
     /// A storage blade crashes, and comes back with its disk as of [`Rig::back_up`].
     OldDisk(PartIndex),
+    /// Two storage blades crash, and each comes back with the other's disk.
+    SwapDisks(PartIndex, PartIndex),
     /// A storage blade's disk refuses all writes.
     DiskFails(PartIndex),
     /// One page on a storage blade fails its checksum.
@@ -77,7 +81,7 @@ impl Fault {
             Replace(it) => vec![*it],
             PowerLoss(parts) | Reboot(parts) | DisksLost(parts) => parts.clone(),
             Cut(a, b) | Split(a, b) | Slow(a, b, _) => [&a[..], b].concat(),
-            Reset(a, b) | ResetPageLinks(a, b) => vec![*a, *b],
+            Reset(a, b) | ResetPageLinks(a, b) | SwapDisks(a, b) => vec![*a, *b],
             Rot(_) | RotPage(..) | ReadsFail(_) | Election | Drain(_) | PauseTask(_) => Vec::new(),
         }
     }
@@ -96,6 +100,23 @@ impl Rig {
     /// Keeps a copy of a storage blade's disk, for [`Fault::OldDisk`].
     pub fn back_up(&mut self, part: PartIndex) {
         self.parts[part].backup = Some(self.parts[part].disk.back_up());
+    }
+
+    /// The controller's state, for [`Rig::recover_controller`].
+    pub fn controller_state(&self) -> Rack {
+        self.consensus.rack.clone()
+    }
+
+    /// Forces a recovery of the controller from a log that ends at `state`, so that all later commands are forgotten.
+    pub fn recover_controller(&mut self, state: Rack) {
+        self.consensus.recover(state);
+        self.observer.before = self.view().clone();
+    }
+
+    /// Whether the blade has a copy of any extent that holds data.
+    pub fn holds_data(&self, part: PartIndex) -> bool {
+        let disk = &self.parts[part].disk;
+        disk.groups().into_iter().filter_map(|group| disk.copy(group)).any(|copy| !copy.pages.is_empty())
     }
 
     /// Begins a fault.
@@ -137,6 +158,12 @@ impl Rig {
                     Some(backup) => self.parts[part].disk.restore(backup),
                     None => self.parts[part].disk.wipe(),
                 }
+            }
+            Fault::SwapDisks(a, b) => {
+                self.kill(a);
+                self.kill(b);
+                self.observer.disk_damaged = true;
+                self.parts[a].disk.swap(&self.parts[b].disk);
             }
             Fault::DiskFails(part) => self.parts[part].disk.set_failing(true),
             Fault::Rot(part) => {
@@ -188,6 +215,10 @@ impl Rig {
                 for part in parts {
                     self.revive(*part);
                 }
+            }
+            Fault::SwapDisks(a, b) => {
+                self.revive(a);
+                self.revive(b);
             }
             Fault::DiskFails(part) => {
                 self.parts[part].disk.set_failing(false);
@@ -274,6 +305,7 @@ impl Rig {
                             | Fault::DisksLost(_)
                             | Fault::Wipe(_)
                             | Fault::OldDisk(_)
+                            | Fault::SwapDisks(..)
                             | Fault::DiskFails(_)
                     );
                 }

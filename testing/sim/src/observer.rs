@@ -85,8 +85,10 @@ impl Rig {
                     region.emptied.push(Span::at(now));
                 }
             }
-            (Command::Settle { group, floor, lost_writes, .. }, _)
-                if self.observer.before.groups[group].floor.is_some_and(|old| (1..floor.term).contains(&old.term)) =>
+            (Command::Settle { group, members, lost_writes, .. }, _)
+                if let before = &self.observer.before.groups[group]
+                    && before.floor != Some(Position::default())
+                    && !before.members.contains(&members[0]) =>
             {
                 self.observe_restart(*group, !lost_writes.is_empty(), condemns);
             }

@@ -132,7 +132,10 @@ impl<S: Store> Server<S> {
         };
         match message {
             ToBlade::Ping => return say(FromBlade::Pong),
-            ToBlade::Open { call, pages, version } => {
+            ToBlade::Open { call, may_create: false, .. } if self.blade.slot(call.group).is_none() => {
+                return say(FromBlade::Missing { call });
+            }
+            ToBlade::Open { call, pages, version, .. } => {
                 self.blade.open(call.group, pages, (self.pipeline, link), (switch_epoch, version))?;
                 // Any acknowledgement that is pending for the group refers to writes that the pipeline has abandoned by
                 // reopening it.

@@ -106,7 +106,7 @@ impl Rack {
 
     /// Applies one committed command. `unix_ns` is the leader's wall clock, and `sender` is the authenticated sender.
     ///
-    /// The version rises by one if the update has changes, and otherwise stays the same. A repeated request gets its
+    /// The version rises if the update has changes, and otherwise stays the same. A repeated request gets its
     /// first outcome and changes nothing, unless that outcome was `Busy` or `Stale`.
     pub fn apply(&mut self, unix_ns: u64, id: RequestId, sender: &Identity, command: Command) -> (Outcome, Update) {
         self.apply_notifying(unix_ns, id, sender, command, drop)
@@ -131,12 +131,16 @@ impl Rack {
         }
         let (request, account) = self.identify(id, sender, &command);
         let empties_region = matches!(command, Command::Reset(_) | Command::Delete { .. });
+        let promotes = matches!(command, Command::Promote { .. });
         let outcome = match self.state.outcome_cache.get(&request) {
             Some(outcome) => outcome.clone(),
             None => {
                 self.state.history.set_clock(unix_ns);
                 let declared = Some((id, Version(self.view().version.0 + 1)));
                 let outcome = self.commit(sender, command, |notices| notify(EarlyVerdict { notices, declared }));
+                if promotes && !self.changes.is_empty() && self.follows(migrate::RULES_OF_PROTOCOL_3) {
+                    self.advance_version_to(unix_ns);
+                }
                 if !matches!(outcome, Err(Refusal::Busy(_) | Refusal::Stale(_))) {
                     self.state.outcome_cache.insert(request, account, unix_ns, outcome.clone());
                 }
@@ -245,6 +249,17 @@ impl Rack {
     fn tick(&mut self) {
         self.age_quarantine();
         self.age_repairs();
+    }
+
+    /// Moves the version ahead to the wall clock, in milliseconds, without crossing into the range of the next leap.
+    ///
+    /// A volume's terms are versions. If the whole cluster goes back to a backup, its new terms must still be greater
+    /// than those on any later backup of a disk, and only the clock outlives that. Every start promotes a switch.
+    fn advance_version_to(&mut self, unix_ns: u64) {
+        const START_OF_2026_MS: u64 = 1_767_225_600_000;
+        let clock = (unix_ns / 1_000_000).saturating_sub(START_OF_2026_MS).min(LEAP - LEAP / 16);
+        let version = &mut self.state.view.version.0;
+        *version = (*version).max(*version / LEAP * LEAP + clock);
     }
 
     /// Moves every counter far ahead, after a recovery that may have lost the end of the log. No id, version or epoch

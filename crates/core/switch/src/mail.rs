@@ -35,10 +35,15 @@ pub(crate) enum Message {
     /// the same version.
     Flush(GroupId, Version),
     WatermarkReport(GroupId, WatermarkReport),
+    /// The blade has a copy of the group, and the row does not name it. The pipeline replies with `Unneeded` once the
+    /// group can do without that copy.
+    Stray(GroupId, PartId),
 
     // From a pipeline to the supervisor.
     Released(GroupId, Option<Served>),
     Flushed(GroupId, Version),
+    /// The members of the group's row at this epoch hold its data, so the blade's stray copy may be freed.
+    Unneeded(GroupId, Epoch, PartId),
     /// The group's replicas have crashed, and this switch has never served the group. The supervisor replies with
     /// `WatermarkReport`.
     QueryWatermarks(GroupId),
@@ -78,6 +83,8 @@ pub(crate) struct Holder {
 pub(crate) struct Assignment {
     pub row: GroupRow,
     pub version: Version,
+    /// Whether the group is older than a recovery of the controller, which may have lost changes to its row.
+    pub predates_leap: bool,
     /// The current incarnation of each member that is alive. For a storage blade that has restarted, this differs from
     /// the incarnation in `row`.
     pub members: Vec<Holder>,

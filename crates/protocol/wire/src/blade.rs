@@ -202,9 +202,9 @@ pub enum ToBlade<'a> {
     Drop { groups: Vec<GroupId>, version: Version },
     /// These tasks and mappings have ended, so their entries in the retry table can go.
     Forget { group: GroupId, tasks: Vec<TaskId>, mappings: Vec<MapId> },
-    /// Opens the replica, creating it if necessary, and makes this link the only one from which it accepts frames.
-    /// Answered by `Opened`.
-    Open { call: Call, pages: u32, version: Version },
+    /// Opens the replica, and makes this link the only one from which it accepts frames. Answered by `Opened`, or by
+    /// `Missing` if the blade has no replica and must not create one.
+    Open { call: Call, pages: u32, version: Version, may_create: bool },
     /// Asks for the changes that a replica at `seq` lacks. Answered by `Patch`.
     Tail { call: Call, seq: u64 },
     /// The replica must apply the patch, and take the position and the retry table, in one durable step. Answered by
@@ -264,15 +264,19 @@ pub enum FromBlade<'a> {
     Done { call: Call },
     /// Write `seq` was to part of a corrupt page, which stays corrupt. This precedes any acknowledgement of that write.
     Unapplied { group: GroupId, seq: u64, page: u32 },
+    /// The blade has no replica to open.
+    Missing { call: Call },
 }
 
 impl FromBlade<'_> {
     /// The call that this answers, if any.
     pub fn call(&self) -> Option<Call> {
         match self {
-            Self::Opened { call, .. } | Self::Patch { call, .. } | Self::Digests { call, .. } | Self::Done { call } => {
-                Some(*call)
-            }
+            Self::Opened { call, .. }
+            | Self::Patch { call, .. }
+            | Self::Digests { call, .. }
+            | Self::Done { call }
+            | Self::Missing { call } => Some(*call),
             Self::Pong | Self::Groups(_) | Self::Failed(_) | Self::Unapplied { .. } => None,
         }
     }

@@ -8,6 +8,7 @@ mod corruption;
 mod derived;
 mod failover;
 mod fate;
+mod folders;
 mod greedy;
 mod hosts;
 mod lateness;

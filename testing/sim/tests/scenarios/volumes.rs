@@ -145,7 +145,7 @@ fn a_copy_that_moves_away_first_makes_good_what_has_rotted_on_its_mirror() {
 }
 
 /// Some writes reach B's disk alone. Then B and the switch die, and the next switch serves from A.
-fn leave_a_longer_history_on_b(it: &mut Scene, writes: u64) {
+pub fn leave_a_longer_history_on_b(it: &mut Scene, writes: u64) {
     it.delay(it.s0, it.a);
     for page in 1..writes {
         it.stuck(it.t0, Write, page);

@@ -2,8 +2,10 @@
 
 use crate::rig::*;
 use fatewire_control_state::RULES;
-use fatewire_wire::command::NewTask;
-use fatewire_wire::view::{OwnIds, Update, View};
+use fatewire_wire::Identity;
+use fatewire_wire::command::{Command, NewTask};
+use fatewire_wire::controller::RequestId;
+use fatewire_wire::view::{OwnIds, PartKind, Update, View};
 
 /// A rack with a new log, whose first entry picked its origin with this random number.
 fn log(random: u64) -> Rig {
@@ -50,4 +52,25 @@ fn a_log_that_has_counted_from_zero_goes_on_doing_so() {
     assert_eq!(rig.add(nameless()).task.0, 1);
     rig.rack.raise_rules(RULES, 5);
     assert_eq!(rig.add(nameless()).task.0, 2);
+}
+
+#[test]
+fn a_log_that_has_gone_back_to_a_backup_does_not_repeat_versions_once_it_promotes_a_switch() {
+    const TUESDAY_NS: u64 = 1_800_000_000_000_000_000;
+    let start = |unix_ns, commands| {
+        let mut rig = Rig::new();
+        let (view, replacing) = (rig.rack.view(), rig.switch_epoch());
+        let active = view.active.unwrap().switch.part;
+        let (&id, row) = view.parts.iter().find(|(id, row)| row.kind == PartKind::Switch && **id != active).unwrap();
+        let (switch, sender) = (view.incarnation(id).unwrap(), Identity::Part(row.name.clone()));
+        let promote = Command::Promote { switch, replacing, urgent: false };
+        let (outcome, update) = rig.rack.apply(unix_ns, RequestId { client: 9, serial: 1 }, &sender, promote);
+        outcome.unwrap();
+        rig.follower.apply(&update);
+        for _ in 0..commands {
+            rig.add(nameless());
+        }
+        rig.rack.view().version
+    };
+    assert!(start(TUESDAY_NS + 1_000_000_000, 0) > start(TUESDAY_NS, 50));
 }

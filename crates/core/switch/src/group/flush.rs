@@ -1,7 +1,7 @@
 //! Makes a volume's writes durable, when a task flushes and when one of the volume's mappings ends.
 
 use super::Group;
-use crate::mail::{Commit, Mail, Message};
+use crate::mail::{Mail, Message};
 use crate::pipeline::batch::Body;
 use crate::pipeline::{Caller, Turn};
 use fatewire_wire::blade::{SeqPoint, Tag};
@@ -93,9 +93,10 @@ impl Group {
     /// flush.
     pub(super) fn require_complete(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) -> bool {
         let is_complete = self.is_complete();
-        if !is_complete {
-            let members = self.intact().map(|holder| holder.incarnation).collect();
-            self.commit(turn, Commit::Settle { members, floor: self.floor(), exposed: None });
+        // A change that is under way ends with a new row or a new term, after which this is called again.
+        let is_changing = self.committing.is_some() || self.new_term.is_some() || self.is_rebuild_ending();
+        if !is_complete && !is_changing {
+            self.begin_term(turn, true);
         }
         is_complete
     }

@@ -11,6 +11,7 @@
 //! - [`lateness`] steers reads away from a slow replica.
 //! - [`flush`] makes a volume's writes durable.
 //! - [`transfer`] copies pages between replicas, for a [`rebuild`] or to repair a page. [`scrub`] compares replicas.
+//! - [`term`] separates a volume's history from that of a disk that leaves, and [`strays`] says when to free its copy.
 //! - [`validate`] checks the frames that blades send.
 
 mod backlog;
@@ -21,6 +22,8 @@ mod open;
 mod rebuild;
 mod scrub;
 mod sequence;
+mod strays;
+mod term;
 mod transfer;
 mod validate;
 
@@ -29,8 +32,8 @@ use crate::pipeline::{Parked, ROUNDS_PER_WAIT_REASON, Turn};
 use fatewire_wire::blade::{FromBlade, ToBlade};
 use fatewire_wire::page::Status;
 use fatewire_wire::retry_table::RetryTable;
-use fatewire_wire::{Epoch, GroupId, Incarnation, Io, LinkId, MapId, TenantId, Time, Version};
-use std::collections::VecDeque;
+use fatewire_wire::{Epoch, GroupId, Incarnation, Io, LinkId, MapId, PartId, TenantId, Time, Version};
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 const REOPEN_DELAY_MIN: Duration = Duration::from_millis(1);
@@ -89,6 +92,7 @@ pub struct Group {
     /// Empty unless the group serves.
     replicas: Vec<Replica>,
     term: u64,
+    new_term: Option<term::NewTerm>,
     stream: sequence::Stream,
     checks: lateness::Checks,
     retry_table: RetryTable,
@@ -106,6 +110,8 @@ pub struct Group {
     transfers: transfer::Transfers,
     rebuild: Option<rebuild::Rebuild>,
     scrub: Option<scrub::Scrub>,
+    /// The blades whose stray copies wait to be freed.
+    strays: BTreeSet<PartId>,
     /// Requests that wait for the group to serve, or for room in it.
     pub backlog: backlog::Backlog,
     /// For how many consecutive rounds the group has had work and made no progress.
@@ -122,6 +128,7 @@ impl Group {
             phase: Phase::Stopped(Time::NEVER),
             replicas: Vec::new(),
             term: 0,
+            new_term: None,
             stream: sequence::Stream::default(),
             checks: lateness::Checks::default(),
             retry_table: RetryTable::default(),
@@ -134,6 +141,7 @@ impl Group {
             transfers: transfer::Transfers::default(),
             rebuild: None,
             scrub: None,
+            strays: BTreeSet::new(),
             backlog: backlog::Backlog::default(),
             stalled_rounds: 0,
             requests: 0,
@@ -192,6 +200,7 @@ impl Group {
                 && whole.all(|replica| self.intact().any(|holder| holder.incarnation == replica.incarnation));
             if unchanged {
                 self.advance(turn);
+                self.release_strays(turn);
                 return self.drive_rebuild(turn);
             }
         }
@@ -233,6 +242,7 @@ impl Group {
         self.checks = lateness::Checks::default();
         self.transfers = transfer::Transfers::default();
         self.rebuild = None;
+        self.new_term = None;
         self.update_charges(&mut turn.shared.scheduler);
         self.restart_scrub();
     }
@@ -270,6 +280,8 @@ impl Group {
         }
         if matches!(&self.phase, Phase::Opening(opening) if opening.call == call) {
             self.opening_answered(turn, from, answer);
+        } else if self.new_term.as_ref().is_some_and(|new_term| new_term.call == call) {
+            self.term_adopted(turn, from);
         } else if self.transfers.call() == Some(call) {
             self.transfer_answered(turn, from, answer);
         } else if self.rebuild.as_ref().is_some_and(|rebuild| rebuild.call == call) {
@@ -308,6 +320,13 @@ impl Group {
                         not known here"
                     .into();
             }
+            Phase::Opening(opening) if opening.lacking().next().is_some() => {
+                let blades = names(&mut opening.lacking());
+                return format!(
+                    "the extent has no current copy on {blades}, so the controller has lost the record of a move; \
+                     restore its log, or restart {blades} to go on with the other copies, if there are any"
+                );
+            }
             Phase::Opening(opening) => match opening.obstacle {
                 Some(obstacle) => return obstacle.into(),
                 None => names(&mut opening.awaited()),
@@ -326,7 +345,8 @@ impl Group {
     /// Does the group's periodic work: adds its activity to `report`, tells stalled requests why they wait, and trims
     /// the retry table. Returns whether the group has work in progress.
     pub fn round(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, report: &mut Report) -> bool {
-        let busy = !self.serving() || self.stream.callers().next().is_some() || self.transfers.call().is_some();
+        let awaits_blades = self.transfers.call().is_some() || self.new_term.is_some();
+        let busy = !self.serving() || self.stream.callers().next().is_some() || awaits_blades;
         self.stalled_rounds = if busy { self.stalled_rounds + 1 } else { 0 };
         let waiting = busy || self.rebuild.is_some() || self.scrub.is_some();
         for replica in self.replicas.iter_mut().filter(|replica| waiting || replica.operations > 0) {

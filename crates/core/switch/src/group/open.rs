@@ -13,7 +13,7 @@ use super::choose::{
 };
 use super::sequence::Stream;
 use super::{Group, Phase, REOPEN_DELAY_MIN, Replica};
-use crate::mail::{Commit, Exposed, Holder, Mail, Message, WatermarkReport};
+use crate::mail::{Assignment, Commit, Exposed, Holder, Mail, Message, WatermarkReport};
 use crate::pipeline::Turn;
 use fatewire_wire::blade::{Call, FromBlade, Patch, ToBlade};
 use fatewire_wire::retry_table::RetryTable;
@@ -39,6 +39,8 @@ struct Candidate {
     clean_shutdown: Option<Version>,
     /// The pages of unconfirmed writes that it could not apply.
     unapplied: Vec<u32>,
+    /// Whether the row calls it a member, and yet it has no copy, or one that is behind the floor.
+    lacks_copy: bool,
     /// Whether the group is waiting for a reply from this candidate, to a message that it has sent or is about to send.
     owes: bool,
 }
@@ -59,6 +61,8 @@ pub struct Opening {
     /// Whether the candidates have all restarted, or the volume is new, so that [`choose`] must pick among them.
     from_disks: bool,
     candidates: Vec<Candidate>,
+    /// The highest term that any candidate has reported.
+    last_term: u64,
     goal: Option<Goal>,
     /// The processor blades' watermarks, once they have been requested and have arrived.
     report: Option<WatermarkReport>,
@@ -74,6 +78,11 @@ impl Opening {
     pub fn awaited(&self) -> impl Iterator<Item = Incarnation> {
         self.candidates.iter().filter(|candidate| candidate.owes).map(|candidate| candidate.incarnation)
     }
+
+    /// The members that do not have the copy that the row says they have.
+    pub fn lacking(&self) -> impl Iterator<Item = Incarnation> {
+        self.candidates.iter().filter(|candidate| candidate.lacks_copy).map(|candidate| candidate.incarnation)
+    }
 }
 
 impl Candidate {
@@ -86,7 +95,11 @@ impl Group {
     /// Asks a blade to open its replica for this pipeline's link. Returns that link.
     pub(super) fn ask_to_open(&self, turn: &mut Turn<'_, impl Io<Mail>>, holder: &Holder, call: Call) -> LinkId {
         let link = turn.shared.blades.link(holder, turn.switch_epoch(), turn.io);
-        turn.io.say(link, &ToBlade::Open { call, pages: self.assignment.row.pages, version: self.assignment.version });
+        let Assignment { row, version, predates_leap, .. } = &self.assignment;
+        // A member may have given up its copy in a move that the controller has forgotten. An empty one must not take
+        // its place.
+        let may_create = !(*predates_leap && row.members.contains(&holder.incarnation));
+        turn.io.say(link, &ToBlade::Open { call, pages: row.pages, version: *version, may_create });
         link
     }
 
@@ -107,11 +120,20 @@ impl Group {
             answer: None,
             clean_shutdown: None,
             unapplied: Vec::new(),
+            lacks_copy: false,
             owes: true,
         };
         let candidates = holders.into_iter().map(candidate).collect();
-        let opening =
-            Opening { call, began: turn.now, from_disks, candidates, goal: None, report: None, obstacle: None };
+        let opening = Opening {
+            call,
+            began: turn.now,
+            from_disks,
+            candidates,
+            last_term: 0,
+            goal: None,
+            report: None,
+            obstacle: None,
+        };
         self.phase = Phase::Opening(Box::new(opening));
         self.decide(turn);
     }
@@ -129,21 +151,23 @@ impl Group {
         match (answer, &mut opening.goal) {
             (FromBlade::Opened { position, retry_table, clean_shutdowns, unapplied, .. }, None) => {
                 sender.unapplied = unapplied;
+                sender.lacks_copy = !opening.from_disks && Some(position) < self.assignment.row.floor;
                 sender.answer = Some((position, retry_table));
+                opening.last_term = opening.last_term.max(position.term);
                 sender.owes = false;
                 let is_member = |epoch| self.assignment.row.members.contains(&Incarnation { epoch, ..from });
                 sender.clean_shutdown = clean_shutdowns.iter().find(|it| is_member(it.epoch)).map(|it| it.opened);
             }
+            (FromBlade::Missing { .. }, None) => (sender.lacks_copy, sender.owes) = (true, false),
             (FromBlade::Patch { .. }, Some(goal)) if goal.source != Some(from) => {}
             // Copying a corrupt page from the tail would overwrite the other replicas' good page. No write in the tail
             // has been acknowledged, so the group drops the longest replica and continues without those writes.
-            (FromBlade::Patch { patch, .. }, Some(goal)) if !patch.corrupt.is_empty() => {
+            (FromBlade::Patch { patch, .. }, Some(_)) if !patch.corrupt.is_empty() => {
                 opening.candidates.retain(|it| it.incarnation != from);
                 for candidate in &mut opening.candidates {
                     candidate.owes = false;
                 }
-                let members = opening.candidates.iter().map(|it| it.incarnation).collect();
-                goal.then = Some(Commit::Settle { members, floor: opening.candidates[0].position(), exposed: None });
+                opening.goal = None;
             }
             (FromBlade::Patch { patch, .. }, Some(goal)) => {
                 sender.owes = false;
@@ -173,7 +197,7 @@ impl Group {
     /// Takes the next step of the opening, if no reply is outstanding.
     pub(super) fn decide(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) {
         let mut opening = match std::mem::replace(&mut self.phase, Phase::Committing) {
-            Phase::Opening(opening) if opening.awaited().next().is_none() => opening,
+            Phase::Opening(opening) if opening.awaited().chain(opening.lacking()).next().is_none() => opening,
             other => return self.phase = other,
         };
         if opening.goal.is_none() {
@@ -183,6 +207,10 @@ impl Group {
         let all_answered = opening.awaited().next().is_none();
         match opening.goal.take_if(|_| all_answered) {
             Some(Goal { then: Some(commit), .. }) => self.commit(turn, commit),
+            Some(Goal { position, then: None, .. }) if opening.candidates.len() < self.intact().count() => {
+                opening.goal = Some(self.settle(turn, &mut opening, position.seq, self.retry_table.clone(), None));
+                self.phase = Phase::Opening(opening);
+            }
             Some(Goal { position, then: None, .. }) => self.serve(turn, &opening.candidates, position),
             None => self.phase = Phase::Opening(opening),
         }
@@ -193,6 +221,9 @@ impl Group {
     fn catch_up(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, opening: &mut Opening) -> Option<Goal> {
         let candidates = &mut opening.candidates;
         candidates.sort_by_key(Candidate::position);
+        // A longer replica of an earlier term is one that an interrupted opening had begun to drop.
+        let end = candidates[candidates.len() - 1].position().seq;
+        candidates.retain(|it| it.position().seq <= end);
         let (shortest, longest) = (&candidates[0], &candidates[candidates.len() - 1]);
         let (position, retry_table) = longest.answer.clone().expect("every candidate has answered");
         let kept = self.durable() || self.served.is_none_or(|served| served.confirmed <= position.seq);
@@ -254,8 +285,20 @@ impl Group {
         let unaffected = report.map(|it| unaffected_mappings(it, &row.members, &answers, winner)).unwrap_or_default();
         // A disk commits each write with its retry record, so the winner's table lists exactly the writes that survive.
         let (_, retry_table) = opening.candidates[0].answer.clone().expect("every candidate has answered");
-        let term = answers.iter().fold(self.assignment.version.0, |term, copy| term.max(copy.term + 1));
-        let position = Position { term, seq: winner.seq };
+        let exposed = lost_writes.then_some(Exposed { last_mapping, unaffected });
+        Some(self.settle(turn, opening, winner.seq, retry_table, exposed))
+    }
+
+    /// Has the remaining candidates, which all have the writes up to `seq`, begin a new term as the only members.
+    fn settle(
+        &self,
+        turn: &mut Turn<'_, impl Io<Mail>>,
+        opening: &mut Opening,
+        seq: u64,
+        retry_table: RetryTable,
+        exposed: Option<Exposed>,
+    ) -> Goal {
+        let position = Position { term: self.assignment.version.0.max(opening.last_term + 1), seq };
         let adopt = ToBlade::Adopt { call: opening.call, position, retry_table, patch: Patch::default() };
         opening.obstacle = None;
         for candidate in &mut opening.candidates {
@@ -263,8 +306,7 @@ impl Group {
             turn.io.say(candidate.link, &adopt);
         }
         let members = opening.candidates.iter().map(|candidate| candidate.incarnation).collect();
-        let exposed = lost_writes.then_some(Exposed { last_mapping, unaffected });
-        Some(Goal { position, source: None, then: Some(Commit::Settle { members, floor: position, exposed }) })
+        Goal { position, source: None, then: Some(Commit::Settle { members, floor: position, exposed }) }
     }
 
     fn serve(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, members: &[Candidate], Position { term, seq }: Position) {
@@ -285,5 +327,6 @@ impl Group {
         self.advance(turn);
         self.drive_rebuild(turn);
         self.drive_scrub(turn);
+        self.release_strays(turn);
     }
 }

@@ -6,6 +6,9 @@
 //!
 //! The target answers no read until the controller has made it a member. It has term zero until it has every page, so
 //! that recovery can never mistake a half-built disk for a complete one. If the group stops, the rebuild starts again.
+//!
+//! An absent member of a volume stays in the row meanwhile, unless a write or a flush drops it, so its disk still counts
+//! if the others are lost. If that disk returns as the target and has missed nothing, it keeps its term.
 
 use super::transfer::{Job, Purpose};
 use super::{Group, Replica};
@@ -39,6 +42,8 @@ enum Step {
     /// The target gets no writes yet. It will be asked to open at this time.
     Idle(Time),
     Opening(LinkId),
+    /// The target is the disk of an absent member, which must be dropped from the row before it is overwritten.
+    Dropping,
     /// The target gets every write. Its next chunk starts at this time.
     Resting(Time),
     /// A chunk has been under way since this time.
@@ -51,6 +56,8 @@ enum Step {
 pub struct Rebuild {
     pub rebuild_target: Incarnation,
     pub call: Call,
+    /// Whether the target already had every write when it joined, so that the chunks only check its pages.
+    pub is_current: bool,
     /// The pages of the next chunk. All earlier pages have been copied.
     pub next: Range<u32>,
     /// Patches that the rebuild target has yet to confirm.
@@ -66,9 +73,9 @@ pub struct Rebuild {
 }
 
 impl Group {
-    fn adopt(&self, call: Call, term: u64) -> ToBlade<'static> {
-        let position = Position { term, seq: self.stream.sequenced };
-        ToBlade::Adopt { call, position, retry_table: self.retry_table.clone(), patch: Patch::default() }
+    /// Whether the rebuild target has been given the group's term, and is about to become a member.
+    pub(super) fn is_rebuild_ending(&self) -> bool {
+        self.rebuild.as_ref().is_some_and(|rebuild| matches!(rebuild.step, Step::Sealing | Step::Whole))
     }
 
     /// Updates the rebuild after the row has changed. The target may have become a member, or the controller may have
@@ -113,14 +120,10 @@ impl Group {
     /// Takes the next step that is due, if the row names a rebuild target.
     pub(super) fn drive_rebuild(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) {
         let Some(holder) = self.assignment.rebuild_target.clone() else { return };
-        // The target may be the disk of an absent member. The rebuild overwrites it, so the controller must first have
-        // dropped that member.
-        if !self.require_complete(turn) {
-            return;
-        }
         let mut rebuild = self.rebuild.take().unwrap_or_else(|| Rebuild {
             rebuild_target: holder.incarnation,
             call: turn.call(self.id),
+            is_current: false,
             next: 0..0,
             imports: 0,
             pages: 0,
@@ -129,12 +132,13 @@ impl Group {
             start_seq: 0,
             step: Step::Idle(turn.now),
         });
-        let throttle = &mut turn.shared.throttle;
+        let throttle = &turn.shared.throttle;
         let in_pieces = throttle.has_tenants(turn.now) && rebuild.quickest < FAR && !self.durable();
         let (start, next_chunk) = (throttle.start(), throttle.next_chunk().max(turn.shared.tables.rebuilds_resume()));
         match rebuild.step {
             Step::Idle(at) if at.max(start) > turn.now => turn.wake_at(at.max(start), self.id),
-            Step::Idle(_) => {
+            Step::Dropping if !self.require_complete(turn) => {}
+            Step::Idle(_) | Step::Dropping => {
                 rebuild.call = turn.call(self.id);
                 rebuild.step = Step::Opening(self.ask_to_open(turn, &holder, rebuild.call));
             }
@@ -148,7 +152,7 @@ impl Group {
                 // The last chunk may be a long run of holes, which is not worth cutting.
                 if in_pieces && range.end < self.assignment.row.pages {
                     range.end = range.start + range.end.saturating_sub(range.start).div_ceil(PIECES);
-                    throttle.piece_started(turn.now);
+                    turn.shared.throttle.piece_started(turn.now);
                 }
                 rebuild.step = Step::Copying(turn.now);
                 self.rebuild = Some(rebuild);
@@ -158,10 +162,12 @@ impl Group {
             // The target's tail starts at `start_seq`, so after a failover it could not catch up a member that has not
             // reached that point.
             Step::Resting(_) if self.stream.confirmed < rebuild.start_seq => turn.wake_at(turn.now + LAG_POLL, self.id),
+            Step::Resting(_) | Step::Whole if self.new_term.is_some() => {}
             Step::Resting(_) => {
+                let term = if self.durable() { self.begin_term(turn, false) } else { self.term };
                 rebuild.call = turn.call(self.id);
                 rebuild.step = Step::Sealing;
-                self.say(turn, holder.incarnation, &self.adopt(rebuild.call, self.term));
+                self.say(turn, holder.incarnation, &self.adopt(rebuild.call, term));
             }
             Step::Whole => self.commit(turn, Commit::Whole { floor: self.floor(), copied: rebuild.copied }),
             Step::Opening(_) | Step::Copying(_) | Step::Sealing => {}
@@ -171,9 +177,15 @@ impl Group {
 
     pub(super) fn rebuild_answered(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, answer: &FromBlade<'_>) {
         let Some(mut rebuild) = self.rebuild.take() else { return };
+        let is_member = self.assignment.row.members.iter().any(|member| member.part == rebuild.rebuild_target.part);
+        let current = Position { term: self.term, seq: self.stream.sequenced };
         match (rebuild.step, answer) {
+            (Step::Opening(_), FromBlade::Opened { position, .. }) if is_member && *position != current => {
+                rebuild.step = Step::Dropping;
+            }
             (Step::Opening(link), FromBlade::Opened { .. }) => {
-                turn.io.say(link, &self.adopt(rebuild.call, 0));
+                rebuild.is_current = is_member;
+                turn.io.say(link, &self.adopt(rebuild.call, if is_member { self.term } else { 0 }));
                 // The target confirms the `Adopt` in the same way as a chunk.
                 rebuild.imports = 1;
                 rebuild.copied = 0;

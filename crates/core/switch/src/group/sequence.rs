@@ -487,6 +487,7 @@ impl Group {
                 || stream.reads.values().any(|read| read.asked == replica.incarnation)
                 || replica.punctuality.health == Health::Silent
                 || self.transfers.involves(replica.incarnation)
+                || self.new_term.as_ref().is_some_and(|it| it.awaited.contains(&replica.incarnation))
         };
         self.replicas.iter().filter(behind).map(|replica| replica.incarnation)
     }

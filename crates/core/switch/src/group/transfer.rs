@@ -134,7 +134,7 @@ impl Group {
     /// The replicas that hold the job's pages, with the best source last. The rebuild target counts for the pages that
     /// it has been given, since it may have kept an image that no member can read.
     fn sources(&self, job: &Job) -> Vec<Incarnation> {
-        let is_copied = self.rebuild.as_ref().is_some_and(|rebuild| job.range.end <= rebuild.next.start);
+        let is_copied = self.rebuild.as_ref().is_some_and(|it| it.is_current || job.range.end <= it.next.start);
         let mut sources: Vec<_> =
             self.replicas.iter().filter(|it| it.incarnation != job.to && (it.whole || is_copied)).collect();
         sources.sort_by_key(|it| (it.whole, it.punctuality.health));
@@ -241,7 +241,8 @@ impl Group {
             _ => running.sources.clear(),
         }
         if is_chunk {
-            let corrupt = if running.sources.is_empty() { unread.clone() } else { Vec::new() };
+            let may_be_old = self.rebuild.as_ref().is_some_and(|rebuild| !rebuild.is_current);
+            let corrupt = if may_be_old && running.sources.is_empty() { unread.clone() } else { Vec::new() };
             self.pass_chunk_on(turn, Patch { corrupt, ..patch });
         } else {
             running.imports += 1;

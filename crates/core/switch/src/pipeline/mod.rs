@@ -460,6 +460,7 @@ impl Pipeline {
             Message::WatermarkReport(id, said) => {
                 self.visit(now, id, io, |group, turn| group.watermarks_reported(turn, said))
             }
+            Message::Stray(id, blade) => self.visit(now, id, io, |group, turn| group.stray_found(turn, blade)),
             Message::Redial(incarnation) => {
                 if let Some(link) = self.shared.blades.owing(incarnation) {
                     io.close(link);
@@ -472,6 +473,7 @@ impl Pipeline {
             }
             Message::Released(..)
             | Message::Flushed(..)
+            | Message::Unneeded(..)
             | Message::QueryWatermarks(_)
             | Message::Scrubbed(_)
             | Message::Writers(..)

@@ -214,6 +214,7 @@ impl ActiveRole {
                 self.departures.ask(view, group, &self.groups, io);
             }
             Message::Flushed(group, version) => self.departures.flushed(view, group, version),
+            Message::Unneeded(group, epoch, blade) => base.watch.free_stray(view, group, epoch, blade, io),
             Message::QueryWatermarks(group) => self.watermark_query.request(group),
             Message::Scrubbed(result) => self.scrubs.scrubbed(result, &self.groups),
             Message::Commit(group, epoch, commit) => self.groups.commit(group, epoch, commit),
@@ -364,6 +365,9 @@ impl ActiveRole {
             base.tables.pause_rebuilds(now + REBUILD_PAUSE);
         }
         diagnosis::publish(now, base, &self.lease, &self.second_opinion);
+        for (group, blade) in base.watch.strays.drain(..) {
+            self.groups.tell(group, Message::Stray(group, blade), io);
+        }
         self.scrubs.tick(base.uplink.view(), &self.groups, io);
         let calm = self.doubted.is_empty() && self.reports.values().all(|report| report.rebuilding.is_empty());
         self.balancer.tick(now, base, calm);

@@ -95,7 +95,16 @@ pub fn assignment(region: u16, durable: bool, blades: &[u16]) -> Assignment {
         rebuild_rate: 1 << 30,
     };
     let (version, inherited) = (Version(1), MapId(0));
-    Assignment { row, version, members, rebuild_target: None, inherited, wants_writers: false, served: None }
+    Assignment {
+        row,
+        version,
+        predates_leap: false,
+        members,
+        rebuild_target: None,
+        inherited,
+        wants_writers: false,
+        served: None,
+    }
 }
 
 /// The id of one of a region's extents.

@@ -8,8 +8,8 @@ use fatewire_wire::blade::{FromBlade, ToBlade};
 use fatewire_wire::machine::StallProbe;
 use fatewire_wire::processor::{Answer, Question};
 use fatewire_wire::redial::{Backoff, Redial};
-use fatewire_wire::view::{OwnIds, PartKind, PartRow, PartState, View};
-use fatewire_wire::{Event, GroupId, Incarnation, Io, Lane, PartId, SwitchEpoch, Time, decode};
+use fatewire_wire::view::{GroupRow, OwnIds, PartKind, PartRow, PartState, View};
+use fatewire_wire::{Epoch, Event, GroupId, Incarnation, Io, Lane, PartId, SwitchEpoch, Time, decode};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -111,19 +111,17 @@ pub struct Watch {
     /// be stale too.
     pub returned: Vec<Incarnation>,
     pub own_ids: OwnIds,
+    /// The stray copies that blades have just listed. Each stays until its group says that it is not needed.
+    pub strays: Vec<(GroupId, PartId)>,
 }
 
 fn is_blade(row: &PartRow) -> bool {
     matches!(row.kind, PartKind::Memory | PartKind::Storage)
 }
 
-/// Whether `part` should free its copy of `group`. An unknown group is stray only if this controller log issued its id.
-/// Otherwise the group is newer than these rows, or comes from a log that was lost, and its data must be kept.
-fn is_stray(view: &View, own_ids: &OwnIds, part: PartId, group: GroupId) -> bool {
-    match view.groups.get(&group) {
-        Some(row) => row.copies().all(|copy| copy.part != part) && !row.former.contains(&part),
-        None => own_ids.contains(group.0),
-    }
+/// Whether `part` has a copy that the group's row does not account for.
+fn is_stray(row: &GroupRow, part: PartId) -> bool {
+    row.copies().all(|copy| copy.part != part) && !row.former.contains(&part)
 }
 
 impl Watch {
@@ -138,6 +136,7 @@ impl Watch {
             peers: BTreeMap::new(),
             returned: Vec::new(),
             own_ids: OwnIds::default(),
+            strays: Vec::new(),
         }
     }
 
@@ -320,6 +319,15 @@ impl Watch {
         }
     }
 
+    /// Has `blade` free its stray copy of `group`, unless the row has changed since `epoch`.
+    pub fn free_stray(&self, view: &View, group: GroupId, epoch: Epoch, blade: PartId, io: &mut impl Io<Mail>) {
+        if view.groups.get(&group).is_some_and(|row| row.epoch == epoch && is_stray(row, blade))
+            && let Some(link) = self.peers.get(&blade).and_then(|peer| peer.redial.link())
+        {
+            io.say(link, &ToBlade::Drop { groups: vec![group], version: view.version });
+        }
+    }
+
     /// Handles `event` if it is on a heartbeat link or a liveness link, and returns whether it was.
     pub fn handle(&mut self, now: Time, view: &View, event: &Event<'_, Mail>, io: &mut impl Io<Mail>) -> bool {
         let (Event::Frame(link, _) | Event::Closed { link, .. }) = *event else { return false };
@@ -345,7 +353,12 @@ impl Watch {
                 match message {
                     FromBlade::Failed(reason) => peer.failed = Some(reason),
                     FromBlade::Groups(mut groups) => {
-                        groups.retain(|group| is_stray(view, &self.own_ids, part, *group));
+                        let strays =
+                            groups.iter().filter(|id| view.groups.get(id).is_some_and(|row| is_stray(row, part)));
+                        self.strays.extend(strays.map(|group| (*group, part)));
+                        // An unknown group has been deleted only if this controller log issued its id. Otherwise it is
+                        // newer than these rows, or comes from a log that was lost, and its data must be kept.
+                        groups.retain(|group| !view.groups.contains_key(group) && self.own_ids.contains(group.0));
                         if !groups.is_empty() {
                             io.say(link, &ToBlade::Drop { groups, version: view.version });
                         }

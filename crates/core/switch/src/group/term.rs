@@ -1,0 +1,59 @@
+//! Begins a new term while a volume's group serves.
+//!
+//! A position must name exactly one content. A disk that leaves the group may have writes that the others never got,
+//! under sequence numbers that they will use again. So the members change only together with the term, and the new floor
+//! rules out every copy of the old one, such as a backup of a blade's folder, or a folder under the wrong blade's name.
+
+use super::Group;
+use crate::mail::{Commit, Mail};
+use crate::pipeline::Turn;
+use fatewire_wire::blade::{Call, Patch, ToBlade};
+use fatewire_wire::{Incarnation, Io, Position};
+
+/// A term that the members have been told to adopt.
+pub struct NewTerm {
+    pub call: Call,
+    position: Position,
+    /// The members that have not confirmed it yet.
+    pub awaited: Vec<Incarnation>,
+    /// Whether the absent members are dropped from the row afterwards.
+    drops_absent: bool,
+}
+
+impl Group {
+    /// The message that gives a replica `term` at the current point in the sequence.
+    pub(super) fn adopt(&self, call: Call, term: u64) -> ToBlade<'static> {
+        let position = Position { term, seq: self.stream.sequenced };
+        ToBlade::Adopt { call, position, retry_table: self.retry_table.clone(), patch: Patch::default() }
+    }
+
+    /// Tells the members to adopt a new term, and returns it. The rows' version has risen since any other disk was a
+    /// replica, so that disk's term is lower.
+    pub(super) fn begin_term(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, drops_absent: bool) -> u64 {
+        let floor = self.assignment.row.floor.unwrap_or_default();
+        let (call, term) = (turn.call(self.id), self.assignment.version.0.max(floor.term + 1).max(self.term));
+        let awaited: Vec<_> = self.replicas.iter().filter(|it| it.whole).map(|it| it.incarnation).collect();
+        for member in &awaited {
+            self.say(turn, *member, &self.adopt(call, term));
+        }
+        let position = Position { term, seq: self.stream.sequenced };
+        self.new_term = Some(NewTerm { call, position, awaited, drops_absent });
+        term
+    }
+
+    pub(super) fn term_adopted(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, by: Incarnation) {
+        if let Some(new_term) = &mut self.new_term {
+            new_term.awaited.retain(|member| *member != by);
+        }
+        let Some(NewTerm { position, drops_absent, .. }) = self.new_term.take_if(|it| it.awaited.is_empty()) else {
+            return;
+        };
+        self.term = position.term;
+        if drops_absent {
+            let members = self.intact().map(|holder| holder.incarnation).collect();
+            self.commit(turn, Commit::Settle { members, floor: position, exposed: None });
+        }
+        self.drive_rebuild(turn);
+        self.advance(turn);
+    }
+}

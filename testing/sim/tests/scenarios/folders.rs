@@ -1,0 +1,122 @@
+//! Disks in the wrong place or from an abandoned history, and a controller that has forgotten where a copy is.
+
+use crate::scene::{Scene, play_on};
+use crate::volumes::{leave_a_longer_history_on_b, play};
+use fatewire_check::oracle::Class;
+use fatewire_check::record::TaskIndex;
+use fatewire_sim::Verb::{Flush, Read, Write};
+use fatewire_sim::{Fault, PartIndex, SECOND, TaskSpec};
+
+fn write_and_flush(it: &mut Scene) {
+    for verb in [Write, Flush] {
+        it.complete(it.t1, verb, 5);
+    }
+}
+
+fn swap(it: &mut Scene, one: PartIndex, other: PartIndex) {
+    let swap = it.fault(Fault::SwapDisks(one, other));
+    it.lift(&swap);
+}
+
+/// Starts a task that reads a page, and checks that it gets no answer for a good while.
+#[track_caller]
+fn waiting_reader(it: &mut Scene, page: u64) -> TaskIndex {
+    let reader = it.rig.start_task(TaskSpec::on(it.p1, &[it.region]));
+    it.begin(reader, Read, page);
+    it.rig.run_for(10 * SECOND);
+    assert!(!it.rig.task_idle(reader), "a read was answered");
+    reader
+}
+
+#[test]
+fn a_copy_under_another_blade_s_name_is_kept_and_serves_once_it_is_put_back() {
+    play(|it| {
+        it.fault(Fault::Wipe(it.a));
+        swap(it, it.b, it.c);
+        it.heal();
+        let reader = waiting_reader(it, 0);
+        swap(it, it.b, it.c);
+        it.answered(reader);
+        assert!(it.rig.task_was_served(reader));
+    });
+}
+
+#[test]
+fn the_disk_of_a_dropped_member_does_not_pass_for_the_one_that_went_on() {
+    play(|it| {
+        let away = [it.b, it.c].map(|blade| it.fault(Fault::Crash(blade)));
+        write_and_flush(it);
+        let swapped = it.fault(Fault::SwapDisks(it.a, it.b));
+        it.fail_over();
+        for fault in away.iter().chain([&swapped]) {
+            it.lift(fault);
+        }
+        waiting_reader(it, 5);
+        swap(it, it.a, it.b);
+    });
+}
+
+#[test]
+fn a_backup_of_an_abandoned_history_never_beats_later_flushes() {
+    for is_replaced in [false, true] {
+        play(|it| {
+            leave_a_longer_history_on_b(it, 4);
+            it.rig.back_up(it.b);
+            it.lift(&Fault::Crash(it.s0));
+            it.lift(&Fault::Cut(vec![it.s0], vec![it.a]));
+            it.rig.crash_task(it.t0);
+            if !is_replaced {
+                it.lift(&Fault::Crash(it.b));
+            }
+            it.rig.run_for(8 * SECOND);
+            write_and_flush(it);
+            it.fault(Fault::Crash(it.a));
+            it.fault(if is_replaced { Fault::SwapDisks(it.b, it.c) } else { Fault::OldDisk(it.b) });
+            it.fail_over();
+            it.heal();
+            it.rig.run_for(5 * SECOND);
+            it.run_extra_task(TaskSpec::on(it.p1, &[it.region]), Read, 5);
+        });
+    }
+}
+
+#[test]
+fn a_member_that_has_missed_nothing_still_counts_during_a_rebuild() {
+    for (absence, step) in [(0, "Digest"), (4, "Import")] {
+        play(|it| {
+            let away = it.fault(Fault::Crash(it.b));
+            it.await_death(it.b);
+            it.rig.run_for(absence * SECOND);
+            if absence == 0 {
+                it.lift(&away);
+            }
+            it.until(step);
+            it.fault(Fault::Wipe(it.a));
+            it.heal();
+            it.complete(it.t1, Read, 0);
+            assert!(it.rig.task_was_served(it.t1));
+        });
+    }
+}
+
+#[test]
+fn a_move_that_the_controller_has_forgotten_leaves_no_empty_copy_in_the_place_of_the_data() {
+    for durable in [false, true] {
+        play_on(Class::MIRRORED, durable, |it| {
+            write_and_flush(it);
+            let before = it.rig.controller_state();
+            let drain = it.fault(Fault::Drain(it.b));
+            it.rig.run_for(2 * SECOND);
+            it.lift(&drain);
+            it.rig.run_for(SECOND);
+            assert!(!it.rig.holds_data(it.b));
+            it.rig.recover_controller(before);
+            it.rig.run_for(5 * SECOND);
+            let reader = waiting_reader(it, 5);
+            assert!(it.rig.holds_data(it.c));
+            it.fault(Fault::Crash(it.b));
+            it.answered(reader);
+            assert!(it.rig.task_was_served(reader));
+        });
+    }
+}
