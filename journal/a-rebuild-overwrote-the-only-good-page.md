@@ -10,7 +10,10 @@ written over the target's page. A returning blade is no member, so its good imag
 it should have, which the index still knows, and a target whose digest matches keeps its image. The members are then repaired from the target.
 A chunk also ends where the target's list of digests ends. Simply never passing on "corrupt" would be wrong: the target would serve an old image.
 
-**Left.** If the source has lost the index leaf, no checksum is known, and the target's image cannot be told from an old one.
+If the rebuild went to a third blade, the good copy used to be erased on its return. A rebuild that passes on a corrupt page now ends with
+`FinishRebuildWithCorruptPages`. The absent blades stay former members, and each is a rebuild target when it returns, which recovers the page in the same way.
+
+**Left.** If the source has lost the index leaf, no checksum is known, and the target's image cannot be told from an old one, unless the target has missed no write.
 
 **Cost.** None without corrupt pages.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: failing blade blocks rebuild
 """A blade that restarts but always fails during its catch-up keeps the volume from ever being rebuilt elsewhere.
 
 r0-disk1's disk has a large area that cannot be written. The blade exits there, and `up --respawn` (as under systemd)

@@ -81,6 +81,7 @@ impl Rack {
             }
             Command::Declare { switch, .. }
             | Command::FinishRebuild { switch, .. }
+            | Command::FinishRebuildWithCorruptPages { switch, .. }
             | Command::Settle { switch, .. }
             | Command::Resume { switch, .. }
             | Command::Flushed { switch, .. }

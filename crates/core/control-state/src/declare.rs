@@ -184,7 +184,7 @@ impl Rack {
         }
         let storage = self.view().parts[&part].kind == PartKind::Storage;
         let groups = self.index.groups_on.list(part);
-        if storage && !groups.is_empty() {
+        if storage && !groups.is_empty() && !self.was_catching_up(part, &groups) {
             self.state.repairs.await_return(part);
         }
         for id in groups {

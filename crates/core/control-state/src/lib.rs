@@ -191,7 +191,10 @@ impl Rack {
             Command::ChangeLeaseLength { changes, .. } => self.change_lease_length(changes),
             Command::Declare { proposal, .. } => self.declare(proposal, notify)?,
             Command::FinishRebuild { group, epoch, floor, copied, .. } => {
-                self.finish_rebuild(group, epoch, floor, copied)?
+                self.finish_rebuild(group, epoch, floor, copied, false)?
+            }
+            Command::FinishRebuildWithCorruptPages { group, epoch, floor, copied, .. } => {
+                self.finish_rebuild(group, epoch, floor, copied, true)?
             }
             Command::Settle { group, epoch, members, floor, lost_writes, .. } => {
                 self.settle(group, epoch, members, floor, lost_writes)?;

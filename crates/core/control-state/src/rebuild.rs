@@ -5,7 +5,7 @@
 //! copies that share a host, and carry out a move.
 
 use crate::index::holders;
-use crate::migrate::RULES_OF_PROTOCOL_2;
+use crate::migrate::{RULES_OF_PROTOCOL_2, RULES_OF_PROTOCOL_3};
 use crate::place::hosts::Hosts;
 use crate::place::{PlacementRequest, Ring};
 use crate::query::EventKind;
@@ -83,13 +83,21 @@ pub(crate) fn present(state: &State, row: &GroupRow) -> impl Iterator<Item = Par
         .map(|incarnation| incarnation.part)
 }
 
+/// Whether the blade is a member or a former member.
+fn was_whole(row: &GroupRow, blade: PartId) -> bool {
+    row.former.contains(&blade) || row.members.iter().any(|incarnation| incarnation.part == blade)
+}
+
 /// How urgently the group needs a rebuild target, or `None` if it should not get one now.
 pub(crate) fn need(state: &State, hosts: &Hosts, id: GroupId) -> Option<Need> {
     let row = &state.view.groups[&id];
     let copies = present(state, row).count();
     let staying = present(state, row).filter(|part| !state.view.parts[part].drained).count();
-    let wanted =
-        row.rebuild_target.is_none() && copies > 0 && (staying < row.replicas.into() || hosts.can_separate(state, row));
+    // A whole group has former members only while they may hold the only good image of a page.
+    let is_back = |part| state.view.parts.get(part).is_some_and(|it| it.state == PartState::Live && !it.drained);
+    let wanted = row.rebuild_target.is_none()
+        && copies > 0
+        && (staying < row.replicas.into() || hosts.can_separate(state, row) || row.former.iter().any(is_back));
     (wanted && !state.repairs.is_parked(id)).then_some(Need { whole: copies >= row.replicas.into(), copies })
 }
 
@@ -153,6 +161,14 @@ impl Rack {
         }
     }
 
+    /// Whether `blade` had returned to one of these groups, and had not caught up yet. If it dies then, its volumes do
+    /// not wait for it again, because a failing disk may end every attempt.
+    pub(crate) fn was_catching_up(&self, blade: PartId, groups: &[GroupId]) -> bool {
+        let catches_up =
+            |row: &GroupRow| row.rebuild_target.is_some_and(|it| it.part == blade) && was_whole(row, blade);
+        self.follows(RULES_OF_PROTOCOL_3) && groups.iter().any(|id| catches_up(&self.view().groups[id]))
+    }
+
     fn rebuild_target_for(&self, id: GroupId) -> Option<PartId> {
         let row = &self.view().groups[&id];
         let kind = self.state.regions[&row.region].kind.blade_kind();
@@ -175,9 +191,10 @@ impl Rack {
         let request =
             PlacementRequest { pipeline: row.pipeline, pages: row.pages.into(), beside: &beside, prefer: &prefer };
         let best = Ring::of(self, kind).pick(&request)?;
-        // A group that keeps all its copies is rebuilt only to separate them, so a blade on one of their hosts is no
-        // use.
-        (beside.len() < row.replicas.into() || !self.state.shares_host(best, &beside)).then_some(best)
+        // A group that keeps all its copies is rebuilt on a new blade only to separate them, so a blade on one of their
+        // hosts is no use.
+        let separates = self.index.hosts.can_separate(&self.state, row) && !self.state.shares_host(best, &beside);
+        (beside.len() < row.replicas.into() || separates).then_some(best)
     }
 
     /// The group, if it is still at `epoch`.
@@ -185,7 +202,14 @@ impl Rack {
         self.view().groups.get(&id).filter(|row| row.epoch == epoch).ok_or(Refusal::Stale(self.view().version))
     }
 
-    pub(crate) fn finish_rebuild(&mut self, id: GroupId, epoch: Epoch, floor: Position, copied: u32) -> CommandResult {
+    pub(crate) fn finish_rebuild(
+        &mut self,
+        id: GroupId,
+        epoch: Epoch,
+        floor: Position,
+        copied: u32,
+        has_corrupt_pages: bool,
+    ) -> CommandResult {
         let row = self.group_at(id, epoch)?;
         let rebuild_target = row.rebuild_target.ok_or(Refusal::Stale(self.view().version))?;
         let mut members: Vec<_> =
@@ -215,6 +239,10 @@ impl Rack {
             former.push(members.remove(least).part);
         }
         members.push(rebuild_target);
+        if self.has_all_copies(row, &members) || row.floor.is_none() {
+            // A member that was present has been asked for the corrupt pages already.
+            former.retain(|part| has_corrupt_pages && row.floor.is_some() && !copies.contains(part));
+        }
         if let Some((groups, pages)) = self.state.repairs.batch {
             // An old log does not say how much was copied, so the whole extent is counted.
             let copied = if self.follows(RULES_OF_PROTOCOL_2) { copied } else { row.pages };
@@ -244,10 +272,12 @@ impl Rack {
             return invalid("a volume's group can settle only on one or more of the blades that hold it");
         }
         // A rebuild target that never completed has no data worth keeping, so it does not become a former member.
-        let was_whole = |part: &PartId| {
-            row.former.contains(part) || row.members.iter().any(|incarnation| incarnation.part == *part)
-        };
-        let former = former.into_iter().filter(was_whole).collect();
+        let mut former: Vec<_> = former.into_iter().filter(|part| was_whole(row, *part)).collect();
+        if !self.follows(RULES_OF_PROTOCOL_3) && self.has_all_copies(row, &members) {
+            former.clear();
+        }
+        // A new term also begins when members are dropped. The others have then synced every write, so the mappings that
+        // have ended are dealt with just as by a restart.
         if row.floor.is_some_and(|old| old.term < floor.term) {
             self.note_restart(region, id, &lost_writes);
         }
@@ -266,12 +296,11 @@ impl Rack {
         Ok(())
     }
 
-    fn set_members(&mut self, id: GroupId, members: Vec<Incarnation>, mut former: Vec<PartId>, floor: Position) {
-        let row = &self.view().groups[&id];
-        let present = members.iter().filter(|incarnation| self.view().alive(**incarnation).is_some()).count();
-        if row.floor.is_none() || present >= row.replicas.into() {
-            former.clear();
-        }
+    fn has_all_copies(&self, row: &GroupRow, members: &[Incarnation]) -> bool {
+        members.iter().filter(|member| self.view().alive(**member).is_some()).count() >= row.replicas.into()
+    }
+
+    fn set_members(&mut self, id: GroupId, members: Vec<Incarnation>, former: Vec<PartId>, floor: Position) {
         self.edit_group(id, |row| {
             row.rebuild_target = row.rebuild_target.filter(|incarnation| !members.contains(incarnation));
             row.members = members;

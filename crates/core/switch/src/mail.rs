@@ -109,7 +109,7 @@ pub(crate) struct WatermarkReport {
 /// A change to a group's membership, which the group asks the controller to commit.
 #[derive(Clone, Debug)]
 pub(crate) enum Commit {
-    Whole { floor: Position, copied: u32 },
+    Whole { floor: Position, copied: u32, has_corrupt_pages: bool },
     Settle { members: Vec<Incarnation>, floor: Position, exposed: Option<Exposed> },
 }
 

@@ -414,6 +414,9 @@ pub enum Command {
     Shrink { task: TaskId, pages: std::ops::Range<u64> },
     /// Changes the latency and bandwidth that the rack emulates.
     ChangeFabric(FabricChange),
+    /// Works like `FinishRebuild`, when no member could read some of the pages. Absent blades may have good images of
+    /// those, so they keep their copies, and each is rebuilt on when it returns.
+    FinishRebuildWithCorruptPages { switch: SwitchEpoch, group: GroupId, epoch: Epoch, floor: Position, copied: u32 },
 }
 
 /// The result of a command that succeeded.

@@ -221,7 +221,8 @@ pub struct GroupRow {
     pub members: Vec<Incarnation>,
     /// The blade on which a new copy is being built. It is cleared if that blade dies.
     pub rebuild_target: Option<Incarnation>,
-    /// Storage blades that were removed from `members`. They keep their data until the group has all its copies again.
+    /// Storage blades that were removed from `members`. They keep their data until the group has all its copies again,
+    /// and those have no corrupt page that a former member might still supply.
     pub former: Vec<PartId>,
     /// For a volume, a position that is known to be durable. Recovery never picks a copy that is behind it. It starts
     /// at zero, and is `None` for a region.

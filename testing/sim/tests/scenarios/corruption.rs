@@ -102,3 +102,21 @@ fn a_write_to_part_of_a_corrupt_page_is_acknowledged_only_once_that_copy_has_it(
         });
     }
 }
+
+#[test]
+fn a_blade_that_was_replaced_is_still_asked_for_the_page_that_no_member_can_read() {
+    play_both_ways(|it, rotten, away| {
+        it.fault(Fault::RotPage(rotten, 0));
+        restart(it, away, |it| {
+            it.complete(it.t0, Write, 1);
+            it.rig.run_for(8 * SECOND);
+            assert!(it.rig.holds_data(it.c));
+            let crashes = [rotten, it.c].map(|blade| it.fault(Fault::Crash(blade)));
+            for crash in &crashes {
+                it.lift(crash);
+            }
+            it.rig.run_for(2 * SECOND);
+        });
+        is_readable_without(it, away);
+    });
+}

@@ -161,3 +161,18 @@ fn a_group_moves_to_another_blade_or_pipeline() {
     rig.ok(Command::Move { group, to: Destination::Pipeline(PipelineId(3)) });
     assert_eq!((rig.shown("r").extents[0].pipeline, row(&rig, group).pipeline), (PipelineId(3), PipelineId(3)));
 }
+
+#[test]
+fn a_volume_does_not_wait_again_for_a_blade_that_dies_as_it_catches_up() {
+    for settled in [false, true] {
+        let (mut rig, group) = with_volume();
+        rig.kill(&["d0"]);
+        if settled {
+            rig.ok(settling(&rig, group, &["d1"], Vec::new()));
+        }
+        rig.join("d0").unwrap();
+        rig.kill(&["d0"]);
+        rig.join("d0").unwrap();
+        assert_eq!(row(&rig, group).rebuild_target, Some(rig.incarnation("d2")));
+    }
+}

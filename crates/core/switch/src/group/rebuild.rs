@@ -66,6 +66,8 @@ pub struct Rebuild {
     pages: u32,
     /// The number of pages with data that have been copied so far.
     copied: u32,
+    /// Whether any page has been passed on as corrupt.
+    has_corrupt_pages: bool,
     /// The least time that a chunk has taken to export.
     quickest: Duration,
     start_seq: u64,
@@ -128,6 +130,7 @@ impl Group {
             imports: 0,
             pages: 0,
             copied: 0,
+            has_corrupt_pages: false,
             quickest: Duration::MAX,
             start_seq: 0,
             step: Step::Idle(turn.now),
@@ -169,7 +172,10 @@ impl Group {
                 rebuild.step = Step::Sealing;
                 self.say(turn, holder.incarnation, &self.adopt(rebuild.call, term));
             }
-            Step::Whole => self.commit(turn, Commit::Whole { floor: self.floor(), copied: rebuild.copied }),
+            Step::Whole => {
+                let Rebuild { copied, has_corrupt_pages, .. } = rebuild;
+                self.commit(turn, Commit::Whole { floor: self.floor(), copied, has_corrupt_pages });
+            }
             Step::Opening(_) | Step::Copying(_) | Step::Sealing => {}
         }
         self.rebuild = Some(rebuild);
@@ -189,6 +195,7 @@ impl Group {
                 // The target confirms the `Adopt` in the same way as a chunk.
                 rebuild.imports = 1;
                 rebuild.copied = 0;
+                rebuild.has_corrupt_pages = false;
                 // The earlier writes reach the target with the chunks, and are synced in the `Sealing` step.
                 let start_seq = self.stream.sequenced;
                 self.replicas.push(Replica::at(start_seq, rebuild.rebuild_target, link, false));
@@ -212,6 +219,7 @@ impl Group {
         let Some(rebuild) = self.rebuild.as_mut() else { return };
         rebuild.pages = patch.pages.len().try_into().unwrap_or(u32::MAX);
         rebuild.imports += 1;
+        rebuild.has_corrupt_pages |= !patch.corrupt.is_empty();
         rebuild.copied = rebuild.copied.saturating_add(rebuild.pages);
         let (rebuild_target, call) = (rebuild.rebuild_target, rebuild.call);
         let link = self.replica(rebuild_target).expect("a job ends when its replica leaves").link;

@@ -189,7 +189,12 @@ impl Groups {
     fn command(&self, asked: &Asked) -> Command {
         let (switch, &Asked { group, epoch, .. }) = (self.switch_epoch, asked);
         match asked.commit.clone() {
-            Commit::Whole { floor, copied } => Command::FinishRebuild { switch, group, epoch, floor, copied },
+            Commit::Whole { floor, copied, has_corrupt_pages: false } => {
+                Command::FinishRebuild { switch, group, epoch, floor, copied }
+            }
+            Commit::Whole { floor, copied, has_corrupt_pages: true } => {
+                Command::FinishRebuildWithCorruptPages { switch, group, epoch, floor, copied }
+            }
             Commit::Settle { members, floor, exposed: Some(Exposed { last_mapping, unaffected }) } => {
                 Command::Resume { switch, group, epoch, members, floor, last_mapping, unaffected }
             }
