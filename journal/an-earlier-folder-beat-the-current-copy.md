@@ -19,3 +19,4 @@ all replicas recover together should fix that. It has not been tried.
 
 **Tests.** Both scripts, `folders::a_backup_of_an_abandoned_history_…` and `the_disk_of_a_dropped_member_…` with knock-outs, and
 `ids::a_log_that_has_gone_back_to_a_backup_…`. The simulator's observer now tells a restart from a drop by the members' incarnations, not by the term.
+It also counts the writes of a term that the floor does not have yet. Seeds 11110 and 13270 lose such a write in a power cut, and rightly fail its task.

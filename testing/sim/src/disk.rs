@@ -7,6 +7,7 @@ use fatewire_wire::{GroupId, MapId, Page, Position, TaskId};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -71,8 +72,9 @@ impl Disk {
         self.contents().copies.get(&group).map(|copy| copy.now.clone())
     }
 
-    pub fn reached(&self, group: GroupId, term: u64) -> u64 {
-        self.contents().reached.get(&(group, term)).copied().unwrap_or(0)
+    /// How far the copy ever came in any of these terms.
+    pub fn reached(&self, group: GroupId, terms: Range<u64>) -> u64 {
+        self.contents().reached.range((group, terms.start)..(group, terms.end)).map(|(_, seq)| *seq).max().unwrap_or(0)
     }
 
     /// What a page holds: none for a hole.

@@ -162,7 +162,8 @@ impl Rig {
     fn observe_restart(&mut self, group: GroupId, admitted: bool, condemns: bool) {
         let GroupRow { region: id, replicas: copies, floor, .. } = self.view().groups[&group];
         let [old, new] = [self.observer.before.groups[&group].floor, floor].map(Option::unwrap_or_default);
-        let shorter = self.parts.iter().any(|part| part.disk.reached(group, old.term) > new.seq);
+        // Writes go on in the term that ends a rebuild, before the floor has that term.
+        let shorter = self.parts.iter().any(|part| part.disk.reached(group, old.term..new.term) > new.seq);
         let differed = self.view().groups[&group].members.len() < self.observer.before.groups[&group].members.len();
         let forked = differed && self.observer.served_degraded.contains(&group);
         self.cover("volumes restarted from their disks");
