@@ -16,6 +16,8 @@ the guard removes.
 
 **Cost.** Cached reads wait during a failover that outlasts the lease. Every read passes the kernel's check of that exemption.
 
-**Left.** `stat` and mapped pages come from the kernel's cache, on any ext4 that has been shut down.
+**Left: clients-6b.** An ext4 that has been shut down still answers listings, `stat` and mapped pages from its cache. Dropping the
+caches afterwards, by a remount and `POSIX_FADV_DONTNEED` on the loop device, changed nothing for a folder that had just been written.
+A guard that stays and denies every `open` would stop listings, but not `stat`.
 
 **Tests.** The two scripts, and `files::endings::an_open_file_gives_no_stale_read_while_the_mount_cannot_hear_of_its_death`.

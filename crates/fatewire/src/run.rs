@@ -4,7 +4,7 @@ use crate::cli::{self, Global, TaskArgs};
 use crate::tasks::cap::CapArgs;
 use fatewire_client::{Options, Task, TaskKind};
 use fatewire_files::{Map, Maps};
-use fatewire_pager::{Ending, Exit, Job};
+use fatewire_pager::{Ending, Exit, Job, MappedFiles};
 use fatewire_wire::service::{Program, Workload};
 use std::ffi::OsString;
 use std::process::ExitCode;
@@ -68,9 +68,9 @@ pub fn in_foreground(global: &Global, task: &TaskArgs, program: Program) -> anyh
         ..task.options(global, TaskKind::Run, maps.names())
     };
     let task = Task::open(&global.dir, &options)?;
-    let mapped_devices = fatewire_sys::child::without_signals(|| maps.show(&task))
+    let devices = fatewire_sys::child::without_signals(|| maps.show(&task))
         .inspect_err(|_| drop(task.close(cli::CANNOT_START.into())))?;
-    let job = Job { command: &command, cap, mapped_devices: &mapped_devices };
+    let job = Job { command: &command, cap, mapped: &MappedFiles { devices, flush: Maps::flusher(&task) } };
     let (ending, summary) =
         with_complaints(|say| job.run(&task, say)).inspect_err(|_| drop(task.close(cli::CANNOT_START.into())))?;
     // The end is recorded before the summary is printed, because printing blocks if standard error is a full pipe.

@@ -1,8 +1,10 @@
 #!/usr/bin/python3
+# variants: MODE=syncfs
 """O_SYNC, O_DSYNC and RWF_DSYNC writes to a volume under `run --map` return without a flush, and a power cut loses them.
 
 The storage blades' folders lie on an ext4 image of their own. A power cut is that file system shut down without
-flushing (FS_IOC_SHUTDOWN) while the blades are stopped and then killed. CONTROL=1 calls fdatasync after each write."""
+flushing (FS_IOC_SHUTDOWN) while the blades are stopped and then killed. CONTROL=1 calls fdatasync after each write.
+MODE=syncfs makes plain writes, and then runs `sync --file-system`."""
 
 import fcntl
 import os
@@ -16,12 +18,16 @@ from clients_common import *
 
 WRITER = r"""
 import os, sys, time
-control = sys.argv[1] == "1"
+control, syncfs = sys.argv[1] == "1", os.environ.get("MODE") == "syncfs"
 for page, (flags, rwf) in enumerate([(os.O_SYNC, 0), (os.O_DSYNC, 0), (0, os.RWF_DSYNC), (os.O_DSYNC | os.O_DIRECT, 0)]):
+    if syncfs:
+        flags = rwf = 0
     fd = os.open("file", os.O_WRONLY | flags)
     assert os.pwritev(fd, [b"NEW!" * 1024], page * 4096, rwf) == 4096
     if control:
         os.fdatasync(fd)
+if syncfs:
+    assert os.system("sync --file-system file") == 0
 print("written", flush=True)
 time.sleep(60)
 """

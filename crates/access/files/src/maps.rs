@@ -4,9 +4,11 @@ use crate::fuse::{Users, show};
 use crate::{Error, Remote, run};
 use fatewire_client::Task;
 use fatewire_sys::mount::device_number;
+use std::io;
 use std::path::PathBuf;
 use std::process::Command;
 use std::str::FromStr;
+use std::sync::{Arc, Mutex};
 
 /// The most files that one task may map. Each file's threads need a port each, so this many use at most half of the
 /// task's ports.
@@ -60,6 +62,17 @@ impl Maps {
     /// Returns the names of the regions and volumes that the task must map, in order.
     pub fn names(&self) -> Vec<String> {
         self.0.iter().map(|map| map.name.clone()).collect()
+    }
+
+    /// Returns a function that flushes the task's volumes, if it has any. Calls take turns, so they need only one port.
+    pub fn flusher(task: &Task) -> Option<Arc<dyn Fn() -> io::Result<()> + Send + Sync>> {
+        let shared = Mutex::new(task.clone());
+        let flush = move || {
+            let task = shared.lock().expect("a panic ends the process");
+            let flushed = task.port().and_then(|mut port| task.maps().iter().try_for_each(|map| port.flush(map)));
+            flushed.map_err(io::Error::other)
+        };
+        task.maps().iter().any(|map| map.durable).then(|| Arc::new(flush) as _)
     }
 
     /// Shows the files, and serves them on threads of their own until the process ends. Returns their device numbers.

@@ -52,6 +52,7 @@ mod trace;
 use std::io;
 
 pub use crate::supervise::{Ending, Job, Summary};
+pub use crate::trace::file_io::syncs::MappedFiles;
 pub use privilege::{OwnPrivilege, Privilege};
 pub use process_tree::{Exit, ProcessTree};
 

@@ -110,7 +110,7 @@ impl ProcessTree {
     pub fn start(
         command: &[OsString],
         local_bytes: u64,
-        mapped_devices: &[u64],
+        mapped: &crate::MappedFiles,
         remote: Arc<dyn Remote>,
         privilege: Box<dyn Privilege>,
     ) -> Result<Self, Failure> {
@@ -120,7 +120,7 @@ impl ProcessTree {
         kernel::require(&[kernel::IO_URING_CALLS]).map_err(Failure::NoIoUring)?;
         let signals = Signals::catch_all().map_err(Failure::step("catch signals"))?;
         let watches_arrivals = arrivals::must_watch();
-        let filter = filter::program(watches_arrivals, !mapped_devices.is_empty());
+        let filter = filter::program(watches_arrivals, !mapped.devices.is_empty());
         let first = Child::spawn(command, &filter, &signals).map_err(Failure::NoPtrace)?;
         #[allow(unsafe_code, reason = "only the program knows which descriptors it owns")]
         // SAFETY: `fatewire` adopts no inherited descriptor, and makes all its own close-on-exec.
@@ -133,8 +133,7 @@ impl ProcessTree {
         let pager = Pager::new(remote, cap_pages(local_bytes), for_spaces, privilege.pin_check())
             .map_err(Failure::step("start"))?;
         pager.report();
-        let mut tracer =
-            Tracer::new(Arc::clone(&pager), privilege, first.thread, watches_arrivals, mapped_devices.to_vec());
+        let mut tracer = Tracer::new(Arc::clone(&pager), privilege, first.thread, watches_arrivals, mapped.clone());
         tracer.freeze();
         Ok(Self {
             pager,

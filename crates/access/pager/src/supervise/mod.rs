@@ -44,8 +44,8 @@ pub struct Job<'a> {
     pub command: &'a [OsString],
     /// How much of its memory may be local, until it is resized.
     pub cap: Cap,
-    /// The device numbers of its mapped files, on which asynchronous I/O is restricted.
-    pub mapped_devices: &'a [u64],
+    /// Its mapped files, on which asynchronous I/O is restricted.
+    pub mapped: &'a crate::MappedFiles,
 }
 
 /// How a job ended.
@@ -93,7 +93,7 @@ impl Job<'_> {
         let remote = Arc::new(PrivateRegion::new(task.clone(), private.clone()));
         let cap = task.admission().cap.unwrap_or(self.cap);
         let mut tree =
-            ProcessTree::start(self.command, cap.first_bytes(), self.mapped_devices, remote, privilege::find(task)?)?;
+            ProcessTree::start(self.command, cap.first_bytes(), self.mapped, remote, privilege::find(task)?)?;
         let control_page = task.control_page().clone();
         tree.before_failure(move || control_page.gauge(Gauge::Failing).store(1, SeqCst));
         Ok(Supervisor {

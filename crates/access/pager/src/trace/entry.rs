@@ -28,7 +28,7 @@ impl Tracer {
             self.note_exec(id);
         }
         match number {
-            _ if !self.mapped_devices.is_empty() && is_uncheckable(architecture, number) => {
+            _ if !self.mapped.devices.is_empty() && is_uncheckable(architecture, number) => {
                 self.answer(id, id.registers()?, -libc::ENOSYS)
             }
             // The tracer cannot follow memory through i386 or x32 calls, so a paged process may not make them.
@@ -37,6 +37,7 @@ impl Tracer {
             libc::SYS_wait4 | libc::SYS_waitid => self.enter_wait(id),
             libc::SYS_io_submit => self.enter_submit(id),
             libc::SYS_sendfile | libc::SYS_splice | libc::SYS_copy_file_range => self.enter_splice(id),
+            libc::SYS_sync | libc::SYS_syncfs => self.enter_sync(id),
             libc::SYS_socket | libc::SYS_socketpair => {
                 self.check_new_socket()?;
                 self.resume(id, Resume::Run(0))

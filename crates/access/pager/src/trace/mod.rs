@@ -39,7 +39,7 @@ use self::seccomp::confinement;
 use crate::abi::STRANDED;
 use crate::memory::space::Space;
 use crate::pager::Pager;
-use crate::{Failure, Privilege};
+use crate::{Failure, MappedFiles, Privilege};
 
 /// If a new process's parent has not reported it within this time, the parent was killed by SIGKILL. The new process,
 /// which has never run, is killed too. A new thread dies with its parent anyway.
@@ -64,8 +64,8 @@ pub struct Tracer {
     reaper_pause: Option<reapers::ReaperPause>,
     /// Whether received descriptors are checked. See [`file_io::arrivals`].
     watches_arrivals: bool,
-    /// The device numbers of the task's mapped files. See [`file_io::asynchronous`].
-    mapped_devices: Vec<u64>,
+    /// See [`file_io::asynchronous`] and [`file_io::syncs`].
+    mapped: MappedFiles,
     /// The spaces whose evictors have been killed, and when.
     lost_evictors: Vec<(u32, Moment)>,
     /// The starved spaces, whose unmapping threads are paused, and since when. See [`memory::starvation`].
@@ -115,6 +115,8 @@ struct Thread {
     kept: Vec<u64>,
     /// The words that have been read from its memory while its call is being checked, by their addresses.
     peeked: HashMap<u64, u64>,
+    /// The flush for which its `sync` waits.
+    flushing: Option<std::thread::JoinHandle<io::Result<()>>>,
     confinement: confinement::Confinement,
     broadcast: Option<Box<kill::Broadcast>>,
     /// When the thread's current stop started waiting for pages that may never arrive.
@@ -211,6 +213,7 @@ impl Thread {
             exit_word: 0,
             kept: Vec::new(),
             peeked: HashMap::default(),
+            flushing: None,
             confinement: confinement::Confinement::default(),
             broadcast: None,
             waits_since: None,
@@ -234,7 +237,7 @@ impl Tracer {
         privilege: Box<dyn Privilege>,
         first: Tracee,
         watches_arrivals: bool,
-        mapped_devices: Vec<u64>,
+        mapped: MappedFiles,
     ) -> Self {
         Self {
             pager,
@@ -246,7 +249,7 @@ impl Tracer {
             execing: HashMap::default(),
             reaper_pause: None,
             watches_arrivals,
-            mapped_devices,
+            mapped,
             lost_evictors: Vec::new(),
             starved: HashMap::default(),
             accesses: HashMap::default(),

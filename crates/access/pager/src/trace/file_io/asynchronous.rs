@@ -76,13 +76,7 @@ impl Tracer {
     pub(in crate::trace) fn enter_splice(&mut self, id: Tracee) -> Handled {
         let call = id.registers()?;
         let second = if call.orig_rax.cast_signed() == libc::SYS_sendfile { call.rsi } else { call.rdx };
-        let is_safe = |fd: u64| {
-            matches!(
-                self.is_mapped_file(id, fd & u64::from(u32::MAX)),
-                Ok(false) | Err(Rejection::Refused(libc::EBADF))
-            )
-        };
-        if is_safe(call.rdi) && is_safe(second) {
+        if self.is_other_file(id, call.rdi) && self.is_other_file(id, second) {
             self.resume(id, Resume::Run(0))
         } else {
             self.answer(id, call, -libc::EINVAL)
@@ -129,9 +123,14 @@ impl Tracer {
         }
     }
 
+    /// Whether the descriptor in a call's register is known not to be a mapped file.
+    pub(super) fn is_other_file(&self, id: Tracee, fd: u64) -> bool {
+        matches!(self.is_mapped_file(id, fd & u64::from(u32::MAX)), Ok(false) | Err(Rejection::Refused(libc::EBADF)))
+    }
+
     fn is_mapped_file(&self, id: Tracee, fd: u64) -> Result<bool, Rejection> {
         match device_number(format!("/proc/{}/fd/{fd}", id.0)) {
-            Ok(device) => Ok(self.mapped_devices.contains(&device)),
+            Ok(device) => Ok(self.mapped.devices.contains(&device)),
             Err(error) if error.kind() == ErrorKind::NotFound => Err(Rejection::Refused(libc::EBADF)),
             // `statx` on a mapped file never fails if the tracer may inspect the thread, so this is some other file.
             Err(_) if may_inspect(id) => Ok(false),

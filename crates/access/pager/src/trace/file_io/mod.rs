@@ -5,3 +5,4 @@ pub mod asynchronous;
 pub mod direct;
 pub mod fuse;
 pub mod rings;
+pub mod syncs;

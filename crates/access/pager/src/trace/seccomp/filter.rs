@@ -137,6 +137,8 @@ const SUBMITTING: &[(i64, &[Test])] = &[
     (libc::SYS_sendfile, &[]),
     (libc::SYS_splice, &[]),
     (libc::SYS_copy_file_range, &[]),
+    (libc::SYS_sync, &[]),
+    (libc::SYS_syncfs, &[]),
 ];
 
 const LOAD: u16 = 0x20;

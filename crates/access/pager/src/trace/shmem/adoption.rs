@@ -179,7 +179,7 @@ impl Tracer {
             Err(reason)
         } else if allows_huge_pages() {
             Err(Reason::HugePages)
-        } else if !self.mapped_devices.is_empty() {
+        } else if !self.mapped.devices.is_empty() {
             Err(Reason::MappedVolume)
         } else {
             Ok(())

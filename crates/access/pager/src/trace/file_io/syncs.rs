@@ -1,0 +1,46 @@
+//! Makes `sync` and `syncfs` flush the task's mapped files (`run --map`). FUSE tells their server only of `fsync`.
+
+use std::sync::Arc;
+use std::{fmt, io, thread};
+
+use fatewire_sys::ptrace::{Resume, Tracee};
+
+use crate::trace::{Handled, Tracer, Unhandled};
+
+/// The files through which a task's programs reach its regions and volumes.
+#[derive(Clone, Default)]
+pub struct MappedFiles {
+    /// Their device numbers.
+    pub devices: Vec<u64>,
+    /// Flushes them all, and may block. It is `None` if none is a volume.
+    pub flush: Option<Arc<dyn Fn() -> io::Result<()> + Send + Sync>>,
+}
+
+impl fmt::Debug for MappedFiles {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.devices.fmt(f)
+    }
+}
+
+impl Tracer {
+    /// Handles the entry to `sync`, or to `syncfs`. The call waits while another thread flushes.
+    pub(in crate::trace) fn enter_sync(&mut self, id: Tracee) -> Handled {
+        let call = id.registers()?;
+        let is_syncfs = call.orig_rax.cast_signed() == libc::SYS_syncfs;
+        let Some(flushing) = self.thread(id).flushing.take_if(|it| it.is_finished()) else {
+            if self.thread(id).flushing.is_none() {
+                let is_elsewhere = is_syncfs && self.is_other_file(id, call.rdi);
+                let Some(flush) = self.mapped.flush.clone().filter(|_| !is_elsewhere) else {
+                    return self.resume(id, Resume::Run(0));
+                };
+                // If there is no thread to be had, the next try asks again.
+                self.thread(id).flushing = thread::Builder::new().name("sync".into()).spawn(move || flush()).ok();
+            }
+            return Err(Unhandled::Wait);
+        };
+        match flushing.join() {
+            Ok(Err(_)) if is_syncfs => self.answer(id, call, -libc::EIO),
+            _ => self.resume(id, Resume::Run(0)),
+        }
+    }
+}
