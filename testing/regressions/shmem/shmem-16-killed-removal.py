@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: killed removal
 """A process that is killed during MADV_REMOVE leaves the range half removed for the others: local pages are zeros, remote ones keep their contents.
 CONTROL=1 leaves out the kill."""
 

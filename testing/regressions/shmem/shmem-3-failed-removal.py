@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: failed removal
 """After an MADV_REMOVE that fails at a sealed memfd, the pager guesses wrongly how far the kernel got.
 It drops remote pages that were not removed (failed-removal), or keeps those that were (half-removal). CONTROL=1 gives the call one mapping only."""
 

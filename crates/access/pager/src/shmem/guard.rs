@@ -1,13 +1,16 @@
 //! Guards that suspend eviction of shared pages during a system call that cannot wait for a fault, or that would race
 //! with an eviction.
 
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use rangemap::RangeSet;
+
 use super::Object;
 use crate::fault::readahead::Plan;
-use crate::memory::space::Space;
+use crate::memory::space::{Space, pages};
 use crate::memory::table::State;
 use crate::pager::ring;
 use crate::threads::lock;
@@ -43,6 +46,11 @@ impl EvictionGuard {
     /// holds zeros.
     pub fn whole(object: Arc<Object>) -> Self {
         let pages = 0..object.pages;
+        Self::part(object, pages)
+    }
+
+    /// Works like [`EvictionGuard::whole`], but brings back only these pages.
+    pub fn part(object: Arc<Object>, pages: Range<u64>) -> Self {
         Self::new(object, pages, Kind::Whole)
     }
 
@@ -127,9 +135,23 @@ impl EvictionGuard {
         false
     }
 
-    /// Records that the kernel has removed the first `count` of the guarded pages, which now read as zeros.
-    pub fn note_removed(&self, count: u64) {
-        self.object.lock().table.discard(self.pages.start..self.pages.end.min(self.pages.start.saturating_add(count)));
+    /// Records the end of the removal that this guard is for, if it is for one. Unless that was complete, it has removed
+    /// those of the local pages that are holes.
+    pub fn note_removal(&self, is_complete: bool) -> io::Result<()> {
+        if self.kind != Kind::Removal {
+            return Ok(());
+        }
+        let table = &mut self.object.lock().table;
+        if is_complete {
+            table.discard(self.pages.clone());
+            return Ok(());
+        }
+        let data: RangeSet<u64> = self.object.memory.data()?.into_iter().map(pages).collect();
+        let used: Vec<_> = table.used_pages(self.pages.clone()).collect();
+        for (page, _) in used.into_iter().filter(|(page, entry)| entry.is_local() && !data.contains(page)) {
+            table.discard(page..page + 1);
+        }
+        Ok(())
     }
 }
 

@@ -396,6 +396,7 @@ impl Tracer {
         }
         if stop == Stop::Exiting {
             self.record_killed_call(id)?;
+            self.end_removal(id)?;
             let waits = !self.first_to_go.is_empty() && !self.first_to_go.contains(&id);
             return if waits { Err(Unhandled::Wait) } else { self.finish_exit(id) };
         }

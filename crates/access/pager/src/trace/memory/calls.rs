@@ -225,7 +225,7 @@ impl Tracer {
 
         match (&call, result) {
             (&Call::SetUpRing { flags }, _) => return self.exit_ring_setup(id, registers, flags),
-            (Call::Remove, _) => return self.exit_removal(id, &registers),
+            (Call::Remove, _) => return self.end_removal(id).and_then(|()| self.resume(id, Resume::Run(0))),
             (Call::Receive, _) => {
                 if result.is_some() && may_have_received(id, &registers) {
                     self.check_foreign_descriptors(id)?;

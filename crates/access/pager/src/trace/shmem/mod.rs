@@ -3,6 +3,7 @@
 
 mod adoption;
 mod futexes;
+mod removal;
 mod review;
 mod segments;
 mod survey;
@@ -17,11 +18,10 @@ use foldhash::HashMap;
 
 pub(super) use self::futexes::FUTEX2_CALLS;
 use super::entry::int;
-use super::memory::calls::{Call, has, may_inspect, span};
+use super::memory::calls::{has, may_inspect, span};
 use super::seccomp::filter::MADV_GUARD_INSTALL;
-use super::{Handled, Phase, Tracer, Unhandled, to};
-use crate::abi::PAGE;
-use crate::memory::space::{Space, pages};
+use super::{Handled, Tracer, Unhandled, to};
+use crate::memory::space::Space;
 use crate::proc;
 use crate::shmem::{EvictionGuard, Object, Window};
 
@@ -182,36 +182,6 @@ impl Tracer {
         self.pager.objects.within(&space, pages).map_err(to("read a program's mappings"))
     }
 
-    /// Handles the entry of `madvise` with `MADV_REMOVE`. The affected objects are neither filled nor evicted until the
-    /// call returns, so that their tables can record exactly what it removed.
-    fn enter_removal(&mut self, id: Tracee, call: &Registers) -> Handled {
-        if !self.maps_objects(id) {
-            return self.resume(id, Resume::Run(0));
-        }
-        self.wait_for_owner(id)?;
-        self.own(id);
-        self.guard_shared(id, span(call.rdi, call.rsi), EvictionGuard::for_removal)?;
-        self.thread(id).phase = Phase::Calling(Call::Remove);
-        self.resume(id, Resume::UntilCallExit)
-    }
-
-    pub(super) fn exit_removal(&mut self, id: Tracee, call: &Registers) -> Handled {
-        let range = span(call.rdi, call.rsi);
-        // `ENOMEM` means that the range has gaps, and that the rest of it was removed.
-        let end = if [0, -libc::ENOMEM].contains(&int(call.rax)) {
-            range.end
-        } else if !call.rdi.is_multiple_of(PAGE) || call.rdi.checked_add(call.rsi).is_none() {
-            range.start
-        } else {
-            first_unremovable(id, &range).unwrap_or(range.start)
-        };
-        for (first, guard) in self.shared.guards.get(&id).into_iter().flatten() {
-            guard.note_removed(end.saturating_sub(*first));
-        }
-        self.release(id);
-        self.resume(id, Resume::Run(0))
-    }
-
     /// Guards the shared memory that is mapped at `pages` until the thread's call ends. `guard` creates the guard for
     /// each mapping. Returns [`Unhandled::Wait`] until all of the guards are ready.
     pub(super) fn guard_shared(
@@ -319,17 +289,6 @@ impl Tracer {
         }
         if is_settled { Ok(()) } else { Err(Unhandled::Wait) }
     }
-}
-
-/// The first page in `range` whose mapping refuses `MADV_REMOVE`. The kernel stops there, having removed the pages
-/// before it.
-fn first_unremovable(id: Tracee, range: &Range<u64>) -> Option<u64> {
-    let mut mappings = proc::mapping_flags(id).ok()?.into_iter().map(|(addresses, flags)| (pages(addresses), flags));
-    let refusing = mappings.find(|(mapping, flags)| {
-        let has = |flag| flags.split(' ').any(|other| other == flag);
-        (has("lo") || !has("sh") || !has("mw")) && mapping.start < range.end && range.start < mapping.end
-    });
-    refusing.map(|(mapping, _)| mapping.start.max(range.start))
 }
 
 /// Whether the kernel may back shared memory with huge pages. Eviction is then unsafe, because punching a hole in a

@@ -1,0 +1,46 @@
+//! Follows `madvise` with `MADV_REMOVE`, which makes holes in shared memory.
+//!
+//! The kernel takes one mapping after another, each wholly or not at all, and stops at the first that refuses. Its
+//! result does not say which that was. So a call on several mappings runs with all of its pages local, and the files
+//! then show what it has removed.
+
+use fatewire_sys::ptrace::{Registers, Resume, Tracee};
+
+use crate::shmem::{EvictionGuard, Window};
+use crate::trace::entry::int;
+use crate::trace::memory::calls::{Call, span};
+use crate::trace::{Handled, Phase, Tracer, to};
+
+impl Tracer {
+    /// Handles the call's entry. The affected objects are neither filled nor evicted until it ends.
+    pub(super) fn enter_removal(&mut self, id: Tracee, call: &Registers) -> Handled {
+        if !self.maps_objects(id) {
+            return self.resume(id, Resume::Run(0));
+        }
+        self.wait_for_owner(id)?;
+        self.own(id);
+        let range = span(call.rdi, call.rsi);
+        let is_all = |window: &Window| window.pages.end - window.pages.start == range.end - range.start;
+        if !self.windows(id, range.clone())?.iter().all(is_all) {
+            self.guard_shared(id, range.clone(), EvictionGuard::part)?;
+        }
+        self.guard_shared(id, range, EvictionGuard::for_removal)?;
+        self.thread(id).phase = Phase::Calling(Call::Remove);
+        self.resume(id, Resume::UntilCallExit)
+    }
+
+    /// Records what the call has removed, if the thread is in one. The thread is stopped at the call's exit, or at its
+    /// own.
+    pub(in crate::trace) fn end_removal(&mut self, id: Tracee) -> Handled {
+        if !self.threads.get(&id).is_some_and(|thread| matches!(thread.phase, Phase::Calling(Call::Remove))) {
+            return Ok(());
+        }
+        // `ENOMEM` means that the range has gaps, and that the rest of it was removed.
+        let is_complete = [0, -libc::ENOMEM].contains(&int(id.registers()?.rax));
+        for (_, guard) in self.shared.guards.get(&id).into_iter().flatten() {
+            guard.note_removal(is_complete).map_err(to("find the holes in shared memory"))?;
+        }
+        self.release(id);
+        Ok(())
+    }
+}
