@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: k3 attach race
 """K3: a thread that touches an emulated shmat before it is registered gets zeros.
 CONTROL=1 attaches once, before the thread starts."""
 

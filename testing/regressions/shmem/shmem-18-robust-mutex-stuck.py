@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: robust mutex stuck
 """A process that attaches a paged segment a second time is left with write protection on its first attachment.
 When it exits, the kernel cannot release its robust mutexes. CONTROL=1 leaves out the second attachment."""
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: same id elsewhere
 """MADV_REMOVE on a segment in another IPC namespace erases the remote pages of a paged segment that has the same id.
 The script enters a fresh IPC namespace, as in a container, so that both ids are 0. CONTROL=1 gives the child's segment another id."""
 

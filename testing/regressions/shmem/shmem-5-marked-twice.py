@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: marked twice
 """Parent and child both call shmctl(IPC_RMID). The tracer waits for its own lease, and the whole task stalls for 45 s.
 CONTROL=1 leaves out the second call."""
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: attach again
 """A child that has inherited an attachment calls shmat again after its parent's IPC_RMID, and the task is ended.
 CONTROL=1 detaches first."""
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: read only attachment
 """An emulated shmat with SHM_RDONLY allows mprotect(PROT_WRITE) and MADV_REMOVE, which erases the segment.
 CONTROL=1 attaches before IPC_RMID."""
 

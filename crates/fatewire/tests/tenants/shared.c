@@ -308,18 +308,20 @@ static char *attach_marked(int *segment) {
     return fill(memory, PAGES);
 }
 
-static void a_marked_segment_is_paged_and_can_be_attached_and_detached(void) {
+static void a_marked_segment_is_paged_until_it_is_attached_again(void) {
     int segment;
     char *memory = chill(attach_marked(&segment), PAGES), *again, id[16], *place = map(BYTES, 0);
     snprintf(id, sizeof id, "%d", segment);
     pid_t child = fork();
     if (!child) verify(memory, 0, PAGES, "in a child"), chill(memory, PAGES), execl(program, program, "attaches", id, NULL);
     reap(child);
+    must_stay_local(memory);
     MUST(shmat(segment, place, 0) == MAP_FAILED && errno == EINVAL && !munmap(place, BYTES));
     MUST((again = shmat(segment, place, SHM_RDONLY)) == place && !mprotect(memory + PAGE, PAGE, PROT_READ));
+    MUST(mprotect(again, BYTES, RW) && errno == EACCES && madvise(again, BYTES, MADV_REMOVE) && errno == EACCES);
     MUST(shmdt(memory + PAGE) && errno == EINVAL && !shmdt(memory) && msync(memory + BYTES - PAGE, PAGE, 0) && errno == ENOMEM);
-    verify(chill(again, PAGES), 0, PAGES, "attached again");
-    MUST(shmat(segment, chill(again, PAGES), SHM_REMAP) == again);
+    must_stay_local(again);
+    MUST(shmat(segment, again, SHM_REMAP) == again);
     must_stay_local(again);
 }
 
@@ -437,7 +439,7 @@ static const struct { const char *name; void (*play)(void); } scenes[] = {
     SCENE(whoever_opens_its_file_finds_it_whole), SCENE(a_mapping_is_made_without_free_descriptors_and_fails_as_it_would),
     SCENE(a_memfd_stays_local_and_keeps_its_locks),
     SCENE(a_request_for_huge_pages_keeps_it_local), SCENE(a_guard_page_keeps_it_local),
-    SCENE(a_marked_segment_is_paged_and_can_be_attached_and_detached), SCENE(a_segment_that_others_can_attach_stays_local),
+    SCENE(a_marked_segment_is_paged_until_it_is_attached_again), SCENE(a_segment_that_others_can_attach_stays_local),
 };
 enum { UNLISTED = 8 };
 

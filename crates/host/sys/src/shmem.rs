@@ -5,6 +5,7 @@ use std::io::{self, Read};
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::ptr;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use rustix::fs::{FallocateFlags, SeekFrom, fallocate, seek};
 use rustix::mm::{self, Advice, MapFlags, ProtFlags};
@@ -23,6 +24,7 @@ pub struct Shmem {
     uffd: Uffd,
     start: u64,
     bytes: usize,
+    wants_lease: AtomicBool,
 }
 
 /// How [`Shmem::take`] failed.
@@ -41,7 +43,7 @@ impl Shmem {
         let (uffd, protection) = (Uffd::for_this_process()?, ProtFlags::READ | ProtFlags::WRITE);
         // SAFETY: the kernel picks the address, so nothing is mapped over.
         let mapping = unsafe { mm::mmap(ptr::null_mut(), bytes, protection, MapFlags::SHARED, &file, 0) }?;
-        let this = Self { file, uffd, start: mapping as u64, bytes };
+        let this = Self { file, uffd, start: mapping as u64, bytes, wants_lease: true.into() };
         for advice in [Advice::LinuxDontFork, Advice::LinuxDontDump] {
             // SAFETY: the mapping is this value's own, and the advice changes no contents.
             unsafe { mm::madvise(mapping, bytes, advice) }?;
@@ -107,13 +109,21 @@ impl Shmem {
         }
     }
 
-    /// Whether nobody else has opened the file, or is waiting to.
-    pub fn is_leased(&self) -> bool {
-        control(&self.file, libc::F_GETLEASE, 0).is_ok_and(|lease| lease == libc::F_WRLCK.into())
+    /// Whether someone else has opened the file, or is waiting to, before [`Shmem::end_lease`].
+    pub fn is_lease_broken(&self) -> bool {
+        let is_leased = || control(&self.file, libc::F_GETLEASE, 0).is_ok_and(|lease| lease == libc::F_WRLCK.into());
+        self.wants_lease.load(Relaxed) && !is_leased()
+    }
+
+    /// Opens the file again, for reading only. That ends the lease.
+    pub fn open_for_reading(&self) -> io::Result<File> {
+        self.end_lease();
+        File::open(format!("/proc/self/fd/{}", self.file.as_raw_fd()))
     }
 
     /// Lets others open the file.
     pub fn end_lease(&self) {
+        self.wants_lease.store(false, Relaxed);
         // It fails only if the lease has ended already.
         let _ = control(&self.file, libc::F_SETLEASE, libc::F_UNLCK);
     }

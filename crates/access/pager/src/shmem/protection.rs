@@ -54,6 +54,8 @@ fn set(object: &Object, space: &Space, runs: &[Range<u64>], is_protected: bool) 
     let attempt = || {
         // The tracer registers no private mapping while this lock is held, so none can be protected by mistake.
         let _events = space.steady();
+        // Go on after an error, so that no mapping is left protected because of another.
+        let mut result = Ok(());
         for window in object.pager.objects.within(space, searched.clone())? {
             if window.object.file != object.file {
                 continue;
@@ -62,11 +64,12 @@ fn set(object: &Object, space: &Space, runs: &[Range<u64>], is_protected: bool) 
                 let shown = run.start.max(window.pages.start)..run.end.min(window.pages.end);
                 if !shown.is_empty() {
                     let first = window.first + (shown.start - window.pages.start);
-                    uffd.write_protect(addresses(first..first + (shown.end - shown.start)), is_protected)?;
+                    let pages = first..first + (shown.end - shown.start);
+                    result = result.and(uffd.write_protect(addresses(pages), is_protected));
                 }
             }
         }
-        io::Result::Ok(())
+        result
     };
     let mut tries = 1;
     loop {

@@ -22,7 +22,7 @@ use rustix::process::{Resource, getrlimit};
 use super::{PAGED_BYTES_MIN, Reason, allows_huge_pages};
 use crate::abi::{PAGE, area, trap};
 use crate::memory::space::Space;
-use crate::shmem::{EvictionGuard, Object, file_of, shared_mappings};
+use crate::shmem::{Object, file_of, shared_mappings};
 use crate::trace::attach::inject::{receive_descriptor, send_descriptor, take_descriptor};
 use crate::trace::blocking::signals::again;
 use crate::trace::entry::int;
@@ -71,7 +71,7 @@ pub enum Purpose {
     Anonymous(Arc<Object>),
     /// The file behind a System V segment that is about to be marked for removal, in place of its attachment.
     Replace(Arc<Object>, Arc<Attachment>),
-    /// A segment that is already marked, to emulate `shmat`.
+    /// A segment that is already marked and local for good, to emulate `shmat`.
     Attach(Arc<Object>),
 }
 
@@ -214,8 +214,6 @@ impl Tracer {
             return self.end_mapping(id, again(call));
         }
         let new = span(now.rdx, map.rsi);
-        // Wait for any eviction that is under way, because it has not write-protected the new mapping.
-        self.guard_shared(id, new.clone(), |object, _| EvictionGuard::for_remapping(object))?;
         let events = space.caught_up().filter(|_| !is_evicting(&space, new.clone())).ok_or(Unhandled::Wait)?;
         space.table().unmap(new.clone());
         drop(events);
@@ -231,7 +229,7 @@ impl Tracer {
                 self.add_segment(id, object, file, attachment);
                 return self.end_mapping(id, again(call));
             }
-            Purpose::Attach(object) => register(&space, &object).map_err(to("register a segment"))?,
+            Purpose::Attach(_) => {}
         }
         self.shared.jobs.remove(&id);
         self.end_mapping(id, Registers { rax: now.rdx, ..call })

@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use fatewire_sys::maps::Maps;
 use fatewire_sys::ptrace::{Registers, Resume, Tracee};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 
 pub(super) use self::futexes::FUTEX2_CALLS;
 use super::entry::int;
@@ -36,6 +36,8 @@ pub enum Reason {
     Small,
     #[error("it is in System V segments, which stay local while a process outside the task could attach them")]
     SystemV,
+    #[error("it is in System V segments that were attached after they were marked for removal")]
+    AttachedAgain,
     #[error("it is in memfds, which are not paged")]
     Memfd,
     #[error("the program has locked it")]
@@ -75,6 +77,9 @@ pub struct Shared {
     jobs: HashMap<Tracee, adoption::Job>,
     segments: Vec<segments::Segment>,
     has_replaced_segment: bool,
+    /// The ids that have been attached in other IPC namespaces. A mapping does not show its segment's namespace, so
+    /// segments with these ids are not paged.
+    foreign_segments: HashSet<i32>,
     review: review::Review,
 }
 

@@ -93,7 +93,7 @@ impl Tracer {
             let _ = self.inhibit_shared_eviction(Reason::NoPinCheck);
         }
         for object in self.pager.objects.all() {
-            if self.shared.reasons.get(&object.file) != Some(&Reason::Outsider) && !object.memory.is_leased() {
+            if self.shared.reasons.get(&object.file) != Some(&Reason::Outsider) && object.memory.is_lease_broken() {
                 self.bring_back(object);
             }
         }

@@ -7,9 +7,11 @@
 //!
 //! Linux lets a process attach a marked segment, and some programs rely on that. For processes outside the task, the
 //! pager keeps the id alive for a while. For the task's own processes, it emulates `shmat` and `shmdt`.
+//! A segment that they attach again stays local, since a thread could touch the new mapping before it is registered.
 
 use std::fs::File;
 use std::io;
+use std::os::unix::fs::OpenOptionsExt;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -24,7 +26,7 @@ use crate::proc;
 use crate::shmem::{EvictionGuard, Object, file_of, segment_of, shared_mappings};
 use crate::trace::entry::int;
 use crate::trace::memory::calls::has;
-use crate::trace::{Handled, Tracer, Unhandled};
+use crate::trace::{Handled, Tracer, Unhandled, to};
 
 /// The least time for which a process outside the task can still attach a marked segment.
 const GRACE: Duration = Duration::from_secs(1);
@@ -48,7 +50,10 @@ impl Tracer {
     /// attachment, and the thread then repeats the call.
     pub(super) fn enter_segment_removal(&mut self, id: Tracee) -> Handled {
         let (call, is_retry) = (id.registers()?, self.shared.jobs.remove(&id).is_some());
-        let Some(mapping) = sole_attachment(id, int(call.rdi)).filter(|_| !is_retry) else {
+        // Opening the file of a segment that the pager already has would break its own lease.
+        let is_new = |mapping: &Mapping| !self.pager.objects.has(file_of(mapping));
+        let is_fit = !is_retry && !self.shared.foreign_segments.contains(&int(call.rdi));
+        let Some(mapping) = sole_attachment(id, int(call.rdi)).filter(|mapping| is_fit && is_new(mapping)) else {
             return self.resume(id, Resume::Run(0));
         };
         if self.thread(id).small.is_some() {
@@ -59,7 +64,7 @@ impl Tracer {
         let is_alone = self.image(id).is_some_and(|image| image.users == 1);
         let open = |tracer: &Self| {
             let path = format!("/proc/{}/map_files/{:x}-{:x}", id.0, mapping.addresses.start, mapping.addresses.end);
-            let file = File::options().read(true).write(true).open(path)?;
+            let file = File::options().read(true).write(true).custom_flags(libc::O_NONBLOCK).open(path)?;
             let object = tracer.new_object(&file, file_of(&mapping))?;
             io::Result::Ok((file, Purpose::Replace(object, Attachment::new(int(call.rdi))?.into())))
         };
@@ -112,6 +117,9 @@ impl Tracer {
     pub(super) fn enter_segment_attachment(&mut self, id: Tracee) -> Handled {
         self.shared.review.begin();
         let call = id.registers()?;
+        if !proc::shares_ipc_namespace(id) {
+            self.shared.foreign_segments.insert(int(call.rdi));
+        }
         let Some(segment) = self.shared.segments.iter().find(|segment| segment.id == int(call.rdi)) else {
             return self.run_shmat(id, &call);
         };
@@ -124,21 +132,25 @@ impl Tracer {
             return self.attach_before(id, call);
         }
         self.wait_for_owner(id)?;
-        // The object must become local for good in two cases. A mapping of a different segment with the same id would
-        // be mistaken for the object. And a mapping that replaces or locks memory could be touched before it is
-        // registered.
-        let is_fit = is_same && self.prepare_mapping(id).is_ok() && !has(call.rdx, libc::SHM_REMAP);
-        if !is_fit {
-            self.keep_objects(vec![Arc::clone(&object)], &Reason::SystemV)?;
-            let space = self.images.values().next().map(|image| Arc::clone(&image.space));
-            if space.is_some_and(|space| !EvictionGuard::whole(Arc::clone(&object)).is_ready(&space)) {
-                return Err(Unhandled::Wait);
-            }
+        // This holds for a different segment with the same id too, whose mapping would be mistaken for the object.
+        self.keep_objects(vec![Arc::clone(&object)], &Reason::AttachedAgain)?;
+        let space = self.images.values().next().map(|image| Arc::clone(&image.space));
+        if space.is_some_and(|space| !EvictionGuard::whole(Arc::clone(&object)).is_ready(&space)) {
+            return Err(Unhandled::Wait);
         }
-        let may_run_stub = self.image(id).is_some() && self.thread(id).confinement.against_attaching().is_none();
-        if !is_fit && (has_id || !is_same || !may_run_stub) {
+        let may_run_stub = self.thread(id).confinement.against_attaching().is_none();
+        let Some(image) = self.image(id).filter(|_| !has_id && is_same && may_run_stub) else {
             return self.run_shmat(id, &call);
+        };
+        // The object is remembered for as long as some space is seen to map it.
+        if let Ok(maps) = Maps::open(id.0) {
+            let _ = image.space.maps.set(maps);
         }
+        let file = if has(call.rdx, libc::SHM_RDONLY) {
+            object.memory.open_for_reading().map_err(to("open a segment for reading"))?.into()
+        } else {
+            file
+        };
         let flag = |given, then, otherwise| if has(call.rdx, given) { then } else { otherwise };
         let protection =
             libc::PROT_READ | flag(libc::SHM_RDONLY, 0, libc::PROT_WRITE) | flag(libc::SHM_EXEC, libc::PROT_EXEC, 0);
