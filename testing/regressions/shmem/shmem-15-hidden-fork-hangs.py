@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: hidden fork hangs
 """Under an ordinary user's run, the child of a process that forbids inspection spins for ever on any untouched page of shared memory.
 CONTROL=1 leaves out prctl(PR_SET_DUMPABLE, 0). The binary and the temporary folder must be open to the user nobody."""
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: grown file hangs
 """After shared memory's file has been grown through /proc/self/map_files, a thread spins for ever on any page of the new part.
 CONTROL=1 maps too little to be paged."""
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: inhibited shared hangs
 """While eviction is stopped for a direct read that could be lost, a task whose shared memory reaches the cap hangs in place of passing the cap.
 CONTROL=1 fills private memory."""
 

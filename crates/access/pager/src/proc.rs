@@ -243,6 +243,12 @@ pub fn threads(id: Tracee) -> Vec<Tracee> {
     ids_in(&format!("/proc/{}/task", id.0)).collect()
 }
 
+/// A thread that shows the process's descriptors and mappings. The main thread has neither once it has exited.
+pub fn live_thread(process: Tracee) -> Tracee {
+    let is_live = |id: &Tracee| !matches!(state(*id), None | Some('Z' | 'X'));
+    Some(process).filter(is_live).or_else(|| threads(process).into_iter().find(is_live)).unwrap_or(process)
+}
+
 /// The children of a thread, or of its whole process.
 pub fn children(id: Tracee, of_process: bool) -> Vec<Tracee> {
     let list = || {

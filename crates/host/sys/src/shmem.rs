@@ -58,6 +58,11 @@ impl Shmem {
         self.uffd.fill(self.start + offset, data)
     }
 
+    /// Gives the file pages of zeros for any holes among these bytes, which may lie past this process's mapping.
+    pub fn allocate(&self, offset: u64, bytes: u64) -> io::Result<()> {
+        Ok(fallocate(&self.file, FallocateFlags::KEEP_SIZE, offset, bytes)?)
+    }
+
     /// Turns these runs of small pages into holes, and leaves their last contents in `data`, one after another.
     ///
     /// A pipe holds on to the pages while the kernel removes them from the file and from every mapping. They are

@@ -33,7 +33,7 @@ pub fn has_turn(pager: &Pager) -> bool {
 
 /// Evicts a batch of shared pages, with `data` as the buffer. Returns false if there was nothing that could be evicted.
 pub fn evict(pager: &Arc<Pager>, writer: &mut Writer, data: &mut Vec<u8>) -> Result<bool, Failure> {
-    if pager.objects.evictable.load(Relaxed) <= 0 || pager.inhibitor.is_set() {
+    if pager.objects.evictable.load(Relaxed) <= 0 {
         return Ok(false);
     }
     let size = |object: &Arc<Object>| {
@@ -79,6 +79,10 @@ impl Object {
 
     /// Punches the `victims` that are not pinned out of the file, and returns them. Their contents are left in `data`.
     fn take_unpinned(&self, victims: &[u64], data: &mut [u8]) -> Result<Vec<u64>, TakeError> {
+        // The victims then become `Pinned`, and stop counting against the cap.
+        if self.pager.inhibitor.is_set() {
+            return Ok(Vec::new());
+        }
         let objects = &self.pager.objects;
         let _turn = lock(&self.protecting);
         let _protection = Protection::new(self, &runs(victims)).map_err(TakeError::Refused)?;

@@ -131,6 +131,10 @@ impl Object {
         contents.table.counts().moving == 0
     }
 
+    pub fn is_being_evicted(&self) -> bool {
+        self.lock().table.counts().moving > 0
+    }
+
     /// The number of local pages if the object is exempt from eviction, and otherwise zero. The caller must report them
     /// to the budget, which does not count them as paged memory.
     pub fn kept_pages(&self) -> i64 {

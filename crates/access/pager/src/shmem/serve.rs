@@ -42,7 +42,7 @@ pub fn serve(pager: &Pager, fault: &Fault) -> Served {
     };
     let place = mapping.and_then(|mapping| {
         let offset = mapping.offset + (fault.address - mapping.addresses.start);
-        pager.objects.behind(&mapping).filter(|object| offset < object.bytes()).map(|object| (object, offset))
+        pager.objects.behind(&mapping).map(|object| (object, offset))
     });
     let try_again = || {
         if fault.is_spinning {
@@ -57,6 +57,12 @@ pub fn serve(pager: &Pager, fault: &Fault) -> Served {
     };
     // If no object is mapped there, the mapping has changed since the fault, so the thread repeats its access.
     let Some((object, offset)) = place else { return try_again() };
+    // A process that has opened the file has grown it. The new part is never paged.
+    if offset >= object.bytes() {
+        // If memory is short, the thread faults again.
+        let _ = object.memory.allocate(offset / PAGE * PAGE, PAGE);
+        return try_again();
+    }
 
     let (mut contents, page) = (object.lock(), offset / PAGE);
     let entry = contents.table.get(page);

@@ -121,7 +121,9 @@ impl Tracer {
     fn inhibit_and_await_evictions(&mut self, risk: Risk) -> Handled {
         self.pager.inhibitor.set();
         self.direct_scans.may_have_read |= risk == Risk::Read;
-        if self.images.values().any(|image| image.space.table().counts().moving > 0) {
+        if self.images.values().any(|image| image.space.table().counts().moving > 0)
+            || self.pager.objects.all().iter().any(|object| object.is_being_evicted())
+        {
             Err(Unhandled::Wait)
         } else {
             Ok(())
@@ -154,7 +156,10 @@ impl Tracer {
             let scan = move || {
                 let began = Instant::now();
                 let reading = |id| (may_be_reading && waits_in_read(id)).then_some(Risk::Read);
-                let found = processes.into_iter().filter_map(|id| search.in_process(id).max(reading(id))).max();
+                let found = processes
+                    .into_iter()
+                    .filter_map(|id| search.in_process(proc::live_thread(id)).max(reading(id)))
+                    .max();
                 (found, began.elapsed())
             };
             self.direct_scans.due = Some(Instant::now() + SCAN_INTERVAL);
@@ -214,7 +219,8 @@ impl Search {
     fn in_descriptor(&self, id: Tracee, fd: &str) -> Option<Risk> {
         let is_late = !self.late_devices.is_empty();
         let is_shared = |file: FileId| self.shared.contains(&file) || self.late_devices.contains(&file.0);
-        if (is_direct(id, fd) && !pins_buffers(id, fd))
+        // The flag is read again, because the mount of a descriptor that has gone meanwhile cannot be found.
+        if (is_direct(id, fd) && !pins_buffers(id, fd) && is_direct(id, fd))
             || ((is_late || !self.shared.is_empty()) && readable_file(id, fd).is_some_and(is_shared))
         {
             return Some(Risk::Read);

@@ -154,19 +154,17 @@ impl Tracer {
     /// `/proc/PID/maps` if it may have inherited an object.
     pub(super) fn inherit_shared(&mut self, parent: Tracee, child: Tracee, place: u32) -> Handled {
         let uffd = self.image(parent).and_then(|image| image.space.exclusive().forked_shared_uffd.take());
-        if let Some(uffd) = uffd {
-            self.pager
-                .add_shared_uffd(&self.images[&place].space, uffd)
-                .map_err(to("add a userfaultfd for shared memory"))?;
-        }
         if self.maps_objects(parent) {
             match Maps::open(child.0) {
                 Ok(maps) => drop(self.images[&place].space.maps.set(maps)),
-                Err(_) if proc::is_dying(child) || self.has_nothing_to_page(parent) => {}
+                // The child's faults could not be served. Closing its userfaultfd leaves them to the kernel.
+                Err(_) if self.has_nothing_to_page(parent) => return Ok(()),
+                Err(_) if proc::is_dying(child) => {}
                 Err(error) => return Err(Unhandled::Fatal(crate::Failure::step("read a child's mappings")(error))),
             }
         }
-        Ok(())
+        let Some(uffd) = uffd else { return Ok(()) };
+        self.pager.add_shared_uffd(&self.images[&place].space, uffd).map_err(to("add a userfaultfd for shared memory"))
     }
 
     /// Whether all the shared memory that the thread maps is local for good.

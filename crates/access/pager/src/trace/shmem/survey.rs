@@ -23,7 +23,7 @@ impl Survey {
     /// Measures the unpaged shared memory of `processes`. `objects` has the inode numbers of the files that are paged.
     pub fn take(processes: &[Tracee], objects: &[u64]) -> Self {
         let mut survey = Self::default();
-        for &id in processes {
+        for id in processes.iter().copied().map(proc::live_thread) {
             // Reading `smaps` walks all of the page tables, so it is left out where there is little to find.
             let maps = proc::read(id, "maps").unwrap_or_default();
             if maps.lines().filter_map(|line| unpaged(line, objects)).map(|it| it.1).sum::<u64>() >= PAGED_BYTES_MIN {
