@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: notified calls are unseen
 """Calls for which the program's own filter returns SECCOMP_RET_USER_NOTIF never reach the tracer."""
 
 from tracerlib import *

@@ -95,6 +95,8 @@ pub enum Failure {
     WrongPage(u32),
     #[error("something outside the task put a page into its shared memory, in the place of one that was remote")]
     SharedPageReplaced,
+    #[error("one of its seccomp filters passes {0} to a supervisor, and paging needs to see that call")]
+    SupervisedCall(&'static str),
     #[error("the pager could not {0}: {1}")]
     Step(&'static str, io::Error),
 }

@@ -12,13 +12,14 @@ use zerocopy::IntoBytes;
 
 use super::filter::ARCHITECTURE_X86_64;
 use super::stub_calls::{self, Call};
+use super::supervised::{has_supervisor, hidden_call};
 use crate::abi::UNTRACED;
-use crate::proc;
 use crate::trace::attach::unpaged::Obstacle;
 use crate::trace::blocking::signals::again;
 use crate::trace::entry::int;
 use crate::trace::seccomp::bpf;
-use crate::trace::{Handled, Phase, Tracer};
+use crate::trace::{Handled, Phase, Tracer, Unhandled};
+use crate::{Failure, proc};
 
 /// A thread's own filters, and what they keep the stub from doing.
 #[derive(Clone, Default)]
@@ -56,14 +57,9 @@ impl Confinement {
         let optional = &stub_calls::MAKE_EXECUTABLE;
         let is_fatal = !allows(optional) && verdict(filter, optional) != libc::SECCOMP_RET_ERRNO;
         let evict = first_forbidden(stub_calls::EVICT).or(is_fatal.then_some(optional.0));
+        let attach = first_forbidden(stub_calls::ATTACH).or_else(|| hidden_call(filter));
         let forbids_threads = first_forbidden(stub_calls::ADD_THREAD).is_some();
-        Self {
-            filters: vec![filter.into()],
-            is_unknown: false,
-            attach: first_forbidden(stub_calls::ATTACH),
-            evict,
-            forbids_threads,
-        }
+        Self { filters: vec![filter.into()], is_unknown: false, attach, evict, forbids_threads }
     }
 
     fn and(&self, other: &Self) -> Self {
@@ -123,6 +119,17 @@ impl Tracer {
         if let Some(image) = self.image(id) {
             let space = Arc::clone(&image.space);
             self.pause_eviction(id, &space)?;
+            let call = id.registers()?;
+            if has_supervisor(&call) {
+                let filter = self.read_new_filter(id, &space, call.rdx)?;
+                self.keep_only_exit_word(id);
+                if let Some(name) = filter.as_deref().and_then(hidden_call) {
+                    let reason = format!("it would pass {name} to a supervisor, and paging needs to see that call");
+                    self.say_once(reason, "a seccomp filter fails with EBUSY: ");
+                    self.release(id);
+                    return self.answer(id, call, -libc::EBUSY);
+                }
+            }
         }
         self.thread(id).phase = Phase::Confining;
         self.resume(id, Resume::UntilCallExit)
@@ -136,7 +143,14 @@ impl Tracer {
         if call.rax.cast_signed() >= 0 {
             let is_for_all =
                 call.orig_rax.cast_signed() == libc::SYS_seccomp && call.rsi & libc::SECCOMP_FILTER_FLAG_TSYNC != 0;
-            self.confine(id, read_filter(id, call.rdx).as_deref(), is_for_all);
+            let filter = read_filter(id, call.rdx);
+            // The filter was in a file's page that had not been read when the call began.
+            if let Some(name) = filter.as_deref().filter(|_| has_supervisor(&call)).and_then(hidden_call)
+                && self.image(id).is_some()
+            {
+                return Err(Unhandled::Fatal(Failure::SupervisedCall(name)));
+            }
+            self.confine(id, filter.as_deref(), is_for_all);
         }
         self.release(id);
         self.resume(id, Resume::Run(0))

@@ -4,3 +4,4 @@ pub mod bpf;
 pub mod confinement;
 pub mod filter;
 pub mod stub_calls;
+mod supervised;
