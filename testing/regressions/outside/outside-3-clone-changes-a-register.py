@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: clone changes a register
 """`clone` with CLONE_UNTRACED returns with a changed rdi. With CONTROL=1 the flag is left out."""
 
 from trial import *

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: ring after main thread exit
 """Once the main thread has left by pthread_exit, io_uring_setup succeeds but gives a ring on which every io_uring_enter
 fails with EBADFD. With CONTROL=1 the main thread stays."""
 

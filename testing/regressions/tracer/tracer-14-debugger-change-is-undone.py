@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: debugger change is undone
 """`fatewire debug` changes a variable that is in a register while its thread waits in `epoll_wait`, and the change is
 undone when the call returns. With CONTROL=1 the thread is in `nanosleep`."""
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: pidfd is ready too soon
 """A child's pidfd is readable, and yet `waitpid` with WNOHANG says that it still runs. With CONTROL=1 it runs natively."""
 
 from tracerlib import *

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-# expected to fail: core dumps with zeros
-"""Core dumps that silently have zeros for remote pages: after a seccomp kill, under `fatewire debug`, and (K11) when
-the limit is below the remote size. Give "k11" as an argument for the last."""
+# variants: SCENE=abort
+"""Core dumps that silently have zeros for remote pages: under `fatewire debug`, or with SCENE=abort (K11) when the limit
+is below the remote size. SCENE=filter is tracer-6b."""
 
 import glob
 import struct
@@ -18,8 +18,10 @@ def dump(rack, program, cap, scene, limit):
     if scene == "debug":
         pid = process.stdout.readline().strip()
         rack.fw("debug", pid, "--", "-batch", "-ex", "set var go = 1", "-ex", "continue", "-ex", "continue", timeout=60)
-    finish(process, 60)
+    said = finish(process, 60)[1]
     cores = glob.glob(rack.folder + "/core") + glob.glob(rack.folder + "/core.*")
+    if not cores and "no core is dumped" in said and limit < 32:
+        return False
     if not cores:
         raise SetUpFailed("no core was dumped in the working folder")
     data = Path(cores[0]).read_bytes()
@@ -39,8 +41,9 @@ def dump(rack, program, cap, scene, limit):
 def test():
     with Rack() as rack:
         program = rack.build("cores.c", "-g")
-        cases = [("abort", 16)] if sys.argv[1:] == ["k11"] else [("filter", 1024), ("debug", 1024)]
-        if dump(rack, program, None, *cases[0]):
+        chosen = os.environ.get("SCENE", "debug")
+        cases = [(chosen, 16 if chosen == "abort" else 1024)]
+        if dump(rack, program, None, "abort", cases[0][1]):
             raise SetUpFailed("the native dump has zeros")
         wrong = [
             scene

@@ -302,10 +302,23 @@ impl Tracee {
 
     /// Whether the thread has not been reaped yet, so that its id cannot have been reused.
     pub fn exists(self) -> bool {
-        let mut info = MaybeUninit::uninit();
+        self.peek().is_some()
+    }
+
+    /// Whether the thread has ended, and [`next_stop`] has yet to report that.
+    pub fn has_ended(self) -> bool {
+        self.peek().is_some_and(|code| [libc::CLD_EXITED, libc::CLD_KILLED, libc::CLD_DUMPED].contains(&code))
+    }
+
+    /// The `si_code` of what the thread has to report, or zero.
+    fn peek(self) -> Option<i32> {
+        let mut info = MaybeUninit::<libc::siginfo_t>::zeroed();
         let peek = libc::WEXITED | libc::WNOHANG | libc::WNOWAIT | libc::__WALL;
-        // SAFETY: `info` is a valid place for the result.
-        unsafe { libc::waitid(libc::P_PID, self.0.cast_unsigned(), info.as_mut_ptr(), peek) == 0 }
+        // SAFETY: `info` is a valid place for the result, and zeros are a valid `siginfo_t`.
+        unsafe {
+            (libc::waitid(libc::P_PID, self.0.cast_unsigned(), info.as_mut_ptr(), peek) == 0)
+                .then(|| info.assume_init().si_code)
+        }
     }
 
     /// For a [`Stop::Exiting`], whether the thread is exiting because the process of `leader` is ending with a signal or

@@ -155,15 +155,17 @@ impl Tracer {
                 session.suspending = false;
                 session.step = step.map(Tracee);
                 session.alone = alone;
-                // Resuming fails only for a thread that has been killed.
                 for (id, how) in std::mem::take(&mut session.suspended) {
-                    let _ = self.resume(id, how);
+                    self.end_suspension(id, how);
                 }
             }
             Some(Request::State { thread, new }) => {
                 let id = Some(Tracee(thread)).filter(|id| session.suspended.contains_key(id));
                 let id = id.filter(|id| new.is_none_or(|new| id.set_state(&new).is_ok()));
                 session.tell(&Report::State(id.and_then(|id| id.state().ok())));
+                if let Some((id, Ok(registers))) = id.map(|id| (id, id.registers())) {
+                    self.amend_rest(id, &registers);
+                }
             }
         }
     }
@@ -179,7 +181,19 @@ impl Tracer {
 
     fn end_session(&mut self) {
         for (id, how) in self.session.take().into_iter().flat_map(|session| session.suspended) {
-            drop(self.resume(id, how));
+            self.end_suspension(id, how);
+        }
+    }
+
+    fn end_suspension(&mut self, id: Tracee, how: Resume) {
+        match how {
+            // Handle the signal as without a debugger, which brings the pages back for the dump.
+            Resume::Run(signal) if dumps_core(signal) && self.threads.contains_key(&id) => {
+                self.thread(id).has_reported_signal = true;
+                self.waiting.push_back((id, Stop::Signal(signal)));
+            }
+            // Resuming fails only for a thread that has been killed.
+            _ => drop(self.resume(id, how)),
         }
     }
 
@@ -227,7 +241,7 @@ impl Tracer {
     /// SIGTRAP is delivered when the thread resumes.
     pub(super) fn trap(&mut self, id: Tracee, signal: i32) -> Option<Handled> {
         let session = self.session.as_mut().filter(|session| dumps_core(signal) && session.covers(id))?;
-        if !matches!(self.threads[&id].phase, Phase::Running) {
+        if !matches!(self.threads[&id].phase, Phase::Running) || self.threads[&id].has_reported_signal {
             return None;
         }
         let is_late = session.suspending;

@@ -59,6 +59,9 @@ impl Tracer {
             }
             _ if !is_paged => self.enter_unpaged_call(id),
             libc::SYS_futex => self.enter_futex(id).unwrap_or_else(|| self.enter_call(id)),
+            libc::SYS_clone if has(id.registers()?.rdi, libc::CLONE_UNTRACED) => {
+                self.enter_untraced_clone(id, id.registers()?, |tracer| tracer.enter_call(id))
+            }
             // A thread that is killed during this call skips its exit stop.
             libc::SYS_exit => self.enter_call(id).map(|()| self.note_finished(id)),
             _ => self.enter_call(id),

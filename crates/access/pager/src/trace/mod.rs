@@ -106,6 +106,8 @@ struct Thread {
     /// The record of the address space while the process is small.
     small: Option<Arc<small::Small>>,
     cloning: small::Cloning,
+    /// The flags of the `clone` that it is making or was made by, if the tracer has changed them.
+    clone_flags: Option<u64>,
     phase: Phase,
     /// How to resume the thread when the program is thawed.
     parked: Option<Resume>,
@@ -125,6 +127,8 @@ struct Thread {
     yields_since: Option<Instant>,
     sleep: Option<sleepers::Sleep>,
     forced_attach: Option<lower_cap::ForcedAttach>,
+    /// Whether a debugger has been told of the signal for which it is stopped.
+    has_reported_signal: bool,
     /// Whether it is exiting or has called exec, and needs no more pages of its address space.
     has_finished: bool,
     /// The threads of an evictor that must end before this one goes on.
@@ -208,6 +212,7 @@ impl Thread {
             image: None,
             small: None,
             cloning: small::Cloning::default(),
+            clone_flags: None,
             phase,
             parked: None,
             exit_word: 0,
@@ -220,6 +225,7 @@ impl Thread {
             yields_since: None,
             sleep: None,
             forced_attach: None,
+            has_reported_signal: false,
             has_finished: false,
             outlasts: Vec::new(),
         }
@@ -279,6 +285,9 @@ impl Tracer {
         // A thread with a waiting stop reports another only if it was killed, or if an exec took over its id. Either
         // way the old stop is void.
         self.waiting.retain(|(waiter, _)| *waiter != id);
+        if let Some(thread) = self.threads.get_mut(&id) {
+            thread.has_reported_signal = false;
+        }
         // Load control keeps a thread stopped only if it was interrupted in a fault. One that is in a system call
         // continues.
         if self.load_control.was_asked(id)
@@ -438,9 +447,11 @@ impl Tracer {
             (Phase::Confining, _) => self.follow_seccomp(id, stop),
             (Phase::Launcher, _) => self.follow_launcher(id, stop),
             (Phase::InStub(_), _) => self.follow_stub(id, stop),
-            (&Phase::Starting { forked }, _) => self.admit(id, stop, forked),
+            (&Phase::Starting { forked }, _) => {
+                self.restore_clone_flags(id).and_then(|()| self.admit(id, stop, forked))
+            }
             (_, Stop::CallEntry) => self.route_call(id),
-            (_, Stop::CallExit) => self.exit_call(id),
+            (_, Stop::CallExit) => self.restore_clone_flags(id).and_then(|()| self.exit_call(id)),
             (_, Stop::Spawned) => self.claim_child(id),
             (_, Stop::GroupStop(_)) => self.resume(id, Resume::Listen),
             (_, Stop::Signal(libc::SIGCHLD)) if is_from_helper => self.resume_interrupted(id, 0),

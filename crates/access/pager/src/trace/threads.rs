@@ -51,6 +51,31 @@ impl Tracer {
         Ok(call)
     }
 
+    /// Handles the entry to a `clone` with `CLONE_UNTRACED`, by calling `enter` with that flag cleared. With no tracer,
+    /// the seccomp filter would fail every memory call of the new thread.
+    pub(super) fn enter_untraced_clone(
+        &mut self,
+        id: Tracee,
+        call: Registers,
+        enter: impl FnOnce(&mut Self) -> Handled,
+    ) -> Handled {
+        id.set_registers(&Registers { rdi: call.rdi & !u64::from(libc::CLONE_UNTRACED.cast_unsigned()), ..call })?;
+        if let Err(unhandled) = enter(self) {
+            id.set_registers(&call)?;
+            return Err(unhandled);
+        }
+        // A call that has been refused makes no further stop.
+        let thread = self.thread(id);
+        thread.clone_flags = (thread.is_unpaged() || matches!(thread.phase, Phase::Calling(_))).then_some(call.rdi);
+        Ok(())
+    }
+
+    /// Gives a thread back the flags of its `clone`, since a system call keeps the registers of its arguments.
+    pub(super) fn restore_clone_flags(&mut self, id: Tracee) -> Handled {
+        let Some(rdi) = self.thread(id).clone_flags.take() else { return Ok(()) };
+        Ok(id.set_registers(&Registers { rdi, ..id.registers()? })?)
+    }
+
     /// Records a thread's `clear_child_tid` address, and keeps its page local. With glibc that page also holds the list
     /// of robust mutexes, which the kernel must be able to read even when the task has failed and no page can be
     /// fetched.
@@ -77,7 +102,8 @@ impl Tracer {
         // The child may have been killed and reaped already.
         let exists = child.exists();
         let confinement = self.thread(id).confinement.clone();
-        self.threads.insert(child, Thread { confinement, small, ..Thread::new(child, phase) });
+        let clone_flags = self.thread(id).clone_flags;
+        self.threads.insert(child, Thread { confinement, small, clone_flags, ..Thread::new(child, phase) });
         if self.thread(child).leads_process {
             self.helpers.add_process(child);
         }
@@ -92,6 +118,7 @@ impl Tracer {
             self.dispatch(child, Stop::Killed(libc::SIGKILL))?;
         }
         self.release(id);
+        self.restore_clone_flags(id)?;
         self.resume(id, Resume::Run(0))
     }
 }

@@ -517,8 +517,11 @@ fn succeeded(error_number: u64) -> io::Result<()> {
 }
 
 pub(in crate::trace) fn take_descriptor(id: Tracee, fd: u64) -> io::Result<OwnedFd> {
-    let process =
-        pidfd_open(Pid::from_raw(proc::process_of(id).0).ok_or(io::ErrorKind::NotFound)?, PidfdFlags::empty())?;
+    let open =
+        |id: Tracee, flags| io::Result::Ok(pidfd_open(Pid::from_raw(id.0).ok_or(io::ErrorKind::NotFound)?, flags)?);
+    // PIDFD_THREAD needs Linux 6.9. Before that, a thread's descriptors can be reached only through its main thread.
+    let process = open(id, PidfdFlags::from_bits_retain(libc::O_EXCL.cast_unsigned()))
+        .or_else(|_| open(proc::process_of(id), PidfdFlags::empty()))?;
     Ok(pidfd_getfd(process, i32::try_from(fd).map_err(io::Error::other)?, PidfdGetfdFlags::empty())?)
 }
 

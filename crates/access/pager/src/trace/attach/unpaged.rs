@@ -12,6 +12,7 @@ use crate::memory::space::Space;
 use crate::memory::table::{PageCounts, State};
 use crate::proc;
 use crate::trace::entry::int;
+use crate::trace::memory::calls::has;
 use crate::trace::memory::calls::refuse;
 use crate::trace::seccomp::filter::{ARCHITECTURE_X86_64, X32_CALLS};
 use crate::trace::{Handled, Thread, Tracer, Unhandled};
@@ -107,14 +108,13 @@ impl Tracer {
     /// Handles a traced call of an unpaged process. It only prevents untraced children, which would escape the task's
     /// fate.
     pub(in crate::trace) fn enter_unpaged_call(&mut self, id: Tracee) -> Handled {
-        let mut call = id.registers()?;
+        let call = id.registers()?;
         match call.orig_rax.cast_signed() & !i64::from(X32_CALLS) {
             // The flags of `clone3` are in memory, where they cannot be checked safely. C libraries fall back to
             // `clone`.
             libc::SYS_clone3 => return self.answer(id, call, -libc::ENOSYS),
-            libc::SYS_clone => {
-                call.rdi &= !u64::from(libc::CLONE_UNTRACED.cast_unsigned());
-                id.set_registers(&call)?;
+            libc::SYS_clone if has(call.rdi, libc::CLONE_UNTRACED) => {
+                return self.enter_untraced_clone(id, call, |tracer| tracer.resume(id, Resume::UntilCallExit));
             }
             _ => {}
         }

@@ -9,10 +9,9 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{AtFlags, CWD, FileType, OFlags, Statx, StatxFlags};
 use rustix::net::sockopt::{self, Timeout};
 use rustix::net::{AddressFamily, RecvAncillaryBuffer, RecvFlags, ReturnFlags, SocketType};
-use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 use rustix::termios::{LocalModes, SpecialCodeIndex, tcgetattr};
 
-use crate::proc;
+use crate::trace::attach::inject::take_descriptor;
 
 const PEEK_BYTES_MAX: u64 = 1 << 18;
 
@@ -139,10 +138,7 @@ fn number(register: u64) -> Option<i32> {
 }
 
 fn copy(id: Tracee, fd: u64) -> Option<OwnedFd> {
-    // PIDFD_THREAD needs Linux 6.9. Before that, a thread's descriptors can be reached only through its process.
-    let thread = pidfd_open(Pid::from_raw(id.0)?, PidfdFlags::from_bits_retain(libc::O_EXCL.cast_unsigned()));
-    let process = || pidfd_open(Pid::from_raw(proc::process_of(id).0)?, PidfdFlags::empty()).ok();
-    pidfd_getfd(thread.ok().or_else(process)?, number(fd)?, PidfdGetfdFlags::empty()).ok()
+    take_descriptor(id, fd & u64::from(u32::MAX)).ok()
 }
 
 fn socket(socket: &OwnedFd) -> Option<Socket> {

@@ -95,6 +95,16 @@ impl Tracer {
         }
     }
 
+    /// Applies a debugger's change of registers to those with which a resumed call will go on and return. The registers
+    /// that a remainder sets are left out.
+    pub(in crate::trace) fn amend_rest(&mut self, id: Tracee, new: &Registers) {
+        let Some(rest) = self.rest(id) else { return };
+        let Registers { rbx, rbp, r12, r13, r14, r15, .. } = *new;
+        for saved in [&mut rest.registers, &mut rest.remainder.call] {
+            *saved = Registers { rbx, rbp, r12, r13, r14, r15, ..*saved };
+        }
+    }
+
     fn rest(&mut self, id: Tracee) -> Option<&mut Rest> {
         if let Phase::Finishing(rest) = &mut self.threads.get_mut(&id)?.phase { Some(rest) } else { None }
     }

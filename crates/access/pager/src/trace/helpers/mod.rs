@@ -169,6 +169,10 @@ impl Tracer {
 
     /// Deals with the entry to `wait4` or `waitid`.
     pub(super) fn enter_wait(&mut self, id: Tracee) -> Handled {
+        // A parent cannot reap a child until the tracer has, though the child's pidfd is already readable.
+        if self.threads.iter().any(|(id, thread)| thread.has_finished && thread.leads_process && id.has_ended()) {
+            return Err(Unhandled::Wait);
+        }
         if self.helpers.children.is_empty() {
             self.helpers.waiters.insert(id, None);
             return self.resume(id, Resume::Run(0));

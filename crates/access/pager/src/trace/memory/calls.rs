@@ -153,9 +153,6 @@ impl Tracer {
             libc::SYS_io_uring_setup => self.enter_ring_setup(id, &space, &registers)?,
             libc::SYS_fork => self.enter_fork(id, &space)?,
             libc::SYS_clone => {
-                // Clear `CLONE_UNTRACED`. With no tracer, the seccomp filter would fail every memory call of the new
-                // thread.
-                registers.rdi &= !u64::from(libc::CLONE_UNTRACED.cast_unsigned());
                 let exit_word = if has(registers.rdi, libc::CLONE_CHILD_CLEARTID) { registers.r10 } else { 0 };
                 if has(registers.rdi, libc::CLONE_VM) {
                     Some(Call::Clone { exit_word })

@@ -1,0 +1,14 @@
+# What the tracer changed or missed (outside-3, tracer-6, tracer-14, tracer-15, pager-8, K11)
+
+**Found** by model testers. Each id's script is its test.
+
+| Id | What happened | Cause | Fix |
+| --- | --- | --- | --- |
+| outside-3 | `clone` with `CLONE_UNTRACED` returned with another `rdi` | The tracer cleared the flag | It puts it back, in parent and child |
+| tracer-14 | A debugger's change of a variable was undone | A resumed call restored the registers that it had saved | The change goes into those too, for the registers that a function keeps across a call |
+| tracer-15 | A pidfd was readable, and `waitpid` with `WNOHANG` found nothing | The tracer had yet to reap the child | A wait starts only once no ended process is left to reap |
+| pager-8 | After `pthread_exit` in the main thread, a new io_uring was unusable | Descriptors were taken through the main thread | They are taken through the calling thread, from Linux 6.9 on |
+| tracer-6 | A core dump under `fatewire debug` had zeros | The signal was delivered without fetching the pages | It takes the same path as without a debugger |
+| K11 | A dump under a low `ulimit -c` looked whole, and had zeros | The pages were not fetched | There is no dump, and `run` says why |
+
+**What is left.** A dump after a seccomp kill still has zeros (tracer-6b, expected to fail). The kernel gives the tracer no stop before it, and does not wait for a page while it dumps.
