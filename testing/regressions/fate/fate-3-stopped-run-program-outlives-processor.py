@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: stopped run program outlives processor
 # variants: HOW=pause
 """A program runs on without limit after its declaration if its `run` process is stopped and its processor dies or is paused.
 

@@ -8,9 +8,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use fatewire_sys::child::{Child, Received, Signals, StartFailure, act_on_signal, release_inherited_descriptors};
+use fatewire_sys::child::{
+    Child, Received, Signals, StartFailure, WakeTimer, act_on_signal, release_inherited_descriptors,
+};
 use fatewire_sys::ptrace::{self, Stop, Tracee, Wait};
 use fatewire_sys::{kernel, uffd};
+use fatewire_wire::Time;
 use fatewire_wire::cap::{CAP_BYTES_MIN, Share};
 use fatewire_wire::domain::Cause;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -94,6 +97,10 @@ pub struct ProcessTree {
     /// signal too.
     stopped: Option<i32>,
     stop_asked: bool,
+    /// Wakes a stopped pager at `wake_at`, while the program runs. `woken` is when it last did.
+    wake_timer: WakeTimer,
+    wake_at: Time,
+    woken: Option<Instant>,
     active: Instant,
 }
 
@@ -150,6 +157,9 @@ impl ProcessTree {
             delivered: None,
             stopped: None,
             stop_asked: false,
+            wake_timer: WakeTimer::new().map_err(Failure::step("create a timer"))?,
+            wake_at: Time(0),
+            woken: None,
             active: Instant::now(),
         })
     }
@@ -215,6 +225,15 @@ impl ProcessTree {
     /// are resumed, so the program does not notice.
     pub fn freeze(&mut self) {
         self.tracer.freeze();
+        self.wake_at(Time(0));
+    }
+
+    /// Makes sure that this process is running at `time`, even if it gets SIGSTOP, which does not stop the program.
+    /// [`ProcessTree::freeze`] cancels that.
+    pub fn wake_at(&mut self, time: Time) {
+        if std::mem::replace(&mut self.wake_at, time) != time {
+            self.wake_timer.set(time.0);
+        }
     }
 
     /// Lets the threads run.
@@ -338,7 +357,11 @@ impl ProcessTree {
     }
 
     /// Forwards a signal to the program, unless the program got its own copy as a member of the same process group.
-    fn forward(&mut self, Received { signal, sender }: Received) {
+    fn forward(&mut self, Received { signal, sender, is_wake_up }: Received) {
+        if is_wake_up {
+            self.woken = Some(Instant::now());
+            return;
+        }
         if signal == libc::SIGCHLD || sender == Some(std::process::id()) {
             return;
         }
@@ -371,10 +394,14 @@ impl ProcessTree {
     /// Stops the pager when job control has stopped the program, so that the shell sees the job stop. The whole tree is
     /// frozen first, because nobody checks the lease while the pager is stopped.
     fn follow_job_control(&mut self) {
-        if let Some(signal) = self.stopped.filter(|_| self.stop_asked) {
+        // SIGSTOP to the whole job stops the pager before it can let the program stop, and the timer then wakes it.
+        let was_stopped = || self.woken.is_some_and(|when| when.elapsed() < SAME_SIGNAL);
+        if let Some(signal) =
+            self.stopped.filter(|signal| self.stop_asked || (*signal == libc::SIGSTOP && was_stopped()))
+        {
             self.stop_asked = false;
             self.stopped = None;
-            self.tracer.freeze();
+            self.freeze();
             act_on_signal(signal);
         }
     }

@@ -133,6 +133,19 @@ fn a_paused_pager_only_delays_it() {
 }
 
 #[test]
+fn sigstop_to_the_whole_job_lasts_beyond_the_lease() {
+    let cluster = Cluster::up_with(SMALL);
+    let mut run = cluster.spawn(&["run", "--local", "64MiB", "--", "sh", "-c", "while :; do echo pass; done"]);
+    await_pass(&mut run);
+    let job = rustix::process::Pid::from_raw(run.pid().cast_signed()).unwrap();
+    rustix::process::kill_process_group(job, Signal::STOP).unwrap();
+    std::thread::sleep(Duration::from_secs(1));
+    wait_until("run to be stopped", || process_state(run.pid()) == Some('T'));
+    rustix::process::kill_process_group(job, Signal::CONT).unwrap();
+    await_pass(&mut run);
+}
+
+#[test]
 fn it_is_frozen_before_its_paused_processor_is_declared_dead() {
     let cluster = Cluster::up_with(SMALL);
     let script = "while :; do echo pass; done";

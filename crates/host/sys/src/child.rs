@@ -111,6 +111,43 @@ pub struct Received {
     pub signal: i32,
     /// The process that sent it, or `None` for the kernel, as with a terminal's keys.
     pub sender: Option<u32>,
+    /// Whether it came from a [`WakeTimer`].
+    pub is_wake_up: bool,
+}
+
+/// A timer that sends this process SIGCONT, which wakes it if it has been stopped.
+pub struct WakeTimer(libc::timer_t);
+
+impl WakeTimer {
+    /// Creates a timer that is not set.
+    pub fn new() -> io::Result<Self> {
+        let mut timer = MaybeUninit::uninit();
+        // SAFETY: zeros are a valid `sigevent`, and the call fills `timer` if it succeeds.
+        unsafe {
+            let mut event: libc::sigevent = std::mem::zeroed();
+            (event.sigev_notify, event.sigev_signo) = (libc::SIGEV_SIGNAL, libc::SIGCONT);
+            check(libc::timer_create(libc::CLOCK_MONOTONIC, &raw mut event, timer.as_mut_ptr()))?;
+            Ok(Self(timer.assume_init()))
+        }
+    }
+
+    /// Sets the timer for this many nanoseconds on the monotonic clock. Zero unsets it.
+    pub fn set(&self, nanos: u64) {
+        let [it_interval, it_value] = [0, nanos].map(|nanos| libc::timespec {
+            tv_sec: (nanos / 1_000_000_000).cast_signed(),
+            tv_nsec: (nanos % 1_000_000_000).cast_signed(),
+        });
+        let setting = libc::itimerspec { it_interval, it_value };
+        // SAFETY: the timer exists and the setting is valid, so the call cannot fail.
+        unsafe { libc::timer_settime(self.0, libc::TIMER_ABSTIME, &raw const setting, std::ptr::null_mut()) };
+    }
+}
+
+impl Drop for WakeTimer {
+    fn drop(&mut self) {
+        // SAFETY: the timer exists, and is not used again.
+        unsafe { libc::timer_delete(self.0) };
+    }
 }
 
 /// A signalfd that receives every signal that can be caught.
@@ -139,7 +176,11 @@ impl Signals {
         let mut info = [0_u8; size_of::<libc::signalfd_siginfo>()];
         rustix::io::read(&self.fd, &mut info).ok()?;
         let [signal, _, code, sender] = std::array::from_fn(|index| i32::from_ne_bytes(info.as_chunks().0[index]));
-        Some(Received { signal, sender: (code <= 0).then_some(sender.cast_unsigned()) })
+        Some(Received {
+            signal,
+            sender: (code <= 0).then_some(sender.cast_unsigned()),
+            is_wake_up: code == libc::SI_TIMER,
+        })
     }
 }
 

@@ -243,7 +243,8 @@ impl Supervisor<'_> {
         // Read the clock before the lease. In the other order, a pause between the two reads could make a lease that
         // was renewed meanwhile look expired.
         let time = now();
-        let lease = control_page.lease().since(time);
+        let lease_end = control_page.lease();
+        let lease = lease_end.since(time);
         let frozen_because = match control_page.state() {
             _ if self.fate.is_some() => None,
             State::Open if lease.is_zero() => {
@@ -256,10 +257,14 @@ impl Supervisor<'_> {
         };
         match frozen_because {
             Some(_) => self.tree.freeze(),
-            None => self.tree.thaw(),
+            None => {
+                self.tree.wake_at(if self.fate.is_some() { time + grace } else { lease_end });
+                self.tree.thaw();
+            }
         }
         self.explain(control_page.waiting().or(frozen_because.map(String::from)), frozen_because.is_some());
-        if lease.is_zero() { grace } else { grace.min(lease) }.min(PATIENCE)
+        // Look at the lease again before the timer fires, because its SIGCONT would cancel a Ctrl-Z that is under way.
+        if lease.is_zero() { grace } else { grace.min(lease - lease / 8) }.min(PATIENCE)
     }
 
     /// Prints why the program is waiting, once for each reason, and prints once when the wait ends. With `patiently`,
