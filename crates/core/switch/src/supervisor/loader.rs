@@ -39,6 +39,14 @@ impl RateLimiter {
         self.total += updates as u64;
     }
 
+    /// Charges for updates that could not wait for their turn. They use up the burst and no more, or a flood of commands
+    /// could run up a debt that every later hold would have to wait out.
+    fn charge_unqueued(&mut self, now: Time, updates: usize) {
+        let limit = self.done_at.max(now + self.each * BURST);
+        self.charge(now, updates);
+        self.done_at = self.done_at.min(limit);
+    }
+
     /// The time from which at most `ahead` updates are outstanding.
     fn within(&self, ahead: u32) -> Time {
         Time(0) + self.done_at.since(Time(0) + self.each * ahead)
@@ -103,7 +111,7 @@ impl Loader {
 
     /// Charges the rate limiter for `updates` that were made outside the loader.
     pub fn charge(&mut self, now: Time, updates: usize) {
-        self.limiter.charge(now, updates);
+        self.limiter.charge_unqueued(now, updates);
     }
 
     /// The time at which all holds set so far would be in force on a hardware switch with this update rate.
@@ -159,7 +167,8 @@ impl Loader {
         let Some(entry) = self.mappings.remove(&id) else { return };
         self.arriving.remove(&id.0);
         if self.tasks.contains_key(&entry.task.id) {
-            self.unload(now, Row::Mapping(id));
+            self.limiter.charge_unqueued(now, 1);
+            self.unload(Row::Mapping(id));
         } else {
             self.leaving.push_back(Row::Mapping(id));
         }
@@ -178,7 +187,8 @@ impl Loader {
         }
         while self.task_slots.0.is_empty() {
             let row = self.leaving.pop_front().expect("the controller admits no more tasks than the table holds");
-            self.unload(now, row);
+            self.limiter.charge_unqueued(now, 1);
+            self.unload(row);
         }
         let key = TaskKey { id, slot: self.task_slots.0.pop_first().expect("just checked") };
         self.tables.admitted[key.slot.0].store(id.0, SeqCst);
@@ -201,7 +211,7 @@ impl Loader {
             }
         }
         entry.row.store(Arc::new(row.clone()));
-        self.limiter.charge(now, 1);
+        self.limiter.charge_unqueued(now, 1);
     }
 
     fn add_mapping(&mut self, view: &View, id: MapId) {
@@ -211,8 +221,7 @@ impl Loader {
         self.arriving.insert(id.0, Row::Mapping(id));
     }
 
-    fn load(&mut self, now: Time, row: &Row) {
-        self.limiter.charge(now, 1);
+    fn load(&mut self, row: &Row) {
         match row {
             Row::Task(key) => _ = self.tables.index_mut().tasks.insert(key.id, *key),
             Row::Mapping(id) => _ = self.tables.index_mut().mappings.insert(*id, self.mappings[id].clone()),
@@ -220,8 +229,7 @@ impl Loader {
         }
     }
 
-    fn unload(&mut self, now: Time, row: Row) {
-        self.limiter.charge(now, 1);
+    fn unload(&mut self, row: Row) {
         match row {
             Row::Task(key) => {
                 self.tables.index_mut().tasks.remove(&key.id);
@@ -244,12 +252,13 @@ impl Loader {
     pub fn tick(&mut self, now: Time, view: &View) -> Time {
         while self.limiter.within(BURST) <= now {
             if let Some((_, row)) = self.arriving.pop_first() {
-                self.load(now, &row);
+                self.load(&row);
             } else if let Some(row) = self.leaving.pop_front() {
-                self.unload(now, row);
+                self.unload(row);
             } else {
                 break;
             }
+            self.limiter.charge(now, 1);
         }
         let complete_through = self.arriving.first_key_value().map_or(view.last_id, |(id, _)| id - 1);
         if std::mem::replace(&mut self.published, complete_through) != complete_through {
@@ -292,5 +301,21 @@ impl Loader {
             self.limiter.charge(now, if only { bits.replace(slots) } else { bits.add(slots) });
         }
         tables.changed();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use fatewire_wire::view::TableSizes;
+
+    #[test]
+    fn a_flood_of_new_groups_delays_no_hold() {
+        let (mut loader, now) = (Loader::new(Tables::new(TableSizes::default())), Time(1_000_000_000));
+        for _ in 0..1000 {
+            loader.charge(now, 256);
+        }
+        assert!(loader.holds_bind_at() <= now);
+        assert_eq!(loader.progress(), (256_000, 0));
     }
 }
