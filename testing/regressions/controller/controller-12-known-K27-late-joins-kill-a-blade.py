@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: known K27 late joins kill a blade
 """K27: joins that a dead process left in its socket get its healthy successor declared dead.
 
 A memory blade's process keeps asking to join while no switch runs. Its host is cut off from the leader, and the process is

@@ -38,12 +38,14 @@ def test():
         time.sleep(2)
         hosts.cut("ab", "n")
         hosts.write_topology(b="n")
-        subprocess.run(
+        up = subprocess.run(
             hosts["n"].argv("up", "--detach", "--topology", hosts.root / "topology.toml", "--host", "b"),
             capture_output=True,
             timeout=60,
             check=False,
         )
+        if up.returncode and b"fatewire declare-dead b-r0-switch0" in up.stderr and not c.serving():
+            return False, "the new switch was refused, because the old one may still be running"
         failed = lambda: any(t["name"] == "left" and t["state"] == "failed" for t in c.status()["tasks"])
         if not wait(failed, 40):
             return False, "the new switch did not take over, so only one serves"

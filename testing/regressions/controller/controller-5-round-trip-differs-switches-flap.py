@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: round trip differs switches flap
 """While `round_trip` has been raised on only one switch's host, draining the other makes the two replace each other for ever.
 
 Each switch takes its lease and silence from its own host's folder, and nothing compares them. With CONTROL=1 both hosts

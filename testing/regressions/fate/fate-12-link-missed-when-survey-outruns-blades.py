@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: link missed when survey outruns blades
 """After a failover, a clean end is surveyed before the blades have said who wrote, so derived output is never tainted.
 
 The writer's first write to `objects` takes effect while the writer is paused, so its processor has no record of it. A packager

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: writer of lost region forgotten
 """Output that was derived from a writer's unfinished work stays healthy when that writer dies together with the switch.
 
 `release` is derived from `objects`, whose writer still runs. `objects` is lost with its blade, and the writer lives on. Later

@@ -4,6 +4,7 @@
 Hosts a and b have the switches, and a also has a processor and a memory blade. Host c has the controller and the rest.
 A firewall cuts a and b off from c. To get service back, the operator gives host b a spare machine's address, and runs `up` there.
 The new switch takes over, and declares a's parts and task dead. A task on c overwrites a page. The dead task goes on reading the old value.
+If `up` refuses, the operator does as it says: turns the old host off, declares its switch dead, and runs `up` again.
 CONTROL=1 also kills the old host b, as if it had really died. Needs root, for network namespaces.
 """
 
@@ -54,12 +55,14 @@ def scene():
         time.sleep(2)
         rack.address["b"] = rack.address["spare"]
         rack.write_topology()
-        rack.run("up", "--detach", "--topology", rack.root / "topology.toml", "--host", "b", host="spare")
+        up = lambda: rack.run("up", "--detach", "--topology", rack.root / "topology.toml", "--host", "b", host="spare")
+        said = up()
+        if "fatewire declare-dead b-r0-switch0" in said.stderr:
+            rack.signal("b", signal.SIGKILL)
+            rack("declare-dead", "b-r0-switch0")
+            up()
         deaths = lambda: [e for e in rack.events() if e["event"] == "declared" and "doomed" in e["tasks"]]
-        try:
-            death = until("the declaration", deaths, 20)[0]
-        except Setup:
-            return False, "the new switch declared nobody dead while the old pair could still serve"
+        death = until("the declaration", deaths, 20)[0]
         survivor.pwrite(b"NEW!" * 1024, 0)
         assert survivor.pread(4, 0) == b"NEW!"
         stale, last = 0, None

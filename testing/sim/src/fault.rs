@@ -5,9 +5,9 @@ use crate::{MILLISECOND, Rig};
 use fatewire_blade::Store;
 use fatewire_check::record::{NEVER, Nanos, Outage, Span, TaskIndex};
 use fatewire_control_state::Rack;
+use fatewire_wire::Lane;
 use fatewire_wire::command::Command;
 use fatewire_wire::view::PartKind;
-use fatewire_wire::{Epoch, Lane};
 use rand::Rng;
 
 /// How long after a fault is lifted a processor may still be reconnecting. The controller is allowed three times as
@@ -62,7 +62,7 @@ pub enum Fault {
     /// The operator declares a healthy part dead.
     DeclareDead(PartIndex),
     /// The operator starts a switch on a spare machine, while its old process runs on behind whatever cuts it has. In
-    /// the end the operator turns the old machine off, and declares that process dead.
+    /// the end the operator turns the old machine off, and declares that process dead if the rack asks for that.
     Replace(PartIndex),
 }
 
@@ -126,6 +126,7 @@ impl Rig {
             fault.parts().iter().map(|it| &self.parts[*it].name).collect::<Vec<_>>()
         );
         self.account(fault, true);
+        self.fault_sites.push((fault.clone(), self.parts.iter().map(|part| part.site).collect()));
         for (from, to) in fault.cuts() {
             self.world.cut(self.parts[from].site, self.parts[to].site);
         }
@@ -186,10 +187,10 @@ impl Rig {
             }
             Fault::Election => self.consensus.depose(),
             Fault::Drain(part) => _ = self.consensus.order(Command::Drain(self.parts[part].name.clone())),
-            Fault::DeclareDead(part) => self.declare_dead(part, self.epoch(part)),
+            Fault::DeclareDead(part) => self.declare_dead(part),
             Fault::Replace(index) => {
-                let (epoch, spare, part) = (self.epoch(index), self.world.add_site(), &mut self.parts[index]);
-                part.replaced = Some((std::mem::replace(&mut part.site, spare), epoch));
+                let (spare, part) = (self.world.add_site(), &mut self.parts[index]);
+                part.replaced = Some(std::mem::replace(&mut part.site, spare));
                 part.moves += 1;
                 self.launch(index);
             }
@@ -206,8 +207,10 @@ impl Rig {
     pub fn lift(&mut self, fault: &Fault) {
         tracing::info!("LIFT {fault:?}");
         self.account(fault, false);
+        let injected = self.fault_sites.iter().position(|(it, _)| it == fault).expect("the fault was injected");
+        let (_, sites) = self.fault_sites.remove(injected);
         for (from, to) in fault.cuts() {
-            self.world.mend(self.parts[from].site, self.parts[to].site);
+            self.world.mend(sites[from], sites[to]);
         }
         match *fault {
             Fault::Crash(part) | Fault::Wipe(part) | Fault::OldDisk(part) => self.revive(part),
@@ -233,27 +236,25 @@ impl Rig {
             }
             Fault::PauseTask(task) => self.world.resume(self.tasks[task].process),
             Fault::Replace(part) => {
-                let (site, epoch) = self.parts[part].replaced.take().expect("a part is replaced once at a time");
+                let site = self.parts[part].replaced.take().expect("a part is replaced once at a time");
                 self.world.cut_power(site);
-                self.declare_dead(part, epoch);
                 self.revive(part);
             }
             Fault::Drain(part) => _ = self.consensus.order(Command::Undrain(self.parts[part].name.clone())),
             Fault::Slow(ref from, ref to, delay) => {
                 for (from, to) in pairs(from, to) {
-                    self.world.speed_up(self.parts[from].site, self.parts[to].site, delay);
+                    self.world.speed_up(sites[from], sites[to], delay);
                 }
             }
             _ => {}
         }
     }
 
-    fn epoch(&self, part: PartIndex) -> Epoch {
-        self.view().part_named(&self.parts[part].name).map(|(_, row)| row.epoch).unwrap_or_default()
-    }
-
-    fn declare_dead(&mut self, part: PartIndex, epoch: Epoch) {
-        self.consensus.order(Command::DeclareDead { part: self.parts[part].name.clone(), epoch });
+    /// Submits the operator's command that declares the part's present incarnation dead.
+    pub(crate) fn declare_dead(&mut self, part: PartIndex) {
+        let part = self.parts[part].name.clone();
+        let epoch = self.view().part_named(&part).map(|(_, row)| row.epoch).unwrap_or_default();
+        self.consensus.order(Command::DeclareDead { part, epoch });
     }
 
     /// Starts a part, unless it is running.

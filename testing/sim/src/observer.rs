@@ -246,7 +246,9 @@ impl Rig {
         let view = &self.observer.before;
         let silent = |incarnation: &Incarnation| self.holder(view, *incarnation).is_none_or(|part| part.had_fault);
         let mut groups = view.groups.values().filter(|row| row.region == region);
-        view.active.is_some_and(|active| active.epoch.0 > 1) && groups.any(|row| row.members.iter().all(silent))
+        let is_lost = view.regions.get(&region).is_some_and(|row| matches!(row.state, RegionState::Lost(_)));
+        view.active.is_some_and(|active| active.epoch.0 > 1)
+            && (is_lost || groups.any(|row| row.members.iter().all(silent)))
     }
 
     fn copies_before(&self, region: RegionId) -> Option<Copies> {

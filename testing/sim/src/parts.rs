@@ -13,7 +13,7 @@ use fatewire_uplink::Uplink;
 use fatewire_wire::command::Join;
 use fatewire_wire::machine::StallProbe;
 use fatewire_wire::view::{Detect, PartKind, TableSizes};
-use fatewire_wire::{Boot, Endpoint, Epoch, Identity, Lane, Timing};
+use fatewire_wire::{Boot, Endpoint, Identity, Lane, Timing};
 use rand::Rng;
 use std::cell::Cell;
 use std::net::SocketAddr;
@@ -89,8 +89,8 @@ pub(crate) struct Part {
     pub kind: PartKind,
     pub host: String,
     pub site: SiteId,
-    /// The site and the row's epoch that the part left behind when [`crate::Fault::Replace`] began, while that lasts.
-    pub replaced: Option<(SiteId, Epoch)>,
+    /// The site that the part left behind when [`crate::Fault::Replace`] began, while that lasts.
+    pub replaced: Option<SiteId>,
     /// How often the part has been moved to a spare machine.
     pub moves: u32,
     /// The part's latest process, which may have ended.

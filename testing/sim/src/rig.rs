@@ -5,8 +5,8 @@ use crate::consensus::{Commit, Consensus};
 use crate::history::History;
 use crate::observer::Observer;
 use crate::parts::{Cores, Part, PartIndex, Shape};
-use crate::world::{Launch, ProcessId, Shared, Step, World, share};
-use crate::{MILLISECOND, RACK, SECOND, trace};
+use crate::world::{Launch, ProcessId, Shared, SiteId, Step, World, share};
+use crate::{Fault, MILLISECOND, RACK, SECOND, trace};
 use fatewire_check::Promise;
 use fatewire_check::oracle::{Class, DependsOn};
 use fatewire_check::record::{Mapping, Nanos, Region, RegionIndex, Span, Task, TaskIndex};
@@ -91,6 +91,8 @@ pub struct Rig {
     /// The most requests in the burst that follows each commit, to race with whatever the commit starts. Zero disables
     /// the bursts.
     pub(crate) burst_after_commit: u32,
+    /// The faults in force, each with the site that every part had when it began.
+    pub(crate) fault_sites: Vec<(Fault, Vec<SiteId>)>,
     outcomes: BTreeMap<RequestId, Outcome>,
     /// The prefix of the frame description for which [`Rig::run_until_sent`] is waiting.
     awaited: Option<String>,
@@ -116,6 +118,7 @@ impl Rig {
             observer: Observer::default(),
             cores: Cores::default(),
             burst_after_commit: 0,
+            fault_sites: Vec::new(),
             outcomes: BTreeMap::new(),
             awaited: None,
             sighted: None,
@@ -275,8 +278,15 @@ impl Rig {
         let Some(index) = self.parts.iter().position(|part| part.process == process) else { return };
         let part = &self.parts[index];
         tracing::info!("{} exits: {exit:?}", part.name);
-        let may_give_up = part.replaced.is_some() || part.had_fault && part.kind == PartKind::Storage;
-        let expected = exit == Exit::Fenced || may_give_up;
+        if part.moves > 0 && matches!(&exit, Exit::Failed(reason) if reason.contains("declare-dead")) {
+            // The operator does as the refusal says, but only once the old machine is off.
+            if part.replaced.is_none() {
+                self.declare_dead(index);
+                self.launch(index);
+            }
+            return;
+        }
+        let expected = exit == Exit::Fenced || part.had_fault && part.kind == PartKind::Storage;
         self.history
             .borrow_mut()
             .record

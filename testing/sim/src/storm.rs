@@ -83,13 +83,15 @@ enum Incident {
     Churn,
     /// The classes' timeouts change while they are in use.
     Timeouts,
+    /// A switch is started on a spare machine, whether or not its old process has ended.
+    Replace,
     /// All the parts of one host lose power or reboot.
     HostDown,
     /// One host is cut off from another, or from all others.
     HostCut,
 }
 
-const ALL: [Incident; 19] = {
+const ALL: [Incident; 20] = {
     use Incident::*;
     [
         Crash,
@@ -111,6 +113,7 @@ const ALL: [Incident; 19] = {
         CrashTask,
         Churn,
         Timeouts,
+        Replace,
     ]
 };
 
@@ -482,6 +485,10 @@ impl Storm {
                     self.churn();
                 }
                 return None;
+            }
+            Incident::Replace => {
+                let switch = self.pick(&self.rig.parts(PartKind::Switch));
+                return self.rig.parts[switch].replaced.is_none().then_some(Fault::Replace(switch));
             }
             Incident::Timeouts => {
                 let span = self.span(10 * MILLISECOND, 3 * SECOND);

@@ -73,7 +73,7 @@ impl Rack {
         let is_part = matches!(sender, Identity::Part(_));
         let is_active_switch = || view.active_switch().is_some_and(|(active, _)| is(active.switch.part));
         let allowed = match command {
-            Command::Join(join) => is_named(&join.name),
+            Command::Join(join) | Command::Rejoin { join, .. } => is_named(&join.name),
             Command::Promote { switch: incarnation, .. }
             | Command::AddTask { processor: incarnation, .. }
             | Command::AddService { processor: incarnation, .. } => {
@@ -86,6 +86,7 @@ impl Rack {
             | Command::Resume { switch, .. }
             | Command::Flushed { switch, .. }
             | Command::Survey { switch, .. }
+            | Command::ConfirmDeath { switch, .. }
             | Command::ChangeLeaseLength { switch, .. }
             | Command::Balance { switch, .. } => {
                 if view.active_switch().is_none_or(|(active, _)| active.epoch != *switch) {

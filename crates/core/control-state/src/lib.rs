@@ -175,7 +175,9 @@ impl Rack {
 
     fn execute(&mut self, command: Command, notify: impl FnOnce(Notices)) -> CommandResult<Option<Reply>> {
         match command {
-            Command::Join(join) => return self.join(join).map(Reply::Joined).map(Some),
+            Command::Join(join) => return self.join(join, None).map(Some),
+            Command::Rejoin { join, epoch } => return self.join(join, Some(epoch)).map(Some),
+            Command::ConfirmDeath { dead, .. } => self.record_harmless(dead),
             Command::AddTask { processor, task } => {
                 return self.add_task(processor, task).map(Reply::Admitted).map(Some);
             }

@@ -4,7 +4,7 @@ use crate::migrate::RULES_OF_PROTOCOL_3;
 use crate::query::EventKind;
 use crate::state::{PartInfo, count, kind_noun, show};
 use crate::{CommandResult, Rack, check_name, invalid};
-use fatewire_wire::command::{Join, Refusal};
+use fatewire_wire::command::{Join, Refusal, Reply};
 use fatewire_wire::domain::Verdict;
 use fatewire_wire::view::{Active, Change, Detect, PartKind, PartRow, PartState};
 use fatewire_wire::*;
@@ -33,51 +33,67 @@ impl Rack {
         self.view().parts.iter().filter(move |(_, row)| usable(row)).map(|(id, _)| *id)
     }
 
-    pub(crate) fn join(&mut self, join: Join) -> CommandResult<Incarnation> {
+    /// Grants a part its next incarnation. A live incarnation is condemned only if it has the epoch `replacing`.
+    pub(crate) fn join(&mut self, join: Join, replacing: Option<Epoch>) -> CommandResult<Reply> {
         let Join { name, kind, boot, .. } = &join;
         let Some((id, row)) = self.view().part_named(name) else {
             let id = self.new_part(name, *kind)?;
-            return Ok(self.grant(id, join));
+            return Ok(Reply::Joined(self.grant(id, join)));
         };
         let incarnation = Incarnation { part: id, epoch: row.epoch };
         if row.kind != *kind {
             return invalid(format!("{name} is a {}, and cannot join as a {}", kind_noun(row.kind), kind_noun(*kind)));
         }
         if row.boot == *boot && row.state != PartState::Dead {
-            return Ok(incarnation);
+            return Ok(Reply::Joined(incarnation));
         }
         if row.boot == *boot || self.state.parts[&id].past_boots.contains(boot) {
             return Err(Refusal::Fenced(format!("this incarnation of {name} was declared dead; it must start afresh")));
         }
-        if *kind == PartKind::Switch && self.follows(RULES_OF_PROTOCOL_3) {
-            self.check_switch_has_stopped(row, &join)?;
+        if *kind == PartKind::Switch && row.address.ip() != join.address.ip() {
+            self.check_harmless(id)?;
         }
         // A delayed join from a dead process can arrive after its successor has joined, and must not condemn the
-        // successor. Only a live process retries, so a blade is condemned only when the same process asks a second
-        // time.
-        let must_ask_again = has_domain(*kind) && row.state == PartState::Live && self.follows_rules_of_shares();
+        // successor. So a join names the epoch that it replaces. Under earlier rules a blade had to ask twice instead.
+        let names_epoch = *kind != PartKind::Controller && self.follows(RULES_OF_PROTOCOL_3);
+        if names_epoch && row.state != PartState::Dead && replacing != Some(row.epoch) {
+            return Ok(Reply::Occupied(row.epoch));
+        }
+        let must_ask_again =
+            !names_epoch && has_domain(*kind) && row.state == PartState::Live && self.follows_rules_of_shares();
         if !must_ask_again || self.state.join_attempts.insert(id, *boot) == Some(*boot) {
             self.condemn_part(incarnation, Verdict::Restarted);
         }
         if self.view().alive(incarnation).is_some() {
             return Err(Refusal::Busy(format!("{name} waits for its earlier incarnation to be declared dead")));
         }
-        Ok(self.grant(id, join))
+        Ok(Reply::Joined(self.grant(id, join)))
     }
 
-    /// Checks that the switch process of `row` cannot outlast `join`. A new process on the same machine shows that the
-    /// old one has ended. On another machine it shows nothing, and two switches that are cut off together keep serving
-    /// on each other's leases.
-    fn check_switch_has_stopped(&self, row: &PartRow, join: &Join) -> CommandResult {
-        let (name, old) = (&row.name, row.address.ip());
-        let has_partner = self.view().parts.values().any(|other| other.kind == PartKind::Switch && other.name != *name);
-        if row.state != PartState::Dead && old != join.address.ip() && has_partner {
+    /// Checks that the last process of `switch` can exchange no more leases with the other switch. Two switches that are
+    /// cut off together keep serving, whatever the rows say of them, so no third may take the place of either. A new
+    /// process on the same machine needs no check, because it shows that the old one has ended.
+    fn check_harmless(&self, switch: PartId) -> CommandResult {
+        let PartRow { name, boot, address, .. } = &self.view().parts[&switch];
+        let has_partner = self.view().parts.iter().any(|(id, row)| row.kind == PartKind::Switch && *id != switch);
+        if self.follows(RULES_OF_PROTOCOL_3) && has_partner && !self.state.parts[&switch].past_boots.contains(boot) {
+            let old = address.ip();
             return invalid(format!(
                 "{name} may still be running at {old}; make sure that it is off, run `fatewire declare-dead {name}`, \
-                 and start it again"
+                 and try again"
             ));
         }
         Ok(())
+    }
+
+    /// Records that a dead switch passes [`Rack::check_harmless`], on the word of the active switch or the operator.
+    pub(crate) fn record_harmless(&mut self, dead: Incarnation) {
+        let Some(row) = self.state.view.parts.get(&dead.part) else { return };
+        let past_boots = &mut self.state.parts.get_mut(&dead.part).expect("a part with a row has joined").past_boots;
+        let is_dead_switch = (row.kind, row.epoch, &row.state) == (PartKind::Switch, dead.epoch, &PartState::Dead);
+        if is_dead_switch && !past_boots.contains(&row.boot) {
+            past_boots.push_back(row.boot);
+        }
     }
 
     fn new_part(&mut self, name: &str, kind: PartKind) -> CommandResult<PartId> {
@@ -98,7 +114,8 @@ impl Rack {
         let Join { name, kind, boot, host, address, pid, data_dir, capacity, overcommits } = join;
         let before = self.view().parts.get(&id).cloned();
         let mut past_boots = self.state.parts.remove(&id).map(|info| info.past_boots).unwrap_or_default();
-        past_boots.extend(before.as_ref().map(|row| row.boot));
+        let last_boot = before.as_ref().map(|row| row.boot).filter(|boot| past_boots.back() != Some(boot));
+        past_boots.extend(last_boot);
         past_boots.drain(..past_boots.len().saturating_sub(PAST_BOOTS_MAX));
         self.state.join_attempts.remove(&id);
         let capacity_pages = capacity / PAGE_SIZE as u64;
@@ -218,6 +235,9 @@ impl Rack {
             ));
         }
         self.condemn_part(Incarnation { part, epoch }, Verdict::Operator);
+        if self.follows(RULES_OF_PROTOCOL_3) {
+            self.record_harmless(Incarnation { part, epoch });
+        }
         Ok(())
     }
 
@@ -287,6 +307,9 @@ impl Rack {
         }
         if view.active_switch().is_some_and(|(active, _)| active.switch.part == id) {
             return invalid(format!("{name} is the active switch; wait for the standby to take over"));
+        }
+        if row.kind == PartKind::Switch && row.state == PartState::Dead {
+            self.check_harmless(id)?;
         }
         if let tasks @ 1.. = self.index.tasks_on.of(id).count() {
             return invalid(format!("{name} still runs {}; stop them, or wait for them to end", count(tasks, "task")));

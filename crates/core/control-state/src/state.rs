@@ -42,7 +42,8 @@ pub(crate) struct State {
     pub leaps: u32,
     #[serde(deserialize_with = "stored::since_5")]
     pub pins: Pins,
-    /// For each blade, the boot id of the last process that asked to replace its present incarnation.
+    /// For each blade, the boot id of the last process that asked to replace its present incarnation. Only the rules
+    /// before protocol 3 use it.
     #[serde(deserialize_with = "stored::since_5")]
     pub join_attempts: BTreeMap<PartId, Boot>,
     #[serde(deserialize_with = "stored::since_5")]
@@ -62,7 +63,7 @@ pub(crate) struct PartInfo {
     pub data_dir: String,
     pub capacity_pages: u64,
     /// The boot ids of the part's last few incarnations. A delayed join from one of them must not replace the present
-    /// one.
+    /// one. A dead switch's own boot id is added once that process is known to be harmless.
     pub past_boots: VecDeque<Boot>,
     /// See [`command::Join::overcommits`].
     #[serde(deserialize_with = "stored::since_5")]

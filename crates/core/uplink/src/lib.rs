@@ -13,7 +13,9 @@ use fatewire_wire::redial::{Backoff, Redial};
 use fatewire_wire::switch::ToSwitch;
 use fatewire_wire::timeouts::{LEADER_SILENCE, LINK_SILENCE, PING_INTERVAL};
 use fatewire_wire::view::{Change, PartKind, PartState, Update, View};
-use fatewire_wire::{Endpoint, Event, Incarnation, Io, LinkId, RackId, SwitchEpoch, TaskId, Time, Timing, decode};
+use fatewire_wire::{
+    Endpoint, Epoch, Event, Incarnation, Io, LinkId, RackId, SwitchEpoch, TaskId, Time, Timing, decode,
+};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -76,6 +78,8 @@ pub struct Uplink {
     timing: Timing,
     join: Join,
     joining: Option<RequestId>,
+    /// The epoch of the earlier incarnation that this process must replace, once the controller has named it.
+    replacing: Option<Epoch>,
     me: Option<Incarnation>,
     replicas: Vec<Replica>,
     leader: usize,
@@ -110,6 +114,7 @@ impl Uplink {
             timing,
             join,
             joining: None,
+            replacing: None,
             me: None,
             replicas: controllers.into_iter().map(replica).collect(),
             leader: 0,
@@ -312,6 +317,10 @@ impl Uplink {
                     self.subscribe(link, io);
                 }
             }
+            Ok(Reply::Occupied(epoch)) => {
+                self.replacing = Some(epoch);
+                self.joining = None;
+            }
             Err(Refusal::Fenced(_)) => self.heard.push_back(Heard::Fenced),
             Err(refusal @ (Refusal::NoMajority(_) | Refusal::Busy(_) | Refusal::Stale(_))) => {
                 tracing::warn!(%refusal, "still waiting to join");
@@ -369,7 +378,11 @@ impl Uplink {
             due = due.min(self.keep_link(now, index, io));
         }
         if self.joining.is_none() {
-            self.joining = Some(self.propose(now, Command::Join(self.join.clone())));
+            let command = match (self.join.clone(), self.replacing) {
+                (join, Some(epoch)) => Command::Rejoin { join, epoch },
+                (join, None) => Command::Join(join),
+            };
+            self.joining = Some(self.propose(now, command));
         }
         if self.pending_due <= now {
             self.send_pending(now, io);

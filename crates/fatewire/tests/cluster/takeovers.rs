@@ -30,3 +30,12 @@ fn nobody_dies_when_the_active_switch_is_cut_off_from_one_processor_host() {
 fn nobody_dies_when_it_is_cut_off_from_its_standby_too() {
     rides_out("cut-from-standby-and-processors");
 }
+
+#[test]
+fn a_dead_switch_is_removed_while_none_serves() {
+    let cluster = Cluster::up();
+    cluster.kill_all(&["r0-switch0", "r0-switch1"]);
+    cluster.ok(&["declare-dead", "r0-switch1"]);
+    cluster.ok(&["remove", "r0-switch1"]);
+    assert!(cluster.status().parts.iter().all(|part| part.name != "r0-switch1"));
+}

@@ -283,9 +283,8 @@ fn read_ends<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Vec<(TaskId, T
 pub enum Command {
     /// Grants a part its next incarnation, and replies with [`Reply::Joined`].
     ///
-    /// If an earlier incarnation of a blade has not been declared dead yet, this condemns that incarnation and is
-    /// refused with [`Refusal::Busy`]. A switch or a controller replica has no failure domain, so its earlier
-    /// incarnation ends at once.
+    /// If an earlier incarnation has not been declared dead yet, the reply is [`Reply::Occupied`]. Only a controller
+    /// replica replaces its earlier incarnation without naming it.
     Join(Join),
     /// Makes a live standby the active switch, and declares the switch of epoch `replacing` dead. `replacing` is zero
     /// if there was none. Unless `urgent` is set, the leader refuses while it still grants leases for that epoch.
@@ -417,6 +416,14 @@ pub enum Command {
     /// Works like `FinishRebuild`, when no member could read some of the pages. Absent blades may have good images of
     /// those, so they keep their copies, and each is rebuilt on when it returns.
     FinishRebuildWithCorruptPages { switch: SwitchEpoch, group: GroupId, epoch: Epoch, floor: Position, copied: u32 },
+    /// Like [`Command::Join`], but condemns the earlier incarnation if that has this `epoch`. The delayed request of a
+    /// dead process therefore cannot condemn its successor.
+    ///
+    /// For a blade it is refused with [`Refusal::Busy`] until the death is declared. A switch has no failure domain, so
+    /// its earlier incarnation ends at once.
+    Rejoin { join: Join, epoch: Epoch },
+    /// The active switch has seen that the other one is `dead`, so the two exchange no more leases.
+    ConfirmDeath { switch: SwitchEpoch, dead: Incarnation },
 }
 
 /// The result of a command that succeeded.
@@ -444,6 +451,8 @@ pub enum Reply {
         /// The reason why `bytes` is less than the task asked for, if it is.
         shortfall: Option<String>,
     },
+    /// The part's incarnation of this epoch has not been declared dead. [`Command::Rejoin`] replaces it.
+    Occupied(Epoch),
 }
 
 /// Why a command did not take effect. Each text is one line that names the cause and what to do.

@@ -45,12 +45,19 @@ impl Survey {
     /// Takes a survey for the pending steps of `view`. `touch` returns what was done through a mapping, or `None` if
     /// nothing was.
     pub fn of(view: &View, touch: impl Fn(MapId) -> Option<Touch>) -> Self {
-        let taintable = || view.mappings.iter().filter(|(_, row)| row.rule.taints);
+        let regions = Self::regions(view);
+        let mappings = view.mappings.iter().filter(|(_, row)| row.rule.taints && regions.contains(&row.region));
+        Self {
+            steps: view.pending.iter().copied().collect(),
+            touches: mappings.filter_map(|(id, _)| touch(*id)).collect(),
+        }
+    }
+
+    /// The regions whose touches a survey of `view` has.
+    pub fn regions(view: &View) -> BTreeSet<RegionId> {
         let of_ending =
-            taintable().filter(|(_, row)| view.pending.contains(&Pending::End(row.task))).map(|(_, row)| row.region);
-        let regions: BTreeSet<_> = of_ending.chain(view.links.keys().map(|link| link.source)).collect();
-        let touches = taintable().filter(|(_, row)| regions.contains(&row.region)).filter_map(|(id, _)| touch(*id));
-        Self { steps: view.pending.iter().copied().collect(), touches: touches.collect() }
+            view.mappings.values().filter(|row| row.rule.taints && view.pending.contains(&Pending::End(row.task)));
+        of_ending.map(|row| row.region).chain(view.links.keys().map(|link| link.source)).collect()
     }
 }
 

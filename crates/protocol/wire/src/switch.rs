@@ -58,6 +58,8 @@ pub struct Renewal {
     pub condition: Condition,
     /// The number of blades and processors that the active switch does not hear.
     pub unheard: usize,
+    /// The active switch's timeouts, which differ from the standby's while the hosts take on a new round trip.
+    pub timing: Timing,
 }
 
 /// The active switch's assessment of its own connectivity, which it reports to the standby.

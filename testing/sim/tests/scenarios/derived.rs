@@ -185,3 +185,43 @@ fn output_that_was_untainted_is_no_longer_derived() {
         assert_eq!(crash(it, writer, [it.region, output]), [true, false]);
     });
 }
+
+#[test]
+fn a_new_switch_surveys_only_once_the_source_s_blades_have_named_its_writers() {
+    play_on(Class::TAINTED, false, |it| {
+        it.write_and_lose_the_answer();
+        let (job, output) = copy(it, it.region);
+        let slow = it.fault(Fault::Cut(vec![it.a, it.b], vec![it.s1]));
+        it.fault(Fault::Crash(it.s0));
+        it.await_takeover(it.s0);
+        it.rig.close_task(job);
+        it.rig.run_for(100 * MILLISECOND);
+        it.lift(&slow);
+        it.rig.require("a clean end", |rig| rig.task(job).closed.end != NEVER);
+        assert_eq!(crash(it, it.t0, [output]), [true]);
+    });
+}
+
+#[test]
+fn the_writer_of_a_lost_region_taints_its_output_when_its_processor_dies_with_the_switch() {
+    play(|it| {
+        let source =
+            it.rig.create(Class::TAINTED, vec![0], |spec| spec.on = vec!["mem0".into(), "mem1".into()]).unwrap();
+        let writer = it.rig.start_task(TaskSpec { class: Class::INDEPENDENT, ..TaskSpec::on(it.p0, &[source]) });
+        it.rig.request(writer, Write, source, 0);
+        it.answered(writer);
+        let output =
+            it.rig.create(Class::TAINTED, vec![0], |spec| spec.on = vec!["mem1".into(), "mem2".into()]).unwrap();
+        let job = it.rig.start_task(TaskSpec::on(it.p1, &[source, output]));
+        it.rig.request(job, Read, source, 0);
+        it.rig.request(job, Write, output, 0);
+        it.answered(job);
+        finish(it, job);
+        it.fault(Fault::Reboot(vec![it.rig.part("mem0"), it.rig.part("mem1")]));
+        it.rig.require("the loss", |rig| rig.remedy(source).is_some());
+        assert_eq!(it.rig.remedy(output), None);
+        it.fault(Fault::Reboot(vec![it.p0, it.s0]));
+        it.await_death(it.p0);
+        assert!(it.rig.remedy(output).is_some());
+    });
+}

@@ -321,3 +321,43 @@ fn a_switch_on_a_spare_machine_waits_until_its_predecessor_is_known_to_be_off() 
         });
     }
 }
+
+#[test]
+fn a_dead_switch_is_not_replaced_while_the_other_may_not_know_of_its_death() {
+    play(|it| {
+        it.fault(Fault::Cut(it.controllers(), vec![it.s0, it.s1, it.p0, it.a]));
+        let pause = it.fault(Fault::Pause(it.s0));
+        it.await_takeover(it.s0);
+        it.fault(Fault::Split(vec![it.s0, it.s1, it.p0, it.a], [it.controllers(), vec![it.p1, it.b, it.c]].concat()));
+        it.lift(&pause);
+        let replace = it.fault(Fault::Replace(it.s0));
+        it.fault(Fault::Split(vec![it.s0], vec![it.s1, it.p0, it.a]));
+        it.rig.run_for(8 * SECOND);
+        assert!(!it.is_dead(it.p0));
+        it.lift(&replace);
+        it.await_death(it.p0);
+    });
+}
+
+#[test]
+fn a_switch_whose_death_the_other_has_seen_is_replaced_without_the_operator() {
+    for loses_standby in [false, true] {
+        play(|it| {
+            let lost = if loses_standby { it.s1 } else { it.s0 };
+            it.fault(Fault::PowerLoss(vec![lost]));
+            it.await_death(lost);
+            it.rig.run_for(SECOND);
+            it.fault(Fault::Replace(lost));
+            it.rig.require("the spare machine's switch", |rig| rig.first_problem().is_none());
+        });
+    }
+}
+
+#[test]
+fn a_processor_that_is_far_from_both_switches_causes_no_takeover() {
+    play(|it| {
+        it.fault(Fault::Slow(vec![it.p0], vec![it.s0, it.s1], 350 * MILLISECOND));
+        it.rig.run_for(5 * SECOND);
+        assert!(![it.s0, it.s1, it.p0].into_iter().any(|part| it.is_dead(part)));
+    });
+}

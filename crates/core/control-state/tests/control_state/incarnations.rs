@@ -3,9 +3,8 @@
 use crate::rig::*;
 use fatewire_control_state::query::EventKind;
 use fatewire_control_state::status::{PartHealth, RegionHealth};
-use fatewire_wire::command::{Command, Refusal, Reply};
+use fatewire_wire::command::{Command, Join, Refusal, Reply};
 use fatewire_wire::controller::RequestId;
-use fatewire_wire::domain::Verdict;
 use fatewire_wire::switch::Health;
 use fatewire_wire::view::PartState;
 use fatewire_wire::*;
@@ -21,9 +20,8 @@ fn a_blade_rejoins_only_after_its_last_incarnation_is_declared_and_no_old_proces
     let Reply::Joined(first) = rig.ok(Command::Join(old.clone())) else { panic!() };
     assert_eq!(rig.ok(Command::Join(old.clone())), Reply::Joined(first));
     let new = rig.joining("m9");
-    for _ in 0..2 {
-        assert!(matches!(rig.send(Command::Join(new.clone())), Err(Refusal::Busy(_))));
-    }
+    assert_eq!(rig.ok(Command::Join(new.clone())), Reply::Occupied(first.epoch));
+    assert!(matches!(rig.send(Command::Rejoin { join: new.clone(), epoch: first.epoch }), Err(Refusal::Busy(_))));
     assert!(rig.status().parts.iter().any(|part| part.name == "m9" && part.state == PartHealth::Joining));
     rig.kill(&["m9"]);
     assert!(matches!(rig.refused(Command::Join(old.clone()), "afresh"), Refusal::Fenced(_)));
@@ -33,21 +31,39 @@ fn a_blade_rejoins_only_after_its_last_incarnation_is_declared_and_no_old_proces
 }
 
 #[test]
-fn the_last_request_of_a_dead_process_does_not_condemn_its_successor() {
-    let mut rig = Rig::new();
-    rig.join("c0").unwrap();
-    let state = |rig: &Rig| rig.rack.view().part_named("m9").unwrap().1.state.clone();
-    let delayed = rig.joining("m9");
-    rig.join("m8").unwrap();
-    rig.join("m9").unwrap();
-    assert!(matches!(rig.send(Command::Join(delayed)), Err(Refusal::Busy(_))));
-    assert_eq!(state(&rig), PartState::Live);
+fn the_last_requests_of_a_dead_process_do_not_condemn_its_successor() {
+    for name in ["m0", "s1"] {
+        let mut rig = Rig::new();
+        let (delayed, epoch) = (rig.joining(name), rig.incarnation(name).epoch);
+        rig.kill(&[name]);
+        rig.join(name).unwrap();
+        let successor = rig.incarnation(name);
+        for _ in 0..3 {
+            for late in [Command::Join(delayed.clone()), Command::Rejoin { join: delayed.clone(), epoch }] {
+                assert_eq!(rig.ok(late), Reply::Occupied(successor.epoch));
+            }
+        }
+        assert_eq!(rig.rack.view().alive(successor).unwrap().state, PartState::Live);
+    }
+}
 
-    let restarted = rig.joining("m9");
-    rig.refused(Command::Join(restarted.clone()), "earlier incarnation");
-    rig.rack = decode(&encode(&rig.rack)).unwrap();
-    assert!(matches!(rig.send(Command::Join(restarted)), Err(Refusal::Busy(_))));
-    assert_eq!(state(&rig), PartState::Condemned(Verdict::Restarted));
+#[test]
+fn a_switch_moves_or_is_removed_only_once_it_is_known_to_be_harmless() {
+    for (by_operator, removes) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut rig = Rig::new();
+        let dead = rig.incarnation("s0");
+        let moved = Command::Join(Join { address: ([10, 0, 0, 9], 1).into(), ..rig.joining("s0") });
+        rig.refused(moved.clone(), "declare-dead s0");
+        rig.ok(promote(&rig, "s1"));
+        let command = if removes { Command::Remove("s0".into()) } else { moved };
+        rig.refused(command.clone(), "declare-dead s0");
+        rig.ok(match by_operator {
+            true => Command::DeclareDead { part: "s0".into(), epoch: dead.epoch },
+            false => Command::ConfirmDeath { switch: rig.switch_epoch(), dead },
+        });
+        rig.rack = decode(&encode(&rig.rack)).unwrap();
+        rig.ok(command);
+    }
 }
 
 #[test]

@@ -142,6 +142,8 @@ fn a_log_and_a_snapshot_of_format_2_open_with_their_pins_and_join_attempts() {
     let (region, [from, to]) =
         (*rig.rack.view().regions.keys().last().unwrap(), ["m0", "m2"].map(|name| rig.incarnation(name).part));
     rig.refused(request(region, MoveRoute::Blade { from, to: vec![to] }), "placed");
+    // The release that wrote this format announced its rules in a replica's join. Those rules count join attempts.
+    rig.ok(Command::Join(Join { capacity: PAGE_SIZE as u64, ..rig.joining("c9") }));
     claim(&mut rig);
     assert_ne!(rig.rack.view().part_named("m3").unwrap().1.state, view::PartState::Live);
 }

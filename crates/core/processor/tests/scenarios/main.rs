@@ -287,3 +287,21 @@ fn a_first_private_region_needs_a_cell_of_the_control_page_like_any_mapping() {
     bench.say(20, grow());
     assert!(matches!(bench.proposal().1, Command::Grow { task: TaskId(20), .. }));
 }
+
+#[test]
+fn heartbeats_list_a_task_from_its_pagers_warning_until_its_notice() {
+    let mut bench = Bench::new();
+    let (_, program) = (bench.open(10, Run), bench.open(20, Run));
+    let failing = |bench: &mut Bench| {
+        bench.pass(SECOND / 10);
+        let Some(ToSwitch::Beat(beat)) = bench.reported().pop() else { panic!("a heartbeat was due") };
+        beat.failing
+    };
+    assert_eq!(failing(&mut bench), []);
+    program.gauge(control_page::Gauge::Failing).store(1, std::sync::atomic::Ordering::SeqCst);
+    assert_eq!(failing(&mut bench), [TaskId(20)]);
+    bench.vanish(10);
+    assert_eq!(failing(&mut bench), [TaskId(10), TaskId(20)]);
+    bench.switch_says(&notice(&[10, 20]));
+    assert_eq!(failing(&mut bench), []);
+}

@@ -15,6 +15,7 @@ use super::detector::diagnosis;
 use super::detector::second_opinion::SecondOpinion;
 use super::detector::suspects::Suspects;
 use super::failover::announcer::Announcer;
+use super::failover::confirmation::Confirmation;
 use super::failover::lease::Lease;
 use super::groups::Groups;
 use super::processors::Processors;
@@ -24,10 +25,11 @@ use super::watermark_query::WatermarkQuery;
 use crate::mail::{Mail, Message, Report};
 use fatewire_wire::command::Outcome;
 use fatewire_wire::controller::RequestId;
+use fatewire_wire::derived::Survey;
 use fatewire_wire::domain::{Cause, Domain, Edge, Seeds, Touch, Verdict};
 use fatewire_wire::switch::{Answer, Health, Opinion, Question, ToProcessor, ToSwitch};
-use fatewire_wire::view::{Change, Detect, MappingRow, PartKind, TaskRow, TaskState, Update, View};
-use fatewire_wire::{Event, Incarnation, Io, Lane, LinkId, Malformed, PipelineId, SwitchEpoch, TaskId, Time};
+use fatewire_wire::view::{Change, Detect, MappingRow, PartKind, RegionState, TaskRow, TaskState, Update, View};
+use fatewire_wire::{Event, Incarnation, Io, Lane, LinkId, Malformed, PipelineId, SwitchEpoch, TaskId, Time, Timing};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -45,6 +47,7 @@ pub struct ActiveRole {
     declaration: Declaration,
     scrubs: Scrubs,
     announcer: Announcer,
+    confirmation: Confirmation,
     watermark_query: WatermarkQuery,
     departures: Departures,
     surveys: Surveys,
@@ -67,7 +70,8 @@ fn has_tasks(view: &View, processor: Incarnation) -> bool {
 }
 
 impl ActiveRole {
-    pub fn begin(now: Time, base: &mut Base, epoch: SwitchEpoch, io: &mut impl Io<Mail>) -> Self {
+    /// Takes over from a switch whose timeouts were at most `inherited`.
+    pub fn begin(now: Time, base: &mut Base, epoch: SwitchEpoch, inherited: Timing, io: &mut impl Io<Mail>) -> Self {
         tracing::info!(switch_epoch = %epoch, "promoted");
         let view = base.uplink.view();
         base.tables.begin_switch_epoch(epoch);
@@ -75,13 +79,14 @@ impl ActiveRole {
         Self {
             epoch,
             began: now,
-            lease: Lease::new(now, base, epoch),
+            lease: Lease::new(now, base, epoch, inherited),
             second_opinion: SecondOpinion::default(),
-            processors: Processors::inherit(view, base.timing.slack()),
+            processors: Processors::inherit(view, inherited.slack()),
             groups: Groups::inherit(view, epoch, io),
             declaration: Declaration::default(),
             scrubs: Scrubs::default(),
             announcer: Announcer::new(now),
+            confirmation: Confirmation::default(),
             watermark_query: WatermarkQuery::default(),
             departures: Departures::inherit(view),
             surveys: Surveys::default(),
@@ -128,6 +133,7 @@ impl ActiveRole {
         }
         self.groups.answered(id, outcome, io);
         self.lease.answered(id);
+        self.confirmation.answered(id, outcome);
         self.departures.answered(id, outcome);
         self.surveys.answered(now, id, outcome);
     }
@@ -303,8 +309,10 @@ impl ActiveRole {
         let view = base.uplink.view();
         let unreported: BTreeSet<_> = self.processors.owing_touches().map(|incarnation| incarnation.part).collect();
         let unheard: BTreeSet<_> = self.groups.unheard.values().take_while(|_| !unreported.is_empty()).collect();
+        // A lost region has no blades left to report.
+        let is_unheard = |id| unheard.contains(&id) || matches!(view.regions[&id].state, RegionState::Lost(_));
         let unknowable =
-            |row: &MappingRow| unheard.contains(&row.region) && unreported.contains(&view.tasks[&row.task].processor);
+            |row: &MappingRow| unreported.contains(&view.tasks[&row.task].processor) && is_unheard(row.region);
         if self.declaration.hold(now, view, &mut base.loader, seeds, unknowable) {
             self.processors.hold(view, self.declaration.held_tasks(), io);
         }
@@ -337,11 +345,17 @@ impl ActiveRole {
     }
 
     /// Reports the edges that the controller's pending steps need. After a takeover, it waits until each processor with
-    /// tasks has reported or been declared dead.
+    /// tasks has reported or been declared dead, and the blades have named the writers of the regions concerned.
     fn survey(&mut self, now: Time, base: &mut Base) -> Time {
         let view = base.uplink.view();
         if view.pending.is_empty() || self.processors.owing_touches().any(|incarnation| has_tasks(view, incarnation)) {
             return Time::NEVER;
+        }
+        if !self.groups.unheard.is_empty() {
+            let regions = Survey::regions(view);
+            if self.groups.unheard.values().any(|region| regions.contains(region)) {
+                return Time::NEVER;
+            }
         }
         self.surveys.propose(now, base, &self.processors, &self.declaration, self.epoch)
     }
@@ -354,6 +368,7 @@ impl ActiveRole {
             self.groups.propose(now, base);
             due = due.min(self.declare(now, base)).min(self.survey(now, base));
             self.departures.propose(now, base, self.epoch);
+            self.confirmation.tick(now, base, self.epoch);
             // The old switch's lease is over, so even a task that was admitted just before the failover has its watermarks
             // by now.
             self.watermark_query.tick(base.uplink.view(), &self.processors, &self.groups, io);

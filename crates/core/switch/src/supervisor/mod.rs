@@ -143,9 +143,10 @@ impl Supervisor {
         }
         match (&mut self.role, mine) {
             (Role::Active(role), _) => role.update(now, base, update, io),
-            (Role::Standby(_), Some(active)) => {
+            (Role::Standby(standby), Some(active)) => {
+                let inherited = standby.timing(base);
                 base.uplink.withdraw_broadcast();
-                self.role = Role::Active(Box::new(ActiveRole::begin(now, base, active.epoch, io)));
+                self.role = Role::Active(Box::new(ActiveRole::begin(now, base, active.epoch, inherited, io)));
             }
             (Role::Standby(standby), None) => standby.start_pipelines(update, io),
         }

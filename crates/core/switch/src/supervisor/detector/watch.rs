@@ -63,7 +63,7 @@ pub struct Peer {
     /// was last heard from.
     asked_at: Option<Time>,
     stale: bool,
-    /// The send time of each unanswered heartbeat to a blade on that link, and the round trip of the last answered one.
+    /// The send time of each unanswered heartbeat on that link, and the round trip of the last answered one.
     unanswered: VecDeque<Time>,
     round_trip: Duration,
 }
@@ -82,6 +82,12 @@ impl Peer {
             self.heard_at = self.heard_at.max(self.expected_at.min(clock));
             self.redial.skip_wait(now);
             self.due = now;
+        }
+    }
+
+    fn record_answer(&mut self, now: Time) {
+        if let Some(sent) = self.unanswered.pop_front() {
+            self.round_trip = now.since(sent);
         }
     }
 
@@ -175,11 +181,13 @@ impl Watch {
         quiet >= row.detect.heartbeat * HEARTBEATS_UNTIL_OVERDUE + self.slack
     }
 
-    /// The blades and processors that answer this switch's heartbeats.
+    /// The blades and processors that answer this switch's heartbeats. A processor must answer promptly too, because an
+    /// active switch counts one whose leases lag as unheard, and both switches must use the same measure.
     pub fn answering<'a>(&'a self, view: &'a View) -> impl Iterator<Item = Incarnation> {
         let parts = self.peers(view).filter(|(_, row, _)| row.kind != PartKind::Switch);
         parts
             .filter(|(peer, row, quiet)| peer.greeted && !self.is_overdue(row, *quiet))
+            .filter(|(peer, row, _)| is_blade(row) || !self.is_overdue(row, peer.round_trip))
             .map(|(peer, ..)| peer.incarnation)
     }
 
@@ -340,15 +348,16 @@ impl Watch {
         };
         let row = &view.parts[&part];
         match event {
-            Event::Frame(_, frame) if !is_blade(row) && decode(frame) == Ok(Answer::Pong(row.boot)) => self.heard(part),
+            Event::Frame(_, frame) if !is_blade(row) && decode(frame) == Ok(Answer::Pong(row.boot)) => {
+                peer.record_answer(now);
+                self.heard(part);
+            }
             Event::Frame(_, frame)
                 if is_blade(row)
                     && let Ok(message) = decode(frame) =>
             {
-                if matches!(message, FromBlade::Pong | FromBlade::Groups(_))
-                    && let Some(sent) = peer.unanswered.pop_front()
-                {
-                    peer.round_trip = now.since(sent);
+                if matches!(message, FromBlade::Pong | FromBlade::Groups(_)) {
+                    peer.record_answer(now);
                 }
                 match message {
                     FromBlade::Failed(reason) => peer.failed = Some(reason),
@@ -415,9 +424,7 @@ impl Watch {
                     peer.unanswered.clear();
                 }
                 let link = peer.redial.link().expect("`due` is never before the next dial");
-                if is_blade(row) {
-                    peer.unanswered.push_back(now);
-                }
+                peer.unanswered.push_back(now);
                 if !is_blade(row) {
                     io.say(link, &Question::Ping);
                 } else if self.switch_epoch.0 != 0 && peer.sweep_at <= now {

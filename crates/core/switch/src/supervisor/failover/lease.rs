@@ -14,7 +14,7 @@ use fatewire_wire::redial::{Backoff, Redial};
 use fatewire_wire::switch::{Condition, Renewal, ToSwitch};
 use fatewire_wire::timeouts::outlast;
 use fatewire_wire::view::PartKind;
-use fatewire_wire::{Event, Incarnation, Io, Lane, LinkId, SwitchEpoch, Time, decode};
+use fatewire_wire::{Event, Incarnation, Io, Lane, LinkId, SwitchEpoch, Time, Timing, decode};
 use std::time::Duration;
 
 /// The number of renewals in each lease length, so that a few can be late without the lease expiring.
@@ -44,6 +44,8 @@ pub struct Lease {
     /// The earliest time at which the controller's replicas may be asked again to relay a renewal to the standby.
     relay_at: Time,
     switch_epoch: SwitchEpoch,
+    /// The longest timeouts that an earlier switch is known to have had.
+    inherited: Timing,
     /// The time by which all leases of earlier switches have expired, once it is known.
     starts_at: Option<Time>,
     /// The time of the latest request that anyone has granted.
@@ -61,7 +63,7 @@ pub struct Lease {
 }
 
 impl Lease {
-    pub fn new(now: Time, base: &Base, switch_epoch: SwitchEpoch) -> Self {
+    pub fn new(now: Time, base: &Base, switch_epoch: SwitchEpoch, inherited: Timing) -> Self {
         Self {
             granted_at: base.watch.clock(),
             recovered_at: None,
@@ -69,6 +71,7 @@ impl Lease {
             timely_at: base.watch.clock(),
             relay_at: now,
             switch_epoch,
+            inherited,
             starts_at: None,
             granted: None,
             published: Time(0),
@@ -189,7 +192,7 @@ impl Lease {
         let active = base.uplink.view().active.expect("this switch is the active one");
         let length = base.timing.switch_lease();
         if self.starts_at.is_none() && base.uplink.majority_knows(self.switch_epoch) {
-            let length = lease_length::longest(active, base.timing);
+            let length = lease_length::longest(active, self.inherited);
             self.starts_at = Some(now + outlast(length));
         }
         let begins_to_probe = !std::mem::replace(&mut self.probing, probe) && probe;
@@ -202,6 +205,7 @@ impl Lease {
                 asked: now,
                 condition,
                 unheard: second_opinion.unheard(),
+                timing: base.timing,
             });
             let standby_is_late = self.standby.is_none() || self.owed.is_some();
             if probe || standby_is_late {

@@ -12,7 +12,7 @@ use fatewire_wire::command::Command;
 use fatewire_wire::controller::RequestId;
 use fatewire_wire::switch::{Condition, Opinion, Renewal, ToSwitch};
 use fatewire_wire::view::{Change, PartKind, PartState, Update};
-use fatewire_wire::{Io, Lane, LinkId, PipelineId, SwitchEpoch, Time};
+use fatewire_wire::{Io, Lane, LinkId, PipelineId, SwitchEpoch, Time, Timing};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -125,6 +125,11 @@ impl Standby {
         }
     }
 
+    /// The timeouts by which to judge the active switch and to wait out its leases: its own, if they are longer.
+    pub fn timing(&self, base: &Base) -> Timing {
+        self.contact.map_or(base.timing, |contact| contact.renewal.timing.max(base.timing))
+    }
+
     fn keep_probing(&mut self, now: Time, clock: Time) {
         self.probing.get_or_insert((clock, now)).1 = now + PROBING_LASTS;
     }
@@ -171,7 +176,7 @@ impl Standby {
             let is_needed = !drained || !others.any(|other| other.state == PartState::Live && !other.drained);
             return is_needed.then_some(Reason::NoSwitch);
         };
-        let (quiet, silence) = (base.watch.quiet(active.switch.part), row.detect.silence + base.timing.slack());
+        let (quiet, silence) = (base.watch.quiet(active.switch.part), row.detect.silence + self.timing(base).slack());
         let contact = self.contact.filter(|contact| contact.renewal.switch == active.epoch);
         let hears_blades = base.watch.hears_blades(view);
         // Quick answers from the controller's replicas show that the standby's own network is not the cause of the
@@ -194,7 +199,7 @@ impl Standby {
             _ => {}
         }
         let hung_up = contact.is_some_and(|contact| contact.hung_up) || base.watch.hung_up(active.switch.part);
-        let has_stopped = contact.is_some() && is_quick && quiet >= base.timing.switch_silence();
+        let has_stopped = contact.is_some() && is_quick && quiet >= self.timing(base).switch_silence();
         let is_gone = hung_up || has_stopped || quiet >= silence;
         ((is_gone && hears_blades) || quiet >= silence * SILENCES_UNTIL_FORCED_TAKEOVER).then_some(Reason::Gone)
     }
@@ -236,7 +241,7 @@ impl Standby {
     pub fn tick(&mut self, now: Time, base: &mut Base, io: &mut impl Io<Mail>) -> Time {
         let mut due = Time::NEVER;
         if let Some((active, _)) = base.uplink.view().active_switch() {
-            let doubt = base.timing.switch_silence() / 2;
+            let doubt = self.timing(base).switch_silence() / 2;
             let left = doubt.saturating_sub(base.watch.quiet(active.switch.part));
             if left.is_zero() {
                 base.watch.confirm_silence(active.switch.part, doubt);
