@@ -9,4 +9,4 @@ Moving one unit from one counter to another, a multiple of 64 bytes away, theref
 
 **Cost.** One pass of GHASH in place of XXH3 for each page that is stored or fetched. It has not been measured by itself.
 
-**Test.** `pages_that_differ_only_in_which_counters_hold_the_same_units_have_different_digests` tries 1.35 million such pages.
+**Test.** `pages_that_differ_only_in_which_counters_hold_the_same_units_have_different_digests` tries 635,376 such pages, with four units among 64 counters. Its first form, with eleven among 23, passed with XXH3 too, because its pages had too few distinct differences.

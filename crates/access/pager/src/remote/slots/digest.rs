@@ -33,16 +33,19 @@ mod tests {
     use super::*;
     use crate::PAGE_BYTES;
 
-    /// A hash that adds up 32-bit products, as XXH3 does within a page, has some tens of collisions among these pages.
+    /// A hash that adds up 32-bit products, as XXH3 does within a page, has about ten collisions among these pages.
     #[test]
     fn pages_that_differ_only_in_which_counters_hold_the_same_units_have_different_digests() {
         let (key, mut digests) = (DigestKey::random(), HashSet::new());
-        for counters in (0_u32..1 << 23).filter(|counters| counters.count_ones() == 11) {
+        let pairs = || (0..PAGE_BYTES / 64).flat_map(|high| (0..high).map(move |low| [low, high]));
+        for counters in
+            pairs().flat_map(|[c, d]| pairs().take_while(move |[_, b]| *b < c).map(move |[a, b]| [a, b, c, d]))
+        {
             let mut page = [0; PAGE_BYTES];
-            for counter in 0..23 {
-                page[64 * counter] = u8::from(counters >> counter & 1 == 1);
+            for counter in counters {
+                page[64 * counter] = 1;
             }
-            assert!(digests.insert(key.digest(&page)), "{counters:b} collides");
+            assert!(digests.insert(key.digest(&page)), "{counters:?} collides");
         }
     }
 }
