@@ -23,4 +23,5 @@ As a net, the pager looks at the pages of a file that the evictor has taken, and
 **Cost.** One more stop for each `mprotect` that leaves out writing, and for each private file mapping. The loader's mappings, which had no stop, take one in a small process and two in a paged one.
 Each batch of victims, and each fork of a paged process, takes one more walk of page tables. None of this has been measured.
 
-**Tests.** The regression scripts pager-2, pager-11 and pager-12. Nothing tests `ignore_rlimit_data`, which is a setting of the whole host.
+**Tests.** The regression scripts pager-2, pager-11 and pager-12, which count an ended task as a failure. The net has no test of its own, since only a bug reaches it. In a build without the wait for orders, it ended 3 of pager-11's 12 tasks, and no write was lost silently.
+Nothing tests `ignore_rlimit_data`, which is a setting of the whole host.

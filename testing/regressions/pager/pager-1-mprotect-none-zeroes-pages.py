@@ -22,12 +22,12 @@ def test():
             for status, output in [finish(task, 90) for task in tasks]:
                 print(status, output)
                 runs += 1
-                wrong += "WRONG" in output
+                wrong += status != 0
                 if status not in (0, 99, 123):
                     raise SetUpFailed(f"status {status}: {output}")
             if wrong:
                 break
-    return wrong > 0, f"{wrong} of {runs} programs read a wrong page"
+    return wrong > 0, f"{wrong} of {runs} programs read a wrong page, or were ended"
 
 
 main(test)

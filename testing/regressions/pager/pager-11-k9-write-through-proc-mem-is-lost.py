@@ -20,10 +20,10 @@ def test():
                 print(f"status {status}: {output}")
                 if status not in (0, 99, 123):
                     raise SetUpFailed(f"status {status}")
-                wrong += output.count("WRONG")
+                wrong += output.count("WRONG") or status != 0
             if wrong:
                 break
-    return wrong > 0, f"{wrong} writes that had succeeded were lost"
+    return wrong > 0, f"{wrong} writes that had succeeded were lost, or ended their task"
 
 
 main(test)

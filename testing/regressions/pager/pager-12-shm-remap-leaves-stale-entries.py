@@ -14,8 +14,8 @@ def test():
         print(*results, sep="\n")
         if any(status not in (0, 99, 123) for status, _ in results):
             raise SetUpFailed("a program did not run")
-    wrong = sum(status == 99 for status, _ in results)
-    return wrong > 0, f"{wrong} of 3 programs lost what they had written"
+    wrong = sum(status != 0 for status, _ in results)
+    return wrong > 0, f"{wrong} of 3 programs lost what they had written, or were ended"
 
 
 main(test)

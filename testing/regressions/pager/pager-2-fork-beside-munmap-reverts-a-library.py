@@ -19,8 +19,8 @@ def test():
             print(f"{name}: status {status}\n{output}")
         if results[2][0] != 0 or any(status not in (0, 99, 123) for status, _ in results):
             raise SetUpFailed("a program did not run")
-        wrong = sum(output.count("WRONG") for _, output in results)
-    return wrong > 0, f"{wrong} children found a read-only table changed, or crashed"
+        wrong = sum(output.count("WRONG") or status != 0 for status, output in results)
+    return wrong > 0, f"{wrong} children found a read-only table changed, crashed, or were ended"
 
 
 main(test)

@@ -13,7 +13,7 @@ def test():
         if status not in (0, 123, None):
             raise SetUpFailed(f"status {status}")
     return (
-        status is None,
+        status != 0,
         "it hung for 30 s in the last mapping above" if status is None else f"it ended with status {status}",
     )
 

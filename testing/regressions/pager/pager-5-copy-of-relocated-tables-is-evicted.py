@@ -27,10 +27,10 @@ def test():
                 print(f"status {status}: {output}")
                 if status not in (0, 99, 123) or "status 0x200" in output:
                     raise SetUpFailed(f"status {status}")
-                wrong += output.count("WRONG")
+                wrong += output.count("WRONG") or status != 0
             if wrong:
                 break
-    return wrong > 0, f"{wrong} processes found a library's constant table changed, or crashed"
+    return wrong > 0, f"{wrong} processes found a library's constant table changed, crashed, or were ended"
 
 
 main(test)
