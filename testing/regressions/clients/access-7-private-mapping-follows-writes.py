@@ -1,0 +1,33 @@
+#!/usr/bin/python3
+# expected to fail: private mapping follows writes
+"""A private `mmap` of a mapped file follows later writes, though docs/storage.md says that it "is a copy, and does not follow later writes".
+
+CONTROL=1 leaves the later write out. Uses clients_common.py."""
+
+import sys
+
+sys.dont_write_bytecode = True
+from clients_common import *
+
+PROGRAM = r"""
+import mmap, os, sys
+fd = os.open("file", os.O_RDWR)
+os.pwrite(fd, b"old", 0)
+copy = mmap.mmap(fd, os.fstat(fd).st_size, mmap.MAP_PRIVATE, mmap.PROT_READ)
+before = copy[:3]
+if sys.argv[1] == "0":
+    os.pwrite(fd, b"new", 0)
+print(before.decode(), copy[:3].decode())
+"""
+
+
+def body(rack):
+    rack.up()
+    rack.fw("volume", "create", "data", "--size", "1MiB")
+    seen = rack.fw(
+        "run", "--local", "64MiB", "--map", "data:file", "--", sys.executable, "-c", PROGRAM, int(CONTROL)
+    ).stdout.split()
+    return seen != ["old", "old"], f"the same byte of the copy read {seen}"
+
+
+main(body)
