@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: tenant set loses a quota
 # variants: MODE=stale
 """Two `tenant set` commands for different limits both succeed, and one limit is lost.
 

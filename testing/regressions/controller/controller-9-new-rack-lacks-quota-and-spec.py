@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: new rack lacks quota and spec
 """A rack that is added later has neither the quotas nor the specification that were confirmed, and nothing says so.
 
 With CONTROL=1 the second rack is there from the start.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: added rack has no spec or quotas
 """A rack that is added later has neither the operator's specification nor any quota, and nothing says so.
 
 The operator makes a taintable class the default, and gives bob a quota of 8 MiB. After `up --racks 2`, bob takes 1 GiB in the

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: class removed under waiting service
 """`fate apply` removes the class of a service that is between two starts, and the service never runs again.
 
 With CONTROL=1 the service is running, and the file is refused.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: stop misses a waiting service
 # variants: MODE=ended
 """While a service waits to start again, `stop NAME` acts on another tenant's task of that name.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: a new rack has no quotas or classes
 """A rack that `up --racks` adds has none of the quotas, and not the specification, that were set for every rack.
 
 CONTROL=1 adds the rack before they are set.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: data dir moved under running parts
 # variants: MODE=copy
 """`data_dir` is changed to another disk. `up` says "move that folder first", and then accepts it though the parts run.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: down stops an unlisted processor last
 """A count of processors is lowered in the topology. `up` accepts that and leaves the part running. `down` then stops it after the switches.
 
 A program on it that saves to a volume at SIGTERM cannot, and is killed. Uses operator/oplib.py. CONTROL=1 keeps the count.

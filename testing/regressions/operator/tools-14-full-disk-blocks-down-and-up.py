@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: full disk blocks down and up
 # variants: MODE=service MODE=up
 """The cluster's folder is on a full XFS, and `data_dir` is on another disk with room. `down` fails and stops nothing.
 

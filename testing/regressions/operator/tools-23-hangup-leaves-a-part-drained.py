@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: hangup leaves a part drained
 """`restart` loses its terminal while it drains a blade. The blade stays drained, also after `restart` is run again, under "healthy".
 
 Uses operator/oplib.py. CONTROL=1 sends SIGINT in place of SIGHUP.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: a host does not see a new rack
 """A rack is added as docs/cluster.md says: `up` on the hosts that changed and on those with replicas.
 
 On every other host `tenant set`, `fate apply`, `scrub` and `status` then leave that rack out, and succeed.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: a name means another racks
 # variants: MODE=unit
 """Each of two hosts has a rack. A command without `--rack` is said to act on "this host's first". If that rack lacks the name, it acts on the other's.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: ctrl c of up stops blades in use
 """`up --detach` adds two memory blades, which join and take a region. It goes on waiting for a slow storage blade, and gets Ctrl-C.
 
 It then stops both new blades without a drain, and the mirrored region is lost. The storage blade is slow because a backup holds

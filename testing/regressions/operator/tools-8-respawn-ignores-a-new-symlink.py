@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: respawn ignores a new symlink
 """The service's binary is a symbolic link, and an upgrade points it at a new release. `restart --all` succeeds, and every part runs the old one.
 
 Once the old release is deleted, no part that exits comes back. Uses operator/oplib.py. CONTROL=1 installs plain files.

@@ -116,6 +116,7 @@ impl Rack {
             | Command::Reset(_)
             | Command::ApplySpec { .. }
             | Command::SetQuota { .. }
+            | Command::ChangeQuota { .. }
             | Command::SetUser { .. }
             | Command::ChangeFabric(_)
             | Command::Drain(_)

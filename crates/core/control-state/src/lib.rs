@@ -235,6 +235,10 @@ impl Rack {
             Command::Reset(name) => self.reset(&name)?,
             Command::ApplySpec { spec, dry_run } => self.apply_spec(spec, dry_run)?,
             Command::SetQuota { tenant, quota } => self.set_quota(tenant, quota)?,
+            Command::ChangeQuota { tenant, change } => {
+                let quota = change.of(self.quota(&tenant));
+                self.set_quota(tenant, quota)?
+            }
             Command::ChangeFabric(change) => self.change_fabric(change)?,
             Command::Drain(part) => self.drain(&part)?,
             Command::Undrain(part) => self.undrain(&part)?,

@@ -1,5 +1,6 @@
 //! Applies and enforces the operator's policy: the fate specification and tenants' quotas.
 
+use crate::migrate::RULES_OF_PROTOCOL_3;
 use crate::state::{RegionInfo, RegionKind, bytes, show};
 use crate::{CommandResult, Rack, check_name, invalid};
 use bytesize::ByteSize;
@@ -105,6 +106,13 @@ impl Rack {
             };
         for task in self.state.tasks.values() {
             check(&task.class, &|| format!("task {}", task.name), &compile::changed_for_task)?;
+        }
+        if self.follows(RULES_OF_PROTOCOL_3) {
+            // An earlier release may have removed such a class already.
+            for (name, class) in self.classes_of_services().filter(|(_, it)| self.state.spec.classes.contains_key(*it))
+            {
+                check(class, &|| format!("task {name}"), &compile::changed_for_task)?;
+            }
         }
         for (id, region) in self.state.regions.iter().filter(|(_, region)| region.kind != RegionKind::Private) {
             let mapped = region.kind == RegionKind::Region && self.index.maps_of_region.of(*id).next().is_some();

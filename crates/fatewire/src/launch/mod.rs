@@ -7,6 +7,7 @@ pub mod controller;
 pub mod down;
 mod loopback;
 mod mount_users;
+mod policy;
 pub mod restart;
 mod spare;
 pub mod start;

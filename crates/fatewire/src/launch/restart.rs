@@ -11,7 +11,7 @@ use fatewire_config::{Config, Part};
 use fatewire_control_state::status::{PartHealth, Status};
 use fatewire_wire::command::Refusal;
 use fatewire_wire::view::PartKind;
-use signal_hook::consts::SIGINT;
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -55,8 +55,12 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     }
     let _maintenance = (!args.force).then(|| super::lock_maintenance(&config.folder)).transpose()?;
     let interrupted = Arc::new(AtomicBool::new(false));
-    signal_hook::flag::register_conditional_default(SIGINT, interrupted.clone())?;
-    signal_hook::flag::register(SIGINT, interrupted.clone())?;
+    for signal in [SIGINT, SIGTERM] {
+        signal_hook::flag::register_conditional_default(signal, interrupted.clone())?;
+        signal_hook::flag::register(signal, interrupted.clone())?;
+    }
+    // A lost terminal must not leave a part drained, so the restart carries on.
+    signal_hook::flag::register(SIGHUP, Arc::default())?;
 
     let mut stops = Stops { timeout: args.limit.timeout, killed: Killed::default() };
     for (done, part) in chosen.iter().enumerate() {

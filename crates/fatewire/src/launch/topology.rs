@@ -2,6 +2,7 @@
 
 use super::{BLADE_BYTES, CONTROLLERS_MAX, COUNT_MAX, holds_pages};
 use anyhow::{Context, anyhow, bail, ensure};
+use fatewire_cluster::lock;
 use fatewire_config::{Config, Folder, Part, check_name};
 use fatewire_wire::timeouts::ROUND_TRIP_MAX;
 use fatewire_wire::view::{PartKind, TableSizes};
@@ -237,9 +238,22 @@ fn check_change(old: &Config, new: &Config) -> anyhow::Result<()> {
     ensure!(old.pipelines == new.pipelines, "this cluster has {} pipelines, which cannot change", old.pipelines);
     ensure!(old.tables == new.tables, "a cluster's table sizes cannot change");
     ensure!(replicas(old) == replicas(new), "this cluster's controllers are {}, which cannot change", replicas(old));
-    for (was, now) in old.local().filter_map(|was| Some((was, new.part(&was.name).ok()?))) {
+    for was in old.local() {
+        let (name, runs) = (&was.name, lock::holder(&old.folder, &was.name)?.is_some());
+        let Ok(now) = new.part(name) else {
+            ensure!(!runs, "{name} runs, and the topology no longer has it; `fatewire remove {name}` first");
+            continue;
+        };
         let (from, to) = (old.data_dir(was), new.data_dir(now));
-        ensure!(from == to || to.exists(), "{} keeps its data in {from:?}; move that folder to {to:?} first", was.name);
+        let is_filled = |path: &Path| path.read_dir().is_ok_and(|mut entries| entries.next().is_some());
+        ensure!(
+            from == to || !runs,
+            "{name} runs with its data in {from:?}; `fatewire down`, and only then move that folder to {to:?}"
+        );
+        ensure!(
+            from == to || is_filled(&to) || (to.exists() && !is_filled(&from)),
+            "{name} keeps its data in {from:?}; move that folder to {to:?} first"
+        );
     }
     Ok(())
 }

@@ -1,8 +1,8 @@
 //! `fatewire up`, which creates, restarts or grows a cluster.
 
-use super::bundle;
 use super::loopback::{self, Counts};
 use super::topology::Topology;
+use super::{bundle, policy};
 use crate::cli::{self, Global};
 use anyhow::bail;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
@@ -140,7 +140,11 @@ pub fn bring_up(global: &Global, args: &Args, interrupted: &AtomicBool) -> anyho
     config.home = Some(Home::of(&folder)?);
     let usual = args.topology.as_deref().map(|file| bundle::beside(file).join(&config.host));
     bundle::install(&config, args.bundle.as_deref(), usual.as_deref(), running)?;
-    config.save()?;
+    // An unchanged description is not written again, so that a full disk does not keep the parts from starting.
+    let old = Config::load(folder.root()).ok();
+    if old.as_ref() != Some(&config) {
+        config.save()?;
+    }
     stop::clear_marker(&folder)?;
 
     let mut parts = super::local_parts(&config, &idle)?;
@@ -150,7 +154,14 @@ pub fn bring_up(global: &Global, args: &Args, interrupted: &AtomicBool) -> anyho
     let timeout = args.wait.unwrap_or(if alone { ready::TIMEOUT } else { OTHER_HOSTS_TIMEOUT });
     let waited =
         spawned.and_then(|spawned| Ok((by_pid(spawned), await_service(&config, parts, timeout, interrupted)?)));
-    let (children, (unmet, exited)) = waited.inspect_err(|_| drop(stop::stop_in_order(&folder, &idle, None)))?;
+    // Parts that have joined others may hold data already, so they are stopped only along with all the rest.
+    let (children, (unmet, exited)) = match waited {
+        Err(error) if args.detach && (running || !alone) => {
+            bail!("{error:#}; the parts that have started keep running")
+        }
+        Err(error) if running && !interrupted.load(Ordering::Relaxed) => return Err(error),
+        waited => waited.inspect_err(|_| drop(stop::stop_everything(&folder)))?,
+    };
 
     let why = |name: &String| format!("{name} stopped: {}", process::exit_reason(&folder, name));
     let trouble = exited.first().map(why).or(unmet.clone());
@@ -162,6 +173,15 @@ pub fn bring_up(global: &Global, args: &Args, interrupted: &AtomicBool) -> anyho
     // others.
     for name in exited.iter() {
         cli::complain(&why(name));
+    }
+    let known = old.map(|old| old.racks()).unwrap_or_default();
+    for (from, rack) in known.first().into_iter().cycle().zip(config.racks()).filter(|(_, it)| !known.contains(it)) {
+        if let Err(error) = policy::copy(global, *from, rack) {
+            cli::complain(&format!(
+                "rack {rack} lacks the specification and the quotas of rack {from} ({error:#}); unless `up` on \
+                 another host copies them, repeat `fate apply` and `tenant set`"
+            ));
+        }
     }
     if let Some(unmet) = unmet.as_ref().filter(|_| args.detach && (alone || args.wait.is_some())) {
         bail!("the cluster does not serve: {unmet}; its parts keep trying until `fatewire down`");

@@ -98,7 +98,7 @@ fn load(global: &Global, path: &Path) -> anyhow::Result<Option<Spec>> {
 
 /// Installs `spec` in every rack. All racks get a dry run first, so that a refusal by one changes none of them.
 fn apply(global: &Global, spec: &Spec, dry_run: bool) -> anyhow::Result<()> {
-    let mut session = Session::open(global)?;
+    let mut session = Session::open_to_all_racks(global)?;
     let racks = session.racks.clone();
     for rack in &racks {
         let asked = session.commit(*rack, Command::ApplySpec { spec: spec.clone(), dry_run: true });

@@ -137,8 +137,11 @@ impl<'g> Regions<'g> {
 
     /// The rack that a name means: the only one that has it, or else the usual one.
     fn rack_of(&mut self, name: &str) -> anyhow::Result<RackId> {
-        let racks = self.session.racks.clone();
-        match &(if racks.len() > 1 { self.find(&racks, name)? } else { Vec::new() })[..] {
+        let racks = self.session.config.near_racks(self.global.rack)?;
+        if let [only] = racks[..] {
+            return Ok(only);
+        }
+        match &self.find(&racks, name)?[..] {
             [only] => Ok(only.rack),
             _ => Ok(self.session.config.rack(self.global.rack)?),
         }

@@ -45,7 +45,7 @@ struct Finding {
 }
 
 pub fn run(global: &Global, _: Args) -> anyhow::Result<ExitCode> {
-    let mut session = Session::open(global)?;
+    let mut session = Session::open_to_all_racks(global)?;
     session.require_operator("scrub")?;
     let mut asked = Vec::new();
     for rack in session.racks.clone() {

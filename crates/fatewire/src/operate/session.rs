@@ -2,7 +2,7 @@
 
 use crate::cli::{Global, complain};
 use anyhow::{Context, bail};
-use fatewire_config::Config;
+use fatewire_config::{Config, ONLY_HOST};
 use fatewire_control_state::query::{Answer, Query};
 use fatewire_control_state::status::{PartStatus, Role, Status};
 use fatewire_controller::Client;
@@ -29,6 +29,19 @@ impl Session {
             None => config.racks(),
         };
         Ok(Self { client: Client::new(&config, &credentials)?, config, credentials, racks })
+    }
+
+    /// Like [`Session::open`], for a command that covers every rack unless one was asked for. That includes racks that
+    /// were added since this host's description was written.
+    pub fn open_to_all_racks(global: &Global) -> anyhow::Result<Self> {
+        let mut session = Self::open(global)?;
+        if global.rack.is_none() && session.config.host != ONLY_HOST {
+            let reports = session.client.reports().into_values().flatten();
+            session.racks.extend(reports.flat_map(|report| report.racks).map(|it| it.rack));
+            session.racks.sort();
+            session.racks.dedup();
+        }
+        Ok(session)
     }
 
     /// The tenant whose names the caller means.

@@ -35,7 +35,7 @@ pub struct Args {
 }
 
 pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
-    let status = read(&mut Session::open(global)?)?;
+    let status = read(&mut Session::open_to_all_racks(global)?)?;
     global.print(&status, || show(&status, args.all))
 }
 

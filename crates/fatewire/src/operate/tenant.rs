@@ -5,7 +5,7 @@ use super::table::{cell, table};
 use crate::cli::Global;
 use crate::units::{self, show_size};
 use fatewire_control_state::query::{Answer, Query, TenantUsage};
-use fatewire_wire::command::{Command, Quota};
+use fatewire_wire::command::{Command, QuotaChange};
 
 /// Show what tenants hold, and set their quotas
 #[derive(clap::Args)]
@@ -78,7 +78,7 @@ fn tenants(session: &mut Session) -> anyhow::Result<Vec<TenantUsage>> {
 }
 
 pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
-    let mut session = Session::open(global)?;
+    let mut session = Session::open_to_all_racks(global)?;
     let changed = match args.action {
         Action::List => None,
         Action::Set(set) => Some(set_quota(&mut session, set)?),
@@ -98,18 +98,11 @@ fn set_quota(
     session: &mut Session,
     Set { name, memory, local, storage, tasks, regions }: Set,
 ) -> anyhow::Result<String> {
-    let listed = tenants(session)?;
+    let [memory, local, storage, tasks, regions] =
+        [memory, local, storage, tasks, regions].map(|it| it.map(|Limit(limit)| limit));
     for rack in session.racks.clone() {
-        let old = listed.iter().find(|it| it.name == name && it.rack == rack).map(|it| it.quota).unwrap_or_default();
-        let pick = |new: Option<Limit>, old| new.map_or(old, |Limit(limit)| limit);
-        let quota = Quota {
-            memory: pick(memory, old.memory),
-            storage: pick(storage, old.storage),
-            tasks: pick(tasks, old.tasks),
-            regions: pick(regions, old.regions),
-            local: pick(local, old.local),
-        };
-        session.commit(rack, Command::SetQuota { tenant: name.clone(), quota })?;
+        let change = QuotaChange { memory, storage, tasks, regions, local };
+        session.commit(rack, Command::ChangeQuota { tenant: name.clone(), change })?;
     }
     Ok(name)
 }

@@ -18,6 +18,7 @@ use fatewire_control_state::status::{Status, TaskHealth, TaskStatus};
 use fatewire_controller::Client;
 use fatewire_net::Credentials;
 use fatewire_wire::{Identity, RackId};
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 const LOOKUP_RETRY: Duration = Duration::from_millis(50);
@@ -43,8 +44,7 @@ impl ClusterSnapshot {
         let config = global.config()?;
         let credentials = config.caller(global.tenant.as_deref())?;
         let mut client = Client::new(&config, &credentials)?;
-        let racks = if global.rack.is_some() { vec![config.rack(global.rack)?] } else { config.racks() };
-        let status = client.status(&racks, tasks)?;
+        let status = client.status(&config.near_racks(global.rack)?, tasks)?;
         Ok(Self { config, credentials, client, status })
     }
 
@@ -68,22 +68,34 @@ impl ClusterSnapshot {
         }
     }
 
-    /// Finds the task called `name`, and prefers a running one to one that has ended. If several are running, this
-    /// fails and asks for `--tenant` or `--rack`.
+    /// Finds the task called `name`, and prefers one that runs or waits to restart to one that has ended. If the name
+    /// could mean several, this fails and asks for `--tenant` or `--rack`.
     fn find(&self, global: &Global, name: &str) -> anyhow::Result<Target> {
-        let named = || self.status.tasks.iter().filter(|task| task.name == name);
-        let running: Vec<_> = named().filter(|task| task.state == TaskHealth::Running).collect();
-        if let [one, other, ..] = running[..] {
-            let place = |task: &TaskStatus| format!("--tenant {} --rack {}", task.tenant, task.rack);
-            bail!("several tasks are named {name}; say which, as with {} or {}", place(one), place(other));
-        }
-        let task = running.first().copied().or(named().next()).cloned();
-        let (tenant, rack) = match (&task, self.credentials.identity()) {
-            (Some(task), _) => (task.tenant.clone(), task.rack),
-            (None, Identity::Tenant(tenant)) => (tenant.clone(), self.config.rack(global.rack)?),
-            (None, _) => (global.tenant().to_owned(), self.config.rack(global.rack)?),
+        let own = match self.credentials.identity() {
+            Identity::Tenant(tenant) => tenant,
+            _ => global.tenant(),
         };
-        Ok(Target { tenant, rack, task })
+        let named = || self.status.tasks.iter().filter(|task| task.name == name);
+        let running = || named().filter(|task| task.state == TaskHealth::Running);
+        let waiting = self.status.racks.iter().flat_map(|rack| {
+            rack.services_down.iter().filter(|it| it.name == name).map(|it| (it.tenant.as_str(), rack.rack))
+        });
+        let mut places: BTreeSet<_> = running().map(|task| (task.tenant.as_str(), task.rack)).chain(waiting).collect();
+        // A caller whose own task has just ended still means that one, and not another tenant's.
+        if places.iter().all(|(tenant, _)| *tenant != own) {
+            let ended = named().find(|task| task.tenant == own).or(named().next().filter(|_| places.is_empty()));
+            places.extend(ended.map(|task| (task.tenant.as_str(), task.rack)));
+        }
+        let (tenant, rack) = match Vec::from_iter(places)[..] {
+            [] => (own, self.config.rack(global.rack)?),
+            [only] => only,
+            [one, other, ..] => {
+                let flags = |(tenant, rack)| format!("--tenant {tenant} --rack {rack}");
+                bail!("several tasks are named {name}; say which, as with {} or {}", flags(one), flags(other));
+            }
+        };
+        let task = running().chain(named()).find(|task| task.tenant == tenant && task.rack == rack).cloned();
+        Ok(Target { tenant: tenant.to_owned(), rack, task })
     }
 
     fn dial(&self, processor: &str) -> anyhow::Result<Processor> {

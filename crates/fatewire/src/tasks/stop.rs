@@ -53,7 +53,8 @@ pub fn run(global: &Global, Args { name, limit }: Args) -> anyhow::Result<()> {
     };
     if detached {
         // It may have been started again meanwhile.
-        (snapshot, target) = ClusterSnapshot::locate(global, &name)?;
+        let place = Global { tenant: Some(target.tenant), rack: Some(target.rack), ..global.clone() };
+        (snapshot, target) = ClusterSnapshot::locate(&place, &name)?;
     }
     let (killed, text) = match &target.task {
         Some(task) if task.state == TaskHealth::Running => {

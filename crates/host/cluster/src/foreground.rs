@@ -44,6 +44,11 @@ pub fn start(config: &Config, parts: &[&Part], folder_lock: File) -> anyhow::Res
     Ok(())
 }
 
+/// Tells the folder's service, if another process is one, to stop everything and exit.
+pub(crate) fn end_service(folder: &Folder) -> anyhow::Result<()> {
+    Running::find(folder, SERVICE)?.map_or(Ok(()), |service| service.signal(Signal::TERM))
+}
+
 /// Starts a part that the caller has killed, and waits until it has joined the rack.
 pub fn restart(config: &Config, name: &str, timeout: Duration) -> anyhow::Result<()> {
     let parts = [config.part(name)?];
@@ -80,7 +85,7 @@ pub fn supervise(
         let due = respawn && (asked.swap(false, Relaxed) || respawned.elapsed() >= RESPAWN_INTERVAL);
         if due || children.is_empty() {
             respawned = if due { Instant::now() } else { respawned };
-            match check_parts(folder, respawn, due.then_some(&mut children)) {
+            match check_parts(folder, respawn, due.then_some(&mut children), interrupted) {
                 Ok(true) => {}
                 Ok(false) => return Ok(()),
                 // The error is only reported, because a service manager would stop the running parts if this process
@@ -111,14 +116,19 @@ fn reap(folder: &Folder, children: &mut Children, respawn: bool) {
 
 /// Returns whether [`supervise`] should go on. If so, and if `children` is given, it starts the parts that are not
 /// running and adds them to `children`.
-fn check_parts(folder: &Folder, respawn: bool, children: Option<&mut Children>) -> anyhow::Result<bool> {
+fn check_parts(
+    folder: &Folder,
+    respawn: bool,
+    children: Option<&mut Children>,
+    interrupted: &AtomicBool,
+) -> anyhow::Result<bool> {
     // Taking the lock waits for any `down` or `restart` to finish, so that the parts they stop are not mistaken for
     // crashed ones.
     let _folder_lock = lock_folder(folder)?;
     let config = Config::load(folder.root())?;
     let idle = idle(&config)?;
     let stays = idle.len() < config.local().count() || (respawn && !stop::was_requested(folder));
-    if let Some(children) = children.filter(|_| stays) {
+    if let Some(children) = children.filter(|_| stays && !interrupted.load(Relaxed)) {
         children.extend(by_pid(process::spawn_all(&config, &local_parts(&config, &idle)?)?));
     }
     Ok(stays)

@@ -20,6 +20,7 @@ use fatewire_config::{Config, Folder, Part};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use std::fs::File;
 use std::io::IsTerminal;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
@@ -38,7 +39,8 @@ pub fn catch_interrupts() -> std::io::Result<Arc<AtomicBool>> {
 /// Takes the lock that lets one command at a time change the folder or start and stop its parts. Dropping the returned
 /// file releases the lock.
 pub fn lock_folder(folder: &Folder) -> anyhow::Result<File> {
-    let file = open_lock(folder, ".launcher")?;
+    // The leading dot keeps this name apart from the parts' own lock files.
+    let file = open_lock(&folder.lock(".launcher"), File::create)?;
     file.lock()?;
     Ok(file)
 }
@@ -46,7 +48,8 @@ pub fn lock_folder(folder: &Folder) -> anyhow::Result<File> {
 /// Takes the lock that lets one command at a time take parts out of service, from its first check until they are back.
 /// Take it before [`lock_folder`].
 pub fn lock_maintenance(folder: &Folder) -> anyhow::Result<File> {
-    let file = open_lock(folder, ".maintenance")?;
+    // The lock is on the folder of locks itself, which takes no room on a full disk.
+    let file = open_lock(&folder.lock(""), File::open)?;
     if file.try_lock().is_err() {
         cli::complain("waiting: another `restart`, `remove` or `controller replace` is at work in this folder");
         file.lock()?;
@@ -54,10 +57,8 @@ pub fn lock_maintenance(folder: &Folder) -> anyhow::Result<File> {
     Ok(file)
 }
 
-/// The leading dot of `name` keeps it apart from the parts' own lock files.
-fn open_lock(folder: &Folder, name: &str) -> anyhow::Result<File> {
-    let path = folder.lock(name);
-    File::create(&path).with_context(|| format!("cannot open {path:?}, which takes the user who started the cluster"))
+fn open_lock<'a>(path: &'a Path, open: fn(&'a Path) -> std::io::Result<File>) -> anyhow::Result<File> {
+    open(path).with_context(|| format!("cannot open {path:?}, which takes the user who started the cluster"))
 }
 
 /// Looks up the named parts and drops duplicates. Fails if a part belongs to another host.

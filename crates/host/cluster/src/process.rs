@@ -9,13 +9,13 @@ use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::io::Errno;
 use rustix::process::{Pid, PidfdFlags, Signal};
 use std::collections::BTreeMap;
+use std::ffi::OsStr;
 use std::fs::File;
 use std::io::{Read, Seek, SeekFrom};
 use std::os::fd::OwnedFd;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
-use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 /// How long the kernel may take to end a killed process, which may have many gigabytes to free.
@@ -30,15 +30,12 @@ const LOG_BYTES_MAX: u64 = 16 << 20;
 /// each other only within one group.
 pub fn spawn_all<'a>(config: &Config, parts: &[&'a Part]) -> anyhow::Result<Vec<(&'a Part, Child)>> {
     fatewire_sys::inherit::withhold_descriptors()?;
-    // The path is cached, because `current_exe` stops returning it once an upgrade has replaced the file, and a
-    // respawned part should run the new file at that path.
-    static PROGRAM: OnceLock<PathBuf> = OnceLock::new();
-    let found = std::env::current_exe()?;
-    let program = PROGRAM.get_or_init(|| found);
+    // This is the path as it was given, with links unresolved, so that a respawned part runs what an upgrade put there.
+    let program = std::path::absolute(OsStr::from_bytes(rustix::param::linux_execfn().to_bytes()))?;
     let mut children = Vec::new();
     for &part in parts {
         let log = open_log(&config.folder, &part.name)?;
-        let mut command = part_command(program, config, &part.name);
+        let mut command = part_command(&program, config, &part.name);
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).current_dir("/").process_group(0);
         let child = command.spawn().with_context(|| format!("cannot start {}; see `fatewire doctor`", part.name))?;
         children.push((part, child));

@@ -21,7 +21,10 @@ pub fn stop_within(folder: &Folder, timeout: Option<Duration>) -> anyhow::Result
         return Ok(Stopped::default());
     }
     let _folder_lock = super::lock_folder(folder)?;
-    std::fs::File::create(folder.lock(STOPPED))?;
+    if std::fs::File::create(folder.lock(STOPPED)).is_err() {
+        // The disk may be full. Without the marker, the service would start the parts again.
+        crate::foreground::end_service(folder)?;
+    }
     stop_in_order(folder, &lock::names(folder)?, timeout)
 }
 

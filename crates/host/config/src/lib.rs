@@ -238,6 +238,20 @@ impl Config {
         racks.collect::<BTreeSet<_>>().into_iter().collect()
     }
 
+    /// The racks in which a name is looked up: the one asked for, or else those that have a switch or a blade on this
+    /// host, or else all. Another host's rack may use the same name for something else.
+    pub fn near_racks(&self, wanted: Option<RackId>) -> Result<Vec<RackId>, Error> {
+        let is_near = |rack: &RackId| self.local().any(|part| part.kind != PartKind::Controller && part.rack == *rack);
+        let near: Vec<_> = self.racks().into_iter().filter(is_near).collect();
+        Ok(if wanted.is_some() {
+            vec![self.rack(wanted)?]
+        } else if near.is_empty() {
+            self.racks()
+        } else {
+            near
+        })
+    }
+
     /// The rack that was asked for, or else the first with a processor blade on this host, or else the first.
     pub fn rack(&self, wanted: Option<RackId>) -> Result<RackId, Error> {
         let racks = self.racks();

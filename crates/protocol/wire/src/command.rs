@@ -206,6 +206,30 @@ pub struct Quota {
     pub local: Option<u64>,
 }
 
+/// New values for some of the limits of a [`Quota`]. A limit that is `None` here stays as it is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the fields are those of `Quota`")]
+pub struct QuotaChange {
+    pub memory: Option<Option<u64>>,
+    pub storage: Option<Option<u64>>,
+    pub tasks: Option<Option<u64>>,
+    pub regions: Option<Option<u64>>,
+    pub local: Option<Option<u64>>,
+}
+
+impl QuotaChange {
+    /// The quota that `old` becomes.
+    pub fn of(self, old: Quota) -> Quota {
+        Quota {
+            memory: self.memory.unwrap_or(old.memory),
+            storage: self.storage.unwrap_or(old.storage),
+            tasks: self.tasks.unwrap_or(old.tasks),
+            regions: self.regions.unwrap_or(old.regions),
+            local: self.local.unwrap_or(old.local),
+        }
+    }
+}
+
 /// The target of [`Command::Move`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the variants explain their fields")]
@@ -424,6 +448,8 @@ pub enum Command {
     Rejoin { join: Join, epoch: Epoch },
     /// The active switch has seen that the other one is `dead`, so the two exchange no more leases.
     ConfirmDeath { switch: SwitchEpoch, dead: Incarnation },
+    /// Changes some of a tenant's limits in this rack, and leaves the others.
+    ChangeQuota { tenant: String, change: QuotaChange },
 }
 
 /// The result of a command that succeeded.

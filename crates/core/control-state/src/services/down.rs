@@ -5,6 +5,7 @@ use crate::Rack;
 use crate::authority::may_see;
 use crate::status::ServiceDown;
 use bytesize::ByteSize;
+use fatewire_wire::service::Workload;
 use fatewire_wire::view::PartKind;
 use fatewire_wire::{Identity, ServiceId};
 
@@ -16,6 +17,15 @@ impl Rack {
             Some(ServiceDown { name: service.name.clone(), tenant: service.tenant.clone(), cause })
         };
         visible.filter_map(down).collect()
+    }
+
+    /// The name of each service that may start again, with the class that it names.
+    pub(crate) fn classes_of_services(&self) -> impl Iterator<Item = (&str, &str)> {
+        let restarting = self.state.services.all.values().filter(|it| it.restart && !self.is_over(it));
+        restarting.filter_map(|service| match &service.launch.workload {
+            Workload::Run(member, _) | Workload::Mount(member, _) => Some((&*service.name, member.class.as_deref()?)),
+            Workload::OldCommandLine(_) => None,
+        })
     }
 
     /// Why the service is not running, or `None` if it is. A first attempt that is still starting does not count as
