@@ -4,7 +4,6 @@ import os
 import time
 
 import nbd
-
 from common import *
 
 
