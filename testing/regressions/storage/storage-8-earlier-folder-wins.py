@@ -14,14 +14,14 @@ from pathlib import Path
 from rig import *
 
 
-def test(rack):
-    rack.up(storage=2)
-    rack.fw("volume", "create", "v", "--size", "16MiB")
-    disk = rack.open("v")
-    fill(disk, 0, 256)
-    disk.flush()
-    switch, writer = rack.active_switch(), rack.status()["tasks"][0]["pid"]
-    data = pages(256, 2048, 1)
+def applied(disk, version):
+    return 2048 - sum(map(len, check(disk, 256, 2048, version)))
+
+
+def lose_a_host(rack, disk, version):
+    """Step 1, and the restart. Returns a new handle, and how many more writes the backup has than the volume."""
+    switch, writer = rack.active_switch(), next(it["pid"] for it in rack.status()["tasks"] if it["name"] == rack.task)
+    data = pages(256, 2048, version)
     rack.send(signal.SIGSTOP, "r0-disk1")
     if not CONTROL:
         disk.aio_pwrite(data, 256 * PAGE)
@@ -33,6 +33,7 @@ def test(rack):
     rack.kill("r0-disk0", sig=signal.SIGTERM)
     time.sleep(0.1)
     rack.send(signal.SIGCONT, "r0-disk1")
+    shutil.rmtree(rack.top + "/backup", ignore_errors=True)
     shutil.copytree(rack.folder("r0-disk0"), rack.top + "/backup")
 
     time.sleep(1)
@@ -40,12 +41,24 @@ def test(rack):
     time.sleep(1)
     rack.healthy("v")
     disk = rack.open("v")
-    applied = lambda: 2048 - sum(map(len, check(disk, 256, 2048, 1)))
-    before = applied()
-    ahead = Path(rack.top + "/backup/pages").read_bytes().count(b"V0000000001") - before
-    say(f"the volume has {before} of the unanswered writes, and the backup has {ahead} more")
-    if ahead <= 8 and not CONTROL:
+    return disk, Path(rack.top + "/backup/pages").read_bytes().count(b"V%010d" % version) - applied(disk, version)
+
+
+def test(rack):
+    rack.up(storage=2)
+    rack.fw("volume", "create", "v", "--size", "16MiB")
+    disk = rack.open("v")
+    fill(disk, 0, 256)
+    disk.flush()
+    # When r0-disk1 resumes, the writes in its buffers race with the new switch's claim, and sometimes all of them win.
+    for version in range(10, 40):
+        disk, ahead = lose_a_host(rack, disk, version)
+        say(f"the backup has {ahead} unanswered writes that the volume lacks")
+        if ahead > 8 or CONTROL:
+            break
+    else:
         raise Setup("r0-disk0 did not get ahead of r0-disk1")
+    before = applied(disk, version)
     fill(disk, 0, 8, 2)
     disk.flush()
     say("flushed; the volume is", rack.volume("v")["state"], "and scrub exits", rack.scrub()[0])
@@ -56,7 +69,7 @@ def test(rack):
     rack.again()
     rack.healthy("v")
     disk = rack.open("v")
-    (failed, lost), appeared = check(disk, 0, 8, 2), applied() - before
+    (failed, lost), appeared = check(disk, 0, 8, 2), applied(disk, version) - before
     say("page 0 is", bytes(disk.pread(25, 0)), "and scrub exits", rack.scrub()[0])
     return bool(lost or appeared > 0), (
         f"{len(lost)} of 8 flushed pages have their old contents, {len(failed)} give an "

@@ -274,6 +274,9 @@ pub const ORIGIN_STEP: u64 = 1 << 32;
 pub struct OwnIds {
     steps: BTreeSet<u64>,
     last: u64,
+    /// The last id as of the first update, and the groups of volumes that any update has shown.
+    first: Option<u64>,
+    volumes: BTreeSet<GroupId>,
 }
 
 impl OwnIds {
@@ -284,12 +287,32 @@ impl OwnIds {
         let used = groups.chain([update.last_id]).filter(|id| !id.is_multiple_of(ORIGIN_STEP));
         self.steps.extend(used.map(|id| id / ORIGIN_STEP));
         self.last = update.last_id;
+        self.first = self.first.or(Some(update.last_id).filter(|_| !update.changes.is_empty()));
+        for change in &update.changes {
+            if let Change::Group(id, Some(GroupRow { floor: Some(_), .. })) = change {
+                self.volumes.insert(*id);
+            }
+        }
     }
 
     /// Whether the present log has handed out `id`.
     pub fn contains(&self, id: u64) -> bool {
         id <= self.last && self.steps.contains(&(id / ORIGIN_STEP))
     }
+
+    /// Whether a volume's group that has no row has been deleted, and not forgotten.
+    ///
+    /// A forced recovery may have lost the entry that made it. A log that was restored from a backup may have given its
+    /// id to something else since the first update.
+    pub fn has_deleted(&self, group: GroupId) -> bool {
+        let is_settled = Some(group.0) <= self.first && !predates_leap(group, self.last);
+        self.contains(group.0) && (self.volumes.contains(&group) || is_settled)
+    }
+}
+
+/// Whether the ids have leapt between the making of `group` and `last_id`.
+pub fn predates_leap(group: GroupId, last_id: u64) -> bool {
+    last_id.saturating_sub(group.0) >= LEAP
 }
 
 /// A rack's rows at one version.

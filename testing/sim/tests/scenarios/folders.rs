@@ -120,3 +120,27 @@ fn a_move_that_the_controller_has_forgotten_leaves_no_empty_copy_in_the_place_of
         });
     }
 }
+
+#[test]
+fn a_half_built_copy_under_a_member_s_name_does_not_pass_for_a_whole_one() {
+    play(|it| {
+        it.fault(Fault::Drain(it.b));
+        for step in ["Adopt", "Done"] {
+            it.until(step);
+        }
+        it.fault(Fault::SwapDisks(it.a, it.c));
+        it.fault(Fault::Crash(it.b));
+    });
+}
+
+#[test]
+fn a_member_that_returns_with_an_old_disk_does_not_count_while_it_catches_up() {
+    play(|it| {
+        let old = it.fault(Fault::OldDisk(it.a));
+        it.await_death(it.a);
+        it.lift(&old);
+        it.until("Digest");
+        it.fault(Fault::Crash(it.a));
+        it.fault(Fault::Crash(it.b));
+    });
+}

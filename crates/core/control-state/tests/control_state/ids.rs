@@ -3,7 +3,7 @@
 use crate::rig::*;
 use fatewire_control_state::RULES;
 use fatewire_wire::Identity;
-use fatewire_wire::command::{Command, NewTask};
+use fatewire_wire::command::{Command, NewRegion, NewTask};
 use fatewire_wire::controller::RequestId;
 use fatewire_wire::view::{OwnIds, PartKind, Update, View};
 
@@ -73,4 +73,31 @@ fn a_log_that_has_gone_back_to_a_backup_does_not_repeat_versions_once_it_promote
         rig.rack.view().version
     };
     assert!(start(TUESDAY_NS + 1_000_000_000, 0) > start(TUESDAY_NS, 50));
+}
+
+#[test]
+fn a_forgotten_volume_does_not_count_as_deleted() {
+    let create = |rig: &mut Rig, name| {
+        rig.create(NewRegion { durable: true, ..region(name, "mirrored", &[]) });
+        rig.shown(name).extents[0].group
+    };
+    let follow = |own_ids: &mut OwnIds, rig: &Rig| own_ids.note(&View::default().diff(rig.rack.view()));
+    for leaps in [false, true] {
+        let (mut rig, mut own_ids) = (Rig::new(), OwnIds::default());
+        let deleted = create(&mut rig, "deleted");
+        rig.ok(Command::Delete { name: named("deleted"), durable: true });
+        let kept = create(&mut rig, "kept");
+        let forgotten = create(&mut Rig::around(rig.rack.clone()), "forgotten");
+        if leaps {
+            let leap = rig.rack.leap();
+            rig.follower.apply(&leap);
+        }
+        follow(&mut own_ids, &rig);
+        rig.add(nameless());
+        rig.ok(Command::Delete { name: named("kept"), durable: true });
+        rig.add(nameless());
+        follow(&mut own_ids, &rig);
+        assert!(own_ids.contains(forgotten.0));
+        assert_eq!([deleted, kept, forgotten].map(|group| own_ids.has_deleted(group)), [!leaps, true, false]);
+    }
 }

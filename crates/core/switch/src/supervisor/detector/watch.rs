@@ -367,7 +367,11 @@ impl Watch {
                         self.strays.extend(strays.map(|group| (*group, part)));
                         // An unknown group has been deleted only if this controller log issued its id. Otherwise it is
                         // newer than these rows, or comes from a log that was lost, and its data must be kept.
-                        groups.retain(|group| !view.groups.contains_key(group) && self.own_ids.contains(group.0));
+                        let is_deleted = |group: GroupId| match row.kind {
+                            PartKind::Storage => self.own_ids.has_deleted(group),
+                            _ => self.own_ids.contains(group.0),
+                        };
+                        groups.retain(|group| !view.groups.contains_key(group) && is_deleted(*group));
                         if !groups.is_empty() {
                             io.say(link, &ToBlade::Drop { groups, version: view.version });
                         }

@@ -1,0 +1,10 @@
+#!/usr/bin/python3
+# expected to fail: a second start on an old controller log erases the volumes whose ids that log has used again
+"""Runs operator-K14 with two starts on the old logs."""
+
+import os
+import runpy
+from pathlib import Path
+
+os.environ.update(MODE="log", STARTS="2")
+runpy.run_path(str(Path(__file__).with_name("operator-K14-a-forgotten-volume-is-erased.py")))
