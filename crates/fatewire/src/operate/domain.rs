@@ -120,7 +120,7 @@ fn make_forecast(
     }
     parts.extend(hosted.iter().map(|part| part.name.clone()));
     let rack = racks.keys().next().copied().filter(|_| racks.len() == 1);
-    Ok(Forecast { outages: hosts::outages(&fleet, &parts), parts, rack, description })
+    Ok(Forecast { outages: fleet.outages(&parts), parts, rack, description })
 }
 
 pub fn what_if(global: &Global, args: WhatIf) -> anyhow::Result<()> {

@@ -1,11 +1,11 @@
-//! What `what-if` needs to know about hosts: the parts that a host stands for, and what stops serving without them.
+//! What `what-if` needs to know about hosts: the parts that a host stands for.
 
 use anyhow::bail;
 use fatewire_config::Config;
 use fatewire_control_state::status::{PartHealth, PartStatus, Status};
 use fatewire_wire::RackId;
 use fatewire_wire::view::PartKind;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 /// Removes the host names from `names`, and returns them. A name that both a part and a host have means the part.
 pub fn take_hosts(config: &Config, status: &Status, names: &mut Vec<String>) -> Vec<String> {
@@ -37,23 +37,4 @@ pub fn by_rack(parts: &[&PartStatus]) -> BTreeMap<RackId, Vec<String>> {
         racks.entry(part.rack).or_default().push(part.name.clone());
     }
     racks
-}
-
-/// Returns a sentence for each outage that losing the `dying` parts would cause: a lost controller majority, or a rack
-/// without a switch.
-pub fn outages(status: &Status, dying: &[String]) -> Vec<String> {
-    let dies = |part: &&PartStatus| dying.contains(&part.name);
-    let stays = |part: &&PartStatus| part.state == PartHealth::Live && !dies(part);
-    let of_kind = |kind| status.parts.iter().filter(move |part| part.kind == kind);
-    let mut outages = Vec::new();
-    let (replicas, left) = (of_kind(PartKind::Controller).count(), of_kind(PartKind::Controller).filter(stays).count());
-    if of_kind(PartKind::Controller).any(|part| dies(&part)) && left <= replicas / 2 {
-        outages.push(format!("the controller would lose its majority, with {left} of {replicas} replicas left"));
-    }
-    for rack in of_kind(PartKind::Switch).filter(dies).map(|part| part.rack).collect::<BTreeSet<_>>() {
-        if !of_kind(PartKind::Switch).filter(stays).any(|part| part.rack == rack) {
-            outages.push(format!("rack {rack} would have no switch"));
-        }
-    }
-    outages
 }

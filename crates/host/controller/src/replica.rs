@@ -179,10 +179,17 @@ impl Replica {
         query: Query,
         time_limit: Duration,
     ) -> Result<Answer, String> {
-        let look = move |rack: &Rack| (rack.query(&caller, query), switch::active(rack.view()));
-        let (mut answer, active) = self.running(rack)?.read(look).await?;
+        let look =
+            move |rack: &Rack| (rack.query(&caller, query), switch::active(rack.view()), switch::standby(rack.view()));
+        let (mut answer, active, standby) = self.running(rack)?.read(look).await?;
         if let Answer::Status(status) = &mut answer {
-            let health = switch::health(&self.credentials, self.config.timing, active, time_limit).await;
+            // The active switch watches the standby, whose own answer is therefore awaited only if that one gives none.
+            let (credentials, timing) = (self.credentials.clone(), self.config.timing);
+            let standby = tokio::spawn(async move { switch::health(&credentials, timing, standby, time_limit).await });
+            let health = switch::health(&self.credentials, timing, active, time_limit).await;
+            if health.is_none() && !matches!(standby.await, Ok(Some(_))) {
+                status.suspect_standby();
+            }
             status.merge_health(health.as_ref());
         }
         Ok(answer)

@@ -3,8 +3,8 @@
 
 use fatewire_net::{Connection, Credentials};
 use fatewire_wire::switch::{Answer, Health, Question, ToSwitch};
-use fatewire_wire::view::View;
-use fatewire_wire::{Endpoint, Lane, Timing};
+use fatewire_wire::view::{PartKind, PartRow, View};
+use fatewire_wire::{Endpoint, Lane, PartId, Timing};
 use std::time::Duration;
 
 /// How long the switch has to answer, unless the caller has less time.
@@ -13,6 +13,15 @@ pub const TIME_LIMIT: Duration = Duration::from_millis(700);
 /// Where the active switch listens, if one is alive.
 pub fn active(view: &View) -> Option<Endpoint> {
     view.active_switch().map(|(_, row)| row.endpoint(Lane::Control))
+}
+
+/// Where the standby switch listens, if one is alive.
+pub fn standby(view: &View) -> Option<Endpoint> {
+    let active = view.active.map(|active| active.switch);
+    let is_standby = |(id, row): &(&PartId, &PartRow)| {
+        row.kind == PartKind::Switch && view.incarnation(**id).is_some_and(|it| Some(it) != active)
+    };
+    view.parts.iter().find(is_standby).map(|(_, row)| row.endpoint(Lane::Control))
 }
 
 /// The switch's answer, if there is a switch and it answers in time.

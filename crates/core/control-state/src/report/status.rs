@@ -1,6 +1,7 @@
 //! The types that `fatewire status` and the web page show. Their JSON form is a documented interface.
 
 mod condition;
+mod outages;
 
 pub use condition::{Condition, Severity};
 
@@ -12,6 +13,8 @@ use fatewire_wire::*;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
+
+const UNANSWERING: &str = "it does not answer the controller; whether it or the network is at fault is not known";
 
 /// The status of one rack, or of several after [`Status::append`].
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -321,11 +324,18 @@ impl Status {
         }
     }
 
+    /// Records that neither switch answers, so that nothing vouches for the standby.
+    pub fn suspect_standby(&mut self) {
+        for part in self.parts.iter_mut().filter(|it| it.role == Some(Role::Standby) && it.state == PartHealth::Live) {
+            (part.state, part.cause) = (PartHealth::Suspect, Some(UNANSWERING.to_owned()));
+        }
+    }
+
     /// Adds the active switch's `health` report to the status of a single rack. `None` means that the switch did not
     /// answer.
     pub fn merge_health(&mut self, health: Option<&Health>) {
         let silent = Health::default();
-        let outcome_cache = health.is_some();
+        let answers = health.is_some();
         let health = health.unwrap_or(&silent);
         let copied = crate::state::bytes(health.pipelines.iter().map(|counters| counters.copied).sum());
         for rack in &mut self.racks {
@@ -340,8 +350,8 @@ impl Status {
             part.operations = operations.get(&part.id).copied().unwrap_or(0);
             let cause = if health.suspects.contains(&part.id) {
                 "the active switch does not hear it"
-            } else if !outcome_cache && part.role == Some(Role::Active) {
-                "it does not answer the controller; whether it or the network is at fault is not known"
+            } else if !answers && part.role == Some(Role::Active) {
+                UNANSWERING
             } else {
                 continue;
             };
@@ -365,7 +375,7 @@ impl Status {
         let suspects = self.parts.iter().filter(|part| part.state == PartHealth::Suspect);
         let suspects: BTreeSet<_> = suspects.map(|part| &part.name).collect();
         let not_serving = match self.parts.iter().find(|part| part.role == Some(Role::Active)) {
-            Some(switch) if !outcome_cache => {
+            Some(switch) if !answers => {
                 format!("{} does not answer, so whether it serves is not known", switch.name)
             }
             _ => "no switch is serving".to_owned(),

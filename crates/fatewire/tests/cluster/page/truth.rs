@@ -5,6 +5,7 @@ use crate::browser::Browser;
 use crate::harness::{Cluster, wait_until};
 use crate::tenant::{SMALL, build, start_churn};
 use fatewire_client::{Options, Task};
+use fatewire_control_state::status::{PartHealth, Role};
 use serde_json::Value;
 
 /// Waits until the page and `status` both give this as the rack's health.
@@ -172,4 +173,62 @@ fn a_service_that_should_run_and_does_not_makes_the_rack_unhealthy() {
     browser.wait_text("#problems", "detached task cache of default is not running: it waits for a processor blade");
     cluster.start("r0-proc0");
     await_health(&cluster, &mut browser, "healthy", "good");
+}
+
+#[test]
+fn what_if_tells_of_outages_and_of_dead_parts() {
+    let cluster = Cluster::up_with(SMALL);
+    let (mut browser, replica) = look_at(&cluster);
+    let [active, standby] = [Role::Active, Role::Standby].map(|role| cluster.with_role(role).name);
+    let dead = if replica == "ctl0" { "ctl1" } else { "ctl0" };
+    cluster.kill_all(&[dead, &standby]);
+    for (part, says) in [(dead, "is dead already"), (&replica, "lose its majority"), (&active, "would have no switch")]
+    {
+        browser.click(&format!("#part-{part}"));
+        browser.wait_text("#forecast", says);
+    }
+}
+
+#[test]
+fn a_standby_is_not_live_once_both_switches_have_died() {
+    let cluster = Cluster::up_with(SMALL);
+    let switches = [Role::Active, Role::Standby].map(|role| cluster.with_role(role).name);
+    switches.iter().for_each(|name| cluster.pause(name));
+    cluster.kill_all(&switches);
+    for name in switches {
+        assert_ne!(cluster.part(&name).state, PartHealth::Live, "{name}");
+    }
+}
+
+#[test]
+fn a_new_token_shows_nothing_that_the_last_one_fetched() {
+    let cluster = Cluster::up_with(SMALL);
+    let _tasks = ["alice", "bob"].map(|tenant| {
+        cluster.ok(&[
+            "region",
+            "create",
+            "r",
+            "--size",
+            "1MiB",
+            "--fate",
+            "unmirrored",
+            "--on",
+            "r0-mem0",
+            "--tenant",
+            tenant,
+        ]);
+        task(&cluster, tenant, &format!("job-of-{tenant}"), "r", true)
+    });
+    let (mut browser, _) = look_at(&cluster);
+    cluster.kill("r0-mem0");
+    browser.click("#incidents summary");
+    browser.wait_text("#incidents details[open]", "job-of-alice");
+
+    let link = cluster.ok(&["page", "--tenant", "bob"]);
+    browser.evaluate(&format!("location.hash = {:?}", link.trim().split_once('#').unwrap().1));
+    browser.wait_text("#viewer", "tenant bob");
+    wait_until("alice's task to go", || {
+        let text = browser.text("#incidents");
+        text.contains("job-of-bob") && !text.contains("alice")
+    });
 }

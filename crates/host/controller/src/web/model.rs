@@ -53,13 +53,16 @@ struct Part {
     placed: u64,
     tasks: u64,
     operations: u64,
+    /// What would stop serving if the part died.
+    outages: Vec<String>,
 }
 
-impl From<PartStatus> for Part {
-    fn from(part: PartStatus) -> Self {
-        let PartStatus { name, kind, state, role, drained, tasks, operations, .. } = part;
+impl Part {
+    fn of(part: &PartStatus, status: &Status) -> Self {
+        let PartStatus { kind, state, role, drained, tasks, operations, .. } = *part;
+        let (name, outages) = (part.name.clone(), status.outages(std::slice::from_ref(&part.name)));
         let (capacity, placed) = (part.capacity_bytes, part.placed_bytes);
-        Self { name, kind, state, role, drained, tasks, operations, capacity, placed }
+        Self { name, kind, state, role, drained, tasks, operations, capacity, placed, outages }
     }
 }
 
@@ -172,7 +175,12 @@ pub async fn fleet(replica: &Arc<Replica>, viewer: Identity) -> Fleet {
         }
         let rack = status.racks.remove(0);
         let (condition, problems) = (status.condition(&rack), problems(&status));
-        racks.push(Tile { rack, condition, problems, parts: status.parts.into_iter().map(Part::from).collect() });
+        racks.push(Tile {
+            rack,
+            condition,
+            problems,
+            parts: status.parts.iter().map(|part| Part::of(part, &status)).collect(),
+        });
     }
     let tenant = if let Identity::Tenant(name) = viewer { Some(name) } else { None };
     Fleet { tenant, replica: replica.peers.name(replica.peers.me).to_owned(), racks }

@@ -30,15 +30,18 @@ function whole(id, words, draw) {
   return html("details", { id, class: "whole" }, html("summary", {}, words), document.getElementById(id)?.open && draw());
 }
 
-export function forecastPanel(picked, impact, trouble) {
-  if (!picked) return [html("h2", {}, "What if"), quiet("Pick a part to see who would die with it. Nothing is harmed.")];
-  const title = html("h2", {}, `If ${picked} died now`);
-  if (!impact) return [title, quiet(trouble ?? "Asking the switch…")];
+export function forecastPanel(part, impact, trouble) {
+  if (!part) return [html("h2", {}, "What if"), quiet("Pick a part to see who would die with it. Nothing is harmed.")];
+  const title = html("h2", {}, `If ${part.name} died now`);
+  if (part.state === "dead") return [title, quiet(`${part.name} is dead already.`)];
+  const outages = part.outages.map((outage) => html("p", { class: "bad" }, `Outage: ${outage}.`));
+  if (!impact) return [title, outages, quiet(trouble ?? "Asking the switch…")];
   const figure = (value, tone, one, many) => html("div", { class: value ? tone : "quiet" }, html("b", {}, number(value)), value === 1 ? one : many);
   const all = entries(impact);
   const isCut = all.length > PREVIEW_MAX || all.some((it) => it.names.length > 1);
   return [
     title,
+    outages,
     trouble && html("p", { class: "warn" }, `This may be out of date: ${trouble}.`),
     html("div", { class: "figures" },
       figure(size(impact.tasks), "bad", "task dies", "tasks die"),

@@ -37,9 +37,15 @@ const forecast = new Feed(() => {
 function place() {
   const fields = new URLSearchParams(location.hash.slice(1));
   if (fields.has("token")) {
+    const earlier = sessionStorage.getItem("token");
     sessionStorage.setItem("token", fields.get("token"));
     fields.delete("token");
     history.replaceState(null, "", `#${fields}`);
+    // Whatever the page holds was fetched with the earlier token.
+    if (fleet.value && earlier !== sessionStorage.getItem("token")) {
+      fleet.value = null;
+      location.reload();
+    }
   }
   const rack = fleet.value?.racks.find((it) => String(it.rack) === fields.get("rack")) ?? fleet.value?.racks[0];
   return { rack, picked: rack?.parts.find((part) => part.name === fields.get("part"))?.name };
@@ -145,12 +151,12 @@ function draw() {
   drawRack(rack, picked);
 
   const told = detail.path?.startsWith(`racks/${rack.rack}?`) && detail.value;
-  const isAlive = rack.parts.some((part) => part.name === picked && part.state !== "dead");
-  const impact = isAlive && forecast.path === forecast.wanted() ? forecast.value : null;
+  const part = rack.parts.find((it) => it.name === picked);
+  const impact = part?.state !== "dead" && forecast.path === forecast.wanted() ? forecast.value : null;
   const width = Math.max(GRAPH_WIDTH_MIN, element("graph").clientWidth);
   show("tasks", told && taskList(told.tasks, filter()));
   show("graph", told && graph({ detail: told, forecast: impact, parts: rack.parts, picked, filter: filter(), width }));
-  show("forecast", forecastPanel(picked, impact, forecast.trouble));
+  show("forecast", forecastPanel(part, impact, forecast.trouble));
   show("incidents", told && (told.incidents.length ? told.incidents.map((it) => incident(it, rack.rack, impactOf)) : quiet("None so far.")));
 }
 
