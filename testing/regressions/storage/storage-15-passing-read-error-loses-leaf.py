@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: passing read error loses leaf
 """A read error that passes costs 2 MiB of flushed pages for good, although nothing on the disk was damaged.
 
 The blades' disk (on one host they share one) fails reads for a moment. One page is written meanwhile, and the write is

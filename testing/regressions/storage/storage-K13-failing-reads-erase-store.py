@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: failing reads erase store
 """Known bug K13. While the blades start, their disk (on one host they share one) fails every read after the first two.
 Each blade takes its store for empty and writes a checkpoint of that. When the disk reads again, the volume is gone.
 CONTROL=1 fails the first two reads too, so the blades refuse to start and nothing is lost."""

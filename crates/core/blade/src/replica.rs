@@ -238,11 +238,15 @@ impl<P: Pages> Replica<P> {
         let (mut export, mut cursor) = (Export::default(), range.start);
         export.data.reserve(pages.len() * PAGE_SIZE);
         for page in pages {
+            let content = self.pages.read(page)?;
+            // A page counts as filled while the store cannot read its index.
+            if content == Content::Hole {
+                continue;
+            }
             if cursor < page {
                 export.shape.holes.push(cursor..page);
             }
             cursor = page + 1;
-            let content = self.pages.read(page)?;
             let theirs = have.binary_search_by_key(&page, |(page, _)| *page).ok().and_then(|index| have[index].1);
             if theirs.is_none() || theirs != digest(content) {
                 export.push(page, content);

@@ -72,6 +72,14 @@ impl Index {
         Ok(leaf.map_or(Link::HOLE, |leaf| leaf[(page % LEAF_PAGES) as usize]))
     }
 
+    /// Drops a page's leaf from the cache if it could not be loaded, because the device may read it by now.
+    pub fn retry_lost_leaf(&mut self, group: GroupId, page: u32) {
+        let id = (group, page / LEAF_PAGES);
+        if self.clean.peek(&id).is_some_and(|leaf| is_lost(leaf)) {
+            self.clean.pop(&id);
+        }
+    }
+
     /// The first page from `page` on that is not a hole.
     pub fn next_filled(&mut self, medium: &impl Medium, group: GroupId, mut page: u32) -> io::Result<Option<u32>> {
         while let Some(number) = self.next_leaf(group, page) {
@@ -95,8 +103,9 @@ impl Index {
                 continue;
             };
             medium.read_device(slot, &mut image)?;
+            self.retry_lost_leaf(group, pages[0]);
             // A leaf that is cached as lost has nothing to save, and the device may yet read it again.
-            if !link.matches(&image[0]) && self.leaf(medium, id)?.is_some_and(|leaf| *leaf != [Link::LOST; _]) {
+            if !link.matches(&image[0]) && self.leaf(medium, id)?.is_some_and(|leaf| !is_lost(leaf)) {
                 tracing::warn!(%group, first_page = id.1 * LEAF_PAGES, "rewriting a damaged index leaf from memory");
                 self.fill(medium, id, 0..0, Link::HOLE)?;
             }
@@ -190,7 +199,10 @@ impl Index {
         let stored = self.directory.leaves.insert(id, Link::HOLE);
         if stored != Some(Link::HOLE) {
             let leaf = match stored {
-                Some(stored) => self.clean.pop(&id).map_or_else(|| load_leaf(medium, id, stored), Ok)?,
+                Some(stored) => {
+                    let cached = self.clean.pop(&id).filter(|leaf| !is_lost(leaf));
+                    cached.map_or_else(|| load_leaf(medium, id, stored), Ok)?
+                }
                 None => Box::new([Link::HOLE; _]),
             };
             if let Some(slot) = stored.and_then(Link::slot) {
@@ -206,6 +218,10 @@ impl Index {
         }
         Ok(())
     }
+}
+
+fn is_lost(leaf: &Leaf) -> bool {
+    leaf.iter().all(|link| *link == Link::LOST)
 }
 
 /// Reads a leaf. If the leaf is damaged, all its pages become corrupt, because any of them may have held data. The

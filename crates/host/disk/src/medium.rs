@@ -12,8 +12,8 @@ use std::num::NonZeroU64;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::sync::{Mutex, MutexGuard};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
@@ -31,9 +31,11 @@ const SCAN_BLOCKS: u32 = 4096;
 /// A read still counts as sequential if it skips up to this many blocks, as it does over index leaves.
 const SCAN_GAP_MAX: u32 = 256;
 
-/// If this many reads fail before any succeeds, the whole disk is failing and the read returns an error. Otherwise
-/// recovery would see only zeros, and mistake the store for an empty one.
-const FIRST_FAILURES_MAX: u32 = 8;
+/// A block counts as bad once it has failed this many uncached reads, between which the disk could read other blocks.
+const READ_ATTEMPTS: u32 = 4;
+
+/// The first blocks of the file, which show whether the disk can read at all. A store's anchors and journal begin there.
+const PROBE_BLOCKS: u32 = 3;
 
 /// A sparse array of blocks. A power cut may drop, reorder and tear whatever was done since the last sync.
 pub trait Medium: Send + Sync + 'static {
@@ -41,7 +43,7 @@ pub trait Medium: Send + Sync + 'static {
     fn blocks(&self) -> io::Result<u64>;
 
     /// Reads a block. A block that was never written, or lies past the end, reads as zeros. So does a bad sector, which
-    /// the checksums then detect like any other damage.
+    /// the checksums then detect like any other damage. If the whole disk fails its reads, this returns the error.
     fn read(&self, block: u32, into: &mut Page) -> io::Result<()>;
 
     /// Reads consecutive blocks from the device, and leaves the cache as it is.
@@ -83,8 +85,6 @@ pub struct FileMedium {
     scan: Mutex<Range<u32>>,
     /// Set if the page cache could not be dropped. Reads then use direct I/O.
     cache_is_suspect: AtomicBool,
-    has_read: AtomicBool,
-    first_failures: AtomicU32,
 }
 
 /// Writes that the kernel has not seen yet.
@@ -126,8 +126,6 @@ impl FileMedium {
             run: Mutex::default(),
             scan: Mutex::default(),
             cache_is_suspect: AtomicBool::new(false),
-            has_read: AtomicBool::new(false),
-            first_failures: AtomicU32::new(0),
         })
     }
 
@@ -167,24 +165,45 @@ impl FileMedium {
         read_or_zeros(self.uncached(), bytes(block), &mut image.0).map(|()| *into = image.0)
     }
 
-    /// Reads as much of a block as possible after a media error. It first retries with direct I/O, because the page
-    /// cache reads many blocks at once and fails them all. It then reads each half separately, because one half of a
-    /// twinned block is enough.
-    fn salvage(&self, block: u32, into: &mut Page, error: io::Error) -> io::Result<()> {
-        if self.read_uncached(block, into).is_ok() {
-            return Ok(());
-        }
-        tracing::warn!(path = ?self.path, block, "cannot read a block, so it counts as damaged: {error}");
+    /// Reads the halves of a block separately, because one half of a twinned block is enough. A half that cannot be read
+    /// is zeros.
+    fn read_halves(&self, block: u32) -> Page {
         let mut image = Aligned([0; PAGE_SIZE]);
         for (half, offset) in image.0.chunks_mut(PAGE_SIZE / 2).zip((bytes(block)..).step_by(PAGE_SIZE / 2)) {
             if read_or_zeros(self.uncached(), offset, half).is_err() {
                 half.fill(0);
             }
         }
-        *into = image.0;
-        if !self.has_read.load(Relaxed) && self.first_failures.fetch_add(1, Relaxed) >= FIRST_FAILURES_MAX {
-            return Err(error);
+        image.0
+    }
+
+    /// Whether the disk can read anything. Zeros prove nothing, because the file system reads a hole without the disk.
+    fn is_readable(&self) -> bool {
+        (0..PROBE_BLOCKS).any(|block| {
+            let mut image = [0; PAGE_SIZE];
+            if self.read_uncached(block, &mut image).is_err() {
+                image = self.read_halves(block);
+            }
+            image != [0; PAGE_SIZE]
+        })
+    }
+
+    /// Reads as much of a block as possible after a media error. It retries with direct I/O, because the page cache
+    /// reads many blocks at once and fails them all.
+    ///
+    /// The store gives up what a bad block held. A disk that fails every read may work again with all its data, so that
+    /// is an error.
+    fn salvage(&self, block: u32, into: &mut Page, error: io::Error) -> io::Result<()> {
+        for _ in 0..READ_ATTEMPTS {
+            if self.read_uncached(block, into).is_ok() {
+                return Ok(());
+            }
+            if !self.is_readable() {
+                return Err(error);
+            }
         }
+        tracing::warn!(path = ?self.path, block, "cannot read a block, so it counts as damaged: {error}");
+        *into = self.read_halves(block);
         Ok(())
     }
 
@@ -264,7 +283,7 @@ impl Medium for FileMedium {
         };
         match read {
             Err(error) if is_media_error(&error) => self.salvage(block, into, error),
-            other => other.map(|()| self.has_read.store(true, Relaxed)),
+            other => other,
         }
     }
 

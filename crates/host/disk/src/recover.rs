@@ -18,8 +18,10 @@ pub fn recover(medium: &impl Medium, seal: &impl Medium, limits: &Limits) -> Res
     medium.uncache()?;
 
     let mut anchor = Anchor::newest(medium)?.unwrap_or_default();
+    // The seal is one block, so its file cannot tell a bad block from a failing disk. The reads that follow do.
+    let sealed = read_twinned(seal, 0).inspect_err(|error| tracing::warn!("cannot read the seal: {error}"));
     let scan = journal::scan(medium, anchor.start)?;
-    let durable = scan.durable.max(read_twinned(seal, 0)?.unwrap_or(0));
+    let durable = scan.durable.max(sealed.ok().flatten().unwrap_or(0));
     let root = anchor.load(medium)?;
     let batches = if root.is_some() { &scan.batches[..] } else { &[] };
     let mut reached = if root.is_some() { anchor.start } else { 0 };

@@ -324,8 +324,10 @@ impl<M: Medium> Pages for DiskPages<M> {
 
     fn read(&mut self, page: u32) -> Result<Content<'_>, StoreError> {
         let Self { shared, group, image, .. } = self;
-        let link =
-            shared.attempt(&mut *shared.lock()?, |state| Ok(state.index.find(&shared.medium, *group, page)?))?;
+        let link = shared.attempt(&mut *shared.lock()?, |State { index, .. }| {
+            index.retry_lost_leaf(*group, page);
+            Ok(index.find(&shared.medium, *group, page)?)
+        })?;
         if link == Link::HOLE {
             return Ok(Content::Hole);
         }
@@ -350,8 +352,12 @@ impl<M: Medium> Pages for DiskPages<M> {
                 return shared.attempt(&mut *shared.lock()?, |_| Err(error.into()));
             }
             for (&(page, link), image) in run.iter().zip(&images) {
-                let is_good = link.slot().is_some() && link.matches(image);
-                found(page, if is_good { Content::Data(image) } else { Content::Corrupt(link.sum()) });
+                let content = match link {
+                    Link::HOLE => Content::Hole,
+                    _ if link.slot().is_some() && link.matches(image) => Content::Data(image),
+                    _ => Content::Corrupt(link.sum()),
+                };
+                found(page, content);
             }
         }
         // Recovery builds a changed leaf from its stored version, which may be damaged. So a pass over the replica ends

@@ -300,3 +300,27 @@ fn an_uncached_read_rewrites_a_leaf_that_is_damaged_beneath_the_cache() {
         assert_eq!(open().read(0), Ok(Content::Data(&[1; _])));
     }
 }
+
+#[test]
+fn a_leaf_that_failed_to_load_once_is_read_again_for_a_read_a_write_or_a_scrub() {
+    for next in ["read", "write", "scrub"] {
+        let disk = FakeDisk::default();
+        let open = || disk.open(TINY).unwrap().open(GroupId(1), 8).unwrap();
+        let mut copy = open();
+        copy.commit(&[Edit::Write(0, &[1; _])], at(1)).and_then(|()| copy.sync()).unwrap();
+        drop(copy);
+        drop(open());
+        let mut copy = open();
+        let toggle =
+            || disk.pages.used_blocks().into_iter().for_each(|block| disk.pages.damage(block, |it| it[9] ^= 1));
+        toggle();
+        assert_eq!(copy.read(0), Ok(Content::Corrupt(None)));
+        toggle();
+        match next {
+            "write" => copy.commit(&[Edit::Write(1, &[2; _])], at(2)).unwrap(),
+            "scrub" => copy.read_uncached(&[0], |_, content| assert_eq!(content, Content::Data(&[1; _]))).unwrap(),
+            _ => {}
+        }
+        assert_eq!(copy.read(0), Ok(Content::Data(&[1; _])), "{next}");
+    }
+}
