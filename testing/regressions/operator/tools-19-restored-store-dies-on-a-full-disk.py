@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: restored store dies on a full disk
 """A storage blade's files are restored from a `cp -a` copy, which makes holes of pages that hold zeros, as a database's new log does.
 
 Later other files fill its disk. Overwriting pages that hold data must still work, but the blade exits. Uses operator/oplib.py. CONTROL=1 keeps the original files.

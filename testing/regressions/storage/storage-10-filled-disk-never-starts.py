@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: filled disk never starts
 """A blade that has filled a disk of its own can never start again, so every volume on it is out of reach for good.
 
 Each blade has its own 100 MiB ext4 disk, which holds nothing else. One volume is written until the blades exit. The

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: catch up on full disk
 """On a full disk, a returning blade dies of its catch-up, although that only overwrites pages that hold data.
 
 Twelve pipelines each serve one volume. Other files fill r0-disk1's disk. Overwrites by clients work, as promised. The

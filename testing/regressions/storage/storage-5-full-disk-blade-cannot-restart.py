@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: full disk blade cannot restart
 """On a full disk, a blade that restarts has forgotten which of its free slots have room.
 
 Each blade has its own ext4 disk. A volume is written, its first part is trimmed, and other files then fill the disks.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: large store checkpoints for ever
 """A blade whose volumes hold about 3.3 TiB (1.7 million index leaves) takes checkpoints for ever, and no restart helps.
 
 No fault is injected. To fit on a test machine, the script writes one page in each 2 MiB, which gives the index that

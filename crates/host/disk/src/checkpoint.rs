@@ -55,8 +55,7 @@ impl Anchor {
         Ok(anchors.into_iter().max_by_key(|anchor| anchor.start))
     }
 
-    /// Loads the root and the retry tables. Returns `None` if any block of the root is damaged. The root's own slots
-    /// are marked as retired, so that the next checkpoint frees them.
+    /// Loads the root and the retry tables. Returns `None` if any block of the root is damaged.
     pub fn load(&self, medium: &impl Medium) -> io::Result<Option<(Directory, Space, Metadata)>> {
         let (mut bytes, mut slots, mut next) = (Vec::new(), Vec::new(), self.root);
         while let Some(slot) = next {
@@ -73,10 +72,7 @@ impl Anchor {
         let metadata = if rest.is_empty() { Ok(Metadata::default()) } else { postcard::from_bytes(rest) };
         let Ok(mut metadata) = metadata else { return Ok(None) };
         metadata.load_tables(medium)?;
-        for slot in slots {
-            space.claim(slot);
-            space.retire(slot);
-        }
+        space.set_root(&slots);
         Ok(Some((directory, space, metadata)))
     }
 
@@ -102,10 +98,8 @@ impl Anchor {
         write_twinned(medium, self.block, &(Stamp { magic: MAGIC, version: FORMAT_VERSION }, *self))?;
         medium.sync()?;
 
-        index.space.settle(medium, spare)?;
-        for slot in slots {
-            index.space.retire(slot);
-        }
+        index.space.settle(medium, spare, index.checkpoint_slots())?;
+        index.space.set_root(&slots);
         Ok(())
     }
 }

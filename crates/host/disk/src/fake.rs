@@ -5,6 +5,7 @@ use fatewire_blade::StoreError;
 use fatewire_wire::{PAGE_SIZE, Page};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use roaring::RoaringBitmap;
 use std::collections::BTreeMap;
 use std::io;
 use std::num::NonZeroUsize;
@@ -67,6 +68,10 @@ struct Inner {
     /// How many more writes and syncs will succeed.
     fuse: Option<u64>,
     syncs: u64,
+    /// The blocks that have disk space.
+    allocated: RoaringBitmap,
+    /// How many blocks the disk has space for, if that is limited.
+    capacity: Option<u64>,
 }
 
 impl Inner {
@@ -86,6 +91,22 @@ impl Inner {
         self.abandoned.clear();
     }
 
+    fn allocate(&mut self, blocks: Range<u32>) -> bool {
+        let missing = blocks.len() as u64 - self.allocated.range_cardinality(blocks.clone());
+        let fits = missing == 0 || self.capacity.is_none_or(|capacity| self.allocated.len() + missing <= capacity);
+        if fits {
+            self.allocated.insert_range(blocks);
+        }
+        fits
+    }
+
+    fn put(&mut self, block: u32, image: &Page) -> io::Result<()> {
+        self.burn()?;
+        self.abandoned.remove(&block);
+        self.dirty.entry(block).or_default().push(Arc::new(*image));
+        Ok(())
+    }
+
     fn burn(&mut self) -> io::Result<()> {
         if let Some(left) = &mut self.fuse {
             *left = left.checked_sub(1).ok_or(io::ErrorKind::StorageFull)?;
@@ -102,6 +123,18 @@ impl FakeFile {
     /// Lets this many more writes and syncs succeed, and fails all later ones. `None` makes the file work again.
     pub fn fail_after(&self, operations: Option<u64>) {
         self.inner().fuse = operations;
+    }
+
+    /// Lets other files take all the free space of the disk.
+    pub fn fill_disk(&self) {
+        let mut inner = self.inner();
+        inner.capacity = Some(inner.allocated.len());
+    }
+
+    /// Makes holes of the blocks that hold zeros, as `cp -a` does.
+    pub fn make_sparse(&self) {
+        let used = self.used_blocks();
+        self.inner().allocated = used.into_iter().collect();
     }
 
     /// How many syncs have succeeded.
@@ -143,18 +176,25 @@ impl Medium for FakeFile {
 
     fn write(&self, block: u32, image: &Page) -> io::Result<()> {
         let mut inner = self.inner();
-        inner.burn()?;
-        inner.abandoned.remove(&block);
-        inner.dirty.entry(block).or_default().push(Arc::new(*image));
-        Ok(())
+        if inner.allocate(block..block + 1) { inner.put(block, image) } else { Err(io::ErrorKind::StorageFull.into()) }
     }
 
     fn submit(&self) -> io::Result<()> {
         Ok(())
     }
 
+    fn reserve(&self, blocks: Range<u32>) -> bool {
+        self.inner().allocate(blocks)
+    }
+
+    fn allocated(&self) -> io::Result<RoaringBitmap> {
+        Ok(self.inner().allocated.clone())
+    }
+
     fn punch(&self, mut blocks: Range<u32>) -> io::Result<()> {
-        blocks.try_for_each(|block| self.write(block, &[0; PAGE_SIZE]))
+        let mut inner = self.inner();
+        inner.allocated.remove_range(blocks.clone());
+        blocks.try_for_each(|block| inner.put(block, &[0; PAGE_SIZE]))
     }
 
     fn sync(&self) -> io::Result<()> {

@@ -6,9 +6,10 @@
 
 use crate::block::Link;
 use crate::journal::{Change, Record};
-use crate::metadata::Metadata;
+use crate::metadata::{Metadata, StoredTable};
 use crate::space::Space;
 use crate::{Error, Medium};
+use fatewire_blade::Edit;
 use fatewire_wire::{GroupId, PAGE_SIZE, Position};
 use lru::LruCache;
 use serde::{Deserialize, Serialize};
@@ -59,11 +60,29 @@ impl Index {
         self.dirty.len()
     }
 
-    /// About how many slots the next checkpoint will take, for the changed leaves and retry tables and for the root.
-    pub fn checkpoint_slots(&self) -> usize {
-        const ROOT_ENTRIES_PER_SLOT: usize = 32;
-        let root_entries = self.directory.leaves.len() + self.directory.positions.len() + self.metadata.root_entries();
-        self.dirty.len() + self.metadata.pending_slots() + root_entries / ROOT_ENTRIES_PER_SLOT
+    /// An upper bound on the slots that the next checkpoint will take, for the changed leaves and retry tables and for
+    /// the root.
+    pub fn checkpoint_slots(&self) -> u64 {
+        const ROOT_ENTRIES_PER_SLOT: usize = 64;
+        let root_entries = self.directory.leaves.len() + self.metadata.root_entries();
+        let root = root_entries.div_ceil(ROOT_ENTRIES_PER_SLOT) + self.space.root_slots();
+        (self.dirty.len() + self.metadata.pending_slots() + root) as u64
+    }
+
+    /// An upper bound on the slots that a commit of `edits` takes, together with what it adds to the next checkpoint.
+    pub fn commit_slots(&self, group: GroupId, edits: &[Edit<'_>]) -> u64 {
+        let mut last_leaf = None;
+        let mut leaf_of = |page: u32| usize::from(last_leaf.replace(page / LEAF_PAGES) != Some(page / LEAF_PAGES));
+        let slots_for = |edit: &Edit<'_>| match edit {
+            Edit::Write(page, _) => 1 + leaf_of(*page),
+            Edit::Poison(page, _) => leaf_of(*page),
+            // The leaves in between are dropped.
+            Edit::Discard(pages) => leaf_of(pages.start) + leaf_of(pages.end.saturating_sub(1)),
+            Edit::Record(_) => self.metadata.slots_to_record(group),
+            Edit::RetryTable(table) => StoredTable::slots_for(table),
+            Edit::CleanShutdowns(_) => 1,
+        };
+        edits.iter().map(slots_for).sum::<usize>() as u64
     }
 
     /// The link to a page's image.

@@ -88,7 +88,7 @@ impl Journal {
     /// Allocates disk space for the anchors and the next batches. Returns whether there is enough for one more commit.
     pub fn make_room(&mut self, medium: &impl Medium) -> bool {
         let ahead = |blocks| JOURNAL_BLOCKS.min(u32::try_from(self.blocks()).unwrap_or(JOURNAL_BLOCKS) + blocks);
-        let (needed, wanted) = (ahead(2 * PRIME_BLOCKS), ahead(4 * PRIME_BLOCKS).next_multiple_of(PRIME_BLOCKS));
+        let (needed, wanted) = (ahead(2 * PRIME_BLOCKS), ahead(2 * PRIME_BLOCKS + 1).next_multiple_of(PRIME_BLOCKS));
         if self.reserved < wanted && medium.reserve(0..JOURNAL_START + wanted) {
             self.reserved = wanted;
         }

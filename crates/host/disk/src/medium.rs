@@ -2,6 +2,7 @@
 
 use crate::spares::{self, SPARES_MAX};
 use fatewire_wire::{PAGE_SIZE, Page};
+use fiemap::Fiemap;
 use roaring::RoaringBitmap;
 use rustix::fs::{Advice, FallocateFlags, OFlags, fadvise, fallocate};
 use rustix::io::Errno;
@@ -58,9 +59,10 @@ pub trait Medium: Send + Sync + 'static {
     fn submit(&self) -> io::Result<()>;
 
     /// Allocates disk space for `blocks`. Returns whether the disk had the space.
-    fn reserve(&self, _blocks: Range<u32>) -> bool {
-        true
-    }
+    fn reserve(&self, blocks: Range<u32>) -> bool;
+
+    /// The blocks that have disk space, whether written or only reserved.
+    fn allocated(&self) -> io::Result<RoaringBitmap>;
 
     /// Returns the disk space of blocks whose contents are no longer needed.
     fn punch(&self, blocks: Range<u32>) -> io::Result<()>;
@@ -326,7 +328,29 @@ impl Medium for FileMedium {
     fn reserve(&self, blocks: Range<u32>) -> bool {
         let (offset, length) = (bytes(blocks.start), bytes(blocks.end - blocks.start));
         // If `fallocate` is not supported, each write allocates its own space.
-        !matches!(fallocate(&self.cached, FallocateFlags::KEEP_SIZE, offset, length), Err(Errno::NOSPC | Errno::DQUOT))
+        let outcome = fallocate(&self.cached, FallocateFlags::KEEP_SIZE, offset, length);
+        !matches!(outcome, Err(Errno::NOSPC | Errno::DQUOT | Errno::FBIG))
+    }
+
+    fn allocated(&self) -> io::Result<RoaringBitmap> {
+        let block = |offset: u64| u32::try_from(offset / PAGE_SIZE as u64).unwrap_or(u32::MAX);
+        let (mut blocks, mut span) = (RoaringBitmap::new(), 0..0);
+        for extent in Fiemap::new(&self.cached) {
+            let extent = match extent {
+                // A file system that cannot list its extents is taken to have no holes.
+                Err(error) if Errno::from_io_error(&error) == Some(Errno::OPNOTSUPP) => {
+                    blocks.insert_range(0..block(self.cached.metadata()?.len()));
+                    break;
+                }
+                other => other?,
+            };
+            // An extent may end within a block, and the next one continue it.
+            let start = if extent.fe_logical == span.end { span.start } else { extent.fe_logical };
+            span = start..extent.fe_logical + extent.fe_length;
+            let first = block(start.next_multiple_of(PAGE_SIZE as u64)).max(block(extent.fe_logical));
+            blocks.insert_range(first..block(span.end));
+        }
+        Ok(blocks)
     }
 
     fn punch(&self, blocks: Range<u32>) -> io::Result<()> {

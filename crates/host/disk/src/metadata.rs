@@ -117,9 +117,19 @@ impl Metadata {
         self.pending_slots
     }
 
-    /// The number of entries that the root lists.
+    /// An upper bound on what one more retry record for `group` adds to [`Self::pending_slots`].
+    pub fn slots_to_record(&self, group: GroupId) -> usize {
+        /// A record may add every request slot of a new port.
+        const GROWTH_SLOTS: usize = 2;
+        let unchanged = self.entries.get(&group).filter(|entry| entry.pending_slots.is_none());
+        GROWTH_SLOTS + unchanged.map_or(0, |entry| StoredTable::slots_for(&entry.table))
+    }
+
+    /// What the replicas add to the root, in units of one index leaf's entry.
     pub fn root_entries(&self) -> usize {
-        self.entries.len()
+        /// A replica has a position, a list of its table's slots, and up to 16 clean shutdowns.
+        const ENTRIES_PER_REPLICA: usize = 4;
+        self.entries.len() * ENTRIES_PER_REPLICA
     }
 
     /// Returns the replicas whose retry table recovery could not read, and that no later commit has given a new one.

@@ -50,7 +50,10 @@ pub fn recover(medium: &impl Medium, seal: &impl Medium, limits: &Limits) -> Res
         tracing::warn!(%group, "a retry table is damaged, so its copy must be rebuilt");
         index.invalidate(group);
     }
+    index.space.survey(medium)?;
     anchor.advance(medium, &mut index, anchor.start.max(durable), limits.retired_slots)?;
+    index.space.make_room(medium, index.checkpoint_slots());
+    index.space.fill_holes(medium);
     Ok((anchor, index))
 }
 

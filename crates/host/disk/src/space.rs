@@ -1,17 +1,27 @@
 //! The slot allocator, which also reserves disk space from the file system and returns it.
 
-use crate::block::FIRST_SLOT;
+use crate::block::{FIRST_SLOT, PIECE_BYTES};
 use crate::{Error, Medium};
 use fatewire_wire::PAGE_SIZE;
 use roaring::RoaringBitmap;
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use std::io;
 
 /// Disk space is reserved and returned in aligned runs of this many slots.
 const RUN_SLOTS: u32 = 64;
 
-/// This many unused slots keep their disk space, so that pages can still be overwritten when the disk is full.
-const RESERVE_SLOTS: u64 = 512;
+/// This many unused slots keep their disk space, beyond those for the next checkpoint. They serve when the disk is full.
+const RESERVE_SLOTS: u64 = 512 + GROWTH_FLOOR;
+
+/// A write to a hole must leave this many reserved slots, so that pages can always be overwritten.
+pub const GROWTH_FLOOR: u64 = 192;
+
+/// An overwrite must leave this many reserved slots, so that a copy can always be opened and trimmed.
+pub const OVERWRITE_FLOOR: u64 = 32;
+
+/// The file ends before this slot, just short of 16 TiB.
+const SLOTS_END: u32 = u32::MAX - (2 * RUN_SLOTS - 1);
 
 /// A next-fit allocator. It sweeps through the file in order, so that pages that are written together are adjacent on
 /// disk.
@@ -24,6 +34,9 @@ pub struct Space {
     /// checkpoint may point at them.
     #[serde(skip)]
     retired: RoaringBitmap,
+    /// The slots of the last checkpoint's root, which the next checkpoint frees as well.
+    #[serde(skip)]
+    root: RoaringBitmap,
     #[serde(skip)]
     cursor: u32,
     /// [`Space::prime`] has filled the file with zeros up to this slot.
@@ -32,12 +45,15 @@ pub struct Space {
     /// The unused slots for which the file system has allocated disk space.
     #[serde(skip)]
     reserved: RoaringBitmap,
+    /// The slots in use that have no disk space. A sparse copy of the file makes holes of pages of zeros.
+    #[serde(skip)]
+    unallocated: RoaringBitmap,
 }
 
 impl Default for Space {
     fn default() -> Self {
-        let (free, retired, reserved) = Default::default();
-        Self { end: FIRST_SLOT, free, retired, cursor: 0, primed: 0, reserved }
+        let (free, retired, root, reserved, unallocated) = Default::default();
+        Self { end: FIRST_SLOT, free, retired, root, cursor: 0, primed: 0, reserved, unallocated }
     }
 }
 
@@ -47,7 +63,7 @@ impl Space {
         self.end
     }
 
-    /// How many slots the next checkpoint will free.
+    /// How many slots the next checkpoint will free. The root's are left out, because that checkpoint writes a new one.
     pub fn retired(&self) -> u64 {
         self.retired.len()
     }
@@ -58,26 +74,61 @@ impl Space {
         (u64::from(self.end - FIRST_SLOT) - self.free.len()) / 4
     }
 
+    /// An upper bound on the slots that the list of free slots takes in a root.
+    pub fn root_slots(&self) -> usize {
+        (self.end as usize / 8).div_ceil(PIECE_BYTES) + 1
+    }
+
+    /// Learns from the file system which slots have disk space.
+    pub fn survey(&mut self, medium: &impl Medium) -> io::Result<()> {
+        let mut used = RoaringBitmap::new();
+        used.insert_range(FIRST_SLOT..self.end);
+        used -= &self.free;
+        let allocated = medium.allocated()?;
+        self.unallocated = &used - &allocated;
+        self.reserved = allocated - used;
+        self.reserved.remove_range(..FIRST_SLOT);
+        self.reserved.remove_range(SLOTS_END..);
+        Ok(())
+    }
+
+    /// Allocates disk space for the slots in use that have none, as far as the disk allows. Otherwise overwriting them
+    /// would free no room.
+    pub fn fill_holes(&mut self, medium: &impl Medium) {
+        let holes = self.unallocated.clone();
+        let mut holes = holes.iter();
+        while let Some(span) = holes.next_range().filter(|span| medium.reserve(*span.start()..span.end() + 1)) {
+            self.unallocated.remove_range(span);
+        }
+    }
+
     /// Reserves disk space for the slots from `first` to the end of its run. Returns whether the disk had the space.
     fn reserve(&mut self, medium: &impl Medium, first: u32) -> bool {
         let slots = first..(first - first % RUN_SLOTS).saturating_add(RUN_SLOTS);
-        let granted = !slots.is_empty() && medium.reserve(slots.clone());
+        let granted = first < SLOTS_END && medium.reserve(slots.clone());
         if granted {
             self.reserved.extend(slots.filter(|&slot| slot >= self.end || self.free.contains(slot)));
         }
         granted
     }
 
-    /// Reserves disk space for `slots` slots plus [`RESERVE_SLOTS`], as far as the disk allows. Returns whether a run
-    /// of reserved slots will remain after `slots` have been taken.
-    pub fn make_room(&mut self, medium: &impl Medium, slots: u64) -> bool {
+    /// Reserves disk space for `slots` slots plus [`RESERVE_SLOTS`], as far as the disk allows. Returns how many
+    /// reserved slots will remain after `slots` have been taken, or `None` if there are too few.
+    pub fn make_room(&mut self, medium: &impl Medium, slots: u64) -> Option<u64> {
         while self.reserved.len() < slots + RESERVE_SLOTS {
-            let next = self.reserved.max().map_or(self.end, |last| self.end.max(last + 1));
-            if !self.reserve(medium, next) {
+            let past = self.reserved.max().map_or(self.end, |last| self.end.max(last + 1));
+            let next = if past < SLOTS_END { Some(past) } else { (&self.free - &self.reserved).min() };
+            if !next.is_some_and(|next| self.reserve(medium, next)) {
                 break;
             }
         }
-        self.reserved.len() >= slots + u64::from(RUN_SLOTS)
+        self.reserved.len().checked_sub(slots)
+    }
+
+    /// The reason why no more slots can be reserved.
+    pub fn shortage(&self) -> Error {
+        let is_largest = self.end == SLOTS_END || self.reserved.contains(SLOTS_END - 1);
+        if is_largest && self.free.is_subset(&self.reserved) { Error::Full } else { Error::Io(Errno::NOSPC.into()) }
     }
 
     /// Allocates the next free slot. At the end of the file, it starts a new sweep if more slots are free than
@@ -86,9 +137,9 @@ impl Space {
         let ahead = self.free.range(self.cursor..).next();
         let mut slot = ahead.or_else(|| self.free.min().filter(|_| self.free.len() > self.slack())).unwrap_or(self.end);
         if !self.reserved.contains(slot) && !self.reserve(medium, slot) {
-            slot = self.reserved.min().or(self.free.min()).unwrap_or(slot);
+            slot = self.reserved.min().ok_or_else(|| self.shortage())?;
         }
-        self.cursor = slot.checked_add(1).filter(|&next| next < u32::MAX - 2 * RUN_SLOTS).ok_or(Error::Full)?;
+        self.cursor = slot + 1;
         self.claim(slot);
         Ok(slot)
     }
@@ -109,19 +160,29 @@ impl Space {
         self.retired.insert(slot);
     }
 
-    /// The allocator's state as a checkpoint stores it, with the retired slots counted as free.
+    /// Notes the slots of the current root.
+    pub fn set_root(&mut self, slots: &[u32]) {
+        for &slot in slots {
+            self.claim(slot);
+        }
+        self.root = slots.iter().collect();
+    }
+
+    /// The allocator's state as a checkpoint stores it, with the retired slots and the old root counted as free.
     pub fn settled(&self) -> Self {
-        let mut free = &self.free | &self.retired;
+        let mut free = &self.free | &self.retired | &self.root;
         free.optimize();
         Self { end: self.end, free, ..Self::default() }
     }
 
     /// Frees the retired slots, once a checkpoint is durable. If more than twice `spare` plus the slack are then free,
-    /// it returns whole runs of the newly freed slots to the file system.
-    pub fn settle(&mut self, medium: &impl Medium, spare: u64) -> io::Result<()> {
-        let retired = std::mem::take(&mut self.retired);
+    /// it returns whole runs of the newly freed slots to the file system, but keeps room for a checkpoint of
+    /// `checkpoint_slots`.
+    pub fn settle(&mut self, medium: &impl Medium, spare: u64, checkpoint_slots: u64) -> io::Result<()> {
+        let retired = std::mem::take(&mut self.retired) | std::mem::take(&mut self.root);
         self.free |= &retired;
-        self.reserved |= &retired;
+        self.reserved |= &retired - &self.unallocated;
+        self.unallocated -= &retired;
         if self.free.len() <= 2 * (spare + self.slack()) {
             return Ok(());
         }
@@ -130,7 +191,7 @@ impl Space {
         let mut runs = runs.iter();
         while let Some(span) = runs.next_range() {
             // Some reserved slots are kept, because the disk may be full by the time that they are needed.
-            let excess = self.reserved.len().saturating_sub(2 * RESERVE_SLOTS);
+            let excess = self.reserved.len().saturating_sub(checkpoint_slots + 2 * RESERVE_SLOTS);
             let end = (span.end() + 1) * RUN_SLOTS;
             let start = end.saturating_sub(u32::try_from(excess).unwrap_or(u32::MAX)).max(span.start() * RUN_SLOTS);
             self.reserved.remove_range(start..end);
@@ -143,7 +204,7 @@ impl Space {
     /// times as long. That matters only for small batches, so a large `batch_pages` skips it.
     pub fn prime(&mut self, medium: &impl Medium, batch_pages: usize) -> io::Result<()> {
         if self.end > self.primed && batch_pages < RUN_SLOTS as usize / 2 {
-            self.primed = self.end + 2 * RUN_SLOTS;
+            self.primed = self.end.saturating_add(2 * RUN_SLOTS);
             self.reserved.range(self.end..self.primed).try_for_each(|slot| medium.write(slot, &[0; PAGE_SIZE]))?;
         }
         Ok(())

@@ -7,6 +7,7 @@ use crate::journal::{Change, Journal, Record};
 use crate::metadata::StoredTable;
 use crate::migrate::import_shutdown_file;
 use crate::recover::recover;
+use crate::space::{GROWTH_FLOOR, OVERWRITE_FLOOR};
 use crate::{Error, FileMedium, Medium};
 use fatewire_blade::{Content, Edit, Pages, Store, StoreError};
 use fatewire_wire::blade::CleanShutdown;
@@ -176,11 +177,19 @@ impl<M: Medium> Shared<M> {
     /// far.
     fn commit(&self, group: GroupId, edits: &[Edit<'_>], position: Option<Position>) -> Result<u64, StoreError> {
         let mut state = self.lock()?;
-        while self.needs_checkpoint(&state) {
-            state = self.checkpoint(state)?;
-        }
-        // On a full disk, a checkpoint frees the room that overwrites need.
-        if !self.make_room(&mut state, edits) && state.journal.blocks() > 0 {
+        // A checkpoint releases the lock, and another lane may take the room that it frees, so everything is checked
+        // again after each.
+        loop {
+            let fits = self.attempt(&mut state, |state| self.make_room(state, group, edits))?;
+            if fits & state.journal.make_room(&self.medium) && !self.needs_checkpoint(&state) {
+                break;
+            }
+            if state.journal.blocks() == 0 && state.index.metadata.pending_slots() == 0 {
+                // A checkpoint would free nothing. A removal only shrinks the next one, so it goes ahead.
+                let may_commit = fits || position.is_none();
+                self.attempt(&mut state, |state| if may_commit { Ok(()) } else { Err(state.index.space.shortage()) })?;
+                break;
+            }
             state = self.checkpoint(state)?;
         }
         let committed = self.attempt(&mut state, |state| {
@@ -248,14 +257,21 @@ impl<M: Medium> Shared<M> {
     }
 
     /// Reserves disk space for a commit of `edits` and a checkpoint after it. Returns whether there is enough.
-    fn make_room(&self, state: &mut State, edits: &[Edit<'_>]) -> bool {
-        let slots_for = |edit: &Edit<'_>| match edit {
-            Edit::RetryTable(table) => StoredTable::slots_for(table),
-            // A write takes one slot for its image, and may make the checkpoint write one more leaf.
-            _ => 2,
-        };
-        let slots = state.index.checkpoint_slots() + edits.iter().map(slots_for).sum::<usize>();
-        state.journal.make_room(&self.medium) & state.index.space.make_room(&self.medium, slots as u64)
+    ///
+    /// Every start takes a checkpoint, so a commit that left no room for one would keep the blade from ever starting.
+    fn make_room(&self, State { index, .. }: &mut State, group: GroupId, edits: &[Edit<'_>]) -> Result<bool, Error> {
+        let slots = index.checkpoint_slots() + index.commit_slots(group, edits);
+        let Some(left) = index.space.make_room(&self.medium, slots) else { return Ok(false) };
+        if left < GROWTH_FLOOR {
+            for edit in edits {
+                if let Edit::Write(page, _) | Edit::Poison(page, _) = edit
+                    && (left < OVERWRITE_FLOOR || index.find(&self.medium, group, *page)? == Link::HOLE)
+                {
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(true)
     }
 
     /// Takes a checkpoint, unless another lane does so first.
