@@ -200,7 +200,8 @@ impl FileMedium {
             if self.read_uncached(block, into).is_ok() {
                 return Ok(());
             }
-            if !self.is_readable() {
+            // Past the end of the file there is nothing to lose.
+            if bytes(block) < self.cached.metadata()?.len() && !self.is_readable() {
                 return Err(error);
             }
         }
