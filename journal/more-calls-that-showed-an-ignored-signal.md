@@ -11,3 +11,6 @@
 
 **What is left.** The script of tracer-5 still fails: a lingering `close` has lost its socket by the time of the stop, `recvmsg` with `SO_PASSCRED` has lost the size of its control buffer, and the rest of
 that `writev` needs a vector in memory. A timeout can still be early if a thread repeats the very same call, with no read or write between, and is interrupted before that call first sleeps. Only a stop at each timed call would end that.
+
+**A test that failed on a busy machine.** `only_a_handled_signal_ends_a_blocking_call` failed on a short `recvmmsg` in 6 runs of 48 beside 24 busy processes on four cores. In each, the test's signals had started
+two seconds late, just as its data began to flow. The kernel had then moved on to the next message before any stop, which is a limit that the manual gives. The test sends that data only after its signals have run for their two seconds.
