@@ -55,12 +55,22 @@ impl Task {
         let (tenant, credentials) = config.tenant(options.tenant.as_deref())?;
         let credential = credentials.token().into_bytes();
         let open = Call::Open { version: PROTOCOL_VERSION, credential, task: options.new_task(tenant) };
+        let asked = fatewire_net::now();
         let (session, answer) = first_to_accept(config, &options.processors(config)?, &open)?;
+        let during_call = asked..=fatewire_net::now();
         let (Answer::Welcome(welcome), Some(control_page)) = (answer, session.control_page().cloned()) else {
             return Err(unusable_answer(&session));
         };
         let (session, welcome, port_indexes) = (Arc::new(session), *welcome, Mutex::default());
-        Ok(Self(Arc::new(Shared { session, control_page, welcome, kind: options.kind, port_indexes })))
+        let task = Self(Arc::new(Shared { session, control_page, welcome, kind: options.kind, port_indexes }));
+        if matches!(options.kind, TaskKind::Run | TaskKind::Mount) && !during_call.contains(&task.0.welcome.clock) {
+            // The task has done nothing, so its end must not count as an error.
+            task.close(0)?;
+            let text = "this process cannot keep a lease, because its monotonic clock differs from the processor blade's; \
+                        start it in the blade's time namespace";
+            return Err(Refusal::Invalid(text.into()).into());
+        }
+        Ok(task)
     }
 
     /// The task's name.

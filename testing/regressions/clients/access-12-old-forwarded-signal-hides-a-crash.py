@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: old forwarded signal hides a crash
 """Once `run` has forwarded a signal, a later death by that signal counts as clean, and half-written output stays healthy.
 
 A job handles one SIGTERM that was sent to `run`. Later it is halfway through its output when something else (earlyoom, say) sends SIGTERM

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: time namespace breaks the lease
 # variants: OFFSET=60
 """`run` in a time namespace misreads its lease: with a clock 60 s behind the host's, the program runs on after it is declared dead.
 
@@ -10,6 +9,7 @@ import signal
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 sys.dont_write_bytecode = True
 from clients_common import *
@@ -18,7 +18,7 @@ from clients_common import *
 def body(rack):
     rack.up()
     offset = "0" if CONTROL else os.environ.get("OFFSET", "-60")
-    subprocess.Popen(
+    run = subprocess.Popen(
         [
             "unshare",
             "--time",
@@ -38,9 +38,13 @@ def body(rack):
             "import time\nwhile True: print(); time.sleep(0.01)",
         ],
         stdout=os.open("out", os.O_WRONLY | os.O_CREAT),
+        stderr=os.open("err", os.O_WRONLY | os.O_CREAT),
     )
-    if not until(lambda: os.path.getsize("out"), 10):
-        return True, "the program never started"
+    until(lambda: os.path.getsize("out") or run.poll() is not None, 10)
+    if not os.path.getsize("out"):
+        said = Path("err").read_text().strip()
+        refused = not CONTROL and run.poll() == 125 and "time namespace" in said
+        return not refused, f"the program never started: {said}"
     rack.signal(signal.SIGSTOP, "r0-proc0")
     until(lambda: rack.task("job")["state"] == "failed", 10, "the declaration")
     before = os.path.getsize("out")

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: namesake ends a waiting service
 """A foreground task with the name of a service that waits to restart is taken for that service, and its clean end removes the service for good.
 
 The service crashes five times, so it waits 1.6 s. Meanwhile its owner tries it by hand, with the same --name and without --detach.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: finished service runs again
 """A service whose program exited with 0, and whose clean end the rack has recorded, is run again.
 
 The job appends one line and exits. Its processor blade is killed just after (about 2 ms, adjusted in each round). A round counts only if `why`

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: refused task kills its group
 """A task that is refused because its regions have too many extents has been admitted all the same. It then counts as crashed, and its whole group is killed.
 
 CONTROL=1 has the newcomer refused for a region that does not exist. Imports corelib.py, and through it history/common.py.

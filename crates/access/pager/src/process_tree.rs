@@ -1,6 +1,8 @@
 //! Starts and follows the program's process tree. The pager stands in for the program towards its parent, so it
 //! forwards signals and mirrors job control.
 
+mod forwarded;
+
 use std::ffi::OsString;
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
@@ -19,6 +21,7 @@ use fatewire_wire::domain::Cause;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
+use self::forwarded::Forwarded;
 use crate::abi::PAGE;
 use crate::cap::overhead::Meter;
 use crate::fault::stalls::Recent;
@@ -89,8 +92,7 @@ pub struct ProcessTree {
     verdict: Option<Exit>,
     /// See [`ProcessTree::before_failure`].
     before_failure: Box<dyn Fn()>,
-    /// A bit for each signal that the pager has received.
-    forwarded: u128,
+    forwarded: Forwarded,
     /// The last signal delivered to the first process, with its sender and the time.
     delivered: Option<(i32, u32, Instant)>,
     /// The signal by which job control has stopped the first process. `stop_asked` says whether the pager got a stop
@@ -153,7 +155,7 @@ impl ProcessTree {
             exit: None,
             verdict: None,
             before_failure: Box::new(|| {}),
-            forwarded: 0,
+            forwarded: Forwarded::default(),
             delivered: None,
             stopped: None,
             stop_asked: false,
@@ -328,6 +330,9 @@ impl ProcessTree {
                     if thread == self.first.thread && self.exit.is_none() {
                         self.note_first(thread, stop);
                     }
+                    if let Stop::Signal(signal) = stop {
+                        self.note_signal(thread, signal);
+                    }
                     if stop == Stop::Exiting && self.exit.is_none() && thread.is_failing_with(self.first.thread) {
                         (self.before_failure)();
                     }
@@ -350,6 +355,13 @@ impl ProcessTree {
         }
     }
 
+    fn note_signal(&mut self, thread: Tracee, signal: i32) {
+        if self.forwarded.contains(signal) && thread.belongs_to(self.first.thread) {
+            let is_ours = |sender: u32| sender == std::process::id() || Tracee(sender.cast_signed()).exists();
+            self.forwarded.delivered(signal, !thread.signal_sender().is_ok_and(is_ours));
+        }
+    }
+
     fn forward_signals(&mut self) {
         while let Some(received) = self.signals.take() {
             self.forward(received);
@@ -365,7 +377,7 @@ impl ProcessTree {
         if signal == libc::SIGCHLD || sender == Some(std::process::id()) {
             return;
         }
-        self.forwarded |= 1 << signal;
+        self.forwarded.received(signal);
         match signal {
             libc::SIGTSTP | libc::SIGTTIN | libc::SIGTTOU => self.stop_asked = true,
             libc::SIGCONT => {
@@ -386,7 +398,9 @@ impl ProcessTree {
         };
         if self.exit.is_some() {
             self.tracer.signal_all(signal);
-        } else if !self.delivered.take().is_some_and(is_same) {
+        } else if self.delivered.take().is_some_and(is_same) {
+            self.forwarded.delivered(signal, false);
+        } else {
             let _ = self.first.thread.signal_process(signal);
         }
     }
@@ -409,7 +423,7 @@ impl ProcessTree {
     fn conclude(&mut self) -> Exit {
         // If a terminal's signal killed the program, the pager's copy of it may still be unread.
         while let Some(received) = self.signals.take() {
-            self.forwarded |= 1 << received.signal;
+            self.forwarded.received(received.signal);
         }
         self.verdict.take().unwrap_or_else(|| self.judge())
     }
@@ -421,7 +435,7 @@ impl ProcessTree {
                 self.pager.fail(Failure::step("install a seccomp filter")(error));
                 Exit::Code(1)
             }
-            (None, Some(Stop::Killed(number))) => Exit::Signal { number, forwarded: self.forwarded >> number & 1 == 1 },
+            (None, Some(Stop::Killed(number))) => Exit::Signal { number, forwarded: self.forwarded.contains(number) },
             (None, Some(Stop::Exited(code))) => Exit::Code(code),
             (None, _) => unreachable!("the first process is this one's child"),
         }

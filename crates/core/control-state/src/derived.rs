@@ -70,8 +70,10 @@ impl Rack {
         // A program can exit because of a dead mount's I/O errors, or because a dead task of its group has closed a
         // pipe, before that death is declared. Waiting for the survey lets the death catch up with it.
         let may_follow_a_death = if self.follows(RULES_OF_PROTOCOL_3) {
-            self.uses_mount(task)
-                || self.view().tasks[&task].task_group.is_some_and(|it| self.index.task_group_sizes.of(&it) > 1)
+            let has_mates =
+                self.view().tasks[&task].task_group.is_some_and(|it| self.index.task_group_sizes.of(&it) > 1);
+            // A task that ends as `Confirmed` has never run.
+            *end != TaskEnd::Confirmed && (has_mates || self.uses_mount(task))
         } else {
             *end != TaskEnd::exited(0) && self.uses_mount(task)
         };

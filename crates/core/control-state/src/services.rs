@@ -3,13 +3,13 @@
 
 mod down;
 
-use crate::migrate::RULES_OF_PROTOCOL_2;
+use crate::migrate::{RULES_OF_PROTOCOL_2, RULES_OF_PROTOCOL_3};
 use crate::state::TaskInfo;
 use crate::{CommandResult, Rack, check_name, invalid};
 use fatewire_wire::cap::Cap;
 use fatewire_wire::command::Refusal;
 use fatewire_wire::service::{
-    Account, Ending, LAUNCH_BYTES_MAX, Launch, NewService, Placed, ServiceRow, User, Workload,
+    Account, Ending, LAUNCH_BYTES_MAX, Launch, NewService, Placed, ServiceRow, User, Workload, name_is_taken,
 };
 use fatewire_wire::view::{Change, PartKind};
 use fatewire_wire::{Incarnation, PartId, RegionId, ServiceId, TaskId, stored};
@@ -135,7 +135,7 @@ impl Rack {
         let name = self.task_name(&tenant, name)?;
         let namesake = self.service_named(&tenant, &name);
         if namesake.is_some_and(|id| !self.is_over(&self.state.services.all[&id])) {
-            return invalid(format!("a detached task is named {name}; pick another name, or `fatewire stop {name}`"));
+            return Err(name_is_taken(&name));
         }
         self.check_task_quota(&tenant)?;
         let launch_bytes = self.migrate_launch(&mut launch)?;
@@ -269,10 +269,15 @@ impl Rack {
     }
 
     /// The service, if any, whose attempt is asking to admit `task`. It fails if a mount that the service needs has
-    /// gone since the attempt was placed.
+    /// gone since the attempt was placed, or if the task has the name of a service that is to restart elsewhere.
     pub(crate) fn attempt_of(&self, processor: Incarnation, task: &TaskInfo) -> CommandResult<Option<ServiceId>> {
         let is_here = |id: &ServiceId| self.view().services.get(id).is_some_and(|row| row.processor == processor);
-        let Some(id) = self.service_named(&task.tenant, &task.name).filter(is_here) else { return Ok(None) };
+        let Some(id) = self.service_named(&task.tenant, &task.name) else { return Ok(None) };
+        if !is_here(&id) {
+            let service = &self.state.services.all[&id];
+            let will_run = self.follows(RULES_OF_PROTOCOL_3) && service.restart && !self.is_over(service);
+            return if will_run { Err(name_is_taken(&task.name)) } else { Ok(None) };
+        }
         match self.missing_mount(&self.state.services.all[&id], processor.part) {
             Some(volume) => invalid(format!("{} is no longer mounted", self.state.regions[&volume].title())),
             None => Ok(Some(id)),
@@ -332,6 +337,14 @@ impl Rack {
         {
             self.state.services.all.insert(id, Service { attempt: attempt + 1, streak, last, task: None, ..service });
             self.state.services.unsettled = true;
+        }
+    }
+
+    /// Ends the service whose attempt is `task`. It must end in the same command as the task, or the death of the processor
+    /// blade in between would start it again.
+    pub(crate) fn finish_service(&mut self, task: TaskId) {
+        if let Some((id, service)) = self.state.services.all.iter().find(|(_, service)| service.task == Some(task)) {
+            self.end_attempt(*id, service.attempt, Ending::Finished);
         }
     }
 

@@ -293,6 +293,10 @@ impl Rack {
         let (status, cause) = match end {
             TaskEnd::Exited { status, cause } => (*status, cause.as_deref().map(one_line)),
             TaskEnd::Confirmed => (FAILED_STATUS, None),
+            TaskEnd::Finished(status) => {
+                self.finish_service(task);
+                (*status, None)
+            }
         };
         let task = self.retire(task, None);
         self.state.history.exited(Exit { task, status, cause });

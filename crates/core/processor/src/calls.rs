@@ -9,10 +9,10 @@ use fatewire_wire::class::FailsOn;
 use fatewire_wire::command::{Command, NewTask, Outcome, Refusal, Reply, TaskEnd};
 use fatewire_wire::control_page::{Gauge, MAPPINGS_PER_TASK_MAX, State};
 use fatewire_wire::domain::Cause;
-use fatewire_wire::local::{Answer, Call, FromProcessor, FromTask, Welcome};
+use fatewire_wire::local::{Answer, Call, FromProcessor, FromTask, PACKET_BYTES_MAX, Welcome};
 use fatewire_wire::service::Account;
 use fatewire_wire::view::PartState;
-use fatewire_wire::{Incarnation, MapId, TaskId, Time};
+use fatewire_wire::{Incarnation, MapId, TaskId, Time, encode};
 use std::sync::atomic::Ordering::Relaxed;
 
 /// The longest cause that a task may give for its own crash.
@@ -174,6 +174,7 @@ impl<H: Host> Processor<H> {
         if task.maps.len() >= MAPPINGS_PER_TASK_MAX {
             return Err(too_many_mappings());
         }
+        self.services.check_name(task)?;
         let task = NewTask { pid: self.host.pid(client), ..task.clone() };
         let request = self.uplink.propose(now, Command::AddTask { processor, task: task.clone() });
         self.unclaimed_rows.admission_opened(request.serial);
@@ -194,11 +195,15 @@ impl<H: Host> Processor<H> {
             // task group does not fail.
             return self.ends.add(now, (id, TaskEnd::Confirmed));
         }
-        let control_page = match self.host.new_control_page(client, &admission.maps) {
+        let (ticket, timing) = (self.host.ticket(id), self.timing);
+        let welcome = Welcome { admission: admission.clone(), rack: self.rack, ticket, timing, clock: now };
+        let welcome = Answer::Welcome(Box::new(welcome));
+        let new_control_page = |()| self.host.new_control_page(client, &admission.maps).map_err(Refusal::Fenced);
+        let control_page = match check_size(&welcome).and_then(new_control_page) {
             Ok(control_page) => control_page,
-            Err(reason) => {
+            Err(refusal) => {
                 self.ends.add(now, (id, TaskEnd::Confirmed));
-                return self.answer(client, Err(Refusal::Fenced(reason)));
+                return self.answer(client, Err(refusal));
             }
         };
         let withdrawn = self.services.adopt(id, &asked);
@@ -246,14 +251,20 @@ impl<H: Host> Processor<H> {
         } else if self.shutdown.is_some() {
             self.stop_for_shutdown(now, id);
         }
-        let welcome = Welcome { admission, rack: self.rack, ticket: self.host.ticket(id), timing: self.timing };
-        self.answer(client, Ok(Answer::Welcome(Box::new(welcome))));
+        self.answer(client, Ok(welcome));
     }
 
     /// Answers a task's `Map`, `Grow` or `Shrink`, or its `Unmap` of the mapping `unmapped`.
-    pub(crate) fn mapping_answered(&mut self, id: TaskId, unmapped: Option<MapId>, outcome: Outcome) {
+    pub(crate) fn mapping_answered(&mut self, now: Time, id: TaskId, unmapped: Option<MapId>, outcome: Outcome) {
         let Some(task) = self.tasks.get_mut(&id) else { return };
         let answer = match (outcome, unmapped) {
+            (Ok(Reply::Attached(attachment)), None)
+                if let Err(full) = check_size(&Answer::Attached(attachment.clone())) =>
+            {
+                // The task never learns of a new mapping, so it must not depend on it. A private region stays mapped.
+                self.uplink.propose(now, Command::Unmap { task: id, mapping: attachment.mapping });
+                Err(full)
+            }
             (Ok(Reply::Attached(attachment)), None) => {
                 task.attach(attachment.mapping);
                 if attachment.durable
@@ -300,8 +311,11 @@ impl<H: Host> Processor<H> {
             self.unfrozen.remove(&id);
             self.to_ring.push(id);
             self.services.task_ended(id, self.shutdown.is_some());
-            let cause = self.tasks[&id].killed.as_ref().map(|what| format!("it {what}"));
-            self.ends.add(now, (id, TaskEnd::Exited { status, cause }));
+            let end = match &self.tasks[&id].killed {
+                None if self.services.has_finished(id) => TaskEnd::Finished(status),
+                killed => TaskEnd::Exited { status, cause: killed.as_ref().map(|what| format!("it {what}")) },
+            };
+            self.ends.add(now, (id, end));
         }
     }
 
@@ -332,6 +346,14 @@ impl<H: Host> Processor<H> {
             self.host.send(client, FromProcessor::Answer(answer));
         }
     }
+}
+
+/// Checks that `answer` fits in one packet.
+fn check_size(answer: &Answer) -> Result<(), Refusal> {
+    if encode(&FromProcessor::Answer(Ok(answer.clone()))).len() > PACKET_BYTES_MAX {
+        return Err(Refusal::Full("those regions have too many extents for one answer; map them one at a time".into()));
+    }
+    Ok(())
 }
 
 fn too_many_mappings() -> Refusal {

@@ -9,9 +9,9 @@ use crate::host::{BlockingJob, Host};
 use crate::machine::Proposal;
 use crate::questions::acts_for;
 use crate::task::Stage;
-use fatewire_wire::command::{Command, NewTask};
+use fatewire_wire::command::{Command, NewTask, Refusal};
 use fatewire_wire::control_page::Gauge;
-use fatewire_wire::service::{Ending, Progress, ServiceRow};
+use fatewire_wire::service::{Ending, Progress, ServiceRow, name_is_taken};
 use fatewire_wire::{Identity, ServiceId, TaskId, Time};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
@@ -50,6 +50,12 @@ struct Attempt {
     withdrawn: bool,
 }
 
+impl Attempt {
+    fn is_named_as(&self, task: &NewTask) -> bool {
+        self.row.tenant == task.tenant && task.name.as_ref() == Some(&self.row.name)
+    }
+}
+
 impl Services {
     pub fn new() -> Self {
         Self { attempts: BTreeMap::new(), exits: VecDeque::new(), over: Batch::new() }
@@ -69,11 +75,21 @@ impl Services {
         }
     }
 
-    /// Assigns a new task to the attempt with the same tenant and name, if that has no task yet. Returns true if there
+    /// Whether `task` belongs to an attempt that has run its program, and whose service is not to run again.
+    pub fn has_finished(&self, task: TaskId) -> bool {
+        self.attempts.values().any(|it| it.task == Some(task) && it.again == Some(false) && !it.unstarted)
+    }
+
+    /// Checks that `task` does not have the name of an attempt that is waiting to start.
+    pub fn check_name(&self, task: &NewTask) -> Result<(), Refusal> {
+        let waiting = self.attempts.values().find(|it| !it.launched && !it.withdrawn && it.is_named_as(task));
+        waiting.map_or(Ok(()), |attempt| Err(name_is_taken(&attempt.row.name)))
+    }
+
+    /// Assigns a new task to the launched attempt with the same tenant and name, if that has no task yet. Returns true if there
     /// is such an attempt and it has been withdrawn.
     pub fn adopt(&mut self, id: TaskId, task: &NewTask) -> bool {
-        let named = |row: &ServiceRow| row.tenant == task.tenant && task.name.as_ref() == Some(&row.name);
-        let waiting = self.attempts.values_mut().find(|attempt| attempt.task.is_none() && named(&attempt.row));
+        let waiting = self.attempts.values_mut().find(|it| it.launched && it.task.is_none() && it.is_named_as(task));
         waiting.is_some_and(|attempt| {
             attempt.task = Some(id);
             attempt.withdrawn

@@ -337,7 +337,8 @@ impl Tracee {
         self.belongs_to(self)
     }
 
-    fn belongs_to(self, leader: Self) -> bool {
+    /// Whether this thread is in the process of `leader`.
+    pub fn belongs_to(self, leader: Self) -> bool {
         // SAFETY: the call takes no pointers, and signal zero only checks the ids.
         let result = unsafe { libc::syscall(libc::SYS_tgkill, leader.0, self.0, 0) };
         result == 0 || crate::raw::errno() != rustix::io::Errno::SRCH

@@ -284,6 +284,8 @@ pub enum TaskEnd {
     /// The processor has delivered the task's failure notice. It also sends this for an admitted task whose client
     /// never got the reply, and that task ends with [`FAILED_STATUS`].
     Confirmed,
+    /// The task closed with this status, and is the attempt of a service that must not run again.
+    Finished(i32),
 }
 
 impl TaskEnd {

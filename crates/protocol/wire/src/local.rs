@@ -8,7 +8,7 @@ use crate::command::{Admission, Attachment, NewTask, Refusal};
 use crate::domain::Cause;
 use crate::machine::CONTROL_TAG;
 use crate::service::{NewService, Placed};
-use crate::{MapId, OtherVersion, PROTOCOL_VERSION, RackId, Timing};
+use crate::{MapId, OtherVersion, PROTOCOL_VERSION, RackId, Time, Timing};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -149,4 +149,6 @@ pub struct Welcome {
     pub ticket: Vec<u8>,
     /// The cluster's timeouts.
     pub timing: Timing,
+    /// The time on the processor blade's clock, by which the task's lease is measured.
+    pub clock: Time,
 }

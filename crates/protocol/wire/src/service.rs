@@ -2,6 +2,7 @@
 //! service is a new task with the service's name.
 
 use crate::cap::{CAP_BYTES_MIN, Cap};
+use crate::command::Refusal;
 use crate::{Incarnation, stored};
 use serde::{Deserialize, Deserializer, Serialize};
 use std::ffi::OsString;
@@ -190,4 +191,9 @@ pub struct Output {
     /// The output itself. It is empty if there is nothing after `from`.
     #[serde(with = "serde_bytes")]
     pub bytes: Vec<u8>,
+}
+
+/// The refusal for a new task or service that has the name of a service.
+pub fn name_is_taken(name: &str) -> Refusal {
+    Refusal::Invalid(format!("a detached task is named {name}; pick another name, or `fatewire stop {name}`"))
 }

@@ -52,3 +52,37 @@ fn large_environments_and_refusals_leave_a_snapshot_that_a_link_can_carry() {
     }
     assert!(encode(&rig.rack).len() < 32 << 20);
 }
+
+/// A rack with the restarting service `web` on `p0`.
+fn with_daemon() -> Rig {
+    let mut rig = Rig::new();
+    rig.ok(Command::ApplySpec {
+        spec: fatewire_spec::parse("[class.daemon]\nrestart = true").unwrap(),
+        dry_run: false,
+    });
+    let (name, class, on) = (Some("web".into()), Some("daemon".into()), Some("p0".into()));
+    detach(&mut rig, NewService { name, class, on, ..service(DEFAULT_TENANT) }).unwrap();
+    rig
+}
+
+fn add_web(rig: &Rig, processor: &str) -> Command {
+    Command::AddTask { processor: rig.incarnation(processor), task: task("web", "daemon", &[]) }
+}
+
+#[test]
+fn a_service_that_has_finished_does_not_restart_when_its_processor_dies() {
+    // A processor that shuts down reports a plain exit, and its services go on elsewhere.
+    for (end, restarts) in [(TaskEnd::Finished(0), false), (TaskEnd::exited(0), true)] {
+        let mut rig = with_daemon();
+        let Reply::Admitted(admission) = rig.ok(add_web(&rig, "p0")) else { panic!("it was not admitted") };
+        rig.ok(Command::EndTasks { tasks: vec![(admission.task, end)] });
+        rig.kill(&["p0"]);
+        assert_eq!(rig.rack.view().services.len(), usize::from(restarts));
+    }
+}
+
+#[test]
+fn a_service_that_is_about_to_start_keeps_its_name() {
+    let mut rig = with_daemon();
+    rig.refused(add_web(&rig, "p1"), "a detached task is named web");
+}

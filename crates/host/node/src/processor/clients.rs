@@ -250,11 +250,7 @@ impl Host for Clients {
     fn send(&mut self, id: ClientId, message: FromProcessor) {
         let Some(client) = self.clients.get_mut(&id) else { return };
         let welcomes = matches!(message, FromProcessor::Answer(Ok(Answer::Welcome(_))));
-        let mut packet = encode(&message);
-        if packet.len() > PACKET_BYTES_MAX {
-            let text = "those regions have too many extents for one answer; map them one at a time";
-            packet = encode(&FromProcessor::Answer(Err(Refusal::Full(text.into()))));
-        }
+        let packet = encode(&message);
         let shares = welcomes || matches!(message, FromProcessor::Answer(Ok(Answer::Attached(_))));
         let sent = client.socket.send(&packet, client.shared.as_ref().filter(|_| shares).map(AsFd::as_fd));
         match (sent, &message) {
