@@ -53,11 +53,11 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
         let options = task.options(global, TaskKind::Run, Vec::new());
         return crate::tasks::detach::start(global, &options, Workload::Run(task.membership(), program));
     }
-    in_foreground(global, &task, program)
+    in_foreground(global, &task, program, false)
 }
 
 /// Runs `program` as a task until it ends, and returns its exit status.
-pub fn in_foreground(global: &Global, task: &TaskArgs, program: Program) -> anyhow::Result<ExitCode> {
+pub fn in_foreground(global: &Global, task: &TaskArgs, program: Program, is_service: bool) -> anyhow::Result<ExitCode> {
     let Program { command, cap, maps, memory_on, summary: wants_summary } = program;
     let maps: Vec<_> = maps.into_iter().map(|(name, path)| Map { name, path: path.into() }).collect();
     let maps = Maps::prepare(&maps)?;
@@ -68,6 +68,9 @@ pub fn in_foreground(global: &Global, task: &TaskArgs, program: Program) -> anyh
         ..task.options(global, TaskKind::Run, maps.names())
     };
     let task = Task::open(&global.dir, &options)?;
+    if is_service {
+        fatewire_files::use_working_folder()?;
+    }
     let devices = fatewire_sys::child::without_signals(|| maps.show(&task))
         .inspect_err(|_| drop(task.close(cli::CANNOT_START.into())))?;
     let job = Job { command: &command, cap, mapped: &MappedFiles { devices, flush: Maps::flusher(&task) } };

@@ -4,6 +4,7 @@
 
 use crate::Error;
 use crate::mount_point::{self, MountPoint};
+use crate::mount_table::mount_id;
 use fatewire_sys::loop_device;
 use fatewire_sys::mount::{Cached, shut_down};
 use rustix::fs::{Mode, OFlags, openat, syncfs};
@@ -47,7 +48,7 @@ impl Unattached {
         let (device, loop_number) = loop_device::attach(&image).map_err(Error::Loop)?;
         let disk_sequence = loop_device::sequence(&device).map_err(Error::Loop)?;
         let mounted = mount_privately(loop_number, "rw").and_then(|mount| {
-            let file_system = FileSystem { loop_number, disk_sequence, mount: mount_point::mount_id(&mount)? };
+            let file_system = FileSystem { loop_number, disk_sequence, mount: mount_id(&mount)? };
             Ok(Self { file_system, root: open_root(&mount)?, mount })
         });
         mounted.map_err(|error| Error::Ext4(error.into()))
@@ -87,9 +88,9 @@ impl FileSystem {
     }
 
     /// Takes the file system off the folder that it was attached to, if it is still there. Other mounts of it stay.
-    pub fn unmount(self) -> Result<(), Error> {
+    pub fn unmount(self, folder: &Path) -> Result<(), Error> {
         let unmount = || match self.open_device()? {
-            Some(device) => mount_point::unmount(self.mount, device.metadata()?.rdev()),
+            Some(device) => mount_point::unmount(self.mount, device.metadata()?.rdev(), folder),
             None => Ok(()),
         };
         unmount().map_err(Error::Unmount)

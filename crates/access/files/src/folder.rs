@@ -11,12 +11,21 @@ use std::path::{Component, Path, PathBuf};
 /// The most links that one path may lead through, as in the kernel.
 const LINKS_MAX: usize = 40;
 
-/// Opens the folder at an absolute path, and its parent. Folders that are missing are made.
-pub fn open_with_parent(path: &Path) -> Result<(OwnedFd, Option<OwnedFd>), Error> {
+/// Opens the folder at an absolute path, and returns its real path, itself and its parent. Missing folders are made.
+pub fn open_with_parent(path: &Path) -> Result<(PathBuf, OwnedFd, Option<OwnedFd>), Error> {
     let mut walk = Walk { whole: path, steps: Vec::new(), links: 0 };
     walk.follow(path)?;
-    let folder = walk.steps.pop().expect("the path is absolute").folder;
-    Ok((folder, walk.steps.pop().map(|step| step.folder)))
+    let Step { folder, path, .. } = walk.steps.pop().expect("the path is absolute");
+    Ok((path, folder, walk.steps.pop().map(|step| step.folder)))
+}
+
+/// Opens the folder at `path` as if `top` were at `top_path`. Missing folders are made, and no link is followed.
+pub fn open_below(top: &OwnedFd, top_path: &Path, path: &Path) -> Result<OwnedFd, Error> {
+    let folder = top.try_clone().map_err(|error| Error::Path(path.into(), error))?;
+    let mut walk =
+        Walk { whole: path, steps: vec![Step { folder, path: top_path.into(), is_guarded: false }], links: 0 };
+    walk.follow(&path.components().skip(top_path.components().count()).collect::<PathBuf>())?;
+    Ok(walk.steps.pop().expect("the first step stays").folder)
 }
 
 struct Walk<'a> {

@@ -11,6 +11,7 @@ mod fuse;
 mod image;
 mod maps;
 mod mount_point;
+mod mount_table;
 mod remote;
 mod users;
 mod whole_pages;
@@ -20,8 +21,9 @@ pub use format::{VOLUME_BYTES_MIN, needs_format};
 pub use image::Image;
 pub use maps::{MAPS_MAX, Map, Maps};
 pub use mount_point::MountPoint;
+pub use mount_table::{has_live_volume, volumes_around};
 pub use remote::Remote;
-pub use users::OpenWatcher;
+pub use users::{OpenWatcher, parent_of, use_working_folder};
 
 use std::io;
 use std::path::PathBuf;
@@ -62,6 +64,8 @@ pub enum Error {
     Link(PathBuf),
     #[error("something is already mounted on {0:?}; unmount it, or choose another folder")]
     Occupied(PathBuf),
+    #[error("cannot keep what is mounted on {0:?} in place: {1}; unmount it first, or use Linux 6.15")]
+    Carry(PathBuf, io::Error),
     #[error("cannot mount through /dev/fuse: {0}; load the fuse module and let this user open that device")]
     Fuse(io::Error),
     #[error("a task can map at most {MAPS_MAX} files; use fewer, larger ones")]

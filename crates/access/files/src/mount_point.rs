@@ -1,12 +1,11 @@
 //! Puts a file system on a folder, and takes it off. Both act on descriptors, since a path can change its meaning.
 
+use crate::mount_table::{Mount, loop_entry, mount_id};
 use crate::{Error, folder};
-use fatewire_sys::mount::{Cached, shut_down};
-use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags, fstat, major, makedev, minor, open, openat, statx};
+use fatewire_sys::mount::{Cached, copy_tree, shut_down};
+use rustix::fs::{Mode, OFlags, fstat, open, openat};
 use rustix::mount::{MoveMountFlags, UnmountFlags, move_mount};
-use std::ffi::OsString;
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{fs, io};
@@ -14,6 +13,9 @@ use std::{fs, io};
 /// How long an unmount waits for the mounts inside its file system to go, as they do when they are stopped together.
 const NESTED_WAIT: Duration = Duration::from_secs(2);
 const NESTED_POLL: Duration = Duration::from_millis(10);
+
+const BY_DESCRIPTORS: MoveMountFlags =
+    MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH.union(MoveMountFlags::MOVE_MOUNT_T_EMPTY_PATH);
 
 /// A folder that is bare, or that holds a file system whose device has failed.
 #[derive(Debug)]
@@ -31,21 +33,31 @@ impl MountPoint {
         }
         let failed = |error: io::Error| Error::Path(path.into(), error);
         let device_of = |folder: &OwnedFd| fstat(folder).map(|it| it.st_dev).map_err(|error| failed(error.into()));
-        let (folder, parent) = folder::open_with_parent(path)?;
+        let (real, folder, parent) = folder::open_with_parent(path)?;
         let device = device_of(&folder)?;
         let holds_dead = parent.as_ref().map(device_of).transpose()? != Some(device);
-        if holds_dead {
-            if !has_failed(device) {
-                return Err(Error::Occupied(path.into()));
-            }
-            // The mounts inside a dead file system are unmounted with it.
-            let id = mount_id(&folder).map_err(|error| failed(error.into()))?;
-            let mounts = Mount::list().map_err(failed)?;
-            if let Some(live) = mounts.iter().find(|it| it.is_inside(id, &mounts) && !has_failed(it.device)) {
-                return Err(Error::Occupied(live.path.clone()));
-            }
+        if holds_dead && !has_failed(device) {
+            return Err(Error::Occupied(path.into()));
         }
-        Ok(Self { path: path.into(), folder, holds_dead })
+        let place = Self { path: real, folder, holds_dead };
+        match place.mounts_inside()?.into_iter().find(|it| !holds_dead && it.is_volume()) {
+            Some(hidden) => Err(Error::Occupied(hidden.path)),
+            None => Ok(place),
+        }
+    }
+
+    /// The folder's real path.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// The mounts that lie directly on the folders below this one.
+    fn mounts_inside(&self) -> Result<Vec<Mount>, Error> {
+        let list = || -> io::Result<_> {
+            let id = mount_id(&self.folder)?;
+            Ok(Mount::list()?.into_iter().filter(|it| it.parent == id && it.path.starts_with(&self.path)).collect())
+        };
+        list().map_err(|error| Error::Path(self.path.clone(), error))
     }
 
     /// Whether a dead file system covers the folder.
@@ -59,8 +71,9 @@ impl MountPoint {
             // It may have lost every process that could shut it down. One of another type may refuse the call.
             let root = openat(&self.folder, ".", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty());
             let _ = root.map(|root| shut_down(root, Cached::Drop));
+            carry_over(&self, mount)?;
         }
-        let mut how = MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH | MoveMountFlags::MOVE_MOUNT_T_EMPTY_PATH;
+        let mut how = BY_DESCRIPTORS;
         how.set(MoveMountFlags::MOVE_MOUNT_BENEATH, self.holds_dead);
         let moved = move_mount(mount, "", &self.folder, "", how);
         let replaced = moved.and_then(|()| if self.holds_dead { detach(&self.folder) } else { Ok(()) });
@@ -68,19 +81,30 @@ impl MountPoint {
     }
 }
 
-pub(crate) fn mount_id(file: &OwnedFd) -> rustix::io::Result<u64> {
-    Ok(statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::MNT_ID)?.stx_mnt_id)
+/// Attaches to `new` a copy of each mount inside the dead file system `old`, which takes the originals with it.
+fn carry_over(old: &MountPoint, new: &OwnedFd) -> Result<(), Error> {
+    for inner in old.mounts_inside()? {
+        let failed = |error: io::Error| Error::Carry(inner.path.clone(), error);
+        // Its path leads to the last of the mounts that are stacked there.
+        let original = folder::open_below(&old.folder, &old.path, &inner.path)?;
+        let copy = copy_tree(&original).map_err(failed)?;
+        let target = folder::open_below(new, &old.path, &inner.path)?;
+        move_mount(copy, "", target, "", BY_DESCRIPTORS).map_err(|error| failed(error.into()))?;
+    }
+    Ok(())
 }
 
-/// Unmounts the mount `id` of `device`, wherever it is. It is left in place if another mount lies inside it or over it,
-/// because that would be unmounted too.
-pub(crate) fn unmount(id: u64, device: u64) -> io::Result<()> {
+/// Unmounts `device` from where its mount `id` is, or else from `folder`, to which [`carry_over`] may have copied it. It
+/// is left in place if another mount lies inside it or over it, because that would be unmounted too.
+pub(crate) fn unmount(id: u64, device: u64, folder: &Path) -> io::Result<()> {
     let deadline = Instant::now() + NESTED_WAIT;
     while Instant::now() < deadline {
         let mounts = Mount::list()?;
-        let Some(own) = mounts.iter().find(|it| (it.id, it.device) == (id, device)) else { break };
-        if mounts.iter().all(|it| it.parent != id)
+        let ours = || mounts.iter().filter(|it| it.device == device);
+        let Some(own) = ours().find(|it| it.id == id).or(ours().find(|it| it.path == folder)) else { break };
+        if mounts.iter().all(|it| it.parent != own.id)
             && let Some(root) = own.open()
+            && fstat(&root)?.st_dev == device
         {
             return match detach(&root) {
                 // Somebody else has just unmounted it.
@@ -93,11 +117,6 @@ pub(crate) fn unmount(id: u64, device: u64) -> io::Result<()> {
     Ok(())
 }
 
-/// Opens the root of any mount of `device` that a path leads to. It does not wait for the device.
-pub(crate) fn find_root(device: u64) -> Option<OwnedFd> {
-    Mount::list().ok()?.iter().filter(|it| it.device == device).find_map(Mount::open)
-}
-
 fn detach(root: &OwnedFd) -> rustix::io::Result<()> {
     rustix::mount::unmount(format!("/proc/self/fd/{}", root.as_raw_fd()), UnmountFlags::DETACH)
 }
@@ -107,52 +126,9 @@ fn has_failed(number: u64) -> bool {
     #[repr(align(4096))]
     struct Block([u8; 4096]);
     let probe = || {
-        let entry = format!("/sys/dev/block/{}:{}/loop", major(number), minor(number));
-        let node = Path::new("/dev").join(fs::canonicalize(entry).ok()?.parent()?.file_name()?);
+        let node = Path::new("/dev").join(fs::canonicalize(loop_entry(number)).ok()?.parent()?.file_name()?);
         let device = open(node, OFlags::DIRECT | OFlags::CLOEXEC, Mode::empty()).ok()?;
         rustix::io::read(device, &mut Block([0; 4096]).0).err()
     };
     probe().is_some_and(|error| error != rustix::io::Errno::INVAL)
-}
-
-/// A line of `/proc/self/mountinfo`.
-struct Mount {
-    id: u64,
-    parent: u64,
-    device: u64,
-    path: PathBuf,
-}
-
-impl Mount {
-    fn list() -> io::Result<Vec<Self>> {
-        Ok(fs::read("/proc/self/mountinfo")?.split(|byte| *byte == b'\n').filter_map(Self::parse).collect())
-    }
-
-    fn parse(line: &[u8]) -> Option<Self> {
-        let mut fields = line.split(|byte| *byte == b' ');
-        let mut text = || str::from_utf8(fields.next()?).ok();
-        let (id, parent, (high, low)) = (text()?.parse().ok()?, text()?.parse().ok()?, text()?.split_once(':')?);
-        // In the path, a backslash and three octal digits stand for one byte.
-        let mut pieces = fields.nth(1)?.split(|byte| *byte == b'\\');
-        let mut path = pieces.next()?.to_vec();
-        for piece in pieces {
-            let (digits, rest) = piece.split_at_checked(3)?;
-            path.push(u8::from_str_radix(str::from_utf8(digits).ok()?, 8).ok()?);
-            path.extend(rest);
-        }
-        let device = makedev(high.parse().ok()?, low.parse().ok()?);
-        Some(Self { id, parent, device, path: OsString::from_vec(path).into() })
-    }
-
-    /// Opens the mount's root, unless its path leads elsewhere.
-    fn open(&self) -> Option<OwnedFd> {
-        let root = open(&self.path, OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty()).ok()?;
-        (mount_id(&root) == Ok(self.id) && fstat(&root).ok()?.st_dev == self.device).then_some(root)
-    }
-
-    /// Whether this mount lies inside the mount `outer`, at any depth.
-    fn is_inside(&self, outer: u64, all: &[Self]) -> bool {
-        let ancestors = std::iter::successors(Some(self), |mount| all.iter().find(|it| it.id == mount.parent));
-        ancestors.take(all.len()).any(|mount| mount.parent == outer)
-    }
 }

@@ -5,11 +5,13 @@
 //! caller has recorded that the task depends on the mount. Every other `open` is allowed at once, unless
 //! the watcher is paused.
 
-use crate::{Error, mount_point};
+use crate::{Error, mount_table};
 use nix::sys::fanotify::{EventFFlags, Fanotify, FanotifyEvent, InitFlags, MarkFlags, MaskFlags, Response};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Pid, PidfdFlags, pidfd_open};
 use std::collections::HashMap;
+use std::ffi::CStr;
+use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
 use std::sync::{Mutex, PoisonError};
 
@@ -18,6 +20,24 @@ use std::sync::{Mutex, PoisonError};
 const EXEMPTION: MarkFlags = MarkFlags::FAN_MARK_FILESYSTEM
     .union(MarkFlags::FAN_MARK_IGNORED_MASK)
     .union(MarkFlags::FAN_MARK_IGNORED_SURV_MODIFY);
+
+/// A `run` process has this name while it opens a file on its program's behalf.
+const USER_NAME: &CStr = c"fatewire-user";
+
+/// Makes the task of this `run` process depend on the mount that holds its working folder, if any. Call it on the main
+/// thread.
+pub fn use_working_folder() -> io::Result<()> {
+    let name = rustix::thread::name()?;
+    rustix::thread::set_name(USER_NAME)?;
+    // A folder that its user may not read is not recorded.
+    let _ = std::fs::File::open(".");
+    Ok(rustix::thread::set_name(&name)?)
+}
+
+/// The id of a process's parent.
+pub fn parent_of(pid: u32) -> Option<u32> {
+    status_field(&status(pid), "PPid:")
+}
 
 /// Receives and answers the fanotify permission events of one file system.
 ///
@@ -45,7 +65,7 @@ struct Tracer {
 
 impl Tracer {
     fn find(thread: u32) -> Option<Self> {
-        let pid = status_field(thread, "Tgid:")?;
+        let pid = status_field(&status(thread), "Tgid:")?;
         let process = pidfd_open(Pid::from_raw(pid.cast_signed())?, PidfdFlags::empty()).ok()?;
         Some(Self { pid, process, waiting: Some(Vec::new()) })
     }
@@ -57,9 +77,12 @@ impl Tracer {
     }
 }
 
-fn status_field(pid: u32, name: &str) -> Option<u32> {
-    let status = std::fs::read(format!("/proc/{pid}/status")).ok()?;
-    String::from_utf8_lossy(&status).lines().find_map(|line| line.strip_prefix(name))?.trim().parse().ok()
+fn status(pid: u32) -> String {
+    String::from_utf8_lossy(&std::fs::read(format!("/proc/{pid}/status")).unwrap_or_default()).into_owned()
+}
+
+fn status_field(status: &str, name: &str) -> Option<u32> {
+    status.lines().find_map(|line| line.strip_prefix(name))?.trim().parse().ok()
 }
 
 impl OpenWatcher {
@@ -98,7 +121,7 @@ impl OpenWatcher {
         let released = std::mem::replace(&mut *held, paused.then(Vec::new));
         drop(held);
         // The mark can be named only through a path. If none leads to the file system, only opens wait.
-        if let Some(root) = mount_point::find_root(self.device) {
+        if let Some(root) = mount_table::find_root(self.device) {
             let change = if paused { MarkFlags::FAN_MARK_REMOVE } else { MarkFlags::FAN_MARK_ADD };
             let _ = self.group.mark(change | EXEMPTION, MaskFlags::FAN_ACCESS_PERM, root, Some("."));
         }
@@ -124,7 +147,10 @@ impl OpenWatcher {
     /// Allows an `open`, or queues it until its tracer is accepted. Returns the tracer's process id if it has not been
     /// seen before.
     fn screen(&self, open: FanotifyEvent) -> Option<u32> {
-        let thread = status_field(open.pid().cast_unsigned(), "TracerPid:").filter(|thread| *thread != 0);
+        let (opener, status) = (open.pid().cast_unsigned(), status(open.pid().cast_unsigned()));
+        let is_run =
+            status.strip_prefix("Name:\t").is_some_and(|rest| rest.as_bytes().starts_with(USER_NAME.to_bytes()));
+        let thread = if is_run { Some(opener) } else { status_field(&status, "TracerPid:").filter(|it| *it != 0) };
         let mut tracers = self.tracers.lock().unwrap_or_else(PoisonError::into_inner);
         let mut new = None;
         if let Some(thread) = thread.filter(|thread| !tracers.get(thread).is_some_and(Tracer::is_current)) {

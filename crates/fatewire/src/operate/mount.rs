@@ -11,6 +11,7 @@ use fatewire_client::pipelined::{self, Gauge};
 use fatewire_client::{Cause, Event, Options, Task, TaskKind};
 use fatewire_control_state::query::{Answer, Query};
 use fatewire_files::{Device, Image, MountPoint, Remote, needs_format};
+use fatewire_wire::class::Class;
 use fatewire_wire::service::{Mount, Workload};
 use guard::Guard;
 use guard_process::Order;
@@ -57,7 +58,7 @@ impl Args {
 }
 
 pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
-    if !background::is_background_process() && class_restarts(global, &args.task)? {
+    if !background::is_background_process() && class_of(global, &args.task)?.is_some_and(|it| it.mitigation.restart) {
         return start_service(global, &args);
     }
     background::detach(|caller| {
@@ -65,14 +66,14 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
     })
 }
 
-fn class_restarts(global: &Global, task: &TaskArgs) -> anyhow::Result<bool> {
+/// The fate class that a task would get, if it exists.
+pub fn class_of(global: &Global, task: &TaskArgs) -> anyhow::Result<Option<Class>> {
     let config = global.config()?;
     let on = task.on.as_ref().map(|name| config.part(name)).transpose()?;
     let rack = config.rack(on.map(|part| part.rack).or(global.rack))?;
     let answers = Session::open(&Global { rack: Some(rack), ..global.clone() })?.ask_all(&Query::Rules)?;
-    let Some(Answer::Rules(rules)) = answers.first() else { return Ok(false) };
-    let class = rules.spec.classes.get(task.fate.class.as_ref().unwrap_or(&rules.spec.default));
-    Ok(class.is_some_and(|class| class.mitigation.restart))
+    let Some(Answer::Rules(rules)) = answers.first() else { return Ok(None) };
+    Ok(rules.spec.classes.get(task.fate.class.as_ref().unwrap_or(&rules.spec.default)).copied())
 }
 
 /// Starts the mount as a service, so that a processor blade of this host restarts it when it fails.
@@ -110,9 +111,10 @@ fn keep(
     is_service: bool,
     ready: impl FnOnce(&Task) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
+    let (tenant, _) = global.config()?.tenant(global.tenant.as_deref())?;
     let task = Task::open(&global.dir, &args.options(global))?;
     let mut action = "mount";
-    let served = serve(args, &task, is_service, |task| ready(task).map(|()| action = "keep"));
+    let served = serve(args, &task, tenant, is_service, |task| ready(task).map(|()| action = "keep"));
     let failure = if is_service && action == "mount" { cli::CANNOT_START } else { 1 };
     let closed = task.close(if served.is_err() { failure.into() } else { 0 });
     served.with_context(|| format!("cannot {action} {}", args.volume))?;
@@ -122,6 +124,7 @@ fn keep(
 fn serve(
     args: &Args,
     task: &Task,
+    tenant: String,
     is_service: bool,
     ready: impl FnOnce(&Task) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
@@ -139,7 +142,7 @@ fn serve(
     let format = needs_format(&*Remote::new(task, volume))?;
     let device = Remote::without_deadline(task, volume);
     watch_for_fence(task.clone(), device.clone())?;
-    let (image, guard) = Image::serve(device.clone(), |image| Guard::start(task, image, format, &folder))?;
+    let (image, guard) = Image::serve(device.clone(), |image| Guard::start(task, tenant, image, format, &folder))?;
     let mut guard = guard?;
     if let Err(error) = task.set_mounted(true).map_err(Into::into).and_then(|()| ready(task)) {
         let unmount = !guard.has_replaced;

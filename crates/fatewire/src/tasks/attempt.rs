@@ -1,10 +1,13 @@
 //! The hidden command `fatewire attempt`, which a processor blade runs for each attempt of a service.
 
+pub mod needs;
 mod reaper;
 
 use crate::cli::{self, FateArgs, Global, TaskArgs};
 use anyhow::{Context, bail};
+use fatewire_wire::class::DependsOn;
 use fatewire_wire::service::{Membership, Workload};
+use needs::Needs;
 use reaper::Start;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
@@ -37,34 +40,63 @@ pub struct Args {
 
 /// Makes one attempt. This process becomes the attempt's reaper, and runs itself again with `--reaped` as its child.
 pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
-    let outcome = if args.reaped {
-        run_workload(global, args)
-    } else {
-        let mut child = Command::new("/proc/self/exe");
-        child.arg0("fatewire").args(["attempt", "--reaped"]).args(std::env::args_os().skip(2));
-        reaper::run(&args.name, Start::new(args.service, args.attempt), args.grace, &mut child).map(ExitCode::from)
-    };
+    let outcome = if args.reaped { run_workload(global, &args) } else { reap(global, &args) };
     Ok(outcome.unwrap_or_else(|error| {
         cli::complain(&format!("{error:#}"));
         cli::CANNOT_START.into()
     }))
 }
 
+impl Args {
+    fn workload(&self) -> anyhow::Result<Workload> {
+        let encoded = std::fs::read(&self.workload).with_context(|| format!("cannot read {:?}", self.workload))?;
+        Ok(fatewire_wire::decode(&encoded)?)
+    }
+
+    fn task(&self, Membership { class, group }: Membership) -> TaskArgs {
+        TaskArgs { fate: FateArgs { class }, name: Some(self.name.clone()), on: Some(self.processor.clone()), group }
+    }
+}
+
+/// Waits for the attempt's turn and for its mounts, and then runs it as a child.
+fn reap(global: &Global, args: &Args) -> anyhow::Result<ExitCode> {
+    let working_folder = std::env::current_dir()?;
+    let above = |path| working_folder.join(path).parent().map(PathBuf::from);
+    let (membership, paths) = match args.workload()? {
+        Workload::Run(membership, program) => {
+            let maps = program.maps.into_iter().filter_map(|(_, path)| above(path));
+            (membership, maps.chain([working_folder.clone()]).collect())
+        }
+        Workload::Mount(membership, mount) => (membership, Vec::from_iter(above(mount.path))),
+        Workload::OldCommandLine(_) => Default::default(),
+    };
+    let (global, task) = (global.clone(), args.task(membership));
+    let counts = move |tenant: &str| {
+        let class = || crate::operate::mount::class_of(&global, &task).ok().flatten();
+        tenant == global.tenant() && class().is_none_or(|class| class.depends_on != DependsOn::Nothing)
+    };
+    let prepare = || {
+        let needs = Needs::load(args.service, &paths).context("cannot record which mounts the task uses")?;
+        needs.wait(&args.name, &working_folder)?;
+        // Any user can take the socket's name, which must not keep the task from starting.
+        if let Err(error) = needs.listen(counts) {
+            cli::complain(&format!("cannot hear which mounts the task uses: {error}"));
+        }
+        Ok(())
+    };
+    let mut child = Command::new("/proc/self/exe");
+    child.arg0("fatewire").args(["attempt", "--reaped"]).args(std::env::args_os().skip(2));
+    reaper::run(&args.name, Start::new(args.service, args.attempt), args.grace, prepare, &mut child).map(ExitCode::from)
+}
+
 /// Runs the service's workload in the foreground, as a task with the service's name.
-fn run_workload(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
+fn run_workload(global: &Global, args: &Args) -> anyhow::Result<ExitCode> {
     // Die with the reaper, whose lock is all that keeps this attempt from overlapping with the next one.
     rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
-    let encoded = std::fs::read(&args.workload).with_context(|| format!("cannot read {:?}", args.workload))?;
-    let task = |Membership { class, group }| TaskArgs {
-        fate: FateArgs { class },
-        name: Some(args.name),
-        on: Some(args.processor),
-        group,
-    };
-    match fatewire_wire::decode(&encoded)? {
-        Workload::Run(membership, program) => crate::run::in_foreground(global, &task(membership), program),
+    match args.workload()? {
+        Workload::Run(membership, program) => crate::run::in_foreground(global, &args.task(membership), program, true),
         Workload::Mount(membership, mount) => {
-            crate::operate::mount::attempt(global, task(membership), mount).map(|()| ExitCode::SUCCESS)
+            crate::operate::mount::attempt(global, args.task(membership), mount).map(|()| ExitCode::SUCCESS)
         }
         Workload::OldCommandLine(words) => {
             bail!("{words:?} is not a `fatewire run`; stop the task and detach it again")

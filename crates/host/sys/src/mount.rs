@@ -2,10 +2,10 @@
 
 use rustix::fs::{AtFlags, CWD, StatxFlags, makedev, statx};
 use rustix::ioctl::{Setter, ioctl, opcode};
-use rustix::mount::{MountPropagationFlags, mount_change};
+use rustix::mount::{MountPropagationFlags, OpenTreeFlags, mount_change, open_tree};
 use rustix::process::{getegid, geteuid};
 use rustix::thread::{UnshareFlags, unshare_unsafe};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::path::Path;
 use std::{fs, io};
 
@@ -32,6 +32,25 @@ pub fn isolate() -> io::Result<()> {
     Ok(mount_change("/", MountPropagationFlags::DOWNSTREAM | MountPropagationFlags::REC)?)
 }
 
+/// Copies the mount at `root`, with those inside it. No unmount of the originals spreads to the copy.
+pub fn copy_tree(root: impl AsFd) -> io::Result<OwnedFd> {
+    let whole = OpenTreeFlags::AT_EMPTY_PATH | OpenTreeFlags::AT_RECURSIVE;
+    let copy = open_tree(root, "", whole | OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC)?;
+    let private = libc::mount_attr { attr_set: 0, attr_clr: 0, propagation: libc::MS_PRIVATE, userns_fd: 0 };
+    // SAFETY: the call reads the path and the struct, whose size it is given, and writes nothing.
+    let result = unsafe {
+        libc::syscall(
+            libc::SYS_mount_setattr,
+            copy.as_raw_fd(),
+            c"".as_ptr(),
+            whole.bits(),
+            &private,
+            size_of_val(&private),
+        )
+    };
+    if result == 0 { Ok(copy) } else { Err(io::Error::last_os_error()) }
+}
+
 /// What becomes of cached writes when a file system is shut down.
 #[derive(Clone, Copy, Debug)]
 pub enum Cached {
@@ -41,8 +60,8 @@ pub enum Cached {
     Drop = 2,
 }
 
-/// Makes every later call on the ext4 file system that holds `file` fail with an I/O error, even one that its cache
-/// could answer.
+/// Makes the ext4 file system that holds `file` refuse to open, read or change files, with an I/O error. It still answers
+/// listings, `stat` and mapped pages from its cache.
 pub fn shut_down(file: impl AsFd, cached: Cached) -> io::Result<()> {
     // SAFETY: this is FS_IOC_SHUTDOWN, which reads one `u32` of flags and writes nothing.
     Ok(unsafe { ioctl(file, Setter::<{ opcode::read::<u32>(b'X', 125) }, u32>::new(cached as u32)) }?)

@@ -2,6 +2,7 @@
 
 use super::guard_process::{Order, Report, send};
 use crate::cli;
+use crate::tasks::attempt::needs;
 use anyhow::{Context, bail};
 use fatewire_client::{Error, Refusal, Task, pipelined};
 use std::io::{BufRead, BufReader};
@@ -33,7 +34,7 @@ pub struct Guard {
 impl Guard {
     /// Starts the guard, and returns once it has mounted `image` on `folder`. From then on, a `run` task that opens a
     /// file there depends on `task`.
-    pub fn start(task: &Task, image: &Path, format: bool, folder: &Path) -> anyhow::Result<Self> {
+    pub fn start(task: &Task, tenant: String, image: &Path, format: bool, folder: &Path) -> anyhow::Result<Self> {
         let mut process = command("mount").args(format.then_some("--format")).args([image, folder]).spawn()?;
         let (orders, lines) = process.stdin.take().map(Arc::new).zip(process.stdout.take()).context("no pipes")?;
         let ((forward, reports), (ask, users)) = (mpsc::channel(), mpsc::channel());
@@ -46,9 +47,11 @@ impl Guard {
                 }
             }
         })?;
-        let (mount, pipe) = (task.clone(), orders.clone());
+        let (mount, pipe, folder) = (task.clone(), orders.clone(), folder.to_owned());
         thread::Builder::new().name("users".into()).spawn(move || {
             for pid in users {
+                // This fails for a task that is not a service.
+                let _ = needs::note_use(pid, &tenant, &folder);
                 let _ = send(&*pipe, &Order::User { pid, accepted: add_user(&mount, pid) });
             }
         })?;

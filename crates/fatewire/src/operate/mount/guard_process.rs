@@ -81,25 +81,28 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     // The watcher needs a descriptor for each waiting call, and one for each task that uses the file system.
     fatewire_net::raise_descriptor_limit();
     let outcome = match args.job {
-        Job::Mount { format, image, folder } => mount(&image, format, &folder).and_then(|(file_system, watcher)| {
-            report(Report::Done(Ok(())));
-            obey(file_system, watcher)
-        }),
+        Job::Mount { format, image, folder } => {
+            mount(&image, format, &folder).and_then(|(file_system, real, watcher)| {
+                report(Report::Done(Ok(())));
+                obey(file_system, &real, watcher)
+            })
+        }
         Job::Fail { file_system } => serde_json::from_str::<FileSystem>(&file_system)?.fail(),
     };
     report(Report::Done(outcome.map_err(|error| error.to_string())));
     Ok(())
 }
 
-fn mount(image: &Path, format: bool, folder: &Path) -> Result<(FileSystem, Arc<OpenWatcher>), Error> {
+fn mount(image: &Path, format: bool, folder: &Path) -> Result<(FileSystem, PathBuf, Arc<OpenWatcher>), Error> {
     let unattached = Unattached::new(image, format)?;
     let watcher = Arc::new(OpenWatcher::watch(unattached.root(), |pid| report(Report::User(pid)))?);
     let (file_system, place) = (unattached.file_system(), MountPoint::open(folder)?);
     report(Report::Attaching { file_system, replaces: place.holds_dead() });
-    unattached.attach(place).map(|()| (file_system, watcher))
+    let real = place.path().to_owned();
+    unattached.attach(place).map(|()| (file_system, real, watcher))
 }
 
-fn obey(file_system: FileSystem, watcher: Arc<OpenWatcher>) -> Result<(), Error> {
+fn obey(file_system: FileSystem, folder: &Path, watcher: Arc<OpenWatcher>) -> Result<(), Error> {
     let ((forward, orders), (end, ending)) = (mpsc::channel(), mpsc::channel());
     let server = watcher.clone();
     thread::spawn(move || server.serve());
@@ -112,7 +115,9 @@ fn obey(file_system: FileSystem, watcher: Arc<OpenWatcher>) -> Result<(), Error>
 
     fatewire_sys::scheduling::prioritize_notices(rustix::thread::gettid());
     match ending.recv() {
-        Ok(Order::Close { unmount }) => file_system.close().and(if unmount { file_system.unmount() } else { Ok(()) }),
+        Ok(Order::Close { unmount }) => {
+            file_system.close().and(if unmount { file_system.unmount(folder) } else { Ok(()) })
+        }
         _ => file_system.fail(),
     }
 }

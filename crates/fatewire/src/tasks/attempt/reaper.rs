@@ -9,7 +9,7 @@
 //! reaper that finds a newer number than its own knows that its task has ended, and kills the processes that are left.
 
 use crate::cli;
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use fatewire_wire::stop::LEAVE_WAIT;
 use rustix::fs::FlockOperation;
 use rustix::io::Errno;
@@ -48,11 +48,19 @@ impl Start {
     }
 }
 
-/// Waits until the processes of earlier attempts have exited, and then runs `command`. Returns the command's exit
+/// Waits until the processes of earlier attempts have exited, and then calls `prepare` and runs `command`. Returns the command's exit
 /// status once all of its descendants have exited too.
-pub fn run(name: &str, start: Start, grace: Duration, command: &mut Command) -> anyhow::Result<u8> {
+pub fn run(
+    name: &str,
+    start: Start,
+    grace: Duration,
+    prepare: impl FnOnce() -> anyhow::Result<()>,
+    command: &mut Command,
+) -> anyhow::Result<u8> {
     let mut checks = Signals::new([CHECK_SIGNAL.as_raw()])?;
     take_lock(name, start)?;
+    prepare()?;
+    ensure!(!start.is_superseded(), "{name} has already started again");
     process::set_child_subreaper(Some(process::getpid()))?;
     let child = command.stdin(Stdio::null()).process_group(0).spawn().context("cannot start a process")?;
     let child = Pid::from_child(&child);

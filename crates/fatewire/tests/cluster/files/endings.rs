@@ -6,7 +6,7 @@ use crate::launch::NOBODY;
 use fatewire_control_state::status::TaskHealth;
 use rustix::process::Signal;
 use std::fs::{self, File, Permissions};
-use std::os::unix::fs::{FileExt, PermissionsExt, lchown, symlink};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, lchown, symlink};
 
 fn mount_on(cluster: &Cluster, volume: &str, folder: &str, options: &[&str]) -> Mount {
     cluster.ok(&[&["volume", "mount", volume, folder], options].concat());
@@ -101,12 +101,33 @@ fn a_mount_inside_another_is_never_unmounted_with_it() {
     let outer = Mount::new(&cluster);
     let inner = mount_on(&cluster, "inner", "mnt/a b", &["--name", "inner"]);
     cluster.ok(&["stop", "mount"]);
-    cluster.run(&["volume", "mount", "data", "mnt"]).refused("already mounted");
-    shell(&cluster, "echo word > 'mnt/a b/file'; sync 'mnt/a b/file'").ok();
-    cluster.ok(&["stop", "inner"]);
-    assert!(!fs::read_to_string("/proc/self/mountinfo").unwrap().contains(&format!("{}/a", outer.0.display())));
+    let write = |file: &str| shell(&cluster, &format!("printf kept > 'mnt/a b/{file}'")).ok();
+    write("first");
     let _again = Mount::new(&cluster);
+    write("second");
+    cluster.ok(&["stop", "inner"]);
     assert_eq!(fs::read_dir(&inner.0).unwrap().count(), 0);
+    cluster.ok(&["stop", "mount"]);
+    assert!(!outer.is_there());
+
+    let _alone = mount_on(&cluster, "inner", "mnt/a b", &[]);
+    assert_eq!(shell(&cluster, "cat mnt/a*/first mnt/a*/second").ok(), "keptkept");
+    cluster.run(&["volume", "mount", "data", "mnt"]).refused("already mounted");
+}
+
+#[test]
+fn a_service_fails_with_the_mount_that_holds_its_working_folder_and_starts_again_on_it() {
+    let cluster = with("volume", "64MiB");
+    fs::write(cluster.scratch("fate.toml"), "[class.service]\nrestart = true").unwrap();
+    cluster.ok(&["fate", "apply", "fate.toml"]);
+    let _mount = mount_on(&cluster, "data", "mnt", &["--name", "mount", "--fate", "service"]);
+    let run = "run --detach --local 16MiB --name idle --fate service -- sh -c 'stat -c %d .; exec sleep 1000'";
+    shell(&cluster, &format!("cd mnt; {} {run}", crate::harness::FATEWIRE)).ok();
+    let devices = || cluster.ok(&["logs", "idle"]).lines().filter_map(|line| line.parse().ok()).collect::<Vec<u64>>();
+    wait_until("the first start", || devices().len() == 1);
+    signal(processes(&cluster).0, Signal::KILL);
+    wait_until("the second start", || devices().len() == 2);
+    assert_eq!(devices()[1], fs::metadata(cluster.scratch("mnt")).unwrap().dev());
 }
 
 #[test]

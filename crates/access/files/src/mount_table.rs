@@ -1,0 +1,77 @@
+//! The mounts of this process's namespace.
+
+use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags, major, makedev, minor, open, statx};
+use rustix::io::Errno;
+use std::ffi::OsString;
+use std::os::fd::OwnedFd;
+use std::os::unix::ffi::OsStringExt;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+/// The folders at or above a real path that a volume is mounted on, alive or dead.
+pub fn volumes_around(path: &Path) -> io::Result<Vec<PathBuf>> {
+    Ok(Mount::list()?.into_iter().filter(|it| path.starts_with(&it.path) && it.is_volume()).map(|it| it.path).collect())
+}
+
+/// Whether a volume is mounted on the folder at a real path, and has not been shut down.
+pub fn has_live_volume(folder: &Path) -> io::Result<bool> {
+    let is_there = Mount::list()?.iter().any(|it| it.path == folder && it.is_volume() && it.open().is_some());
+    // Any other error, such as a lack of permission, says nothing about the file system.
+    let is_dead = |error: io::Error| Errno::from_io_error(&error) == Some(Errno::IO);
+    Ok(is_there && !fs::File::open(folder).and_then(|root| root.sync_all()).is_err_and(is_dead))
+}
+
+/// Opens the root of any mount of `device` that a path leads to. It does not wait for the device.
+pub(crate) fn find_root(device: u64) -> Option<OwnedFd> {
+    Mount::list().ok()?.iter().filter(|it| it.device == device).find_map(Mount::open)
+}
+
+pub(crate) fn mount_id(file: &OwnedFd) -> rustix::io::Result<u64> {
+    Ok(statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::MNT_ID)?.stx_mnt_id)
+}
+
+/// The folder in `/sys` that describes a loop device.
+pub(crate) fn loop_entry(device: u64) -> PathBuf {
+    format!("/sys/dev/block/{}:{}/loop", major(device), minor(device)).into()
+}
+
+/// A line of `/proc/self/mountinfo`.
+pub(crate) struct Mount {
+    pub id: u64,
+    pub parent: u64,
+    pub device: u64,
+    pub path: PathBuf,
+}
+
+impl Mount {
+    pub fn list() -> io::Result<Vec<Self>> {
+        Ok(fs::read("/proc/self/mountinfo")?.split(|byte| *byte == b'\n').filter_map(Self::parse).collect())
+    }
+
+    fn parse(line: &[u8]) -> Option<Self> {
+        let mut fields = line.split(|byte| *byte == b' ');
+        let mut text = || str::from_utf8(fields.next()?).ok();
+        let (id, parent, (high, low)) = (text()?.parse().ok()?, text()?.parse().ok()?, text()?.split_once(':')?);
+        // In the path, a backslash and three octal digits stand for one byte.
+        let mut pieces = fields.nth(1)?.split(|byte| *byte == b'\\');
+        let mut path = pieces.next()?.to_vec();
+        for piece in pieces {
+            let (digits, rest) = piece.split_at_checked(3)?;
+            path.push(u8::from_str_radix(str::from_utf8(digits).ok()?, 8).ok()?);
+            path.extend(rest);
+        }
+        let device = makedev(high.parse().ok()?, low.parse().ok()?);
+        Some(Self { id, parent, device, path: OsString::from_vec(path).into() })
+    }
+
+    /// Opens the mount's root, unless its path leads elsewhere.
+    pub fn open(&self) -> Option<OwnedFd> {
+        let root = open(&self.path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
+        (mount_id(&root) == Ok(self.id)).then_some(root)
+    }
+
+    /// Whether this is the file system of a volume. Its loop device's file is the root of a mount that is on no folder.
+    pub fn is_volume(&self) -> bool {
+        fs::read(loop_entry(self.device).join("backing_file")).is_ok_and(|name| name == b"/\n")
+    }
+}

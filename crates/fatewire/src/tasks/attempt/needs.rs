@@ -1,0 +1,124 @@
+//! Keeps a service from starting on a bare folder where it expects a mounted volume.
+//!
+//! The controller knows which volumes a service has used, but not their folders, and nothing of other racks. So each
+//! host keeps the folders: those around the service's own paths, and those on which its program has opened a file. A
+//! mount tells the attempt's reaper of the latter.
+
+use crate::cli;
+use anyhow::bail;
+use fatewire_files::{has_live_volume, volumes_around};
+use fatewire_wire::{decode, encode};
+use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType, connect, socket_with};
+use rustix::process::getppid;
+use std::collections::BTreeSet;
+use std::ffi::OsString;
+use std::io::{self, Read, Write, stdin};
+use std::net::Shutdown;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+/// Where the record lies in the reaper's lock file, which is its stdin, and the most bytes that it has.
+const RECORD_OFFSET: u64 = 16;
+const RECORD_BYTES_MAX: usize = 1 << 18;
+
+/// How long one attempt waits. The rack counts no attempt that lasts this long towards giving the service up.
+const WAIT_MAX: Duration = Duration::from_secs(12);
+const POLL: Duration = Duration::from_millis(20);
+
+/// How long a mount holds a program's first `open` for a reaper that does not answer.
+const NOTE_WAIT: Duration = Duration::from_secs(5);
+
+/// The folders that a service needs a volume on.
+pub struct Needs {
+    service: u64,
+    folders: BTreeSet<OsString>,
+}
+
+impl Needs {
+    /// Reads what earlier attempts have recorded, and adds the volumes around `paths`. The caller must hold the lock.
+    pub fn load(service: u64, paths: &[PathBuf]) -> io::Result<Self> {
+        let mut record = vec![0; RECORD_BYTES_MAX];
+        let bytes = rustix::io::pread(stdin(), &mut record[..], RECORD_OFFSET)?;
+        let own = decode::<(u64, _)>(&record[..bytes]).ok().filter(|(owner, _)| *owner == service);
+        if own.is_none() && bytes > 0 {
+            rustix::fs::ftruncate(stdin(), RECORD_OFFSET)?;
+        }
+        let mut needs = Self { service, folders: own.map(|(_, folders)| folders).unwrap_or_default() };
+        paths.iter().try_for_each(|path| needs.add(path)).map(|()| needs)
+    }
+
+    fn add(&mut self, path: &Path) -> io::Result<()> {
+        let Some(real) = path.ancestors().find_map(|path| path.canonicalize().ok()) else { return Ok(()) };
+        let known = self.folders.len();
+        self.folders.extend(volumes_around(&real)?.into_iter().map(Into::into));
+        if self.folders.len() > known {
+            rustix::io::pwrite(stdin(), &encode(&(self.service, &self.folders)), RECORD_OFFSET)?;
+            rustix::fs::fdatasync(stdin())?;
+        }
+        Ok(())
+    }
+
+    /// Waits until every folder has a live volume, and then enters the working folder afresh.
+    pub fn wait(&self, name: &str, working_folder: &Path) -> anyhow::Result<()> {
+        let (began, processor) = (Instant::now(), getppid());
+        for folder in self.folders.iter().map(Path::new) {
+            let mut explained = false;
+            while !has_live_volume(folder)? {
+                if began.elapsed() > WAIT_MAX || getppid() != processor {
+                    bail!("no volume is mounted on {folder:?}; mount it, or stop {name} and start it again without");
+                }
+                if !std::mem::replace(&mut explained, true) {
+                    cli::complain(&format!("task {name} is waiting for a volume to be mounted on {folder:?}"));
+                }
+                std::thread::sleep(POLL);
+            }
+        }
+        if !self.folders.is_empty() {
+            std::env::set_current_dir(working_folder)?;
+        }
+        Ok(())
+    }
+
+    /// Records, on another thread, the folders that mounts report. `counts` is asked about each mount's tenant.
+    pub fn listen(mut self, counts: impl Fn(&str) -> bool + Send + 'static) -> io::Result<()> {
+        let listener = UnixListener::bind_addr(&SocketAddr::from_abstract_name(address(std::process::id()))?)?;
+        let mut hear = move |mut mount: UnixStream| {
+            if !rustix::net::sockopt::socket_peercred(&mount)?.uid.is_root() {
+                return Ok(());
+            }
+            let mut note = Vec::new();
+            mount.read_to_end(&mut note)?;
+            match decode::<(String, OsString)>(&note) {
+                Ok((tenant, folder)) if counts(&tenant) => self.add(folder.as_ref()),
+                _ => Ok(()),
+            }
+        };
+        let serve = move || {
+            for error in listener.incoming().flatten().filter_map(|mount| hear(mount).err()) {
+                cli::complain(&format!("cannot record that the task uses a mount: {error}"));
+            }
+        };
+        std::thread::Builder::new().spawn(serve).map(drop)
+    }
+}
+
+fn address(reaper: u32) -> String {
+    format!("fatewire-attempt-{reaper}")
+}
+
+/// For a mount: tells the reaper above the `run` process `pid` that its program uses `folder`, and waits until that is
+/// recorded. It fails if the process is not a service's.
+pub fn note_use(pid: u32, tenant: &str, folder: &Path) -> io::Result<()> {
+    let parent = fatewire_files::parent_of(pid).ok_or(io::ErrorKind::NotFound)?;
+    // The socket is made first, so that the timeout covers a listener that never accepts.
+    let mut reaper =
+        UnixStream::from(socket_with(AddressFamily::UNIX, SocketType::STREAM, SocketFlags::CLOEXEC, None)?);
+    reaper.set_write_timeout(Some(NOTE_WAIT))?;
+    reaper.set_read_timeout(Some(NOTE_WAIT))?;
+    connect(&reaper, &SocketAddrUnix::new_abstract_name(address(parent).as_bytes())?)?;
+    reaper.write_all(&encode(&(tenant, folder.as_os_str())))?;
+    reaper.shutdown(Shutdown::Write)?;
+    reaper.read(&mut [0]).map(drop)
+}
