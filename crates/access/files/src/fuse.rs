@@ -3,6 +3,7 @@
 use crate::whole_pages::{Unserved, WholePages};
 use crate::{Device, Error};
 use fatewire_sys::mount::device_number;
+use fatewire_sys::workers::Workers;
 use fuser::{
     Config, Errno, FallocateFlags, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, INodeNo, LockOwner,
     OpenFlags, ReplyAttr, ReplyData, ReplyEmpty, ReplyOpen, ReplyStatfs, ReplyWrite, Request, Session, SessionACL,
@@ -21,6 +22,9 @@ use std::time::{Duration, SystemTime};
 
 /// How many requests one file serves at a time. The kernel queues the rest.
 const THREADS_PER_FILE: usize = 4;
+
+/// Each file has one more thread, for the writes that are cut in mid-page.
+static CUT_WRITERS: Workers<usize> = Workers::new("files");
 
 const BLOCK_BYTES: u32 = 4096;
 
@@ -54,15 +58,18 @@ fn start(device: Arc<impl Device>, path: &Path, users: Users) -> io::Result<Join
     // starts.
     let options = CString::new(format!("fd={fd},rootmode=100000,user_id={user},group_id={group},allow_other"))?;
     mount("fatewire", path, "fuse.fatewire", MountFlags::NOSUID | MountFlags::NODEV, options.as_c_str())?;
-    let file =
-        OneFile(device, WholePages::new((users == Users::Programs).then(|| device_number(path)).transpose()?), users);
+    let file = OneFile(
+        device,
+        Arc::new(WholePages::new((users == Users::Programs).then(|| device_number(path)).transpose()?)),
+        users,
+    );
     let mut config = Config::default();
     config.n_threads = Some(THREADS_PER_FILE);
     let session = Session::from_fd(file, fuse.into(), SessionACL::All, config)?;
     thread::Builder::new().name("files".into()).spawn(|| session.run())
 }
 
-struct OneFile<D>(Arc<D>, WholePages, Users);
+struct OneFile<D>(Arc<D>, Arc<WholePages>, Users);
 
 impl<D: Device> OneFile<D> {
     /// Replies with the current time as the file's modification time, because another task may write to the device at
@@ -172,11 +179,20 @@ impl<D: Device> Filesystem for OneFile<D> {
         if data.is_empty() {
             return reply.error(Errno::ENOSPC);
         }
+        let (device, bytes) = (self.0.clone(), data.len().try_into().expect("a request's length is a u32"));
         // Under direct I/O the kernel sends no `fsync` for a synchronous write. It sets `O_DSYNC` for every kind of one.
-        let flush = |()| if flags.0 & libc::O_DSYNC == 0 { Ok(()) } else { Ok(self.0.flush()?) };
-        match self.1.write(&*self.0, request.pid(), offset, data).and_then(flush) {
-            Ok(()) => reply.written(data.len().try_into().expect("a request's length is a u32")),
+        let flush = move |()| if flags.0 & libc::O_DSYNC == 0 { Ok(()) } else { Ok(device.flush()?) };
+        let finish = move |written: Result<(), Unserved>| match written.and_then(flush) {
+            Ok(()) => reply.written(bytes),
             Err(cause) => reply.error(errno(&cause)),
+        };
+        match self.1.write(&*self.0, request.pid(), offset, data) {
+            Ok(Some(cut)) => {
+                let (device, pages) = (self.0.clone(), self.1.clone());
+                CUT_WRITERS
+                    .run(Arc::as_ptr(&pages).addr(), move || finish(pages.complete(&*device, cut).map_err(Into::into)));
+            }
+            other => finish(other.map(drop)),
         }
     }
 

@@ -1,17 +1,20 @@
 //! `run --map`: files that only one task's programs see.
 
 use crate::fuse::{Users, show};
+use crate::mount_table::Mount;
 use crate::{Error, Remote, run};
-use fatewire_client::Task;
+use fatewire_client::{Cause, Task};
 use fatewire_sys::mount::device_number;
+use rustix::event::{PollFd, PollFlags, poll};
+use std::fs::File;
 use std::io;
 use std::path::PathBuf;
 use std::process::Command;
 use std::str::FromStr;
 use std::sync::{Arc, Mutex};
 
-/// The most files that one task may map. Each file's threads need a port each, so this many use at most half of the
-/// task's ports.
+/// The most files that one task may map. Each file's threads need a port each, so this many use at most 41 of the
+/// task's 64 ports.
 pub const MAPS_MAX: usize = 8;
 
 /// The first kernel in which FUSE pins the buffer of a read or write. The pager may evict any page that is not pinned,
@@ -75,6 +78,31 @@ impl Maps {
         task.maps().iter().any(|map| map.durable).then(|| Arc::new(flush) as _)
     }
 
+    /// Fails the task if one of the files that [`Maps::show`] returned has been unmounted. Returns whether all are there.
+    ///
+    /// The kernel unmounts a file when somebody outside the namespace removes or replaces the one beneath it. Programs
+    /// would then read and write a local file.
+    pub fn check(task: &Task, devices: &[u64]) -> io::Result<bool> {
+        let mounts = Mount::list()?;
+        let gone = devices.iter().position(|device| mounts.iter().all(|it| it.device != *device));
+        if let Some(index) = gone {
+            let number = index + 1;
+            task.crash(Cause::Crashed(format!("the file of its --map number {number} was removed or replaced")));
+        }
+        Ok(gone.is_none())
+    }
+
+    /// Calls [`Maps::check`] at each change of the mounts, on a thread of its own.
+    fn watch(task: Task, devices: Vec<u64>) -> io::Result<()> {
+        let table = File::open("/proc/self/mountinfo")?;
+        let watch = move || {
+            while Self::check(&task, &devices).unwrap_or(true) {
+                let _ = poll(&mut [PollFd::new(&table, PollFlags::PRI)], None);
+            }
+        };
+        std::thread::Builder::new().name("maps".into()).spawn(watch).map(drop)
+    }
+
     /// Shows the files, and serves them on threads of their own until the process ends. Returns their device numbers.
     pub fn show(self, task: &Task) -> Result<Vec<u64>, Error> {
         let mut devices = Vec::new();
@@ -84,6 +112,9 @@ impl Maps {
             // at offset 0, and refuse writes in an ordinary user's namespace. `test -e` makes that first `stat`.
             run(Command::new("test").arg("-e").arg(&map.path))?;
             devices.push(device_number(&map.path).map_err(|error| Error::Path(map.path.clone(), error))?);
+        }
+        if !devices.is_empty() {
+            Self::watch(task.clone(), devices.clone()).map_err(Error::Namespace)?;
         }
         Ok(devices)
     }

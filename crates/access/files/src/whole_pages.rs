@@ -44,6 +44,15 @@ struct Ahead {
     data: Vec<u8>,
 }
 
+/// A write request whose call continues within the same page, in the range `rest` of the file.
+pub struct Cut {
+    thread: u32,
+    call: Call,
+    start: u64,
+    data: Vec<u8>,
+    rest: Range<u64>,
+}
+
 /// Serves the reads and writes of one file.
 pub struct WholePages {
     /// The device number of the file. It is `None` for a file whose pages need not be atomic.
@@ -73,25 +82,31 @@ impl WholePages {
         Ok(data)
     }
 
-    /// Serves a thread's write within the file.
-    pub fn write(&self, device: &impl Device, thread: u32, offset: u64, data: &[u8]) -> Result<(), Unserved> {
+    /// Serves a thread's write within the file, unless it is cut in mid-page. That is left to [`WholePages::complete`].
+    pub fn write(&self, device: &impl Device, thread: u32, offset: u64, data: &[u8]) -> Result<Option<Cut>, Unserved> {
         let caller = self.file.map(|file| Caller { thread, file, writes: true });
         let written = self.take(caller, offset, data.len());
         let done = if data.starts_with(&written) { written.len() } else { 0 };
         if done == data.len() {
-            return Ok(());
+            return Ok(None);
         }
         let start = offset + done as u64;
+        match rest_of_page(device, caller, offset, data.len())? {
+            Some((call, rest)) => Ok(Some(Cut { thread, call, start, data: data[done..].to_vec(), rest })),
+            None => Ok(device.write(start, &data[done..]).map(|()| None)?),
+        }
+    }
+
+    /// Writes a cut request together with the rest of its page. That comes from the caller's memory, which may be a
+    /// mapping of this very file, so the threads that serve the file's reads must not call this.
+    pub fn complete(&self, device: &impl Device, Cut { thread, call, start, mut data, rest }: Cut) -> io::Result<()> {
         // If the rest of the caller's buffer cannot be read, the kernel cannot read it either, so this request is the
         // call's last.
-        if let Some((call, range)) = rest_of_page(device, caller, offset, data.len())?
-            && let Some(rest) = call.data(range.clone())
-        {
-            device.write(start, &[&data[done..], &rest].concat())?;
-            self.keep(thread, Ahead { call, offset: range.start, data: rest });
-            return Ok(());
-        }
-        Ok(device.write(start, &data[done..])?)
+        let Some(ahead) = call.data(rest.clone()) else { return device.write(start, &data) };
+        data.extend(&ahead);
+        device.write(start, &data)?;
+        self.keep(thread, Ahead { call, offset: rest.start, data: ahead });
+        Ok(())
     }
 
     fn threads(&self) -> MutexGuard<'_, BTreeMap<u32, Ahead>> {
