@@ -15,8 +15,8 @@ Ids: clients-3, clients-4. A model tester found them, and a model fixed them.
 
 ## `sync` and `syncfs`
 
-The tester suspected these too, and a model showed that a power cut lost what they had returned for. FUSE does not pass them on.
+Id: access-11. Another model tester showed that a power cut lost what they had returned for. FUSE does not pass them on.
 Asking for them with `FUSE_HAS_SYNCFS` changed nothing on Linux 7.3, and would serve only root. So the tracer stops both calls
 in a task with mapped files, and lets them go on once another thread has flushed its volumes. A 32-bit program's calls are not seen.
 
-**Cost.** Such a call waits for a flush. **Test.** clients-3 with `MODE=syncfs`.
+**Cost.** Such a call waits for a flush. **Tests.** The script, and clients-3 with `MODE=syncfs`.

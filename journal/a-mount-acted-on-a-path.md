@@ -17,6 +17,8 @@ a paused mount blocks nobody who lists loop devices.
 A lasting descriptor would have been simpler, but makes `umount` fail as busy. A lasting second mount lets `umount` return before the
 cache is written. Remounting read-only proved needless: a shutdown with a flush freezes ext4 first, which leaves it clean.
 
+The guard watches the file system before it is attached, which also fixed access-9: an `open` just after a restart made no dependency.
+
 **Cost.** `volume mount` needs Linux 6.5. Stopping a mount that has another inside it takes 2 s.
 
 **Tests.** The five scripts, and `files::endings`.

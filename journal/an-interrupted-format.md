@@ -1,6 +1,6 @@
 # An interrupted format left a volume that could not be mounted
 
-A model tester suspected it from reading, and a model showed and fixed it.
+Id: access-14. A model tester found it, and a model fixed it.
 
 **How it showed.** A mount was killed inside `mkfs.ext4`. Every later mount refused the volume as holding data that is not ext4.
 
@@ -11,4 +11,4 @@ that mark is formatted again.
 
 **Cost.** The guard briefly holds the new metadata, which is under 20 MiB for 900 GiB.
 
-**Test.** `files::endings::a_mount_that_is_killed_in_its_first_format_leaves_a_volume_that_can_be_mounted`.
+**Tests.** The script, and `files::endings::a_mount_that_is_killed_in_its_first_format_leaves_a_volume_that_can_be_mounted`.

@@ -11,6 +11,8 @@ no other user can change a folder above it. A mount that is a service starts in 
 
 Resolving the path once and refusing all links later would have left the first start open, and broken stored services below a link such as `/home`.
 
+Starting in `/` also fixed access-10 and tools-21, in which a mount could not start again once its caller's folder was gone.
+
 **Cost.** A path through a user's own link is refused.
 
 **Tests.** The script, and the two tests of links in `files::endings`.

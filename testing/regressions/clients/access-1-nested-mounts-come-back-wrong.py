@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: nested mounts come back wrong
 """A volume that is mounted inside another (db/ and db/wal/), both with `restart = true`, loses its place.
 
 Case "crash": the outer mount is killed and restarts. Case "up": `down` and `up`. Afterwards the rack is `healthy`, yet db/wal

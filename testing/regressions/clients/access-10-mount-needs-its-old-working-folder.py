@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: mount needs its old working folder
 """A `restart = true` mount at an absolute path never comes back if the folder in which `volume mount` was typed has since been removed.
 
 CONTROL=1 keeps the folder. Uses clients_common.py."""

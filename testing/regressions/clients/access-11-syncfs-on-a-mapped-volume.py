@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: syncfs on a mapped volume
 """`syncfs` (`sync --file-system FILE`) on a volume under `run --map` succeeds without a flush, and a power cut loses the write.
 
 The power cut is that of clients-3. CONTROL=1 calls `sync FILE`, which is fsync. Uses clients_common.py."""

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: service restarts for a mount elsewhere
 """A service that waits for its failed mount restarts when the volume is mounted at ANY path, and saves into the bare folder at its own.
 
 After a mount's crash the operator unmounts it, as docs/storage.md says, and mounts the volume at inspect/ to look at it first.

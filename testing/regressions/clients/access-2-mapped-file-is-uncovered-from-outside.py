@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: mapped file is uncovered from outside
 """Removing or replacing the empty file that `run --map` leaves at PATH takes the map away from the running task, silently.
 
 Case "rm": a clean-up outside the task removes the empty file. The task's next open, write and fsync succeed, into a local file,

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: mapped file deadlocks its own server
 """Threads that copy within a mapped file, by `write` from a private `mmap` of it, hang the task for good.
 
 For 10 s, sixteen threads each write 1 MiB and a bit, unaligned, from a private mapping of the same file. CONTROL=1 uses three threads,

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: service restarts beneath its mount
 """A service whose working folder is a mount is restarted before that mount, and saves into the host's folder beneath it for good.
 
 `cd MOUNT; fatewire run --detach -- redis-server`, both with `restart = true`. Redis has no file there yet. The mount's processor

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: open before the guard is missed
 """A program under `run` that opens its file just as a mount comes back does not depend on it, and outlives its next failure on stale data.
 
 The program starts while the mount is down, and tries `open` every millisecond. CONTROL=1 has it open the file once more, a second later.
@@ -45,8 +44,10 @@ def body(rack):
     def kill():
         old = rack.task("m")
         os.kill(old["pid"], signal.SIGKILL)
-        until(lambda: sh("cat", "m/file", check=False).returncode, 5, "the failure")
-        return lambda: until(lambda: (now := rack.task("m"))["id"] != old["id"] and now["pid"], 20, "the restart")
+        is_new = lambda: rack.task("m")["id"] != old["id"]
+        answers = lambda: sh("cat", "m/file", check=False).returncode == 0
+        until(lambda: not answers() or is_new(), 10, "the failure")
+        return lambda: until(lambda: is_new() and answers(), 30, "the restart")
 
     for attempt in range(3):
         write("one")

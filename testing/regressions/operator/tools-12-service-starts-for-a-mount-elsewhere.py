@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: service starts for a mount elsewhere
 """After `down` and `up`, a service waits for its volume to be mounted. The operator mounts it on another folder, to take a backup.
 
 The service starts on the bare folder: it finds none of its data, and its synced writes never reach the volume.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: outer mount takes the inner one away
 # variants: MODE=restart
 """Two mounts with `restart = true`, on `db` and `db/wal`. The outer one's processor crashes (MODE=restart: is restarted).
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: nested mounts come back in any order
 """Two mounts with `restart = true`, one inside the other (a database and its log). After `down` and `up` they start in any order.
 
 If the inner one is first, the outer one covers it: its files are gone and new ones go to the wrong volume, under "healthy".

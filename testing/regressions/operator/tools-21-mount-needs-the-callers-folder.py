@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: mount needs the callers folder
 """A mount with `restart = true` and an absolute path is made from a temporary folder, as by an installer. After `down` and `up` it cannot start.
 
 Uses operator/oplib.py. CONTROL=1 keeps the folder.

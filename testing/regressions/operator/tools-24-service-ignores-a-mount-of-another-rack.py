@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: service ignores a mount of another rack
 """Two racks on one host. A volume of rack 1 is mounted, and a service of rack 0 keeps its files there. Both have `restart = true`.
 
 After `down` and `up` the service does not wait for the mount, and writes to the folder beneath, which the mount then hides.
