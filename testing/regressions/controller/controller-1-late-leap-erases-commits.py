@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: late leap erases commits
 # variants: MODE=wiped
 """One replica decides to leap while the other two go on without a leap. What they confirm while it stores the leap is erased.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: late leap five replicas
 """The late leap of script 1, from a single `controller replace --force` with five replicas.
 
 All five stop, and ctl4 is lost. The four others each leap in turn, and the first three are a majority before the last is done.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: lone replica rolls back
 """One flipped bit in a lone replica's last record makes it forget a confirmed command, where it should refuse to start.
 
 A region is confirmed, the replica is killed, and one bit of that record is flipped. With CONTROL=1 no bit is flipped.

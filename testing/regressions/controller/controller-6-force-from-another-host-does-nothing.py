@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: force from another host does nothing
 """`controller replace --force` from another host reports success and does nothing if the replicas that are left kept running.
 
 ctl2 is paused until it has lost its vote. ctl1's host is then lost for good, and ctl2 resumes. There is no majority, as the
@@ -35,7 +34,7 @@ def test():
         code, out, err = a.attempt("controller", "replace", "ctl1", "--force")
         say("replace exits", code, "|", err, "|", out.strip())
         if code:
-            return False, "the command said that it could not help"
+            return True, "the command could not help"
         if wait(lambda: a.attempt("tenant", "set", "t", "--tasks", 1)[0] == 0, 30):
             return False, "the two that are left went on"
         say(a.attempt("controller", "list")[1])

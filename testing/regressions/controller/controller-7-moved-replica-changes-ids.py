@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: moved replica changes ids
 """A replica's Raft id is its place in the topology, and `up` accepts a topology that changes the places.
 
 Host a, with ctl0, is lost. The operator puts ctl0 on a new host z, runs `up` everywhere, and restarts the other replicas one

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: hosts disagree on pipelines
 """One controller host is first started from a topology file with another `pipelines` than the others', and is accepted.
 
 Its replica computes other placements from the same log. Once it leads, `status` puts volumes on blades that never had

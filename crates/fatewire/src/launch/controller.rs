@@ -82,7 +82,9 @@ fn replace(global: &Global, config: &Config, name: &str, force: bool) -> anyhow:
     let _maintenance = (!force).then(|| super::lock_maintenance(&config.folder)).transpose()?;
     let folder_lock = super::lock_folder(&config.folder)?;
     let reports = client.reports();
-    let lossy = !spare::others_suffice(config, &reports, name, |it| it.caught_up);
+    let is_local = part.host == config.host;
+    let lossy = !spare::others_suffice(config, &reports, name, |it| it.caught_up)
+        || (force && !is_local && leaderless(config, &reports).is_some());
     if !reports.iter().any(|(other, report)| other != name && report.is_ok()) {
         bail!("no other replica is running, so a fresh {name} would have nothing to catch up from; start one first");
     } else if lossy && !force {
@@ -96,16 +98,18 @@ fn replace(global: &Global, config: &Config, name: &str, force: bool) -> anyhow:
         cli::complain(&format!("going on without the log of {name}: {}", LOSS.replace("would be", "are")));
         // The other replicas must finish recovery before the blank one starts. If they met it earlier, they would not
         // notice that a log is missing.
-        client.abandon(name)?;
-        let recovered = |report: &Report| report.racks.iter().all(|rack| !rack.recovering);
-        ready::wait(RECOVERY_TIMEOUT, || {
-            let waiting = client.reports().into_iter().find(|(_, it)| it.as_ref().is_ok_and(|it| !recovered(it)));
-            Ok(waiting.map(|(other, _)| format!("{other} is recovering")))
-        })?;
+        abandon(&mut client, name, &reports, |reports| leaderless(config, reports).filter(|_| !is_local))?;
     }
     let result = |joined: bool| serde_json::json!({ "replaced": name, "forced": lossy, "joined": joined });
-    if part.host != config.host {
-        let next = format!("the others no longer wait for {name}; run this again on host {} to start it", part.host);
+    if !is_local {
+        let reports = client.reports();
+        let done = format!("the others no longer wait for {name}; run this again on host {} to start it", part.host);
+        // A replica that is still recovering remembers the order, and goes on once nothing else is missing.
+        let next = match leaderless(config, &reports) {
+            None => done,
+            Some(why) if reports.values().flatten().any(is_recovering) => format!("{done}; {why}"),
+            Some(why) => bail!("giving up {name} was not enough: {why}"),
+        };
         return global.print(&result(false), || next);
     }
 
@@ -121,4 +125,38 @@ fn replace(global: &Global, config: &Config, name: &str, force: bool) -> anyhow:
         None => format!("replaced {name}, and it has caught up"),
         Some(unmet) => format!("replaced {name}; {unmet}"),
     })
+}
+
+/// Tells the replicas that answered `before` to give up the one called `name`, and waits for a while until they have
+/// recovered and `unmet` finds nothing. The order is repeated, because a replica may restart in order to follow it.
+fn abandon(
+    client: &mut Client,
+    name: &str,
+    before: &Reports,
+    unmet: impl Fn(&Reports) -> Option<String>,
+) -> anyhow::Result<()> {
+    client.abandon(name)?;
+    let look = || {
+        let reports = client.reports();
+        let mut others = before.iter().filter(|(other, report)| *other != name && report.is_ok());
+        let waiting = others.find(|(other, _)| reports[*other].as_ref().map_or(true, is_recovering));
+        let unmet = waiting.map(|(other, _)| format!("{other} is recovering")).or_else(|| unmet(&reports));
+        if unmet.is_some() {
+            drop(client.abandon(name));
+        }
+        Ok(unmet)
+    };
+    ready::wait(RECOVERY_TIMEOUT, look).map(drop)
+}
+
+fn is_recovering(report: &Report) -> bool {
+    report.racks.iter().any(|rack| rack.recovering)
+}
+
+/// If some rack has no leader, a message with the fullest reason that a replica gives.
+fn leaderless(config: &Config, reports: &Reports) -> Option<String> {
+    let of = |rack| reports.values().flatten().flat_map(|report| &report.racks).filter(move |it| it.rack == rack);
+    let rack = config.racks().into_iter().find(|rack| !of(*rack).any(|it| it.leads))?;
+    let why = of(rack).filter_map(|it| it.trouble.as_deref()).max_by_key(|why| why.len());
+    Some(format!("rack {rack} has no majority yet{}", why.map(|why| format!(": {why}")).unwrap_or_default()))
 }

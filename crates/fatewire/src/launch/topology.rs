@@ -229,15 +229,18 @@ fn resolve(name: &str) -> anyhow::Result<IpAddr> {
 
 /// Refuses a change of topology that is incompatible with the state stored in the folder.
 fn check_change(old: &Config, new: &Config) -> anyhow::Result<()> {
-    let replicas = |config: &Config| {
-        let mut names: Vec<_> = config.controllers().into_iter().map(|replica| replica.name).collect();
-        names.sort();
-        names.join(", ")
-    };
+    let replicas =
+        |config: &Config| config.controllers().into_iter().map(|replica| replica.name).collect::<Vec<_>>().join(", ");
     ensure!(old.host == new.host, "this folder belongs to host {}; use another with --dir", old.host);
     ensure!(old.pipelines == new.pipelines, "this cluster has {} pipelines, which cannot change", old.pipelines);
     ensure!(old.tables == new.tables, "a cluster's table sizes cannot change");
-    ensure!(replicas(old) == replicas(new), "this cluster's controllers are {}, which cannot change", replicas(old));
+    ensure!(
+        replicas(old) == replicas(new),
+        "this cluster's controllers are {}, in the order of their hosts' names, which cannot change to {}; \
+         to move one, keep its host's name and change the `address`",
+        replicas(old),
+        replicas(new)
+    );
     for was in old.local() {
         let (name, runs) = (&was.name, lock::holder(&old.folder, &was.name)?.is_some());
         let Ok(now) = new.part(name) else {
@@ -306,6 +309,14 @@ mod tests {
         let new = config(&SMALL.replace("memory = 1", "memory = 2"), Some(&old)).unwrap();
         assert!(old.parts.iter().all(|part| new.parts.contains(part)));
         assert_eq!(new.part("a-r0-mem1").unwrap().bind.port(), 7405);
+    }
+
+    #[test]
+    fn the_controllers_keep_their_order() {
+        let listing = |names| SMALL.replace("['ctl0']", names);
+        let old = config(&listing("['x', 'y', 'z']"), None).unwrap();
+        let error = config(&listing("['y', 'z', 'x']"), Some(&old)).unwrap_err().to_string();
+        assert!(error.contains("cannot change to y, z, x"), "{error}");
     }
 
     #[test]

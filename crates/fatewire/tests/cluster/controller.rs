@@ -403,6 +403,33 @@ fn after_a_forced_recovery_that_loses_commands_numbers_still_only_rise() {
 }
 
 #[test]
+fn a_replica_that_ran_through_a_forced_recovery_gives_up_its_state() {
+    let cluster = Cluster::up();
+    let [leader, second, third] = three(&cluster);
+    let copies = back_up_followers(&cluster);
+    create(&cluster, "lost");
+    cluster.pause(&leader);
+    cluster.kill_all(&[&second, &third]);
+    for (name, copy) in copies {
+        std::fs::write(log_of(&cluster, &name), copy).unwrap();
+    }
+    cluster.ok(&["start", &second, &third, "--no-wait"]);
+    wait_until("them to run", || [&second, &third].iter().all(|it| report(&cluster, it).is_some()));
+    client(&cluster).abandon(&leader).unwrap();
+    assert!(!has_region(&cluster, "lost"));
+    create(&cluster, "new");
+
+    cluster.resume(&leader);
+    cluster.ok(&["drain", &second]);
+    cluster.ok(&["drain", &third]);
+    wait_until("it to lead again", || {
+        cluster.status().parts.iter().any(|it| it.name == leader && it.role == Some(Role::Leader))
+    });
+    cluster.run(&["region", "create", "new", "--size", "1MiB"]).refused("new");
+    create(&cluster, "lost");
+}
+
+#[test]
 fn a_rack_serves_again_after_a_forced_recovery_forgets_deaths_and_a_takeover() {
     let cluster = Cluster::up();
     cluster.ok(&["region", "create", "kept", "--size", "1MiB", "--on", "r0-mem0,r0-mem1"]);

@@ -58,7 +58,7 @@ pub enum PeerCall {
     PreVote(VoteRequest<Types>),
     Install(Vote, SnapshotMetaOf<Types>, Arc<EncodedState>),
     HandOver(TransferLeaderRequest<Types>),
-    /// Asks for the replica's vote and the end of its log, for recovery.
+    /// Asks for the replica's charter, its vote and the end of its log, for recovery.
     LogStatus,
     /// Asks for a copy of the replica's log, with only the first piece of its entries.
     Image,

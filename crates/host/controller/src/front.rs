@@ -57,6 +57,8 @@ pub enum Mail {
     CountParts(oneshot::Sender<BTreeMap<RackId, usize>>),
     /// The replica has failed for this reason, and must exit.
     Failed(String),
+    /// The replica must start afresh, and so recover again.
+    Restart,
 }
 
 /// Posts mail to the front from any thread. Mail arrives in the order in which it was posted.
@@ -272,6 +274,7 @@ impl<B: Backend> Front<B> {
             Mail::Call(peer, frame) => self.ask(now, peer, &frame, io),
             Mail::Screen(rack, command, reply) => drop(reply.send(self.screen(now, rack, &command))),
             Mail::CountParts(reply) => drop(reply.send(self.count_parts(now))),
+            Mail::Restart => self.exit = Some(Exit::Fenced),
             Mail::Failed(reason) => self.exit = Some(Exit::Failed(reason)),
         }
     }

@@ -6,6 +6,7 @@
 
 mod admission;
 mod calls;
+mod charter;
 mod client;
 pub mod front;
 mod log_types;
@@ -61,6 +62,9 @@ pub enum Error {
         /// The replica's name.
         name: String,
     },
+    /// The log was written under other settings, and would replay differently under these.
+    #[error("{0:?} was written under another topology: {1}; start this host from that topology, in a new folder")]
+    Settings(PathBuf, charter::Difference),
     /// The process is out of threads or descriptors.
     #[error("cannot start to serve: {0}")]
     Start(#[from] io::Error),

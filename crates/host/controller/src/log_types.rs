@@ -38,8 +38,7 @@ pub enum Record {
         /// The leader's wall clock. It dates events, and no row depends on it.
         unix_ns: u64,
     },
-    /// Entries before this one may have been lost, so every counter jumps past any value that they could have handed
-    /// out.
+    /// Only old logs hold this. See [`fatewire_control_state::Rack::leap`].
     Leap,
     /// Only old logs hold this. See [`fatewire_control_state::Rack::replay_origin`].
     Origin,

@@ -2,6 +2,7 @@
 
 use crate::admission::{self, AdmissionQueue, Admitted};
 use crate::calls::{self, Call, Clocks, Report};
+use crate::charter::Charter;
 use crate::front::{Backend, Mail, Outbox, Submission};
 use crate::log_types::ReplicaId;
 use crate::raft::disk::{Disk, DiskError};
@@ -9,8 +10,8 @@ use crate::raft::group::{Group, Waiter};
 use crate::raft::peers::Peers;
 use crate::{Error, LOG_FILE, Reading, Reports, Unreached, switch};
 use fatewire_config::{Config, Part};
+use fatewire_control_state::Rack;
 use fatewire_control_state::query::{Answer, Description, Query};
-use fatewire_control_state::{Rack, Settings};
 use fatewire_net::Credentials;
 use fatewire_wire::command::{Command, Join, Outcome, Refusal};
 use fatewire_wire::controller::{FromController, NotLeader, RequestId};
@@ -54,16 +55,19 @@ pub struct Replica {
 impl Replica {
     /// Opens the log, and starts a group for each rack.
     pub fn start(config: &Config, part: &Part, credentials: &Credentials, outbox: Outbox) -> Result<Arc<Self>, Error> {
-        let names: Vec<_> = config.controllers().into_iter().map(|endpoint| endpoint.name).collect();
-        let me = names.iter().take_while(|name| **name != part.name).count() as u64;
-        let peers = Arc::new(Peers::new(me, names, config.timing, outbox.clone()));
+        let charter = Charter::of(config);
+        let me = charter.controllers.iter().take_while(|name| **name != part.name).count() as u64;
+        let peers = Arc::new(Peers::new(me, charter, config.timing, outbox.clone()));
         let path = config.data_dir(part).join(LOG_FILE);
-        let unusable = |cause| Error::Log { path: path.clone(), cause, name: part.name.clone() };
+        let unusable = |cause| match cause {
+            DiskError::Settings(difference) => Error::Settings(path.clone(), difference),
+            cause => Error::Log { path: path.clone(), cause, name: part.name.clone() },
+        };
         let replica = Arc::new(Self {
             config: config.clone(),
             credentials: credentials.clone(),
             join: config.join(part, part.bind),
-            disk: Disk::open(&path, peers.count()).map_err(unusable)?,
+            disk: Disk::open(&path, &peers.charter).map_err(unusable)?,
             peers,
             outbox,
             commit_seconds: Histogram::new(exponential_buckets(0.000_25, 2.0, 14)),
@@ -81,8 +85,7 @@ impl Replica {
         let mut groups = self.groups.lock();
         for rack in config.racks() {
             if let std::collections::btree_map::Entry::Vacant(place) = groups.entry(rack) {
-                let empty = Rack::before_log(Settings { rack, pipelines: config.pipelines, tables: config.tables });
-                let group = Group::start(rack, empty, self.peers.clone(), &self.disk, self.outbox.clone())?;
+                let group = Group::start(rack, self.peers.clone(), &self.disk, self.outbox.clone())?;
                 tokio::spawn(self.clone().maintain(rack, place.insert(group).clone()));
             }
         }

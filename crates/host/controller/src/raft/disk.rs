@@ -1,8 +1,9 @@
 //! The file that stores all racks' Raft logs, and the thread that commits all waiting writes with one flush.
 
 use super::Entry;
+use crate::charter::{Charter, Difference};
 use fatewire_wire::{RackId, stored};
-use redb::{Database, DatabaseError, ReadableDatabase, ReadableTable, TableDefinition};
+use redb::{Database, DatabaseError, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::fs::File;
@@ -28,6 +29,7 @@ const LOCK_TIME_LIMIT: Duration = Duration::from_secs(60);
 const LOCK_POLL: Duration = Duration::from_millis(5);
 
 const HEADER: TableDefinition<&str, u64> = TableDefinition::new("header");
+const SETTINGS: TableDefinition<&str, &str> = TableDefinition::new("settings");
 const RECORDS: TableDefinition<(u16, u8, u64), &[u8]> = TableDefinition::new("records");
 
 /// The kinds of record that are stored for a rack. A rack has many entries, each under its index, and one of each other
@@ -81,6 +83,9 @@ pub enum DiskError {
     /// The file was written for a different number of replicas. That number is fixed when a cluster is created.
     #[error("it belongs to a cluster of {0} controller replicas")]
     Replicas(u64),
+    /// The file was written under other settings.
+    #[error(transparent)]
+    Settings(Difference),
     /// A record fails its checksum.
     #[error("a record of rack {0} is damaged")]
     Damaged(RackId),
@@ -102,8 +107,9 @@ pub struct Disk {
 }
 
 impl Disk {
-    /// Opens or creates the log file of a replica in a cluster that has `replicas` replicas.
-    pub fn open(path: &Path, replicas: u64) -> Result<Self, DiskError> {
+    /// Opens or creates the log file of a replica in a cluster with this charter.
+    pub fn open(path: &Path, charter: &Charter) -> Result<Self, DiskError> {
+        let replicas = charter.controllers.len() as u64;
         set_aside_if_unfinished(path, replicas).map_err(redb::Error::from)?;
         let database = open_when_free(path).map_err(redb::Error::from)?;
         fatewire_sys::folder::sync_parent(path).map_err(redb::Error::from)?;
@@ -113,11 +119,14 @@ impl Disk {
             [1, _] => convert_format_1(&database)?,
             _ => {}
         }
+        if let Some(difference) = stamp_settings(&database, charter)? {
+            return Err(DiskError::Settings(difference));
+        }
         let (writes, queue) = mpsc::channel();
         let disk = Self { database: Arc::new(database), writes };
         let database = disk.database.clone();
         let writer = thread::Builder::new().name("log".into());
-        writer.spawn(move || write_batches(&database, &queue)).map_err(redb::Error::from)?;
+        writer.spawn(move || write_batches(&database, &queue, replicas == 1)).map_err(redb::Error::from)?;
         Ok(disk)
     }
 
@@ -188,6 +197,29 @@ fn stamp(database: &Database, fields: [(&str, u64); 2]) -> Result<[u64; 2], redb
     Ok(stored)
 }
 
+/// Stores the charter's settings unless the file has some already, and returns the first that differs.
+fn stamp_settings(database: &Database, charter: &Charter) -> Result<Option<Difference>, redb::Error> {
+    let transaction = begin(database, true)?;
+    let mut settings = transaction.open_table(SETTINGS)?;
+    for (name, ours) in charter.settings() {
+        let stored = settings.insert(name, &*ours)?.map(|stored| stored.value().to_owned());
+        if let Some(theirs) = stored.filter(|stored| *stored != ours) {
+            return Ok(Some(Difference { name, ours, theirs }));
+        }
+    }
+    drop(settings);
+    transaction.commit()?;
+    Ok(None)
+}
+
+/// Begins a write. After a commit in one phase, the database takes damage to it for a torn write, and silently goes back
+/// to the commit before. Two phases cost a second flush, which only a replica with nobody to recover from needs.
+fn begin(database: &Database, two_phases: bool) -> Result<WriteTransaction, redb::Error> {
+    let mut transaction = database.begin_write()?;
+    transaction.set_two_phase_commit(two_phases);
+    Ok(transaction)
+}
+
 /// Rewrites every log entry of format 1 in the present format. It uses one transaction, so a crash leaves the file
 /// unchanged.
 fn convert_format_1(database: &Database) -> Result<(), DiskError> {
@@ -219,19 +251,19 @@ fn keys(rack: RackId, kind: RecordKind, indices: &RangeInclusive<u64>) -> RangeI
     (rack.0, kind as u8, *indices.start())..=(rack.0, kind as u8, *indices.end())
 }
 
-fn write_batches(database: &Database, queue: &mpsc::Receiver<Write>) {
+fn write_batches(database: &Database, queue: &mpsc::Receiver<Write>, two_phases: bool) {
     fatewire_sys::scheduling::run_urgently();
     while let Ok(first) = queue.recv() {
         let batch: Vec<_> = [first].into_iter().chain(queue.try_iter()).collect();
-        let result = commit(database, &batch).map_err(|error| error.to_string());
+        let result = commit(database, &batch, two_phases).map_err(|error| error.to_string());
         for write in batch {
             (write.done)(result.clone().map_err(io::Error::other));
         }
     }
 }
 
-fn commit(database: &Database, batch: &[Write]) -> Result<(), redb::Error> {
-    let transaction = database.begin_write()?;
+fn commit(database: &Database, batch: &[Write], two_phases: bool) -> Result<(), redb::Error> {
+    let transaction = begin(database, two_phases)?;
     let mut table = transaction.open_table(RECORDS)?;
     for Write { rack, edits, .. } in batch {
         for edit in edits {

@@ -11,7 +11,7 @@ use super::log::Log;
 use super::machine::{Reader, StateMachine};
 use super::peers::{Network, Peers, Rejection};
 use super::recovery::{LogStatus, Recovery};
-use super::{LogId, Raft, Record, ReplicaId, Snapshot, Types, voters};
+use super::{LogId, Raft, Record, ReplicaId, Snapshot, Types, era, voters};
 use crate::admission::{self, AdmissionQueue};
 use crate::calls::{self, PeerCall, RackReport};
 use crate::front::{Mail, Outbox};
@@ -26,6 +26,7 @@ use serde::Serialize;
 use std::collections::BTreeSet;
 use std::error::Error;
 use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
@@ -56,41 +57,40 @@ pub struct Group {
     elections: elections::Elections,
     changing_voters: Arc<tokio::sync::Mutex<()>>,
     redirected: relay::Redirected,
+    outbox: Outbox,
+    /// See [`LogStatus::in_touch`].
+    in_touch: AtomicBool,
 }
 
 impl Group {
     /// Reads the group's log, and starts to recover. A later failure is posted to `outbox`.
-    pub fn start(
-        rack: RackId,
-        empty: Rack,
-        peers: Arc<Peers>,
-        disk: &Disk,
-        outbox: Outbox,
-    ) -> Result<Arc<Self>, DiskError> {
+    pub fn start(rack: RackId, peers: Arc<Peers>, disk: &Disk, outbox: Outbox) -> Result<Arc<Self>, DiskError> {
         let group = Arc::new(Self {
             rack,
-            peers,
             log: Log::load(disk, rack)?,
-            reader: Reader::new(empty),
+            reader: Reader::new(peers.charter.empty_rack(rack)),
+            peers,
             recovery: Recovery::default(),
             raft: OnceLock::new(),
             proposals: AdmissionQueue::new(admission::COMMANDS),
             elections: Default::default(),
             changing_voters: Arc::default(),
             redirected: Default::default(),
+            outbox,
+            in_touch: AtomicBool::new(false),
         });
         let running = group.clone();
         tokio::spawn(async move {
-            if let Err(error) = running.run(&outbox).await {
-                outbox(Mail::Failed(format!("the log of rack {rack} has failed: {error}")));
+            if let Err(error) = running.run().await {
+                (running.outbox)(Mail::Failed(format!("the log of rack {rack} has failed: {error}")));
             }
         });
         Ok(group)
     }
 
-    async fn run(&self, outbox: &Outbox) -> Result<(), Box<dyn Error>> {
+    async fn run(&self) -> Result<(), Box<dyn Error>> {
         self.recovery.run(&self.peers, self.rack, &self.log).await?;
-        let machine = StateMachine::new(self.rack, self.reader.clone(), self.log.clone(), outbox.clone());
+        let machine = StateMachine::new(self.rack, self.reader.clone(), self.log.clone(), self.outbox.clone());
         let network = Network::new(self.peers.clone(), self.rack, self.log.clone());
         let config = Arc::new(self.settings().validate()?);
         let raft = Raft::new(self.peers.me, config, network, self.log.clone(), machine).await?;
@@ -99,6 +99,7 @@ impl Group {
         let mut leader = None;
         while changes.changed().await.is_ok() {
             let now = changes.borrow_watched().current_leader;
+            self.in_touch.fetch_or(changes.borrow_watched().state.is_leader(), Relaxed);
             if let Some(new) = now.filter(|_| std::mem::replace(&mut leader, now) != now) {
                 tracing::info!(rack = %self.rack, leader = self.peers.name(new), "elected");
             }
@@ -145,8 +146,38 @@ impl Group {
     }
 
     /// Tells recovery to stop waiting for the log of `replica`.
+    ///
+    /// Only a recovery can give the third replica its vote back without one of the two voters. So a member restarts if
+    /// nothing else keeps it from a majority, and must then be told again.
     pub fn abandon(&self, replica: ReplicaId) {
         self.recovery.abandon(replica);
+        let is_needed = voters::needed_with(&self.log.image().voters(), self.peers.me) == Some(replica);
+        let alone_unheard = self.peers.reachability.of(self.peers.me).is_some_and(|it| it.unheard == [replica].into());
+        if self.raft.get().is_some() && self.peers.count() == 3 && is_needed && alone_unheard {
+            self.restart("the only other voter was abandoned");
+        }
+    }
+
+    fn restart(&self, why: &str) {
+        tracing::warn!(rack = %self.rack, why, "restarting to recover");
+        (self.outbox)(Mail::Restart);
+    }
+
+    /// Whether `call` comes from a leader whose log lacks entries that this replica holds as committed. Raft never takes
+    /// those back, so it would put the leader's entries on top of a state that the leader does not have.
+    fn is_overruled_by(&self, raft: &Raft, call: &PeerCall) -> bool {
+        let theirs = match call {
+            PeerCall::Append(rpc) => rpc.prev_log_id.into_iter().chain(rpc.entries.iter().map(|it| it.log_id)),
+            PeerCall::Install(_, meta, _) => return self.lost_any(raft, meta.last_log_id),
+            _ => return false,
+        };
+        self.lost_any(raft, theirs)
+    }
+
+    fn lost_any(&self, raft: &Raft, theirs: impl IntoIterator<Item = LogId>) -> bool {
+        let snapshot = self.log.image().snapshot.as_ref().and_then(|(meta, _)| meta.last_log_id);
+        let committed = raft.metrics().borrow_watched().local_committed.max(snapshot);
+        committed.is_some_and(|committed| theirs.into_iter().any(|entry| era::gave_up(entry, committed)))
     }
 
     fn recently(&self, at: impl Instant) -> bool {
@@ -334,7 +365,9 @@ impl Group {
         });
         let (member, image) = (self.raft.get().is_some(), self.log.image());
         let partner = voters::partner(&image.voters(), self.peers.me);
-        LogStatus { member, leads: led.is_some() && led == image.vote, vote: image.vote, last: image.last(), partner }
+        let (leads, forced) = (led.is_some() && led == image.vote, !member && self.recovery.is_forced());
+        let in_touch = self.in_touch.load(Relaxed);
+        LogStatus { member, leads, forced, vote: image.vote, last: image.last(), partner, in_touch }
     }
 
     /// Handles a call from another replica, and returns the frame with the answer. A replica that is still recovering
@@ -344,7 +377,7 @@ impl Group {
             calls::frame(serial, &answer.map_err(|error| error.to_string()))
         }
         match (call, self.raft()) {
-            (PeerCall::LogStatus, _) => frame(serial, Ok::<_, String>(self.log_status())),
+            (PeerCall::LogStatus, _) => frame(serial, Ok::<_, String>((&self.peers.charter, self.log_status()))),
             (PeerCall::Image, _) => {
                 let image = self.log.image().clone();
                 frame(serial, Ok::<_, String>(image.first_piece()))
@@ -354,8 +387,14 @@ impl Group {
                 frame(serial, image.piece_after(last).ok_or("the log has changed"))
             }
             (_, Err(reason)) => frame(serial, Err::<(), _>(reason)),
+            (call, Ok(raft)) if self.is_overruled_by(raft, &call) => {
+                self.restart("a forced recovery gave up entries that this replica has applied");
+                frame(serial, Err::<(), _>("it is restarting"))
+            }
             (PeerCall::Append(rpc), Ok(raft)) => {
-                frame(serial, raft.append_entries(rpc).await.map(|answer| answer.map_err(Rejection::from)))
+                let answer = raft.append_entries(rpc).await;
+                self.in_touch.fetch_or(matches!(answer, Ok(Ok(_))), Relaxed);
+                frame(serial, answer.map(|answer| answer.map_err(Rejection::from)))
             }
             (PeerCall::Vote(rpc), Ok(raft)) => frame(serial, raft.vote(rpc).await),
             (PeerCall::PreVote(rpc), Ok(raft)) => {

@@ -5,7 +5,7 @@
 //! commit.
 
 use super::log::Log;
-use super::{EncodedState, Entry, LogId, Membership, Record, Snapshot, Types};
+use super::{EncodedState, Entry, LogId, Membership, Record, Snapshot, Types, era};
 use crate::front::{Mail, Outbox};
 use fatewire_control_state::{EarlyVerdict, Rack};
 use fatewire_wire::command::Outcome;
@@ -29,7 +29,18 @@ struct State {
 }
 
 impl State {
+    /// How many times the rack's counters jump when `entry` is applied next.
+    fn leaps_at(&self, entry: &Entry) -> u64 {
+        let recorded = matches!(&entry.payload, EntryPayload::Normal(record) if matches!(**record, Record::Leap));
+        era::of(Some(entry.log_id)) - era::of(self.meta.last_log_id) + u64::from(recorded)
+    }
+
     fn apply(&mut self, entry: &Entry, notify: impl FnMut(EarlyVerdict)) -> (Option<Outcome>, Option<Update>) {
+        // The updates are dropped. A subscriber may hold rows from the lost commands, so it gets a whole snapshot
+        // instead.
+        for _ in 0..self.leaps_at(entry) {
+            drop(self.rack.leap());
+        }
         self.meta.last_log_id = Some(entry.log_id);
         match &entry.payload {
             EntryPayload::Blank => {}
@@ -41,9 +52,7 @@ impl State {
                     let (outcome, update) = self.rack.apply_notifying(*unix_ns, *id, sender, command.clone(), notify);
                     return (Some(outcome), Some(update).filter(|update| !update.changes.is_empty()));
                 }
-                // The update is dropped. A subscriber may hold rows from the lost commands, so it gets a whole snapshot
-                // instead.
-                Record::Leap => drop(self.rack.leap()),
+                Record::Leap => {}
                 Record::Origin => self.rack.replay_origin(),
                 Record::Rules { rules, random } => self.rack.raise_rules(*rules, *random),
             },
@@ -172,16 +181,20 @@ impl Reader {
 pub struct StateMachine {
     id: RackId,
     state: State,
-    /// The log's last entry at startup. Nothing is posted to the front until this entry has been applied.
+    /// The log's last entry at startup, or the start of its vote's era if that is later. Nothing is posted to the front
+    /// until this has been reached.
     goal: Option<LogId>,
     snapshots: Snapshots,
     outbox: Outbox,
 }
 
 impl StateMachine {
-    /// Creates a state machine that counts as caught up once it has applied everything that `log` holds now.
+    /// Creates a state machine that counts as caught up once it has applied everything that `log` holds now, and any
+    /// leap that its vote has made.
     pub fn new(id: RackId, reader: Arc<Reader>, log: Log, outbox: Outbox) -> Self {
-        let (state, goal) = (reader.state.lock().clone(), log.image().last());
+        let (state, image) = (reader.state.lock().clone(), log.image());
+        let goal = image.last().max(Some(era::start(image.vote)));
+        drop(image);
         Self { id, state, goal, snapshots: Snapshots { reader, log }, outbox }
     }
 
@@ -210,7 +223,7 @@ impl RaftStateMachine<Types> for StateMachine {
         tokio::task::yield_now().await;
         while let Some((entry, responder)) = entries.try_next().await? {
             let reader = &self.snapshots.reader;
-            let mut lowered_priority = false;
+            let (has_leaped, mut lowered_priority) = (self.state.leaps_at(&entry) > 0, false);
             let (outcome, update) = self.state.apply(&entry, |early_verdict| {
                 let (declares, leads) = (early_verdict.declared.is_some(), responder.is_some());
                 if declares {
@@ -244,7 +257,6 @@ impl RaftStateMachine<Types> for StateMachine {
                 (self.outbox)(Mail::Update(self.id, update));
             }
             reader.note_tenants(&self.state.rack, tasks.into_iter());
-            let has_leaped = matches!(&entry.payload, EntryPayload::Normal(record) if matches!(**record, Record::Leap));
             reader.backlog.lock().push(entry);
             if has_leaped || !caught_up {
                 self.publish_rows();

@@ -2,6 +2,7 @@
 //! recovery.
 
 pub mod disk;
+mod era;
 pub mod group;
 mod log;
 mod machine;

@@ -4,6 +4,7 @@ use super::log::Log;
 use super::reach::Reachability;
 use super::{EncodedState, LogId, ReplicaId, Snapshot, Types, Vote, voters};
 use crate::calls::{self, Call, PeerCall};
+use crate::charter::Charter;
 use crate::front::{Mail, Outbox};
 use fatewire_wire::controller::ToController;
 use fatewire_wire::{RackId, Timing, encode};
@@ -67,22 +68,23 @@ pub struct Peers {
     pub timing: Timing,
     /// Which replicas can reach which.
     pub reachability: Reachability,
-    names: Vec<String>,
+    /// The settings that the replicas share.
+    pub charter: Charter,
     outbox: Outbox,
     waiting: Mutex<Waiting>,
     turns: BTreeMap<ReplicaId, tokio::sync::Mutex<()>>,
 }
 
 impl Peers {
-    /// Creates the peers of replica `me`. `names` lists all replicas, and calls to them go through `outbox`.
-    pub fn new(me: ReplicaId, names: Vec<String>, timing: Timing, outbox: Outbox) -> Self {
-        let turns = (0..names.len() as u64).map(|id| (id, Default::default())).collect();
-        Self { me, timing, reachability: Reachability::default(), names, outbox, waiting: Mutex::default(), turns }
+    /// Creates the peers of replica `me`. Calls to them go through `outbox`.
+    pub fn new(me: ReplicaId, charter: Charter, timing: Timing, outbox: Outbox) -> Self {
+        let turns = (0..charter.controllers.len() as u64).map(|id| (id, Default::default())).collect();
+        Self { me, timing, reachability: Reachability::default(), charter, outbox, waiting: Mutex::default(), turns }
     }
 
     /// The number of replicas, this one included.
     pub fn count(&self) -> u64 {
-        self.names.len() as u64
+        self.charter.controllers.len() as u64
     }
 
     /// Every replica but this one.
@@ -92,12 +94,15 @@ impl Peers {
 
     /// The replica with this name.
     pub fn named(&self, name: &str) -> Option<ReplicaId> {
-        (0..).zip(&self.names).find_map(|(id, known)| (known == name).then_some(id))
+        (0..).zip(&self.charter.controllers).find_map(|(id, known)| (known == name).then_some(id))
     }
 
     /// A replica's name.
     pub fn name(&self, id: ReplicaId) -> &str {
-        usize::try_from(id).ok().and_then(|index| self.names.get(index)).map_or("an unknown replica", String::as_str)
+        usize::try_from(id)
+            .ok()
+            .and_then(|index| self.charter.controllers.get(index))
+            .map_or("an unknown replica", String::as_str)
     }
 
     /// The names of these replicas, joined with "and".

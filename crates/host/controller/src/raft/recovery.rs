@@ -3,14 +3,19 @@
 //! Raft is unsafe if a voter forgets a vote or an entry, and a replica cannot tell whether its disk was wiped or rolled
 //! back. So it asks the other replicas for their votes and logs, and adopts a vote and a log that cover anything that
 //! its earlier incarnations may have promised. After that it is an ordinary member.
+//!
+//! Storing that log may take any time, and the others may commit meanwhile. So recovery adds nothing to a log that
+//! could make it win an election over those commits.
 
 #[cfg(test)]
 mod search;
 
 use super::log::{Image, Log};
 use super::peers::Peers;
-use super::{Entry, LogId, Record, ReplicaId, Vote};
+use super::voters::{self, Voters};
+use super::{Entry, LogId, ReplicaId, Vote, era};
 use crate::calls::PeerCall;
+use crate::charter::{Charter, Difference};
 use fatewire_wire::RackId;
 use fatewire_wire::timeouts::outlast;
 use futures_util::future::join_all;
@@ -20,17 +25,12 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
 /// How long a round of questions waits for its answers.
 const ROUND: Duration = Duration::from_millis(250);
 const ROUND_GAP: Duration = Duration::from_millis(20);
-
-/// The number of terms that a forced recovery skips, so that a lost log which turns up later never counts as the
-/// newest.
-const LEAP_TERMS: u64 = 1 << 16;
 
 /// What a replica tells a recovering replica about its vote and its log.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -39,16 +39,28 @@ pub struct LogStatus {
     pub member: bool,
     /// Whether the replica is the leader that `vote` elected.
     pub leads: bool,
+    /// Whether the replica is recovering, and the operator has told it to abandon a log.
+    pub forced: bool,
     pub vote: Option<Vote>,
     pub last: Option<LogId>,
     /// See [`super::voters::partner`].
     pub partner: Option<ReplicaId>,
+    /// Whether the replica has led, or has followed a leader, since it started.
+    pub in_touch: bool,
 }
 
 impl LogStatus {
     /// Whether the log holds nothing beyond the entry with which every log begins.
     fn blank(&self) -> bool {
         self.last.next_index() <= 1
+    }
+
+    /// Whether this replica took part in every election and commit, and `replica` is its only fellow voter.
+    ///
+    /// A leap may have gone on without it. Its log shows that only once it has the new era's entries, and its vote
+    /// only once it has heard from a leader.
+    fn vouches_for(&self, replica: ReplicaId) -> bool {
+        self.in_touch && self.partner == Some(replica) && self.last >= Some(era::start(self.vote))
     }
 }
 
@@ -79,6 +91,28 @@ impl Round<'_> {
         self.heard.values().map(|log_status| log_status.vote).fold(None, later)
     }
 
+    /// Whether the operator has abandoned a log. Every replica that hears of it leaps, so that none serves before the
+    /// leap.
+    fn forced(&self) -> bool {
+        self.heard.values().any(|log_status| log_status.forced)
+    }
+
+    /// The vote to adopt.
+    fn next_vote(&self, leap: bool) -> Option<Vote> {
+        later(self.vote(), leap.then(|| era::leap(self.vote())))
+    }
+
+    /// The id of the entry that makes every replica a voter again, if this replica must append one to a log that ends
+    /// at `last` with these `voters`. Without it, one of two voters could never be elected once the other is abandoned.
+    ///
+    /// No leader wrote this entry. So only one of the two may add it, because they commit nothing while one recovers.
+    /// It stays in the term of `last`, so that any later leader's entries outrank it, under an id that no replica has.
+    fn restoration(&self, leap: bool, last: LogId, voters: &Voters) -> Option<LogId> {
+        let author = RaftLeaderId::new(last.leader_id.term, last.leader_id.node_id + self.count);
+        let partner = voters::needed_with(voters, self.me)?;
+        (leap && !self.heard.contains_key(&partner)).then(|| LogId::new(author, last.index + 1))
+    }
+
     /// Decides whose log to adopt. The newest log among the answers is adopted in any of these cases:
     ///
     /// 1. A majority of the other replicas are members, and the latest leader is one of them. The leader's log then
@@ -98,8 +132,7 @@ impl Round<'_> {
         let leader_has_all = led && count(|log_status| log_status.member) > (self.count - 1) / 2;
         let best = self.heard.iter().max_by_key(|(id, log_status)| (log_status.last, **id == self.me));
         let (&from, best) = best.expect("a replica hears itself");
-        let partner_has_all =
-            self.heard.values().any(|log_status| log_status.member && log_status.partner == Some(self.me));
+        let partner_has_all = self.heard.values().any(|log_status| log_status.vouches_for(self.me));
         if partner_has_all || (leader_has_all && (silent.is_empty() || self.campaigns_over)) {
             Plan::Adopt { from, leap: false }
         } else if silent.is_empty() {
@@ -107,7 +140,7 @@ impl Round<'_> {
             if most_are_blank && !self.begun {
                 return Plan::Wait(silent);
             }
-            Plan::Adopt { from, leap: most_are_blank || !self.abandoned.is_empty() }
+            Plan::Adopt { from, leap: most_are_blank || self.forced() }
         } else if !leader_has_all && silent.iter().all(|id| self.abandoned.contains(id)) {
             Plan::Adopt { from, leap: true }
         } else {
@@ -124,7 +157,19 @@ fn later(one: Option<Vote>, other: Option<Vote>) -> Option<Vote> {
 #[derive(Default)]
 pub struct Recovery {
     abandoned: Mutex<BTreeSet<ReplicaId>>,
-    silent: Mutex<Vec<ReplicaId>>,
+    obstacle: Mutex<Obstacle>,
+}
+
+/// What kept the last round from ending the recovery.
+#[derive(Default)]
+enum Obstacle {
+    #[default]
+    None,
+    Silent {
+        replicas: Vec<ReplicaId>,
+        all_blank: bool,
+    },
+    Differs(ReplicaId, Difference),
 }
 
 impl Recovery {
@@ -133,15 +178,33 @@ impl Recovery {
         self.abandoned.lock().insert(replica);
     }
 
+    /// Whether the operator has abandoned a log.
+    pub fn is_forced(&self) -> bool {
+        !self.abandoned.lock().is_empty()
+    }
+
     /// A message that says which replicas the recovery is waiting for, and what the operator can do about it.
     pub fn reason(&self, peers: &Peers) -> String {
-        let (me, silent) = (peers.name(peers.me), self.silent.lock().clone());
-        let Some(first) = silent.first().map(|id| peers.name(*id)) else { return format!("{me} is catching up") };
-        format!(
-            "{me} has restarted and cannot catch up without {}; run `fatewire start {first}`, \
-             or if it is lost for good, `fatewire controller replace {first} --force`",
-            peers.list(silent.iter().copied())
-        )
+        let me = peers.name(peers.me);
+        match &*self.obstacle.lock() {
+            Obstacle::Differs(other, difference) => format!(
+                "{me} refuses {}, whose topology differs: {difference}; \
+                 start the host that is wrong from the others' topology, in a new folder",
+                peers.name(*other)
+            ),
+            Obstacle::Silent { replicas, all_blank } => {
+                let Some(first) = replicas.first().map(|id| peers.name(*id)) else {
+                    return format!("{me} is catching up");
+                };
+                let plight = if *all_blank { "cannot begin a new log" } else { "has restarted and cannot catch up" };
+                format!(
+                    "{me} {plight} without {}; run `fatewire start {first}`, \
+                     or if it is lost for good, `fatewire controller replace {first} --force`",
+                    peers.list(replicas.iter().copied())
+                )
+            }
+            Obstacle::None => format!("{me} is catching up"),
+        }
     }
 
     /// Returns once `log` is safe to vote with.
@@ -150,23 +213,31 @@ impl Recovery {
         let mut begun = false;
         loop {
             let campaigns_over = Instant::now() >= campaigns_end;
-            let mut heard = ask_around(peers, rack).await;
+            let (mut heard, differing) = ask_around(peers, rack).await;
             let mut image = log.image().clone();
-            heard.insert(peers.me, LogStatus { vote: image.vote, last: image.last(), ..LogStatus::default() });
-            let abandoned = self.abandoned.lock().clone();
+            let mut abandoned = self.abandoned.lock().clone();
+            let forced = !abandoned.is_empty();
+            // A replica that answers may be running Raft under other ids, so nothing goes on without it until it stops.
+            abandoned.retain(|id| !differing.contains_key(id));
+            heard.insert(peers.me, LogStatus { forced, vote: image.vote, last: image.last(), ..LogStatus::default() });
             let round =
                 Round { count: peers.count(), me: peers.me, heard, abandoned: &abandoned, campaigns_over, begun };
             begun |= !round.heard.values().all(LogStatus::blank);
             match round.plan() {
-                Plan::Wait(silent) => *self.silent.lock() = silent,
+                Plan::Wait(replicas) => {
+                    *self.obstacle.lock() = match differing.into_iter().next() {
+                        Some((other, difference)) => Obstacle::Differs(other, difference),
+                        None => Obstacle::Silent { replicas, all_blank: !begun },
+                    };
+                }
                 Plan::Adopt { from, leap } => {
-                    self.silent.lock().clear();
+                    *self.obstacle.lock() = Obstacle::None;
                     if from != peers.me {
                         let Some(copy) = copy_log(peers, from, rack, round.heard[&from].last).await else { continue };
                         image = copy;
                     }
-                    image.vote = later(image.vote, round.vote());
-                    complete(&mut image, peers, leap);
+                    image.vote = later(image.vote, round.next_vote(leap));
+                    complete(&mut image, &round, leap);
                     tracing::info!(%rack, from = peers.name(from), leap, entries = image.last().next_index(), "took the best log");
                     return log.adopt(image).await;
                 }
@@ -189,33 +260,31 @@ async fn copy_log(peers: &Peers, from: ReplicaId, rack: RackId, last: Option<Log
     Some(copy)
 }
 
-async fn ask_around(peers: &Peers, rack: RackId) -> BTreeMap<ReplicaId, LogStatus> {
+/// The status of each replica that answers with this one's charter, and how each of the others that answer differs.
+async fn ask_around(peers: &Peers, rack: RackId) -> (BTreeMap<ReplicaId, LogStatus>, BTreeMap<ReplicaId, Difference>) {
     let deadline = Instant::now() + ROUND + peers.timing.slack() * 2;
     let ask = |id| async move { Some((id, peers.call(id, rack, PeerCall::LogStatus, deadline).await.ok()?)) };
-    join_all(peers.others().map(ask)).await.into_iter().flatten().collect()
+    let answers: Vec<Option<(_, (Charter, LogStatus))>> = join_all(peers.others().map(ask)).await;
+    let (mut heard, mut differing) = (BTreeMap::new(), BTreeMap::new());
+    for (id, (charter, log_status)) in answers.into_iter().flatten() {
+        match peers.charter.difference(&charter) {
+            None => _ = heard.insert(id, log_status),
+            Some(difference) => _ = differing.insert(id, difference),
+        }
+    }
+    (heard, differing)
 }
 
-/// Prepares an adopted log for use. An empty log gets its first entry, which is the same on every replica. If `leap` is
-/// set, a [`Record::Leap`] is appended in a much later term.
-fn complete(image: &mut Image, peers: &Peers, leap: bool) {
-    let push = |image: &mut Image, term, leader, payload| {
-        let log_id = LogId::new(RaftLeaderId::new(term, leader), image.last().next_index());
-        image.entries.insert(log_id.index, Entry { log_id, payload });
-    };
+/// Prepares an adopted log for use. An empty log gets its first entry, which is the same on every replica.
+fn complete(image: &mut Image, round: &Round<'_>, leap: bool) {
     image.trim();
-    let all = vec![(0..peers.count()).collect()];
-    let all_vote = || EntryPayload::Membership(openraft::Membership::new_with_defaults(all.clone(), []));
-    if image.last().is_none() {
-        push(image, 0, 0, all_vote());
-    }
-    if leap {
-        let term = image.vote.map_or(0, |vote| vote.leader_id().term) + LEAP_TERMS;
-        // Make every replica a voter again, because the abandoned replica may be one of only two voters.
-        if image.voters() != all {
-            push(image, term, peers.me, all_vote());
-        }
-        push(image, term, peers.me, EntryPayload::Normal(Arc::new(Record::Leap)));
-        image.vote = Some(Vote::new_committed(term, peers.me));
+    let log_id = match image.last() {
+        None => Some(LogId::new(RaftLeaderId::new(0, 0), 0)),
+        Some(last) => round.restoration(leap, last, &image.voters()),
+    };
+    if let Some(log_id) = log_id {
+        let all = openraft::Membership::new_with_defaults(vec![(0..round.count).collect()], []);
+        image.entries.insert(log_id.index, Entry { log_id, payload: EntryPayload::Membership(all) });
     }
 }
 
@@ -226,7 +295,7 @@ mod tests {
     /// The status of a recovering replica that voted for replica 1 in `term`, and has `entries` entries from that term.
     fn restarted(term: u64, entries: u64) -> LogStatus {
         let last = entries.checked_sub(1).map(|index| LogId::new(RaftLeaderId::new(term, 1), index));
-        LogStatus { member: false, leads: false, vote: Some(Vote::new_committed(term, 1)), last, partner: None }
+        LogStatus { vote: Some(Vote::new_committed(term, 1)), last, ..LogStatus::default() }
     }
 
     fn follower(term: u64, entries: u64) -> LogStatus {
@@ -288,6 +357,12 @@ mod tests {
         let heard = (0..).zip([recovering, recovering, recovering, follower(1, 30), waiting]).collect();
         let round = Round { count: 5, me: 0, heard, abandoned: &BTreeSet::new(), campaigns_over: true, begun: false };
         assert_eq!(round.plan(), Plan::Wait(Vec::new()));
+    }
+
+    #[test]
+    fn a_replica_that_hears_of_a_forced_recovery_leaps_too() {
+        let forced = LogStatus { forced: true, ..restarted(2, 9) };
+        assert_eq!(plan(3, &[restarted(2, 8), LogStatus::default(), forced], &[], false), adopt(2, true));
     }
 
     #[test]

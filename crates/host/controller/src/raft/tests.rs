@@ -7,6 +7,7 @@ use super::machine::{Reader, StateMachine};
 use super::peers::{CALL_DEADLINE, Network, Peers};
 use super::{Entry, LogId, Record, Types, Vote};
 use crate::calls::{self, Call, PeerCall};
+use crate::charter::Charter;
 use crate::front::{Mail, Outbox};
 use fatewire_control_state::{Rack, Settings};
 use fatewire_wire::command::Command;
@@ -26,7 +27,7 @@ const RACK: RackId = RackId(7);
 
 fn disk() -> (TempDir, Disk) {
     let dir = TempDir::new().unwrap();
-    let disk = Disk::open(&dir.path().join("log"), 3).unwrap();
+    let disk = Disk::open(&dir.path().join("log"), &Charter::sample(3)).unwrap();
     (dir, disk)
 }
 
@@ -34,7 +35,7 @@ fn disk() -> (TempDir, Disk) {
 fn reopen(dir: &TempDir, replicas: u64) -> Result<Disk, DiskError> {
     let copy = tempfile::NamedTempFile::new_in(dir.path()).unwrap().keep().unwrap().1;
     std::fs::copy(dir.path().join("log"), &copy).unwrap();
-    Disk::open(&copy, replicas)
+    Disk::open(&copy, &Charter::sample(replicas))
 }
 
 fn image(term: u64, entries: u64) -> Image {
@@ -91,10 +92,25 @@ fn a_log_from_a_cluster_of_another_size_is_refused() {
 }
 
 #[test]
+fn a_log_that_was_written_under_other_settings_is_refused_and_kept() {
+    let (dir, _disk) = disk();
+    let (copy, same) = (dir.path().join("copy"), Charter::sample(3));
+    std::fs::copy(dir.path().join("log"), &copy).unwrap();
+    let controllers = ["c1", "c2", "c0"].map(String::from).into();
+    for (other, says) in [
+        (Charter { controllers, ..same.clone() }, "`controllers` is c0, c1, c2 there, and c1, c2, c0 here"),
+        (Charter { pipelines: 3, ..same.clone() }, "`pipelines` is 2 there, and 3 here"),
+    ] {
+        assert_eq!(Disk::open(&copy, &other).err().unwrap().to_string(), says);
+    }
+    Disk::open(&copy, &same).unwrap();
+}
+
+#[test]
 fn a_new_incarnation_waits_for_the_last_one_to_let_go_of_the_file() {
     let (dir, last_incarnation) = disk();
     let path = dir.path().join("log");
-    let next_incarnation = std::thread::spawn(move || Disk::open(&path, 3).map(drop));
+    let next_incarnation = std::thread::spawn(move || Disk::open(&path, &Charter::sample(3)).map(drop));
     std::thread::sleep(Duration::from_millis(100));
     assert!(!next_incarnation.is_finished());
     drop(last_incarnation);
@@ -104,9 +120,8 @@ fn a_new_incarnation_waits_for_the_last_one_to_let_go_of_the_file() {
 #[tokio::test]
 async fn a_few_large_commands_do_not_leave_a_log_too_large_to_copy() {
     let (_dir, disk) = disk();
-    let peers = Arc::new(Peers::new(0, vec!["c0".into()], Timing::LOOPBACK, Arc::new(drop)));
-    let rack = Rack::new(Settings { rack: RACK, pipelines: 2, tables: Default::default() });
-    let group = Group::start(RACK, rack, peers, &disk, Arc::new(drop)).unwrap();
+    let peers = Arc::new(Peers::new(0, Charter::sample(1), Timing::LOOPBACK, Arc::new(drop)));
+    let group = Group::start(RACK, peers, &disk, Arc::new(drop)).unwrap();
     let pause = || tokio::time::sleep(Duration::from_millis(10));
     let scene = async {
         for serial in 0..20 {
@@ -133,9 +148,8 @@ async fn a_few_large_commands_do_not_leave_a_log_too_large_to_copy() {
 fn replica_beside(source: Arc<Group>, disk: &Disk) -> Arc<Group> {
     let (calls, mut queue) = tokio::sync::mpsc::unbounded_channel();
     let outbox: Outbox = Arc::new(move |mail| drop(calls.send(mail)));
-    let peers = Arc::new(Peers::new(1, vec!["c0".into(), "c1".into()], Timing::LOOPBACK, outbox));
-    let rack = Rack::new(Settings { rack: RACK, pipelines: 2, tables: Default::default() });
-    let group = Group::start(RACK, rack, peers.clone(), disk, Arc::new(drop)).unwrap();
+    let peers = Arc::new(Peers::new(1, Charter::sample(2), Timing::LOOPBACK, outbox));
+    let group = Group::start(RACK, peers.clone(), disk, Arc::new(drop)).unwrap();
     tokio::spawn(async move {
         while let Some(Mail::Call(_, frame)) = queue.recv().await {
             let (serial, body) = calls::split(&frame).unwrap();
@@ -159,9 +173,8 @@ async fn a_log_that_outran_its_compaction_is_copied_in_pieces() {
     }
     Log::load(&full, RACK).unwrap().adopt(burst.clone()).await.unwrap();
     // The source's own calls are dropped, so it never finishes recovery, and therefore never compacts its log.
-    let peers = Arc::new(Peers::new(0, vec!["c0".into(), "c1".into()], Timing::LOOPBACK, Arc::new(drop)));
-    let rack = Rack::new(Settings { rack: RACK, pipelines: 2, tables: Default::default() });
-    let behind = replica_beside(Group::start(RACK, rack, peers, &full, Arc::new(drop)).unwrap(), &empty);
+    let peers = Arc::new(Peers::new(0, Charter::sample(2), Timing::LOOPBACK, Arc::new(drop)));
+    let behind = replica_beside(Group::start(RACK, peers, &full, Arc::new(drop)).unwrap(), &empty);
     let recovery = async {
         while behind.report().recovering {
             tokio::time::sleep(Duration::from_millis(10)).await;
@@ -172,12 +185,26 @@ async fn a_log_that_outran_its_compaction_is_copied_in_pieces() {
     assert_eq!((copy.last(), copy.entries.len()), (burst.last(), 70));
 }
 
+#[tokio::test]
+async fn a_replica_takes_no_log_from_one_that_numbers_the_replicas_differently() {
+    let ((_dir, theirs), (_other, ours)) = (disk(), disk());
+    let charter = Charter { controllers: vec!["c1".into(), "c0".into()], ..Charter::sample(2) };
+    let peers = Arc::new(Peers::new(1, charter, Timing::LOOPBACK, Arc::new(drop)));
+    let group = replica_beside(Group::start(RACK, peers, &theirs, Arc::new(drop)).unwrap(), &ours);
+    group.abandon(0);
+    while !group.has_caught_up().unwrap_err().contains("c1 refuses c0, whose topology differs: `controllers` is c1, c0")
+    {
+        assert!(group.report().recovering);
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+}
+
 /// Writes a log, applies `damage` to the file and opens it. Returns the number of entries, and the number of files that
 /// were set aside.
 fn open_damaged(replicas: u64, entries: u64, damage: fn(&mut Vec<u8>)) -> Result<(usize, usize), DiskError> {
     let (source, dir) = (TempDir::new().unwrap(), TempDir::new().unwrap());
     let (written, path) = (source.path().join("log"), dir.path().join("log"));
-    let disk = Disk::open(&written, replicas).unwrap();
+    let disk = Disk::open(&written, &Charter::sample(replicas)).unwrap();
     let (done, result) = std::sync::mpsc::channel();
     let edits =
         image(1, entries).entries.iter().map(|(index, entry)| Edit::put(RecordKind::Entry, *index, entry)).collect();
@@ -186,7 +213,7 @@ fn open_damaged(replicas: u64, entries: u64, damage: fn(&mut Vec<u8>)) -> Result
     let mut bytes = std::fs::read(written).unwrap();
     damage(&mut bytes);
     std::fs::write(&path, bytes).unwrap();
-    let entries = Log::load(&Disk::open(&path, replicas)?, RACK)?.image().entries.len();
+    let entries = Log::load(&Disk::open(&path, &Charter::sample(replicas))?, RACK)?.image().entries.len();
     Ok((entries, dir.path().read_dir().unwrap().count() - 1))
 }
 
@@ -213,7 +240,7 @@ fn a_used_log_without_its_first_bytes_is_set_aside_only_if_other_replicas_have_o
 
 #[tokio::test]
 async fn an_unanswered_heartbeat_is_given_up_long_before_other_calls() {
-    let peers = Arc::new(Peers::new(0, vec!["c0".into(), "c1".into()], Timing::LOOPBACK, Arc::new(drop)));
+    let peers = Arc::new(Peers::new(0, Charter::sample(2), Timing::LOOPBACK, Arc::new(drop)));
     let (_dir, disk) = disk();
     let mut mute =
         Network::new(peers, RACK, Log::load(&disk, RACK).unwrap()).new_client(1, &openraft::EmptyNode {}).await;
@@ -232,8 +259,8 @@ async fn a_replica_that_was_dropped_from_the_voters_asks_for_no_vote() {
         image.entries.get_mut(&1).unwrap().payload = EntryPayload::Membership(members);
         let log = Log::load(&disk, RACK).unwrap();
         log.adopt(image).await.unwrap();
-        let names = ["c0", "c1", "c2"].map(String::from).into();
-        let peers = Peers::new(0, names, Timing::LOOPBACK, Arc::new(move |mail| calls.send(mail).unwrap()));
+        let peers =
+            Peers::new(0, Charter::sample(3), Timing::LOOPBACK, Arc::new(move |mail| calls.send(mail).unwrap()));
         let mut network = Network::new(Arc::new(peers), RACK, log).new_client(1, &openraft::EmptyNode {}).await;
         let request = openraft::raft::VoteRequest::new(Vote::new(2, 0), None);
         drop(futures_util::FutureExt::now_or_never(network.vote(request, RPCOption::new(RAFT_HEARTBEAT))));

@@ -32,6 +32,11 @@ pub fn partner(last: &Voters, me: ReplicaId) -> Option<ReplicaId> {
     }
 }
 
+/// The other of two voters, if `me` is one of them and the configuration `last` needs both. It may be a joint one.
+pub fn needed_with(last: &Voters, me: ReplicaId) -> Option<ReplicaId> {
+    last.iter().find_map(|voters| partner(&vec![voters.clone()], me))
+}
+
 /// Whether replica `me` may campaign when its log ends in the configuration `last`.
 ///
 /// `openraft` would let the third replica campaign during a change. As the leader, that replica would keep counting
