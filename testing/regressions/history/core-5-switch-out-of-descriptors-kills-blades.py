@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: switch out of descriptors kills blades
 """A switch that runs out of descriptors has healthy blades declared dead, and a mirrored region is lost with no fault.
 
 The rack starts with a hard limit of LIMIT open files (2,048 to be quick; `doctor` asks for 16,384, for which use LIMIT=16384 TASKS=7000). Ordinary library tasks (`bench pages`), far fewer than the rack admits, use up the switch's descriptors with their links.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: no thread to spare kills both mirrors
 """While the rack's user is at its limit on processes for a moment, creating a region makes both of its blades exit, and older mirrored data is lost.
 
 The rack runs as a user of its own with `ulimit -u` of 300. Other processes of that user fill the limit, as a `make -j` can. A blade starts a data lane's thread when a pipeline first dials it, and exits if it cannot.

@@ -10,7 +10,7 @@ use fatewire_wire::machine::Exit;
 use fatewire_wire::{Lane, Machine, PipelineId, Time};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::os::fd::AsFd;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 use std::{io, thread};
 
@@ -22,6 +22,9 @@ const LANE_SPIN: Duration = Duration::from_millis(1);
 /// one accept thread for each so many descriptors, but no more than one for each so many pipelines.
 const DESCRIPTORS_PER_ACCEPT_THREAD: u64 = 4096;
 const PIPELINES_PER_ACCEPT_THREAD: usize = 4;
+
+/// How soon mail is offered again to a lane that could not start.
+const RESTART_DELAY: Duration = Duration::from_millis(10);
 
 /// How a part runs its data lanes.
 #[derive(Clone, Debug, Default)]
@@ -81,7 +84,7 @@ where
             credentials: credentials.clone(),
             control: driver.mailbox(),
             data: (0..pipelines).map(|_| OnceLock::new()).collect(),
-            failure: OnceLock::new(),
+            is_starved: Mutex::new(false),
             run: Box::new(move |pipeline, mut driver| {
                 if let Some(core) = options.lane_cores[usize::from(pipeline.0)]
                     && let Err(error) = pin_to_core(core)
@@ -104,25 +107,24 @@ where
             }),
         });
         driver.outbox = Some(Outbox::new(lanes.clone()));
-        let routes = lanes.clone();
         let accept_threads =
             usize::try_from(options.descriptors.div_ceil(DESCRIPTORS_PER_ACCEPT_THREAD)).unwrap_or(usize::MAX);
         let accept_threads = accept_threads.min(usize::from(pipelines) / PIPELINES_PER_ACCEPT_THREAD).max(1);
         let acceptor = Acceptor::open(listener, credentials, pipelines, accept_threads, move |lane, peer, stream| {
-            if let Some(mailbox) = routes.mailbox(lane) {
+            if let Some(mailbox) = lanes.mailbox(lane) {
                 mailbox.hand_over(peer, stream);
             }
         })?;
-        io::Result::Ok((driver, lanes, acceptor))
+        io::Result::Ok((driver, acceptor))
     };
-    let (mut driver, lanes, _acceptor) = match start() {
+    let (mut driver, _acceptor) = match start() {
         Ok(started) => started,
         Err(error) => return Exit::Failed(format!("cannot start to serve: {error}")),
     };
     driver.take_control();
     loop {
         driver.turn(&mut control, Time::NEVER);
-        if let Some(exit) = control.exit().or_else(|| lanes.failure.get().cloned()) {
+        if let Some(exit) = control.exit() {
             return exit;
         }
     }
@@ -133,24 +135,30 @@ type RunLane<Mail> = dyn Fn(PipelineId, Driver<Mail>) + Send + Sync;
 struct Lanes<Mail> {
     credentials: Credentials,
     control: Mailbox<Mail>,
-    data: Vec<OnceLock<Option<Mailbox<Mail>>>>,
-    failure: OnceLock<Exit>,
+    data: Vec<OnceLock<Mailbox<Mail>>>,
+    /// Whether the last attempt to start a lane failed. It is locked while a lane starts.
+    is_starved: Mutex<bool>,
     run: Box<RunLane<Mail>>,
 }
 
 impl<Mail: Send + 'static> Lanes<Mail> {
-    /// Returns the mailbox of `lane`, and starts the lane first if necessary. If that fails the part exits, since it
-    /// cannot serve that lane's groups.
+    /// Returns the mailbox of `lane`, and starts the lane first if necessary. That fails while the process can get no
+    /// thread or descriptor. The lane's links are then closed and its mail waits, and the other lanes carry on.
     fn mailbox(self: &Arc<Self>, lane: Lane) -> Option<&Mailbox<Mail>> {
         let Lane::Data(pipeline) = lane else { return Some(&self.control) };
-        let start = || {
-            let fail = |error: &io::Error| {
-                self.failure.get_or_init(|| Exit::Failed(format!("cannot start lane {pipeline}: {error}")));
-                self.control.wake();
-            };
-            self.start(pipeline).inspect_err(fail).ok()
-        };
-        self.data[usize::from(pipeline.0)].get_or_init(start).as_ref()
+        let slot = &self.data[usize::from(pipeline.0)];
+        if slot.get().is_none() {
+            let mut is_starved = self.is_starved.lock().expect("nothing panics under the lock");
+            if slot.get().is_none() {
+                match self.start(pipeline) {
+                    Ok(mailbox) => _ = slot.set(mailbox),
+                    Err(_) if *is_starved => {}
+                    Err(error) => tracing::warn!("cannot start lane {pipeline}, so its requests wait: {error}"),
+                }
+                *is_starved = slot.get().is_none();
+            }
+        }
+        slot.get()
     }
 
     fn start(self: &Arc<Self>, pipeline: PipelineId) -> io::Result<Mailbox<Mail>> {
@@ -185,9 +193,10 @@ impl<Mail> Outbox<Mail> {
         Mail: Send + 'static,
     {
         let batches = (0..=lanes.data.len()).map(|_| Vec::new()).collect();
-        let deliver = move |lane, batch: &mut Vec<Mail>| match lanes.mailbox(lane) {
-            Some(mailbox) => mailbox.post_all(batch),
-            None => batch.clear(),
+        let deliver = move |lane, batch: &mut Vec<Mail>| {
+            if let Some(mailbox) = lanes.mailbox(lane) {
+                mailbox.post_all(batch);
+            }
         };
         Self { batches, addressed: Vec::new(), deliver: Box::new(deliver) }
     }
@@ -201,9 +210,17 @@ impl<Mail> Outbox<Mail> {
         batch.push(mail);
     }
 
+    /// Delivers the batches, and keeps those whose lanes cannot start.
     pub fn deliver(&mut self) {
-        for lane in self.addressed.drain(..) {
-            (self.deliver)(lane, &mut self.batches[position(lane)]);
-        }
+        self.addressed.retain(|lane| {
+            let batch = &mut self.batches[position(*lane)];
+            (self.deliver)(*lane, batch);
+            !batch.is_empty()
+        });
+    }
+
+    /// When [`Outbox::deliver`] should be called again for the batches that it has kept.
+    pub fn retry_at(&self) -> Option<Time> {
+        (!self.addressed.is_empty()).then(|| crate::now() + RESTART_DELAY)
     }
 }

@@ -4,11 +4,11 @@ use fatewire_sys::untrusted;
 use rustix::net::{RecvFlags, recv};
 use socket2::Socket;
 use std::ops::Deref;
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, BorrowedFd};
 
 /// A link's socket. If it was accepted from a Unix listener, it is read and closed through [`untrusted`].
 pub struct LinkSocket {
-    /// This is `None` only while the value is being dropped or converted.
+    /// This is `None` only while the value is being dropped.
     socket: Option<Socket>,
     untrusted: bool,
 }
@@ -37,12 +37,6 @@ impl AsFd for LinkSocket {
     #[inline]
     fn as_fd(&self) -> BorrowedFd<'_> {
         (**self).as_fd()
-    }
-}
-
-impl From<LinkSocket> for OwnedFd {
-    fn from(mut socket: LinkSocket) -> Self {
-        socket.socket.take().expect("it has not been dropped").into()
     }
 }
 

@@ -249,12 +249,6 @@ impl Stream {
     }
 }
 
-impl From<Stream> for OwnedFd {
-    fn from(stream: Stream) -> Self {
-        stream.carrier.socket.into()
-    }
-}
-
 fn decrypt(tls: &mut rustls::Connection, mut sealed: &[u8], plain: &mut Vec<u8>) -> Result<(), LinkError> {
     while !sealed.is_empty() {
         if tls.read_tls(&mut sealed)? == 0 {

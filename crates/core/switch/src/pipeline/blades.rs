@@ -15,6 +15,9 @@ struct Blade {
     /// The number of rounds for which the blade has sent nothing since a ping. Rounds are counted in place of time, so
     /// that a stall of this thread does not count against the blade.
     unanswered: Option<u32>,
+    /// Whether the last ping went out on the current link. A round counts only then, since a link that cannot be made
+    /// or kept shows that one end lacks descriptors or threads, and not that the blade is stuck.
+    pinged: bool,
     /// After any group finds the blade late, all groups prefer other replicas for their reads until this time.
     avoided_until: Time,
 }
@@ -73,7 +76,8 @@ impl Blades {
     /// Forgets `link`, and returns the blade at its other end, if it led to one.
     pub fn closed(&mut self, link: LinkId) -> Option<Incarnation> {
         let (incarnation, _) = self.by_link.remove(&link)?;
-        self.blades.entry(incarnation).or_default().link = None;
+        let blade = self.blades.entry(incarnation).or_default();
+        (blade.link, blade.pinged) = (None, false);
         Some(incarnation)
     }
 
@@ -92,7 +96,8 @@ impl Blades {
                 blade.unanswered = None;
                 continue;
             }
-            let rounds = blade.unanswered.map_or(0, |rounds| rounds + 1);
+            let rounds = blade.unanswered.map_or(0, |rounds| rounds + u32::from(blade.pinged));
+            blade.pinged = blade.link.is_some();
             blade.unanswered = Some(rounds);
             report.unanswered.push((*incarnation, ROUND * rounds));
             if let Some(link) = blade.link {

@@ -375,6 +375,7 @@ impl<Mail> Driver<Mail> {
             .map(|(deadline, _)| deadline)
             .into_iter()
             .chain(self.polled.next_trim)
+            .chain(self.outbox.as_ref().and_then(Outbox::retry_at))
             .min()
             .unwrap_or(Time::NEVER)
     }
@@ -470,8 +471,11 @@ impl<Mail> Io<Mail> for Driver<Mail> {
 
     fn liveness_link(&mut self, id: LinkId) {
         self.write(id);
-        if let Some(Err(error)) = self.remove(id).map(|link| fatewire_sys::liveness_link::hold(link.stream.into())) {
-            tracing::warn!("cannot keep a liveness link, so its peer will take this part for dead: {error}");
+        let Some(link) = self.links.get(id) else { return };
+        match link.stream.socket().try_clone().and_then(|socket| fatewire_sys::liveness_link::hold(socket.into())) {
+            Ok(()) => drop(self.remove(id)),
+            // The peer would take a closed link for this part's death, so the link stays in this driver.
+            Err(error) => tracing::warn!("a liveness link has no thread, so a crash will be noticed later: {error}"),
         }
     }
 

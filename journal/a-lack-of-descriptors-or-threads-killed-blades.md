@@ -1,0 +1,14 @@
+# A lack of descriptors or threads killed healthy blades (core-5, core-9)
+
+Found by a model tester, and fixed by a model.
+
+**How it showed.** In core-5, ports had used up the switch's descriptors, and two blades "went silent". In core-9, the rack's user was at its limit on processes, and both mirrors exited. Each lost mirrored data.
+
+**Cause.** A pipeline counted rounds without an answer although it had no link on which to ask. A part exited when it could not start a data lane.
+
+**Fix.** A round counts only if its ping went out on a link that is still open. A lane that cannot start closes its new link and keeps its mail, and is tried again.
+A liveness link that gets no thread had the same fault, since its closing means a crash. It stays with the control lane.
+
+**Cost.** Requests that need the new link or lane wait for as long as the shortage lasts. The switch keeps no descriptors back for its own dials.
+
+**Tests.** `a_blade_is_not_stuck_while_no_link_to_it_can_be_made` in the switch, `lane_start` in the network crate, and the scripts `core-5` and `core-9`.
