@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: switch cut from controller is never replaced
 """An active switch that is cut off from the controller replicas alone is never replaced, and the rack stays stuck.
 
 `fatewire inject` cuts the active switch off from the three replicas. The standby, the replicas and every blade still hear each other. The standby goes on

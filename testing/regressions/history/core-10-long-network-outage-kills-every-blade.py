@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: long network outage kills every blade
 """After a minute in which the whole network is down, the rack declares its healthy blades dead, and mirrored memory is lost.
 
 Four hosts lose each other for OUTAGE seconds (default 65), as when a network switch reboots. No process fails, and the standby's host is back LAG seconds (4) after the others. The active switch's own TCP timeouts close its links, which it takes for crashes. It proposes those deaths

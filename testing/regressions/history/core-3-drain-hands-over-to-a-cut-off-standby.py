@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: drain hands over to a cut off standby
 """Draining the active switch hands the rack to a standby that cannot reach some parts. Tasks die, and mirrored data is lost.
 
 The standby is cut off from a processor blade and from two of four memory blades. Nothing notices, and `status` says `healthy`. `fatewire drain` of the active switch succeeds, and

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: page links black hole loses both copies
 """The active switch's host drops its large packets, as with a wrong MTU. The rack declares the healthy blades dead in place of that switch, and loses a mirrored region.
 
 Only host a, which runs nothing but the active switch, is at fault. Heartbeats and leases are small and pass; pages do not. A blade whose page link is stuck is declared dead with no second opinion.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: silent blade is never declared
 """An active switch that reaches only one of three replicas never has a silent blade declared dead, and is not replaced either.
 
 `inject` cuts the active switch off from the two followers. It still hears the leader and the standby, its rows are current, its commands commit, and `status` says `healthy`.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: drain promotes a cut off standby
 """The standby switch cannot reach a processor, which harms nobody. `drain` of the active switch goes ahead.
 
 The processor is declared dead, and its task fails. Uses operator/oplib.py. CONTROL=1 has the cut, and no drain.

@@ -49,6 +49,8 @@ pub enum Fault {
     Cut(Vec<PartIndex>, Vec<PartIndex>),
     /// Like `Cut`, but in both directions.
     Split(Vec<PartIndex>, Vec<PartIndex>),
+    /// Like `Cut`, but only on the links that carry pages.
+    CutPageLinks(Vec<PartIndex>, Vec<PartIndex>),
     /// Frames from the parts in the first list to those in the second are delayed by this much.
     Slow(Vec<PartIndex>, Vec<PartIndex>, Nanos),
     /// Some links between two parts break, and lose what is in flight.
@@ -80,7 +82,7 @@ impl Fault {
             }
             Replace(it) => vec![*it],
             PowerLoss(parts) | Reboot(parts) | DisksLost(parts) => parts.clone(),
-            Cut(a, b) | Split(a, b) | Slow(a, b, _) => [&a[..], b].concat(),
+            Cut(a, b) | Split(a, b) | CutPageLinks(a, b) | Slow(a, b, _) => [&a[..], b].concat(),
             Reset(a, b) | ResetPageLinks(a, b) | SwapDisks(a, b) => vec![*a, *b],
             Rot(_) | RotPage(..) | ReadsFail(_) | Election | Drain(_) | PauseTask(_) => Vec::new(),
         }
@@ -199,6 +201,7 @@ impl Rig {
                     self.world.slow_down(self.parts[from].site, self.parts[to].site, delay);
                 }
             }
+            Fault::CutPageLinks(ref from, ref to) => self.cut_page_links(from, to, true),
             Fault::Cut(..) | Fault::Split(..) => {}
         }
     }
@@ -234,6 +237,7 @@ impl Rig {
                     self.world.resume(process);
                 }
             }
+            Fault::CutPageLinks(ref from, ref to) => self.cut_page_links(from, to, false),
             Fault::PauseTask(task) => self.world.resume(self.tasks[task].process),
             Fault::Replace(part) => {
                 let site = self.parts[part].replaced.take().expect("a part is replaced once at a time");
@@ -251,6 +255,12 @@ impl Rig {
     }
 
     /// Submits the operator's command that declares the part's present incarnation dead.
+    fn cut_page_links(&mut self, from: &[PartIndex], to: &[PartIndex], is_cut: bool) {
+        for (from, to) in pairs(from, to) {
+            self.world.cut_page_links(self.parts[from].site, self.parts[to].site, is_cut);
+        }
+    }
+
     pub(crate) fn declare_dead(&mut self, part: PartIndex) {
         let part = self.parts[part].name.clone();
         let epoch = self.view().part_named(&part).map(|(_, row)| row.epoch).unwrap_or_default();

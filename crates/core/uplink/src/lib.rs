@@ -187,6 +187,11 @@ impl Uplink {
         self.tell_all(&ToController::Probe(now), io);
     }
 
+    /// The send time of the latest probe that a majority has answered.
+    pub fn majority_probed(&self) -> Time {
+        self.majority(|replica| replica.probed)
+    }
+
     /// Whether a majority has recently answered a probe within a third of a switch's lease.
     pub fn majority_is_quick(&self, now: Time) -> bool {
         self.quick_at.is_some_and(|at| now.since(at) < self.timing.switch_lease() * 2)
@@ -268,7 +273,7 @@ impl Uplink {
             }
             FromController::Probed(asked) => {
                 replica.probed = replica.probed.max(asked);
-                if now.since(self.majority(|replica| replica.probed)) <= self.timing.switch_lease() / 3 {
+                if now.since(self.majority_probed()) <= self.timing.switch_lease() / 3 {
                     self.quick_at = Some(now);
                 }
             }

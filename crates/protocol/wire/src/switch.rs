@@ -48,7 +48,7 @@ pub struct Beat {
 }
 
 /// The active switch's request for a lease.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Renewal {
     /// The epoch of the active switch.
     pub switch: SwitchEpoch,
@@ -56,8 +56,8 @@ pub struct Renewal {
     pub asked: Time,
     /// The active switch's assessment of its own connectivity.
     pub condition: Condition,
-    /// The number of blades and processors that the active switch does not hear.
-    pub unheard: usize,
+    /// The blades and processors that the active switch does not hear.
+    pub unheard: Vec<Incarnation>,
     /// The active switch's timeouts, which differ from the standby's while the hosts take on a new round trip.
     pub timing: Timing,
 }
@@ -75,6 +75,12 @@ pub enum Condition {
     /// The standby would lose less than the active switch by declaring the parts that it does not hear, and should take
     /// over.
     CutOff,
+    /// No controller majority answers the switch. The standby should take over if one answers it, and if it hears as
+    /// many parts.
+    NoMajority,
+    /// Some blades answer the switch's heartbeats but not its requests for pages, and their deaths would do harm. The
+    /// standby should take over as for `NoMajority`.
+    Stalled,
 }
 
 /// The standby's report of its own connectivity.

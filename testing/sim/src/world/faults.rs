@@ -103,6 +103,13 @@ impl World {
         }
     }
 
+    /// Starts or stops holding back what `from` sends to `to` on the links that carry pages.
+    pub fn cut_page_links(&mut self, from: SiteId, to: SiteId, is_cut: bool) {
+        self.net.page_cuts.retain(|cut| *cut != (from, to));
+        self.net.page_cuts.extend(is_cut.then_some((from, to)));
+        self.net.retry_stuck(RETRANSMIT);
+    }
+
     /// Delays whatever `from` sends to `to`.
     pub fn slow_down(&mut self, from: SiteId, to: SiteId, delay: Nanos) {
         self.net.delays.push((from, to, delay));

@@ -286,7 +286,9 @@ impl World {
         let (sender, receiver) = (&self.processes[pipe.from.process], &self.processes[to.process]);
         let cut = sender.output_held
             || !self.sites[receiver.site].powered
-            || self.net.cuts.contains(&(sender.site, receiver.site));
+            || self.net.cuts.contains(&(sender.site, receiver.site))
+            || (self.net.page_cuts.contains(&(sender.site, receiver.site))
+                && self.net.lane_dialled(net::link_of(index)) != Lane::Control);
         if cut && !pipe.local {
             return self.net.stuck.push(index);
         }

@@ -61,6 +61,8 @@ pub(super) struct Net {
     pub stuck: Vec<usize>,
     /// The directed pairs of sites that are cut. A pair appears once for each fault that cuts it.
     pub cuts: Vec<(SiteId, SiteId)>,
+    /// Like `cuts`, but only for the links that carry pages.
+    pub page_cuts: Vec<(SiteId, SiteId)>,
     /// Directed pairs of sites, each with the time that a fault adds to every frame between them.
     pub delays: Vec<(SiteId, SiteId, Nanos)>,
     /// The site of each process.
@@ -83,6 +85,7 @@ impl Net {
             pipes: Vec::new(),
             stuck: Vec::new(),
             cuts: Vec::new(),
+            page_cuts: Vec::new(),
             delays: Vec::new(),
             sites: Vec::new(),
             back_off: 0,

@@ -331,3 +331,169 @@ fn the_switch_says_whose_fault_a_silence_is() {
         assert!(it.trouble().ends_with("does not hear mem0, and it is not known which end is at fault"));
     });
 }
+
+/// The links between a switch's host and all others break, as when TCP gives them up.
+fn time_out_links(it: &mut Fixture, switch: PartIndex) {
+    for part in it.all_but(&it.active) {
+        // Each reset breaks only some of the links.
+        for _ in 0..20 {
+            it.rig.inject(&Fault::Reset(switch, part));
+            it.rig.lift(&Fault::Reset(switch, part));
+        }
+    }
+}
+
+#[test]
+fn links_that_time_out_in_a_network_outage_kill_nobody() {
+    play(|it| {
+        let switch = it.rig.active_switch();
+        it.fault(Fault::Split(it.standby.clone(), it.all_but(&it.standby)));
+        let outage = Fault::Split(it.active.clone(), it.all_but(&it.active));
+        it.rig.inject(&outage);
+        it.rig.run_for(25 * SECOND);
+        time_out_links(it, switch);
+        it.rig.lift(&outage);
+        it.rig.run_for(2 * SECOND);
+        assert!(it.all_but(&it.rig.parts(PartKind::Controller)).into_iter().all(|part| !it.rig.has_died(part)));
+        it.settles_after(0);
+    });
+}
+
+#[test]
+fn the_last_copy_s_grace_begins_when_the_switch_is_back() {
+    // In the second outage the switches hear each other, and the active one keeps its lease.
+    for keeps_lease in [false, true] {
+        play(|it| {
+            let (switches, blades) = (it.rig.parts(PartKind::Switch), it.rig.parts(PartKind::Memory));
+            it.fault(Fault::Split(switches.clone(), blades));
+            let others = [it.rig.parts(PartKind::Controller), if keeps_lease { Vec::new() } else { switches.clone() }];
+            let outage = Fault::Split(switches, others.concat());
+            it.rig.inject(&outage);
+            it.rig.run_for(25 * SECOND);
+            it.rig.lift(&outage);
+            it.rig.run_for(15 * SECOND);
+            it.heal();
+            it.all_write_within(10 * SECOND);
+        });
+    }
+}
+
+#[test]
+fn a_switch_whose_page_links_are_stalled_gives_way_and_nobody_dies() {
+    play(|it| {
+        let blades = it.rig.parts(PartKind::Memory);
+        it.fault(Fault::CutPageLinks(vec![it.rig.active_switch()], blades.clone()));
+        it.all_write_within(6 * SECOND);
+        it.settles_after(1);
+        assert!(blades.into_iter().all(|blade| !it.rig.has_died(blade)));
+    });
+}
+
+#[test]
+fn no_death_is_proposed_while_a_stalled_switch_waits_to_be_replaced() {
+    play(|it| {
+        let scratch = it.rig.create(Class::UNMIRRORED, vec![0], |_| {}).unwrap();
+        let task = it.rig.start_task(TaskSpec::on(it.rig.part("proc0"), &[scratch]));
+        it.rig.request(task, Verb::Write, scratch, 0);
+        it.rig.run_for(SECOND);
+        it.fault(Fault::CutPageLinks(vec![it.rig.active_switch()], it.rig.parts(PartKind::Memory)));
+        it.rig.request(task, Verb::Write, scratch, 0);
+        let replicas = it.rig.parts(PartKind::Controller);
+        let no_commits = Fault::Split(replicas.clone(), replicas);
+        it.rig.inject(&no_commits);
+        assert_eq!(it.rig.run_until_sent(6 * SECOND, "Declare"), None);
+        it.rig.lift(&no_commits);
+        it.settles_after(1);
+        assert!(it.rig.task_was_served(task) && it.rig.task(task).noticed == NEVER);
+    });
+}
+
+#[test]
+fn blades_whose_page_links_stall_under_both_switches_are_declared_dead_after_one_takeover() {
+    play(|it| {
+        it.fault(Fault::CutPageLinks(it.rig.parts(PartKind::Switch), it.rig.parts(PartKind::Memory)));
+        let writer = it.tasks[0];
+        it.rig.request(writer, Verb::Write, it.region, 0);
+        assert!(it.rig.run_until(28 * SECOND, |rig| rig.task(writer).noticed != NEVER));
+        assert_eq!(it.takeovers(), 1);
+    });
+}
+
+#[test]
+fn a_stalled_blade_whose_death_does_no_harm_causes_no_takeover() {
+    play(|it| {
+        let member = it.rig.view().groups.values().next().unwrap().members[0];
+        let blade = it.rig.part(&it.rig.view().parts[&member.part].name);
+        it.fault(Fault::CutPageLinks(it.rig.parts(PartKind::Switch), vec![blade]));
+        it.all_write_within(6 * SECOND);
+        it.heal();
+        it.settles_after(0);
+    });
+}
+
+#[test]
+fn a_switch_that_reaches_no_controller_majority_gives_way() {
+    for reached in [0, 1] {
+        play(|it| {
+            let replicas = it.rig.parts(PartKind::Controller);
+            it.fault(Fault::Split(vec![it.rig.active_switch()], replicas[reached..].to_vec()));
+            assert!(it.rig.run_until(1500 * MILLISECOND, |rig| rig.view().active.unwrap().epoch.0 > 1));
+            it.settles_after(1);
+        });
+    }
+}
+
+#[test]
+fn a_switch_without_a_majority_stays_if_its_standby_would_lose_tasks() {
+    play(|it| {
+        it.split(it.standby.clone(), "proc0");
+        it.fault(Fault::Split(vec![it.rig.active_switch()], it.rig.parts(PartKind::Controller)));
+        it.settles_after(0);
+    });
+}
+
+#[test]
+fn a_majority_that_comes_back_to_both_switches_causes_no_takeover() {
+    play(|it| {
+        let replicas = it.rig.parts(PartKind::Controller);
+        it.fault(Fault::Split(vec![it.rig.active_switch()], replicas.clone()));
+        let shorter = Fault::Split(it.rig.parts(PartKind::Switch), replicas);
+        it.rig.inject(&shorter);
+        it.rig.run_for(2 * SECOND);
+        it.rig.lift(&shorter);
+        it.rig.run_for(200 * MILLISECOND);
+        it.heal();
+        it.settles_after(0);
+    });
+}
+
+#[test]
+fn a_drained_switch_hands_over_only_once_its_standby_hears_as_much() {
+    for (host, part) in [("proc0", "proc0"), ("blades1", "mem")] {
+        play(|it| {
+            let cut = Fault::Split(it.standby.clone(), it.rig.host(host));
+            it.rig.inject(&cut);
+            it.rig.run_for(SECOND);
+            it.fault(Fault::Drain(it.rig.active_switch()));
+            it.settles_after(0);
+            assert!(
+                it.trouble().contains(&format!("is drained, but serves on while the standby does not hear {part}"))
+            );
+            it.rig.lift(&cut);
+            it.settles_after(1);
+        });
+    }
+}
+
+#[test]
+fn a_drained_standby_serves_for_as_long_as_that_saves_a_part() {
+    play(|it| {
+        it.fault(Fault::Drain(*it.standby.last().unwrap()));
+        it.rig.run_for(100 * MILLISECOND);
+        let cut = Fault::Cut(it.active.clone(), it.rig.host("proc0"));
+        it.rig.inject(&cut);
+        it.settles_after(1);
+        it.rig.lift(&cut);
+        it.settles_after(2);
+    });
+}

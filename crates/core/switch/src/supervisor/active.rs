@@ -13,10 +13,12 @@ use super::declaration::Declaration;
 use super::departures::Departures;
 use super::detector::diagnosis;
 use super::detector::second_opinion::SecondOpinion;
+use super::detector::stalls::Stalls;
 use super::detector::suspects::Suspects;
 use super::failover::announcer::Announcer;
 use super::failover::confirmation::Confirmation;
 use super::failover::lease::Lease;
+use super::failover::standby::Standby;
 use super::groups::Groups;
 use super::processors::Processors;
 use super::scrub::Scrubs;
@@ -29,7 +31,7 @@ use fatewire_wire::derived::Survey;
 use fatewire_wire::domain::{Cause, Domain, Edge, Seeds, Touch, Verdict};
 use fatewire_wire::switch::{Answer, Health, Opinion, Question, ToProcessor, ToSwitch};
 use fatewire_wire::view::{Change, Detect, MappingRow, PartKind, RegionState, TaskRow, TaskState, Update, View};
-use fatewire_wire::{Event, Incarnation, Io, Lane, LinkId, Malformed, PipelineId, SwitchEpoch, TaskId, Time, Timing};
+use fatewire_wire::{Event, Incarnation, Io, Lane, LinkId, Malformed, PipelineId, SwitchEpoch, TaskId, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -42,6 +44,7 @@ pub struct ActiveRole {
     began: Time,
     lease: Lease,
     second_opinion: SecondOpinion,
+    stalls: Stalls,
     processors: Processors,
     groups: Groups,
     declaration: Declaration,
@@ -70,10 +73,10 @@ fn has_tasks(view: &View, processor: Incarnation) -> bool {
 }
 
 impl ActiveRole {
-    /// Takes over from a switch whose timeouts were at most `inherited`.
-    pub fn begin(now: Time, base: &mut Base, epoch: SwitchEpoch, inherited: Timing, io: &mut impl Io<Mail>) -> Self {
+    /// Takes over, with what this switch has learned about its predecessor as the `standby`.
+    pub fn begin(now: Time, base: &mut Base, epoch: SwitchEpoch, standby: &Standby, io: &mut impl Io<Mail>) -> Self {
         tracing::info!(switch_epoch = %epoch, "promoted");
-        let view = base.uplink.view();
+        let (view, inherited) = (base.uplink.view(), standby.timing(base));
         base.tables.begin_switch_epoch(epoch);
         base.watch.begin_switch_epoch(epoch, io);
         Self {
@@ -81,6 +84,7 @@ impl ActiveRole {
             began: now,
             lease: Lease::new(now, base, epoch, inherited),
             second_opinion: SecondOpinion::default(),
+            stalls: Stalls::new(base, standby.was_told_of_stall()),
             processors: Processors::inherit(view, inherited.slack()),
             groups: Groups::inherit(view, epoch, io),
             declaration: Declaration::default(),
@@ -169,8 +173,8 @@ impl ActiveRole {
         self.lease.handle(now, base, event, &mut self.second_opinion, io) || self.announcer.handle(base, event, io)
     }
 
-    pub fn accepted_link_closed(&mut self, link: LinkId) {
-        self.processors.closed(link);
+    pub fn accepted_link_closed(&mut self, base: &Base, link: LinkId) {
+        self.processors.closed(link, |part| base.watch.is_silent(part));
     }
 
     pub fn processor_said(
@@ -289,13 +293,17 @@ impl ActiveRole {
                 }
             }
         }
-        let suspects = Suspects::weigh(now, base, &self.processors, &unanswered, self.declaration.proposed_parts());
+        let (proposed, sound_for) = (self.declaration.proposed_parts(), self.lease.isolation.sound_for(base));
+        let suspects = Suspects::weigh(now, base, &self.processors, &unanswered, proposed, sound_for);
         self.doubted = suspects.doubted;
         let mut seeds = Seeds { parts: suspects.verdicts, tasks: self.condemned.clone() };
         self.second_opinion.weigh(base, &self.processors);
+        self.stalls.weigh(base, &self.processors, &self.second_opinion, &unanswered);
         let is_doubtful = |incarnation: &Incarnation| {
             let silence = base.uplink.view().parts[&incarnation.part].detect.silence;
-            self.second_opinion.defers(base, *incarnation) || self.lease.may_explain(base, silence)
+            self.second_opinion.defers(base, *incarnation)
+                || self.stalls.defers(base, *incarnation)
+                || sound_for < silence
         };
         seeds.parts.retain(|incarnation, verdict| *verdict != Verdict::Silent || !is_doubtful(incarnation));
         // While processors are still confirming the current hold, newly condemned tasks are left for the next
@@ -362,7 +370,8 @@ impl ActiveRole {
 
     pub fn tick(&mut self, now: Time, base: &mut Base, io: &mut impl Io<Mail>) -> Time {
         self.hold(now, base, io);
-        let mut due = self.lease.tick(now, base, self.declaration.rests_on_silence(), &self.second_opinion, io);
+        let probe = self.declaration.rests_on_silence();
+        let mut due = self.lease.tick(now, base, probe, &self.second_opinion, &self.stalls, io);
         if let Some(at) = self.lease.started(now) {
             self.processors.switch_epoch_started(at);
             self.groups.propose(now, base);

@@ -144,9 +144,8 @@ impl Supervisor {
         match (&mut self.role, mine) {
             (Role::Active(role), _) => role.update(now, base, update, io),
             (Role::Standby(standby), Some(active)) => {
-                let inherited = standby.timing(base);
                 base.uplink.withdraw_broadcast();
-                self.role = Role::Active(Box::new(ActiveRole::begin(now, base, active.epoch, inherited, io)));
+                self.role = Role::Active(Box::new(ActiveRole::begin(now, base, active.epoch, standby, io)));
             }
             (Role::Standby(standby), None) => standby.start_pipelines(update, io),
         }
@@ -184,7 +183,7 @@ impl Supervisor {
         self.accepted.remove(&link);
         match &mut self.role {
             Role::Standby(standby) => standby.closed(link),
-            Role::Active(role) => role.accepted_link_closed(link),
+            Role::Active(role) => role.accepted_link_closed(&self.base, link),
         }
     }
 }

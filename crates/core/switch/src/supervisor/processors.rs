@@ -27,6 +27,8 @@ struct Processor {
     link: Option<LinkId>,
     /// Whether the processor has reported to this switch what its tasks touched.
     reported: bool,
+    /// Whether its last link closed while it was still being heard.
+    hung_up: bool,
     /// Whether the processor was alive before this switch was promoted. If so, an earlier switch may have granted it a
     /// lease and served its tasks.
     inherited: bool,
@@ -104,10 +106,11 @@ impl Processors {
         processor.link.replace(link).filter(|old| *old != link)
     }
 
-    pub fn closed(&mut self, link: LinkId) {
-        for processor in self.processors.values_mut() {
+    pub fn closed(&mut self, link: LinkId, is_silent: impl Fn(PartId) -> bool) {
+        for (incarnation, processor) in &mut self.processors {
             if processor.link == Some(link) {
                 processor.link = None;
+                processor.hung_up = !is_silent(incarnation.part);
             }
         }
     }
@@ -164,9 +167,9 @@ impl Processors {
         if processor.inherited { own.max(self.inherited_until.unwrap_or(Time::NEVER)) } else { own }
     }
 
-    /// Whether the processor's link has closed, and its lease has expired without a new link.
+    /// Whether the processor has hung up, and its lease has expired without a new link.
     pub fn has_left(&self, now: Time, incarnation: Incarnation) -> bool {
-        let gone = self.processors.get(&incarnation).filter(|processor| processor.reported && processor.link.is_none());
+        let gone = self.processors.get(&incarnation).filter(|processor| processor.hung_up && processor.link.is_none());
         gone.is_some_and(|processor| self.frozen_at(processor, processor.leased_until) <= now)
     }
 

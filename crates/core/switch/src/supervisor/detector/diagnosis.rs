@@ -18,6 +18,8 @@ pub fn publish(now: Time, base: &Base, lease: &Lease, second_opinion: &SecondOpi
 fn describe(now: Time, base: &Base, lease: &Lease, second_opinion: &SecondOpinion) -> Option<String> {
     let view = base.uplink.view();
     let (_, me) = view.active_switch()?;
+    let missed = if me.drained { second_opinion.missed_by_standby(base) } else { Vec::new() };
+    let missed: Vec<_> = missed.iter().map(|part| &*view.parts[part].name).collect();
     let (me, findings): (_, Vec<_>) = (&me.name, second_opinion.findings(base).collect());
     let names = |wanted| {
         let found = findings.iter().filter(|(_, heard)| *heard == wanted);
@@ -33,6 +35,10 @@ fn describe(now: Time, base: &Base, lease: &Lease, second_opinion: &SecondOpinio
                 "neither a standby nor a controller majority answers {me} in time, and it is not known whose fault that is"
             )
         }),
+        (lease.isolation.lacks_majority(base) && !lease.is_slow(base))
+            .then(|| format!("no controller majority answers {me}")),
+        (!missed.is_empty())
+            .then(|| format!("{me} is drained, but serves on while the standby does not hear {}", missed.join(", "))),
         names(Some(true)).map(|parts| format!("{me} is cut off from {parts}, which the standby hears")),
         names(Some(false)).map(|parts| format!("neither switch hears {parts}")),
         names(None).map(|parts| format!("{me} does not hear {parts}, and it is not known which end is at fault")),

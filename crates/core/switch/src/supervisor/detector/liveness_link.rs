@@ -33,6 +33,12 @@ impl LivenessLink {
         }
     }
 
+    /// Closes the link, which is no evidence of a crash.
+    pub fn close(&mut self, io: &mut impl Io<Mail>) {
+        self.redial.close(io);
+        self.established = false;
+    }
+
     /// Handles an event on the link. Any frame means that the link is established.
     pub fn handle(&mut self, now: Time, event: &Event<'_, Mail>) {
         if let Event::Closed { .. } = event {

@@ -3,12 +3,14 @@
 //! - [`watch`] sends heartbeats, and records how long each part has been quiet. It measures silence on [`clock`], and
 //!   learns of a crash at once through a [`liveness_link`].
 //! - [`suspects`] turns that evidence into verdicts.
-//! - [`second_opinion`] delays a verdict while the fault may lie with this switch.
+//! - [`second_opinion`], [`stalls`] and [`isolation`] delay a verdict while the fault may lie with this switch.
 //! - [`diagnosis`] describes what is wrong, for operators and for requests that wait.
 
 mod clock;
 pub mod diagnosis;
+pub mod isolation;
 mod liveness_link;
 pub mod second_opinion;
+pub mod stalls;
 pub mod suspects;
 pub mod watch;

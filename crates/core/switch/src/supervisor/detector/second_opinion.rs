@@ -31,19 +31,24 @@ const HEARTBEATS_TO_CONFIRM: u32 = 2;
 /// declaration goes ahead.
 const SILENCES_TO_WAIT: u32 = 4;
 
-type Parts = BTreeSet<Incarnation>;
+pub type Parts = BTreeSet<Incarnation>;
 
 /// The damage that a switch would cause by declaring dead every part that it does not hear. Losses compare field by
 /// field, in order.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
-struct Loss {
+pub struct Loss {
     tasks: usize,
     groups: usize,
     parts: usize,
 }
 
 impl Loss {
-    fn of(unheard: &Parts, base: &Base, processors: &Processors) -> Self {
+    /// The numbers of tasks that would fail, and of mirror groups that would have no copy left.
+    pub fn harm(&self) -> (usize, usize) {
+        (self.tasks, self.groups)
+    }
+
+    pub fn of(unheard: &Parts, base: &Base, processors: &Processors) -> Self {
         let view = base.uplink.view();
         let seeds = Seeds {
             parts: unheard.iter().map(|incarnation| (*incarnation, Verdict::Silent)).collect(),
@@ -96,7 +101,7 @@ impl SecondOpinion {
         let overdue = || parts().filter(|(_, row, quiet)| base.watch.is_overdue(row, *quiet));
         self.unheard = overdue().map(|(peer, ..)| peer.incarnation).collect();
         let is_there = |standby: &(&Peer, _, Duration)| !standby.0.refused && standby.2 < fresh_for;
-        let standby = base.watch.peers(view).find(|(_, row, _)| row.kind == PartKind::Switch && !row.drained);
+        let standby = base.watch.peers(view).find(|(_, row, _)| row.kind == PartKind::Switch);
         let has_standby = !self.unheard.is_empty() && standby.as_ref().is_some_and(is_there);
         let opinion = self.latest.as_ref().filter(|(at, _)| has_standby && clock.since(*at) < fresh_for);
         self.awaited = has_standby && opinion.is_none();
@@ -146,9 +151,9 @@ impl SecondOpinion {
         }
     }
 
-    /// The number of blades and processors that this switch does not hear.
-    pub fn unheard(&self) -> usize {
-        self.unheard.len()
+    /// The blades and processors that this switch does not hear.
+    pub fn unheard(&self) -> &Parts {
+        &self.unheard
     }
 
     /// Whether the declaration of a silent part must wait, because the standby's opinion is outstanding or the standby
@@ -164,10 +169,20 @@ impl SecondOpinion {
     /// Lists the parts that this switch does not hear, each with whether the standby hears it. That is `None` without a
     /// fresh opinion.
     pub fn findings(&self, base: &Base) -> impl Iterator<Item = (PartId, Option<bool>)> {
-        let is_fresh = |at: &Time| base.watch.clock().since(*at) < FRESH_FOR + base.timing.slack();
-        let opinion = self.latest.as_ref().filter(|(at, _)| is_fresh(at));
-        self.unheard
-            .iter()
-            .map(move |incarnation| (incarnation.part, opinion.map(|(_, it)| it.heard.contains(incarnation))))
+        let opinion = self.fresh(base);
+        self.unheard.iter().map(move |incarnation| (incarnation.part, opinion.map(|it| it.heard.contains(incarnation))))
+    }
+
+    /// Lists the parts that this switch hears and that the standby, by its fresh opinion, does not.
+    pub fn missed_by_standby(&self, base: &Base) -> Vec<PartId> {
+        let Some(opinion) = self.fresh(base) else { return Vec::new() };
+        let parts = base.watch.peers(base.uplink.view()).filter(|(_, row, _)| row.kind != PartKind::Switch);
+        let heard = parts.map(|(peer, ..)| peer.incarnation).filter(|it| !self.unheard.contains(it));
+        heard.filter(|it| !opinion.heard.contains(it)).map(|it| it.part).collect()
+    }
+
+    fn fresh(&self, base: &Base) -> Option<&Opinion> {
+        let (at, opinion) = self.latest.as_ref()?;
+        (base.watch.clock().since(*at) < FRESH_FOR + base.timing.slack()).then_some(opinion)
     }
 }

@@ -35,13 +35,14 @@ fn holds_last_copy(view: &View, blade: Incarnation, doubted: &BTreeSet<Incarnati
 impl Suspects {
     /// Evaluates the evidence about every watched part. `unanswered` gives, for each blade, the longest that a pipeline
     /// has been waiting for its answer. `proposed` gives the parts whose deaths the controller may already have
-    /// committed.
+    /// committed. `sound_for` is how long this switch's own links have been sound.
     pub fn weigh(
         now: Time,
         base: &Base,
         processors: &Processors,
         unanswered: &BTreeMap<Incarnation, Duration>,
         proposed: impl Iterator<Item = Incarnation>,
+        sound_for: Duration,
     ) -> Self {
         let view = base.uplink.view();
         let mut suspects = Self { doubted: proposed.collect(), ..Self::default() };
@@ -62,7 +63,7 @@ impl Suspects {
             if certain.is_some() || peer.hung_up() || weighed >= silence / 2 {
                 suspects.doubted.insert(peer.incarnation);
             }
-            let spent_grace = quiet.max(lane_quiet) >= row.detect.last_copy_grace + base.timing.slack();
+            let spent_grace = quiet.max(lane_quiet).min(sound_for) >= row.detect.last_copy_grace + base.timing.slack();
             match certain {
                 Some(verdict) => _ = suspects.verdicts.insert(peer.incarnation, verdict),
                 None if peer.hung_up() => uncertain.push((peer.incarnation, Verdict::LinkClosed, spent_grace)),

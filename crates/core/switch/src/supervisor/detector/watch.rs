@@ -25,6 +25,10 @@ const QUICK_REDIALS: u32 = 4;
 /// partition heals, TCP's back-off could keep the old link stalled for as long as the partition lasted.
 const STALE_AFTER: Duration = Duration::from_secs(3);
 
+/// A link that closes when its part's heartbeat is this late, plus the network's slack, is no evidence of a crash. In a
+/// partition, either end may give the link up.
+const SILENT_AFTER: Duration = Duration::from_millis(400);
+
 /// How often each blade is asked to list its groups, so that stray copies are freed. A blade is also asked as soon as a
 /// group may have left it, but that can miss a copy that is opened late.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(3);
@@ -89,6 +93,10 @@ impl Peer {
         if let Some(sent) = self.unanswered.pop_front() {
             self.round_trip = now.since(sent);
         }
+    }
+
+    fn is_silent(&self, clock: Time, slack: Duration) -> bool {
+        clock.since(self.expected_at) >= SILENT_AFTER + slack
     }
 
     fn record_heard(&mut self, clock: Time) {
@@ -257,6 +265,11 @@ impl Watch {
         self.peers.get(&part).is_some_and(|peer| peer.round_trip >= SLOW_ROUND_TRIP + self.slack)
     }
 
+    /// Whether the part has been quiet for so long that the closing of its link says nothing more.
+    pub fn is_silent(&self, part: PartId) -> bool {
+        self.peers.get(&part).is_some_and(|peer| peer.is_silent(self.clock.now(), self.slack))
+    }
+
     pub fn hung_up(&self, part: PartId) -> bool {
         self.peers.get(&part).is_some_and(Peer::hung_up)
     }
@@ -306,7 +319,7 @@ impl Watch {
     /// Records that a link which this switch dialled to `part` has closed, or was `refused`.
     pub fn closed(&mut self, part: PartId, refused: bool) {
         let Some(peer) = self.peers.get_mut(&part) else { return };
-        peer.hung_up |= std::mem::take(&mut peer.greeted);
+        peer.hung_up |= std::mem::take(&mut peer.greeted) && !peer.is_silent(self.clock.now(), self.slack);
         peer.refused = refused;
     }
 
@@ -406,7 +419,10 @@ impl Watch {
             } else {
                 is_blade(row)
             };
-            if urgent && peer.greeted {
+            if peer.is_silent(self.clock.now(), self.slack) {
+                // If the part's end timed out, the link would be reset when the part is back.
+                peer.liveness_link.close(io);
+            } else if urgent && peer.greeted {
                 peer.liveness_link.keep(now, row, self.switch_epoch, io);
             }
             if !(is_blade(row) || self.pings_processors && row.kind == PartKind::Processor) {

@@ -8,7 +8,9 @@
 use super::lease_length::{self, LeaseLength};
 use crate::Mail;
 use crate::supervisor::Base;
+use crate::supervisor::detector::isolation::Isolation;
 use crate::supervisor::detector::second_opinion::SecondOpinion;
+use crate::supervisor::detector::stalls::Stalls;
 use fatewire_wire::controller::RequestId;
 use fatewire_wire::redial::{Backoff, Redial};
 use fatewire_wire::switch::{Condition, Renewal, ToSwitch};
@@ -26,18 +28,8 @@ const BACKOFF: Backoff = Backoff::Fixed(Duration::from_millis(50));
 /// arrives within half a lease of its request.
 pub const LEASES_UNTIL_SLOW: u32 = 5;
 
-/// A switch that gets no grant at all for this long assumes that it was itself cut off from the network.
-const ISOLATION_MIN: Duration = Duration::from_millis(400);
-
-/// After such an isolation, TCP's back-off may stall the switch's other links for as long again. The switch allows them
-/// that time, up to this limit, before it trusts a silence.
-const RECOVERY_MAX: Duration = Duration::from_secs(2);
-
 pub struct Lease {
-    /// When the last grant arrived, and when the links should have recovered from the last isolation. Both are on the
-    /// detector's clock.
-    granted_at: Time,
-    recovered_at: Option<Time>,
+    pub isolation: Isolation,
     length: LeaseLength,
     /// When the last timely grant arrived, on the detector's clock.
     timely_at: Time,
@@ -65,8 +57,7 @@ pub struct Lease {
 impl Lease {
     pub fn new(now: Time, base: &Base, switch_epoch: SwitchEpoch, inherited: Timing) -> Self {
         Self {
-            granted_at: base.watch.clock(),
-            recovered_at: None,
+            isolation: Isolation::new(now, base),
             length: LeaseLength::default(),
             timely_at: base.watch.clock(),
             relay_at: now,
@@ -99,22 +90,13 @@ impl Lease {
         base.watch.clock().since(self.timely_at) >= base.timing.switch_lease() * LEASES_UNTIL_SLOW
     }
 
-    /// Whether this switch's own recent isolation could still explain why a part has been quiet for `silence`.
-    pub fn may_explain(&self, base: &Base, silence: Duration) -> bool {
-        self.recovered_at.is_some_and(|at| base.watch.clock() < at + silence)
-    }
-
     fn take_grant(&mut self, now: Time, base: &Base, asked: Time) {
         let timely = now.since(asked) <= base.timing.switch_lease() / 2;
         if timely {
             self.timely_at = base.watch.clock();
         }
         if self.granted < Some(asked) {
-            let clock = base.watch.clock();
-            let gap = clock.since(std::mem::replace(&mut self.granted_at, clock));
-            if gap >= ISOLATION_MIN + base.timing.slack() {
-                self.recovered_at = Some(clock + gap.min(RECOVERY_MAX));
-            }
+            self.isolation.granted(base);
             self.granted = Some(asked);
             self.length.granted(now, timely);
         }
@@ -125,6 +107,7 @@ impl Lease {
         // that a majority is still reachable.
         if switch_epoch == self.switch_epoch && self.controller_granted.is_none_or(|(latest, _)| latest < asked) {
             self.controller_granted = Some((asked, now));
+            self.isolation.majority_answered(base);
             self.take_grant(now, base, asked);
         }
     }
@@ -187,6 +170,7 @@ impl Lease {
         base: &mut Base,
         probe: bool,
         second_opinion: &SecondOpinion,
+        stalls: &Stalls,
         io: &mut impl Io<Mail>,
     ) -> Time {
         let active = base.uplink.view().active.expect("this switch is the active one");
@@ -195,16 +179,23 @@ impl Lease {
             let length = lease_length::longest(active, self.inherited);
             self.starts_at = Some(now + outlast(length));
         }
+        self.isolation.probe(now, base, io);
         let begins_to_probe = !std::mem::replace(&mut self.probing, probe) && probe;
         if self.renew_at <= now || begins_to_probe {
             self.renew_at = now + length / RENEWALS;
             self.find_standby(now, base, io);
-            let condition = if self.is_slow(base) { Condition::Slow } else { second_opinion.condition() };
+            let condition = match second_opinion.condition() {
+                _ if self.is_slow(base) => Condition::Slow,
+                Condition::CutOff => Condition::CutOff,
+                _ if stalls.gives_way() => Condition::Stalled,
+                _ if self.isolation.lacks_majority(base) => Condition::NoMajority,
+                other => other,
+            };
             let renewal = ToSwitch::Renew(Renewal {
                 switch: self.switch_epoch,
                 asked: now,
                 condition,
-                unheard: second_opinion.unheard(),
+                unheard: second_opinion.unheard().iter().copied().collect(),
                 timing: base.timing,
             });
             let standby_is_late = self.standby.is_none() || self.owed.is_some();

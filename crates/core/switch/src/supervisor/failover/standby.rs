@@ -1,6 +1,6 @@
 //! The role of the standby switch. It grants the active switch its lease, and reports which parts it hears when the
-//! active switch is in doubt. It asks the controller for promotion when the active switch is dead, slow, cut off or
-//! drained.
+//! active switch is in doubt. It asks the controller for promotion when the active switch is dead, slow, cut off,
+//! stalled or drained.
 //!
 //! The standby keeps granting leases for as long as its rows name the same active switch, even while it asks for
 //! promotion. A takeover waits for a full lease after the rows change, so a request for promotion that is refused does
@@ -26,6 +26,10 @@ const SILENCES_UNTIL_FORCED_TAKEOVER: u32 = 3;
 /// was delayed in a queue cannot cause a takeover.
 const SLOW_FOR: Duration = Duration::from_millis(100);
 
+/// The active switch must have reported a stall or the lack of a majority for this long, while a majority answered the
+/// standby. After a fault that both shared, the active switch's links may need that time to recover.
+const WORSE_FOR: Duration = Duration::from_millis(500);
+
 /// While the standby is probing, it measures the round trip to the controller's replicas this often.
 const PROBE_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -38,7 +42,6 @@ const OPINION_DELAY: Duration = Duration::from_millis(50);
 const OPINION_INTERVAL: Duration = Duration::from_millis(20);
 
 /// What the standby has received from the active switch in one switch epoch.
-#[derive(Clone, Copy)]
 struct Contact {
     /// The active switch's latest request for a lease, whether it came directly or through a controller replica.
     renewal: Renewal,
@@ -57,6 +60,8 @@ enum Reason {
     Drained,
     Slow,
     CutOff,
+    NoMajority,
+    Stalled,
 }
 
 #[derive(Default)]
@@ -67,6 +72,8 @@ pub struct Standby {
     /// When the current period of probing began, on the detector's clock, and when it ends, in real time.
     probing: Option<(Time, Time)>,
     probe_at: Time,
+    /// When a majority last began to answer the probes quickly, on the detector's clock.
+    quick_since: Option<Time>,
     /// The earliest times at which the next opinion may be sent directly (index 0) and through the controller's
     /// replicas (index 1).
     opinion_at: [Time; 2],
@@ -92,10 +99,16 @@ impl Standby {
         // Rows from before this process joined come from a replica that lags. They may name a switch that an earlier
         // process of this part has replaced.
         let is_listed = base.uplink.me().is_some_and(|me| view.alive(me).is_some());
-        let Some((active, _)) = active.filter(|_| is_listed) else { return };
+        let Some((active, row)) = active.filter(|_| is_listed) else { return };
+        let is_troubled = condition != Condition::Well || row.drained;
         let clock = base.watch.clock();
         self.contact.take_if(|contact| contact.renewal.switch != switch);
-        let contact = self.contact.get_or_insert(Contact { renewal, since: clock, link, hung_up: false });
+        let contact = self.contact.get_or_insert_with(|| Contact {
+            renewal: renewal.clone(),
+            since: clock,
+            link,
+            hung_up: false,
+        });
         if contact.renewal.asked <= asked {
             if contact.renewal.condition != condition {
                 contact.since = clock;
@@ -109,13 +122,13 @@ impl Standby {
             base.watch.heard(active.switch.part);
             io.say(link, &ToSwitch::Grant { switch, asked });
         }
-        if condition != Condition::Well {
+        if is_troubled {
             self.keep_probing(now, clock);
         }
         // A relayed request is answered even if all is well, because the answer shows the active switch that the
         // standby is alive.
         let opinion_at = &mut self.opinion_at[usize::from(link.is_none())];
-        if (condition != Condition::Well || link.is_none()) && *opinion_at <= now {
+        if (is_troubled || link.is_none()) && *opinion_at <= now {
             *opinion_at = now + OPINION_INTERVAL;
             let message = ToSwitch::Opinion(switch, self.opinion(now, base, asked));
             match link {
@@ -127,7 +140,12 @@ impl Standby {
 
     /// The timeouts by which to judge the active switch and to wait out its leases: its own, if they are longer.
     pub fn timing(&self, base: &Base) -> Timing {
-        self.contact.map_or(base.timing, |contact| contact.renewal.timing.max(base.timing))
+        self.contact.as_ref().map_or(base.timing, |contact| contact.renewal.timing.max(base.timing))
+    }
+
+    /// Whether the active switch's last report was of a stall.
+    pub fn was_told_of_stall(&self) -> bool {
+        self.contact.as_ref().is_some_and(|contact| contact.renewal.condition == Condition::Stalled)
     }
 
     fn keep_probing(&mut self, now: Time, clock: Time) {
@@ -177,22 +195,30 @@ impl Standby {
             return is_needed.then_some(Reason::NoSwitch);
         };
         let (quiet, silence) = (base.watch.quiet(active.switch.part), row.detect.silence + self.timing(base).slack());
-        let contact = self.contact.filter(|contact| contact.renewal.switch == active.epoch);
+        let contact = self.contact.as_ref().filter(|contact| contact.renewal.switch == active.epoch);
         let hears_blades = base.watch.hears_blades(view);
         // Quick answers from the controller's replicas show that the standby's own network is not the cause of the
         // silence or the delay.
         let is_quick = base.uplink.majority_is_quick(now);
         let reported = contact.map(|contact| (contact.renewal.condition, base.watch.clock().since(contact.since)));
-        // A slow switch can still serve with long leases. That is better than a takeover that loses parts which only
-        // the slow switch hears.
+        // A switch that is slow or drained can still serve. That is better than a takeover that loses parts which only
+        // that switch hears.
         let hears_as_much = || {
-            let parts = base.watch.peers(view).filter(|(_, row, _)| row.kind != PartKind::Switch).count();
-            contact.is_some_and(|contact| parts - base.watch.answering(view).count() <= contact.renewal.unheard)
+            let excused = contact.iter().flat_map(|contact| &contact.renewal.unheard).copied();
+            let covered: BTreeSet<_> = base.watch.answering(view).chain(excused).collect();
+            base.watch
+                .peers(view)
+                .all(|(peer, row, _)| row.kind == PartKind::Switch || covered.contains(&peer.incarnation))
         };
+        let quick_for = self.quick_since.map_or(Duration::ZERO, |at| base.watch.clock().since(at));
+        let is_better = |span: Duration| span.min(quick_for) >= WORSE_FOR + base.timing.slack() && hears_as_much();
         match reported {
-            _ if drained => {}
-            _ if row.drained && hears_blades => return Some(Reason::Drained),
+            // Even a drained switch serves to save a part. It hands back once the other one hears as much.
             Some((Condition::CutOff, _)) if is_quick => return Some(Reason::CutOff),
+            _ if drained => {}
+            _ if row.drained && hears_as_much() => return Some(Reason::Drained),
+            Some((Condition::NoMajority, span)) if is_better(span) => return Some(Reason::NoMajority),
+            Some((Condition::Stalled, span)) if is_better(span) => return Some(Reason::Stalled),
             Some((Condition::Slow, span)) if span >= SLOW_FOR && is_quick && hears_as_much() => {
                 return Some(Reason::Slow);
             }
@@ -227,6 +253,8 @@ impl Standby {
     /// processors. Returns the time at which to call again.
     fn probe(&mut self, now: Time, base: &mut Base, io: &mut impl Io<Mail>) -> Time {
         self.probing.take_if(|(_, until)| *until <= now);
+        let is_quick = base.uplink.majority_is_quick(now);
+        self.quick_since = is_quick.then(|| self.quick_since.unwrap_or(base.watch.clock()));
         base.watch.ping_processors(self.probing.is_some(), base.uplink.view(), io);
         if self.probing.is_none() {
             return Time::NEVER;
