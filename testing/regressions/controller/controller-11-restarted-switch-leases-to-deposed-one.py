@@ -34,7 +34,7 @@ def test():
         right = connect(e.export("shared", "--name", "right"))
         if not (write(left, OLD * 64) and write(single, OLD)) or roles()["a-r0-switch0"] != "active":
             raise Setup("the first writes failed, or the switches swapped")
-        hosts.cut("a", "bcde")
+        hosts.cut("bcde", "a")  # a stops hearing first, so it cannot learn of the takeover
         until(
             "task left to be declared dead",
             lambda: any(t["name"] == "left" and t["state"] == "failed" for t in e.status()["tasks"]),
@@ -44,9 +44,10 @@ def test():
         say("task left was declared dead, and task right has overwritten the region")
         if CONTROL:
             a.kill("ctl0")
-        for host in "ab":  # only the link between a and b heals
-            hosts.nft(host, "flush ruleset")
-        hosts.cut("a", "cde")
+        # Only the link between a and b heals. One transaction changes a's rules, so no packet of the others slips in.
+        drops = " ".join(f"ip saddr {hosts.address[host]} drop;" for host in "cde")
+        hosts.nft("a", f"flush ruleset\ntable ip cut {{ chain i {{ type filter hook input priority 0; {drops} }}; }}")
+        hosts.nft("b", "flush ruleset")
         time.sleep(3)
         if read(left, 4096, seconds=1):
             raise Setup("the old switch serves before the trigger")
