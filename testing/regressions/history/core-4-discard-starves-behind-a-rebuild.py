@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: discard starves behind a rebuild
 """A discard of a wide range waits for the whole of a rebuild, and fails after 30 s.
 
 One memory blade of a mirrored region is killed, and the other is 20 ms away (`fabric --part`). Reads and writes go on during the rebuild. A discard must not overlap the chunk that is being copied, and the next chunk is locked

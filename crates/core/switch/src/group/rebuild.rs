@@ -184,9 +184,11 @@ impl Group {
     pub(super) fn rebuild_answered(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, answer: &FromBlade<'_>) {
         let Some(mut rebuild) = self.rebuild.take() else { return };
         let is_member = self.assignment.row.members.iter().any(|member| member.part == rebuild.rebuild_target.part);
-        let current = Position { term: self.term, seq: self.stream.sequenced };
+        // No member leaves the sequence while it is in the row, so its sequence number says what it holds.
+        let floor = self.assignment.row.floor.unwrap_or_default();
+        let has_all = |position: &Position| position.term >= floor.term && position.seq == self.stream.sequenced;
         match (rebuild.step, answer) {
-            (Step::Opening(_), FromBlade::Opened { position, .. }) if is_member && *position != current => {
+            (Step::Opening(_), FromBlade::Opened { position, .. }) if is_member && !has_all(position) => {
                 rebuild.step = Step::Dropping;
             }
             (Step::Opening(link), FromBlade::Opened { .. }) => {
@@ -234,6 +236,7 @@ impl Group {
         rebuild.quickest = rebuild.quickest.min(turn.now.since(began));
         rebuild.next = next;
         rebuild.step = Step::Resting(began + Duration::from_nanos(nanos));
-        self.drive_rebuild(turn);
+        // Waiting requests start first. A wide discard overlaps every chunk, and would never find the lock free.
+        if self.backlog.is_empty() { self.drive_rebuild(turn) } else { turn.wake_at(turn.now, self.id) }
     }
 }
