@@ -6,6 +6,7 @@ erased its copies. Putting the whole log back did not help.
 **Cause.** A copy with no row counted as deleted whenever the log's counter had passed its id.
 
 **Fix.** A storage blade's copy goes only if this switch has seen the volume's row, or the id was handed out before the switch started and after the last leap.
+The first attempt took "before the leap" to mean a whole leap behind the counter. A lost id is a little less than that, and the script failed in half of its runs.
 
 **Cost.** A forgotten volume keeps its room. So does one from before a forced recovery that is deleted while its blade is away, if both switches restart before the blade returns.
 

@@ -310,9 +310,10 @@ impl OwnIds {
     }
 }
 
-/// Whether the ids have leapt between the making of `group` and `last_id`.
+/// Whether the ids have leapt between the making of `group` and `last_id`. An id from a lost entry is less than a
+/// whole leap behind.
 pub fn predates_leap(group: GroupId, last_id: u64) -> bool {
-    last_id.saturating_sub(group.0) >= LEAP
+    last_id.saturating_sub(group.0) >= LEAP / 2
 }
 
 /// A rack's rows at one version.

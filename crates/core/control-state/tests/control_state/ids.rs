@@ -93,6 +93,7 @@ fn a_forgotten_volume_does_not_count_as_deleted() {
             rig.follower.apply(&leap);
         }
         follow(&mut own_ids, &rig);
+        assert!(!own_ids.has_deleted(forgotten));
         rig.add(nameless());
         rig.ok(Command::Delete { name: named("kept"), durable: true });
         rig.add(nameless());
