@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: space not given back
 # variants: HOW=gradual
 """A blade's disk use must be at most 1.5 times the pages written, plus about 200 MiB. After a deletion it is far more.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: flip and power cut roll back
 """Known bug K12. A power cut drops the unsynced seal, and a bit has flipped in one page of the last flush. The whole
 flush is then undone with no error. The mirror is down and has been dropped, so this is the only copy.
 CONTROL=1 lets the seal survive: the flipped page then gives an error, and the others are right."""

@@ -85,7 +85,7 @@ impl<S: Store> Blade<S> {
             }
         }
         for replica in &mut closed {
-            replica.sync()?;
+            replica.seal()?;
         }
         Ok(())
     }
@@ -118,6 +118,10 @@ impl<S: Store> Blade<S> {
 
     pub(crate) fn is_ready_to_grow(&self) -> bool {
         self.store.is_ready_to_grow()
+    }
+
+    pub(crate) fn reclaim(&self) -> Result<(), StoreError> {
+        self.store.reclaim()
     }
 
     pub(crate) fn slot(&self, group: GroupId) -> Option<SharedSlot<S>> {

@@ -109,6 +109,10 @@ impl<P: Pages> Replica<P> {
         self.pages.sync()
     }
 
+    pub fn seal(&mut self) -> Result<(), StoreError> {
+        self.pages.seal()
+    }
+
     fn range(&self, first: u32, count: u32) -> Result<Range<u32>, Malformed> {
         first.checked_add(count).filter(|end| *end <= self.length).map(|end| first..end).ok_or(Malformed)
     }

@@ -5,7 +5,9 @@ use crate::blade::{Blade, SharedSlot, lock};
 use crate::replica::{Fault, Replica};
 use crate::store::{Content, Store, StoreError};
 use fatewire_wire::blade::{Call, Fetch, Fetched, FromBlade, Inbound, Patch, SeqPoint, Tag, ToBlade};
-use fatewire_wire::{Event, GroupId, Identity, Io, Lane, LinkId, Machine, Malformed, PipelineId, SwitchEpoch, Time};
+use fatewire_wire::{
+    Event, GroupId, Identity, Io, Lane, LinkId, Machine, Malformed, PipelineId, SwitchEpoch, Time, Version,
+};
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::sync::Arc;
@@ -22,6 +24,7 @@ struct Visit<S: Store> {
     slot: SharedSlot<S>,
     applied: bool,
     sync: bool,
+    seal: bool,
 }
 
 /// The state machine on one of a blade's data lanes.
@@ -37,14 +40,16 @@ pub struct Server<S: Store> {
     /// The imports that have not been confirmed yet. `short_since` is when the store began to delay their confirmation.
     imported: Vec<(LinkId, Call)>,
     short_since: Option<Time>,
+    /// The replicas to free, each with the version of the rows that removed it.
+    drops: BTreeMap<GroupId, Version>,
     failed: bool,
 }
 
 impl<S: Store> Server<S> {
     /// The lane that serves `pipeline`.
     pub fn new(blade: Arc<Blade<S>>, pipeline: PipelineId) -> Self {
-        let (links, visits, ahead, imported) = Default::default();
-        Self { blade, pipeline, links, visits, ahead, imported, short_since: None, failed: false }
+        let (links, visits, ahead, imported, drops) = Default::default();
+        Self { blade, pipeline, links, visits, ahead, imported, short_since: None, drops, failed: false }
     }
 
     /// Runs `work` on a replica, and fails if `link` does not own it. A frame that arrives after the replica was
@@ -58,7 +63,7 @@ impl<S: Store> Server<S> {
         let visit = match self.visits.entry((link, group)) {
             Entry::Occupied(visit) => visit.into_mut(),
             Entry::Vacant(vacant) => match self.blade.slot(group) {
-                Some(slot) => vacant.insert(Visit { slot, applied: false, sync: false }),
+                Some(slot) => vacant.insert(Visit { slot, applied: false, sync: false, seal: false }),
                 None => return Ok(None),
             },
         };
@@ -112,6 +117,7 @@ impl<S: Store> Server<S> {
             Inbound::Sync(point) => {
                 if let Some(visit) = self.with(link, GroupId(point.group.get()), |_| Ok(()))? {
                     visit.sync = true;
+                    visit.seal |= point.tag == Tag::Seal;
                 }
             }
             Inbound::Control(message) => self.control(link, switch_epoch, message, io)?,
@@ -201,7 +207,7 @@ impl<S: Store> Server<S> {
             };
             if visit.sync {
                 copy.flush_predictor.flushed(self.blade.flushed_again(group));
-                copy.sync()?;
+                if visit.seal { copy.seal() } else { copy.sync() }?;
             } else if copy.flush_predictor.wrote() {
                 self.ahead.push(visit.slot.clone());
             }
@@ -227,12 +233,20 @@ impl<S: Store> Server<S> {
         Time::NEVER
     }
 
+    /// Frees one replica. A volume may have a thousand, and the lane must serve its frames between them.
+    fn drop_next(&mut self) -> Result<(), StoreError> {
+        let Some((group, version)) = self.drops.pop_first() else { return Ok(()) };
+        self.blade.drop_copy(group, version)?;
+        if self.drops.is_empty() { self.blade.reclaim() } else { Ok(()) }
+    }
+
     /// Stops answering for good, because a failed store may hold anything, and tells the control lane.
     fn fail(&mut self, error: StoreError, io: &mut impl Io<Mail>) {
         self.failed = true;
         self.visits.clear();
         self.ahead.clear();
         self.imported.clear();
+        self.drops.clear();
         io.post(Lane::Control, Mail::Failed(error));
     }
 }
@@ -275,9 +289,7 @@ impl<S: Store> Machine for Server<S> {
             },
             Event::Closed { link, .. } => _ = self.links.remove(&link),
             Event::Mail(Mail::Drop(groups, version)) => {
-                if let Err(error) = groups.into_iter().try_for_each(|group| self.blade.drop_copy(group, version)) {
-                    self.fail(error, io);
-                }
+                self.drops.extend(groups.into_iter().map(|group| (group, version)));
             }
             Event::Frame(..) | Event::Mail(_) => {}
         }
@@ -304,10 +316,10 @@ impl<S: Store> Machine for Server<S> {
     }
 
     fn tick(&mut self, now: Time, io: &mut impl Io<Mail>) -> Time {
-        if let Err(error) = self.acknowledge(io) {
+        if let Err(error) = self.acknowledge(io).and_then(|()| self.drop_next()) {
             self.fail(error, io);
         }
         let due = self.confirm_imports(now, io);
-        if self.ahead.is_empty() { due } else { now }
+        if self.ahead.is_empty() && self.drops.is_empty() { due } else { now }
     }
 }

@@ -52,6 +52,11 @@ pub trait Store: Send + Sync + 'static {
     /// Frees a replica, if the store has it. Its handle must have been dropped.
     fn remove(&self, group: GroupId) -> Result<(), StoreError>;
 
+    /// Makes the removals so far durable, and gives their room back.
+    fn reclaim(&self) -> Result<(), StoreError> {
+        Ok(())
+    }
+
     /// The groups whose replicas the store held when the blade started.
     fn groups(&self) -> Vec<GroupId>;
 
@@ -107,4 +112,10 @@ pub trait Pages: Send + 'static {
 
     /// Makes the replica's current state durable, including anything that an earlier process left unsynced.
     fn sync(&mut self) -> Result<(), StoreError>;
+
+    /// Syncs, and then makes it durable that the sync has ended. Until then, damage to the last synced commits looks like
+    /// a write that a power cut tore, and the replica comes back without them.
+    fn seal(&mut self) -> Result<(), StoreError> {
+        self.sync()
+    }
 }

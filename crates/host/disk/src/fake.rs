@@ -191,10 +191,10 @@ impl Medium for FakeFile {
         Ok(self.inner().allocated.clone())
     }
 
-    fn punch(&self, mut blocks: Range<u32>) -> io::Result<()> {
-        let mut inner = self.inner();
+    fn punch(&self, blocks: Range<u32>) -> io::Result<()> {
+        let (end, mut inner) = (self.blocks()?, self.inner());
         inner.allocated.remove_range(blocks.clone());
-        blocks.try_for_each(|block| inner.put(block, &[0; PAGE_SIZE]))
+        blocks.filter(|&block| u64::from(block) < end).try_for_each(|block| inner.put(block, &[0; PAGE_SIZE]))
     }
 
     fn sync(&self) -> io::Result<()> {

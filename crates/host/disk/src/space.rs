@@ -8,8 +8,11 @@ use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use std::io;
 
-/// Disk space is reserved and returned in aligned runs of this many slots.
+/// Disk space is reserved in aligned runs of this many slots.
 const RUN_SLOTS: u32 = 64;
+
+/// One checkpoint returns at most this many spans that are shorter than a run, because requests wait meanwhile.
+const SHORT_PUNCHES_MAX: usize = 4096;
 
 /// This many unused slots keep their disk space, beyond those for the next checkpoint. They serve when the disk is full.
 const RESERVE_SLOTS: u64 = 512 + GROWTH_FLOOR;
@@ -175,27 +178,35 @@ impl Space {
         Self { end: self.end, free, ..Self::default() }
     }
 
-    /// Frees the retired slots, once a checkpoint is durable. If more than twice `spare` plus the slack are then free,
-    /// it returns whole runs of the newly freed slots to the file system, but keeps room for a checkpoint of
-    /// `checkpoint_slots`.
+    /// Frees the retired slots, once a checkpoint is durable. If more than twice `spare` plus the slack then have disk
+    /// space, it returns most of them to the file system, but keeps room for a checkpoint of `checkpoint_slots`.
     pub fn settle(&mut self, medium: &impl Medium, spare: u64, checkpoint_slots: u64) -> io::Result<()> {
         let retired = std::mem::take(&mut self.retired) | std::mem::take(&mut self.root);
         self.free |= &retired;
         self.reserved |= &retired - &self.unallocated;
         self.unallocated -= &retired;
-        if self.free.len() <= 2 * (spare + self.slack()) {
-            return Ok(());
+        // Some reserved slots are kept, because the disk may be full by the time that they are needed.
+        let keep = checkpoint_slots + 2 * RESERVE_SLOTS;
+        let allowed = keep.max(2 * (spare + self.slack()));
+        if self.reserved.len() > allowed {
+            self.punch(medium, keep, RUN_SLOTS, usize::MAX)?;
+            self.punch(medium, allowed, 1, SHORT_PUNCHES_MAX)?;
         }
-        let mut runs: RoaringBitmap = retired.iter().map(|slot| slot / RUN_SLOTS).collect();
-        runs = runs.iter().filter(|run| self.free.contains_range(run * RUN_SLOTS..(run + 1) * RUN_SLOTS)).collect();
-        let mut runs = runs.iter();
-        while let Some(span) = runs.next_range() {
-            // Some reserved slots are kept, because the disk may be full by the time that they are needed.
-            let excess = self.reserved.len().saturating_sub(checkpoint_slots + 2 * RESERVE_SLOTS);
-            let end = (span.end() + 1) * RUN_SLOTS;
-            let start = end.saturating_sub(u32::try_from(excess).unwrap_or(u32::MAX)).max(span.start() * RUN_SLOTS);
-            self.reserved.remove_range(start..end);
-            medium.punch(start..end)?;
+        Ok(())
+    }
+
+    /// Returns the disk space of up to `spans_max` spans of at least `span_slots` reserved slots, until `keep` are left.
+    fn punch(&mut self, medium: &impl Medium, keep: u64, span_slots: u32, spans_max: usize) -> io::Result<()> {
+        let reserved = self.reserved.clone();
+        let (mut slots, mut excess) = (reserved.iter(), reserved.len().saturating_sub(keep));
+        let spans = std::iter::from_fn(|| slots.next_range()).map(|span| *span.start()..span.end() + 1);
+        for span in spans.filter(|span| span.end - span.start >= span_slots).take(spans_max) {
+            if excess == 0 {
+                break;
+            }
+            let end = span.end.min(span.start.saturating_add(u32::try_from(excess).unwrap_or(u32::MAX)));
+            excess -= self.reserved.remove_range(span.start..end);
+            medium.punch(span.start..end)?;
         }
         Ok(())
     }

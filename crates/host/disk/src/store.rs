@@ -80,9 +80,10 @@ struct State {
     anchor: Anchor,
     index: Index,
     journal: Journal,
-    /// Commits since the store was opened, and how many of them are durable.
+    /// Commits since the store was opened, and how many of them are durable, and how many a durable seal covers.
     committed: u64,
     durable: u64,
+    sealed: u64,
     unsynced_pages: usize,
     /// Only one sync runs at a time, since the kernel reports a lost write to only one caller.
     syncing: bool,
@@ -97,8 +98,8 @@ fn describe(name: &str, error: &Error) -> StoreError {
     StoreError(format!("the store in {name} cannot be used: {error}"))
 }
 
-/// Records that the journal is durable up to block number `durable`. The seal itself is never synced: it is written
-/// only after the journal's sync, so any version of it that survives a crash is true.
+/// Records that the journal is durable up to block number `durable`. The seal is written only after the
+/// journal's sync, so any version of it that survives a crash is true. Only [`Pages::seal`] syncs it.
 fn write_seal(seal: &impl Medium, durable: u64) -> io::Result<()> {
     write_twinned(seal, 0, &durable)?;
     seal.submit()
@@ -146,6 +147,7 @@ impl<M: Medium> DiskStore<M> {
             journal,
             committed: 0,
             durable: 0,
+            sealed: 0,
             unsynced_pages: 0,
             syncing: false,
             failure: None,
@@ -306,9 +308,12 @@ impl<M: Medium> Store for DiskStore<M> {
     fn remove(&self, group: GroupId) -> Result<(), StoreError> {
         if self.shared.lock()?.index.directory.positions.contains_key(&group) {
             self.shared.commit(group, &[Edit::Discard(0..u32::MAX)], None)?;
-            drop(self.shared.checkpoint(self.shared.lock()?)?);
         }
         Ok(())
+    }
+
+    fn reclaim(&self) -> Result<(), StoreError> {
+        self.shared.checkpoint(self.shared.lock()?).map(drop)
     }
 
     fn groups(&self) -> Vec<GroupId> {
@@ -403,5 +408,17 @@ impl<M: Medium> Pages for DiskPages<M> {
 
     fn sync(&mut self) -> Result<(), StoreError> {
         self.shared.sync(self.shared.lock()?, self.needs).map(drop)
+    }
+
+    fn seal(&mut self) -> Result<(), StoreError> {
+        let shared = &self.shared;
+        let state = shared.sync(shared.lock()?, self.needs)?;
+        if state.sealed >= self.needs {
+            return Ok(());
+        }
+        let covers = state.durable;
+        drop(state);
+        let outcome = shared.seal.sync();
+        shared.attempt(&mut *shared.lock()?, |state| Ok(outcome.map(|()| state.sealed = state.sealed.max(covers))?))
     }
 }

@@ -89,7 +89,7 @@ impl Trial {
                 0 => {
                     self.allowed[at].push(Default::default());
                     drop(copies.remove(at));
-                    store.remove(GroupId(at as u64))?;
+                    store.remove(GroupId(at as u64)).and_then(|()| store.reclaim())?;
                     copies.insert(at, store.open(GroupId(at as u64), PAGES)?);
                 }
                 1..5 => assert_eq!(contents(&mut copies[at]), self.allowed[at].last().unwrap().1),
@@ -240,6 +240,22 @@ fn a_lost_block_or_a_truncated_file_never_passes_for_a_good_copy() {
         }
     }
     assert!(by_loss > 0 && by_truncation > 0);
+}
+
+#[test]
+fn a_flipped_bit_and_a_power_cut_never_undo_a_sealed_commit() {
+    for seed in 0..20 {
+        let disk = FakeDisk::default();
+        let open = || disk.open(TINY).unwrap().open(GroupId(1), PAGES).unwrap();
+        let mut copy = open();
+        copy.commit(&[Edit::Write(0, &image(1)), Edit::Write(1, &image(2))], Position { term: 1, seq: 1 }).unwrap();
+        copy.seal().unwrap();
+        disk.cut_power(seed);
+        for block in disk.pages.used_blocks() {
+            disk.pages.damage(block, |found| found[9] ^= u8::from(*found == image(1)));
+        }
+        assert_eq!(contents(&mut open()), Contents::from([(0, None), (1, Some(2))]));
+    }
 }
 
 #[test]

@@ -71,7 +71,7 @@ fn write_sample(dir: &Path) {
     copy.commit(&[Edit::Record(retry_record(1))], at(1)).unwrap();
     store.open(GroupId(10), 1).unwrap().commit(&[Edit::CleanShutdowns(&[SHUTDOWN])], at(1)).unwrap();
     store.open(GroupId(8), 1).unwrap().commit(&[], at(1)).unwrap();
-    store.remove(GroupId(8)).unwrap();
+    store.remove(GroupId(8)).and_then(|()| store.reclaim()).unwrap();
     copy.commit(
         &[Edit::Discard(1..9), Edit::Poison(5, None), Edit::Write(6, &[4; _]), Edit::Record(retry_record(2))],
         at(2),
@@ -240,7 +240,7 @@ fn room_is_reused_after_overwrites_and_given_back_after_a_removal() {
     }
     assert!(room(dir.path()) > 150 * MIB);
     drop(copy);
-    store.remove(GroupId(1)).unwrap();
+    store.remove(GroupId(1)).and_then(|()| store.reclaim()).unwrap();
     assert!(room(dir.path()) < 20 * MIB, "an empty store takes {} bytes", room(dir.path()));
 }
 

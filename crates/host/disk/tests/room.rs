@@ -54,7 +54,8 @@ fn a_store_that_has_filled_its_disk_starts_and_overwrites_and_frees_a_copy() {
             write(&mut open(&disk, limits, 1), 0..1000, round).unwrap();
         }
         assert!(next >= if stride == 1 { 500 } else { 240 }, "only {next} holes could be written");
-        disk.open(limits).unwrap().remove(GroupId(2)).unwrap();
+        let store = disk.open(limits).unwrap();
+        store.remove(GroupId(2)).and_then(|()| store.reclaim()).unwrap();
         let mut copy = open(&disk, limits, 1);
         check(&mut copy, 0..1000, 19);
         write(&mut copy, 1000..1200, 1).unwrap();

@@ -42,6 +42,9 @@ pub enum Tag {
     Data,
     /// A [`Fetched`] whose page failed its checksum.
     Corrupt,
+    /// A `Sync` to a group's only replica. The blade also makes it durable that these writes were synced, because no
+    /// mirror could show that they were lost.
+    Seal,
 }
 
 /// The next write in a group's sequence, with the fields that identify it in the retry table.
@@ -314,7 +317,7 @@ impl<'a> Inbound<'a> {
         match head(frame)?.0 {
             Tag::Write | Tag::Discard => head(frame).map(|(apply, body)| Self::Apply(apply, body)),
             Tag::Read | Tag::Probe => head(frame).map(|(fetch, _)| Self::Fetch(fetch)),
-            Tag::Sync => head(frame).map(|(point, _)| Self::Sync(point)),
+            Tag::Sync | Tag::Seal => head(frame).map(|(point, _)| Self::Sync(point)),
             _ => Err(Malformed),
         }
     }

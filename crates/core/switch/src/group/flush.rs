@@ -52,7 +52,8 @@ impl Group {
         let stream = &mut self.stream;
         if stream.syncing < seq {
             stream.syncing = stream.sequenced;
-            let sync = SeqPoint { tag: Tag::Sync, group: self.id.0.into(), seq: stream.syncing.into() };
+            let tag = if self.replicas.len() == 1 { Tag::Seal } else { Tag::Sync };
+            let sync = SeqPoint { tag, group: self.id.0.into(), seq: stream.syncing.into() };
             for replica in &self.replicas {
                 turn.io.send(replica.link, sync.as_bytes(), &[]);
             }
