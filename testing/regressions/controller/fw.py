@@ -109,7 +109,7 @@ class Host:
     def pids(self):
         """The processes of this folder's parts, by name, found through the lock files that they hold."""
         found = {}
-        inodes = {path.stat().st_ino: path.name for path in (self.dir / "locks").glob("*")}
+        inodes = {path.stat().st_ino: path.name for path in (self.dir / "locks").glob("[!.]*")}
         for entry in os.listdir("/proc"):
             try:
                 argv = Path(f"/proc/{entry}/cmdline").read_bytes().decode().split("\0") if entry.isdigit() else []

@@ -126,7 +126,7 @@ class Rack:
     def part_pids(self):
         pids, locks = [], os.path.join(self.dir, "locks")
         for name in os.listdir(locks) if os.path.isdir(locks) else []:
-            text = Path(os.path.join(locks, name)).read_text().strip()
+            text = "" if name.startswith(".") else Path(locks, name).read_text().strip()
             if text.isdigit() and self.is_mine(int(text)):
                 pids.append(int(text))
         return pids

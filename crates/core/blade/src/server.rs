@@ -207,7 +207,10 @@ impl<S: Store> Server<S> {
             };
             if visit.sync {
                 copy.flush_predictor.flushed(self.blade.flushed_again(group));
-                if visit.seal { copy.seal() } else { copy.sync() }?;
+                copy.sync()?;
+                if visit.seal {
+                    copy.seal()?;
+                }
             } else if copy.flush_predictor.wrote() {
                 self.ahead.push(visit.slot.clone());
             }

@@ -97,7 +97,7 @@ pub fn supervise(
         }
         std::thread::sleep(WATCH_INTERVAL);
     }
-    stop::stop_everything(folder)?.killed.check()
+    stop::stop_everything(folder)?.check()
 }
 
 /// Reaps the children that have exited, and reports each one that did not exit cleanly or by SIGTERM.

@@ -172,6 +172,22 @@ pub struct Stopped {
     pub parts: usize,
     /// The tasks that had to be killed.
     pub killed: Killed,
+    /// The storage blades that ended without a last sync.
+    pub unsynced: Vec<String>,
+}
+
+impl Stopped {
+    /// Returns an error if a storage blade or a task did not end cleanly.
+    pub fn check(&self) -> anyhow::Result<()> {
+        if self.unsynced.is_empty() {
+            return self.killed.check();
+        }
+        let tasks = self.killed.check().err().map(|error| format!("; {error}")).unwrap_or_default();
+        bail!(
+            "{} stopped without a last sync, and may lack writes that were not flushed; the cause is in its log{tasks}",
+            self.unsynced.join(", ")
+        )
+    }
 }
 
 /// Stops the named parts concurrently, and returns when they have exited. Their tasks get `timeout` to end, or by
@@ -210,6 +226,6 @@ pub fn stop_all<'a>(
     }
     match running.first() {
         Some(part) => bail!("{} outlived SIGKILL; it may be stuck on its disk", part.name),
-        None => Ok(Stopped { parts: names.len(), killed: shutdowns.killed }),
+        None => Ok(Stopped { parts: names.len(), killed: shutdowns.killed, ..Stopped::default() }),
     }
 }

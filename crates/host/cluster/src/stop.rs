@@ -51,11 +51,14 @@ pub fn stop_in_order(folder: &Folder, names: &[String], timeout: Option<Duration
         Some(PartKind::Memory | PartKind::Storage) | None => 2,
     };
     let mut all = Stopped::default();
+    // A blade may also fail while the tasks write for the last time, before its own wave.
+    let running: Vec<_> = names.iter().filter(|name| matches!(lock::holder(folder, name), Ok(Some(_)))).collect();
     for now in 0..=2 {
         let names = names.iter().map(String::as_str).filter(|name| wave(name) == now);
         let stopped = process::stop_all(folder, names, timeout, Mounts::Unmount)?;
         all.parts += stopped.parts;
         all.killed.0.extend(stopped.killed.0);
     }
+    all.unsynced = running.into_iter().filter(|name| folder.unsynced_marker(name).exists()).cloned().collect();
     Ok(all)
 }

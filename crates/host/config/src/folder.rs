@@ -90,6 +90,12 @@ impl Folder {
         self.0.join("locks").join(part)
     }
 
+    /// The file that a storage blade creates when it starts, and removes after its last sync. The leading dot keeps it
+    /// apart from the parts' locks.
+    pub fn unsynced_marker(&self, part: &str) -> PathBuf {
+        self.lock(&format!(".{part}.unsynced"))
+    }
+
     /// A part's log.
     pub fn log(&self, part: &str) -> PathBuf {
         self.0.join("logs").join(format!("{part}.log"))

@@ -16,6 +16,7 @@ use fatewire_wire::view::PartKind;
 use fatewire_wire::{Boot, PipelineId};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
+use std::fs::{self, File};
 use std::sync::Arc;
 
 /// Binds the part's listener, and builds its uplink and the options for its lanes.
@@ -86,15 +87,19 @@ pub fn memory_blade(config: &Config, part: &Part, emulator: Arc<Emulator>) -> an
 /// `fatewire down` nor a restart after a pause loses writes that nobody has flushed, and the rack knows that none was
 /// lost.
 pub fn storage_blade(config: &Config, part: &Part, emulator: Arc<Emulator>) -> anyhow::Result<Exit> {
-    let folder = config.data_dir(part);
+    let (folder, marker) = (config.data_dir(part), config.folder.unsynced_marker(&part.name));
+    // One that a crash has left says nothing about this process.
+    let _ = fs::remove_file(&marker);
     let (store, mut signals) = (DiskStore::open(&folder)?, Signals::new([SIGINT, SIGTERM])?);
     let (listener, uplink, boot, options) = prepare(config, part)?;
     let credentials = config.authority()?.part(&part.name);
     let blade = Blade::new(store, boot);
     let (waiting, ending) = (signals.handle(), blade.clone());
+    // A full disk must not keep the blade from starting.
+    let _ = File::create(&marker).inspect_err(|error| tracing::warn!(?marker, "cannot create the file: {error}"));
     let last_sync = std::thread::spawn(move || {
         let stopped = signals.forever().next().is_some();
-        let synced = ending.shut_down();
+        let synced = ending.shut_down().inspect(|()| _ = fs::remove_file(&marker));
         let synced = synced.inspect_err(|error| tracing::error!(%error, "ending without a last sync"));
         if stopped || signals.pending().next().is_some() {
             super::log::flush();
