@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: refused detached task runs later
 """A `run --detach` that was refused for want of a majority starts its program when the partition heals, so a job that the user repeats runs twice.
 
 The processor blade is cut off from the replicas for 10 s. The majority is never lost. CONTROL=1 leaves out the refused command.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: refused reset lands later
 # variants: KIND=volume
 """A `region reset` that was refused in a partition takes effect when the partition heals, and erases writes that were acknowledged since.
 

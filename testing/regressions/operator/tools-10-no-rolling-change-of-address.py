@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: no rolling change of address
 """A replica's host gets a new address. After `up` on every host, its restarted replica never rejoins, and the others refuse to restart.
 
 Uses operator/oplib.py. CONTROL=1 keeps the address.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: replace with four replicas
 """Four controller replicas, of which one is dead. `controller replace` of the leader is not refused, and the majority never comes back.
 
 Uses operator/oplib.py. CONTROL=1 has five replicas.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: replace on three hosts at once
 """Each of three hosts runs `controller replace` for its replica at the same time, as a tool like Ansible does, without `--force`.
 
 Each sees the other two caught up, so all succeed and every volume is forgotten. A race: it tries 15 times.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: restored logs lose to an empty cluster
 # variants: MODE=one
 """The replicas' folders are missing for two starts, so an empty cluster forms. Then two of the three real logs are put back.
 

@@ -88,7 +88,7 @@ fn write_frame(out: &mut Clipped, acceptor: &str, lane: Lane, dialled: bool, fra
     let value = |body: &[u8]| body.first_chunk().map_or(0, |word| u64::from_le_bytes(*word));
     let _ = match (acceptor.trim_end_matches(|it: char| it.is_ascii_digit()), lane, dialled) {
         ("ctl", _, true) => match decode(frame)? {
-            ToController::Propose(_, command) => write!(out, "{command:?}"),
+            ToController::Propose(_, command, _) => write!(out, "{command:?}"),
             other => write!(out, "{other:?}"),
         },
         ("ctl", _, false) => match decode(frame)? {

@@ -24,6 +24,11 @@ impl Rack {
         if self.has_origin() { last % ORIGIN_STEP } else { last }
     }
 
+    /// A number that tells this log from another cluster's, or `None` while the log has no ids.
+    pub fn origin(&self) -> Option<u64> {
+        (!self.has_no_ids()).then(|| (self.view().last_id - u64::from(self.state.leaps) * LEAP) / ORIGIN_STEP)
+    }
+
     fn has_origin(&self) -> bool {
         self.view().last_id >= ORIGINS.start
     }

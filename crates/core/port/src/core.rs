@@ -4,11 +4,11 @@
 use crate::links::Links;
 use crate::op::{Completion, Error, Op};
 use crate::remainder::Remainder;
-use crate::switch_clock::SwitchClock;
 use fatewire_wire::command::Attachment;
 use fatewire_wire::control_page::{Cell, ControlPage, Delivery, State};
 use fatewire_wire::domain::Edge;
 use fatewire_wire::page::{self, Greeting, Reply, Request, SLOTS_PER_PORT, Status, Watermark};
+use fatewire_wire::peer_clock::PeerClock;
 use fatewire_wire::view::Extent;
 use fatewire_wire::watermarks::Watermarks;
 use fatewire_wire::{Event, Generation, Io, LinkId, Malformed, MapId, PAGE_SIZE, PipelineId, Time, decode};
@@ -145,7 +145,7 @@ pub struct Core {
     any_unsent: bool,
     serials: Serials,
     links: Links,
-    switch_clock: SwitchClock,
+    switch_clock: PeerClock,
     /// The bitmap of the last probe that was carried out in parts.
     bitmap: Vec<u8>,
     next_review: Time,
@@ -172,7 +172,7 @@ impl Core {
             any_unsent: false,
             serials: Serials(now.0),
             links: Links::default(),
-            switch_clock: SwitchClock::default(),
+            switch_clock: PeerClock::default(),
             bitmap: Vec::new(),
             next_review: now,
             needs_review_at: now,
@@ -404,7 +404,7 @@ impl Core {
                 io,
             );
             self.unsend(|_| true);
-            self.switch_clock = SwitchClock::default();
+            self.switch_clock = PeerClock::default();
             // The new switch fences the old one at the blades before it serves.
             self.slots.iter_mut().for_each(|slot| slot.has_strayed = false);
         }
@@ -457,7 +457,7 @@ impl Core {
         let Some(greeted) = self.links.greeted(link) else { return Ok(None) };
         if !*greeted {
             let greeting = decode::<Greeting>(frame).ok().filter(|it| it.switch == switch_epoch).ok_or(Malformed)?;
-            (*greeted, self.switch_clock) = (true, SwitchClock::heard(now, greeting.clock));
+            (*greeted, self.switch_clock) = (true, PeerClock::heard(now, greeting.clock));
             return Ok(None);
         }
         let (reply, body) = Reply::parse(frame)?;
@@ -485,7 +485,7 @@ impl Core {
             },
             Status::Expired => {
                 let reading = Time(u64::from_le_bytes(body.try_into().map_err(|_| Malformed)?));
-                self.switch_clock = SwitchClock::heard(now, reading);
+                self.switch_clock = PeerClock::heard(now, reading);
                 slot.sendings -= u8::from(slot.sendings < u8::MAX);
                 self.send(now, index, io);
                 return Ok(None);

@@ -9,7 +9,6 @@ mod links;
 mod op;
 mod remainder;
 pub mod split;
-mod switch_clock;
 
 pub use self::core::{Core, Options};
 pub use op::{Completion, Error, Op};

@@ -1,5 +1,5 @@
 //! Sends a command to every controller replica at once, so that the command never waits for a leader that has gone
-//! silent.
+//! silent. It has no deadline, so it must be one that does no harm if it arrives late.
 
 use fatewire_wire::command::Command;
 use fatewire_wire::controller::{RequestId, ToController};
@@ -40,7 +40,7 @@ impl Broadcast {
         for (send_at, link) in self.send_at.iter_mut().zip(links) {
             let Some(link) = link else { continue };
             if *send_at <= now {
-                io.say(link, &ToController::Propose(self.id, self.command.clone()));
+                io.say(link, &ToController::Propose(self.id, self.command.clone(), Time::NEVER));
                 *send_at = now + answer_timeout;
             }
             due = due.min(*send_at);

@@ -9,6 +9,7 @@ mod broadcast;
 use broadcast::Broadcast;
 use fatewire_wire::command::{Command, Join, Outcome, Refusal, Reply};
 use fatewire_wire::controller::{FromController, Interest, RequestId, ToController};
+use fatewire_wire::peer_clock::PeerClock;
 use fatewire_wire::redial::{Backoff, Redial};
 use fatewire_wire::switch::ToSwitch;
 use fatewire_wire::timeouts::{LEADER_SILENCE, LINK_SILENCE, PING_INTERVAL};
@@ -60,13 +61,15 @@ struct Replica {
     granted: (SwitchEpoch, Time),
     /// The send time of the latest probe that the replica has answered.
     probed: Time,
+    /// What the present link has shown of the replica's clock. A command needs that for its expiry.
+    clock: PeerClock,
 }
 
 struct PendingCommand {
     command: Command,
     deadline: Time,
     send_at: Time,
-    /// The replica that the command was sent to, until it answers.
+    /// The replica that the command was sent to, until it answers. It may also be waiting for that replica's clock.
     sent_to: Option<usize>,
     /// The refusal to report at the deadline, if any replica has given one.
     refusal: Option<Refusal>,
@@ -108,6 +111,7 @@ impl Uplink {
             switch_epoch: SwitchEpoch(0),
             granted: Default::default(),
             probed: Time(0),
+            clock: PeerClock::default(),
         };
         Self {
             rack,
@@ -241,6 +245,7 @@ impl Uplink {
         let replica = &mut self.replicas[index];
         replica.redial.close(io);
         replica.redial.failed(now, BACKOFF);
+        replica.clock = PeerClock::default();
         for pending in self.pending.values_mut().filter(|pending| pending.sent_to == Some(index)) {
             pending.send_at = now;
             self.pending_due = now;
@@ -298,7 +303,14 @@ impl Uplink {
                 }
             }
             FromController::Notices(notices) => self.heard.push_back(Heard::Notices(notices)),
-            FromController::Pong => {}
+            FromController::Pong(reading) => {
+                if !std::mem::replace(&mut replica.clock, PeerClock::heard(now, reading)).is_known() {
+                    // The commands for this replica have waited for the reading, and not for an answer.
+                    for pending in self.pending.values_mut().filter(|pending| pending.sent_to == Some(index)) {
+                        (pending.send_at, pending.sent_to, self.pending_due) = (now, None, now);
+                    }
+                }
+            }
         }
     }
 
@@ -409,6 +421,7 @@ impl Uplink {
                 replica.heard_at = now;
                 replica.ping_at = now + PING_INTERVAL;
                 io.say(link, &ToController::Attach(self.rack));
+                io.say(link, &ToController::Ping);
                 self.subscribe(link, io);
             }
             Some(_) if now < replica.ping_at => {}
@@ -454,8 +467,14 @@ impl Uplink {
             if pending.send_at <= now {
                 pending.sent_to = target.map(|(index, _)| index);
                 pending.send_at = now + target.map_or(ELECTION_POLL, |_| LEADER_SILENCE + self.timing.slack());
-                if let Some((_, link)) = target {
-                    io.say(link, &ToController::Propose(*id, pending.command.clone()));
+                if let Some((index, link)) = target
+                    && let clock = self.replicas[index].clock
+                    && clock.is_known()
+                {
+                    io.say(
+                        link,
+                        &ToController::Propose(*id, pending.command.clone(), clock.reached_by(pending.deadline)),
+                    );
                 }
             }
             self.pending_due = self.pending_due.min(pending.send_at).min(pending.deadline);

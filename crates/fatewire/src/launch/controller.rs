@@ -114,6 +114,13 @@ fn replace(global: &Global, config: &Config, name: &str, force: bool) -> anyhow:
     }
 
     process::stop_all(&config.folder, [name], None, super::shutdown::Mounts::Leave)?;
+    // No lock reaches other hosts. But of two that each stop their own replica and then look, one sees the other's gone.
+    if !lossy && !spare::others_suffice(config, &client.reports(), name, |it| it.caught_up) {
+        if reports[name].is_ok() {
+            super::foreground::start(config, &[part], folder_lock)?;
+        }
+        bail!("another replica has just stopped, so {name} keeps its log; replace one replica at a time");
+    }
     let log = config.data_dir(part).join(LOG_FILE);
     match std::fs::rename(&log, log.with_extension("replaced")) {
         Err(error) if error.kind() == ErrorKind::NotFound => {}

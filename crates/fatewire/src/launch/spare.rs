@@ -23,12 +23,12 @@ pub fn check(global: &Global, session: &mut Session, part: &Part) -> anyhow::Res
     }
 }
 
-/// Whether, in every rack, `counts` holds for enough replicas other than `name` that each majority has one of them.
+/// Whether, in every rack, `counts` holds for enough replicas other than `name` to elect a leader, or for all of them.
 pub fn others_suffice(config: &Config, reports: &Reports, name: &str, counts: impl Fn(&RackReport) -> bool) -> bool {
     let others = || reports.iter().filter(|(other, _)| *other != name).flat_map(|(_, report)| report);
     config.racks().into_iter().all(|rack| {
         let counted = others().filter(|report| report.racks.iter().any(|it| it.rack == rack && counts(it)));
-        counted.count() > (reports.len() - 1) / 2
+        counted.count() >= (reports.len() / 2 + 1).min(reports.len() - 1)
     })
 }
 

@@ -25,10 +25,12 @@ pub const CALL_TAG: u8 = 1;
 pub enum Call {
     /// A call from another replica about one rack's Raft group.
     Peer(RackId, PeerCall),
-    /// Asks the leader to commit a command, and is answered with the outcome.
-    Propose(RackId, RequestId, Command),
-    /// A follower forwards a command to the leader, for a sender that cannot reach the leader itself.
-    Relay(RackId, Identity, RequestId, Command),
+    /// Asks the leader to commit a command, unless the called replica's clock has passed the time. It is answered with
+    /// the outcome.
+    Propose(RackId, RequestId, Command, Time),
+    /// A follower forwards a command to the leader, for a sender that cannot reach the leader itself. It expires at
+    /// this time on the leader's clock.
+    Relay(RackId, Identity, RequestId, Command, Time),
     /// Asks which replicas and parts this replica can reach.
     Reach,
     /// Asks any replica that has caught up for a [`crate::Reading`] of the status. The replica waits at most `within`

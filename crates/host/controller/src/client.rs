@@ -11,9 +11,10 @@ use fatewire_config::Config;
 use fatewire_control_state::query::{Answer, Description, Event as RackEvent, Query};
 use fatewire_net::{Credentials, Driver, LinkError, now};
 use fatewire_wire::command::{Command, Outcome, Refusal};
-use fatewire_wire::controller::RequestId;
+use fatewire_wire::controller::{FromController, RequestId, ToController};
 use fatewire_wire::domain::Seeds;
-use fatewire_wire::{Endpoint, Event, Io, LinkId, RackId, Time, Version};
+use fatewire_wire::peer_clock::PeerClock;
+use fatewire_wire::{Endpoint, Event, Io, LinkId, RackId, Time, Version, decode, encode};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -58,6 +59,8 @@ type Answers<T> = Vec<Result<T, Unreached>>;
 enum LinkEvent<'a> {
     /// The body of the answer to the call with this serial.
     Answer(u64, &'a [u8]),
+    /// The first reading of the replica's clock on this link has arrived, so a command can be sent.
+    FirstClock,
     /// The link closed. An earlier incarnation of the replica may have accepted it, so the call should be sent again.
     LinkEnded,
     Unreached(Unreached),
@@ -69,6 +72,8 @@ pub struct Client {
     credentials: Credentials,
     driver: Driver,
     replicas: Vec<(Endpoint, Option<LinkId>)>,
+    /// What is known of each replica's clock, from its present link.
+    clocks: Vec<PeerClock>,
     last: RequestId,
     /// A query has just found no majority. Until this time, further queries wait only briefly for one, so that a
     /// listing of many racks does not wait the full time for each.
@@ -78,16 +83,17 @@ pub struct Client {
 impl Client {
     /// Creates a client, which dials each replica when it first needs to.
     pub fn new(config: &Config, credentials: &Credentials) -> io::Result<Self> {
-        let replicas = config.controllers().into_iter().map(|endpoint| (endpoint, None)).collect();
+        let replicas: Vec<_> = config.controllers().into_iter().map(|endpoint| (endpoint, None)).collect();
+        let clocks = vec![PeerClock::default(); replicas.len()];
         let last = RequestId { client: rand::random(), serial: 0 };
         let (config, driver) = (config.clone(), Driver::new(credentials)?);
-        Ok(Self { config, credentials: credentials.clone(), driver, replicas, last, doubt_until: Time(0) })
+        Ok(Self { config, credentials: credentials.clone(), driver, replicas, clocks, last, doubt_until: Time(0) })
     }
 
     /// Commits a command at most once. It retries [`Refusal::Busy`], and returns that only at the deadline.
     pub fn propose(&mut self, rack: RackId, command: Command) -> Outcome {
         self.last.serial += 1;
-        let call = Call::Propose(rack, self.last, command);
+        let call = Call::Propose(rack, self.last, command, Time(0));
         let settled = |outcome: &Outcome| !matches!(outcome, Err(Refusal::Busy(_)));
         let deadline = self.config.timing.command_deadline();
         let heard = self.gather(&call, deadline, true, |heard| heard.iter().flatten().any(settled));
@@ -201,7 +207,6 @@ impl Client {
         time_limit: impl Fn(&Answers<T>) -> Duration,
     ) -> Answers<T> {
         let serial = self.next_serial();
-        let frame = calls::frame(serial, call);
         let mut heard: Answers<T> =
             self.replicas.iter().map(|(to, _)| Err(Unreached::Silent(to.name.clone()))).collect();
         let (mut answered, mut ask_at) = (vec![false; heard.len()], vec![Time(0); heard.len()]);
@@ -209,13 +214,14 @@ impl Client {
         while !left.is_zero() && (retry || answered.contains(&false)) {
             let (start, step) = (now(), left.min(WAIT_STEP));
             for (index, at) in ask_at.iter_mut().enumerate().filter(|(_, at)| **at <= now()) {
-                self.send(index, &frame);
                 *at = Time::NEVER;
+                self.send_call(index, serial, call, start + left);
             }
             self.listen(ask_at.iter().copied().fold(start + step, Time::min), |index, arrival| {
                 heard[index] = match arrival {
                     LinkEvent::Answer(to, body) if to == serial => calls::answer(body).map_err(Unreached::Said),
-                    LinkEvent::Answer(..) => return,
+                    LinkEvent::FirstClock if matches!(call, Call::Propose(..)) => return ask_at[index] = now(),
+                    LinkEvent::Answer(..) | LinkEvent::FirstClock => return,
                     LinkEvent::LinkEnded => return ask_at[index] = now() + RETRY_DELAY,
                     LinkEvent::Unreached(why) => Err(why),
                 };
@@ -232,6 +238,17 @@ impl Client {
         self.last.serial
     }
 
+    /// Sends a call to the replica with this index. A command is made to expire by `deadline`, which takes a reading of
+    /// the replica's clock. So each sending asks for one, and the first on a link does nothing else.
+    fn send_call(&mut self, index: usize, serial: u64, call: &Call, deadline: Time) {
+        let Call::Propose(rack, id, command, _) = call else { return self.send(index, &calls::frame(serial, call)) };
+        self.send(index, &encode(&ToController::Ping));
+        if self.clocks[index].is_known() {
+            let call = Call::Propose(*rack, *id, command.clone(), self.clocks[index].reached_by(deadline));
+            self.send(index, &calls::frame(serial, &call));
+        }
+    }
+
     /// Sends a frame to the replica with this index, and dials it if need be.
     fn send(&mut self, index: usize, frame: &[u8]) {
         let (endpoint, link) = &mut self.replicas[index];
@@ -242,18 +259,22 @@ impl Client {
     /// Waits until something happens on a link or until the time `until`. It calls `hear` with each event and the index
     /// of its replica.
     fn listen(&mut self, until: Time, mut hear: impl FnMut(usize, LinkEvent<'_>)) {
-        let Self { driver, replicas, .. } = self;
+        let Self { driver, replicas, clocks, .. } = self;
         driver.poll(until, |_, event, driver| {
             let (Event::Frame(link, _) | Event::Closed { link, .. }) = event else { return };
             let Some(index) = replicas.iter().position(|(_, open)| *open == Some(link)) else { return };
             if let Event::Frame(_, frame) = event {
                 if let Ok((serial, body)) = calls::split(frame) {
                     hear(index, LinkEvent::Answer(serial, body));
+                } else if let Ok(FromController::Pong(reading)) = decode(frame)
+                    && !std::mem::replace(&mut clocks[index], PeerClock::heard(now(), reading)).is_known()
+                {
+                    hear(index, LinkEvent::FirstClock);
                 }
                 return;
             }
             let (Endpoint { name, .. }, open) = &mut replicas[index];
-            *open = None;
+            (*open, clocks[index]) = (None, PeerClock::default());
             let why = match driver.take_failure() {
                 Some(error) if error.refused() => Unreached::Down(name.clone()),
                 Some(LinkError::Ended) | None => return hear(index, LinkEvent::LinkEnded),

@@ -51,6 +51,8 @@ pub enum Mail {
     Close(LinkId),
     /// Sends a frame to another replica.
     Call(ReplicaId, Vec<u8>),
+    /// Gives the address at which to dial another replica from now on.
+    Address(ReplicaId, Endpoint),
     /// Asks whether the front would refuse a command that another replica relays.
     Screen(RackId, Box<Command>, oneshot::Sender<Option<Refusal>>),
     /// Asks how many of each rack's parts this replica has heard from recently.
@@ -76,6 +78,8 @@ pub struct Submission {
     pub id: RequestId,
     /// The command itself.
     pub command: Command,
+    /// The time after which the command must not enter the log, because its sender may have given up.
+    pub expires: Time,
     /// If set, the leader answers with this refusal instead of committing the command. A follower ignores it.
     pub refusal: Option<Refusal>,
 }
@@ -161,7 +165,7 @@ impl<B: Backend> Front<B> {
             return Ok(());
         }
         match (decode(frame)?, client.rack) {
-            (ToController::Ping, _) => io.say(link, &FromController::Pong),
+            (ToController::Ping, _) => io.say(link, &FromController::Pong(now)),
             (ToController::Attach(rack), None) if matches!(client.identity, Identity::Part(_)) => {
                 client.rack = Some(rack);
                 self.backend.open(rack);
@@ -184,9 +188,9 @@ impl<B: Backend> Front<B> {
             (ToController::Relay(message), Some(rack)) if let Identity::Part(name) = &client.identity => {
                 self.feeds.entry(rack).or_default().relay(link, &FromController::Relayed(name.clone(), message), io);
             }
-            (ToController::Propose(id, command), Some(rack)) => {
+            (ToController::Propose(id, command, expires), Some(rack)) => {
                 let (sender, refusal) = (client.identity.clone(), self.screen(now, rack, &command));
-                self.backend.propose(Submission { link, rack, sender, id, command, refusal });
+                self.backend.propose(Submission { link, rack, sender, id, command, expires, refusal });
             }
             _ => return Err(Malformed),
         }
@@ -272,6 +276,11 @@ impl<B: Backend> Front<B> {
             }
             Mail::Close(link) => self.close(now, link, io),
             Mail::Call(peer, frame) => self.ask(now, peer, &frame, io),
+            Mail::Address(id, endpoint) => {
+                if let Some(peer) = self.peers.get_mut(&id) {
+                    peer.endpoint = endpoint;
+                }
+            }
             Mail::Screen(rack, command, reply) => drop(reply.send(self.screen(now, rack, &command))),
             Mail::CountParts(reply) => drop(reply.send(self.count_parts(now))),
             Mail::Restart => self.exit = Some(Exit::Fenced),

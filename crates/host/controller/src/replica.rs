@@ -18,7 +18,7 @@ use fatewire_wire::controller::{FromController, NotLeader, RequestId};
 use fatewire_wire::domain::Seeds;
 use fatewire_wire::switch::{self as to_switch, Question};
 use fatewire_wire::timeouts::RAFT_HEARTBEAT;
-use fatewire_wire::{Identity, LinkId, Malformed, RackId, Version, encode};
+use fatewire_wire::{Identity, LinkId, Malformed, RackId, Time, Version, encode};
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
@@ -39,7 +39,7 @@ const SWITCH_SHARE: Duration = Duration::from_millis(200);
 
 /// One controller process.
 pub struct Replica {
-    /// The cluster's description as it was at startup. Only the list of racks is ever read again.
+    /// The cluster's description as it was at startup. Only the racks and the replicas' addresses are read again.
     pub config: Config,
     pub credentials: Credentials,
     pub peers: Arc<Peers>,
@@ -129,7 +129,22 @@ impl Replica {
             let (next, (reply, parts)) = (Instant::now() + fatewire_control_state::TICK, oneshot::channel());
             (self.outbox)(Mail::CountParts(reply));
             self.peers.reachability.round(&self.peers, parts.await.unwrap_or_default()).await;
+            self.look_up_unheard();
             sleep_until(next).await;
+        }
+    }
+
+    /// Reads the addresses of the replicas that do not answer from the cluster's description, in case they have moved.
+    fn look_up_unheard(&self) {
+        let unheard = self.peers.reachability.of(self.peers.me).unwrap_or_default().unheard;
+        if !unheard.is_empty()
+            && let Ok(config) = Config::load(self.config.folder.root())
+        {
+            for endpoint in config.controllers() {
+                if let Some(id) = self.peers.named(&endpoint.name).filter(|id| unheard.contains(id)) {
+                    (self.outbox)(Mail::Address(id, endpoint));
+                }
+            }
         }
     }
 
@@ -140,10 +155,10 @@ impl Replica {
         let id = |serial| RequestId { client: self.join.boot.0, serial };
         loop {
             let join = Command::Join(self.join.clone());
-            let joined = match group.propose(me.clone(), id(1), join.clone(), None).await {
+            let joined = match group.propose(me.clone(), id(1), join.clone(), Time::NEVER, None).await {
                 Err(NotLeader::Redirect(leader)) if let Some(leader) = self.peers.named(&leader) => {
                     let deadline = Instant::now() + self.peers.campaign();
-                    self.peers.request(leader, &Call::Propose(rack, id(1), join), deadline).await.ok()
+                    self.peers.request(leader, &Call::Propose(rack, id(1), join, Time::NEVER), deadline).await.ok()
                 }
                 outcome => outcome.ok(),
             };
@@ -159,7 +174,7 @@ impl Replica {
             group.review_leadership().await;
             group.forget_redirected();
             if group.wants_tick() {
-                drop(group.propose(Identity::Operator, id(serial), Command::Tick, None).await);
+                drop(group.propose(Identity::Operator, id(serial), Command::Tick, Time::NEVER, None).await);
             }
         }
     }
@@ -278,13 +293,13 @@ impl Replica {
     /// Commits a command if this replica is the rack's leader. A follower forwards the command if its sender cannot
     /// reach the leader.
     async fn commit(self: &Arc<Self>, submission: Submission) -> Result<Outcome, NotLeader> {
-        let Submission { rack, sender, id, command, refusal, .. } = submission;
+        let Submission { rack, sender, id, command, expires, refusal, .. } = submission;
         let (start, group) = (Instant::now(), self.group(rack).map_err(NotLeader::NoLeader)?);
         group.probe_leader(if matches!(command, Command::Promote { .. }) { Waiter::Rack } else { Waiter::Command });
         if let Some(leader) = group.relays_to(id).filter(|_| refusal.is_none()) {
-            return group.relay(leader, sender, id, command).await;
+            return group.relay(leader, sender, id, command, expires).await;
         }
-        let outcome = group.propose(sender, id, command, refusal).await?;
+        let outcome = group.propose(sender, id, command, expires, refusal).await?;
         self.commit_seconds.observe(start.elapsed().as_secs_f64());
         Ok(outcome)
     }
@@ -315,12 +330,12 @@ impl Replica {
             Call::Reach => {
                 calls::frame(serial, &Ok::<_, String>(self.peers.reachability.of(self.peers.me).unwrap_or_default()))
             }
-            Call::Relay(rack, sender, id, command) => {
+            Call::Relay(rack, sender, id, command, expires) => {
                 let answer = async {
                     let (group, (reply, refusal)) = (self.group(rack)?, oneshot::channel());
                     (self.outbox)(Mail::Screen(rack, Box::new(command.clone()), reply));
                     let refusal = refusal.await.map_err(|error| error.to_string())?;
-                    let outcome = group.propose(sender, id, command, refusal).await.map_err(words)?;
+                    let outcome = group.propose(sender, id, command, expires, refusal).await.map_err(words)?;
                     Ok::<_, String>(group.for_follower(outcome))
                 };
                 calls::frame(serial, &answer.await)
@@ -342,8 +357,8 @@ impl Replica {
                 ));
                 calls::frame(serial, &Ok::<Outcome, String>(Err(refusal)))
             }
-            Call::Propose(rack, id, command) => {
-                let submission = Submission { link, rack, sender: caller, id, command, refusal: None };
+            Call::Propose(rack, id, command, expires) => {
+                let submission = Submission { link, rack, sender: caller, id, command, expires, refusal: None };
                 calls::frame(serial, &self.commit(submission).await.map_err(words))
             }
             // `Describe` trusts the domain that it is given, so clients may not send it. Only a domain from a switch is

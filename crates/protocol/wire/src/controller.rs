@@ -67,8 +67,8 @@ pub enum ToController {
     Attach(RackId),
     /// Asks for a snapshot and every later update. The replica starts to send them once it has caught up.
     Subscribe(Interest),
-    /// Asks the leader to commit a command.
-    Propose(RequestId, Command),
+    /// Asks the leader to commit a command, unless this replica's clock has passed the time. See [`crate::peer_clock`].
+    Propose(RequestId, Command, Time),
     /// The active switch asks this replica for a lease, without going through the log. The replica grants it only if it
     /// has caught up, and its rows show this switch epoch as active and alive. Otherwise it does not answer.
     Lease(SwitchEpoch, Time),
@@ -95,8 +95,8 @@ pub enum FromController {
     NotLeader(RequestId, NotLeader),
     /// Grants a lease, by echoing the fields of [`ToController::Lease`].
     Granted(SwitchEpoch, Time),
-    /// The answer to [`ToController::Ping`].
-    Pong,
+    /// The answer to [`ToController::Ping`], with a reading of the replica's clock.
+    Pong(Time),
     /// Tells a processor blade that these tasks of its own have been declared dead, each with the cause. The update
     /// with the changed rows follows, which takes a few milliseconds if the domain is large.
     Notices(Vec<(TaskId, String)>),

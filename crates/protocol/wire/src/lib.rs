@@ -16,6 +16,7 @@ pub mod ids;
 pub mod local;
 pub mod machine;
 pub mod page;
+pub mod peer_clock;
 pub mod permit;
 pub mod processor;
 pub mod redial;

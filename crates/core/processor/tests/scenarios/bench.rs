@@ -130,6 +130,7 @@ impl Bench {
         let processor = Processor::new(RackId(0), vec![controller], Timing::LOOPBACK, join, Machinery::default());
         let mut bench = Self { processor, now: Time(1), wires: Wires::default(), version: 0 };
         bench.tick();
+        bench.event(Event::Frame(CONTROLLER, &encode(&FromController::Pong(bench.now))));
         let (request, _) = bench.proposal();
         bench.settle(request, Ok(Reply::Joined(ME)));
         bench.update(vec![
@@ -150,7 +151,7 @@ impl Bench {
         let end = self.now + span;
         while self.now < end {
             self.now = self.tick().clamp(self.now + Duration::from_nanos(1), end);
-            self.event(Event::Frame(CONTROLLER, &encode(&FromController::Pong)));
+            self.event(Event::Frame(CONTROLLER, &encode(&FromController::Pong(self.now))));
         }
     }
 
@@ -196,7 +197,7 @@ impl Bench {
     /// The commands that were sent since the last call of this function. A repeated command is listed once.
     pub fn proposals(&mut self) -> Vec<(RequestId, Command)> {
         let proposed =
-            |message| if let ToController::Propose(id, command) = message { Some((id, command)) } else { None };
+            |message| if let ToController::Propose(id, command, _) = message { Some((id, command)) } else { None };
         self.take(CONTROLLER).into_iter().filter_map(proposed).collect::<BTreeMap<_, _>>().into_iter().collect()
     }
 

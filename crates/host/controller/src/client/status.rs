@@ -175,6 +175,7 @@ impl Source {
                 self.heard_at = waited;
                 self.probe_at = Some(now() + WAIT_STEP);
             }
+            LinkEvent::FirstClock => {}
             LinkEvent::LinkEnded => {
                 self.ask_at = Some(now() + RETRY_DELAY);
                 self.probe_at = Some(now() + RETRY_DELAY);

@@ -150,7 +150,7 @@ impl Scene {
 
     fn refuses_promotion(&mut self, urgent: bool) -> bool {
         let command = Command::Promote { switch: INCARNATION, replacing: SwitchEpoch(1), urgent };
-        self.say(&ToController::Propose(REQUEST, command));
+        self.say(&ToController::Propose(REQUEST, command, Time::NEVER));
         self.front.backend.borrow_mut().refusals.pop().unwrap().is_some()
     }
 }
@@ -237,7 +237,7 @@ fn a_tenant_gets_no_feed_and_a_bad_frame_closes_only_its_link() {
 #[test]
 fn a_peer_has_crashed_only_when_a_new_dial_is_refused() {
     let mut scene = Scene::active_switch();
-    scene.event(Event::Frame(LinkId(1), &encode(&FromController::Pong)));
+    scene.event(Event::Frame(LinkId(1), &encode(&FromController::Pong(Time(0)))));
     scene.event(Event::Closed { link: LinkId(1), refused: false });
     scene.event(Event::Closed { link: LinkId(2), refused: true });
     assert_eq!(scene.links.dialled, 2, "the next dial waits");

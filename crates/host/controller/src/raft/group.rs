@@ -8,7 +8,7 @@ pub use elections::Waiter;
 
 use super::disk::{Disk, DiskError};
 use super::log::Log;
-use super::machine::{Reader, StateMachine};
+use super::machine::{self, Reader, StateMachine};
 use super::peers::{Network, Peers, Rejection};
 use super::recovery::{LogStatus, Recovery};
 use super::{LogId, Raft, Record, ReplicaId, Snapshot, Types, era, voters};
@@ -19,7 +19,7 @@ use fatewire_control_state::{RULES, Rack};
 use fatewire_wire::command::{Command, Outcome, Refusal};
 use fatewire_wire::controller::{NotLeader, RequestId};
 use fatewire_wire::timeouts::{ELECTION_MAX, RAFT_HEARTBEAT};
-use fatewire_wire::{Identity, RackId};
+use fatewire_wire::{Identity, RackId, Time};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant, LogIdOptionExt, RaftMetrics, ReadPolicy, SnapshotPolicy};
 use serde::Serialize;
@@ -65,12 +65,14 @@ pub struct Group {
 impl Group {
     /// Reads the group's log, and starts to recover. A later failure is posted to `outbox`.
     pub fn start(rack: RackId, peers: Arc<Peers>, disk: &Disk, outbox: Outbox) -> Result<Arc<Self>, DiskError> {
+        let (log, empty) = (Log::load(disk, rack)?, peers.charter.empty_rack(rack));
+        let origin = machine::origin(&log.image(), empty.clone());
         let group = Arc::new(Self {
             rack,
-            log: Log::load(disk, rack)?,
-            reader: Reader::new(peers.charter.empty_rack(rack)),
+            log,
+            reader: Reader::new(empty),
             peers,
-            recovery: Recovery::default(),
+            recovery: Recovery::new(origin),
             raft: OnceLock::new(),
             proposals: AdmissionQueue::new(admission::COMMANDS),
             elections: Default::default(),
@@ -240,13 +242,14 @@ impl Group {
         self.leading().err().unwrap_or_else(|| NotLeader::NoLeader("the leader has just changed".into()))
     }
 
-    /// Commits a command. If the caller passes a `refusal`, the leader returns that instead, and a follower still
-    /// returns [`NotLeader`].
+    /// Commits a command, unless it `expires` before it can enter the log. If the caller passes a `refusal`, the leader
+    /// returns that instead, and a follower still returns [`NotLeader`].
     pub async fn propose(
         &self,
         sender: Identity,
         id: RequestId,
         command: Command,
+        expires: Time,
         refusal: Option<Refusal>,
     ) -> Result<Outcome, NotLeader> {
         self.leading()?;
@@ -272,7 +275,11 @@ impl Group {
         if self.reader.summary().rules < RULES {
             self.commit(raft, Record::Rules { rules: RULES, random: rand::random() }).await?;
         }
-        let unix_ns = calls::Clocks::read().unix_ns;
+        let calls::Clocks { monotonic, unix_ns } = calls::Clocks::read();
+        if monotonic >= expires {
+            let me = self.peers.name(self.peers.me);
+            return Err(NotLeader::NoLeader(format!("the command reached the leader, {me}, too late")));
+        }
         self.commit(raft, Record::Command { sender, id, command, unix_ns }).await?.ok_or_else(|| self.deposed())
     }
 
@@ -366,8 +373,8 @@ impl Group {
         let (member, image) = (self.raft.get().is_some(), self.log.image());
         let partner = voters::partner(&image.voters(), self.peers.me);
         let (leads, forced) = (led.is_some() && led == image.vote, !member && self.recovery.is_forced());
-        let in_touch = self.in_touch.load(Relaxed);
-        LogStatus { member, leads, forced, vote: image.vote, last: image.last(), partner, in_touch }
+        let (in_touch, origin) = (self.in_touch.load(Relaxed), self.reader.summary().origin.or(self.recovery.origin()));
+        LogStatus { member, leads, forced, vote: image.vote, last: image.last(), partner, in_touch, origin }
     }
 
     /// Handles a call from another replica, and returns the frame with the answer. A replica that is still recovering

@@ -4,7 +4,7 @@
 //! and snapshots, and replays the entries that it has missed whenever it is read. A slow query therefore never delays a
 //! commit.
 
-use super::log::Log;
+use super::log::{Image, Log};
 use super::{EncodedState, Entry, LogId, Membership, Record, Snapshot, Types, era};
 use crate::front::{Mail, Outbox};
 use fatewire_control_state::{EarlyVerdict, Rack};
@@ -14,7 +14,7 @@ use fatewire_wire::{RackId, TaskId, Time};
 use futures_util::{Stream, TryStreamExt};
 use openraft::alias::SnapshotMetaOf;
 use openraft::storage::{EntryResponder, RaftStateMachine};
-use openraft::{EntryPayload, RaftSnapshotBuilder};
+use openraft::{EntryPayload, LogIdOptionExt, RaftSnapshotBuilder};
 use parking_lot::Mutex;
 use std::collections::HashMap;
 use std::io;
@@ -61,6 +61,17 @@ impl State {
     }
 }
 
+/// The [`Rack::origin`] of a log that begins with the rack `empty`, once that is known to be committed. A leader appends
+/// no command before it has committed the entry that picks the origin.
+pub fn origin(image: &Image, empty: Rack) -> Option<u64> {
+    let mut state = match &image.snapshot {
+        Some((meta, rows)) => State { rack: postcard::from_bytes(rows).ok()?, meta: meta.clone() },
+        None => State { rack: empty, meta: SnapshotMetaOf::<Types>::default() },
+    };
+    let mut later = image.entries.range(state.meta.last_log_id.next_index()..);
+    state.rack.origin().or_else(|| later.find_map(|(_, entry)| state.apply(entry, drop).0.and(state.rack.origin())))
+}
+
 /// The facts about a rack that its Raft group needs often. [`StateMachine`] keeps them current, so that reading them
 /// does not make the [`Reader`] replay its backlog.
 #[derive(Clone, Default)]
@@ -71,6 +82,8 @@ pub struct RackSummary {
     penalties: Vec<(String, LeaderPenalty)>,
     /// See [`Rack::rules_in_force`].
     pub rules: u64,
+    /// See [`Rack::origin`].
+    pub origin: Option<u64>,
 }
 
 /// The reasons in a rack's rows against a replica being its leader, compared in order with the most important first.
@@ -97,7 +110,12 @@ impl RackSummary {
             }
             (penalty != LeaderPenalty::default()).then(|| (row.name.clone(), penalty))
         });
-        Self { tick: rack.wants_tick(), penalties: penalties.collect(), rules: rack.rules_in_force() }
+        Self {
+            tick: rack.wants_tick(),
+            penalties: penalties.collect(),
+            rules: rack.rules_in_force(),
+            origin: rack.origin(),
+        }
     }
 
     /// The penalty of the replica with this name.

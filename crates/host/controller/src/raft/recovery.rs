@@ -47,6 +47,8 @@ pub struct LogStatus {
     pub partner: Option<ReplicaId>,
     /// Whether the replica has led, or has followed a leader, since it started.
     pub in_touch: bool,
+    /// See [`super::machine::origin`].
+    pub origin: Option<u64>,
 }
 
 impl LogStatus {
@@ -154,8 +156,9 @@ fn later(one: Option<Vote>, other: Option<Vote>) -> Option<Vote> {
 }
 
 /// The progress of one group's recovery, which the rest of the replica can read and influence.
-#[derive(Default)]
 pub struct Recovery {
+    /// The origin of the log on this replica's disk.
+    origin: Mutex<Option<u64>>,
     abandoned: Mutex<BTreeSet<ReplicaId>>,
     obstacle: Mutex<Obstacle>,
 }
@@ -170,9 +173,20 @@ enum Obstacle {
         all_blank: bool,
     },
     Differs(ReplicaId, Difference),
+    /// These two replicas hold logs of different origins.
+    Foreign(ReplicaId, ReplicaId),
 }
 
 impl Recovery {
+    pub fn new(origin: Option<u64>) -> Self {
+        Self { origin: Mutex::new(origin), abandoned: Mutex::default(), obstacle: Mutex::default() }
+    }
+
+    /// The origin of the log that this replica started with, or has adopted.
+    pub fn origin(&self) -> Option<u64> {
+        *self.origin.lock()
+    }
+
     /// Stops waiting for the log of `replica`.
     pub fn abandon(&self, replica: ReplicaId) {
         self.abandoned.lock().insert(replica);
@@ -191,6 +205,11 @@ impl Recovery {
                 "{me} refuses {}, whose topology differs: {difference}; \
                  start the host that is wrong from the others' topology, in a new folder",
                 peers.name(*other)
+            ),
+            Obstacle::Foreign(one, other) => format!(
+                "{} hold the logs of different clusters; \
+                 `fatewire controller replace NAME --force` sets the one that is wrong aside",
+                peers.list([*one, *other])
             ),
             Obstacle::Silent { replicas, all_blank } => {
                 let Some(first) = replicas.first().map(|id| peers.name(*id)) else {
@@ -213,22 +232,30 @@ impl Recovery {
         let mut begun = false;
         loop {
             let campaigns_over = Instant::now() >= campaigns_end;
-            let (mut heard, differing) = ask_around(peers, rack).await;
+            let (mut heard, mut refused) = ask_around(peers, rack).await;
             let mut image = log.image().clone();
             let mut abandoned = self.abandoned.lock().clone();
             let forced = !abandoned.is_empty();
-            // A replica that answers may be running Raft under other ids, so nothing goes on without it until it stops.
-            abandoned.retain(|id| !differing.contains_key(id));
-            heard.insert(peers.me, LogStatus { forced, vote: image.vote, last: image.last(), ..LogStatus::default() });
+            heard.insert(
+                peers.me,
+                LogStatus {
+                    forced,
+                    vote: image.vote,
+                    last: image.last(),
+                    origin: self.origin(),
+                    ..LogStatus::default()
+                },
+            );
+            refused.extend(take_foreign(&mut heard, peers.me));
+            // A replica that is refused may be running Raft, so it is not given up until it stops.
+            abandoned.retain(|id| !refused.contains_key(id));
             let round =
                 Round { count: peers.count(), me: peers.me, heard, abandoned: &abandoned, campaigns_over, begun };
             begun |= !round.heard.values().all(LogStatus::blank);
             match round.plan() {
                 Plan::Wait(replicas) => {
-                    *self.obstacle.lock() = match differing.into_iter().next() {
-                        Some((other, difference)) => Obstacle::Differs(other, difference),
-                        None => Obstacle::Silent { replicas, all_blank: !begun },
-                    };
+                    let silent = Obstacle::Silent { replicas, all_blank: !begun };
+                    *self.obstacle.lock() = refused.into_values().next().unwrap_or(silent);
                 }
                 Plan::Adopt { from, leap } => {
                     *self.obstacle.lock() = Obstacle::None;
@@ -239,6 +266,7 @@ impl Recovery {
                     image.vote = later(image.vote, round.next_vote(leap));
                     complete(&mut image, &round, leap);
                     tracing::info!(%rack, from = peers.name(from), leap, entries = image.last().next_index(), "took the best log");
+                    *self.origin.lock() = round.heard[&from].origin.or(self.origin());
                     return log.adopt(image).await;
                 }
             }
@@ -260,8 +288,8 @@ async fn copy_log(peers: &Peers, from: ReplicaId, rack: RackId, last: Option<Log
     Some(copy)
 }
 
-/// The status of each replica that answers with this one's charter, and how each of the others that answer differs.
-async fn ask_around(peers: &Peers, rack: RackId) -> (BTreeMap<ReplicaId, LogStatus>, BTreeMap<ReplicaId, Difference>) {
+/// The status of each replica that answers with this one's charter, and why each of the others that answer is refused.
+async fn ask_around(peers: &Peers, rack: RackId) -> (BTreeMap<ReplicaId, LogStatus>, BTreeMap<ReplicaId, Obstacle>) {
     let deadline = Instant::now() + ROUND + peers.timing.slack() * 2;
     let ask = |id| async move { Some((id, peers.call(id, rack, PeerCall::LogStatus, deadline).await.ok()?)) };
     let answers: Vec<Option<(_, (Charter, LogStatus))>> = join_all(peers.others().map(ask)).await;
@@ -269,10 +297,19 @@ async fn ask_around(peers: &Peers, rack: RackId) -> (BTreeMap<ReplicaId, LogStat
     for (id, (charter, log_status)) in answers.into_iter().flatten() {
         match peers.charter.difference(&charter) {
             None => _ = heard.insert(id, log_status),
-            Some(difference) => _ = differing.insert(id, difference),
+            Some(difference) => _ = differing.insert(id, Obstacle::Differs(id, difference)),
         }
     }
     (heard, differing)
+}
+
+/// Removes the replicas whose logs have another origin than this one's, or than a member's if this one's has none. Terms
+/// say nothing about which of two such logs is the one to keep.
+fn take_foreign(heard: &mut BTreeMap<ReplicaId, LogStatus>, me: ReplicaId) -> Vec<(ReplicaId, Obstacle)> {
+    let origins = heard.iter().filter_map(|(id, it)| Some((*id == me, it.member, *id, it.origin?)));
+    let Some((.., holder, origin)) = origins.max() else { return Vec::new() };
+    let foreign = heard.extract_if(.., |_, it| it.origin.is_some_and(|theirs| theirs != origin));
+    foreign.map(|(id, _)| (id, Obstacle::Foreign(holder, id))).collect()
 }
 
 /// Prepares an adopted log for use. An empty log gets its first entry, which is the same on every replica.

@@ -13,7 +13,7 @@ use fatewire_control_state::{Rack, Settings};
 use fatewire_wire::command::Command;
 use fatewire_wire::controller::RequestId;
 use fatewire_wire::timeouts::RAFT_HEARTBEAT;
-use fatewire_wire::{Identity, RackId, Timing};
+use fatewire_wire::{Identity, RackId, Time, Timing};
 use openraft::network::RPCOption;
 use openraft::raft::AppendEntriesRequest;
 use openraft::testing::log::{StoreBuilder, Suite};
@@ -127,7 +127,7 @@ async fn a_few_large_commands_do_not_leave_a_log_too_large_to_copy() {
         for serial in 0..20 {
             let command = Command::SetUser { tenant: "x".repeat(1 << 20), user: None };
             while group
-                .propose(Identity::Operator, RequestId { client: 1, serial }, command.clone(), None)
+                .propose(Identity::Operator, RequestId { client: 1, serial }, command.clone(), Time::NEVER, None)
                 .await
                 .is_err()
             {

@@ -49,7 +49,7 @@ impl Lone {
 
     async fn propose(&self, sender: Identity, command: Command) -> Outcome {
         let id = RequestId { client: 1, serial: self.serial.fetch_add(1, Relaxed) };
-        self.replica.running(RACK).unwrap().propose(sender, id, command, None).await.unwrap()
+        self.replica.running(RACK).unwrap().propose(sender, id, command, Time::NEVER, None).await.unwrap()
     }
 
     async fn read(&self, caller: Identity) -> Result<Answer, String> {
@@ -94,6 +94,16 @@ async fn a_forbidden_command_never_reaches_the_log() {
     for command in [Command::Drain("p0".into()), Command::Tick, flushed, untaint("other")] {
         assert!(lone.propose(tenant("greedy"), command).await.is_err());
     }
+    assert_eq!(lone.entries().await, before);
+}
+
+#[tokio::test]
+async fn an_expired_command_never_reaches_the_log() {
+    let lone = Lone::start().await;
+    let (before, id) = (lone.entries().await, RequestId { client: 2, serial: 0 });
+    let call = calls::frame(0, &Call::Propose(RACK, id, untaint("any"), fatewire_net::now()));
+    let frame = lone.replica.answer(LinkId(0), Identity::Operator, &call).await.unwrap();
+    assert!(calls::answer::<Outcome>(calls::split(&frame).unwrap().1).unwrap_err().contains("too late"));
     assert_eq!(lone.entries().await, before);
 }
 

@@ -1,10 +1,11 @@
 //! Lets a follower forward commands and reads to the leader, for callers that cannot reach the leader themselves.
 
 use super::{Group, ReplicaId};
-use crate::calls::{Call, PeerCall};
-use fatewire_wire::Identity;
+use crate::calls::{Call, Clocks, PeerCall};
 use fatewire_wire::command::{Command, Outcome};
 use fatewire_wire::controller::{NotLeader, RequestId};
+use fatewire_wire::peer_clock::PeerClock;
+use fatewire_wire::{Identity, Time};
 use openraft::LogIdOptionExt;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -48,8 +49,12 @@ impl Group {
         sender: Identity,
         id: RequestId,
         command: Command,
+        expires: Time,
     ) -> Result<Outcome, NotLeader> {
-        self.ask_leader(leader, &Call::Relay(self.rack, sender, id, command)).await
+        let clocks = self.peers.request::<Clocks>(leader, &Call::Clocks, Instant::now() + self.peers.campaign());
+        let reading = self.while_following(leader, async { clocks.await.ok() }).await?.monotonic;
+        let expires = PeerClock::heard(fatewire_net::now(), reading).reached_by(expires);
+        self.ask_leader(leader, &Call::Relay(self.rack, sender, id, command, expires)).await
     }
 
     /// Returns once this replica has applied all that was committed before the call, whether it leads or follows.
@@ -75,7 +80,16 @@ impl Group {
             raft.wait(Some(time_limit)).applied_index_at_least(length.checked_sub(1), "relay").await.ok()?;
             Some(answer)
         };
-        let changes = raft.wait(Some(time_limit * 2));
+        self.while_following(leader, answered).await
+    }
+
+    /// Waits for an answer from `leader`, and gives up as soon as this replica stops following it.
+    async fn while_following<T>(
+        &self,
+        leader: ReplicaId,
+        answered: impl Future<Output = Option<T>>,
+    ) -> Result<T, NotLeader> {
+        let changes = self.raft().map_err(NotLeader::NoLeader)?.wait(Some(self.peers.timing.command_deadline() * 2));
         let answer = tokio::select! {
             answer = answered => answer,
             _ = changes.metrics(|metrics| metrics.current_leader != Some(leader), "relay") => None,

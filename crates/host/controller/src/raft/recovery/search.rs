@@ -159,6 +159,7 @@ impl Replica {
             vote: Some(real_vote(self.vote)),
             last: self.last().map(real_id),
             in_touch: self.is_member() && (self.in_touch || !rules.vouches_in_touch),
+            origin: None,
             partner: (rules.partner)(&self.voters(), id as u64),
         }
     }
@@ -283,13 +284,14 @@ impl<const N: usize> World<N> {
     }
 
     /// Adds the states in which the leader changes the voters. It may aim for any set that includes itself, and may
-    /// pick another set at every step.
+    /// pick another set at every step. Like the real one, it restores one replica's vote before it takes another's.
     fn changes(&self, me: usize, rules: Rules, next: &mut Vec<Self>) {
         let leader = &self.replicas[me];
         if self.budget.changes == 0 || !self.committed.starts_with(&leader.log) {
             return;
         }
         let pairs = [0b011, 0b101, 0b110].into_iter().filter(|goal| N == 3 && goal >> me & 1 == 1);
+        let pairs = pairs.filter(|goal| leader.config().iter().all(|voters| voters & goal == *goal));
         for goal in pairs.chain([Self::ALL]) {
             // If the voters already match the goal, the new entry stands for an ordinary command.
             let step = (rules.next_step)(&leader.voters(), &set_of(goal)).unwrap_or_else(|| leader.voters());
