@@ -10,11 +10,12 @@ the far side dead. The old pair went on leasing to each other, and answered dead
 **Fix.** A switch is refused at a new IP address until its predecessor is known to be harmless: the active switch has confirmed that it saw the death,
 or the operator has run `declare-dead`. The same goes for `remove`, which takes a dead switch while none serves.
 The first fix refused only while the predecessor's row was live. That missed a death which was committed and which neither switch heard of.
+A refused switch keeps asking for a second, because a quick restart at a new address can come before the confirmation.
 Letting the standby's grants expire without a majority would also work, but running tasks must carry on without one.
 
 **Cost.** Moving a switch that the rack counts as alive takes one more command, also after `down`. Each switch's death takes one more commit.
 
 **Left.** The rack cannot check the operator's word. A forced recovery can forget that a switch has moved.
 
-**Tests.** `failover::a_switch_on_a_spare_machine_waits_until_its_predecessor_is_known_to_be_off` and the two scenarios after it in the simulator, whose storms also replace switches.
+**Tests.** `failover::a_switch_on_a_spare_machine_waits_until_its_predecessor_is_known_to_be_off` and the other scenarios with `Fault::Replace` in the simulator, whose storms also replace switches.
 `incarnations::a_switch_moves_or_is_removed_only_once_it_is_known_to_be_harmless`, and the scripts `history-3` and `controller-3`.

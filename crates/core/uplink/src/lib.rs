@@ -25,6 +25,10 @@ const BACKOFF: Backoff = Backoff::Fixed(Duration::from_millis(100));
 const RETRY_DELAY: Duration = Duration::from_millis(5);
 /// The wait before a command is sent again while no leader is known.
 const ELECTION_POLL: Duration = Duration::from_millis(25);
+/// How long a switch keeps asking after its join is refused. At a new address it is refused until the other switch has
+/// confirmed its predecessor's death, which may be only a moment away.
+const SWITCH_JOIN_PATIENCE: Duration = Duration::from_secs(1);
+const SWITCH_JOIN_POLL: Duration = Duration::from_millis(100);
 
 /// An event that the uplink reports to the machine that embeds it.
 #[derive(Debug)]
@@ -83,6 +87,8 @@ pub struct Uplink {
     joining: Option<RequestId>,
     /// The epoch of the earlier incarnation that this process must replace, once the controller has named it.
     replacing: Option<Epoch>,
+    /// When a switch's join was first refused.
+    refused_at: Option<Time>,
     me: Option<Incarnation>,
     replicas: Vec<Replica>,
     leader: usize,
@@ -119,6 +125,7 @@ impl Uplink {
             join,
             joining: None,
             replacing: None,
+            refused_at: None,
             me: None,
             replicas: controllers.into_iter().map(replica).collect(),
             leader: 0,
@@ -299,7 +306,7 @@ impl Uplink {
             FromController::Outcome(id, Err(busy @ Refusal::Busy(_))) => self.retry(id, now + RETRY_DELAY, Some(busy)),
             FromController::Outcome(id, outcome) => {
                 if self.pending.remove(&id).is_some() || self.broadcast.take_if(|it| it.id == id).is_some() {
-                    self.finish(id, outcome, io);
+                    self.finish(now, id, outcome, io);
                 }
             }
             FromController::Notices(notices) => self.heard.push_back(Heard::Notices(notices)),
@@ -322,7 +329,7 @@ impl Uplink {
         self.pending_due = self.pending_due.min(at);
     }
 
-    fn finish<M>(&mut self, id: RequestId, outcome: Outcome, io: &mut impl Io<M>) {
+    fn finish<M>(&mut self, now: Time, id: RequestId, outcome: Outcome, io: &mut impl Io<M>) {
         if self.joining != Some(id) {
             return self.heard.push_back(Heard::Outcome(id, outcome));
         }
@@ -343,9 +350,23 @@ impl Uplink {
                 tracing::warn!(%refusal, "still waiting to join");
                 self.joining = None;
             }
+            Err(_)
+                if self.join.kind == PartKind::Switch
+                    && now < *self.refused_at.get_or_insert(now) + SWITCH_JOIN_PATIENCE + self.timing.slack() =>
+            {
+                self.ask_to_join(now + SWITCH_JOIN_POLL);
+            }
             Err(refusal) => self.heard.push_back(Heard::Rejected(refusal.to_string())),
             Ok(reply) => self.heard.push_back(Heard::Rejected(format!("a join was answered with {reply:?}"))),
         }
+    }
+
+    fn ask_to_join(&mut self, at: Time) {
+        let command = match (self.join.clone(), self.replacing) {
+            (join, Some(epoch)) => Command::Rejoin { join, epoch },
+            (join, None) => Command::Join(join),
+        };
+        self.joining = Some(self.propose(at, command));
     }
 
     fn subscribe<M>(&self, link: LinkId, io: &mut impl Io<M>) {
@@ -395,11 +416,7 @@ impl Uplink {
             due = due.min(self.keep_link(now, index, io));
         }
         if self.joining.is_none() {
-            let command = match (self.join.clone(), self.replacing) {
-                (join, Some(epoch)) => Command::Rejoin { join, epoch },
-                (join, None) => Command::Join(join),
-            };
-            self.joining = Some(self.propose(now, command));
+            self.ask_to_join(now);
         }
         if self.pending_due <= now {
             self.send_pending(now, io);
@@ -455,7 +472,7 @@ impl Uplink {
     fn send_pending<M>(&mut self, now: Time, io: &mut impl Io<M>) {
         let overdue: Vec<_> = self.pending.extract_if(.., |_, pending| pending.deadline <= now).collect();
         for (id, pending) in overdue {
-            self.finish(id, Err(pending.refusal.unwrap_or_else(|| self.unanswered(now))), io);
+            self.finish(now, id, Err(pending.refusal.unwrap_or_else(|| self.unanswered(now))), io);
         }
         let count = self.replicas.len();
         let unanswered = self.pending.values().any(|it| it.send_at <= now && it.sent_to == Some(self.leader));

@@ -361,3 +361,15 @@ fn a_processor_that_is_far_from_both_switches_causes_no_takeover() {
         assert!(![it.s0, it.s1, it.p0].into_iter().any(|part| it.is_dead(part)));
     });
 }
+
+#[test]
+fn a_switch_that_restarts_at_once_at_a_new_address_joins_without_the_operator() {
+    for restarts_standby in [false, true] {
+        play(|it| {
+            let switch = if restarts_standby { it.s1 } else { it.s0 };
+            it.fault(Fault::Crash(switch));
+            it.fault(Fault::Replace(switch));
+            it.rig.require("the switch at its new address", |rig| rig.first_problem().is_none());
+        });
+    }
+}
