@@ -31,11 +31,13 @@ fn a_checkpoint_ends_the_need_for_one_however_large_the_root_is() {
     let (disk, limits) = (FakeDisk::default(), Limits { retired_slots: 4, ..Limits::default() });
     write(&mut open(&disk, limits, 1), (0..2000).map(|leaf| leaf * 512), 1).unwrap();
     let mut copy = open(&disk, limits, 1);
-    // The root takes over ten slots, so the fuse blows if this write brings a checkpoint.
-    disk.pages.fail_after(Some(200));
+    // The root takes more slots than the limit. The fuse ends a loop of checkpoints.
+    disk.pages.fail_after(Some(300));
     let syncs = disk.pages.syncs();
-    write(&mut copy, 0..1, 2).unwrap();
-    assert_eq!(disk.pages.syncs(), syncs + 1);
+    for byte in 0..2 {
+        write(&mut copy, 0..1, byte).unwrap();
+    }
+    assert_eq!(disk.pages.syncs(), syncs + 2);
 }
 
 #[test]
