@@ -18,7 +18,7 @@ def is_formatting(pid):
     """Whether a process is writing to the volume, beyond its first GiB."""
     try:
         number, fd, _, _, offset, *_ = Path(f"/proc/{pid}/syscall").read_text().split()
-        is_volume = os.readlink(f"/proc/{pid}/fd/{int(fd, 16)}").endswith("/volume")
+        is_volume = os.readlink(f"/proc/{pid}/fd/{int(fd, 16)}").endswith("volume")
         return number == "18" and is_volume and int(offset, 16) > 1 << 30
     except (OSError, ValueError):
         return False

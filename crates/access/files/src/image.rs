@@ -10,6 +10,9 @@ use std::path::Path;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 
+/// The name of an image's file, while it has one.
+pub(crate) const FILE_NAME: &str = "fatewire-volume";
+
 /// A device that this process serves as a file, for as long as anybody has that file open.
 #[derive(Debug)]
 pub struct Image(JoinHandle<io::Result<()>>);
@@ -23,7 +26,7 @@ impl Image {
 
         let private = tempfile::Builder::new().permissions(Permissions::from_mode(0o700)).tempdir();
         let private = private.map_err(|error| Error::Path(std::env::temp_dir(), error))?;
-        let path = private.path().join("volume");
+        let path = private.path().join(FILE_NAME);
         let server = show(device, &path, Users::FileSystem)?;
         let opened = open(&path);
         unmount(&path, UnmountFlags::DETACH).map_err(|error| Error::Fuse(error.into()))?;

@@ -70,8 +70,9 @@ impl Mount {
         (mount_id(&root) == Ok(self.id)).then_some(root)
     }
 
-    /// Whether this is the file system of a volume. Its loop device's file is the root of a mount that is on no folder.
+    /// Whether this is the file system of a volume. Its loop device's file shows as `/` once it has lost its path.
     pub fn is_volume(&self) -> bool {
-        fs::read(loop_entry(self.device).join("backing_file")).is_ok_and(|name| name == b"/\n")
+        let file = fs::read(loop_entry(self.device).join("backing_file")).unwrap_or_default();
+        file == b"/\n" || file.trim_ascii_end().ends_with(crate::image::FILE_NAME.as_bytes())
     }
 }
