@@ -1,6 +1,7 @@
 //! The faults that a test can inject into a simulated rack, and later lift.
 
 use crate::parts::PartIndex;
+use crate::world::{SiteId, World};
 use crate::{MILLISECOND, Rig};
 use fatewire_blade::Store;
 use fatewire_check::record::{NEVER, Nanos, Outage, Span, TaskIndex};
@@ -49,6 +50,8 @@ pub enum Fault {
     Cut(Vec<PartIndex>, Vec<PartIndex>),
     /// Like `Cut`, but in both directions.
     Split(Vec<PartIndex>, Vec<PartIndex>),
+    /// A firewall resets each link on which a part in the first list sends to one in the second, and refuses its dials.
+    Reject(Vec<PartIndex>, Vec<PartIndex>),
     /// Like `Cut`, but only on the links that carry pages.
     CutPageLinks(Vec<PartIndex>, Vec<PartIndex>),
     /// Frames from the parts in the first list to those in the second are delayed by this much.
@@ -82,7 +85,7 @@ impl Fault {
             }
             Replace(it) => vec![*it],
             PowerLoss(parts) | Reboot(parts) | DisksLost(parts) => parts.clone(),
-            Cut(a, b) | Split(a, b) | CutPageLinks(a, b) | Slow(a, b, _) => [&a[..], b].concat(),
+            Cut(a, b) | Split(a, b) | CutPageLinks(a, b) | Reject(a, b) | Slow(a, b, _) => [&a[..], b].concat(),
             Reset(a, b) | ResetPageLinks(a, b) | SwapDisks(a, b) => vec![*a, *b],
             Rot(_) | RotPage(..) | ReadsFail(_) | Election | Drain(_) | PauseTask(_) => Vec::new(),
         }
@@ -201,7 +204,8 @@ impl Rig {
                     self.world.slow_down(self.parts[from].site, self.parts[to].site, delay);
                 }
             }
-            Fault::CutPageLinks(ref from, ref to) => self.cut_page_links(from, to, true),
+            Fault::CutPageLinks(ref from, ref to) => self.set_links(from, to, World::cut_page_links, true),
+            Fault::Reject(ref from, ref to) => self.set_links(from, to, World::reject, true),
             Fault::Cut(..) | Fault::Split(..) => {}
         }
     }
@@ -237,7 +241,8 @@ impl Rig {
                     self.world.resume(process);
                 }
             }
-            Fault::CutPageLinks(ref from, ref to) => self.cut_page_links(from, to, false),
+            Fault::CutPageLinks(ref from, ref to) => self.set_links(from, to, World::cut_page_links, false),
+            Fault::Reject(ref from, ref to) => self.set_links(from, to, World::reject, false),
             Fault::PauseTask(task) => self.world.resume(self.tasks[task].process),
             Fault::Replace(part) => {
                 let site = self.parts[part].replaced.take().expect("a part is replaced once at a time");
@@ -255,9 +260,9 @@ impl Rig {
     }
 
     /// Submits the operator's command that declares the part's present incarnation dead.
-    fn cut_page_links(&mut self, from: &[PartIndex], to: &[PartIndex], is_cut: bool) {
+    fn set_links(&mut self, from: &[PartIndex], to: &[PartIndex], set: fn(&mut World, SiteId, SiteId, bool), on: bool) {
         for (from, to) in pairs(from, to) {
-            self.world.cut_page_links(self.parts[from].site, self.parts[to].site, is_cut);
+            set(&mut self.world, self.parts[from].site, self.parts[to].site, on);
         }
     }
 

@@ -110,6 +110,13 @@ impl World {
         self.net.retry_stuck(RETRANSMIT);
     }
 
+    /// Starts or stops rejecting what `from` sends to `to`, as a firewall does.
+    pub fn reject(&mut self, from: SiteId, to: SiteId, is_rejected: bool) {
+        self.net.rejects.retain(|pair| *pair != (from, to));
+        self.net.rejects.extend(is_rejected.then_some((from, to)));
+        self.net.retry_stuck(RETRANSMIT);
+    }
+
     /// Delays whatever `from` sends to `to`.
     pub fn slow_down(&mut self, from: SiteId, to: SiteId, delay: Nanos) {
         self.net.delays.push((from, to, delay));

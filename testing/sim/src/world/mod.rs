@@ -289,7 +289,12 @@ impl World {
             || self.net.cuts.contains(&(sender.site, receiver.site))
             || (self.net.page_cuts.contains(&(sender.site, receiver.site))
                 && self.net.lane_dialled(net::link_of(index)) != Lane::Control);
-        if cut && !pipe.local {
+        let is_rejected = self.net.rejects.contains(&(sender.site, receiver.site)) && !pipe.local;
+        if is_rejected && matches!(pipe.queue.front(), Some((_, Arrival::Frame(..)))) {
+            self.net.pipes[index].queue.clear();
+            return self.net.hang_up(index ^ 1, false);
+        }
+        if (cut || is_rejected) && !pipe.local {
             return self.net.stuck.push(index);
         }
         if receiver.runners.is_empty() {
@@ -323,6 +328,7 @@ impl World {
             self.processes.iter().rposition(|it| it.name == endpoint.name && it.address.is_some_and(is_there));
         let target = process.map(|process| &self.processes[process]);
         let listens = target.is_some_and(|it| !it.runners.is_empty() && it.address == Some(endpoint.address));
+        let listens = listens && !target.is_some_and(|it| self.net.rejects.contains(&(dialler.site, it.site)));
         let silent = target.is_some_and(|it| {
             !self.sites[it.site].powered || !self.connected(it.site, dialler.site) || (listens && it.paused)
         });

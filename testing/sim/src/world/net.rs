@@ -63,6 +63,8 @@ pub(super) struct Net {
     pub cuts: Vec<(SiteId, SiteId)>,
     /// Like `cuts`, but only for the links that carry pages.
     pub page_cuts: Vec<(SiteId, SiteId)>,
+    /// The directed pairs of sites between which a firewall resets each link that is used, and refuses each dial.
+    pub rejects: Vec<(SiteId, SiteId)>,
     /// Directed pairs of sites, each with the time that a fault adds to every frame between them.
     pub delays: Vec<(SiteId, SiteId, Nanos)>,
     /// The site of each process.
@@ -86,6 +88,7 @@ impl Net {
             stuck: Vec::new(),
             cuts: Vec::new(),
             page_cuts: Vec::new(),
+            rejects: Vec::new(),
             delays: Vec::new(),
             sites: Vec::new(),
             back_off: 0,

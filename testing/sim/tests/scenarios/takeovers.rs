@@ -6,7 +6,7 @@ use fatewire_check::record::{NEVER, Nanos, RegionIndex, TaskIndex};
 use fatewire_sim::{Fault, Layout, MILLISECOND, PartIndex, Rig, SECOND, Shape, TaskSpec, Verb};
 use fatewire_wire::Timing;
 use fatewire_wire::switch::{Answer, Question};
-use fatewire_wire::view::PartKind;
+use fatewire_wire::view::{Detect, PartKind};
 use std::time::Duration;
 
 /// A rack with three `run` tasks: two on the first processor, and one on the second.
@@ -345,18 +345,52 @@ fn time_out_links(it: &mut Fixture, switch: PartIndex) {
 
 #[test]
 fn links_that_time_out_in_a_network_outage_kill_nobody() {
+    for seconds in [2, 25] {
+        play(|it| {
+            let switch = it.rig.active_switch();
+            it.fault(Fault::Split(it.standby.clone(), it.all_but(&it.standby)));
+            let outage = Fault::Split(it.active.clone(), it.all_but(&it.active));
+            it.rig.inject(&outage);
+            it.rig.run_for(seconds * SECOND);
+            time_out_links(it, switch);
+            it.rig.lift(&outage);
+            it.rig.run_for(2 * SECOND);
+            assert!(it.all_but(&it.rig.parts(PartKind::Controller)).into_iter().all(|part| !it.rig.has_died(part)));
+            it.settles_after(0);
+        });
+    }
+}
+
+#[test]
+fn a_link_that_a_silent_blade_has_given_up_does_not_cut_its_silence_short() {
     play(|it| {
-        let switch = it.rig.active_switch();
-        it.fault(Fault::Split(it.standby.clone(), it.all_but(&it.standby)));
-        let outage = Fault::Split(it.active.clone(), it.all_but(&it.active));
-        it.rig.inject(&outage);
-        it.rig.run_for(25 * SECOND);
-        time_out_links(it, switch);
-        it.rig.lift(&outage);
+        it.rig.change_timeouts(Detect { silence: Duration::from_secs(10), ..Detect::default() });
+        let blade = it.rig.part("mem0");
+        it.fault(Fault::Split(it.rig.parts(PartKind::Switch), vec![blade]));
         it.rig.run_for(2 * SECOND);
-        assert!(it.all_but(&it.rig.parts(PartKind::Controller)).into_iter().all(|part| !it.rig.has_died(part)));
+        for _ in 0..20 {
+            it.fault(Fault::Reset(it.rig.active_switch(), blade));
+        }
+        it.heal();
         it.settles_after(0);
+        assert!(!it.rig.has_died(blade));
     });
+}
+
+#[test]
+fn a_switch_that_a_firewall_rejects_gives_way_and_nobody_dies() {
+    for hosts in [&["blades0", "blades1"][..], &["blades1"], &["proc0"]] {
+        for whole_hosts in [true, false] {
+            play(|it| {
+                let count = if whole_hosts { usize::MAX } else { 1 };
+                let parts: Vec<_> = hosts.iter().flat_map(|host| it.rig.host(host).into_iter().take(count)).collect();
+                it.fault(Fault::Reject(vec![it.rig.active_switch()], parts.clone()));
+                it.all_write_within(1500 * MILLISECOND);
+                it.settles_after(1);
+                assert!(parts.into_iter().all(|part| !it.rig.has_died(part)));
+            });
+        }
+    }
 }
 
 #[test]

@@ -305,7 +305,14 @@ impl ActiveRole {
                 || self.stalls.defers(base, *incarnation)
                 || sound_for < silence
         };
-        seeds.parts.retain(|incarnation, verdict| *verdict != Verdict::Silent || !is_doubtful(incarnation));
+        seeds.parts.retain(|incarnation, verdict| match verdict {
+            Verdict::Silent => !is_doubtful(incarnation),
+            // A firewall that rejects this switch alone also closes and refuses its links.
+            Verdict::LinkClosed => {
+                base.watch.has_crashed(incarnation.part) || !self.second_opinion.defers(base, *incarnation)
+            }
+            _ => true,
+        });
         // While processors are still confirming the current hold, newly condemned tasks are left for the next
         // declaration, unless they lost writes. Each could add a program that takes a whole lease to freeze, so a
         // stream of crashes could otherwise delay the declaration for ever.

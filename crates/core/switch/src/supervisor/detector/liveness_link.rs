@@ -16,7 +16,7 @@ pub struct LivenessLink {
     pub redial: Redial,
     /// Whether the part has answered on the current link. Only the closing of an established link is evidence of a crash, and a
     /// failed dial is not.
-    established: bool,
+    pub established: bool,
     /// Whether an established link has closed, and no new one has been established since.
     pub cut: bool,
 }

@@ -156,7 +156,7 @@ impl SecondOpinion {
         &self.unheard
     }
 
-    /// Whether the declaration of a silent part must wait, because the standby's opinion is outstanding or the standby
+    /// Whether the declaration of an unheard part must wait, because the standby's opinion is outstanding or the standby
     /// may take over.
     pub fn defers(&self, base: &Base, incarnation: Incarnation) -> bool {
         let patience =

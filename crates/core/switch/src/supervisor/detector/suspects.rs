@@ -57,7 +57,7 @@ impl Suspects {
             let certain = match (&row.state, &peer.failed) {
                 (_, Some(reason)) => Some(Verdict::Failed(reason.clone())),
                 (PartState::Condemned(verdict), _) => Some(verdict.clone()),
-                _ => (peer.refused || has_left).then_some(Verdict::LinkClosed),
+                _ => ((peer.refused && !peer.is_vouched_for()) || has_left).then_some(Verdict::LinkClosed),
             };
             let weighed = quiet.max(lane_quiet / lane_silences);
             if certain.is_some() || peer.hung_up() || weighed >= silence / 2 {
@@ -66,7 +66,9 @@ impl Suspects {
             let spent_grace = quiet.max(lane_quiet).min(sound_for) >= row.detect.last_copy_grace + base.timing.slack();
             match certain {
                 Some(verdict) => _ = suspects.verdicts.insert(peer.incarnation, verdict),
-                None if peer.hung_up() => uncertain.push((peer.incarnation, Verdict::LinkClosed, spent_grace)),
+                None if peer.hung_up() && !peer.is_vouched_for() => {
+                    uncertain.push((peer.incarnation, Verdict::LinkClosed, spent_grace))
+                }
                 None if weighed >= silence => uncertain.push((peer.incarnation, Verdict::Silent, spent_grace)),
                 None => {}
             }

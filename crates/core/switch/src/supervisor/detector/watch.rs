@@ -78,6 +78,12 @@ impl Peer {
         self.hung_up || self.liveness_link.cut
     }
 
+    /// Whether the part's liveness link is open. A crash closes that link first, so until then it is the network that
+    /// resets or refuses the other links.
+    pub fn is_vouched_for(&self) -> bool {
+        self.liveness_link.established
+    }
+
     /// Changes the interval between heartbeats. A shorter one comes with shorter timeouts, which must not be measured
     /// against the quiet in which the old interval asked for nothing. That quiet is forgiven only once, so repeated
     /// changes cannot hide a death.
@@ -268,6 +274,11 @@ impl Watch {
     /// Whether the part has been quiet for so long that the closing of its link says nothing more.
     pub fn is_silent(&self, part: PartId) -> bool {
         self.peers.get(&part).is_some_and(|peer| peer.is_silent(self.clock.now(), self.slack))
+    }
+
+    /// Whether the part's liveness link has closed, which is what a crash does.
+    pub fn has_crashed(&self, part: PartId) -> bool {
+        self.peers.get(&part).is_some_and(|peer| peer.liveness_link.cut)
     }
 
     pub fn hung_up(&self, part: PartId) -> bool {
