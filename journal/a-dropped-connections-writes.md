@@ -1,6 +1,6 @@
 # A dropped NBD connection's writes landed on newer ones
 
-Id: outside-1. Found by a model tester.
+Ids: outside-1, and volumes-3, which its fix caused. Found by model testers.
 
 ## How it showed
 
@@ -26,6 +26,7 @@ sent. Nothing ordered that against other connections.
 
 - Waiting only when a connection is accepted misses the multi-connection client.
 - Closing the port's link makes the switch forget waiting writes, but gives no word of when it has.
+- The first version had one queue for all of a server's exports, so a stalled volume stalled a healthy region (volumes-3).
 - Extending a suspicion at each new stall lets one busy connection starve the rest into `EIO`.
 
 ## What no export can do
@@ -38,8 +39,9 @@ of the first one's connections at all, so an export that is stopped just as it s
 ## Cost
 
 One `epoll_wait` for each read from a socket. After a stall over TCP, other connections' writes wait 100 ms longer.
+With four TCP writers at 60 ms of latency, a tester saw a third less throughput in one run.
 
 ## Tests
 
-`outside-1` and the four variants of `outside-1b` in `testing/regressions`, which all fail without the fix, and
+`volumes-3`, `outside-1` and the four variants of `outside-1b` in `testing/regressions`, which all fail without the fix, and
 `an_abandoned_write_is_sent_again_only_if_an_earlier_sending_may_still_land`.

@@ -1,6 +1,6 @@
 # A write that had timed out landed on a later one
 
-Id: clients-15. Found by a model tester.
+Ids: clients-15, access-19. Found by model testers, in a partition and after a pause of both switches.
 
 ## How it showed
 
@@ -33,4 +33,4 @@ its first greeting.
 
 ## Tests
 
-`clients-15` in `testing/regressions`, and `a_write_expires_at_the_switch_before_its_deadline_passes_at_the_port`.
+`clients-15` and `access-19` in `testing/regressions`, and `a_write_expires_at_the_switch_before_its_deadline_passes_at_the_port`.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: a client of an unavailable volume stalls the writes to everything else that its export serves
 # variants: MODE=tcp
 """One export serves a volume and a region. The volume's blades are down. Writes to the healthy region then stall for 30 s.
 

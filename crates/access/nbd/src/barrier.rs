@@ -1,9 +1,10 @@
 //! Keeps the writes of a connection that its client has left from landing on that client's later writes.
 //!
 //! A client that gives up on a connection sends its writes again on another, and goes on. So no write starts while a
-//! connection that has hung up still has any in progress. The kernel is asked after the write has been read, and knows
+//! connection to the same region has hung up and is still at work. The kernel is asked after the write has been read, and knows
 //! of an earlier hang-up by then, however far behind the other connection's worker is.
 
+use crate::Catalog;
 use rustix::buffer::spare_capacity;
 use rustix::event::Timespec;
 use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
@@ -11,8 +12,45 @@ use socket2::Socket;
 use std::io;
 use std::os::fd::OwnedFd;
 
-/// The connections of one server. Each is listed until its socket is closed, under a number that rises with its age.
+/// The connections of one server. Each is listed until its socket is closed.
 pub struct Barrier(OwnedFd);
+
+/// What a connection is listed under.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Entry {
+    /// Rises with each accepted connection.
+    number: u64,
+    /// The index of the first export of the connection's region, once it has chosen one.
+    region: u16,
+}
+
+impl Entry {
+    const UNCHOSEN: u16 = u16::MAX;
+
+    pub fn new(number: u64) -> Self {
+        Self { number, region: Self::UNCHOSEN }
+    }
+
+    /// The entry of a connection that has chosen `export`.
+    pub fn choosing(self, catalog: &Catalog, export: usize) -> Self {
+        let region = catalog.exports[export].attachment.region;
+        let first = catalog.exports.iter().position(|it| it.attachment.region == region);
+        Self { region: first.and_then(|index| index.try_into().ok()).expect("a task has few mappings"), ..self }
+    }
+
+    pub fn has_chosen(self) -> bool {
+        self.region != Self::UNCHOSEN
+    }
+
+    fn pack(self) -> EventData {
+        EventData::new_u64(self.number << 16 | u64::from(self.region))
+    }
+
+    #[expect(clippy::cast_possible_truncation, reason = "the cast takes one field")]
+    fn unpack(data: EventData) -> Self {
+        Self { number: data.u64() >> 16, region: data.u64() as u16 }
+    }
+}
 
 /// What the barrier says about one connection.
 #[derive(Clone, Copy)]
@@ -26,19 +64,19 @@ impl Barrier {
         Ok(Self(epoll::create(CreateFlags::CLOEXEC)?))
     }
 
-    pub fn add(&self, socket: &Socket, number: u64) -> io::Result<()> {
-        Ok(epoll::add(&self.0, socket, EventData::new_u64(number), EventFlags::RDHUP)?)
+    pub fn add(&self, socket: &Socket, entry: Entry) -> io::Result<()> {
+        Ok(epoll::add(&self.0, socket, entry.pack(), EventFlags::RDHUP)?)
     }
 
-    /// Says whether a hang-up may be hidden behind the socket's unread input. If so, the connection bars the others for
+    /// Replaces the entry, and says whether a hang-up may be hidden behind the socket's unread input. If so, the connection bars the others for
     /// as long as it has any.
-    pub fn suspect(&self, socket: &Socket, number: u64, suspected: bool) -> io::Result<()> {
+    pub fn update(&self, socket: &Socket, entry: Entry, suspected: bool) -> io::Result<()> {
         let flags = if suspected { EventFlags::RDHUP | EventFlags::IN } else { EventFlags::RDHUP };
-        Ok(epoll::modify(&self.0, socket, EventData::new_u64(number), flags)?)
+        Ok(epoll::modify(&self.0, socket, entry.pack(), flags)?)
     }
 
     /// Connections that have hung up go first, then the suspected ones, each oldest first, and then all the rest.
-    pub fn standing(&self, number: u64) -> Standing {
+    pub fn standing(&self, entry: Entry) -> Standing {
         let mut events = Vec::with_capacity(16);
         loop {
             rustix::io::retry_on_intr(|| epoll::wait(&self.0, spare_capacity(&mut events), Some(&Timespec::default())))
@@ -48,7 +86,9 @@ impl Barrier {
             }
             events = Vec::with_capacity(events.len() * 4);
         }
-        let queue = events.iter().map(|event| ({ event.flags } == EventFlags::IN, event.data.u64()));
+        let listed = events.iter().map(|event| ({ event.flags } == EventFlags::IN, Entry::unpack(event.data)));
+        let rivals = listed.filter(|(_, it)| it.region == entry.region || !it.has_chosen() || !entry.has_chosen());
+        let (queue, number) = (rivals.map(|(is_suspected, it)| (is_suspected, it.number)), entry.number);
         Standing {
             has_hung_up: queue.clone().any(|place| place == (false, number)),
             may_write: queue.min().is_none_or(|(_, first)| first == number),

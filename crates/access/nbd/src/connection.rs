@@ -1,6 +1,6 @@
 //! One client's socket, and the session that runs on it.
 
-use crate::barrier::{Barrier, Standing};
+use crate::barrier::{Barrier, Entry, Standing};
 use crate::{Catalog, Pages, Session, Tag};
 use fatewire_client::pipelined::{Completion, Error, Op, Port};
 use fatewire_net::{Interest, now};
@@ -46,8 +46,7 @@ pub struct Server<'a> {
 pub struct Connection {
     socket: Socket,
     is_tcp: bool,
-    /// The connection's number in the barrier.
-    number: u64,
+    entry: Entry,
     /// The connection's index in its worker's table, which is part of each token.
     index: usize,
     session: Session,
@@ -72,7 +71,7 @@ pub struct Connection {
 struct Submitter<'a> {
     server: &'a Server<'a>,
     port: &'a mut Port,
-    number: u64,
+    entry: Entry,
     index: usize,
     is_abandoned: Option<bool>,
     standing: Option<Standing>,
@@ -86,7 +85,7 @@ impl Pages for Submitter<'_> {
             if self.is_abandoned == Some(true) {
                 return Err(Error::Invalid("the client hung up without NBD_CMD_DISC".into()));
             }
-            let standing = self.standing.get_or_insert_with(|| self.server.barrier.standing(self.number));
+            let standing = self.standing.get_or_insert_with(|| self.server.barrier.standing(self.entry));
             // After a hang-up, the next turn reads the rest of the input, which tells whether to go on.
             if !standing.may_write || standing.has_hung_up && self.is_abandoned.is_none() {
                 if self.server.deadline.is_some_and(|deadline| now().since(arrived) >= deadline) {
@@ -108,11 +107,11 @@ pub fn unpack(token: u64) -> (usize, Tag) {
 }
 
 impl Connection {
-    pub fn new(now: Time, socket: Socket, number: u64, index: usize) -> Self {
+    pub fn new(now: Time, socket: Socket, entry: Entry, index: usize) -> Self {
         Self {
             is_tcp: socket.local_addr().is_ok_and(|address| address.as_socket().is_some()),
             socket,
-            number,
+            entry,
             index,
             session: Session::default(),
             has_ended: false,
@@ -178,12 +177,12 @@ impl Connection {
     fn exchange(&mut self, time: Time, server: &Server<'_>, port: &mut Port) -> io::Result<Time> {
         self.write(time, server.control_page)?;
         let standing = self.read(server.barrier, port);
-        let (number, index, is_abandoned) = (self.number, self.index, self.is_abandoned);
+        let (entry, index, is_abandoned) = (self.entry, self.index, self.is_abandoned);
         if self.unanswered == 0 {
             self.answered_at = time;
         }
         let mut pages =
-            Submitter { server, port, number, index, is_abandoned, standing, submitted: 0, is_barred: false };
+            Submitter { server, port, entry, index, is_abandoned, standing, submitted: 0, is_barred: false };
         loop {
             self.session.advance(server.catalog, &mut pages);
             self.unanswered += std::mem::take(&mut pages.submitted);
@@ -192,6 +191,10 @@ impl Connection {
             }
         }
         let mut next = if pages.is_barred { time + BARRIER_POLL } else { Time::NEVER };
+        if let Some(export) = self.session.export().filter(|_| !self.entry.has_chosen()) {
+            self.entry = self.entry.choosing(server.catalog, export);
+            server.barrier.update(&self.socket, self.entry, false)?;
+        }
         self.readable |= pages.standing.is_some_and(|standing| standing.has_hung_up);
         if pages.is_barred && time.since(self.sent_at) >= RESET_TIME {
             self.session.read_ahead();
@@ -233,7 +236,7 @@ impl Connection {
         {
             self.session.received(now(), bytes);
         }
-        let standing = barrier.standing(self.number);
+        let standing = barrier.standing(self.entry);
         if !standing.has_hung_up && !self.session.has_input_ended() {
             return Some(standing);
         }
@@ -258,7 +261,7 @@ impl Connection {
             None if time < due => return Ok(due),
             None => self.suspected_until = Some(Time::NEVER),
         }
-        barrier.suspect(&self.socket, self.number, self.suspected_until.is_some())?;
+        barrier.update(&self.socket, self.entry, self.suspected_until.is_some())?;
         Ok(time + SUSPECT_AFTER)
     }
 

@@ -1,7 +1,7 @@
 //! Accepts NBD connections, and spreads them over worker threads.
 
 use crate::Catalog;
-use crate::barrier::Barrier;
+use crate::barrier::{Barrier, Entry};
 use crate::connection::Server;
 use crate::worker::{self, Accepted, CONNECTIONS_MAX};
 use fatewire_client::{Error, Event, Task};
@@ -67,9 +67,9 @@ impl Worker {
         self.permits.held()
     }
 
-    fn give(&self, socket: Socket, number: u64) {
+    fn give(&self, socket: Socket, entry: Entry) {
         if let Some(queue) = &self.accepted {
-            let _ = queue.send((socket, number, self.permits.take()));
+            let _ = queue.send((socket, entry, self.permits.take()));
         }
         self.waker.wake();
     }
@@ -130,9 +130,9 @@ pub fn serve(task: &Task, catalog: &Catalog, listener: OwnedFd, interrupt: impl 
                     let idlest = workers.iter().min_by_key(|worker| worker.connections());
                     accepted += 1;
                     if let Some(worker) = idlest.filter(|worker| worker.connections() < CONNECTIONS_MAX)
-                        && barrier.add(&socket, accepted).is_ok()
+                        && barrier.add(&socket, Entry::new(accepted)).is_ok()
                     {
-                        worker.give(socket, accepted);
+                        worker.give(socket, Entry::new(accepted));
                     }
                 }
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}

@@ -1,5 +1,6 @@
 //! A thread that serves a few connections through one port.
 
+use crate::barrier::Entry;
 use crate::connection::{Connection, Server, unpack};
 use crate::placement::Placement;
 use fatewire_client::pipelined::Port;
@@ -17,9 +18,9 @@ pub const CONNECTIONS_MAX: usize = 16;
 /// How long commands in progress may take once the server is stopping.
 const CLOSING_TIME: Duration = Duration::from_secs(3);
 
-/// A newly accepted socket, its number in the barrier, and the permit by which the server counts it among the worker's
+/// A newly accepted socket, its entry in the barrier, and the permit by which the server counts it among the worker's
 /// connections.
-pub type Accepted = (Socket, u64, Permit);
+pub type Accepted = (Socket, Entry, Permit);
 
 /// The worker thread's loop. It serves the connections that come through `accepted`, and returns once that channel has
 /// closed and the connections have ended or `CLOSING_TIME` has passed.
@@ -31,9 +32,9 @@ pub fn work(port: &mut Port, server: &Server<'_>, connection_counts: &[AtomicUsi
         let time = now();
         loop {
             match accepted.try_recv() {
-                Ok((socket, number, permit)) => {
+                Ok((socket, entry, permit)) => {
                     let index = slots.iter().position(Option::is_none).expect("the server counts slots");
-                    slots[index] = Some((Connection::new(time, socket, number, index), permit));
+                    slots[index] = Some((Connection::new(time, socket, entry, index), permit));
                 }
                 Err(TryRecvError::Disconnected) => break stop_at = stop_at.min(time + CLOSING_TIME),
                 Err(TryRecvError::Empty) => break,
