@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: a descriptor that the tracer may not inspect counts as closed
 """An ordinary user's blocked `read` fails with EBADF at an ignored signal, once its process has become non-dumpable.
 
 With CONTROL=1 the process stays dumpable."""

@@ -90,6 +90,12 @@ static void reused(void) {
     (void)!write(ends[0], big, sizeof big);
     for (;;) pause();
 }
+/* The kernel does not count calls of `send`, so the tracer must notice the close in another way. */
+static void reused_send(void) {
+    MUST(!socketpair(AF_UNIX, SOCK_STREAM, 0, ends)), delay = arm(), start(switch_clients);
+    send(ends[0], big, sizeof big, 0);
+    for (;;) pause();
+}
 static void reused_whole(void) { wants_all = 1, reused(); }
 static void *drain_later(void *unused) {
     usleep(delay);
@@ -177,7 +183,7 @@ int main(int count, char **given) {
     MUST(count == 3), trigger = given[2];
     char *name = given[1];
 #define SCENE(it) if (!strcmp(name, #it)) it();
-    SCENE(reset) SCENE(broken) SCENE(reused) SCENE(reused_whole) SCENE(pipe_write) SCENE(timed_wait) SCENE(vectored) SCENE(credentials) SCENE(linger) SCENE(early)
+    SCENE(reset) SCENE(broken) SCENE(reused) SCENE(reused_send) SCENE(reused_whole) SCENE(pipe_write) SCENE(timed_wait) SCENE(vectored) SCENE(credentials) SCENE(linger) SCENE(early)
     if (!strncmp(name, "sandboxed_", 10)) sandboxed(name + 10);
     return 2;
 }

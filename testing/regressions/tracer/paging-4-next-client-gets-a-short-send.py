@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: a call is taken for the one before it, whose descriptor had the same number
 """An ignored signal cuts a blocking `send` short in a server with one thread, which closes no descriptor that is in use.
 
 With CONTROL=1 there is no signal."""

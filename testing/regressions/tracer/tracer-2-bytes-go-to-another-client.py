@@ -3,4 +3,4 @@
 
 from tracerlib import *
 
-scenes(["reused"], ["child", "freeze"], "a client got the bytes of another")
+scenes(["reused", "reused_send"], ["child", "freeze"], "a client got the bytes of another")

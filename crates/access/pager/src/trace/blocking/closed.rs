@@ -7,7 +7,7 @@
 use fatewire_sys::ptrace::{Registers, Tracee};
 use libc::*;
 
-use super::descriptor::{FileId, file_id};
+use super::descriptor::{FileId, file_id, has_lost};
 use super::remainder::{Cursor, INTERRUPTED, is_interruption};
 use crate::trace::{Tracer, Unhandled};
 
@@ -45,6 +45,11 @@ impl CallsFile {
     pub fn of(id: Tracee, number: i64, fd: u64) -> Option<Self> {
         CALLS.contains(&number).then(|| file_id(id, fd))?.map(|id| Self { id, is_sure: true })
     }
+
+    /// Whether `fd` is known not to refer to this file any more.
+    pub fn is_lost(&self, id: Tracee, fd: u64) -> bool {
+        has_lost(id, fd, self.id)
+    }
 }
 
 impl Tracer {
@@ -58,7 +63,7 @@ impl Tracer {
         call: Registers,
         file: Option<CallsFile>,
     ) -> Result<Option<Registers>, Unhandled> {
-        let Some(file) = file.filter(|file| file_id(id, call.rdi) != Some(file.id)) else { return Ok(None) };
+        let Some(file) = file.filter(|file| file.is_lost(id, call.rdi)) else { return Ok(None) };
         let has_more = self.examine(id, call, Cursor::default(), |call| call.has_more_to_send())? == Some(true);
         let result = match call.rax.cast_signed() {
             result if file.is_sure && (has_more || is_interruption(result)) => -i64::from(EBADF),

@@ -115,10 +115,21 @@ pub fn file_id(id: Tracee, fd: u64) -> Option<FileId> {
     attributes(id, fd).map(|file| (file.stx_dev_major, file.stx_dev_minor, file.stx_ino))
 }
 
+/// Whether a descriptor is known to be closed, or to refer to another file. One that cannot be inspected is neither.
+pub fn has_lost(id: Tracee, fd: u64, file: FileId) -> bool {
+    match file_id(id, fd) {
+        Some(current) => current != file,
+        None => rustix::fs::readlink(path(id, fd).unwrap_or_default(), []) == Err(rustix::io::Errno::NOENT),
+    }
+}
+
+fn path(id: Tracee, fd: u64) -> Option<String> {
+    Some(format!("/proc/{}/fd/{}", id.0, number(fd)?))
+}
+
 /// Reads cached attributes, because the file system's server may be a process that the tracer has stopped.
 fn attributes(id: Tracee, fd: u64) -> Option<Statx> {
-    let (path, wanted) = (format!("/proc/{}/fd/{}", id.0, number(fd)?), StatxFlags::TYPE | StatxFlags::INO);
-    rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, wanted).ok()
+    rustix::fs::statx(CWD, path(id, fd)?, AtFlags::STATX_DONT_SYNC, StatxFlags::TYPE | StatxFlags::INO).ok()
 }
 
 /// How many bytes, up to `most`, are ready in a socket. Returns `None` at end of file, or if control data is attached

@@ -34,6 +34,8 @@ pub struct Sleep {
     /// The call in which it slept, if that can be read.
     call: Option<Call>,
     file: Option<CallsFile>,
+    /// Whether the descriptor was seen to have lost `file` during this very sleep.
+    saw_close: bool,
 }
 
 /// A call's number, its six arguments, and the thread's stack pointer and instruction pointer.
@@ -52,7 +54,14 @@ impl Sleep {
         let is_same = |former: &Self| (former.call, former.transfers) == (call, transfers) && former.is_counted();
         let current = || call.and_then(|call| CallsFile::of(id, call[0].cast_signed(), call[1]));
         let file = former.filter(is_same).and_then(|former| former.file).or_else(current);
-        Some(Self { seen: Instant::now(), switches, transfers, call, file })
+        Some(Self { seen: Instant::now(), switches, transfers, call, file, saw_close: false })
+    }
+
+    /// Looks at the descriptor of a thread that is still in this sleep, if the end of its call would not show.
+    fn watch_file(&mut self, id: Tracee) {
+        let Some((call, file)) = self.call.zip(self.file).filter(|_| !self.is_counted()) else { return };
+        // Check the sleep last, because the thread may wake and close the descriptor itself.
+        self.saw_close = self.saw_close || (file.is_lost(id, call[1]) && switches(id) == Some((self.switches, true)));
     }
 
     /// Whether the end of its call shows in `transfers`.
@@ -107,10 +116,10 @@ impl Tracer {
             let Some(thread) = self.threads.get_mut(&id).filter(|_| !is_execing) else { continue };
             // Keep the old sample of a thread that is awake. It may have been woken by the very interruption that needs
             // the sample.
-            if let Some((switches, true)) = switches(id)
-                && thread.sleep.is_none_or(|sleep| sleep.switches != switches)
-            {
-                thread.sleep = Sleep::of(id, switches, thread.sleep).or(thread.sleep);
+            let Some((switches, true)) = switches(id) else { continue };
+            match &mut thread.sleep {
+                Some(sleep) if sleep.switches == switches => sleep.watch_file(id),
+                sleep => *sleep = Sleep::of(id, switches, *sleep).or(*sleep),
             }
         }
         if !self.sampler.left.is_empty() {
@@ -130,6 +139,7 @@ impl Tracer {
             transfers: transfers(id),
             call: None,
             file: None,
+            saw_close: false,
         });
     }
 
@@ -140,11 +150,14 @@ impl Tracer {
     }
 
     /// The file that this stopped thread's call had when it was sampled.
+    ///
+    /// An uncounted call that has not slept yet looks just like the one before it, whose descriptor the thread itself may
+    /// have closed. So its sample counts only if the close was seen during the sleep.
     pub(super) fn sampled_file(&self, id: Tracee, call: &Registers) -> Option<CallsFile> {
         let sleep = self.threads[&id].sleep?;
         let mut file = sleep.file.filter(|_| sleep.fits(id, call))?;
         file.is_sure = sleep.is_counted();
-        (file.is_sure || sleep.is_last(id)).then_some(file)
+        (file.is_sure || (sleep.saw_close && sleep.is_last(id))).then_some(file)
     }
 }
 
