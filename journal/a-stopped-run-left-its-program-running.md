@@ -7,7 +7,7 @@ Found by a model tester. A model fixed fate-3, and fate-k34 is open.
 **Cause.** Only `run` enforces the lease, and only the processor woke a stopped `run`.
 
 **Fix.** While the program runs, a kernel timer is set to send `run` SIGCONT at the lease's end. It is unset while the program is frozen, so Ctrl-Z lasts.
-If SIGSTOP went to the whole job, the woken `run` lets the program stop, freezes the rest, and stops again.
+If SIGSTOP went to the whole job, the woken `run` lets the program stop, freezes the rest, and [stops again](run-stopped-itself-for-good.md).
 
 **Cost.** SIGSTOP to `run` alone lasts at most 0.5 s. An idle `run` wakes an eighth more often.
 

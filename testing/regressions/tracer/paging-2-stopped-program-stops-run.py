@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: run takes its timer's signal for proof that the whole job was stopped
 """A program alone gets SIGSTOP, the lease lapses for a moment, and the program gets SIGCONT. It never runs again.
 
 With CONTROL=1 the lease does not lapse."""

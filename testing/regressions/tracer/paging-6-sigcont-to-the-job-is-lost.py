@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
-# expected to fail: run stops itself again without looking for a SIGCONT that has come meanwhile
+# variants: JOB=session
 """The whole job gets SIGSTOP, and then SIGCONT just after the timer has woken `run`. The job stays stopped.
 
 With CONTROL=1 the SIGCONT comes well before the timer."""
 
 import random
+import sys
 
 from tracerlib import *
 
@@ -24,7 +25,9 @@ def wait_for(condition, seconds):
 
 def test():
     with Rack() as rack:
-        rack.wrapper = ["setsid"]
+        # A job with a session of its own is orphaned, and job control cannot stop it.
+        group = [sys.executable, "-c", "import os, sys; os.setpgid(0, 0); os.execvp(sys.argv[1], sys.argv[1:])"]
+        rack.wrapper = ["setsid"] if os.environ.get("JOB") == "session" else group
         run = rack.start("64MiB", "sh", "-c", "echo; for i in $(seq 100); do sleep 999 & done; echo; wait")
         run.stdout.readline(), run.stdout.readline()
         end, rounds = time.time() + 35, 0

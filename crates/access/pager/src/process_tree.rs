@@ -10,8 +10,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use fatewire_client::pipelined::now;
 use fatewire_sys::child::{
-    Child, Received, Signals, StartFailure, WakeTimer, act_on_signal, release_inherited_descriptors,
+    Child, Received, Signals, StartFailure, WakeTimer, act_on_signal, release_inherited_descriptors, suspend_unless,
 };
 use fatewire_sys::ptrace::{self, Stop, Tracee, Wait};
 use fatewire_sys::{kernel, uffd};
@@ -32,7 +33,7 @@ use crate::supervise::sizing::Reading;
 use crate::trace::Tracer;
 use crate::trace::file_io::arrivals;
 use crate::trace::seccomp::filter;
-use crate::{Failure, Privilege};
+use crate::{Failure, Privilege, proc};
 
 /// How many descriptors are set aside for the pager's ports and for reading `/proc`.
 const OWN_DESCRIPTORS: u64 = 256;
@@ -43,6 +44,8 @@ const TURN: Duration = Duration::from_micros(200);
 /// If the pager and the program get the same signal from one sender within this time, it is taken to be one signal to
 /// their process group.
 const SAME_SIGNAL: Duration = Duration::from_millis(50);
+/// A running pager renews or cancels its timer within this time before it is due.
+const LAST_LOOK: Duration = Duration::from_millis(50);
 
 /// How the first process ended.
 #[derive(Debug)]
@@ -99,9 +102,12 @@ pub struct ProcessTree {
     /// signal too.
     stopped: Option<i32>,
     stop_asked: bool,
-    /// Wakes a stopped pager at `wake_at`, while the program runs. `woken` is when it last did.
+    /// Wakes a stopped pager at `wake_at`, while the program runs.
     wake_timer: WakeTimer,
     wake_at: Time,
+    /// When the pager last looked at the timer, unless the first process was stopped then.
+    looked: Option<Time>,
+    /// When the timer last ended an absence of the pager that began while the first process was running.
     woken: Option<Instant>,
     active: Instant,
 }
@@ -161,6 +167,7 @@ impl ProcessTree {
             stop_asked: false,
             wake_timer: WakeTimer::new().map_err(Failure::step("create a timer"))?,
             wake_at: Time(0),
+            looked: None,
             woken: None,
             active: Instant::now(),
         })
@@ -233,6 +240,12 @@ impl ProcessTree {
     /// Makes sure that this process is running at `time`, even if it gets SIGSTOP, which does not stop the program.
     /// [`ProcessTree::freeze`] cancels that.
     pub fn wake_at(&mut self, time: Time) {
+        // The timer also fires at a pager that is running, when the lease lapses.
+        let now = now();
+        let looked = std::mem::replace(&mut self.looked, self.stopped.is_none().then_some(now));
+        if self.wake_at <= now && looked.is_some_and(|looked| self.wake_at.since(looked) > LAST_LOOK) {
+            self.woken = Some(Instant::now());
+        }
         if std::mem::replace(&mut self.wake_at, time) != time {
             self.wake_timer.set(time.0);
         }
@@ -294,6 +307,7 @@ impl ProcessTree {
             limit = limit.min(self.meter.tick(&self.pager, || self.tracer.spaces()));
         }
         let limit = match self.active.elapsed() {
+            _ if self.is_job_stopped() => Duration::ZERO,
             quiet if quiet < spin => Duration::ZERO,
             quiet if waiting => limit.min((quiet / 8).min(Duration::from_millis(10))),
             _ => limit,
@@ -370,11 +384,7 @@ impl ProcessTree {
 
     /// Forwards a signal to the program, unless the program got its own copy as a member of the same process group.
     fn forward(&mut self, Received { signal, sender, is_wake_up }: Received) {
-        if is_wake_up {
-            self.woken = Some(Instant::now());
-            return;
-        }
-        if signal == libc::SIGCHLD || sender == Some(std::process::id()) {
+        if is_wake_up || signal == libc::SIGCHLD || sender == Some(std::process::id()) {
             return;
         }
         self.forwarded.received(signal);
@@ -408,16 +418,33 @@ impl ProcessTree {
     /// Stops the pager when job control has stopped the program, so that the shell sees the job stop. The whole tree is
     /// frozen first, because nobody checks the lease while the pager is stopped.
     fn follow_job_control(&mut self) {
-        // SIGSTOP to the whole job stops the pager before it can let the program stop, and the timer then wakes it.
-        let was_stopped = || self.woken.is_some_and(|when| when.elapsed() < SAME_SIGNAL);
-        if let Some(signal) =
-            self.stopped.filter(|signal| self.stop_asked || (*signal == libc::SIGSTOP && was_stopped()))
-        {
+        if let Some(signal) = self.stopped.filter(|_| self.stop_asked) {
             self.stop_asked = false;
             self.stopped = None;
             self.freeze();
             act_on_signal(signal);
+        } else if self.is_job_stopped() {
+            self.woken = None;
+            self.freeze();
+            self.forward_signals();
+            if self.stopped.take().is_some() {
+                // A stop signal discards the pager's copy of a SIGCONT to the job, but the stopped program keeps its own.
+                suspend_unless(|| self.is_first_continued());
+            }
         }
+    }
+
+    /// Whether SIGSTOP went to the whole job. That stops the pager before it can let the program stop, and the timer then
+    /// wakes it.
+    fn is_job_stopped(&self) -> bool {
+        self.stopped == Some(libc::SIGSTOP) && self.woken.is_some_and(|when| when.elapsed() < SAME_SIGNAL)
+    }
+
+    /// Whether SIGCONT is pending for the first process.
+    fn is_first_continued(&self) -> bool {
+        let status = proc::read(self.first.thread, "status").unwrap_or_default();
+        let pending = proc::word_after(&status, "ShdPnd:").and_then(|bits| u64::from_str_radix(bits, 16).ok());
+        pending.is_none_or(|pending| pending >> (libc::SIGCONT - 1) & 1 == 1)
     }
 
     fn conclude(&mut self) -> Exit {

@@ -220,6 +220,21 @@ pub fn let_signals_end_this_process() {
 
 /// Takes a signal's default action: stops until continued, or dies without leaving a core.
 pub fn act_on_signal(signal: i32) {
+    act_on_signal_after(signal, || {});
+}
+
+/// Stops this process as SIGTSTP does, unless `is_continued` says so, or SIGCONT arrives once that has been called.
+pub fn suspend_unless(is_continued: impl FnOnce() -> bool) {
+    act_on_signal_after(libc::SIGTSTP, || {
+        if is_continued() {
+            // SIGCONT discards a pending stop signal. A process may always signal itself.
+            let _ = rustix::process::kill_process(rustix::process::getpid(), rustix::process::Signal::CONT);
+        }
+    });
+}
+
+/// Calls `meanwhile` while `signal` is pending and still blocked.
+fn act_on_signal_after(signal: i32, meanwhile: impl FnOnce()) {
     let _ = rustix::process::setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) });
     let mut only = MaybeUninit::uninit();
     // SAFETY: `only` is filled before it is read, and the default action runs none of this process's code.
@@ -228,6 +243,7 @@ pub fn act_on_signal(signal: i32) {
         libc::sigaddset(only.as_mut_ptr(), signal);
         libc::signal(signal, libc::SIG_DFL);
         libc::raise(signal);
+        meanwhile();
         libc::pthread_sigmask(libc::SIG_UNBLOCK, only.as_ptr(), std::ptr::null_mut());
         libc::pthread_sigmask(libc::SIG_BLOCK, only.as_ptr(), std::ptr::null_mut());
     }
