@@ -34,6 +34,15 @@ fn a_process_that_is_killed_in_a_call_leaves_its_sharers_the_right_pages() {
 }
 
 #[test]
+fn faults_beside_the_move_of_a_killed_sharer_get_the_right_pages() {
+    let cluster = Cluster::up_with(SMALL);
+    let (program, scene) =
+        (build(&cluster, "changes", &[]), "faults_beside_the_move_of_a_killed_sharer_get_the_right_pages");
+    assert_eq!(output(cluster.program(&program).arg(scene)).ok(), "right\n", "the scene is wrong");
+    play(&cluster, &program, scene, env!("CARGO_TARGET_TMPDIR"));
+}
+
+#[test]
 fn a_local_page_that_has_vanished_ends_the_task_and_is_not_read_as_zeros() {
     let cluster = Cluster::up_with(SMALL);
     let program = build(&cluster, "changes", &[]);

@@ -335,6 +335,36 @@ static void a_call_of_a_killed_sharer_happens_wholly_or_not_at_all(void) {
     }
 }
 
+static void *read_both_blocks(void *stop) {
+    for (int page = 0; !*(volatile int *)stop; page = (page + 37) % PAGES)
+        for (int block = 0; block < 2; block++) (void)*(volatile char *)(sharer.at[block] + page * PAGE);
+    return NULL;
+}
+
+/* A kill withdraws the event of a move, and the kernel then allows fills although the pager has not heard of the move. */
+static void faults_beside_the_move_of_a_killed_sharer_get_the_right_pages(void) {
+    static char stack[16 * PAGE];
+    sharer.at[0] = map(3 * BYTES, 0), sharer.at[1] = sharer.at[0] + 2 * BYTES;
+    for (int round = 0; round < 20; round++) {
+        MUST(!madvise(sharer.at[0], 3 * BYTES, MADV_DONTNEED));
+        fill(sharer.at[0], PAGES);
+        MUST(!munmap(fill(map(6 * MIB, 0), 6 * MIB / PAGE), 6 * MIB));
+        volatile int stop = sharer.calls = 0;
+        pid_t helper = clone(move_for_ever, stack + sizeof stack, CLONE_VM | SIGCHLD, NULL);
+        MUST(helper > 0);
+        while (!sharer.calls) sched_yield();
+        pthread_t readers[3];
+        for (int i = 0; i < 3; i++) MUST(!pthread_create(&readers[i], NULL, read_both_blocks, (void *)&stop));
+        usleep(mix(round) % 500);
+        MUST(!kill(helper, SIGKILL) && waitpid(helper, NULL, 0) == helper);
+        stop = 1;
+        for (int i = 0; i < 3; i++) MUST(!pthread_join(readers[i], NULL));
+        int holder = !*(volatile uint64_t *)sharer.at[0];
+        verify(sharer.at[holder], 0, PAGES, "after a move");
+        for (int page = 0; page < PAGES; page++) expect(sharer.at[!holder] + page * PAGE, 0, "after a move away");
+    }
+}
+
 /* Drops a local page behind the pager's back, with the sixth argument that marks the calls of the pager's own code. */
 static void a_page_vanishes(void) {
     char *page = fill(map(LARGE, 0), 1);
@@ -354,6 +384,7 @@ static const struct scene scenes[] = {
     SCENE(a_call_counts_whatever_the_upper_half_of_its_number),
     SCENE(the_memory_file_reaches_fresh_and_remote_pages), SCENE(direct_reads_land_in_the_programs_pages),
     {NULL, NULL}, SCENE(a_call_of_a_killed_sharer_happens_wholly_or_not_at_all), SCENE(a_page_vanishes),
+    SCENE(faults_beside_the_move_of_a_killed_sharer_get_the_right_pages),
 };
 
 int main(int count, char **arguments) {

@@ -297,7 +297,7 @@ impl Server<'_> {
         let free = usize::try_from(fork::room(space, &pager.budget, heard)).unwrap_or(0);
         match entry.state() {
             State::Moving | State::Dropped => return Ok(false),
-            State::Absent if table.is_unsettled(page) => return Ok(false),
+            State::Absent | State::Resident | State::Pinned if table.is_unsettled(page) => return Ok(false),
             State::Absent => {
                 if free == 0 && !table.overcommit.allows(page, heard, Instant::now()) {
                     drop((table, events));

@@ -105,6 +105,9 @@ pub struct Unsettled {
     /// Whether remote pages could move unreported while another process still uses the address space. That happens if
     /// the caller is killed before its remap event has been read.
     pub risks_unreported_move: bool,
+    /// The pages that such a move would leave mapped and empty, as `MREMAP_DONTUNMAP` does. A page that was filled there
+    /// before the move is recorded would be listed at the target.
+    pub vacated: Range<u64>,
     /// The length in pages of the mapping after an `mremap`, which may be more than the call moves.
     pub length_after_move: u64,
 }
@@ -200,16 +203,19 @@ impl Table {
     /// will fault again.
     pub fn unsettle(&mut self, unsettled: Unsettled) {
         let is_fetching = |(_, entry): &(u64, Entry)| entry.state == State::Fetching;
-        for (page, _) in self.used_pages(unsettled.pages.clone()).filter(is_fetching).collect::<Vec<_>>() {
+        let affected = self.used_pages(unsettled.pages.clone()).chain(self.used_pages(unsettled.vacated.clone()));
+        for (page, _) in affected.filter(is_fetching).collect::<Vec<_>>() {
             self.set(page, State::Absent);
         }
         self.unsettled = Some(unsettled);
     }
 
-    /// Whether a fault on an `Absent` page must wait for the current [`Unsettled`] call to end.
+    /// Whether a fault on this page must wait for the current [`Unsettled`] call to end.
     pub fn is_unsettled(&self, page: u64) -> bool {
-        self.unsettled.as_ref().is_some_and(|Unsettled { pages, risks_unreported_move, .. }| {
-            (pages.contains(&page) && self.get(page).slot.is_some())
+        self.unsettled.as_ref().is_some_and(|Unsettled { pages, risks_unreported_move, vacated, .. }| {
+            let entry = self.get(page);
+            (pages.contains(&page) && entry.state == State::Absent && entry.slot.is_some())
+                || vacated.contains(&page)
                 || (*risks_unreported_move && (pages.contains(&page) || !self.mapped.contains(&page)))
         })
     }
@@ -348,6 +354,14 @@ mod tests {
         assert_eq!(moved, [(State::Absent, Some(10)), (State::Absent, Some(11)), (State::Absent, None)]);
         assert_eq!((table.counts(), &table.released), (PageCounts::default(), &vec![Slot::at(1001), Slot::at(1002)]));
         assert!(!table.has_remote_pages(10..12) && !table.is_unsettled(1001));
+    }
+
+    #[test]
+    fn nothing_is_filled_where_a_move_may_leave_empty_pages_unreported() {
+        let mut table = table(&[(10, State::Fetching), (11, State::Resident), (13, State::Fetching)]);
+        table.unsettle(Unsettled { vacated: 10..13, ..Unsettled::default() });
+        assert_eq!([10, 13].map(|page| table.get(page).state()), [State::Absent, State::Fetching]);
+        assert_eq!([10, 11, 12, 13].map(|page| table.is_unsettled(page)), [true, true, true, false]);
     }
 
     #[test]

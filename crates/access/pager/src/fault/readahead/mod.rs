@@ -97,7 +97,8 @@ pub fn plan(table: &mut Table, address: u64, write: bool, most: usize, now: Mome
     for other in std::iter::once(page).chain(above).chain(below.rev()).filter(|other| Some(*other) != marker) {
         let entry = table.get(other);
         let is_alike = entry.slot.is_some() == is_remote || (is_stream && is_long);
-        if entry.state() == State::Absent && is_alike && pages.len() < most && !trials.is_on_trial(other) {
+        let may_fetch = entry.state() == State::Absent && !table.is_unsettled(other);
+        if may_fetch && is_alike && pages.len() < most && !trials.is_on_trial(other) {
             let entry = table.set(other, State::Fetching);
             entry.history = history;
             entry.recency.arrive(if other == page { rank } else { guess_rank });

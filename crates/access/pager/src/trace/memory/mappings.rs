@@ -79,6 +79,7 @@ impl Tracer {
                 source.end.min(in_place.end)..in_place.end
             },
             risks_unreported_move: is_shared && (moves_remote_pages || is_fixed),
+            vacated: if is_shared && has(registers.r10, libc::MREMAP_DONTUNMAP) { source.clone() } else { 0..0 },
             length_after_move: if is_object { 0 } else { in_place.end - in_place.start },
         });
         // When a locked mapping grows, the kernel fills the new part before it reports the move, and no fault can be
