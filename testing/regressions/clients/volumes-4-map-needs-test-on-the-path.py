@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: `run --map` fails if PATH lacks `test`, or if its caller ignores SIGCHLD
 # variants: MODE=sigchld
 """Root's `run --map` exits with 125 if the program's PATH has no `test`. With MODE=sigchld the caller ignores SIGCHLD
 instead, as daemons do. CONTROL=1 changes neither."""

@@ -96,7 +96,7 @@ pub enum Error {
     Unmount(io::Error),
     #[error(transparent)]
     Device(io::Error),
-    #[error("cannot start {0}: {1}; install coreutils and e2fsprogs")]
+    #[error("cannot start {0}: {1}; install e2fsprogs")]
     NoTool(String, io::Error),
     #[error("{0} failed: {1}")]
     Tool(String, String),

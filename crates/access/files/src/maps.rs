@@ -2,14 +2,13 @@
 
 use crate::fuse::{Users, show};
 use crate::mount_table::Mount;
-use crate::{Error, Remote, run};
+use crate::{Error, Remote};
 use fatewire_client::{Cause, Task};
-use fatewire_sys::mount::device_number;
+use fatewire_sys::mount::{device_number, stat_in_child};
 use rustix::event::{PollFd, PollFlags, poll};
 use std::fs::File;
 use std::io;
 use std::path::PathBuf;
-use std::process::Command;
 use std::str::FromStr;
 use std::sync::{Arc, Mutex};
 
@@ -109,9 +108,9 @@ impl Maps {
         for (map, mapping) in self.0.iter().zip(task.maps()) {
             show(Remote::new(task, mapping), &map.path, Users::Programs)?;
             // Until the first `stat`, the kernel assumes that the file is empty and that root owns it, so it would append
-            // at offset 0, and refuse writes in an ordinary user's namespace. `test -e` makes that first `stat`.
-            run(Command::new("test").arg("-e").arg(&map.path))?;
-            devices.push(device_number(&map.path).map_err(|error| Error::Path(map.path.clone(), error))?);
+            // at offset 0, and refuse writes in an ordinary user's namespace.
+            let device = stat_in_child(&map.path).and_then(|()| device_number(&map.path));
+            devices.push(device.map_err(|error| Error::Path(map.path.clone(), error))?);
         }
         if !devices.is_empty() {
             Self::watch(task.clone(), devices.clone()).map_err(Error::Namespace)?;

@@ -3,9 +3,11 @@
 use rustix::fs::{AtFlags, CWD, StatxFlags, makedev, statx};
 use rustix::ioctl::{Setter, ioctl, opcode};
 use rustix::mount::{MountPropagationFlags, OpenTreeFlags, mount_change, open_tree};
-use rustix::process::{getegid, geteuid};
+use rustix::process::{Pid, WaitOptions, getegid, geteuid, waitpid};
 use rustix::thread::{UnshareFlags, unshare_unsafe};
+use std::ffi::CString;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::{fs, io};
 
@@ -13,6 +15,32 @@ use std::{fs, io};
 pub fn device_number(path: impl AsRef<Path>) -> io::Result<u64> {
     let file = statx(CWD, path.as_ref(), AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
     Ok(makedev(file.stx_dev_major, file.stx_dev_minor))
+}
+
+/// Calls `stat` in a child process that holds no descriptors, so that it can wait for a FUSE file of this process without
+/// keeping that alive. The child sends no SIGCHLD, so it does not matter whether that is ignored.
+pub fn stat_in_child(path: &Path) -> io::Result<()> {
+    let path = CString::new(path.as_os_str().as_bytes())?;
+    // SAFETY: without flags, `clone` copies the process as `fork` does. The child makes only system calls, on its own
+    // copy of the memory, and never returns.
+    let child = unsafe {
+        let child = libc::syscall(libc::SYS_clone, 0_usize, 0_usize, 0_usize, 0_usize, 0_usize);
+        if child == 0 {
+            let mut found = std::mem::MaybeUninit::uninit();
+            let is_done = libc::syscall(libc::SYS_close_range, 0, u32::MAX, 0) == 0
+                && libc::stat(path.as_ptr(), found.as_mut_ptr()) == 0;
+            libc::_exit(if is_done { 0 } else { *libc::__errno_location() });
+        }
+        child
+    };
+    let child = i32::try_from(child).ok().filter(|id| *id > 0).ok_or_else(io::Error::last_os_error)?;
+    let any_kind = WaitOptions::from_bits_retain(libc::__WALL.cast_unsigned());
+    let ended = rustix::io::retry_on_intr(|| waitpid(Pid::from_raw(child), any_kind))?;
+    match ended.and_then(|(_, status)| status.exit_status()) {
+        Some(0) => Ok(()),
+        Some(errno) => Err(io::Error::from_raw_os_error(errno)),
+        None => Err(io::Error::other("the process that looked at it was killed")),
+    }
 }
 
 /// Moves this process into its own mount namespace, into which the host's later mounts still propagate. Call it before
