@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# alone: while the bug lasts, every loop mount on the host waits for it
 """A mount that is killed just after its processor blade can hang in the kernel for good, and block every later mount.
 
 When its task fails, the mount's main thread shuts ext4 down, which writes through the process's own FUSE threads. SIGKILL
