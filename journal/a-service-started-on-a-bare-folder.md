@@ -16,6 +16,6 @@ Paths in the controller would not have helped across racks. An immutable bare fo
 
 **Cost.** A service waits for a folder until it is detached again, even if the volume has been deleted. Inner mounts need Linux 6.15 to survive a replacement.
 
-**Left.** A service that an earlier release stored has no folders until it has started once with its mounts in place. A program still does not fail with a mount of another rack.
+**Left.** A service that an earlier release stored has no folders until it has started once with its mounts in place (for mounts, see volumes-2). A program still does not fail with a mount of another rack.
 
 **Tests.** The seven scripts, and the tests of an inner mount and of a working folder in `files::endings`.

@@ -1,10 +1,11 @@
 #!/usr/bin/python3
-# expected to fail: an inner mount that comes back first keeps its outer one from ever coming back
+# variants: MODE=unrecorded
 """After `down` and `up`, a mount inside another comes back first, and the outer one is then refused at every start.
 If the two come back together, the outer one hides the inner one instead, under "healthy".
 
 Both are services. The inner one was given the path of a symbolic link of root's, which leads into the outer one.
 EARLIER=BINARY has an earlier release make the folder instead, with plain paths (volumes-2).
+MODE=unrecorded needs no such binary: it deletes the services' records of their folders, which that release lacks.
 CONTROL=1 uses plain paths and one release."""
 
 import os
@@ -36,6 +37,11 @@ def body(rack):
     missing = lambda: [name for name, file in files.items() if not os.path.exists(file)]
     for _ in range(3):
         rack.fw("down")
+        if os.environ.get("MODE") == "unrecorded" and not CONTROL:
+            locks = list(Path(rack.dir).glob("logs/tasks/*/*/*/lock"))
+            assert len(locks) == len(files), locks
+            for lock in locks:
+                lock.unlink()
         clients_common.FW = FW
         rack.up_again()
         if not until(lambda: not missing(), 20):

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: a service that is stopped while it waits for a mount keeps its successor waiting for up to 12 s
 """A service waits for a folder whose volume is gone. The manual's remedy, to stop it and start it again, stalls, because
 `stop` leaves the waiting process behind. CONTROL=1 keeps the mount, so that the service does not wait."""
 

@@ -32,6 +32,7 @@ impl Rack {
             Query::Rules => Answer::Rules(self.rules(asker)),
             Query::Tenants => Answer::Tenants(self.tenants(asker)),
             Query::Describe { seeds, domain } => Answer::Describe(self.describe(asker, &seeds, &domain)),
+            Query::MountPaths { host } => Answer::MountPaths(self.mount_paths(asker, &host)),
         }
     }
 

@@ -3,6 +3,7 @@
 
 mod down;
 
+use crate::authority::may_see;
 use crate::migrate::{RULES_OF_PROTOCOL_2, RULES_OF_PROTOCOL_3};
 use crate::state::TaskInfo;
 use crate::{CommandResult, Rack, check_name, invalid};
@@ -12,9 +13,10 @@ use fatewire_wire::service::{
     Account, Ending, LAUNCH_BYTES_MAX, Launch, NewService, Placed, ServiceRow, User, Workload, name_is_taken,
 };
 use fatewire_wire::view::{Change, PartKind};
-use fatewire_wire::{Incarnation, PartId, RegionId, ServiceId, TaskId, stored};
+use fatewire_wire::{Identity, Incarnation, PartId, RegionId, ServiceId, TaskId, stored};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsString;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -243,6 +245,16 @@ impl Rack {
             _ if service.is_mount() => None,
             _ => self.state.services.users.get(&service.tenant).cloned().map(User::Named),
         }
+    }
+
+    /// The working folder and the path of each service that is a mount on `host`.
+    pub(crate) fn mount_paths(&self, asker: &Identity, host: &str) -> Vec<(OsString, OsString)> {
+        let near = self.state.services.all.values().filter(|it| it.origin.0 == host && may_see(asker, &it.tenant));
+        near.filter_map(|service| match &service.launch.workload {
+            Workload::Mount(_, mount) => Some((service.launch.folder.clone(), mount.path.clone())),
+            _ => None,
+        })
+        .collect()
     }
 
     /// A volume that the service has used, that still exists, and that is not mounted on the host of `part`.

@@ -4,7 +4,9 @@ pub mod needs;
 mod reaper;
 
 use crate::cli::{self, FateArgs, Global, TaskArgs};
+use crate::operate::Session;
 use anyhow::{Context, bail};
+use fatewire_control_state::query::{Answer, Query};
 use fatewire_wire::class::DependsOn;
 use fatewire_wire::service::{Membership, Workload};
 use needs::Needs;
@@ -61,23 +63,32 @@ impl Args {
 /// Waits for the attempt's turn and for its mounts, and then runs it as a child.
 fn reap(global: &Global, args: &Args) -> anyhow::Result<ExitCode> {
     let working_folder = std::env::current_dir()?;
-    let above = |path| working_folder.join(path).parent().map(PathBuf::from);
-    let (membership, paths) = match args.workload()? {
+    let (membership, paths, mount_path) = match args.workload()? {
         Workload::Run(membership, program) => {
-            let maps = program.maps.into_iter().filter_map(|(_, path)| above(path));
-            (membership, maps.chain([working_folder.clone()]).collect())
+            let maps = program.maps.into_iter().flat_map(|(_, path)| needs::parents(&working_folder.join(path)));
+            (membership, maps.chain([working_folder.clone()]).collect(), None)
         }
-        Workload::Mount(membership, mount) => (membership, Vec::from_iter(above(mount.path))),
+        Workload::Mount(membership, mount) => {
+            let path = working_folder.join(mount.path);
+            (membership, needs::parents(&path), Some(path))
+        }
         Workload::OldCommandLine(_) => Default::default(),
     };
+    // An earlier attempt may have run without recording its folders, so a mount also looks for stored mounts above it.
+    let nested = mount_path.filter(|_| args.attempt > 0).map(|own| mount_paths(global).map(|all| (own, all)));
+    let nested = nested.transpose().context("cannot tell which mounts lie above this one")?;
+    let outer = || nested.as_ref().map(|(own, all)| needs::folders_above(own, all)).unwrap_or_default();
+    let start = Start::new(args.service, args.attempt);
     let (global, task) = (global.clone(), args.task(membership));
     let counts = move |tenant: &str| {
         let class = || crate::operate::mount::class_of(&global, &task).ok().flatten();
         tenant == global.tenant() && class().is_none_or(|class| class.depends_on != DependsOn::Nothing)
     };
     let prepare = || {
-        let needs = Needs::load(args.service, &paths).context("cannot record which mounts the task uses")?;
-        needs.wait(&args.name, &working_folder)?;
+        let load = || Needs::load(args.service, &paths).context("cannot record which mounts the task uses");
+        load()?.wait(&args.name, start, &working_folder, outer)?;
+        // This adds the volumes that were mounted meanwhile.
+        let needs = load()?;
         // Any user can take the socket's name, which must not keep the task from starting.
         if let Err(error) = needs.listen(counts) {
             cli::complain(&format!("cannot hear which mounts the task uses: {error}"));
@@ -86,7 +97,18 @@ fn reap(global: &Global, args: &Args) -> anyhow::Result<ExitCode> {
     };
     let mut child = Command::new("/proc/self/exe");
     child.arg0("fatewire").args(["attempt", "--reaped"]).args(std::env::args_os().skip(2));
-    reaper::run(&args.name, Start::new(args.service, args.attempt), args.grace, prepare, &mut child).map(ExitCode::from)
+    reaper::run(&args.name, start, args.grace, prepare, &mut child).map(ExitCode::from)
+}
+
+/// The paths of the tenant's mounts that are services of this rack on this host.
+fn mount_paths(global: &Global) -> anyhow::Result<Vec<PathBuf>> {
+    let mut session = Session::open(global)?;
+    match session.ask_all(&Query::MountPaths { host: session.config.host.clone() })?.pop() {
+        Some(Answer::MountPaths(paths)) => {
+            Ok(paths.into_iter().map(|(folder, path)| PathBuf::from(folder).join(path)).collect())
+        }
+        other => bail!("the controller answered {other:?}"),
+    }
 }
 
 /// Runs the service's workload in the foreground, as a task with the service's name.

@@ -9,6 +9,7 @@ use fatewire_wire::view::Detect;
 use fatewire_wire::*;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
+use std::ffi::OsString;
 
 /// A query about a rack. The answer to a tenant leaves out other tenants' tasks, regions and events.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +30,8 @@ pub enum Query {
     Tenants,
     /// Asks for the names and causes of the members of a failure domain.
     Describe { seeds: Seeds, domain: Domain },
+    /// Asks for the working folder and the path of each mount that is a service on this host, running or not.
+    MountPaths { host: String },
 }
 
 /// The answer to the [`Query`] of the same name.
@@ -42,6 +45,7 @@ pub enum Answer {
     Rules(Rules),
     Tenants(Vec<TenantUsage>),
     Describe(Description),
+    MountPaths(Vec<(OsString, OsString)>),
 }
 
 /// The kinds of event.

@@ -4,8 +4,9 @@
 //! host keeps the folders: those around the service's own paths, and those on which its program has opened a file. A
 //! mount tells the attempt's reaper of the latter.
 
+use super::reaper::Start;
 use crate::cli;
-use anyhow::bail;
+use anyhow::{bail, ensure};
 use fatewire_files::{has_live_volume, volumes_around};
 use fatewire_wire::{decode, encode};
 use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType, connect, socket_with};
@@ -16,7 +17,7 @@ use std::io::{self, Read, Write, stdin};
 use std::net::Shutdown;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 use std::time::{Duration, Instant};
 
 /// Where the record lies in the reaper's lock file, which is its stdin, and the most bytes that it has.
@@ -29,6 +30,9 @@ const POLL: Duration = Duration::from_millis(20);
 
 /// How long a mount holds a program's first `open` for a reaper that does not answer.
 const NOTE_WAIT: Duration = Duration::from_secs(5);
+
+/// The most links that one path may lead through, as in the kernel.
+const LINKS_MAX: usize = 40;
 
 /// The folders that a service needs a volume on.
 pub struct Needs {
@@ -61,19 +65,25 @@ impl Needs {
     }
 
     /// Waits until every folder has a live volume, and then enters the working folder afresh.
-    pub fn wait(&self, name: &str, working_folder: &Path) -> anyhow::Result<()> {
-        let (began, processor) = (Instant::now(), getppid());
-        for folder in self.folders.iter().map(Path::new) {
-            let mut explained = false;
-            while !has_live_volume(folder)? {
-                if began.elapsed() > WAIT_MAX || getppid() != processor {
-                    bail!("no volume is mounted on {folder:?}; mount it, or stop {name} and start it again without");
-                }
-                if !std::mem::replace(&mut explained, true) {
-                    cli::complain(&format!("task {name} is waiting for a volume to be mounted on {folder:?}"));
-                }
-                std::thread::sleep(POLL);
+    ///
+    /// `outer` gives the folders of other services to wait for. It is asked repeatedly, as each mount may uncover links.
+    pub fn wait(
+        &self,
+        name: &str,
+        start: Start,
+        working_folder: &Path,
+        outer: impl Fn() -> Vec<PathBuf>,
+    ) -> anyhow::Result<()> {
+        let (began, processor, mut explained) = (Instant::now(), getppid(), None);
+        while let Some(folder) = first_bare(self.folders.iter().map(PathBuf::from).chain(outer()))? {
+            ensure!(!start.is_superseded(), "{name} has already started again");
+            if began.elapsed() > WAIT_MAX || getppid() != processor {
+                bail!("no volume is mounted on {folder:?}; mount it, or stop {name} and start it again without");
             }
+            if explained.replace(folder.clone()).as_ref() != Some(&folder) {
+                cli::complain(&format!("task {name} is waiting for a volume to be mounted on {folder:?}"));
+            }
+            std::thread::sleep(POLL);
         }
         if !self.folders.is_empty() {
             std::env::set_current_dir(working_folder)?;
@@ -102,6 +112,48 @@ impl Needs {
         };
         std::thread::Builder::new().spawn(serve).map(drop)
     }
+}
+
+fn first_bare(folders: impl Iterator<Item = PathBuf>) -> io::Result<Option<PathBuf>> {
+    for folder in folders {
+        if !has_live_volume(&folder)? {
+            return Ok(Some(folder));
+        }
+    }
+    Ok(None)
+}
+
+/// The folder that holds an absolute path's last name, and the one that holds what the path leads to.
+pub fn parents(path: &Path) -> Vec<PathBuf> {
+    let real = resolve(path);
+    let parents = [path, &real].into_iter().filter_map(Path::parent).map(resolve);
+    parents.filter(|parent| !parent.starts_with(&real)).collect()
+}
+
+/// The real paths of those `folders` that lie above `path`.
+pub fn folders_above(path: &Path, folders: &[PathBuf]) -> Vec<PathBuf> {
+    let parents = parents(path);
+    folders.iter().map(|it| resolve(it)).filter(|it| parents.iter().any(|parent| parent.starts_with(it))).collect()
+}
+
+/// Follows the links in an absolute path, even those whose targets are missing.
+fn resolve(path: &Path) -> PathBuf {
+    fn follow(real: &mut PathBuf, path: &Path, links: &mut usize) {
+        for component in path.components() {
+            match (component, real.join(component).read_link()) {
+                (Component::CurDir, _) => {}
+                (Component::ParentDir, _) => drop(real.pop()),
+                (_, Ok(target)) if *links < LINKS_MAX => {
+                    *links += 1;
+                    follow(real, &target, links);
+                }
+                _ => real.push(component),
+            }
+        }
+    }
+    let mut real = PathBuf::new();
+    follow(&mut real, path, &mut 0);
+    real
 }
 
 fn address(reaper: u32) -> String {

@@ -42,7 +42,8 @@ impl Start {
         rustix::io::pwrite(stdin(), &self.0.to_le_bytes(), 0)
     }
 
-    fn is_superseded(self) -> bool {
+    /// Whether a later attempt has asked for the lock.
+    pub fn is_superseded(self) -> bool {
         let mut newest = [0; size_of::<u128>()];
         rustix::io::pread(stdin(), &mut newest, 0).is_ok() && u128::from_le_bytes(newest) > self.0
     }
