@@ -8,6 +8,6 @@ the first blade ran with a whole copy.
 **Fix.** Only a write, a flush, or the need to overwrite its disk drops a member. A returning member at the group's exact position keeps its term while its pages are
 compared, and is never sent "corrupt". Letting recovery trust former members would be wrong, since they may lack flushes.
 
-**Cost.** If the whole rack crashes during the rebuild of an idle volume, it waits for the absent blade. Starting that blade with an empty folder ends the wait.
+**Cost.** If the whole rack stops during the rebuild of an idle volume, it waits for the absent blade. Starting that blade with an empty folder ends the wait.
 
 **Tests.** The script, and `folders::a_member_that_has_missed_nothing_…`, with knock-outs.

@@ -25,6 +25,7 @@ Each fix's own entry has the smaller gaps that it leaves.
 - A standby with a smaller `round_trip` that never had a renewal waits too little before it serves. `remove` of a live, drained standby is not guarded.
 - A flipped bit in the byte with which redb selects its current commit may roll a lone replica back. A replica's own join has no expiry.
 - A service that an earlier release stored may start before its mount. A service waits for another rack's mount, but does not fail with it.
+- Two nested mounts that are started by hand at the same moment can hide one another.
 - A program that only inherits a descriptor on a mount does not depend on it. A mount that is killed with its guard and its processor keeps answering.
 - `recvmmsg` can still take a socket's error, and `sendfile` and `splice` report a reset in place of their count.
 - A killed thread's exit stop can be lost, so whatever relies on that stop needs checking.
@@ -41,3 +42,10 @@ Each fix's own entry has the smaller gaps that it leaves.
 - A restarting mount needs its caller's `TMPDIR`. A service with `--memory-on` cannot restart while a named blade is dead.
 - `restart --all` and at once `down` left dead mounts in place, once. `volume mount NAME . --fate service` fails.
 - A lone replica with a damaged log is told to use `controller replace`, which refuses. `run` cannot start if `timer_create` fails.
+
+## Checks that a second reader found weaker
+
+- The simulator's observer lets a dead processor's task count as a writer of any lost region after any failover, which is more than the switch assumes.
+- `controller-3` stops at the refusal of the new switch, and no longer reaches its check for stale reads.
+- `tracer-6` accepts that no core is dumped. In `blocked.c`, `recvmmsg` gets its data only after its signals.
+- `access-14` could not be made to show its bug on f6873d2 again, and the scene `reused_send` of `tracer-2` has not been seen to fail.

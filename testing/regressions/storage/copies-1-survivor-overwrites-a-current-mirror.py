@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: a mirror that has missed no write is dropped at a start, and its good pages are overwritten
 """One flipped bit in one blade's index costs 2 MiB of flushed pages, although the mirror has missed no write.
 
 r0-disk1 is stopped for 7 s, in which nothing is written. The rack goes down, and comes up with both blades. One bit has

@@ -139,43 +139,8 @@ fn a_member_that_returns_with_an_old_disk_does_not_count_while_it_catches_up() {
         let old = it.fault(Fault::OldDisk(it.a));
         it.await_death(it.a);
         it.lift(&old);
-        it.until("Digests");
+        it.until("Digest");
         it.fault(Fault::Crash(it.a));
         it.fault(Fault::Crash(it.b));
-    });
-}
-
-#[test]
-fn a_member_that_outlived_its_mirror_and_shut_down_cleanly_serves_without_it() {
-    play(|it| {
-        it.fault(Fault::Crash(it.c));
-        it.fault(Fault::Crash(it.b));
-        it.rig.run_for(7 * SECOND);
-        let pause = it.fault(Fault::Pause(it.a));
-        it.await_death(it.a);
-        it.fail_over();
-        it.lift(&pause);
-        it.complete(it.t1, Read, 0);
-        assert!(it.rig.task_was_served(it.t1));
-    });
-}
-
-#[test]
-fn a_backup_from_the_term_of_an_abandoned_rebuild_does_not_pass_for_a_survivor() {
-    play(|it| {
-        let drain = it.fault(Fault::Drain(it.b));
-        for step in ["Import", "Import", "Adopt"] {
-            it.until(step);
-        }
-        it.fault(Fault::Crash(it.c));
-        it.lift(&drain);
-        it.rig.run_for(SECOND);
-        it.rig.back_up(it.a);
-        write_and_flush(it);
-        it.fault(Fault::Crash(it.b));
-        let old = it.fault(Fault::OldDisk(it.a));
-        it.fail_over();
-        it.lift(&old);
-        waiting_reader(it, 5);
     });
 }

@@ -7,8 +7,7 @@
 //! 1. it has reached the *floor*, the position that the group's row records as durable;
 //! 2. it has every flush that this switch remembers acknowledging;
 //! 3. if this switch has never served the group, every member has answered, because any of them may be the only one
-//!    that is up to date. The exception is a *survivor*: a member that served on without the absent ones, and then shut
-//!    down cleanly in the incarnation that the row names. No flush was acknowledged without that incarnation.
+//!    that is up to date.
 
 use super::Served;
 use crate::mail::WatermarkReport;
@@ -46,13 +45,7 @@ pub fn is_foreign(answers: &[Position], floor: Position, now: Version) -> bool {
 
 /// Chooses among the replicas' positions in `answers`. `members` is the number of members in the group's row, and
 /// `remembered` is set if this switch has served the group.
-pub fn choose(
-    answers: &[Position],
-    members: usize,
-    floor: Position,
-    remembered: Option<Served>,
-    has_survivor: bool,
-) -> Choice {
+pub fn choose(answers: &[Position], members: usize, floor: Position, remembered: Option<Served>) -> Choice {
     let everyone = answers.len() == members;
     let never_served = floor == Position::default();
     let current = |best: &Position| *best >= floor && remembered.is_none_or(|past| best.seq >= past.flushed);
@@ -66,7 +59,6 @@ pub fn choose(
     match remembered {
         _ if everyone || !lost_writes => Choice::Trust { winner, lost_writes },
         Some(_) => Choice::WaitBriefly(winner),
-        None if has_survivor => Choice::WaitBriefly(winner),
         None => Choice::Wait(ABSENT),
     }
 }
@@ -101,7 +93,7 @@ pub fn unaffected_mappings(
     let WatermarkReport { present, ended } = report;
     let forked =
         present.iter().chain(ended).any(|it| it.watermark.is_degraded(members) && it.watermark.seq() < winner.seq)
-            && (answers.len() < members.len() || answers.iter().any(|copy| copy.seq < winner.seq));
+            && answers.iter().any(|copy| copy.seq < winner.seq);
     let eligible = present.iter().chain(ended.iter().filter(|_| !forked));
     eligible.filter(|it| it.watermark.seq() <= winner.seq).map(|it| it.mapping).collect()
 }
@@ -121,29 +113,23 @@ mod tests {
 
     #[test]
     fn with_no_memory_every_member_must_answer_and_the_furthest_wins() {
-        assert_eq!(choose(&[at(3, 25)], 2, FLOOR, None, false), Choice::Wait(ABSENT));
-        assert_eq!(
-            choose(&[WIPED, at(3, 25)], 2, FLOOR, None, false),
-            Choice::Trust { winner: at(3, 25), lost_writes: true }
-        );
+        assert_eq!(choose(&[at(3, 25)], 2, FLOOR, None), Choice::Wait(ABSENT));
+        assert_eq!(choose(&[WIPED, at(3, 25)], 2, FLOOR, None), Choice::Trust { winner: at(3, 25), lost_writes: true });
     }
 
     #[test]
     fn an_abandoned_fork_or_a_half_built_copy_never_wins() {
-        assert_eq!(choose(&[at(2, 99), at(0, 99)], 2, FLOOR, None, false), Choice::Wait(OUTDATED));
+        assert_eq!(choose(&[at(2, 99), at(0, 99)], 2, FLOOR, None), Choice::Wait(OUTDATED));
     }
 
     #[test]
     fn one_copy_is_enough_once_it_has_what_the_switch_remembers() {
-        assert_eq!(choose(&[at(3, 19)], 2, FLOOR, PAST, false), Choice::Wait(ABSENT));
-        assert_eq!(choose(&[at(3, 20)], 2, FLOOR, PAST, false), Choice::WaitBriefly(at(3, 20)));
-        assert_eq!(
-            choose(&[at(3, 30)], 2, FLOOR, PAST, false),
-            Choice::Trust { winner: at(3, 30), lost_writes: false }
-        );
-        assert_eq!(choose(&[at(3, 33)], 2, FLOOR, PAST, false), Choice::WaitBriefly(at(3, 33)));
+        assert_eq!(choose(&[at(3, 19)], 2, FLOOR, PAST), Choice::Wait(ABSENT));
+        assert_eq!(choose(&[at(3, 20)], 2, FLOOR, PAST), Choice::WaitBriefly(at(3, 20)));
+        assert_eq!(choose(&[at(3, 30)], 2, FLOOR, PAST), Choice::Trust { winner: at(3, 30), lost_writes: false });
+        assert_eq!(choose(&[at(3, 33)], 2, FLOOR, PAST), Choice::WaitBriefly(at(3, 33)));
         let both = [at(3, 33), at(3, 30)];
-        assert_eq!(choose(&both, 2, FLOOR, PAST, false), Choice::Trust { winner: at(3, 30), lost_writes: false });
+        assert_eq!(choose(&both, 2, FLOOR, PAST), Choice::Trust { winner: at(3, 30), lost_writes: false });
     }
 
     #[test]
@@ -181,6 +167,6 @@ mod tests {
 
     #[test]
     fn a_new_volume_starts_empty() {
-        assert_eq!(choose(&[WIPED], 2, WIPED, None, false), Choice::Trust { winner: WIPED, lost_writes: false });
+        assert_eq!(choose(&[WIPED], 2, WIPED, None), Choice::Trust { winner: WIPED, lost_writes: false });
     }
 }

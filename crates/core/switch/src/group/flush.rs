@@ -94,8 +94,9 @@ impl Group {
     /// flush.
     pub(super) fn require_complete(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) -> bool {
         let is_complete = self.is_complete();
-        // This is called again after any change that is under way.
-        if !is_complete && !self.is_changing_members() {
+        // A change that is under way ends with a new row or a new term, after which this is called again.
+        let is_changing = self.committing.is_some() || self.new_term.is_some() || self.is_rebuild_ending();
+        if !is_complete && !is_changing {
             self.begin_term(turn, true);
         }
         is_complete

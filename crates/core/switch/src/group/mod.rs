@@ -93,8 +93,6 @@ pub struct Group {
     replicas: Vec<Replica>,
     term: u64,
     new_term: Option<term::NewTerm>,
-    /// When the members record that they have outlived an absent one.
-    outlives_at: Time,
     stream: sequence::Stream,
     checks: lateness::Checks,
     retry_table: RetryTable,
@@ -131,7 +129,6 @@ impl Group {
             replicas: Vec::new(),
             term: 0,
             new_term: None,
-            outlives_at: Time::NEVER,
             stream: sequence::Stream::default(),
             checks: lateness::Checks::default(),
             retry_table: RetryTable::default(),
@@ -264,7 +261,6 @@ impl Group {
             Phase::Opening(_) => self.decide(turn),
             Phase::Serving => {
                 self.check_lateness(turn);
-                self.record_absence(turn);
                 self.drive_rebuild(turn);
             }
             Phase::Stopped(_) | Phase::Committing => {}

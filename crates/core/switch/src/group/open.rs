@@ -253,9 +253,7 @@ impl Group {
             return None;
         }
 
-        let has_outlived = |it: &Candidate| it.clean_shutdown.is_some() && it.position().term > floor.term;
-        let has_survivor = opening.candidates.iter().any(has_outlived);
-        let (winner, lost_writes) = match choose(&answers, row.members.len(), floor, self.served, has_survivor) {
+        let (winner, lost_writes) = match choose(&answers, row.members.len(), floor, self.served) {
             Choice::Trust { winner, lost_writes } => (winner, lost_writes),
             Choice::WaitBriefly(winner) if turn.now >= opening.began + ABSENT_REPLICA_WAIT => (winner, true),
             Choice::WaitBriefly(_) => {
@@ -330,6 +328,5 @@ impl Group {
         self.drive_rebuild(turn);
         self.drive_scrub(turn);
         self.release_strays(turn);
-        self.time_absence(turn);
     }
 }

@@ -184,11 +184,9 @@ impl Group {
     pub(super) fn rebuild_answered(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, answer: &FromBlade<'_>) {
         let Some(mut rebuild) = self.rebuild.take() else { return };
         let is_member = self.assignment.row.members.iter().any(|member| member.part == rebuild.rebuild_target.part);
-        // No member leaves the sequence while it is in the row, so its sequence number says what it holds.
-        let floor = self.assignment.row.floor.unwrap_or_default();
-        let has_all = |position: &Position| position.term >= floor.term && position.seq == self.stream.sequenced;
+        let current = Position { term: self.term, seq: self.stream.sequenced };
         match (rebuild.step, answer) {
-            (Step::Opening(_), FromBlade::Opened { position, .. }) if is_member && !has_all(position) => {
+            (Step::Opening(_), FromBlade::Opened { position, .. }) if is_member && *position != current => {
                 rebuild.step = Step::Dropping;
             }
             (Step::Opening(link), FromBlade::Opened { .. }) => {

@@ -8,12 +8,7 @@ use super::Group;
 use crate::mail::{Commit, Mail};
 use crate::pipeline::Turn;
 use fatewire_wire::blade::{Call, Patch, ToBlade};
-use fatewire_wire::{Incarnation, Io, Position, Time};
-use std::time::Duration;
-
-/// How long a volume serves without a member before the others record that. Blades that stop together, as for `down`,
-/// stop within this time.
-const OUTLIVED_AFTER: Duration = Duration::from_secs(5);
+use fatewire_wire::{Incarnation, Io, Position};
 
 /// A term that the members have been told to adopt.
 pub struct NewTerm {
@@ -44,31 +39,6 @@ impl Group {
         let position = Position { term, seq: self.stream.sequenced };
         self.new_term = Some(NewTerm { call, position, awaited, drops_absent });
         term
-    }
-
-    /// Starts the wait for [`Self::record_absence`], if a member is absent as the group begins to serve.
-    pub(super) fn time_absence(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) {
-        self.outlives_at = Time::NEVER;
-        if self.durable() && !self.is_complete() {
-            self.outlives_at = turn.now + OUTLIVED_AFTER;
-            turn.wake_at(self.outlives_at, self.id);
-        }
-    }
-
-    /// Begins a term that the floor does not have, once a member has been absent for long. The member stays in the row,
-    /// in case the others are lost, and the term shows a later recovery that it need not wait for that member.
-    pub(super) fn record_absence(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) {
-        if self.outlives_at <= turn.now {
-            self.outlives_at = Time::NEVER;
-            if !self.is_complete() && !self.is_changing_members() {
-                self.begin_term(turn, false);
-            }
-        }
-    }
-
-    /// Whether a change is under way that ends with a new row or a new term.
-    pub(super) fn is_changing_members(&self) -> bool {
-        self.committing.is_some() || self.new_term.is_some() || self.is_rebuild_ending()
     }
 
     pub(super) fn term_adopted(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, by: Incarnation) {
