@@ -35,6 +35,7 @@ Each fix's own entry has the smaller gaps that it leaves.
 
 ## Suspected hang or needless failure
 
+- The clang job of `bench-tenants.py` at 25% local has not been seen to end since relocated tables stay local. It may only be slow.
 - A checkpoint at 16 TiB writes about 250 MB under the store's lock, which may stall a slow disk past the detector. Reflinked copies count as allocated.
 - The switch keeps no descriptors back from ports. A processor's host that drops large packets, and a stuck pipeline thread, are not detected.
 - New `ports` on every replica's host cut commands off from a running cluster. After `remove` of a switch, `up` does not add it again.
@@ -49,3 +50,6 @@ Each fix's own entry has the smaller gaps that it leaves.
 - `controller-3` stops at the refusal of the new switch, and no longer reaches its check for stale reads.
 - `tracer-6` accepts that no core is dumped. In `blocked.c`, `recvmmsg` gets its data only after its signals.
 - `access-14` could not be made to show its bug on f6873d2 again, and the scene `reused_send` of `tracer-2` has not been seen to fail.
+- The simulator's rule `shorter` is looser too, and the old rule that a join asks twice, which old logs replay, has no direct test.
+- The model of recovery lost a step that the real leader never takes, with which it finds a loss. Nobody else has checked that.
+- The test of a sharer that is killed while threads read was cut from 60 rounds to 20 before it landed, after one unexplained run of 130 s. A rare stall is not ruled out.

@@ -20,7 +20,7 @@ The commands were `bench-tenants.py slowdown --percents 25 --repeats 1`, `bench 
 
 - Paging is slower. The likely causes are the removal of eviction by lazy freeing, and the MAC in place of a hash.
 - Redis, g++ and clang together took 74 s on f6873d2, and did not end within a limit of 110 s in any of three runs of the fixed code. Without clang they
-  end in under 40 s. Its relocated tables stay local again, and it took 33 s before they were first copied. A hang has not been ruled out.
+  end in under 40 s. Its relocated tables stay local again, and it took 33 s before they were first copied. On nine busy cores it had not ended after 400 s. A hang has not been ruled out.
 - Sequential writes to volumes look slower, by 4 to 28%. The cause is not known.
 - Not measured: the other programs, flushes of a volume with one copy, `scrub`, the end of a task in a group, and commits of a lone replica. The disk's fixes for
   a lone copy and the controller's expiry of commands came after b764d9c.

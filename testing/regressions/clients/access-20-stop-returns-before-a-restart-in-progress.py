@@ -52,7 +52,10 @@ def body(rack):
             )
             CONTROL or os.kill(pid, 9)
             time.sleep(0.09 + random.random() * 0.04)
-        rack.fw("stop", "web")
+        # On a busy machine `stop` may still find the task that crashed, and then rightly reports that.
+        stopped = rack.fw("stop", "web", check=False)
+        if stopped.returncode and "killed by signal 9" not in stopped.stderr:
+            raise Setup(stopped.stderr)
     return (
         refused > 0,
         f"in {refused} of {rounds} rounds the name was taken after `stop`; the program ran in {ran}, and stayed in {stayed}",

@@ -75,9 +75,12 @@ impl Services {
         }
     }
 
-    /// Whether `task` belongs to an attempt that has run its program, and whose service is not to run again.
+    /// Whether `task` belongs to an attempt that has run its program, and whose service is not to run again. A withdrawn
+    /// attempt does not count, because the controller may have taken its task for that of a new service of the same name.
     pub fn has_finished(&self, task: TaskId) -> bool {
-        self.attempts.values().any(|it| it.task == Some(task) && it.again == Some(false) && !it.unstarted)
+        self.attempts
+            .values()
+            .any(|it| !it.withdrawn && it.task == Some(task) && it.again == Some(false) && !it.unstarted)
     }
 
     /// Checks that `task` does not have the name of an attempt that is waiting to start.
