@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: the only whole copy's flushes are not sealed while a rebuild runs
 """K12 during a rebuild. The half-built target counts as a mirror, so the only whole copy's flush is not sealed. After a
 power cut and one flipped bit, the whole flush is undone with no error.
 

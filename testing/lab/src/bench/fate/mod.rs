@@ -13,7 +13,7 @@ use anyhow::{Context, bail, ensure};
 use clap::builder::RangedU64ValueParser;
 use fatewire_cluster::cli::Global;
 use fatewire_cluster::foreground;
-use fatewire_cluster::lock;
+use fatewire_cluster::{lock, process};
 use fatewire_controller::Client;
 use fatewire_net::now;
 use judge::{Timeline, events, judge};
@@ -72,7 +72,8 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
         let mut scenario = Scenario::plan(config.clone(), rack, &client.status(&[rack], true)?, &args)?;
         let played = scenario.create_regions(&mut client).and_then(|()| play(&scenario, &mut client, args.at));
         let cleared = wait("the benchmark's regions to be deleted", || Ok(scenario.delete_regions(&mut client)));
-        if lock::holder(&config.folder, &scenario.victim.name)?.is_none() {
+        // The killed blade may still be exiting.
+        if process::settled_holder(&config.folder, &scenario.victim.name, std::time::Instant::now())?.is_none() {
             foreground::restart(&config, &scenario.victim.name, TIMEOUT)?;
         }
         let figures = played?;
