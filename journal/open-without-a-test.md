@@ -37,6 +37,8 @@ Each fix's own entry has the smaller gaps that it leaves.
 
 - The clang job of `bench-tenants.py` at 25% local has not been seen to end since relocated tables stay local. It may only be slow.
 - A checkpoint at 16 TiB writes about 250 MB under the store's lock, which may stall a slow disk past the detector. Reflinked copies count as allocated.
+- A stall of 6 s of both storage mirrors' data threads gets the healthy active switch replaced, in three runs of three. A switch without a majority may block its own replacement by missing a part that joined and died.
+- `fill_holes` can take all the room of a disk that the controller's log shares. After 2^32 ids, a replica with an older snapshot would be refused as another cluster's.
 - The switch keeps no descriptors back from ports. A processor's host that drops large packets, and a stuck pipeline thread, are not detected.
 - New `ports` on every replica's host cut commands off from a running cluster. After `remove` of a switch, `up` does not add it again.
 - `restart` judges a rebuild's progress by a rounded total, and may give up on one of over 1 TiB.
