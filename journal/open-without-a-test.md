@@ -35,7 +35,6 @@ Each fix's own entry has the smaller gaps that it leaves.
 
 ## Suspected hang or needless failure
 
-- The clang job of `bench-tenants.py` at 25% local has not been seen to end since relocated tables stay local. It may only be slow.
 - A checkpoint at 16 TiB writes about 250 MB under the store's lock, which may stall a slow disk past the detector. Reflinked copies count as allocated.
 - A stall of 6 s of both storage mirrors' data threads gets the healthy active switch replaced, in three runs of three. A switch without a majority may block its own replacement by missing a part that joined and died.
 - `fill_holes` can take all the room of a disk that the controller's log shares. After 2^32 ids, a replica with an older snapshot would be refused as another cluster's.

@@ -15,4 +15,7 @@ The tester had tried dropping queued duplicates alone: that ended the hang, and 
 
 **Cost.** Two operations on a hash set for each fault that sleeps. The signalled threads still spin until they are served, so the script takes 3 to 5 s on a loaded machine, against 1.5 s without signals.
 
-**Test.** The regression script outside-2.
+**Still open.** The fix was only tried on a loaded machine. On 32 idle cores, a release build took 14 s and 19 s, and twice passed the script's limit of 20 s.
+So the stall remains. A guess, untested: with a core each, the threads repeat their faults faster than the server can read them.
+
+**Test.** The regression script outside-2, which is expected to fail. Its limit and workload are unchanged.

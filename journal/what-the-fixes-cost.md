@@ -7,7 +7,7 @@ The fixes were measured together, so no row says what one costs alone.
 | --- | --- | --- | --- |
 | Redis at 25% local, over native time | 3.30 · 3.26 · 3.18 | 4.94 · 5.34 · 4.81 | 227a7e7 |
 | g++ at 25% local | 2.15 · 2.01 · 2.17 | 2.49 · 2.62 · 2.69 | 227a7e7 |
-| clang at 25% local | 2.89 · 3.00 · 2.98 | No result; see below | b764d9c |
+| clang at 25% local | 2.79 · 2.48 · 3.38 | 7.98 · 10.07 · 9.53 | 9440237 |
 | `bench pages`, M operations a second | 7.84 · 7.23 · 7.38 | 8.11 · 7.28 · 7.78 | b764d9c |
 | `bench pages --nbd` | 4.62 · 3.90 · 4.12 | 4.32 · 4.11 · 4.15 | b764d9c |
 | `bench fate`, declaration to last notice, ms | 9.6 · 7.8 · 11.2 | 7.8 · 7.6 · 9.2 | b764d9c |
@@ -19,8 +19,8 @@ The fixes were measured together, so no row says what one costs alone.
 The commands were `bench-tenants.py slowdown --percents 25 --repeats 1`, `bench pages --seconds 2`, `bench fate` and `bench-volumes`.
 
 - Paging is slower. The likely causes are the removal of eviction by lazy freeing, and the MAC in place of a hash.
-- Redis, g++ and clang together took 74 s on f6873d2, and did not end within a limit of 110 s in any of three runs of the fixed code. Without clang they
-  end in under 40 s. Its relocated tables stay local again, and it took 33 s before they were first copied. On nine busy cores it had not ended after 400 s. A hang has not been ruled out.
+- clang takes over three times as many faults, probably because its relocated tables stay local again. A first batch at b764d9c gave it too little time, and ended with no result for
+  the fixed code in all three runs. There f6873d2 took 2.89, 3.00 and 2.98.
 - Sequential writes to volumes look slower, by 4 to 28%. The cause is not known.
 - Not measured: the other programs, flushes of a volume with one copy, `scrub`, the end of a task in a group, and commits of a lone replica. The disk's fixes for
   a lone copy and the controller's expiry of commands came after b764d9c.
