@@ -11,7 +11,7 @@ use fatewire_wire::page::{self, Greeting, Reply, Request, SLOTS_PER_PORT, Status
 use fatewire_wire::peer_clock::PeerClock;
 use fatewire_wire::view::Extent;
 use fatewire_wire::watermarks::Watermarks;
-use fatewire_wire::{Event, Generation, Io, LinkId, Malformed, MapId, PAGE_SIZE, PipelineId, Time, decode};
+use fatewire_wire::{Closure, Event, Generation, Io, LinkId, Malformed, MapId, PAGE_SIZE, PipelineId, Time, decode};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -334,7 +334,7 @@ impl Core {
                 }
                 Err(Malformed) => (link, false),
             },
-            Event::Closed { link, refused } => (link, refused),
+            Event::Closed { link, closure } => (link, closure == Closure::Refused),
             Event::Accepted(..) | Event::Mail(_) => return None,
         };
         if self.links.greeted(link).is_some() {

@@ -152,7 +152,7 @@ fn an_answer_from_a_volume_raises_its_watermark_and_a_retry_does_not() {
 fn a_write_keeps_its_name_through_a_retry_a_lost_link_and_a_new_switch_epoch() {
     let mut scene = Scene::writing(Options::default());
     scene.answer(0, Status::Retry, b"");
-    scene.event(Event::Closed { link: LinkId(1), refused: false });
+    scene.event(Event::Closed { link: LinkId(1), closure: Closure::Broken });
     assert_eq!(scene.pass(0), scene.now + Duration::from_millis(1));
     scene.pass(1);
     scene.crown(2);
@@ -382,7 +382,7 @@ fn an_abandoned_write_is_sent_again_only_if_an_earlier_sending_may_still_land() 
 
     let mut scene = Scene::writing(Options::default());
     scene.port.abandon(|token| token == 1);
-    scene.event(Event::Closed { link: LinkId(1), refused: false });
+    scene.event(Event::Closed { link: LinkId(1), closure: Closure::Broken });
     scene.pass(300);
     assert_eq!(scene.done, []);
     scene.assert_sent_alike_on(&[1, 2]);

@@ -308,7 +308,7 @@ impl<B: Backend> Machine for Front<B> {
                     self.close(now, link, io);
                 }
             }
-            Event::Closed { link, refused } => self.forget(now, link, refused),
+            Event::Closed { link, closure } => self.forget(now, link, closure == Closure::Refused),
             Event::Mail(mail) => self.take(now, mail, io),
         }
     }

@@ -1,6 +1,7 @@
 //! The errors with which a link ends.
 
-use fatewire_wire::{Malformed, OtherVersion};
+use fatewire_wire::{Closure, Malformed, OtherVersion};
+use rustix::io::Errno;
 use std::io;
 
 /// Why a link ended or could not be made.
@@ -56,6 +57,22 @@ impl LinkError {
             Self::OtherPart => true,
             Self::Io(error) => error.kind() == io::ErrorKind::ConnectionRefused,
             _ => false,
+        }
+    }
+
+    /// What a machine is told of this error.
+    pub fn closure(&self) -> Closure {
+        let is_shortage = |errno| {
+            matches!(
+                errno,
+                Errno::MFILE | Errno::NFILE | Errno::NOMEM | Errno::NOBUFS | Errno::NOSPC | Errno::ADDRNOTAVAIL
+            )
+        };
+        match self {
+            Self::Ended => Closure::Ended,
+            _ if self.refused() => Closure::Refused,
+            Self::Io(error) if Errno::from_io_error(error).is_some_and(is_shortage) => Closure::Exhausted,
+            _ => Closure::Broken,
         }
     }
 

@@ -24,7 +24,7 @@ fn links_wait_or_fail_alone_while_descriptors_are_short() {
     let mut heard = Vec::new();
     let mut listen = |part: &mut Driver, until| {
         part.poll(until, |_, event, _| match event {
-            Event::Closed { link, refused } => heard.push(format!("closed: {}, {refused}", link == failing)),
+            Event::Closed { link, closure } => heard.push(format!("closed: {}, {closure:?}", link == failing)),
             Event::Frame(_, frame) => heard.push(String::from_utf8_lossy(frame).into()),
             _ => {}
         });
@@ -37,5 +37,5 @@ fn links_wait_or_fail_alone_while_descriptors_are_short() {
     drop(files);
     let deadline = now() + Duration::from_secs(60);
     while listen(&mut part, deadline) < 2 && now() < deadline {}
-    assert_eq!(heard, ["closed: true, false", "late"]);
+    assert_eq!(heard, ["closed: true, Exhausted", "late"]);
 }

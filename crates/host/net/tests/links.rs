@@ -105,9 +105,9 @@ fn collect(driver: &mut Driver, count: usize) -> (Vec<Vec<u8>>, Option<LinkError
         assert!(now() < deadline, "only {} frames came", frames.len());
         driver.poll(deadline, |_, event, driver| match event {
             Event::Frame(_, frame) => frames.push(frame.to_vec()),
-            Event::Closed { refused, .. } => {
+            Event::Closed { closure, .. } => {
                 failure = driver.take_failure();
-                assert_eq!(refused, failure.as_ref().unwrap().refused());
+                assert_eq!(closure, failure.as_ref().unwrap().closure());
             }
             _ => {}
         });

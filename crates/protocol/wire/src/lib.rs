@@ -34,7 +34,7 @@ pub mod view;
 pub mod watermarks;
 
 pub use ids::*;
-pub use machine::{Endpoint, Event, Identity, Io, Lane, LinkId, Machine, Malformed, decode, encode};
+pub use machine::{Closure, Endpoint, Event, Identity, Io, Lane, LinkId, Machine, Malformed, decode, encode};
 pub use time::Time;
 pub use timeouts::Timing;
 

@@ -48,6 +48,19 @@ pub struct Endpoint {
     pub lane: Lane,
 }
 
+/// How a link came to its end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Closure {
+    /// The peer closed it in order, as the kernel does for a process that has died. A failing network cannot do that.
+    Ended,
+    /// The dial found that the wanted part does not listen at the address, or a firewall said so.
+    Refused,
+    /// This process lacked a descriptor, a port or memory for it.
+    Exhausted,
+    /// It was reset, or timed out, or failed in any other way.
+    Broken,
+}
+
 /// An input to a machine.
 #[derive(Debug)]
 pub enum Event<'a, Mail> {
@@ -59,8 +72,8 @@ pub enum Event<'a, Mail> {
     Closed {
         /// The link.
         link: LinkId,
-        /// Whether the dial reached the address, and found that the wanted part does not listen there.
-        refused: bool,
+        /// What closed it.
+        closure: Closure,
     },
     /// Another lane of this process posted something.
     Mail(Mail),

@@ -3,7 +3,7 @@
 use super::net::Latency;
 use super::{ProcessId, SiteId, Thread, World};
 use fatewire_check::record::Nanos;
-use fatewire_wire::{Lane, PipelineId};
+use fatewire_wire::{Closure, Lane, PipelineId};
 use rand::Rng;
 
 /// The longest wait for a retransmission once packets get through again.
@@ -65,7 +65,7 @@ impl World {
                 self.net.lose_tail(index, cut);
             }
             if ending != Ending::PowerLoss {
-                self.net.hang_up(index, false);
+                self.net.hang_up(index, Closure::Ended);
             }
         }
         self.net.retry_stuck(RETRANSMIT);
@@ -139,7 +139,7 @@ impl World {
             if (ends == (a, b) || ends == (b, a)) && self.net.random.random_bool(chance) {
                 for (index, ends) in [(index, ends), (index + 1, (ends.1, ends.0))] {
                     self.net.lose_tail(index, self.net.cuts.contains(&ends));
-                    self.net.hang_up(index, false);
+                    self.net.hang_up(index, Closure::Broken);
                 }
             }
         }

@@ -14,7 +14,7 @@ pub use program::{Program, Shared, share};
 
 use fatewire_check::record::{NEVER, Nanos};
 use fatewire_wire::machine::Exit;
-use fatewire_wire::{Identity, Lane, LinkId, PipelineId};
+use fatewire_wire::{Closure, Identity, Lane, LinkId, PipelineId};
 use net::{Net, pipe_of};
 use program::SimulatedIo;
 use rand::prelude::*;
@@ -41,7 +41,7 @@ struct Thread {
 pub enum Arrival {
     Accepted(LinkId, Identity),
     Frame(LinkId, Vec<u8>),
-    Closed { link: LinkId, refused: bool },
+    Closed { link: LinkId, closure: Closure },
     Mail(Box<dyn Any>),
 }
 
@@ -240,7 +240,7 @@ impl World {
         self.net.agenda.pop();
         match due {
             Due::Deliver(pipe) => self.deliver(pipe),
-            Due::DialTimeout(pipe) if self.net.pipes[pipe].to.is_none() => self.fail_dial(pipe, false),
+            Due::DialTimeout(pipe) if self.net.pipes[pipe].to.is_none() => self.fail_dial(pipe, Closure::Broken),
             Due::DialTimeout(_) => {}
             Due::Turn(thread) => {
                 if let Some(exit) = self.turn(thread, at) {
@@ -292,14 +292,14 @@ impl World {
         let is_rejected = self.net.rejects.contains(&(sender.site, receiver.site)) && !pipe.local;
         if is_rejected && matches!(pipe.queue.front(), Some((_, Arrival::Frame(..)))) {
             self.net.pipes[index].queue.clear();
-            return self.net.hang_up(index ^ 1, false);
+            return self.net.hang_up(index ^ 1, Closure::Broken);
         }
         if (cut || is_rejected) && !pipe.local {
             return self.net.stuck.push(index);
         }
         if receiver.runners.is_empty() {
             self.net.pipes[index].queue.clear();
-            return self.net.hang_up(index ^ 1, false);
+            return self.net.hang_up(index ^ 1, Closure::Broken);
         }
         if let (None, Lane::Data(pipeline)) = (self.runner(to), to.lane) {
             let lanes = self.processes[to.process].lanes.as_ref().expect("only switches and blades have data lanes");
@@ -339,16 +339,16 @@ impl World {
             (self.net.pipes[index].to, self.net.pipes[index + 1].from) = (Some(thread), thread);
             return Some(thread);
         } else {
-            self.fail_dial(index, true);
+            self.fail_dial(index, Closure::Refused);
         }
         None
     }
 
-    fn fail_dial(&mut self, index: usize, refused: bool) {
+    fn fail_dial(&mut self, index: usize, closure: Closure) {
         self.net.pipes[index].queue.clear();
         self.net.pipes[index].severed = true;
         self.net.pipes[index + 1].local = true;
-        self.net.hang_up(index + 1, refused);
+        self.net.hang_up(index + 1, closure);
     }
 
     fn turn(&mut self, thread: Thread, at: Nanos) -> Option<Exit> {

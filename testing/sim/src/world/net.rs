@@ -3,7 +3,7 @@
 
 use super::{Arrival, Due, ProcessId, SiteId, Thread};
 use fatewire_check::record::Nanos;
-use fatewire_wire::{Endpoint, Identity, Lane, LinkId};
+use fatewire_wire::{Closure, Endpoint, Identity, Lane, LinkId};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use std::any::Any;
@@ -163,12 +163,12 @@ impl Net {
     pub fn close(&mut self, link: LinkId) {
         let index = pipe_of(link);
         self.pipes[index].ended = true;
-        self.hang_up(index, false);
+        self.hang_up(index, Closure::Ended);
     }
 
     /// Tells the pipe's receiver that the link has closed, after the frames that are already in the pipe.
-    pub fn hang_up(&mut self, index: usize, refused: bool) {
-        self.push(index, Arrival::Closed { link: link_of(index ^ 1), refused });
+    pub fn hang_up(&mut self, index: usize, closure: Closure) {
+        self.push(index, Arrival::Closed { link: link_of(index ^ 1), closure });
         self.pipes[index].severed = true;
     }
 

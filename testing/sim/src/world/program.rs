@@ -31,7 +31,7 @@ impl<M: Machine<Mail: 'static>> Program for Shared<M> {
         match arrival {
             Arrival::Accepted(link, identity) => take(Event::Accepted(link, identity)),
             Arrival::Frame(link, frame) => take(Event::Frame(link, &frame)),
-            Arrival::Closed { link, refused } => take(Event::Closed { link, refused }),
+            Arrival::Closed { link, closure } => take(Event::Closed { link, closure }),
             Arrival::Mail(mail) => take(Event::Mail(*mail.downcast().expect("a process has one type of mail"))),
         }
     }

@@ -195,7 +195,7 @@ fn a_deferral_is_put_off_only_so_far_and_not_at_all_once_a_switch_has_gone() {
             scene.declare_in(RackId(7), scene.now + DEFERRALS_APART);
         }
         if switch_goes {
-            scene.event(Event::Closed { link: SWITCH, refused: false });
+            scene.event(Event::Closed { link: SWITCH, closure: Closure::Broken });
         }
         assert!(!scene.hears_rows_by(scene.now) && scene.hears_rows_by(Time(0) + longest));
     }
@@ -238,8 +238,8 @@ fn a_tenant_gets_no_feed_and_a_bad_frame_closes_only_its_link() {
 fn a_peer_has_crashed_only_when_a_new_dial_is_refused() {
     let mut scene = Scene::active_switch();
     scene.event(Event::Frame(LinkId(1), &encode(&FromController::Pong(Time(0)))));
-    scene.event(Event::Closed { link: LinkId(1), refused: false });
-    scene.event(Event::Closed { link: LinkId(2), refused: true });
+    scene.event(Event::Closed { link: LinkId(1), closure: Closure::Broken });
+    scene.event(Event::Closed { link: LinkId(2), closure: Closure::Refused });
     assert_eq!(scene.links.dialled, 2, "the next dial waits");
     assert_eq!(scene.front.backend.borrow().crashes, [false, true]);
 }

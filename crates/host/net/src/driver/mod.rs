@@ -300,9 +300,9 @@ impl<Mail> Driver<Mail> {
         // waits for the next turn.
         for _ in 0..self.failed.len() {
             let Some((link, error)) = self.failed.pop_front() else { break };
-            let refused = error.refused();
+            let closure = error.closure();
             self.last_failure = Some(error);
-            handle.event(now(), Event::Closed { link, refused }, self);
+            handle.event(now(), Event::Closed { link, closure }, self);
         }
     }
 

@@ -1,7 +1,7 @@
 //! One direction of one emulated link. Each frame first waits for the link's latency, and then for its turn at a shared
 //! bandwidth meter.
 
-use fatewire_wire::{Identity, Time};
+use fatewire_wire::{Closure, Identity, Time};
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -51,7 +51,7 @@ impl Path {
 pub enum Item {
     Accepted(Identity),
     Frame(Vec<u8>),
-    Closed { refused: bool },
+    Closed { closure: Closure },
 }
 
 impl Item {

@@ -6,7 +6,7 @@
 use super::conditions::{Emulator, Route};
 use super::line::{Item, Line};
 use crate::link::Limits;
-use fatewire_wire::{Identity, Io, LinkId, Time};
+use fatewire_wire::{Closure, Identity, Io, LinkId, Time};
 use foldhash::HashMap;
 use std::num::NonZeroU64;
 use std::sync::Arc;
@@ -140,17 +140,17 @@ impl Links {
             io.close(id);
             link.output.clear();
             link.input.drop_frames();
-            link.input.push(now, Item::Closed { refused: false });
+            link.input.push(now, Item::Closed { closure: Closure::Broken });
         }
     }
 
-    pub fn hold_closed(&mut self, now: Time, id: LinkId, refused: bool) -> bool {
+    pub fn hold_closed(&mut self, now: Time, id: LinkId, closure: Closure) -> bool {
         let Some(link) = self.table.get_mut(&id) else { return false };
         link.output.clear();
         // The machine must not be told of the close if it has closed the link itself, or if a cut has kept it from
         // seeing the link at all.
         let is_unknown = link.is_closing || link.input.blocks_dial();
-        if !is_unknown && self.is_active() && self.hold(now, id, |link| &mut link.input, || Item::Closed { refused }) {
+        if !is_unknown && self.is_active() && self.hold(now, id, |link| &mut link.input, || Item::Closed { closure }) {
             return true;
         }
         self.forget(id);

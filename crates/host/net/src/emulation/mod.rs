@@ -82,7 +82,7 @@ impl<M: Machine> Emulated<M> {
                 let event = match &item {
                     Item::Accepted(peer) => Event::Accepted(link, peer.clone()),
                     Item::Frame(frame) => Event::Frame(link, frame),
-                    Item::Closed { refused } => Event::Closed { link, refused: *refused },
+                    Item::Closed { closure } => Event::Closed { link, closure: *closure },
                 };
                 self.machine.handle(now, event, &mut Shaped { links: &mut self.links, io, now });
             }
@@ -115,7 +115,7 @@ impl<M: Machine> Machine for Emulated<M> {
             }
             Event::Frame(link, frame) => self.links.is_active() && self.links.hold_input(now, *link, frame, io),
             Event::Accepted(link, peer) => self.links.hold_accepted(now, *link, peer),
-            Event::Closed { link, refused } => self.links.hold_closed(now, *link, *refused),
+            Event::Closed { link, closure } => self.links.hold_closed(now, *link, *closure),
         };
         if !is_held {
             self.machine.handle(now, event, &mut Shaped { links: &mut self.links, io, now });

@@ -3,7 +3,7 @@
 use super::*;
 use fatewire_wire::fabric::{Fabric, Setting};
 use fatewire_wire::view::{Change, TaskRow, TaskState, Update};
-use fatewire_wire::{Identity, PartId, PortId, RackId, TaskId, decode};
+use fatewire_wire::{Closure, Identity, PartId, PortId, RackId, TaskId, decode};
 
 const PORT: LinkId = LinkId(1);
 const BLADE: LinkId = LinkId(2);
@@ -162,10 +162,10 @@ fn a_cut_hides_frames_dials_and_the_peer_s_death_until_it_heals() {
     let mut rig = Rig::new(Emulated::control);
     rig.fault("mem", "switch", None);
     rig.event(Event::Frame(BLADE, b"x"));
-    rig.event(Event::Closed { link: BLADE, refused: false });
+    rig.event(Event::Closed { link: BLADE, closure: Closure::Broken });
     rig.event(Event::Accepted(LinkId(4), Identity::Part("mem".into())));
     rig.event(Event::Frame(LinkId(4), b"a dial that gives up never arrives"));
-    rig.event(Event::Closed { link: LinkId(4), refused: false });
+    rig.event(Event::Closed { link: LinkId(4), closure: Closure::Broken });
     rig.run(1_000_000);
     assert_eq!(rig.lane.0, []);
     rig.emulator.set_faults(Vec::new());

@@ -5,7 +5,7 @@ use crate::mail::{Message, WatermarkReport};
 use fatewire_wire::blade::{Call, CorruptPage, Fetched, FromBlade, Inbound, Patch, SeqPoint, Tag, ToBlade};
 use fatewire_wire::page::{Op, Status};
 use fatewire_wire::retry_table::RetryTable;
-use fatewire_wire::{Epoch, Event, GroupId, Machine, PAGE_SIZE, Position, encode};
+use fatewire_wire::{Closure, Epoch, Event, GroupId, Machine, PAGE_SIZE, Position, encode};
 use rand::prelude::*;
 use zerocopy::IntoBytes;
 
@@ -37,7 +37,7 @@ fn a_blade_that_confirms_a_write_that_was_never_sent_loses_its_link() {
 fn a_memory_blade_that_has_lost_a_confirmed_write_serves_nothing_and_its_tasks_are_told_why() {
     let mut rig = writing(&[1]);
     applied(&mut rig, 1, 1);
-    rig.pipeline.handle(rig.now, Event::Closed { link: rig.io.links[&1], refused: false }, &mut rig.io);
+    rig.pipeline.handle(rig.now, Event::Closed { link: rig.io.links[&1], closure: Closure::Broken }, &mut rig.io);
     rig.pass(10);
     rig.open_copies_at(0);
     rig.request((1, 0, 0), Op::Read, 0, 0);
@@ -68,7 +68,7 @@ fn a_blade_is_not_stuck_while_no_link_to_it_can_be_made() {
     let mut rig = writing(&[1, 2]);
     for _ in 0..40 {
         if let Some(link) = rig.io.links.remove(&1) {
-            rig.pipeline.handle(rig.now, Event::Closed { link, refused: false }, &mut rig.io);
+            rig.pipeline.handle(rig.now, Event::Closed { link, closure: Closure::Broken }, &mut rig.io);
         }
         rig.pass(250);
     }

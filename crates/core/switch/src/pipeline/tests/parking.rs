@@ -3,7 +3,7 @@
 use crate::pipeline::*;
 use fatewire_wire::page::SLOTS_PER_PORT;
 use fatewire_wire::view::TableSizes;
-use fatewire_wire::{Endpoint, Identity, PAGE_SIZE, PortId, SwitchEpoch, TaskId};
+use fatewire_wire::{Closure, Endpoint, Identity, PAGE_SIZE, PortId, SwitchEpoch, TaskId};
 use zerocopy::IntoBytes;
 
 struct NullIo;
@@ -71,7 +71,7 @@ fn only_so_many_pages_are_kept_for_writes_that_wait() {
         fill_port(&mut pipeline, link, Op::Write, &[1; PAGE_SIZE]);
     }
     assert_eq!((pipeline.parked.len(), kept(&pipeline)), (20 * SLOTS_PER_PORT, 1 << 20));
-    pipeline.handle(Time(1), Event::Closed { link: LinkId(0), refused: false }, &mut NullIo);
+    pipeline.handle(Time(1), Event::Closed { link: LinkId(0), closure: Closure::Broken }, &mut NullIo);
     assert_eq!(kept(&pipeline), 0);
     fill_port(&mut pipeline, 20, Op::Write, &[1; PAGE_SIZE]);
     assert_eq!(kept(&pipeline), 1 << 20);

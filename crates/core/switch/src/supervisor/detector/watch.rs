@@ -9,7 +9,7 @@ use fatewire_wire::machine::StallProbe;
 use fatewire_wire::processor::{Answer, Question};
 use fatewire_wire::redial::{Backoff, Redial};
 use fatewire_wire::view::{GroupRow, OwnIds, PartKind, PartRow, PartState, View};
-use fatewire_wire::{Epoch, Event, GroupId, Incarnation, Io, Lane, PartId, SwitchEpoch, Time, decode};
+use fatewire_wire::{Closure, Epoch, Event, GroupId, Incarnation, Io, Lane, PartId, SwitchEpoch, Time, decode};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -410,7 +410,7 @@ impl Watch {
                 peer.redial.failed(now, Backoff::Fixed(delay));
                 peer.asked_at = None;
                 peer.due = peer.redial.next_dial();
-                self.closed(part, matches!(event, Event::Closed { refused: true, .. }));
+                self.closed(part, matches!(event, Event::Closed { closure: Closure::Refused, .. }));
             }
         }
         true

@@ -16,7 +16,7 @@ use fatewire_wire::redial::{Backoff, Redial};
 use fatewire_wire::switch::{Condition, Renewal, ToSwitch};
 use fatewire_wire::timeouts::outlast;
 use fatewire_wire::view::PartKind;
-use fatewire_wire::{Event, Incarnation, Io, Lane, LinkId, SwitchEpoch, Time, Timing, decode};
+use fatewire_wire::{Closure, Event, Incarnation, Io, Lane, LinkId, SwitchEpoch, Time, Timing, decode};
 use std::time::Duration;
 
 /// The number of renewals in each lease length, so that a few can be late without the lease expiring.
@@ -139,7 +139,7 @@ impl Lease {
             }
             _ => {
                 io.close(link);
-                base.watch.closed(standby.part, matches!(event, Event::Closed { refused: true, .. }));
+                base.watch.closed(standby.part, matches!(event, Event::Closed { closure: Closure::Refused, .. }));
                 self.standby = None;
                 self.redial.failed(now, BACKOFF);
                 self.renew_at = now;
