@@ -15,7 +15,14 @@ The tester had tried dropping queued duplicates alone: that ended the hang, and 
 
 **Cost.** Two operations on a hash set for each fault that sleeps. The signalled threads still spin until they are served, so the script takes 3 to 5 s on a loaded machine, against 1.5 s without signals.
 
-**Still open.** The fix was only tried on a loaded machine. On 32 idle cores, a release build took 14 s and 19 s, and twice passed the script's limit of 20 s.
-So the stall remains. A guess, untested: with a core each, the threads repeat their faults faster than the server can read them.
+**That fix was not enough.** It had only been tried on a loaded machine. On 32 idle cores a release build took 13 s to over 20 s.
+A profile showed the server inside `read` of the userfaultfd, where it queues for one spinlock with all the repeating threads, once for each message.
+It holds the space's lock meanwhile, so nothing was filled or evicted. After a read with repeats, nobody listens for as long again: 2.4 to 2.7 s, against 0.9 s without signals.
 
-**Test.** The regression script outside-2, which is expected to fail. Its limit and workload are unchanged.
+**A hang behind it.** The model that fixed this found it by reading. The kernel hands out an event only when no fault waits, and refuses fills until then.
+With a thread that unmaps every 10 ms, the program did not finish in 19 s, with the rest or without. Nothing can make such a thread sleep or stop, so `fault/repeaters.rs` moves the repeaters to one core
+until the event is out, and gives their affinities back: 2.5 to 2.7 s. Holding the mapping lock from the pager was rejected, since no call holds it for long enough.
+
+**What is left.** A third thread that asks for a repeater's affinity in that millisecond sees the one core. The spinlock still costs in proportion to the repeaters: 28 take 13 s, against 1.8 s.
+
+**Test.** The regression script outside-2, with its limit and workload unchanged, and its variant `UNMAP=1`, which failed with the move left out.

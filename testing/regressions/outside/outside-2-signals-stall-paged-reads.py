@@ -1,7 +1,10 @@
 #!/usr/bin/env python3
-# expected to fail: on an idle machine with many cores, signalled threads still stall for about 20 s
+# variants: UNMAP=1
 # alone: the bug needs many cores
-"""Sixteen threads read a file into remote pages, and each gets 100 handled signals a second, as from a profiler. With CONTROL=1 they get none."""
+"""Sixteen threads read a file into remote pages, and each gets 100 handled signals a second, as from a profiler.
+
+With CONTROL=1 they get none. With UNMAP=1 another thread unmaps memory meanwhile.
+"""
 
 from trial import *
 

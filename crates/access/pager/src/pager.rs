@@ -5,6 +5,7 @@ use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock, RwLock};
+use std::time::Instant;
 
 use fatewire_sys::spin_wait::SpinTable;
 use fatewire_sys::uffd::Uffd;
@@ -65,8 +66,8 @@ pub struct Pager {
 
     /// An epoll set of every space's userfaultfds, and of `request_doorbell`.
     pub faults: OwnedFd,
-    /// Held by the server that is reading faults.
-    pub listening: Mutex<()>,
+    /// Held by the server that is reading faults. It holds the time before which none may.
+    pub listening: Mutex<Option<Instant>>,
     /// Pages that the tracer needs to be local. Servers handle them like faults.
     pub requests: Mutex<FaultQueue>,
     /// An eventfd that wakes a server when `requests` has grown.
@@ -230,7 +231,7 @@ impl Pager {
 
     /// Asks a server to bring in a page, as if a thread had faulted on it.
     pub fn request(&self, space: &Arc<Space>, page: u64) {
-        lock(&self.requests).push(Fault::new(space, page * PAGE, false, std::time::Instant::now()));
+        lock(&self.requests).push(Fault::new(space, page * PAGE, false, Instant::now()));
         ring(&self.request_doorbell);
     }
 

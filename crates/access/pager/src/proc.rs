@@ -266,8 +266,17 @@ pub fn children(id: Tracee, of_process: bool) -> Vec<Tracee> {
 
 /// The ids of the thread's process in each pid namespace, from the pager's down to its own.
 pub fn namespace_ids(id: Tracee) -> Vec<u32> {
+    status_ids(id, "NStgid:")
+}
+
+/// The thread's id in its own pid namespace, by which a userfaultfd names it.
+pub fn own_thread_id(id: Tracee) -> Option<i32> {
+    status_ids(id, "NSpid:").last().map(|id| id.cast_signed())
+}
+
+fn status_ids(id: Tracee, label: &str) -> Vec<u32> {
     let status = read(id, "status").unwrap_or_default();
-    let ids = status.lines().find_map(|line| line.strip_prefix("NStgid:")).unwrap_or_default();
+    let ids = status.lines().find_map(|line| line.strip_prefix(label)).unwrap_or_default();
     ids.split_whitespace().filter_map(|id| id.parse().ok()).collect()
 }
 

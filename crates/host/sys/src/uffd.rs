@@ -26,6 +26,9 @@ const REGISTER_MISSING: u64 = 1 << 0;
 const REGISTER_WP: u64 = 1 << 1;
 const USER_MODE_ONLY: libc::c_int = 1;
 
+/// The most messages that one [`Uffd::read`] returns.
+pub const READ_MAX: usize = 64;
+
 /// Ioctl numbers, without the direction and size that [`Uffd::call`] adds.
 mod request {
     pub const REGISTER: u64 = 0x00;
@@ -187,7 +190,7 @@ impl Uffd {
     /// Appends the messages that are waiting, faults first.
     pub fn read(&self, into: &mut Vec<Message>) -> io::Result<()> {
         const MESSAGE_BYTES: usize = 32;
-        let mut buffer = [0; 64 * MESSAGE_BYTES];
+        let mut buffer = [0; READ_MAX * MESSAGE_BYTES];
         let length = match rustix::io::read(&self.0, &mut buffer) {
             Err(Errno::AGAIN | Errno::INTR) => 0,
             result => result?,

@@ -6,6 +6,7 @@ pub mod overcommit;
 pub mod polling;
 pub mod queue;
 pub mod readahead;
+pub mod repeaters;
 pub mod server;
 pub mod spin_wait;
 pub mod stalls;

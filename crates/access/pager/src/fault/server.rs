@@ -40,6 +40,9 @@ const TRY_PERIOD: Duration = Duration::from_micros(10);
 const SLICE: Duration = Duration::from_micros(200);
 /// How often the userfaultfds are polled while spin-waiting is on. Few faults arrive on them then.
 const LISTEN_PERIOD: Duration = Duration::from_micros(3);
+/// Repeated faults are slow to read, and block fills and eviction meanwhile. So nobody listens for as long again, up to
+/// this.
+const REST_MAX: Duration = Duration::from_millis(1);
 /// How often a polling server offers its core to other threads.
 const YIELD_PERIOD: Duration = Duration::from_micros(20);
 /// The time over which a server's load is judged.
@@ -241,7 +244,10 @@ impl Server<'_> {
 
     fn listen(&mut self, now: Instant) -> Result<bool, Failure> {
         let pager = self.pager;
-        let Ok(_listening) = pager.listening.try_lock() else { return Ok(false) };
+        let Ok(mut rests_until) = pager.listening.try_lock() else { return Ok(false) };
+        if rests_until.is_some_and(|end| now < end) {
+            return Ok(false);
+        }
         let mut events = [MaybeUninit::uninit(); 8];
         let Ok((events, _)) = epoll::wait(&pager.faults, &mut events, Some(&Timespec::default())) else {
             return Ok(false);
@@ -251,7 +257,9 @@ impl Server<'_> {
                 silence(&pager.request_doorbell);
                 self.faults.append(&mut lock(&pager.requests));
             } else if let Some(space) = u32::try_from(key & !SHARED_UFFD).ok().and_then(|place| pager.space(place)) {
-                space.receive(&mut self.faults, key & SHARED_UFFD != 0, now)?;
+                if space.receive(&mut self.faults, key & SHARED_UFFD != 0, now)? {
+                    *rests_until = Some(Instant::now() + REST_MAX.min(now.elapsed()));
+                }
                 spin_wait::note_fault(pager, &space);
                 if self.faults.len() > WAITERS_MAX / 2 {
                     ring(&pager.alarm);

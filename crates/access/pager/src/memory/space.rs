@@ -25,6 +25,7 @@ use crate::abi::{PAGE, area};
 use crate::evict::clock::{Observation, Victim};
 use crate::evict::evictor::Evictor;
 use crate::fault::queue::FaultQueue;
+use crate::fault::repeaters::{self, Batch};
 use crate::memory::fork::Family;
 use crate::memory::table::{CHUNK_PAGES, PageCounts, Table, index};
 use crate::pager::{Pager, ring};
@@ -316,16 +317,17 @@ impl Space {
     }
 
     /// Reads one of the two userfaultfds, applies its events to the table, and appends its faults to `faults`.
-    pub fn receive(self: &Arc<Self>, faults: &mut FaultQueue, is_shared: bool, now: Instant) -> Result<(), Failure> {
+    /// Returns whether a thread repeated its fault.
+    pub fn receive(self: &Arc<Self>, faults: &mut FaultQueue, is_shared: bool, now: Instant) -> Result<bool, Failure> {
         let mut events = self.exclusive();
-        if events.closed {
-            return Ok(());
-        }
+        let uffd = if is_shared { self.shared_uffd.get() } else { Some(&self.uffd) };
+        let Some(uffd) = uffd.filter(|_| !events.closed) else { return Ok(false) };
+        let Batch { messages, has_repeats } =
+            repeaters::read(self, uffd).map_err(Failure::step("read a userfaultfd"))?;
         if is_shared {
-            return self.receive_shared(&mut events, faults, now);
+            self.receive_shared(messages, &mut events, faults, now);
+            return Ok(has_repeats);
         }
-        let mut messages = Vec::new();
-        self.uffd.read(&mut messages).map_err(Failure::step("read a userfaultfd"))?;
         for message in messages {
             match message {
                 Message::Fault { address, write, thread } => {
@@ -352,18 +354,16 @@ impl Space {
                 }
             }
         }
-        Ok(())
+        Ok(has_repeats)
     }
 
     fn receive_shared(
         self: &Arc<Self>,
+        messages: Vec<Message>,
         events: &mut Events,
         faults: &mut FaultQueue,
         now: Instant,
-    ) -> Result<(), Failure> {
-        let Some(uffd) = self.shared_uffd.get() else { return Ok(()) };
-        let mut messages = Vec::new();
-        uffd.read(&mut messages).map_err(Failure::step("read a userfaultfd"))?;
+    ) {
         for message in messages {
             match message {
                 Message::Fault { address, write, thread } => {
@@ -377,7 +377,6 @@ impl Space {
                 Message::Remap { .. } | Message::Unmap(_) => {}
             }
         }
-        Ok(())
     }
 
     fn fork(self: &Arc<Self>, uffd: Uffd) -> Result<Arc<Space>, Failure> {
