@@ -11,8 +11,3 @@ Id: access-2. A model tester found it, and a model fixed it.
 **Cost.** One thread. For the few milliseconds until the notice, a program can still reach the local file.
 
 **Test.** The script.
-
-## Open: access-15
-
-Where the host's mounts are private, that namespace also misses later mounts, so a task saves beneath one. Making the host's mounts shared is
-not `run`'s to do. Failing the task would end every task with a map at each `volume mount`. A mount could copy itself into each such namespace, which has not been tried.

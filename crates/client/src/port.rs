@@ -88,8 +88,13 @@ impl Port {
 
     /// Whether every page is a hole: never written, or discarded. It counts as a read.
     pub fn is_blank(&mut self, of: &Attachment) -> Result<bool, Error> {
+        self.are_holes(of, 0..of.bytes / PAGE_SIZE as u64)
+    }
+
+    /// Like [`Port::is_blank`], for the pages with these numbers.
+    pub fn are_holes(&mut self, of: &Attachment, pages: std::ops::Range<u64>) -> Result<bool, Error> {
         let mut blank = true;
-        let probes = split::probes(&of.extents, 0..of.bytes / PAGE_SIZE as u64);
+        let probes = split::probes(&of.extents, pages);
         self.perform(of, probes, |_, bitmap| blank &= bitmap.iter().all(|&bits| bits == 0))?;
         Ok(blank)
     }

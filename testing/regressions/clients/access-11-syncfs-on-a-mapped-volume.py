@@ -1,7 +1,8 @@
 #!/usr/bin/python3
+# variants: MODE=sync
 """`syncfs` (`sync --file-system FILE`) on a volume under `run --map` succeeds without a flush, and a power cut loses the write.
 
-The power cut is that of clients-3. CONTROL=1 calls `sync FILE`, which is fsync. Uses clients_common.py."""
+The power cut is that of clients-3. MODE=sync calls plain `sync`. CONTROL=1 calls `sync FILE`, which is fsync. Uses clients_common.py."""
 
 import fcntl
 import os
@@ -30,8 +31,9 @@ def body(rack):
     run = [FW, "run", "--local", "64MiB", "--map", "data:file", "--", "sh", "-ec"]
     sh(*run, "printf old > file; sync file")
     sh("sync", "--file-system", disks)
+    how = "file" if CONTROL else "" if os.environ.get("MODE") == "sync" else "--file-system file"
     writer = subprocess.Popen(
-        [*run, f"printf new > file; sync {'' if CONTROL else '--file-system'} file; echo written; sleep 60"],
+        [*run, f"printf new > file; sync {how}; echo written; sleep 60"],
         stdout=subprocess.PIPE,
         text=True,
     )

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: dev stderr erases the log
 """A service that writes to /dev/stderr, as shell scripts do, erases its whole log. CONTROL=1 writes with `>&2`. Uses clients_common.py."""
 
 import sys

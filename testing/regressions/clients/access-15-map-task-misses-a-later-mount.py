@@ -1,8 +1,8 @@
 #!/usr/bin/python3
-# expected to fail: map task misses a later mount
+# variants: MODE=stop MODE=umount MODE=kill
 """Where mounts are private (a container, a host without systemd), a task with `--map` never sees a later `volume mount`, and saves beneath it.
 
-CONTROL=1 leaves `--map` out. Uses clients_common.py."""
+With a MODE, the mount is ended in that way and made again meanwhile. CONTROL=1 leaves `--map` out. Uses clients_common.py."""
 
 import os
 import subprocess
@@ -34,10 +34,15 @@ def body(rack):
     )
     job.stdout.readline()
     rack.mount("data", "m", "m")
+    if mode := os.environ.get("MODE"):
+        pid = rack.task("m")["pid"]
+        {"stop": lambda: rack.fw("stop", "m"), "umount": lambda: sh("umount", "m"), "kill": lambda: os.kill(pid, 9)}[mode]()
+        until(lambda: rack.task("m")["state"] != "running", 20, "the mount to end")
+        rack.mount("data", "m", "m")
     job.communicate(b"go\n")
     found = os.path.exists("m/result")
     return (
-        job.returncode == 0 and not found,
+        job.returncode != 0 or not found,
         f"the job gave {job.returncode}; its fsynced file is on the volume: {found}",
     )
 

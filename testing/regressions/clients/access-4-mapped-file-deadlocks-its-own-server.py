@@ -2,7 +2,7 @@
 """Threads that copy within a mapped file, by `write` from a private `mmap` of it, hang the task for good.
 
 For 10 s, sixteen threads each write 1 MiB and a bit, unaligned, from a private mapping of the same file. CONTROL=1 uses three threads,
-one fewer than the file's server has. Uses clients_common.py."""
+one fewer than the file's server has. The task's own `mmap` is refused, so they reach the file from outside. Uses clients_common.py."""
 
 import glob
 import subprocess
@@ -16,7 +16,7 @@ COPIER = r"""
 import mmap, os, sys, threading, time
 end = time.time() + 10
 def copy(n):
-    fd = os.open("file", os.O_RDWR)
+    fd = os.open(sys.argv[2], os.O_RDWR)
     while time.time() < end:
         source = memoryview(mmap.mmap(fd, 16 << 20, mmap.MAP_PRIVATE, mmap.PROT_READ))
         os.pwrite(fd, source[(n % 7 << 21) + 100:][:(1 << 20) + 8000], (n % 7 << 21) + 300)
@@ -41,22 +41,25 @@ def body(rack):
             "--map",
             "data:file",
             "--",
-            sys.executable,
+            "sh",
             "-c",
-            COPIER,
-            "3" if CONTROL else "16",
-        ]
+            "echo; exec sleep 1000",
+        ],
+        stdout=subprocess.PIPE,
     )
+    task.stdout.readline()
+    file = f"/proc/{task.pid}/root{rack.path('file')}"
+    copier = subprocess.Popen([sys.executable, "-c", COPIER, "3" if CONTROL else "16", file], stderr=subprocess.PIPE)
     try:
-        status = task.wait(25)
+        errors = copier.communicate(timeout=25)[1]
     except subprocess.TimeoutExpired:
         calls = [Path(it).read_text().split()[0] for it in glob.glob(f"/proc/{task.pid}/task/*/syscall")]
         row = rack.task("copier")
         say(rack.fw("status").stdout.splitlines()[0], "; the task is", row["state"], "and waits for", row["waiting"])
         task.kill()
         return True, f"no end in 25 s; {calls.count('310')} threads of `run` are blocked in process_vm_readv"
-    if status:
-        raise Setup(f"the copier gave {status}")
+    if copier.returncode or errors:
+        raise Setup(f"the copier gave {copier.returncode}: {errors}")
     return False, "the copies finished"
 
 

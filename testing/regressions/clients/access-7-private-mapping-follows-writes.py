@@ -1,6 +1,5 @@
 #!/usr/bin/python3
-# expected to fail: private mapping follows writes
-"""A private `mmap` of a mapped file follows later writes, though docs/storage.md says that it "is a copy, and does not follow later writes".
+"""A private `mmap` of a mapped file follows later writes. It must be a copy, or be refused.
 
 CONTROL=1 leaves the later write out. Uses clients_common.py."""
 
@@ -10,10 +9,14 @@ sys.dont_write_bytecode = True
 from clients_common import *
 
 PROGRAM = r"""
-import mmap, os, sys
+import errno, mmap, os, sys
 fd = os.open("file", os.O_RDWR)
 os.pwrite(fd, b"old", 0)
-copy = mmap.mmap(fd, os.fstat(fd).st_size, mmap.MAP_PRIVATE, mmap.PROT_READ)
+try:
+    copy = mmap.mmap(fd, os.fstat(fd).st_size, mmap.MAP_PRIVATE, mmap.PROT_READ)
+except OSError as error:
+    print(errno.errorcode[error.errno])
+    sys.exit()
 before = copy[:3]
 if sys.argv[1] == "0":
     os.pwrite(fd, b"new", 0)
@@ -27,7 +30,7 @@ def body(rack):
     seen = rack.fw(
         "run", "--local", "64MiB", "--map", "data:file", "--", sys.executable, "-c", PROGRAM, int(CONTROL)
     ).stdout.split()
-    return seen != ["old", "old"], f"the same byte of the copy read {seen}"
+    return seen not in (["old", "old"], ["ENODEV"]), f"the same byte of the copy read {seen}"
 
 
 main(body)

@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """Under `run --map` as root, the kernel takes the file for empty until somebody calls stat on it.
 
-So an append overwrites the start of the volume in place of failing with ENOSPC, an aligned AIO read returns 0 bytes,
-and a private mmap gives SIGBUS. CONTROL=1 calls stat first."""
+So an append overwrites the start of the volume in place of failing with ENOSPC, and an aligned AIO read returns 0 bytes.
+CONTROL=1 calls stat first."""
 
 import sys
 from pathlib import Path
@@ -18,7 +18,7 @@ def body(rack):
     run = lambda *argv: rack.fw("run", "--local", "32MiB", "--map", "data:file", "--", *argv, check=False)
     Path("image").write_text("kept" * 4096)
     faults, first = [], ["stat"] if CONTROL else []
-    for way, right in [("aio", "4096"), ("mmap", "kept"), ("append", "ENOSPC"), ("shell", "")]:
+    for way, right in [("aio", "4096"), ("append", "ENOSPC"), ("shell", "")]:
         if run("dd", "if=image", "of=file", "conv=notrunc,fsync").returncode:
             raise Setup("cannot fill the volume")
         done = (

@@ -1,9 +1,10 @@
 #!/usr/bin/python3
-# expected to fail: cp leaves old data in holes
+# variants: MODE=tail
 """`cp` of a sparse disk image onto a volume under `run --map` exits 0 and leaves the volume's old data in the holes.
 
-The image is as large as the volume. CONTROL=1 copies the same bytes from a file without holes."""
+The image is as large as the volume. MODE=tail: it ends with its hole. CONTROL=1 copies the same bytes from a file without holes."""
 
+import os
 import sys
 from pathlib import Path
 
@@ -21,8 +22,9 @@ def body(rack):
         file.seek(0)
         file.write(b"new!" * 4096)
         file.seek(8 * MiB - 4096)
-        file.write(b"new!" * 1024)
+        file.truncate(8 * MiB) if os.environ.get("MODE") == "tail" else file.write(b"new!" * 1024)
     run = lambda *argv, **more: rack.fw("run", "--local", "32MiB", "--map", "data:disk", "--", *argv, **more)
+    run("sh", "-ec", "cp new.img disk; cmp new.img disk")  # Nothing is in the way on a new volume.
     run("cp", "old.img", "disk")
     copy = run("cp", "new.img", "disk", check=False)
     run("dd", "if=disk", "of=back.img", "bs=1M")

@@ -2,9 +2,9 @@
 //!
 //! Every call here may wait for the image, so none may be made in the process that serves it. See `run` in the crate's root.
 
-use crate::Error;
 use crate::mount_point::{self, MountPoint};
 use crate::mount_table::mount_id;
+use crate::{Error, followers, mount_table};
 use fatewire_sys::loop_device;
 use fatewire_sys::mount::{Cached, shut_down};
 use rustix::fs::{Mode, OFlags, openat, syncfs};
@@ -66,7 +66,10 @@ impl Unattached {
 
     /// Puts the file system on a folder.
     pub fn attach(self, place: MountPoint) -> Result<(), Error> {
-        place.cover(&self.mount)
+        place.cover(&self.mount)?;
+        let file_system = self.file_system;
+        // A follower's copy would keep the file system from being written after `umount`.
+        mount_table::watch(move || !file_system.withdraw().unwrap_or(false)).map_err(Error::Watch)
     }
 }
 
@@ -93,7 +96,12 @@ impl FileSystem {
             Some(device) => mount_point::unmount(self.mount, device.metadata()?.rdev(), folder),
             None => Ok(()),
         };
-        unmount().map_err(Error::Unmount)
+        unmount().and_then(|()| self.withdraw()).map(drop).map_err(Error::Unmount)
+    }
+
+    /// See [`followers::withdraw`].
+    fn withdraw(self) -> io::Result<bool> {
+        self.open_device()?.map_or(Ok(true), |device| followers::withdraw(device.metadata()?.rdev()))
     }
 
     /// Calls `act` with the root folder, unless the file system is gone. A second mount of a device gets the same file

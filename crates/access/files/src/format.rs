@@ -33,7 +33,7 @@ pub fn needs_format(device: &impl Device) -> Result<bool, Error> {
         return Ok(false);
     }
     // A device without an ext4 superblock may still hold other data, so it is formatted only if it is entirely blank.
-    let is_unused = first.starts_with(UNFINISHED) || device.is_blank().map_err(Error::Device)?;
+    let is_unused = first.starts_with(UNFINISHED) || device.is_blank(0, device.bytes()).map_err(Error::Device)?;
     if is_unused { Ok(true) } else { Err(Error::Foreign) }
 }
 

@@ -1,5 +1,6 @@
 //! A FUSE file system whose root is one regular file.
 
+use crate::truncations::Truncations;
 use crate::whole_pages::{Unserved, WholePages};
 use crate::{Device, Error};
 use fatewire_sys::mount::device_number;
@@ -58,24 +59,26 @@ fn start(device: Arc<impl Device>, path: &Path, users: Users) -> io::Result<Join
     // starts.
     let options = CString::new(format!("fd={fd},rootmode=100000,user_id={user},group_id={group},allow_other"))?;
     mount("fatewire", path, "fuse.fatewire", MountFlags::NOSUID | MountFlags::NODEV, options.as_c_str())?;
-    let file = OneFile(
-        device,
-        Arc::new(WholePages::new((users == Users::Programs).then(|| device_number(path)).transpose()?)),
-        users,
-    );
+    let pages = Arc::new(WholePages::new((users == Users::Programs).then(|| device_number(path)).transpose()?));
+    let file = OneFile { device, pages, users, truncations: Truncations::default() };
     let mut config = Config::default();
     config.n_threads = Some(THREADS_PER_FILE);
     let session = Session::from_fd(file, fuse.into(), SessionACL::All, config)?;
     thread::Builder::new().name("files".into()).spawn(|| session.run())
 }
 
-struct OneFile<D>(Arc<D>, Arc<WholePages>, Users);
+struct OneFile<D> {
+    device: Arc<D>,
+    pages: Arc<WholePages>,
+    users: Users,
+    truncations: Truncations,
+}
 
 impl<D: Device> OneFile<D> {
     /// Replies with the current time as the file's modification time, because another task may write to the device at
     /// any moment.
     fn reply_attributes(&self, reply: ReplyAttr) {
-        let (now, size) = (SystemTime::now(), self.0.bytes());
+        let (now, size) = (SystemTime::now(), self.device.bytes());
         let attributes = FileAttr {
             ino: INodeNo::ROOT,
             size,
@@ -95,13 +98,20 @@ impl<D: Device> OneFile<D> {
         };
         // `losetup` and `mount -o loop` ask for the attributes of every loop device's file. Cached ones keep them from
         // waiting for a mount that is paused.
-        let valid_for = if self.2 == Users::FileSystem { Duration::from_secs(u32::MAX.into()) } else { Duration::ZERO };
+        let valid_for =
+            if self.users == Users::FileSystem { Duration::from_secs(u32::MAX.into()) } else { Duration::ZERO };
         reply.attr(&valid_for, &attributes);
+    }
+
+    /// Refuses a write that would leave old data where its program expects zeros.
+    fn admit(&self, handle: FileHandle, offset: u64, bytes: u64) -> Result<(), Errno> {
+        let admitted = self.truncations.admit(&*self.device, handle.0, offset, bytes).map_err(|_| Errno::EIO)?;
+        if admitted { Ok(()) } else { Err(Errno::ESPIPE) }
     }
 
     /// Returns how many of the `bytes` at `offset` lie within the file.
     fn fit(&self, offset: u64, bytes: usize) -> usize {
-        usize::try_from(self.0.bytes().saturating_sub(offset)).map_or(bytes, |room| room.min(bytes))
+        usize::try_from(self.device.bytes().saturating_sub(offset)).map_or(bytes, |room| room.min(bytes))
     }
 }
 
@@ -127,23 +137,46 @@ impl<D: Device> Filesystem for OneFile<D> {
     /// As on a block device, `O_TRUNC` (which comes with no handle) does nothing, and `ftruncate` is refused.
     fn setattr(
         &self,
-        _: &Request,
+        request: &Request,
         _: INodeNo,
         changes: SetAttr,
         handle: Option<FileHandle>,
         _: bool,
         reply: ReplyAttr,
     ) {
-        match changes.size {
-            Some(size) if size != self.0.bytes() && (size != 0 || handle.is_some()) => reply.error(Errno::EINVAL),
-            _ => self.reply_attributes(reply),
+        let outcome = match (changes.size, handle) {
+            (Some(0), None) => {
+                self.truncations.truncate(request.pid());
+                Ok(())
+            }
+            (Some(size), _) if size != self.device.bytes() => Err(Errno::EINVAL),
+            (Some(size), Some(handle)) => self.admit(handle, size, 0),
+            _ => Ok(()),
+        };
+        match outcome {
+            Ok(()) => self.reply_attributes(reply),
+            Err(error) => reply.error(error),
         }
     }
 
     /// Direct I/O sends every read and write here, and makes the kernel refuse a shared `mmap`.
-    fn open(&self, _: &Request, _: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
+    fn open(&self, request: &Request, _: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
         let flags = FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_PARALLEL_DIRECT_WRITES | FopenFlags::FOPEN_NOFLUSH;
-        reply.opened(FileHandle(0), flags);
+        reply.opened(FileHandle(self.truncations.open(request.pid())), flags);
+    }
+
+    fn release(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        _: OpenFlags,
+        _: Option<LockOwner>,
+        _: bool,
+        reply: ReplyEmpty,
+    ) {
+        self.truncations.release(handle.0);
+        reply.ok();
     }
 
     fn read(
@@ -157,7 +190,7 @@ impl<D: Device> Filesystem for OneFile<D> {
         _: Option<LockOwner>,
         reply: ReplyData,
     ) {
-        match self.1.read(&*self.0, request.pid(), offset, self.fit(offset, size as usize)) {
+        match self.pages.read(&*self.device, request.pid(), offset, self.fit(offset, size as usize)) {
             Ok(data) => reply.data(&data),
             Err(cause) => reply.error(errno(&cause)),
         }
@@ -167,7 +200,7 @@ impl<D: Device> Filesystem for OneFile<D> {
         &self,
         request: &Request,
         _: INodeNo,
-        _: FileHandle,
+        handle: FileHandle,
         offset: u64,
         data: &[u8],
         _: WriteFlags,
@@ -179,16 +212,19 @@ impl<D: Device> Filesystem for OneFile<D> {
         if data.is_empty() {
             return reply.error(Errno::ENOSPC);
         }
-        let (device, bytes) = (self.0.clone(), data.len().try_into().expect("a request's length is a u32"));
+        if let Err(error) = self.admit(handle, offset, data.len() as u64) {
+            return reply.error(error);
+        }
+        let (device, bytes) = (self.device.clone(), data.len().try_into().expect("a request's length is a u32"));
         // Under direct I/O the kernel sends no `fsync` for a synchronous write. It sets `O_DSYNC` for every kind of one.
         let flush = move |()| if flags.0 & libc::O_DSYNC == 0 { Ok(()) } else { Ok(device.flush()?) };
         let finish = move |written: Result<(), Unserved>| match written.and_then(flush) {
             Ok(()) => reply.written(bytes),
             Err(cause) => reply.error(errno(&cause)),
         };
-        match self.1.write(&*self.0, request.pid(), offset, data) {
+        match self.pages.write(&*self.device, request.pid(), offset, data) {
             Ok(Some(cut)) => {
-                let (device, pages) = (self.0.clone(), self.1.clone());
+                let (device, pages) = (self.device.clone(), self.pages.clone());
                 CUT_WRITERS
                     .run(Arc::as_ptr(&pages).addr(), move || finish(pages.complete(&*device, cut).map_err(Into::into)));
             }
@@ -197,7 +233,7 @@ impl<D: Device> Filesystem for OneFile<D> {
     }
 
     fn fsync(&self, _: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
-        reply_done(reply, self.0.flush());
+        reply_done(reply, self.device.flush());
     }
 
     fn fallocate(
@@ -210,19 +246,19 @@ impl<D: Device> Filesystem for OneFile<D> {
         mode: FallocateFlags,
         reply: ReplyEmpty,
     ) {
-        let within = length.min(self.0.bytes().saturating_sub(offset));
+        let within = length.min(self.device.bytes().saturating_sub(offset));
         if within < length && !mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE) {
             reply.error(Errno::ENOSPC);
         } else if within > 0
             && mode.intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE)
         {
-            reply_done(reply, self.0.zero(offset, within));
+            reply_done(reply, self.device.zero(offset, within));
         } else {
             reply.ok();
         }
     }
 
     fn statfs(&self, _: &Request, _: INodeNo, reply: ReplyStatfs) {
-        reply.statfs(self.0.bytes() / u64::from(BLOCK_BYTES), 0, 0, 1, 0, BLOCK_BYTES, 255, BLOCK_BYTES);
+        reply.statfs(self.device.bytes() / u64::from(BLOCK_BYTES), 0, 0, 1, 0, BLOCK_BYTES, 255, BLOCK_BYTES);
     }
 }

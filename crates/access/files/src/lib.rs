@@ -6,6 +6,7 @@
 mod call;
 mod ext4;
 mod folder;
+mod followers;
 mod format;
 mod fuse;
 mod image;
@@ -13,6 +14,7 @@ mod maps;
 mod mount_point;
 mod mount_table;
 mod remote;
+mod truncations;
 mod users;
 mod whole_pages;
 
@@ -46,8 +48,8 @@ pub trait Device: Send + Sync + 'static {
     /// Makes every finished write durable.
     fn flush(&self) -> io::Result<()>;
 
-    /// Whether every page is a hole.
-    fn is_blank(&self) -> io::Result<bool>;
+    /// Whether every page that has a byte in the range is a hole.
+    fn is_blank(&self, offset: u64, bytes: u64) -> io::Result<bool>;
 }
 
 /// Why a file cannot be shown, or a file system mounted.

@@ -1,12 +1,10 @@
 //! `run --map`: files that only one task's programs see.
 
 use crate::fuse::{Users, show};
-use crate::mount_table::Mount;
+use crate::mount_table::{self, Mount};
 use crate::{Error, Remote};
 use fatewire_client::{Cause, Task};
 use fatewire_sys::mount::{device_number, stat_in_child};
-use rustix::event::{PollFd, PollFlags, poll};
-use std::fs::File;
 use std::io;
 use std::path::PathBuf;
 use std::str::FromStr;
@@ -51,7 +49,7 @@ impl Maps {
         }
         if !maps.is_empty() {
             Self::check_kernel()?;
-            fatewire_sys::mount::isolate().map_err(Error::Namespace)?;
+            crate::followers::enrol().and_then(|()| fatewire_sys::mount::isolate()).map_err(Error::Namespace)?;
         }
         Ok(Self(maps.to_vec()))
     }
@@ -91,17 +89,6 @@ impl Maps {
         Ok(gone.is_none())
     }
 
-    /// Calls [`Maps::check`] at each change of the mounts, on a thread of its own.
-    fn watch(task: Task, devices: Vec<u64>) -> io::Result<()> {
-        let table = File::open("/proc/self/mountinfo")?;
-        let watch = move || {
-            while Self::check(&task, &devices).unwrap_or(true) {
-                let _ = poll(&mut [PollFd::new(&table, PollFlags::PRI)], None);
-            }
-        };
-        std::thread::Builder::new().name("maps".into()).spawn(watch).map(drop)
-    }
-
     /// Shows the files, and serves them on threads of their own until the process ends. Returns their device numbers.
     pub fn show(self, task: &Task) -> Result<Vec<u64>, Error> {
         let mut devices = Vec::new();
@@ -113,7 +100,8 @@ impl Maps {
             devices.push(device.map_err(|error| Error::Path(map.path.clone(), error))?);
         }
         if !devices.is_empty() {
-            Self::watch(task.clone(), devices.clone()).map_err(Error::Namespace)?;
+            let (task, devices) = (task.clone(), devices.clone());
+            mount_table::watch(move || Self::check(&task, &devices).unwrap_or(true)).map_err(Error::Namespace)?;
         }
         Ok(devices)
     }

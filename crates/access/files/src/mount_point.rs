@@ -1,7 +1,7 @@
 //! Puts a file system on a folder, and takes it off. Both act on descriptors, since a path can change its meaning.
 
 use crate::mount_table::{Mount, loop_entry, mount_id};
-use crate::{Error, folder};
+use crate::{Error, folder, followers};
 use fatewire_sys::mount::{Cached, copy_tree, shut_down};
 use rustix::fs::{Mode, OFlags, fstat, open, openat};
 use rustix::mount::{MoveMountFlags, UnmountFlags, move_mount};
@@ -14,7 +14,7 @@ use std::{fs, io};
 const NESTED_WAIT: Duration = Duration::from_secs(2);
 const NESTED_POLL: Duration = Duration::from_millis(10);
 
-const BY_DESCRIPTORS: MoveMountFlags =
+pub(crate) const BY_DESCRIPTORS: MoveMountFlags =
     MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH.union(MoveMountFlags::MOVE_MOUNT_T_EMPTY_PATH);
 
 /// A folder that is bare, or that holds a file system whose device has failed.
@@ -22,6 +22,7 @@ const BY_DESCRIPTORS: MoveMountFlags =
 pub struct MountPoint {
     path: PathBuf,
     folder: OwnedFd,
+    parent: OwnedFd,
     holds_dead: bool,
 }
 
@@ -35,11 +36,12 @@ impl MountPoint {
         let device_of = |folder: &OwnedFd| fstat(folder).map(|it| it.st_dev).map_err(|error| failed(error.into()));
         let (real, folder, parent) = folder::open_with_parent(path)?;
         let device = device_of(&folder)?;
-        let holds_dead = parent.as_ref().map(device_of).transpose()? != Some(device);
+        let parent = parent.ok_or_else(|| Error::Occupied(path.into()))?;
+        let holds_dead = device_of(&parent)? != device;
         if holds_dead && !has_failed(device) {
             return Err(Error::Occupied(path.into()));
         }
-        let place = Self { path: real, folder, holds_dead };
+        let place = Self { path: real, folder, parent, holds_dead };
         match place.mounts_inside()?.into_iter().find(|it| !holds_dead && it.is_volume()) {
             Some(hidden) => Err(Error::Occupied(hidden.path)),
             None => Ok(place),
@@ -77,7 +79,32 @@ impl MountPoint {
         how.set(MoveMountFlags::MOVE_MOUNT_BENEATH, self.holds_dead);
         let moved = move_mount(mount, "", &self.folder, "", how);
         let replaced = moved.and_then(|()| if self.holds_dead { detach(&self.folder) } else { Ok(()) });
-        replaced.map_err(|error| Error::Path(self.path, error.into()))
+        let failed = |error: io::Error| Error::Path(self.path.clone(), error);
+        replaced.map_err(|error| failed(error.into()))?;
+        if !self.holds_dead
+            && let Some(other) = self.rival(mount)?
+        {
+            detach(mount).map_err(|error| failed(error.into()))?;
+            return Err(Error::Occupied(other));
+        }
+        followers::show(mount, &self.path, &self.parent, &self.folder).map_err(failed)
+    }
+
+    /// The path of a mount that was attached since [`MountPoint::open`], and that hides `mount` or is hidden by it. Of two
+    /// such mounts, at least the later one finds the other.
+    fn rival(&self, mount: &OwnedFd) -> Result<Option<PathBuf>, Error> {
+        let find = || -> io::Result<_> {
+            let (mounts, own, beneath) = (Mount::list()?, mount_id(mount)?, mount_id(&self.folder)?);
+            // The mounts through which the path led.
+            let parent_of = |id: &u64| mounts.iter().find(|it| it.id == *id && it.parent != *id).map(|it| it.parent);
+            let route: Vec<_> = std::iter::successors(Some(beneath), parent_of).take(mounts.len()).collect();
+            let nests = |it: &Mount| {
+                self.path.starts_with(&it.path) || (it.parent == beneath && it.path.starts_with(&self.path))
+            };
+            let is_beside = |it: &&Mount| it.id != own && !route.contains(&it.id) && route.contains(&it.parent);
+            Ok(mounts.iter().filter(is_beside).find(|it| nests(it) && it.is_volume()).map(|it| it.path.clone()))
+        };
+        find().map_err(|error| Error::Path(self.path.clone(), error))
     }
 }
 

@@ -1,5 +1,6 @@
 //! The mounts of this process's namespace.
 
+use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags, major, makedev, minor, open, statx};
 use rustix::io::Errno;
 use std::ffi::OsString;
@@ -19,6 +20,17 @@ pub fn has_live_volume(folder: &Path) -> io::Result<bool> {
     // Any other error, such as a lack of permission, says nothing about the file system.
     let is_dead = |error: io::Error| Errno::from_io_error(&error) == Some(Errno::IO);
     Ok(is_there && !fs::File::open(folder).and_then(|root| root.sync_all()).is_err_and(is_dead))
+}
+
+/// Calls `goes_on` at once and at each change of the mounts, on a thread of its own, until it returns false.
+pub(crate) fn watch(mut goes_on: impl FnMut() -> bool + Send + 'static) -> io::Result<()> {
+    let table = fs::File::open("/proc/self/mountinfo")?;
+    let watch = move || {
+        while goes_on() {
+            let _ = poll(&mut [PollFd::new(&table, PollFlags::PRI)], None);
+        }
+    };
+    std::thread::Builder::new().name("mounts".into()).spawn(watch).map(drop)
 }
 
 /// Opens the root of any mount of `device` that a path leads to. It does not wait for the device.
@@ -45,7 +57,14 @@ pub(crate) struct Mount {
 
 impl Mount {
     pub fn list() -> io::Result<Vec<Self>> {
-        Ok(fs::read("/proc/self/mountinfo")?.split(|byte| *byte == b'\n').filter_map(Self::parse).collect())
+        Self::list_of("self")
+    }
+
+    pub fn list_of(process: impl std::fmt::Display) -> io::Result<Vec<Self>> {
+        Ok(fs::read(format!("/proc/{process}/mountinfo"))?
+            .split(|byte| *byte == b'\n')
+            .filter_map(Self::parse)
+            .collect())
     }
 
     fn parse(line: &[u8]) -> Option<Self> {
@@ -70,9 +89,13 @@ impl Mount {
         (mount_id(&root) == Ok(self.id)).then_some(root)
     }
 
-    /// Whether this is the file system of a volume. Its loop device's file shows as `/` once it has lost its path.
     pub fn is_volume(&self) -> bool {
-        let file = fs::read(loop_entry(self.device).join("backing_file")).unwrap_or_default();
-        file == b"/\n" || file.trim_ascii_end().ends_with(crate::image::FILE_NAME.as_bytes())
+        is_volume(self.device)
     }
+}
+
+/// Whether a device holds the file system of a volume. Its loop device's file shows as `/` once it has lost its path.
+pub(crate) fn is_volume(device: u64) -> bool {
+    let file = fs::read(loop_entry(device).join("backing_file")).unwrap_or_default();
+    file == b"/\n" || file.trim_ascii_end().ends_with(crate::image::FILE_NAME.as_bytes())
 }

@@ -1,7 +1,7 @@
 //! A task's mapping as a [`Device`].
 
 use crate::Device;
-use fatewire_client::{Attachment, Error, Port, Task, pipelined};
+use fatewire_client::{Attachment, Error, PAGE_SIZE, Port, Task, pipelined};
 use std::io;
 use std::sync::{Arc, Mutex, OnceLock};
 
@@ -80,7 +80,8 @@ impl Device for Remote {
         self.change(Port::flush)
     }
 
-    fn is_blank(&self) -> io::Result<bool> {
-        self.call(Port::is_blank)
+    fn is_blank(&self, offset: u64, bytes: u64) -> io::Result<bool> {
+        let page = PAGE_SIZE as u64;
+        self.call(|port, of| port.are_holes(of, offset / page..(offset + bytes).div_ceil(page)))
     }
 }

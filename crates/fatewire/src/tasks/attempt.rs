@@ -1,6 +1,7 @@
 //! The hidden command `fatewire attempt`, which a processor blade runs for each attempt of a service.
 
 pub mod needs;
+mod output;
 mod reaper;
 
 use crate::cli::{self, FateArgs, Global, TaskArgs};

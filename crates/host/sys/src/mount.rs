@@ -4,12 +4,12 @@ use rustix::fs::{AtFlags, CWD, StatxFlags, makedev, statx};
 use rustix::ioctl::{Setter, ioctl, opcode};
 use rustix::mount::{MountPropagationFlags, OpenTreeFlags, mount_change, open_tree};
 use rustix::process::{Pid, WaitOptions, getegid, geteuid, waitpid};
-use rustix::thread::{UnshareFlags, unshare_unsafe};
+use rustix::thread::{ThreadNameSpaceType, UnshareFlags, move_into_thread_name_spaces, unshare_unsafe};
 use std::ffi::CString;
-use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
-use std::{fs, io};
+use std::{fs, io, thread};
 
 /// The device number of a file's file system. The kernel answers without asking that file system's server.
 pub fn device_number(path: impl AsRef<Path>) -> io::Result<u64> {
@@ -43,7 +43,7 @@ pub fn stat_in_child(path: &Path) -> io::Result<()> {
     }
 }
 
-/// Moves this process into its own mount namespace, into which the host's later mounts still propagate. Call it before
+/// Moves this process into its own mount namespace, into which the host's later mounts propagate if they are shared. Call it before
 /// starting any thread.
 ///
 /// A user other than root also needs a user namespace for that, in which it keeps its own ids.
@@ -58,6 +58,17 @@ pub fn isolate() -> io::Result<()> {
         fs::write("/proc/self/gid_map", format!("{0} {0} 1", group.as_raw()))?;
     }
     Ok(mount_change("/", MountPropagationFlags::DOWNSTREAM | MountPropagationFlags::REC)?)
+}
+
+/// Runs `work` on a thread that has entered the mount namespace of the process behind a pidfd.
+pub fn in_namespace_of<T: Send>(process: BorrowedFd<'_>, work: impl FnOnce() -> io::Result<T> + Send) -> io::Result<T> {
+    let enter = || {
+        // SAFETY: only unsharing the descriptor table can invalidate what other threads hold, and this flag does not.
+        unsafe { unshare_unsafe(UnshareFlags::FS) }?;
+        move_into_thread_name_spaces(process, ThreadNameSpaceType::MOUNT)?;
+        work()
+    };
+    thread::scope(|scope| thread::Builder::new().spawn_scoped(scope, enter)?.join().expect("a panic ends the process"))
 }
 
 /// Copies the mount at `root`, with those inside it. No unmount of the originals spreads to the copy.

@@ -46,6 +46,7 @@ impl Tracer {
                 self.direct_scans.has_aio = true;
                 self.resume(id, Resume::Run(0))
             }
+            libc::SYS_mmap if self.maps_mapped_file(id)? => self.answer(id, id.registers()?, -libc::ENODEV),
             libc::SYS_kill => self.enter_kill(id),
             _ if let Some(handled) = self.enter_shared_call(id, number) => handled,
             libc::SYS_mmap if is_paged && has(id.registers()?.r10, libc::MAP_SHARED) => {

@@ -8,6 +8,7 @@
 //! The lock file is the reaper's stdin. It contains the number of the newest attempt that has asked for the lock. A
 //! reaper that finds a newer number than its own knows that its task has ended, and kills the processes that are left.
 
+use super::output::Output;
 use crate::cli;
 use anyhow::{Context, bail, ensure};
 use fatewire_wire::stop::LEAVE_WAIT;
@@ -63,6 +64,8 @@ pub fn run(
     prepare()?;
     ensure!(!start.is_superseded(), "{name} has already started again");
     process::set_child_subreaper(Some(process::getpid()))?;
+    let output = Output::start().context("cannot make a pipe for the task's output")?;
+    command.stdout(output.writer()?).stderr(output.writer()?);
     let child = command.stdin(Stdio::null()).process_group(0).spawn().context("cannot start a process")?;
     let child = Pid::from_child(&child);
     // Leave the working folder, so that this process does not keep its file system from being unmounted.

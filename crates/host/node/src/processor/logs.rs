@@ -1,7 +1,7 @@
 //! The output of detached tasks on this host. Each log is the file `logs/tasks/RACK/TENANT/NAME/SERVICE`, and all the
 //! host's processors share them.
 //!
-//! A task writes to its file directly, so its last output is kept even if its processor has died.
+//! The reaper of each attempt writes the file, so a task's last output is kept even if its processor has died.
 
 use fatewire_config::Folder;
 use fatewire_wire::processor::LogRange;
@@ -69,7 +69,7 @@ impl Logs {
         let Some(service) = services_in(&folder).max() else { return Ok(None) };
         let mut log = File::open(folder.join(service.to_string()))?;
         let length = log.metadata()?.len();
-        // An offset beyond the end means that the program has truncated its output and is writing from the start.
+        // An offset beyond the end belongs to the log of an earlier service.
         let from = if wanted.from > length { 0 } else { wanted.from }.max(length.saturating_sub(KEPT_BYTES));
         let mut bytes = Vec::new();
         log.seek(SeekFrom::Start(from))?;

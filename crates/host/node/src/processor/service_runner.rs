@@ -134,8 +134,6 @@ impl ServiceRunner {
         if process::geteuid().is_root() {
             chown(key, Some(uid), Some(gid))?;
             fchown(&workload, Some(uid), Some(gid))?;
-            // A program may open its output again, as /dev/stdout.
-            fchown(log, Some(uid), Some(gid))?;
             account::become_user(&mut command, uid, gid, groups);
         } else if uid != process::geteuid().as_raw() {
             return Err(io::Error::other(format!(

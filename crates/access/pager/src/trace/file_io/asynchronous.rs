@@ -16,7 +16,7 @@ use fatewire_sys::ptrace::{Registers, Resume, Tracee};
 use foldhash::HashMap;
 
 use crate::abi::PAGE;
-use crate::trace::memory::calls::{Call, may_inspect, span};
+use crate::trace::memory::calls::{Call, has, may_inspect, span};
 use crate::trace::seccomp::filter::{ARCHITECTURE_X86_64, X32_CALLS};
 use crate::trace::{Handled, Phase, Tracer, Unhandled};
 
@@ -81,6 +81,17 @@ impl Tracer {
         } else {
             self.answer(id, call, -libc::EINVAL)
         }
+    }
+
+    /// Whether the thread's `mmap` is of a mapped file. Such a mapping would be neither a copy nor current, since the
+    /// kernel's cache follows some writes and misses others.
+    pub(in crate::trace) fn maps_mapped_file(&self, id: Tracee) -> std::io::Result<bool> {
+        if self.mapped.devices.is_empty() {
+            return Ok(false);
+        }
+        let call = id.registers()?;
+        Ok(!has(call.r10, libc::MAP_ANONYMOUS)
+            && matches!(self.is_mapped_file(id, call.r8 & u64::from(u32::MAX)), Ok(true)))
     }
 
     /// Restores the count register after a batch was shortened.
