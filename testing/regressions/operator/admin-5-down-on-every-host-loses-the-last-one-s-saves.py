@@ -1,0 +1,36 @@
+#!/usr/bin/python3
+# expected to fail: `down` stops a host's switch and blades while other hosts' tasks still need them
+"""A rack lies on three hosts, as in packaging/topology.toml. `down` runs on one after another, as for a backup.
+
+By the third host's turn no switch is left. Its program cannot save, and its mount cannot write what it has cached.
+That `down` fails when the tasks' time is up, and after `up` the volume lacks both files.
+CONTROL=1 begins with the host that has the tasks.
+"""
+
+from toolslib import *
+
+own_mounts()
+if os.environ.get("FWOP_INSIDE") == "1":
+    shutil.rmtree(ROOT)
+    os.execvpe("unshare", ["unshare", "--net", sys.executable, *sys.argv], {**os.environ, "FWOP_INSIDE": "2"})
+own_network()
+share = "processors = 1, memory = 1, storage = 1"
+hosts = Hosts(
+    {"a": f"switches = 1, {share}", "b": f"switches = 1, {share}", "c": share}, {"a": "ctl0", "b": "ctl1", "c": "ctl2"}
+)
+hosts.up()
+c, data = hosts["c"], ROOT / "data"
+need(c.healthy(), "the rack is not healthy")
+c("volume", "create", "data", "--size", "64MiB"), c("volume", "mount", "data", data)
+script = f"trap 'echo saved > {data}/saved && sync {data}/saved; exit' TERM; : > {data}/ready; sleep 1000 & wait"
+c("run", "--detach", "--local", "16MiB", "--on", "c-r0-proc0", "--", "sh", "-c", script)
+need(until((data / "ready").exists), "the program did not start")
+(data / "cached").write_text("written before the first down")
+
+for host in "cab" if CONTROL else "abc":
+    hosts[host].show("down", "--timeout", "20s" if CONTROL else "3s")
+hosts.up()
+need(c.healthy(), "the rack did not come back")
+c("volume", "mount", "data", data)
+lost = [name for name in ("saved", "cached") if not (data / name).exists()]
+verdict(lost, f"the volume lacks {lost}" if lost else "the volume has both files")

@@ -1,0 +1,44 @@
+#!/usr/bin/python3
+# expected to fail: an empty member lets a stale one pass for current
+"""A replica and a storage blade stop, as with their host. The volume gets other blades, and is written and flushed.
+
+After `down`, the other two replicas' logs are lost, so `up` goes on from the first one's. Every storage blade has its
+folder intact. The volume is `healthy`, with its old contents.
+CONTROL=1 leaves that replica running, so the recovery forgets nothing.
+"""
+
+from oplib import *
+
+c = Cluster()
+c.up("--processors", 1, "--memory", 2, "--storage", 4, "--pipelines", 2)
+c("volume", "create", "v", "--size", "4MiB", "--on", "r0-disk0,r0-disk1")
+c.fill("v", "old")
+
+
+def is_whole_without(*blades):
+    volume = c.named("volumes", "v")
+    return volume["state"] == "healthy" and not set(blades) & set(volume["blades"])
+
+
+def has_applied_everything():
+    replicas = json.loads(c("controller", "list", "--json"))
+    return len({rack["applied"] for replica in replicas for rack in replica["racks"]}) == 1
+
+
+need(until(has_applied_everything), "a replica lags")
+if not CONTROL:
+    c.kill("ctl2")
+c.kill("r0-disk0")
+need(until(lambda: is_whole_without("r0-disk0")), "the volume was not rebuilt")
+c.fill("v", "new")
+c("drain", "r0-disk1")
+time.sleep(3)  # The drained blade frees its copy.
+c("down")
+
+for name in ("ctl0", "ctl1"):
+    shutil.rmtree(c.dir / "parts" / name)
+c.up()
+is_healthy = c.healthy(15)
+got = c.reads("v") if is_healthy else "nothing"
+print(c("volume", "list"))
+verdict(isinstance(got, dict) and got != {"new": 256}, f"the volume reads {got}")
