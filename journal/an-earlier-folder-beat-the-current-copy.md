@@ -12,8 +12,7 @@ Each promotion moves the version ahead to the wall clock in milliseconds, so a l
 Refusing terms that the log has not recorded was rejected: a crash between adopting a term and committing it leaves just such a copy. So was advancing the sequence
 number, since two recoveries could pick the same one.
 
-**Left.** A *controller replica's* folder from a later backup still wins, because Raft's terms repeat in the same way (operator-9b). Raising the vote's term to the clock when
-all replicas recover together should fix that. It has not been tried.
+A controller replica's folder won in the same way, which has [its own entry](an-abandoned-log-won.md).
 
 **Cost.** One more round trip and sync when a volume drops or gains a member.
 

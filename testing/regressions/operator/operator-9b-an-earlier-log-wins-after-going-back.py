@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: after the whole cluster has gone back to a backup, one replica's folder from a later backup wins
 # variants: MODE=running
 """Runs operator-9 on a controller replica's folder, in place of a storage blade's."""
 

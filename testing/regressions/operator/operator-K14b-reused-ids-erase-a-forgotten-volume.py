@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: a second start on an old controller log erases the volumes whose ids that log has used again
 """Runs operator-K14 with two starts on the old logs."""
 
 import os

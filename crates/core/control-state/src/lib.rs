@@ -277,6 +277,7 @@ impl Rack {
         self.state.leaps += 1;
         self.state.view.version.0 += LEAP;
         self.state.view.last_id += LEAP;
+        self.record(Change::LeaptTo(self.state.view.last_id));
         self.state.history.skip(LEAP);
         self.end_switches("its tables may hold rows that the controller has lost");
         self.take_update()

@@ -1,6 +1,6 @@
 //! Opens the snapshots and replays the Raft logs of earlier releases.
 //!
-//! A snapshot states its format, and this module reads formats 1 to 4. A log must replay exactly as it first ran,
+//! A snapshot states its format, and this module reads formats 1 to 6. A log must replay exactly as it first ran,
 //! because its later entries refer to ids and placements that its earlier entries produced. So the behaviour of
 //! commands is versioned by a number, called the *rules*. Code that changes what a command does must check
 //! [`Rack::follows`], and keep the old behaviour for the entries before the one that raised that number.
@@ -12,7 +12,7 @@ use crate::departures::Departures;
 use crate::state::State;
 use crate::{CommandResult, Rack, Settings, invalid};
 use fatewire_wire::service::{Launch, Workload};
-use fatewire_wire::view::PartKind;
+use fatewire_wire::view::{LEAP, PartKind};
 use fatewire_wire::{Boot, PartId, RegionId, TenantId, stored};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::collections::BTreeMap;
@@ -100,12 +100,12 @@ fn convert_command_line(launch: &mut Launch) {
     }
 }
 
-/// Deserializes a value that was stored before format 5.
-struct Old<T>(T);
+/// Deserializes a value that was stored in `FORMAT`.
+struct Old<const FORMAT: u8, T>(T);
 
-impl<'de, T: Deserialize<'de>> Deserialize<'de> for Old<T> {
+impl<'de, const FORMAT: u8, T: Deserialize<'de>> Deserialize<'de> for Old<FORMAT, T> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        stored::read_old(|| T::deserialize(deserializer)).map(Old)
+        stored::read_format(FORMAT, || T::deserialize(deserializer)).map(Old)
     }
 }
 
@@ -115,23 +115,24 @@ type AllDepartures = BTreeMap<RegionId, Departures>;
 /// A snapshot in any format. Formats 2 to 4 stored their new fields after the [`State`] of format 1.
 #[derive(Deserialize)]
 enum Stored {
-    V1(Old<State>),
-    V2(Old<(State, Pins, JoinAttempts)>),
-    V3(Old<(State, Pins, JoinAttempts)>),
-    V4(Old<(State, Pins, JoinAttempts, AllDepartures)>),
-    V5(State),
+    V1(Old<1, State>),
+    V2(Old<2, (State, Pins, JoinAttempts)>),
+    V3(Old<3, (State, Pins, JoinAttempts)>),
+    V4(Old<4, (State, Pins, JoinAttempts, AllDepartures)>),
+    V5(Old<5, State>),
+    V6(State),
 }
 
 impl Serialize for Rack {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_newtype_variant("Stored", 4, "V5", &self.state)
+        serializer.serialize_newtype_variant("Stored", 5, "V6", &self.state)
     }
 }
 
 impl<'de> Deserialize<'de> for Rack {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let mut state = match Stored::deserialize(deserializer)? {
-            Stored::V1(Old(state)) | Stored::V5(state) => state,
+            Stored::V1(Old(state)) | Stored::V5(Old(state)) | Stored::V6(state) => state,
             Stored::V2(Old((state, pins, join_attempts))) | Stored::V3(Old((state, pins, join_attempts))) => {
                 State { pins, join_attempts, ..state }
             }
@@ -139,6 +140,10 @@ impl<'de> Deserialize<'de> for Rack {
                 State { pins, join_attempts, departures, ..state }
             }
         };
+        // Before format 6 the ids jumped only at a leap, so their distance shows which came before it.
+        if state.leaps > 0 && state.view.leapt_to == 0 {
+            state.view.leapt_to = state.view.last_id - LEAP / 2;
+        }
         // A group's row had no tenant before format 5.
         for row in state.view.groups.values_mut() {
             row.tenant = TenantId::of(&state.regions[&row.region].tenant);

@@ -1,13 +1,16 @@
 //! Applies the commands that create, delete, untaint and reset regions and volumes.
 
-use crate::migrate::RULES_OF_PROTOCOL_2;
+use crate::migrate::{RULES_OF_PROTOCOL_2, RULES_OF_PROTOCOL_3};
 use crate::shares::Table;
 use crate::state::{RegionInfo, RegionKind, count, show};
 use crate::{CommandResult, Rack, check_name, invalid};
 use fatewire_wire::class::Placement;
 use fatewire_wire::command::{NewRegion, Refusal, RegionName};
-use fatewire_wire::view::{RegionRow, RegionState};
+use fatewire_wire::view::{Change, RegionRow, RegionState, Tombstone};
 use fatewire_wire::*;
+
+/// A storage blade that is away while more volumes than this are deleted keeps its copies of the earliest.
+const TOMBSTONES_MAX: usize = 4096;
 
 pub(crate) fn empty_row() -> RegionRow {
     RegionRow { state: RegionState::Sound, generation: Generation(0), extents: Vec::new() }
@@ -98,9 +101,25 @@ impl Rack {
             return invalid(format!("{title} is mapped by {tasks}; stop them first, as with `fatewire stop {task}`"));
         }
         self.log_region(id, "was deleted");
+        if durable && self.follows(RULES_OF_PROTOCOL_3) {
+            self.add_tombstone(id);
+        }
         self.unlink_emptied(id);
         self.free_region(id);
         Ok(())
+    }
+
+    fn add_tombstone(&mut self, volume: RegionId) {
+        let view = self.view();
+        let extents = &view.regions[&volume].extents;
+        let Some((first, last)) = extents.first().zip(extents.last()) else { return };
+        let added = Change::Tombstone(first.group, Some(Tombstone { last: last.group, version: view.version }));
+        if view.tombstones.len() >= TOMBSTONES_MAX
+            && let Some((oldest, _)) = view.tombstones.iter().min_by_key(|(_, it)| it.version)
+        {
+            self.record(Change::Tombstone(*oldest, None));
+        }
+        self.record(added);
     }
 
     pub(crate) fn free_groups(&mut self, id: RegionId) {

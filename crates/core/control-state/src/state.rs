@@ -54,6 +54,9 @@ pub(crate) struct State {
     /// How each task ended, for the tasks whose end is waiting for the switch's survey.
     #[serde(deserialize_with = "stored::since_5")]
     pub pending_ends: BTreeMap<TaskId, TaskEnd>,
+    /// How far [`View::last_id`] is ahead of the ids that were counted. See [`crate::ids`].
+    #[serde(deserialize_with = "stored::since_6")]
+    pub skipped_ids: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -186,6 +189,7 @@ impl State {
             departures: BTreeMap::new(),
             rules: crate::RULES,
             pending_ends: BTreeMap::new(),
+            skipped_ids: 0,
         }
     }
 

@@ -49,6 +49,13 @@ pub enum Record {
         /// A random number from the leader, which picks the origin of the log's ids if it has none yet.
         random: u64,
     },
+    /// A leader commits this before its first command, to tell its history from any other that has the same terms.
+    Mark {
+        /// A random number, which also says how many ids to skip.
+        random: u64,
+        /// The leader's wall clock.
+        unix_ns: u64,
+    },
 }
 
 impl fmt::Display for Record {
@@ -58,6 +65,7 @@ impl fmt::Display for Record {
             Self::Leap => f.write_str("leap"),
             Self::Origin => f.write_str("origin"),
             Self::Rules { rules, .. } => write!(f, "rules {rules}"),
+            Self::Mark { random, .. } => write!(f, "mark {random:x}"),
         }
     }
 }

@@ -1,7 +1,7 @@
-//! Reading commands and rows that were stored before controller state format 5.
+//! Reading commands and rows that were stored in an earlier format of the controller's state.
 //!
 //! Postcard stores a struct as its fields in order, without names, so a reader must know which fields to expect. A field
-//! that is new in format 5 says so with one of these functions:
+//! that is new in format 5 or 6 says so with one of these functions:
 //!
 //! ```
 //! #[derive(serde::Deserialize)]
@@ -25,15 +25,25 @@ use std::cell::Cell;
 
 thread_local! {
     /// Serde passes no context to a derived reader, so the format being read is kept here.
-    static READING_OLD: Cell<bool> = const { Cell::new(false) };
+    static FORMAT: Cell<u8> = const { Cell::new(u8::MAX) };
 }
 
 /// Runs `read`, which decodes data that was stored before format 5.
 pub fn read_old<T>(read: impl FnOnce() -> T) -> T {
-    let before = READING_OLD.replace(true);
+    read_format(4, read)
+}
+
+/// Runs `read`, which decodes data that was stored in `format`.
+pub fn read_format<T>(format: u8, read: impl FnOnce() -> T) -> T {
+    let before = FORMAT.replace(format);
     let value = read();
-    READING_OLD.set(before);
+    FORMAT.set(before);
     value
+}
+
+/// Reads a field of a snapshot that is new in format 6. Older data lacks it, and gets the type's default.
+pub fn since_6<'de, T: Deserialize<'de> + Default, D: Deserializer<'de>>(from: D) -> Result<T, D::Error> {
+    if FORMAT.get() < 6 { Ok(T::default()) } else { T::deserialize(from) }
 }
 
 /// Reads a field that is new in format 5. Older data lacks it, and gets the type's default.
@@ -46,5 +56,5 @@ pub fn changed_in_5<'de, Old: Deserialize<'de>, T: Deserialize<'de>, D: Deserial
     from: D,
     convert: impl FnOnce(Old) -> T,
 ) -> Result<T, D::Error> {
-    if READING_OLD.get() { Old::deserialize(from).map(convert) } else { T::deserialize(from) }
+    if FORMAT.get() < 5 { Old::deserialize(from).map(convert) } else { T::deserialize(from) }
 }

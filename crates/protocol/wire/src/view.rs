@@ -266,54 +266,14 @@ pub const LEAP: u64 = 1 << 40;
 /// Each controller log counts its ids from a random origin. Origins are multiples of this.
 pub const ORIGIN_STEP: u64 = 1 << 32;
 
-/// Tracks which ids the present controller log has handed out, as opposed to those of an earlier log that was lost.
-///
-/// The rows do not state the log's origin. So this records each block of [`ORIGIN_STEP`] ids in which an update has
-/// shown an id.
-#[derive(Clone, Debug, Default)]
-pub struct OwnIds {
-    steps: BTreeSet<u64>,
-    last: u64,
-    /// The last id as of the first update, and the groups of volumes that any update has shown.
-    first: Option<u64>,
-    volumes: BTreeSet<GroupId>,
-}
-
-impl OwnIds {
-    /// Records the ids that `update` shows to be in use.
-    pub fn note(&mut self, update: &Update) {
-        let groups =
-            update.changes.iter().filter_map(|it| if let Change::Group(id, _) = it { Some(id.0) } else { None });
-        let used = groups.chain([update.last_id]).filter(|id| !id.is_multiple_of(ORIGIN_STEP));
-        self.steps.extend(used.map(|id| id / ORIGIN_STEP));
-        self.last = update.last_id;
-        self.first = self.first.or(Some(update.last_id).filter(|_| !update.changes.is_empty()));
-        for change in &update.changes {
-            if let Change::Group(id, Some(GroupRow { floor: Some(_), .. })) = change {
-                self.volumes.insert(*id);
-            }
-        }
-    }
-
-    /// Whether the present log has handed out `id`.
-    pub fn contains(&self, id: u64) -> bool {
-        id <= self.last && self.steps.contains(&(id / ORIGIN_STEP))
-    }
-
-    /// Whether a volume's group that has no row has been deleted, and not forgotten.
-    ///
-    /// A forced recovery may have lost the entry that made it. A log that was restored from a backup may have given its
-    /// id to something else since the first update.
-    pub fn has_deleted(&self, group: GroupId) -> bool {
-        let is_settled = Some(group.0) <= self.first && !predates_leap(group, self.last);
-        self.contains(group.0) && (self.volumes.contains(&group) || is_settled)
-    }
-}
-
-/// Whether the ids have leapt between the making of `group` and `last_id`. An id from a lost entry is less than a
-/// whole leap behind.
-pub fn predates_leap(group: GroupId, last_id: u64) -> bool {
-    last_id.saturating_sub(group.0) >= LEAP / 2
+/// The mirror groups of a volume that has been deleted. A storage blade's copy is erased only on such a record, since a
+/// group that the controller does not know may be one that it has forgotten.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tombstone {
+    /// The volume's last group. Its groups have consecutive ids.
+    pub last: GroupId,
+    /// The version of the rows before the deletion.
+    pub version: Version,
 }
 
 /// A rack's rows at one version.
@@ -347,6 +307,12 @@ pub struct View {
     /// The emulated latency and bandwidth of the links that carry pages.
     #[serde(deserialize_with = "stored::since_5")]
     pub fabric: Fabric,
+    /// The volumes that were deleted last, each under the id of its first group.
+    #[serde(deserialize_with = "stored::since_6")]
+    pub tombstones: BTreeMap<GroupId, Tombstone>,
+    /// The ids up to this one were handed out before the last [`LEAP`].
+    #[serde(deserialize_with = "stored::since_6")]
+    pub leapt_to: u64,
 }
 
 /// Sets one row of a [`View`], or removes it if the value is `None`.
@@ -364,6 +330,8 @@ pub enum Change {
     /// Adds the step to [`View::pending`] if the flag is set, and otherwise removes it.
     Pending(Pending, bool),
     Fabric(Fabric),
+    Tombstone(GroupId, Option<Tombstone>),
+    LeaptTo(u64),
 }
 
 /// The changes of one committed command, which take effect together.
@@ -398,6 +366,8 @@ impl View {
             Change::Pending(step, true) => _ = self.pending.insert(*step),
             Change::Pending(step, false) => _ = self.pending.remove(step),
             Change::Fabric(fabric) => self.fabric = fabric.clone(),
+            Change::Tombstone(first, row) => put(&mut self.tombstones, first, row),
+            Change::LeaptTo(id) => self.leapt_to = *id,
         }
     }
 
@@ -431,8 +401,19 @@ impl View {
             .chain(rows(&self.services, &newer.services, Change::Service))
             .chain(rows(&self.links, &newer.links, Change::Link))
             .chain((self.fabric != newer.fabric).then(|| Change::Fabric(newer.fabric.clone())))
+            .chain(rows(&self.tombstones, &newer.tombstones, Change::Tombstone))
+            .chain((self.leapt_to != newer.leapt_to).then_some(Change::LeaptTo(newer.leapt_to)))
             .chain(steps.map(|step| Change::Pending(*step, newer.pending.contains(step))));
         Update { version: newer.version, last_id: newer.last_id, changes: changes.collect() }
+    }
+
+    /// Whether the copies of `group` on blades of this kind may be freed, because it is gone for good. A group without a
+    /// row may also be newer than these rows.
+    pub fn has_deleted(&self, group: GroupId, kind: PartKind) -> bool {
+        match kind {
+            PartKind::Storage => self.tombstones.range(..=group).next_back().is_some_and(|(_, it)| group <= it.last),
+            _ => group.0 <= self.last_id && !self.groups.contains_key(&group),
+        }
     }
 
     /// The part's row, if that incarnation of it has not been declared dead.

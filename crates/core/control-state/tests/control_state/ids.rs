@@ -1,11 +1,11 @@
-//! Tests the random origin from which a log counts its ids.
+//! Tests that ids do not repeat in a log that is new or has gone back, and which groups count as deleted.
 
 use crate::rig::*;
 use fatewire_control_state::RULES;
-use fatewire_wire::Identity;
 use fatewire_wire::command::{Command, NewRegion, NewTask};
 use fatewire_wire::controller::RequestId;
-use fatewire_wire::view::{OwnIds, PartKind, Update, View};
+use fatewire_wire::view::PartKind;
+use fatewire_wire::{GroupId, Identity};
 
 /// A rack with a new log, whose first entry picked its origin with this random number.
 fn log(random: u64) -> Rig {
@@ -24,7 +24,7 @@ fn nameless() -> NewTask {
 }
 
 #[test]
-fn a_new_log_neither_repeats_nor_claims_the_ids_of_a_lost_one() {
+fn a_new_log_does_not_repeat_the_ids_of_a_lost_one() {
     let mut logs = [old_log(), log(1 << 10), log(1 << 20), old_log(), log(1025)];
     // A forced recovery from blank disks begins its log with a leap.
     let leap = logs[3].rack.leap();
@@ -33,13 +33,7 @@ fn a_new_log_neither_repeats_nor_claims_the_ids_of_a_lost_one() {
     let ids = logs.each_mut().map(|rig| rig.add(nameless()).task.0);
     for (rig, own) in logs.iter_mut().zip(ids) {
         assert_eq!(rig.add(nameless()).name, "task-0-2");
-        let mut own_ids = OwnIds::default();
-        own_ids.note(&Update::default());
-        for _ in 0..2 {
-            own_ids.note(&View::default().diff(rig.rack.view()));
-            assert_eq!(ids.iter().filter(|id| own_ids.contains(**id)).collect::<Vec<_>>(), [&own]);
-            rig.rack.leap();
-        }
+        assert_eq!(ids.iter().filter(|id| **id == own).count(), 1);
         assert!(own < 1 << 53);
         let stored = fatewire_wire::encode(&rig.rack);
         assert_eq!(fatewire_wire::decode(&stored).ok().as_ref(), Some(&rig.rack));
@@ -75,30 +69,59 @@ fn a_log_that_has_gone_back_to_a_backup_does_not_repeat_versions_once_it_promote
     assert!(start(TUESDAY_NS + 1_000_000_000, 0) > start(TUESDAY_NS, 50));
 }
 
+fn create_volume(rig: &mut Rig, name: &str) -> Vec<GroupId> {
+    rig.create(NewRegion { durable: true, ..region(name, "mirrored", &[]) });
+    rig.shown(name).extents.iter().map(|extent| extent.group).collect()
+}
+
+fn deleted(rig: &Rig, groups: &[GroupId]) -> usize {
+    groups.iter().filter(|group| rig.rack.view().has_deleted(**group, PartKind::Storage)).count()
+}
+
 #[test]
 fn a_forgotten_volume_does_not_count_as_deleted() {
-    let create = |rig: &mut Rig, name| {
-        rig.create(NewRegion { durable: true, ..region(name, "mirrored", &[]) });
-        rig.shown(name).extents[0].group
-    };
-    let follow = |own_ids: &mut OwnIds, rig: &Rig| own_ids.note(&View::default().diff(rig.rack.view()));
     for leaps in [false, true] {
-        let (mut rig, mut own_ids) = (Rig::new(), OwnIds::default());
-        let deleted = create(&mut rig, "deleted");
-        rig.ok(Command::Delete { name: named("deleted"), durable: true });
-        let kept = create(&mut rig, "kept");
-        let forgotten = create(&mut Rig::around(rig.rack.clone()), "forgotten");
+        let mut rig = Rig::new();
+        let [before, gone, after] = ["before", "gone", "after"].map(|name| create_volume(&mut rig, name));
+        rig.ok(Command::Delete { name: named("gone"), durable: true });
+        let forgotten = create_volume(&mut Rig::around(rig.rack.clone()), "forgotten");
         if leaps {
             let leap = rig.rack.leap();
             rig.follower.apply(&leap);
         }
-        follow(&mut own_ids, &rig);
-        assert!(!own_ids.has_deleted(forgotten));
+        while rig.rack.view().last_id < forgotten[forgotten.len() - 1].0 {
+            rig.add(nameless());
+        }
+        assert_eq!([&before, &gone, &after, &forgotten].map(|groups| deleted(&rig, groups)), [0, gone.len(), 0, 0]);
+    }
+}
+
+#[test]
+fn the_volume_that_was_deleted_first_loses_its_tombstone_first() {
+    let mut rig = Rig::new();
+    let (oldest, mut others) = (create_volume(&mut rig, "oldest"), Vec::new());
+    let delete = |rig: &mut Rig, name| rig.ok(Command::Delete { name: named(name), durable: true });
+    while others.len() < 2 || deleted(&rig, &others[..1]) > 0 {
+        others.push(create_volume(&mut rig, "other")[0]);
+        delete(&mut rig, "other");
+    }
+    delete(&mut rig, "oldest");
+    create_volume(&mut rig, "other");
+    delete(&mut rig, "other");
+    assert_eq!((deleted(&rig, &oldest), deleted(&rig, &others)), (oldest.len(), 4094));
+}
+
+#[test]
+fn skips_change_neither_the_origin_nor_the_names_of_tasks_and_keep_ids_exact() {
+    for mut rig in [old_log(), log(7 << 18)] {
         rig.add(nameless());
-        rig.ok(Command::Delete { name: named("kept"), durable: true });
-        rig.add(nameless());
-        follow(&mut own_ids, &rig);
-        assert!(own_ids.contains(forgotten.0));
-        assert_eq!([deleted, kept, forgotten].map(|group| own_ids.has_deleted(group)), [!leaps, true, false]);
+        let (origin, mut rack) = (rig.rack.origin(), rig.rack.clone());
+        for random in 1..1_000_000_u64 {
+            rack.skip_ids(random.wrapping_mul(0x9e37_79b9_7f4a_7c15));
+        }
+        let mut rig = Rig::around(rack);
+        let admitted = rig.add(nameless());
+        assert!((1 << 52..1 << 53).contains(&admitted.task.0));
+        assert_eq!((rig.rack.origin(), &*admitted.name), (origin, "task-0-2"));
     }
 }

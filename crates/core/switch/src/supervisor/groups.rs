@@ -5,7 +5,7 @@ use crate::group::Served;
 use crate::mail::{Assignment, Commit, Exposed, Holder, Mail, Message};
 use fatewire_wire::command::{Command, Outcome, Refusal};
 use fatewire_wire::controller::RequestId;
-use fatewire_wire::view::{Change, GroupRow, PartKind, Update, View, predates_leap};
+use fatewire_wire::view::{Change, GroupRow, PartKind, Update, View};
 use fatewire_wire::{Epoch, GroupId, Incarnation, Io, Lane, MapId, PartId, PipelineId, RegionId, SwitchEpoch, Time};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -56,7 +56,7 @@ impl Groups {
         Assignment {
             row: row.clone(),
             version: view.version,
-            predates_leap: predates_leap(id, view.last_id),
+            predates_leap: id.0 <= view.leapt_to,
             members: row.members.iter().filter_map(|member| holder(member.part)).collect(),
             rebuild_target: row.rebuild_target.and_then(|rebuild_target| {
                 holder(rebuild_target.part).filter(|holder| holder.incarnation == rebuild_target)

@@ -137,7 +137,6 @@ impl Supervisor {
         }
         (self.observer)(update);
         base.loader.apply(now, view, update);
-        base.watch.own_ids.note(update);
         if update.changes.iter().any(|change| matches!(change, Change::Part(..))) {
             base.watch.follow(now, view, me, io);
         }

@@ -7,6 +7,7 @@ mod relay;
 pub use elections::Waiter;
 
 use super::disk::{Disk, DiskError};
+use super::lineage::Lineage;
 use super::log::Log;
 use super::machine::{self, Reader, StateMachine};
 use super::peers::{Network, Peers, Rejection};
@@ -60,6 +61,8 @@ pub struct Group {
     outbox: Outbox,
     /// See [`LogStatus::in_touch`].
     in_touch: AtomicBool,
+    /// The last term in which this replica has committed its [`Record::Mark`].
+    marked: tokio::sync::Mutex<u64>,
 }
 
 impl Group {
@@ -80,6 +83,7 @@ impl Group {
             redirected: Default::default(),
             outbox,
             in_touch: AtomicBool::new(false),
+            marked: Default::default(),
         });
         let running = group.clone();
         tokio::spawn(async move {
@@ -272,15 +276,27 @@ impl Group {
         }
         // The leader may have changed while the command waited for its turn.
         let raft = self.leading()?;
-        if self.reader.summary().rules < RULES {
-            self.commit(raft, Record::Rules { rules: RULES, random: rand::random() }).await?;
-        }
+        self.begin_term(raft).await?;
         let calls::Clocks { monotonic, unix_ns } = calls::Clocks::read();
         if monotonic >= expires {
             let me = self.peers.name(self.peers.me);
             return Err(NotLeader::NoLeader(format!("the command reached the leader, {me}, too late")));
         }
         self.commit(raft, Record::Command { sender, id, command, unix_ns }).await?.ok_or_else(|| self.deposed())
+    }
+
+    /// Commits the records that must precede a leader's first command, unless that is done.
+    async fn begin_term(&self, raft: &Raft) -> Result<(), NotLeader> {
+        let mut marked = self.marked.lock().await;
+        let term = self.leading()?.metrics().borrow_watched().current_term;
+        if *marked != term {
+            if self.reader.summary().rules < RULES {
+                self.commit(raft, Record::Rules { rules: RULES, random: rand::random() }).await?;
+            }
+            self.commit(raft, Record::Mark { random: rand::random(), unix_ns: calls::Clocks::read().unix_ns }).await?;
+            *marked = term;
+        }
+        Ok(())
     }
 
     async fn commit(&self, raft: &Raft, record: Record) -> Result<Option<Outcome>, NotLeader> {
@@ -364,7 +380,7 @@ impl Group {
         }
     }
 
-    fn log_status(&self) -> LogStatus {
+    fn log_status(&self) -> (LogStatus, Lineage) {
         let led = self.raft.get().and_then(|raft| {
             let metrics = raft.metrics();
             let metrics = metrics.borrow_watched();
@@ -374,7 +390,8 @@ impl Group {
         let partner = voters::partner(&image.voters(), self.peers.me);
         let (leads, forced) = (led.is_some() && led == image.vote, !member && self.recovery.is_forced());
         let (in_touch, origin) = (self.in_touch.load(Relaxed), self.reader.summary().origin.or(self.recovery.origin()));
-        LogStatus { member, leads, forced, vote: image.vote, last: image.last(), partner, in_touch, origin }
+        let (vote, last) = (image.vote, image.last());
+        (LogStatus { member, leads, forced, vote, last, partner, in_touch, origin }, Lineage::of(&image))
     }
 
     /// Handles a call from another replica, and returns the frame with the answer. A replica that is still recovering

@@ -4,6 +4,7 @@
 //! and snapshots, and replays the entries that it has missed whenever it is read. A slow query therefore never delays a
 //! commit.
 
+use super::lineage::Lineage;
 use super::log::{Image, Log};
 use super::{EncodedState, Entry, LogId, Membership, Record, Snapshot, Types, era};
 use crate::front::{Mail, Outbox};
@@ -25,10 +26,24 @@ use std::sync::atomic::{AtomicBool, Ordering};
 #[derive(Clone)]
 struct State {
     rack: Rack,
+    lineage: Lineage,
     meta: SnapshotMetaOf<Types>,
 }
 
 impl State {
+    fn before_log(rack: Rack) -> Self {
+        Self { rack, lineage: Lineage::default(), meta: SnapshotMetaOf::<Types>::default() }
+    }
+
+    fn decode(meta: &SnapshotMetaOf<Types>, snapshot: &[u8]) -> postcard::Result<Self> {
+        let (lineage, rack) = Lineage::split(snapshot)?;
+        Ok(Self { rack: postcard::from_bytes(rack)?, lineage, meta: meta.clone() })
+    }
+
+    fn encode(&self) -> postcard::Result<Vec<u8>> {
+        postcard::to_extend(&self.rack, self.lineage.encode()?)
+    }
+
     /// How many times the rack's counters jump when `entry` is applied next.
     fn leaps_at(&self, entry: &Entry) -> u64 {
         let recorded = matches!(&entry.payload, EntryPayload::Normal(record) if matches!(**record, Record::Leap));
@@ -42,6 +57,7 @@ impl State {
             drop(self.rack.leap());
         }
         self.meta.last_log_id = Some(entry.log_id);
+        self.lineage.apply(entry);
         match &entry.payload {
             EntryPayload::Blank => {}
             EntryPayload::Membership(members) => {
@@ -55,6 +71,7 @@ impl State {
                 Record::Leap => {}
                 Record::Origin => self.rack.replay_origin(),
                 Record::Rules { rules, random } => self.rack.raise_rules(*rules, *random),
+                Record::Mark { random, .. } => self.rack.skip_ids(*random),
             },
         }
         (None, None)
@@ -65,8 +82,8 @@ impl State {
 /// no command before it has committed the entry that picks the origin.
 pub fn origin(image: &Image, empty: Rack) -> Option<u64> {
     let mut state = match &image.snapshot {
-        Some((meta, rows)) => State { rack: postcard::from_bytes(rows).ok()?, meta: meta.clone() },
-        None => State { rack: empty, meta: SnapshotMetaOf::<Types>::default() },
+        Some((meta, rows)) => State::decode(meta, rows).ok()?,
+        None => State::before_log(empty),
     };
     let mut later = image.entries.range(state.meta.last_log_id.next_index()..);
     state.rack.origin().or_else(|| later.find_map(|(_, entry)| state.apply(entry, drop).0.and(state.rack.origin())))
@@ -139,7 +156,7 @@ pub struct Reader {
 impl Reader {
     /// Creates a reader for a rack to which no entry has been applied.
     pub fn new(rack: Rack) -> Arc<Self> {
-        let state = Mutex::new(State { rack, meta: SnapshotMetaOf::<Types>::default() });
+        let state = Mutex::new(State::before_log(rack));
         let (backlog, caught_up, summary, declared_at, tenants) = Default::default();
         Arc::new(Self { state, backlog, caught_up, summary, declared_at, tenants })
     }
@@ -292,7 +309,7 @@ impl RaftStateMachine<Types> for StateMachine {
     }
 
     async fn install_snapshot(&mut self, meta: &SnapshotMetaOf<Types>, rows: Arc<EncodedState>) -> io::Result<()> {
-        self.state = State { rack: postcard::from_bytes(&rows).map_err(io::Error::other)?, meta: meta.clone() };
+        self.state = State::decode(meta, &rows).map_err(io::Error::other)?;
         let copy = self.state.clone();
         *self.snapshots.reader.summary.lock() = RackSummary::of(&copy.rack);
         self.snapshots.reader.tenants.lock().clear();
@@ -319,7 +336,7 @@ impl RaftSnapshotBuilder<Types> for Snapshots {
     type SnapshotData = Arc<EncodedState>;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        let (meta, rows) = self.reader.with(|state| (state.meta.clone(), postcard::to_stdvec(&state.rack))).await;
+        let (meta, rows) = self.reader.with(|state| (state.meta.clone(), state.encode())).await;
         let snapshot = Snapshot { meta, snapshot: Arc::new(rows.map_err(io::Error::other)?.into()) };
         self.log.save_snapshot(&snapshot).await?;
         Ok(snapshot)

@@ -4,6 +4,7 @@
 pub mod disk;
 mod era;
 pub mod group;
+mod lineage;
 mod log;
 mod machine;
 pub mod peers;

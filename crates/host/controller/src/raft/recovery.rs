@@ -10,6 +10,7 @@
 #[cfg(test)]
 mod search;
 
+use super::lineage::{self, Lineage};
 use super::log::{Image, Log};
 use super::peers::Peers;
 use super::voters::{self, Voters};
@@ -31,6 +32,8 @@ use tokio::time::{Instant, sleep};
 /// How long a round of questions waits for its answers.
 const ROUND: Duration = Duration::from_millis(250);
 const ROUND_GAP: Duration = Duration::from_millis(20);
+
+type Each<T> = BTreeMap<ReplicaId, T>;
 
 /// What a replica tells a recovering replica about its vote and its log.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -55,6 +58,13 @@ impl LogStatus {
     /// Whether the log holds nothing beyond the entry with which every log begins.
     fn blank(&self) -> bool {
         self.last.next_index() <= 1
+    }
+
+    /// Counts a recovering replica as if it had an empty disk.
+    fn disown(&mut self) {
+        if !self.member {
+            *self = Self { forced: self.forced, ..Self::default() };
+        }
     }
 
     /// Whether this replica took part in every election and commit, and `replica` is its only fellow voter.
@@ -175,6 +185,8 @@ enum Obstacle {
     Differs(ReplicaId, Difference),
     /// These two replicas hold logs of different origins.
     Foreign(ReplicaId, ReplicaId),
+    /// The logs of these two replicas have forked, and neither is [`lineage::outvoted`].
+    Forked(ReplicaId, ReplicaId),
 }
 
 impl Recovery {
@@ -211,6 +223,11 @@ impl Recovery {
                  `fatewire controller replace NAME --force` sets the one that is wrong aside",
                 peers.list([*one, *other])
             ),
+            Obstacle::Forked(one, other) => format!(
+                "the logs of {} have gone different ways, as after a return to a backup; restore the right folder, \
+                 or set the wrong one aside with `fatewire controller replace NAME --force`",
+                peers.list([*one, *other])
+            ),
             Obstacle::Silent { replicas, all_blank } => {
                 let Some(first) = replicas.first().map(|id| peers.name(*id)) else {
                     return format!("{me} is catching up");
@@ -232,7 +249,7 @@ impl Recovery {
         let mut begun = false;
         loop {
             let campaigns_over = Instant::now() >= campaigns_end;
-            let (mut heard, mut refused) = ask_around(peers, rack).await;
+            let (mut heard, mut lineages, mut refused) = ask_around(peers, rack).await;
             let mut image = log.image().clone();
             let mut abandoned = self.abandoned.lock().clone();
             let forced = !abandoned.is_empty();
@@ -247,6 +264,16 @@ impl Recovery {
                 },
             );
             refused.extend(take_foreign(&mut heard, peers.me));
+            lineages.insert(peers.me, Lineage::of(&image));
+            lineages.retain(|id, _| heard.contains_key(id));
+            for id in lineage::outvoted(&lineages, |id| heard[&id].member) {
+                lineages.remove(&id);
+                heard.entry(id).and_modify(LogStatus::disown);
+                if id == peers.me {
+                    image = Image::default();
+                }
+            }
+            refused.extend(take_forked(&mut heard, &lineages, peers.me));
             // A replica that is refused may be running Raft, so it is not given up until it stops.
             abandoned.retain(|id| !refused.contains_key(id));
             let round =
@@ -289,18 +316,18 @@ async fn copy_log(peers: &Peers, from: ReplicaId, rack: RackId, last: Option<Log
 }
 
 /// The status of each replica that answers with this one's charter, and why each of the others that answer is refused.
-async fn ask_around(peers: &Peers, rack: RackId) -> (BTreeMap<ReplicaId, LogStatus>, BTreeMap<ReplicaId, Obstacle>) {
+async fn ask_around(peers: &Peers, rack: RackId) -> (Each<LogStatus>, Each<Lineage>, Each<Obstacle>) {
     let deadline = Instant::now() + ROUND + peers.timing.slack() * 2;
     let ask = |id| async move { Some((id, peers.call(id, rack, PeerCall::LogStatus, deadline).await.ok()?)) };
-    let answers: Vec<Option<(_, (Charter, LogStatus))>> = join_all(peers.others().map(ask)).await;
-    let (mut heard, mut differing) = (BTreeMap::new(), BTreeMap::new());
-    for (id, (charter, log_status)) in answers.into_iter().flatten() {
+    let answers: Vec<Option<(_, (Charter, _))>> = join_all(peers.others().map(ask)).await;
+    let (mut heard, mut lineages, mut differing) = (Each::new(), Each::new(), Each::new());
+    for (id, (charter, (log_status, lineage))) in answers.into_iter().flatten() {
         match peers.charter.difference(&charter) {
-            None => _ = heard.insert(id, log_status),
+            None => _ = (heard.insert(id, log_status), lineages.insert(id, lineage)),
             Some(difference) => _ = differing.insert(id, Obstacle::Differs(id, difference)),
         }
     }
-    (heard, differing)
+    (heard, lineages, differing)
 }
 
 /// Removes the replicas whose logs have another origin than this one's, or than a member's if this one's has none. Terms
@@ -310,6 +337,15 @@ fn take_foreign(heard: &mut BTreeMap<ReplicaId, LogStatus>, me: ReplicaId) -> Ve
     let Some((.., holder, origin)) = origins.max() else { return Vec::new() };
     let foreign = heard.extract_if(.., |_, it| it.origin.is_some_and(|theirs| theirs != origin));
     foreign.map(|(id, _)| (id, Obstacle::Foreign(holder, id))).collect()
+}
+
+/// Removes the other replicas whose logs have forked from any that is left.
+fn take_forked(heard: &mut Each<LogStatus>, lineages: &Each<Lineage>, me: ReplicaId) -> Vec<(ReplicaId, Obstacle)> {
+    let rival = |lineage| lineages.iter().find(|(_, other)| other.has_forked_from(lineage)).map(|(id, _)| *id);
+    let others = lineages.iter().filter(|(id, _)| **id != me);
+    let forked: Vec<_> = others.filter_map(|(id, it)| Some((*id, Obstacle::Forked(rival(it)?, *id)))).collect();
+    heard.retain(|id, _| forked.iter().all(|(other, _)| other != id));
+    forked
 }
 
 /// Prepares an adopted log for use. An empty log gets its first entry, which is the same on every replica.

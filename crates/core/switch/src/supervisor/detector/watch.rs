@@ -8,7 +8,7 @@ use fatewire_wire::blade::{FromBlade, ToBlade};
 use fatewire_wire::machine::StallProbe;
 use fatewire_wire::processor::{Answer, Question};
 use fatewire_wire::redial::{Backoff, Redial};
-use fatewire_wire::view::{GroupRow, OwnIds, PartKind, PartRow, PartState, View};
+use fatewire_wire::view::{GroupRow, PartKind, PartRow, PartState, View};
 use fatewire_wire::{Closure, Epoch, Event, GroupId, Incarnation, Io, Lane, PartId, SwitchEpoch, Time, decode};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -130,7 +130,6 @@ pub struct Watch {
     /// The blades that answered during this turn on a link that replaced a stale one. The pipelines' links to them may
     /// be stale too.
     pub returned: Vec<Incarnation>,
-    pub own_ids: OwnIds,
     /// The stray copies that blades have just listed. Each stays until its group says that it is not needed.
     pub strays: Vec<(GroupId, PartId)>,
 }
@@ -155,7 +154,6 @@ impl Watch {
             switch_epoch: SwitchEpoch(0),
             peers: BTreeMap::new(),
             returned: Vec::new(),
-            own_ids: OwnIds::default(),
             strays: Vec::new(),
         }
     }
@@ -389,13 +387,7 @@ impl Watch {
                         let strays =
                             groups.iter().filter(|id| view.groups.get(id).is_some_and(|row| is_stray(row, part)));
                         self.strays.extend(strays.map(|group| (*group, part)));
-                        // An unknown group has been deleted only if this controller log issued its id. Otherwise it is
-                        // newer than these rows, or comes from a log that was lost, and its data must be kept.
-                        let is_deleted = |group: GroupId| match row.kind {
-                            PartKind::Storage => self.own_ids.has_deleted(group),
-                            _ => self.own_ids.contains(group.0),
-                        };
-                        groups.retain(|group| !view.groups.contains_key(group) && is_deleted(*group));
+                        groups.retain(|group| view.has_deleted(*group, row.kind));
                         if !groups.is_empty() {
                             io.say(link, &ToBlade::Drop { groups, version: view.version });
                         }
