@@ -26,8 +26,7 @@ finds the same loss there, when the abandoned voter returns. A leap's vote for r
 while replica 0 led, so the vote is for no replica.
 
 **K15.** The model now has five replicas, forced recoveries, several wiped disks, and a step between choosing a log and
-storing it. It finds no loss within its budgets, and finds one if a candidate counts votes for ever. So recovery of five
-replicas still relies on that one-second limit, which needs monotonic clocks that run at about the same rate, as leases do.
+storing it. It finds no loss within its budgets, and finds one if a candidate counts votes for ever. [A second round](a-forgotten-vote.md) has since replaced that limit.
 
 **Cost.** Terms are large numbers after a leap. Each append is compared with the commit point. If one of two voters dies between the
 other's restart and the next election, it needs the third replica to recover.

@@ -56,6 +56,7 @@ pub enum Call {
 #[derive(Serialize, Deserialize)]
 pub enum PeerCall {
     Append(AppendEntriesRequest<Types>),
+    /// Is answered with the response and the replica's life, a random number that differs at each start.
     Vote(VoteRequest<Types>),
     PreVote(VoteRequest<Types>),
     Install(Vote, SnapshotMetaOf<Types>, Arc<EncodedState>),
@@ -68,6 +69,8 @@ pub enum PeerCall {
     EntriesAfter(LogId),
     /// Asks the leader to confirm that it still has a majority, and to give the length of its log.
     Confirm,
+    /// Asks for the replica's life.
+    Life,
 }
 
 /// A host's two clocks, read together.

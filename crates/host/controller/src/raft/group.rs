@@ -420,7 +420,8 @@ impl Group {
                 self.in_touch.fetch_or(matches!(answer, Ok(Ok(_))), Relaxed);
                 frame(serial, answer.map(|answer| answer.map_err(Rejection::from)))
             }
-            (PeerCall::Vote(rpc), Ok(raft)) => frame(serial, raft.vote(rpc).await),
+            (PeerCall::Vote(rpc), Ok(raft)) => frame(serial, raft.vote(rpc).await.map(|it| (it, self.peers.life))),
+            (PeerCall::Life, Ok(_)) => frame(serial, Ok::<_, String>(self.peers.life)),
             (PeerCall::PreVote(rpc), Ok(raft)) => {
                 self.probe_leader(Waiter::Rack);
                 frame(serial, raft.pre_vote(rpc).await)

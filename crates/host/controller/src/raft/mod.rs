@@ -1,6 +1,7 @@
 //! The controller's use of `openraft`: the log and its file, the state machine, the calls between replicas, and
 //! recovery.
 
+mod campaign;
 pub mod disk;
 mod era;
 pub mod group;

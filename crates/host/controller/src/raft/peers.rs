@@ -1,5 +1,6 @@
 //! Makes calls to the other replicas, and implements Raft's network with them.
 
+use super::campaign::{Campaign, Life};
 use super::log::Log;
 use super::reach::Reachability;
 use super::{EncodedState, LogId, ReplicaId, Snapshot, Types, Vote, voters};
@@ -8,6 +9,7 @@ use crate::charter::Charter;
 use crate::front::{Mail, Outbox};
 use fatewire_wire::controller::ToController;
 use fatewire_wire::{RackId, Timing, encode};
+use futures_util::FutureExt;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
@@ -64,6 +66,8 @@ struct Waiting {
 pub struct Peers {
     /// This replica.
     pub me: ReplicaId,
+    /// This start of this replica.
+    pub life: Life,
     /// The cluster's timeouts.
     pub timing: Timing,
     /// Which replicas can reach which.
@@ -79,7 +83,8 @@ impl Peers {
     /// Creates the peers of replica `me`. Calls to them go through `outbox`.
     pub fn new(me: ReplicaId, charter: Charter, timing: Timing, outbox: Outbox) -> Self {
         let turns = (0..charter.controllers.len() as u64).map(|id| (id, Default::default())).collect();
-        Self { me, timing, reachability: Reachability::default(), charter, outbox, waiting: Mutex::default(), turns }
+        let (life, reachability) = (rand::random(), Reachability::default());
+        Self { me, life, timing, reachability, charter, outbox, waiting: Mutex::default(), turns }
     }
 
     /// The number of replicas, this one included.
@@ -157,10 +162,7 @@ impl Peers {
         false
     }
 
-    /// How long after the start of a campaign its votes are still counted.
-    ///
-    /// A replica that restarts may have forgotten a vote. After this time, that vote has either elected a leader that
-    /// the other replicas know of, or can no longer have any effect.
+    /// How long to wait for a majority's answers, as in a campaign.
     pub fn campaign(&self) -> Duration {
         Duration::from_secs(1) + self.timing.slack()
     }
@@ -206,9 +208,7 @@ impl Peers {
         };
         (self.outbox)(Mail::Call(to, calls::frame(serial, call)));
         match timeout_at(deadline, answer).await {
-            // Check the deadline again. If this process was paused, the timeout can return an answer that arrived too
-            // late.
-            Ok(Ok(body)) if Instant::now() <= deadline => calls::answer(&body),
+            Ok(Ok(body)) => calls::answer(&body),
             _ => Err(format!("{} does not answer", self.name(to))),
         }
     }
@@ -244,8 +244,8 @@ pub struct Network {
     rack: RackId,
     target: ReplicaId,
     log: Log,
-    /// The group's latest campaign, and when its votes stop counting.
-    campaign: Arc<Mutex<Option<(Vote, Instant)>>>,
+    /// The group's latest campaign.
+    campaign: Arc<Mutex<Option<Arc<Campaign>>>>,
 }
 
 impl Network {
@@ -259,7 +259,7 @@ impl Network {
     }
 
     /// Sends a request for a vote, unless this replica has been dropped from the voters.
-    async fn ask_for_vote(&self, call: PeerCall, deadline: Instant) -> Sent<VoteResponse<Types>> {
+    async fn ask_for_vote<T: DeserializeOwned>(&self, call: PeerCall, deadline: Instant) -> Sent<T> {
         if !voters::may_campaign(&self.log.image().voters(), self.peers.me) {
             return Err(Unreachable::from_string("this replica is not a voter").into());
         }
@@ -302,15 +302,19 @@ impl RaftNetworkV2<Types> for Network {
     }
 
     async fn vote(&mut self, rpc: VoteRequest<Types>, _: RPCOption) -> Sent<VoteResponse<Types>> {
-        let deadline = {
-            let mut campaign = self.campaign.lock();
-            match *campaign {
-                Some((vote, _)) if vote > rpc.vote => Instant::now(),
-                Some((vote, deadline)) if vote == rpc.vote => deadline,
-                _ => campaign.insert((rpc.vote, Instant::now() + self.peers.campaign())).1,
-            }
+        let (peers, deadline) = (&self.peers, Instant::now() + self.peers.campaign());
+        let campaign = {
+            let mut latest = self.campaign.lock();
+            latest.take_if(|it| it.vote != rpc.vote);
+            latest.get_or_insert_with(|| Arc::new(Campaign::new(rpc.vote, peers.count()))).clone()
         };
-        self.ask_for_vote(PeerCall::Vote(rpc), deadline).await
+        let (response, life): (VoteResponse<Types>, Life) = self.ask_for_vote(PeerCall::Vote(rpc), deadline).await?;
+        if response.vote_granted {
+            let ask = |voter| peers.call(voter, self.rack, PeerCall::Life, deadline).map(Result::ok);
+            let counted = timeout_at(deadline, campaign.count(self.target, life, ask)).await;
+            counted.map_err(|_| Unreachable::from_string("no majority has confirmed its votes"))?;
+        }
+        Ok(response)
     }
 
     async fn pre_vote(&mut self, rpc: VoteRequest<Types>, _: RPCOption) -> Sent<VoteResponse<Types>> {

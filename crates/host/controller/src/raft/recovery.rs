@@ -18,7 +18,6 @@ use super::{Entry, LogId, ReplicaId, Vote, era};
 use crate::calls::PeerCall;
 use crate::charter::{Charter, Difference};
 use fatewire_wire::RackId;
-use fatewire_wire::timeouts::outlast;
 use futures_util::future::join_all;
 use openraft::vote::RaftLeaderId;
 use openraft::{EntryPayload, LogIdOptionExt};
@@ -83,8 +82,6 @@ struct Round<'a> {
     /// The status of this replica, and of each other replica that answered.
     heard: BTreeMap<ReplicaId, LogStatus>,
     abandoned: &'a BTreeSet<ReplicaId>,
-    /// Whether enough time has passed that no campaign in which an earlier incarnation voted can still succeed.
-    campaigns_over: bool,
     /// Whether an earlier round saw a log that was not blank. If so, every answer in this round was given after the
     /// group's first election.
     begun: bool,
@@ -129,7 +126,8 @@ impl Round<'_> {
     ///
     /// 1. A majority of the other replicas are members, and the latest leader is one of them. The leader's log then
     ///    holds every entry that this replica acknowledged and that can still be committed. The leader must be among
-    ///    them, because it may yet count an acknowledgement that only it remembers.
+    ///    them, because it may yet count an acknowledgement that only it remembers. A vote that this replica has
+    ///    forgotten is known to one of them, or does not count: see [`super::campaign`].
     /// 2. A member has this replica as its only fellow voter. That member took part in every election and commit.
     /// 3. Every replica has answered.
     /// 4. The operator has abandoned every replica that is silent.
@@ -145,7 +143,7 @@ impl Round<'_> {
         let best = self.heard.iter().max_by_key(|(id, log_status)| (log_status.last, **id == self.me));
         let (&from, best) = best.expect("a replica hears itself");
         let partner_has_all = self.heard.values().any(|log_status| log_status.vouches_for(self.me));
-        if partner_has_all || (leader_has_all && (silent.is_empty() || self.campaigns_over)) {
+        if partner_has_all || leader_has_all {
             Plan::Adopt { from, leap: false }
         } else if silent.is_empty() {
             let most_are_blank = count(|it| it.blank() && !it.member) > self.count / 2 && !best.blank();
@@ -153,7 +151,7 @@ impl Round<'_> {
                 return Plan::Wait(silent);
             }
             Plan::Adopt { from, leap: most_are_blank || self.forced() }
-        } else if !leader_has_all && silent.iter().all(|id| self.abandoned.contains(id)) {
+        } else if silent.iter().all(|id| self.abandoned.contains(id)) {
             Plan::Adopt { from, leap: true }
         } else {
             Plan::Wait(silent)
@@ -245,10 +243,8 @@ impl Recovery {
 
     /// Returns once `log` is safe to vote with.
     pub async fn run(&self, peers: &Peers, rack: RackId, log: &Log) -> io::Result<()> {
-        let campaigns_end = Instant::now() + outlast(peers.campaign());
         let mut begun = false;
         loop {
-            let campaigns_over = Instant::now() >= campaigns_end;
             let (mut heard, mut lineages, mut refused) = ask_around(peers, rack).await;
             let mut image = log.image().clone();
             let mut abandoned = self.abandoned.lock().clone();
@@ -276,8 +272,7 @@ impl Recovery {
             refused.extend(take_forked(&mut heard, &lineages, peers.me));
             // A replica that is refused may be running Raft, so it is not given up until it stops.
             abandoned.retain(|id| !refused.contains_key(id));
-            let round =
-                Round { count: peers.count(), me: peers.me, heard, abandoned: &abandoned, campaigns_over, begun };
+            let round = Round { count: peers.count(), me: peers.me, heard, abandoned: &abandoned, begun };
             begun |= !round.heard.values().all(LogStatus::blank);
             match round.plan() {
                 Plan::Wait(replicas) => {
@@ -380,9 +375,9 @@ mod tests {
     }
 
     /// The plan of replica 0 among `count` replicas, when the first few of them answer with `heard`.
-    fn plan(count: u64, heard: &[LogStatus], abandoned: &[ReplicaId], campaigns_over: bool) -> Plan {
+    fn plan(count: u64, heard: &[LogStatus], abandoned: &[ReplicaId]) -> Plan {
         let (heard, abandoned) = ((0..).zip(heard.iter().copied()).collect(), abandoned.iter().copied().collect());
-        Round { count, me: 0, heard, abandoned: &abandoned, campaigns_over, begun: true }.plan()
+        Round { count, me: 0, heard, abandoned: &abandoned, begun: true }.plan()
     }
 
     const fn adopt(from: ReplicaId, leap: bool) -> Plan {
@@ -391,57 +386,56 @@ mod tests {
 
     #[test]
     fn one_of_two_others_is_no_majority() {
-        assert_eq!(plan(3, &[restarted(2, 9), leader(2, 9)], &[], true), Plan::Wait(vec![2]));
+        assert_eq!(plan(3, &[restarted(2, 9), leader(2, 9)], &[]), Plan::Wait(vec![2]));
     }
 
     #[test]
-    fn five_ride_out_a_death_and_a_restart_once_old_campaigns_are_over() {
+    fn five_ride_out_a_death_and_a_restart() {
         let heard = [LogStatus::default(), leader(2, 9), follower(2, 8), follower(2, 8)];
-        assert_eq!(plan(5, &heard, &[], false), Plan::Wait(vec![4]));
-        assert_eq!(plan(5, &heard, &[], true), adopt(1, false));
+        assert_eq!(plan(5, &heard, &[]), adopt(1, false));
     }
 
     #[test]
     fn a_majority_without_the_latest_leader_is_not_enough() {
         let leaderless = [restarted(1, 3), follower(2, 8), follower(2, 8), follower(2, 8)];
-        assert_eq!(plan(5, &leaderless, &[], true), Plan::Wait(vec![4]));
+        assert_eq!(plan(5, &leaderless, &[]), Plan::Wait(vec![4]));
         let deposed = [restarted(1, 3), leader(2, 8), follower(2, 8), follower(3, 9)];
-        assert_eq!(plan(5, &deposed, &[], true), Plan::Wait(vec![4]));
+        assert_eq!(plan(5, &deposed, &[]), Plan::Wait(vec![4]));
     }
 
     #[test]
     fn replicas_that_recover_do_not_vouch_for_each_other() {
         let heard = [restarted(1, 3), leader(2, 8), follower(2, 8), restarted(2, 8)];
-        assert_eq!(plan(5, &heard, &[], true), Plan::Wait(vec![4]));
+        assert_eq!(plan(5, &heard, &[]), Plan::Wait(vec![4]));
     }
 
     #[test]
     fn in_a_cold_start_the_later_term_beats_the_longer_log() {
-        assert_eq!(plan(3, &[restarted(2, 50), LogStatus::default(), restarted(3, 9)], &[], false), adopt(2, false));
-        assert_eq!(plan(3, &[LogStatus::default(); 3], &[], false), adopt(0, false));
-        assert_eq!(plan(1, &[restarted(2, 50)], &[], false), adopt(0, false));
+        assert_eq!(plan(3, &[restarted(2, 50), LogStatus::default(), restarted(3, 9)], &[]), adopt(2, false));
+        assert_eq!(plan(3, &[LogStatus::default(); 3], &[]), adopt(0, false));
+        assert_eq!(plan(1, &[restarted(2, 50)], &[]), adopt(0, false));
     }
 
     #[test]
     fn a_first_start_is_not_taken_for_lost_logs() {
         let (recovering, waiting) = (LogStatus::default(), LogStatus { member: true, ..LogStatus::default() });
-        assert_eq!(plan(5, &[recovering, waiting, waiting, follower(1, 30), waiting], &[], false), adopt(3, false));
+        assert_eq!(plan(5, &[recovering, waiting, waiting, follower(1, 30), waiting], &[]), adopt(3, false));
         // Two replicas answered before they elected the leader whose entries the next answer shows.
         let heard = (0..).zip([recovering, recovering, recovering, follower(1, 30), waiting]).collect();
-        let round = Round { count: 5, me: 0, heard, abandoned: &BTreeSet::new(), campaigns_over: true, begun: false };
+        let round = Round { count: 5, me: 0, heard, abandoned: &BTreeSet::new(), begun: false };
         assert_eq!(round.plan(), Plan::Wait(Vec::new()));
     }
 
     #[test]
     fn a_replica_that_hears_of_a_forced_recovery_leaps_too() {
         let forced = LogStatus { forced: true, ..restarted(2, 9) };
-        assert_eq!(plan(3, &[restarted(2, 8), LogStatus::default(), forced], &[], false), adopt(2, true));
+        assert_eq!(plan(3, &[restarted(2, 8), LogStatus::default(), forced], &[]), adopt(2, true));
     }
 
     #[test]
     fn a_recovery_that_may_lose_entries_leaps() {
-        assert_eq!(plan(3, &[restarted(2, 8), restarted(2, 9)], &[2], false), adopt(1, true));
-        assert_eq!(plan(3, &[LogStatus::default(), LogStatus::default(), follower(2, 9)], &[], false), adopt(2, true));
-        assert_eq!(plan(3, &[restarted(2, 8)], &[2], true), Plan::Wait(vec![1, 2]));
+        assert_eq!(plan(3, &[restarted(2, 8), restarted(2, 9)], &[2]), adopt(1, true));
+        assert_eq!(plan(3, &[LogStatus::default(), LogStatus::default(), follower(2, 9)], &[]), adopt(2, true));
+        assert_eq!(plan(3, &[restarted(2, 8)], &[2]), Plan::Wait(vec![1, 2]));
     }
 }

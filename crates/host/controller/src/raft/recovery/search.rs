@@ -1,14 +1,17 @@
-//! A model checker that explores every history of three or five replicas which elect leaders, commit entries, change
+//! A model checker that explores every history of three to five replicas which elect leaders, commit entries, change
 //! their voters, restart from outdated or empty disks, and are abandoned by the operator.
 //!
 //! It runs the real code for recovery plans and for the steps between configurations. Raft itself is a model in which a
 //! call and its answer are one step that may happen at any time or never, which covers every partition. A candidate
 //! keeps the votes, and a leader keeps the acknowledgements, of a replica that has restarted since. A recovery decides
 //! in one step and stores its log in a later one, which covers every slow disk.
+//!
+//! A candidate's second round succeeds only if all its voters were still running when the last one had voted. The model
+//! lets it succeed at that very moment, which leaves the most time for their restarts.
 
 use super::{LogStatus, Plan, Round};
 use crate::raft::voters::{self, Voters};
-use crate::raft::{LogId, ReplicaId, Vote, era};
+use crate::raft::{LogId, ReplicaId, Vote, campaign, era};
 use openraft::vote::RaftLeaderId;
 use std::collections::{BTreeSet, HashSet, VecDeque};
 
@@ -82,8 +85,8 @@ struct Rules {
     next_step: fn(&Voters, &BTreeSet<ReplicaId>) -> Option<Voters>,
     partner: fn(&Voters, ReplicaId) -> Option<ReplicaId>,
     may_campaign: fn(&Voters, ReplicaId) -> bool,
-    /// Whether a candidate stops counting votes after a time.
-    campaigns_end: bool,
+    /// Whether a candidate among this many replicas confirms its votes in a second round.
+    confirms_votes: fn(u64) -> bool,
     /// Whether a leap only raises the vote, and appends no entry in the new era.
     leaps_by_vote: bool,
     /// Whether only one of two voters may restore the voters.
@@ -96,7 +99,7 @@ const SHIPPED: Rules = Rules {
     next_step: voters::next_step,
     partner: voters::partner,
     may_campaign: voters::may_campaign,
-    campaigns_end: true,
+    confirms_votes: campaign::needs_second_round,
     leaps_by_vote: true,
     only_voters_restore: true,
     vouches_in_touch: true,
@@ -241,7 +244,7 @@ impl<const N: usize> World<N> {
                 world.replicas[me].role = Role::Candidate(1 << me);
             }));
         }
-        self.restarts(me, next);
+        self.restarts(me, rules, next);
         Ok(())
     }
 
@@ -305,16 +308,23 @@ impl<const N: usize> World<N> {
 
     /// Adds the states in which replica `me` restarts. A minority may be recovering from outdated disks at once, and all
     /// but one replica from empty disks.
-    fn restarts(&self, me: usize, next: &mut Vec<Self>) {
+    fn restarts(&self, me: usize, rules: Rules, next: &mut Vec<Self>) {
         if self.budget.restarts == 0 {
             return;
         }
         let restarted = self.with(|world| {
             world.budget.restarts -= 1;
             world.replicas[me].role = RESTARTED;
+            for replica in world.replicas.iter_mut().filter(|_| (rules.confirms_votes)(N as u64)) {
+                if let Role::Candidate(votes) = replica.role
+                    && !replica.is_quorum(votes)
+                {
+                    replica.role = Role::Candidate(votes & !(1 << me));
+                }
+            }
         });
         let forgetful = || self.replicas.iter().filter(|it| matches!(it.role, Role::Recovering { forgot: true, .. }));
-        if forgetful().count() < N / 2 {
+        if forgetful().count() < (N - 1) / 2 {
             next.extend((0..=self.replicas[me].log.len()).map(|kept| restarted.with(|world| world.forget(me, kept))));
         } else if forgetful().count() < N - 1 && forgetful().all(|it| it.log.is_empty()) {
             next.push(restarted.with(|world| world.forget(me, 0)));
@@ -366,9 +376,7 @@ impl<const N: usize> World<N> {
         let abandoned = &set_of(abandoned);
         for answering in (0..=Self::ALL).filter(|bits| bits >> me & 1 == 1) {
             let heard = (0..).zip(statuses).filter(|(id, _)| answering >> id & 1 == 1).collect();
-            let mut round =
-                Round { count: N as u64, me: me as u64, heard, abandoned, campaigns_over: false, begun: true };
-            round.campaigns_over = matches!(round.plan(), Plan::Wait(_));
+            let round = Round { count: N as u64, me: me as u64, heard, abandoned, begun: true };
             if let Plan::Adopt { from, leap } = round.plan() {
                 next.push(self.adopt(&round, from.try_into().unwrap(), leap, rules)?);
             }
@@ -390,13 +398,6 @@ impl<const N: usize> World<N> {
         // A replica grants leases once it has applied this log, so the log must hold every committed promotion.
         if !source.log.starts_with(&self.committed[..world.promised]) {
             return Err("a replica recovered without a committed entry");
-        }
-        if round.campaigns_over && rules.campaigns_end {
-            for replica in &mut world.replicas {
-                if matches!(replica.role, Role::Candidate(votes) if votes >> me & 1 == 1) {
-                    replica.role = Role::Follower;
-                }
-            }
         }
         let vote = *round.next_vote(leap).unwrap().leader_id();
         let (mut vote, mut log) = (ballot(vote.term, vote.node_id), source.log.clone());
@@ -455,6 +456,10 @@ fn three_cold(budget: Budget) -> [World<3>; 2] {
     three(budget).map(|world| world.cold())
 }
 
+fn four(budget: Budget) -> [World<4>; 1] {
+    [World::settled(0b1111, budget)]
+}
+
 fn five(budget: Budget) -> [World<5>; 1] {
     [World::settled(0b11111, budget)]
 }
@@ -489,6 +494,11 @@ fn no_short_history_of_five_replicas_loses_a_committed_entry() {
 }
 
 #[test]
+fn no_short_history_of_four_replicas_loses_a_committed_entry() {
+    println!("{} states", search(SHIPPED, &four(budget(1, 1, 2, 0))).unwrap());
+}
+
+#[test]
 #[ignore = "takes minutes; run it after a change to recovery or to the voters"]
 fn no_longer_history_loses_a_committed_entry() {
     std::thread::scope(|scope| {
@@ -511,7 +521,7 @@ fn one_of_two_voters_recovers_from_the_other_alone() {
         let heard =
             [(me as u64, LogStatus::default()), (other as u64, world.replicas[other].log_status(other, SHIPPED))];
         let abandoned = &BTreeSet::new();
-        Round { count: 3, me: me as u64, heard: heard.into(), abandoned, campaigns_over: false, begun: true }.plan()
+        Round { count: 3, me: me as u64, heard: heard.into(), abandoned, begun: true }.plan()
     };
     assert_eq!(plan(0, 1), Plan::Adopt { from: 1, leap: false });
     assert_eq!(plan(1, 0), Plan::Adopt { from: 0, leap: false });
@@ -568,6 +578,6 @@ fn the_search_finds_the_loss_if_a_member_vouches_before_it_has_had_a_leader() {
 }
 
 #[test]
-fn the_search_finds_the_loss_among_five_replicas_if_campaigns_never_end() {
-    assert_loses(Rules { campaigns_end: false, ..SHIPPED }, &five(FIVE));
+fn the_search_finds_the_loss_among_five_replicas_if_votes_are_not_confirmed() {
+    assert_loses(Rules { confirms_votes: |_| false, ..SHIPPED }, &five(FIVE));
 }
