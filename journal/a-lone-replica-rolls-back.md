@@ -7,9 +7,11 @@
 **Cause.** After a commit in one phase, `redb` takes a bad checksum for a torn write and goes back to the commit before. The
 records' own checksums never saw the damage.
 
-**Fix.** A lone replica commits in two phases, after which `redb` reports the damage and the replica refuses to start. Several
-replicas keep one phase, because recovery already treats each disk as possibly old.
+**Fix.** A lone replica follows each commit with an empty one before it acknowledges, so both of `redb`'s commits hold the record. Damage to it makes the replica refuse
+to start. Several replicas commit once, because recovery already treats each disk as possibly old.
+
+The first fix committed in two phases. `redb` then trusts the one bit that selects the current commit, which has no checksum, and a flip of that bit still rolled the log back.
 
 **Cost.** A second flush for each commit of a lone replica.
 
-**Test.** The script `controller-4`.
+**Test.** The script `controller-4`, and `no_flipped_bit_in_the_byte_that_selects_the_last_commit_…`.

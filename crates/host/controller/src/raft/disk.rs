@@ -3,7 +3,7 @@
 use super::Entry;
 use crate::charter::{Charter, Difference};
 use fatewire_wire::{RackId, stored};
-use redb::{Database, DatabaseError, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
+use redb::{Database, DatabaseError, ReadableDatabase, ReadableTable, TableDefinition};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::fs::File;
@@ -199,7 +199,7 @@ fn stamp(database: &Database, fields: [(&str, u64); 2]) -> Result<[u64; 2], redb
 
 /// Stores the charter's settings unless the file has some already, and returns the first that differs.
 fn stamp_settings(database: &Database, charter: &Charter) -> Result<Option<Difference>, redb::Error> {
-    let transaction = begin(database, true)?;
+    let transaction = database.begin_write()?;
     let mut settings = transaction.open_table(SETTINGS)?;
     for (name, ours) in charter.settings() {
         let stored = settings.insert(name, &*ours)?.map(|stored| stored.value().to_owned());
@@ -210,14 +210,6 @@ fn stamp_settings(database: &Database, charter: &Charter) -> Result<Option<Diffe
     drop(settings);
     transaction.commit()?;
     Ok(None)
-}
-
-/// Begins a write. After a commit in one phase, the database takes damage to it for a torn write, and silently goes back
-/// to the commit before. Two phases cost a second flush, which only a replica with nobody to recover from needs.
-fn begin(database: &Database, two_phases: bool) -> Result<WriteTransaction, redb::Error> {
-    let mut transaction = database.begin_write()?;
-    transaction.set_two_phase_commit(two_phases);
-    Ok(transaction)
 }
 
 /// Rewrites every log entry of format 1 in the present format. It uses one transaction, so a crash leaves the file
@@ -251,19 +243,22 @@ fn keys(rack: RackId, kind: RecordKind, indices: &RangeInclusive<u64>) -> RangeI
     (rack.0, kind as u8, *indices.start())..=(rack.0, kind as u8, *indices.end())
 }
 
-fn write_batches(database: &Database, queue: &mpsc::Receiver<Write>, two_phases: bool) {
+fn write_batches(database: &Database, queue: &mpsc::Receiver<Write>, is_alone: bool) {
     fatewire_sys::scheduling::run_urgently();
     while let Ok(first) = queue.recv() {
         let batch: Vec<_> = [first].into_iter().chain(queue.try_iter()).collect();
-        let result = commit(database, &batch, two_phases).map_err(|error| error.to_string());
+        // The database takes damage to its last commit for a torn write, and silently goes back to the one before. So a
+        // replica with nobody to recover from adds an empty commit.
+        let result = commit(database, &batch).and_then(|()| if is_alone { commit(database, &[]) } else { Ok(()) });
+        let result = result.map_err(|error| error.to_string());
         for write in batch {
             (write.done)(result.clone().map_err(io::Error::other));
         }
     }
 }
 
-fn commit(database: &Database, batch: &[Write], two_phases: bool) -> Result<(), redb::Error> {
-    let transaction = begin(database, two_phases)?;
+fn commit(database: &Database, batch: &[Write]) -> Result<(), redb::Error> {
+    let transaction = database.begin_write()?;
     let mut table = transaction.open_table(RECORDS)?;
     for Write { rack, edits, .. } in batch {
         for edit in edits {

@@ -201,7 +201,7 @@ async fn a_replica_takes_no_log_from_one_that_numbers_the_replicas_differently()
 
 /// Writes a log, applies `damage` to the file and opens it. Returns the number of entries, and the number of files that
 /// were set aside.
-fn open_damaged(replicas: u64, entries: u64, damage: fn(&mut Vec<u8>)) -> Result<(usize, usize), DiskError> {
+fn open_damaged(replicas: u64, entries: u64, damage: impl Fn(&mut Vec<u8>)) -> Result<(usize, usize), DiskError> {
     let (source, dir) = (TempDir::new().unwrap(), TempDir::new().unwrap());
     let (written, path) = (source.path().join("log"), dir.path().join("log"));
     let disk = Disk::open(&written, &Charter::sample(replicas)).unwrap();
@@ -236,6 +236,13 @@ fn a_log_whose_making_was_cut_short_is_made_again() {
 fn a_used_log_without_its_first_bytes_is_set_aside_only_if_other_replicas_have_one() {
     assert_eq!(open_damaged(3, 5, |bytes| bytes[..16].fill(0)).unwrap(), (0, 1));
     assert!(matches!(open_damaged(1, 5, |bytes| bytes[..16].fill(0)), Err(DiskError::Database(_))));
+}
+
+#[test]
+fn no_flipped_bit_in_the_byte_that_selects_the_last_commit_rolls_a_lone_replica_back() {
+    for bit in 0..8 {
+        assert_eq!(open_damaged(1, 5, |bytes| bytes[9] ^= 1 << bit).unwrap().0, 5, "bit {bit}");
+    }
 }
 
 #[tokio::test]
