@@ -48,6 +48,10 @@ class Cast:
     active: str
     standby: str
 
+    def spreading(self, host: str) -> Fault:
+        """Cuts `host` off from one other after another, as a real partition does."""
+        return self.rack.dropping(both_ways([host], self.rack.others(host)))
+
 
 @contextlib.contextmanager
 def together(*faults: Fault) -> Iterator[None]:
@@ -70,6 +74,9 @@ SCENES: dict[str, Callable[[Cast], Fault]] = {
     "cut-from-standby-and-processors": lambda it: it.rack.dropping(both_ways([it.active], [it.standby, "d"])),
     "silent": lambda it: it.rack.unplugged(it.active),
     "silent-with-leader": lambda it: it.rack.unplugged(it.active),
+    "spreading": lambda it: it.spreading(it.active),
+    "spreading-with-leader": lambda it: it.spreading(it.active),
+    "spreading-and-slow": lambda it: together(it.spreading(it.standby), it.rack.delaying(it.active, 50)),
 }
 
 

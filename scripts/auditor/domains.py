@@ -196,8 +196,9 @@ class Graph:
                 stop.set()
 
         events, declared = rack.events("declared", began), rack.deaths(began)
-        if {event["part"] for event in events} & {*MEMORY, *PROCESSORS} - dead:
-            score.seen["domains spoiled by an unprovoked death"] += 1
+        unprovoked = {event["part"] for event in events} & {*MEMORY, *PROCESSORS} - dead
+        score.check("7", not unprovoked, f"{context}: {sorted(unprovoked)} died with no fault")
+        if unprovoked:
             return False
         score.check("7", guess == (failed, broken), f"{context}: what-if said {guess}, not {(failed, broken)}")
         broke = {region for event in events for region in event["regions"]}

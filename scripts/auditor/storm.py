@@ -183,7 +183,7 @@ def inject_faults(rack: AuditRack, score: Scorecard, draw: random.Random, kinds:
     events, parts = rack.events("declared", began), rack.rows("parts")
     for event in events:
         if part := parts.get(event["part"]):
-            score.seen["unprovoked deaths"] += part["name"] not in victims
+            score.check("7", part["name"] in victims, f"{part['name']} died with no fault: {event['cause']}")
             fresh = part["state"] != "live" or part["epoch"] > event["epoch"]
             score.check("5", fresh, f"{part['name']} is live in the epoch that was declared dead")
 

@@ -1,7 +1,7 @@
 //! Checks the consequences of each declaration: its tasks are notified in time and get no more acknowledgements, and
 //! its broken regions serve no more requests.
 
-use crate::record::{Action, Clock, NEVER, Op, Outcome, Record, Span};
+use crate::record::{Action, Clock, NEVER, Nanos, Op, Outcome, Record, Span};
 use crate::{Limits, Promise, Tally};
 
 /// When each task was declared dead, if it was.
@@ -15,23 +15,33 @@ pub(crate) fn declarations(record: &Record) -> Vec<Span> {
     declared
 }
 
-/// Whether `processor` had an outage that overlaps `during`. `None` asks about the controller.
-fn out(record: &Record, processor: Option<&String>, during: Span) -> bool {
-    record.outages.iter().any(|outage| outage.processor.as_ref() == processor && outage.during.overlaps(during))
+/// Whether `processor` had an outage that overlaps `during`.
+fn out(record: &Record, processor: &String, during: Span) -> bool {
+    record.outages.iter().any(|outage| outage.processor.as_ref() == Some(processor) && outage.during.overlaps(during))
 }
 
-/// Checks that each failed task got its notice in time. Returns the longest delay that no outage excuses.
+/// The longest part of `waiting` in which neither `processor` nor the controller had an outage.
+fn longest_unexcused(record: &Record, processor: &str, waiting: Span) -> Nanos {
+    let mut excuses: Vec<_> = record.outages_of(processor).filter(|during| during.overlaps(waiting)).collect();
+    excuses.sort_by_key(|during| during.start);
+    let (mut longest, mut from) = (0, waiting.start);
+    for during in excuses {
+        longest = longest.max(during.start.saturating_sub(from));
+        from = from.max(during.end);
+    }
+    longest.max(waiting.end.saturating_sub(from))
+}
+
+/// Checks that each failed task got its notice in time. An outage excuses only the time that it lasts. Returns the
+/// longest delay that no outage excuses.
 pub(crate) fn check_notices(record: &Record, declared: &[Span], limits: Limits, tally: &mut Tally) -> u64 {
     let mut longest = 0;
     for (task, declared) in record.tasks.iter().zip(declared) {
         if declared.end == NEVER || task.admitted.end > declared.start || task.crashed.min(task.closed.start) != NEVER {
             continue;
         }
-        let wait = task.noticed.saturating_sub(declared.end);
-        let waiting = Span { start: declared.start, end: task.noticed };
-        let excused =
-            task.noticed != NEVER && [Some(&task.processor), None].iter().any(|who| out(record, *who, waiting));
-        tally.expect(Promise::PromptNotice, excused || wait <= limits.notice, || {
+        let wait = longest_unexcused(record, &task.processor, Span { start: declared.end, end: task.noticed });
+        tally.expect(Promise::PromptNotice, task.noticed != NEVER && wait <= limits.notice, || {
             let [declared, delivered, heard] = [declared.end, task.delivered, task.noticed].map(Clock);
             format!(
                 "{} was declared dead at {declared}, and heard at {heard}; the rack delivered the notice at {delivered}, \
@@ -40,7 +50,7 @@ pub(crate) fn check_notices(record: &Record, declared: &[Span], limits: Limits, 
                 task.core_wait / 1_000_000
             )
         });
-        if !excused && task.noticed != NEVER {
+        if task.noticed != NEVER {
             longest = longest.max(wait);
         }
     }
@@ -56,7 +66,7 @@ pub(crate) fn check_answers(record: &Record, declared: &[Span], limits: Limits, 
         }
     }
     let cut_off: Vec<_> =
-        record.tasks.iter().zip(declared).map(|(task, at)| out(record, Some(&task.processor), *at)).collect();
+        record.tasks.iter().zip(declared).map(|(task, at)| out(record, &task.processor, *at)).collect();
     for op in &record.ops {
         let declared = declared[op.task].end;
         if declared != NEVER && op.end > declared {

@@ -271,6 +271,12 @@ pub struct Record {
 }
 
 impl Record {
+    /// The outages that can delay a notice to a task on `processor`: its own, and the controller's.
+    pub fn outages_of(&self, processor: &str) -> impl Iterator<Item = Span> {
+        let delays = move |outage: &&Outage| outage.processor.as_ref().is_none_or(|it| it == processor);
+        self.outages.iter().filter(delays).map(|outage| outage.during)
+    }
+
     /// Counts one check by the recorder, which `complaint` describes if it failed.
     pub fn expect(&mut self, promise: Promise, holds: bool, complaint: impl FnOnce() -> String) {
         self.tally.expect(promise, holds, complaint);

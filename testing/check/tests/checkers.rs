@@ -107,7 +107,9 @@ fn a_late_acknowledgement_or_notice_is_caught_unless_the_processor_was_cut_off()
     declare(&mut right, "p0", &[0], &[]);
     assert_eq!(broken(&right), []);
     let outage = Outage { processor: Some("p0".into()), during: Span { start: 50, end: 500 } };
-    for (start, noticed, excusable) in [(98, 110, true), (10, 500, true), (101, 110, false), (10, NEVER, false)] {
+    for (start, noticed, excusable) in
+        [(98, 110, true), (10, 500, true), (10, 900, false), (101, 110, false), (10, NEVER, false)]
+    {
         let mut record = right.clone();
         done(&mut record, 0, SHARED, Read(0), start);
         record.tasks[0].noticed = noticed;

@@ -1,7 +1,7 @@
 //! Tests of `fatewire fabric` and `fatewire inject`. They assert only lower bounds on delays, since a busy machine adds
 //! delay of its own.
 
-use crate::harness::{Background, Cluster, PATIENCE, output, process_state, signal, wait_until};
+use crate::harness::{Background, Cluster, NOTICE_WITHIN, output, process_state, signal, wait_until};
 use crate::tenant::{self, SMALL};
 use fatewire_client::{Options, Task};
 use fatewire_control_state::status::{PartHealth, Role};
@@ -203,8 +203,7 @@ fn a_plan_reaches_the_parts_of_other_hosts_while_a_program_checks_its_memory() {
 #[test]
 fn chaos_slows_and_cuts_links_and_breaks_no_promise() {
     let place = Cluster::unstarted("unused");
-    let patience = format!("{}s", PATIENCE.as_secs());
     let report: Value =
-        place.json(&["chaos", "--only-links", "--seed", "1", "--seconds", "5", "--notice-within", &patience]);
+        place.json(&["chaos", "--only-links", "--seed", "1", "--seconds", "5", "--notice-within", NOTICE_WITHIN]);
     assert!(report["broken"] == 0 && report["counts"]["partial partitions"].as_u64() > Some(0), "{report}");
 }

@@ -1,7 +1,7 @@
 //! Forces failures at the hardest moments on real processes, such as between a hold and its notices, and runs `fatewire
 //! chaos` briefly.
 
-use crate::harness::{Cluster, PATIENCE, alone, output, wait_for, wait_until};
+use crate::harness::{Cluster, NOTICE_WITHIN, alone, output, wait_for, wait_until};
 use crate::recorder::Recorder;
 use fatewire_check::oracle::Class;
 use fatewire_check::record::{Action, Outcome};
@@ -287,10 +287,9 @@ fn kept(report: &str) -> Vec<u64> {
     promises.filter(|it| it["verdict"] == "kept").map(|it| it["promise"].as_u64().unwrap()).collect()
 }
 
-/// Builds a `chaos` command line with a generous limit on notices. Their latency is measured by a benchmark, on a
-/// machine with cores to spare.
+/// Builds a `chaos` command line.
 fn chaos(options: &str) -> Vec<String> {
-    format!("chaos --json --notice-within {}s {options}", PATIENCE.as_secs()).split(' ').map(String::from).collect()
+    format!("chaos --json --notice-within {NOTICE_WITHIN} {options}").split(' ').map(String::from).collect()
 }
 
 #[test]
@@ -300,9 +299,12 @@ fn a_short_run_of_chaos_breaks_no_promise_and_leaves_the_rack_empty() {
     let kept = kept(&report);
     assert!([1, 2, 3, 4, 5, 7, 8, 10].iter().all(|promise| kept.contains(promise)), "{kept:?}");
     let report: Value = serde_json::from_str(&report).unwrap();
-    let is_explained = |notice: &Value| notice["delivered_ms"].is_f64() && notice["core_wait_ms"].is_f64();
+    // A busy machine delays some notices, and more of them after their delivery. A slow rack delays most.
     let notices = report["notices"].as_array().unwrap();
-    assert!(report["longest_notice_ms"].is_null() || notices.iter().any(is_explained), "{notices:?}");
+    let unexcused = notices.iter().filter(|notice| notice["met_outage"] == false);
+    let (prompt, late): (Vec<f64>, _) =
+        unexcused.filter_map(|notice| notice["delivered_ms"].as_f64()).partition(|delay| *delay <= 50.0);
+    assert!(report["longest_notice_ms"].is_null() || prompt.len() > late.len(), "{notices:?}");
     let status = cluster.status();
     assert!(status.regions.is_empty() && status.parts.iter().all(|part| part.state == PartHealth::Live));
 }

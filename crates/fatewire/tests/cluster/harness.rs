@@ -19,6 +19,9 @@ pub const FATEWIRE: &str = env!("CARGO_BIN_EXE_fatewire");
 /// How long any one condition or command may take. It is generous, so that only a hang reaches it.
 pub const PATIENCE: Duration = Duration::from_secs(120);
 
+/// The limit on any one notice in a run of `chaos`. It is the longest stall of the machine's disk that the tests ride out.
+pub const NOTICE_WITHIN: &str = "3s";
+
 /// The number of cores budgeted for each cluster, which limits how many tests run at once.
 const CORES_PER_CLUSTER: usize = 4;
 
@@ -130,21 +133,20 @@ impl Background {
 }
 
 thread_local! {
-    /// Whether this thread's test has killed a program by dropping it.
-    static HAS_KILLED: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
+    /// The process groups that this thread's test has killed by dropping them.
+    static KILLED: std::cell::RefCell<Vec<Pid>> = const { std::cell::RefCell::new(Vec::new()) };
 }
 
-/// Whether `down` succeeded, or failed only for tasks that the test may have killed just before it.
-fn is_clean_down(down: &std::process::Output) -> bool {
-    let stderr = String::from_utf8_lossy(&down.stderr);
-    let was_killed = |line: &str| line.ends_with("died while it was stopping (its connection ended without a close)");
-    down.status.success() || (HAS_KILLED.get() && !stderr.is_empty() && stderr.lines().all(was_killed))
+/// Whether the process has gone, or is about to because the test has killed it.
+fn is_killed(pid: u32) -> bool {
+    let group = rustix::process::getpgid(Pid::from_raw(pid.cast_signed())).ok();
+    group.is_none_or(|group| KILLED.with_borrow(|killed| killed.contains(&group)))
 }
 
 impl Drop for Background {
     fn drop(&mut self) {
         if self.is_running() {
-            HAS_KILLED.set(true);
+            KILLED.with_borrow_mut(|killed| killed.push(Pid::from_child(&self.child)));
             let _ = rustix::process::kill_process_group(Pid::from_child(&self.child), Signal::KILL);
             let _ = self.child.wait();
             if std::thread::panicking() {
@@ -391,6 +393,16 @@ impl Cluster {
         self.ok(&["start", part, "--wait", &PATIENCE.as_secs().to_string()]);
     }
 
+    /// What `down` may say of the tasks that the test has killed, and whose deaths the rack has yet to see.
+    fn excuses_for_killed_tasks(&self) -> Vec<String> {
+        const CAUSE: &str = "died while it was stopping (its connection ended without a close)";
+        let status =
+            KILLED.with_borrow(|killed| !killed.is_empty()).then(|| self.command(&["status", "--json"]).output());
+        let status = status.and_then(|output| serde_json::from_slice::<Status>(&output.ok()?.stdout).ok());
+        let killed = status.into_iter().flat_map(|status| status.tasks).filter(|task| task.pid.is_none_or(is_killed));
+        killed.map(|task| format!("task {} did not end cleanly: {CAUSE}\n", task.name)).collect()
+    }
+
     fn print_logs(&self) {
         let mut logs: Vec<_> = self.dir.join("logs").read_dir().into_iter().flatten().flatten().collect();
         logs.sort_by_key(std::fs::DirEntry::path);
@@ -411,7 +423,12 @@ impl Drop for Cluster {
         if std::thread::panicking() {
             self.print_logs();
         }
+        let excuses = self.excuses_for_killed_tasks();
         let down = self.command(&["down"]).output();
-        assert!(std::thread::panicking() || down.as_ref().is_ok_and(is_clean_down), "down: {down:?}");
+        let is_clean = |down: &std::process::Output| {
+            let stderr = String::from_utf8_lossy(&down.stderr);
+            down.status.success() || (stderr.lines().count() == 1 && excuses.iter().any(|it| stderr.ends_with(it)))
+        };
+        assert!(std::thread::panicking() || down.as_ref().is_ok_and(is_clean), "down: {down:?}");
     }
 }

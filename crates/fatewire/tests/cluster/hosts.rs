@@ -1,6 +1,6 @@
 //! Racks that span hosts: copies on separate ones, and the loss of a whole host.
 
-use crate::harness::{Background, Cluster, FATEWIRE, PATIENCE, output, process_state, wait_until};
+use crate::harness::{Background, Cluster, FATEWIRE, NOTICE_WITHIN, output, process_state, wait_until};
 use serde_json::{Value, json};
 
 #[test]
@@ -48,9 +48,8 @@ fn status_names_the_fault_in_a_partition() {
 #[test]
 fn chaos_takes_whole_hosts_down_and_breaks_no_promise() {
     let place = Cluster::unstarted("unused");
-    let patience = format!("{}s", PATIENCE.as_secs());
     let report: Value =
-        place.json(&["chaos", "--only-hosts", "--seed", "1", "--seconds", "10", "--notice-within", &patience]);
+        place.json(&["chaos", "--only-hosts", "--seed", "1", "--seconds", "10", "--notice-within", NOTICE_WITHIN]);
     let counts = report["counts"].as_object().unwrap();
     assert!(report["broken"] == 0 && counts.keys().any(|what| what.starts_with("hosts ")), "{report}");
 }

@@ -128,7 +128,11 @@ fn an_ordinary_user_is_paged_by_a_cluster_that_root_started() {
 fn status_shows_where_a_tasks_memory_is() {
     let cluster = Cluster::up_with(SMALL);
     let run = start_churn(&cluster, &build(&cluster, "churn", &[]), "shown", &[]);
-    let task = cluster.wait_task("shown", |task| task.remote_bytes >= 3 << 20 && task.local_bytes <= 5 << 18);
+    // So small a cap has no room for the overhead, which shows all the same.
+    let task = cluster.wait_task("shown", |task| {
+        let overhead = task.local.overhead_bytes;
+        task.remote_bytes >= 3 << 20 && overhead > 0 && task.local_bytes - overhead <= 5 << 18
+    });
     let extents = &task.private.as_ref().unwrap().extents;
     let blades: std::collections::BTreeSet<_> = extents.iter().flat_map(|extent| &extent.blades).collect();
     assert!(task.local_bytes > 0 && extents.iter().all(|extent| extent.blades.len() == 2), "{task:?}");

@@ -6,10 +6,18 @@
 #include <sched.h>
 #include <sys/resource.h>
 #include <sys/shm.h>
+#include <sys/utsname.h>
 
 enum { LARGE = 32 * MIB, PAGES = 256, BYTES = PAGES * PAGE, GUARD_INSTALL = 102, GUARD_REMOVE = 103, CALL_MSEAL = 462 };
 
 static const char *file_name;
+
+/* Linux has them from 6.13. The release is asked, since a pager that refused them would fail any trial as well. */
+static int has_guard_pages(void) {
+    struct utsname system;
+    MUST(!uname(&system));
+    return strverscmp(system.release, "6.13") >= 0;
+}
 
 static char *fill(char *memory, size_t pages) {
     for (size_t i = 0; i < pages; i++) stamp(memory + i * PAGE, i + 1);
@@ -97,6 +105,7 @@ static void by_every_route(int advice, void (*check)(char *memory, int applied))
             char *memory = force_out(fill(map(BYTES, 0), PAGES));
             int applied = !advise_by(route, memory, BYTES / 2, advice);
             MUST(applied || errno == EINVAL || (route == BY_RING && errno == EACCES));
+            MUST(applied || route != BY_MADVISE || (advice == GUARD_INSTALL && !has_guard_pages()));
             check(memory, applied);
             verify(memory, PAGES / 2, PAGES, "beside advice");
             _exit(0);
@@ -169,8 +178,8 @@ static void expect_guards(char *memory, int applied) {
 static void guard_pages_stay_guards_and_lose_their_contents(void) { by_every_route(GUARD_INSTALL, expect_guards); }
 
 static void guards_are_followed_when_the_call_fails_halfway(void) {
-    char *memory = force_out(fill(map(BYTES, 0), PAGES)), *probe = map(PAGE, 0);
-    if (madvise(probe, PAGE, GUARD_INSTALL)) return;
+    char *memory = force_out(fill(map(BYTES, 0), PAGES));
+    if (!has_guard_pages()) return;
     MUST(!mlock(memory + BYTES / 2, PAGE) && madvise(memory, BYTES, GUARD_INSTALL) && errno == EINVAL);
     expect_guards(memory, 1);
     verify(memory, PAGES / 2, PAGES, "past a refused guard");

@@ -488,6 +488,15 @@ static void *open_trap(void *fresh) {
     return NULL;
 }
 
+static void *(*trapped_call)(void *);
+static _Atomic double returned_at;
+
+static void *call_and_note_return(void *argument) {
+    trapped_call(argument);
+    returned_at = micros();
+    return NULL;
+}
+
 /* Fills memory while `call`, on another thread, keeps eviction from making room. */
 static void fill_while_eviction_waits_for(void *(*call)(void *), void *argument) {
     char *memory = map(LARGE, 0), *fresh = map(PAGE, 0);
@@ -498,14 +507,14 @@ static void fill_while_eviction_waits_for(void *(*call)(void *), void *argument)
     MUST(!pthread_barrier_init(&all_started, NULL, 2) && !pthread_create(&opener, NULL, open_trap, fresh));
     pthread_barrier_wait(&all_started);
     double began = micros();
-    MUST(!pthread_create(&caller, NULL, call, argument) && poll(&(struct pollfd){trap, POLLIN, 0}, 1, -1) == 1);
+    trapped_call = call, returned_at = 0;
+    MUST(!pthread_create(&caller, NULL, call_and_note_return, argument) && poll(&(struct pollfd){trap, POLLIN, 0}, 1, -1) == 1);
     pthread_barrier_wait(&all_started);
     for (size_t at = 0; at < LARGE; at += 16 * PAGE) {
         fill(memory + at, 16);
         long local = local_bytes();
-        /* Once eviction has been blocked for a second, as it may be on a very busy host, the cap is no longer
-         * promised. */
-        if (local > CAP + SLACK && micros() - began < 1e6) WRONG("%ld KiB are local", local / 1024);
+        /* The cap gives way if the call blocks eviction for a second, as it may on a very busy host. */
+        if (local > CAP + SLACK && (returned_at ?: micros()) - began < 1e6) WRONG("%ld KiB are local", local / 1024);
     }
     MUST(!pthread_join(caller, NULL) && !pthread_join(opener, NULL));
 }

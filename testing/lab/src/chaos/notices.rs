@@ -3,7 +3,7 @@
 use super::trial::Trial;
 use super::{nanos, watch};
 use fatewire_check::Record;
-use fatewire_check::record::{NEVER, Nanos};
+use fatewire_check::record::{NEVER, Nanos, Span};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
@@ -16,6 +16,8 @@ pub struct Notice {
     delivered_ms: Option<f64>,
     heard_ms: f64,
     core_wait_ms: f64,
+    /// Whether the task's processor blade or the controller had an outage meanwhile.
+    met_outage: bool,
 }
 
 /// The line that a processor blade logs once it has woken some failed tasks.
@@ -57,7 +59,9 @@ pub fn list(record: &Record) -> Vec<Notice> {
     for death in &record.deaths {
         let after = |time: Nanos| milliseconds(time.saturating_sub(death.declared.end));
         for task in death.tasks.iter().map(|task| &record.tasks[*task]).filter(|task| task.noticed != NEVER) {
+            let waiting = Span { start: death.declared.start, end: task.noticed };
             notices.push(Notice {
+                met_outage: record.outages_of(&task.processor).any(|during| during.overlaps(waiting)),
                 task: task.name.clone(),
                 delivered_ms: (task.delivered != NEVER).then(|| after(task.delivered)),
                 heard_ms: after(task.noticed),

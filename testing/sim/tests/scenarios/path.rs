@@ -1,6 +1,6 @@
 //! Scenarios of the page path under one switch: mirroring, reads that wait for earlier writes, broken links and fences.
 
-use crate::scene::{play, play_on};
+use crate::scene::{Scene, play, play_on};
 use fatewire_check::oracle::Class;
 use fatewire_sim::Verb::{Discard, Read, Write};
 use fatewire_sim::{Fault, MILLISECOND, SECOND, TaskSpec};
@@ -33,42 +33,54 @@ fn a_processor_that_dies_between_two_replicas_leaves_them_equal() {
     });
 }
 
+/// If only one copy were silent, the switch would hold back a later write instead of sequencing it. For `takes_over`
+/// their links are cut, so that the standby takes over, and otherwise they are paused.
+fn silence_both_copies(it: &mut Scene, takes_over: bool) -> Vec<Fault> {
+    if takes_over {
+        it.delay(it.s1, it.b);
+        return vec![it.fault(Fault::Cut(vec![it.s0], vec![it.a, it.b]))];
+    }
+    [it.a, it.b].map(|blade| it.fault(Fault::Pause(blade))).into()
+}
+
 #[test]
 fn a_dead_task_s_write_absorbs_no_later_one() {
-    play(|it| {
-        // Pause both copies. If only one were silent, the switch would hold back the later write instead of sequencing
-        // it.
-        let slow = [it.a, it.b].map(|blade| it.fault(Fault::Pause(blade)));
-        it.stuck(it.t0, Write, 0);
-        it.fault(Fault::Crash(it.p0));
-        it.await_death(it.p0);
-        it.stuck(it.t1, Write, 0);
-        for pause in &slow {
-            it.lift(pause);
-        }
-        it.answered(it.t1);
-        it.complete(it.t1, Read, 0);
-    });
+    for takes_over in [false, true] {
+        play(|it| {
+            let slow = silence_both_copies(it, takes_over);
+            it.stuck(it.t0, Write, 0);
+            it.fault(Fault::Crash(it.p0));
+            it.await_death(it.p0);
+            it.begin(it.t1, Write, 0);
+            assert!(takes_over || !it.rig.task_idle(it.t1));
+            for fault in &slow {
+                it.lift(fault);
+            }
+            it.answered(it.t1);
+            it.complete(it.t1, Read, 0);
+        });
+    }
 }
 
 #[test]
 fn a_dead_task_s_discard_undoes_no_later_write() {
-    play(|it| {
-        let late = it.run_extra_task(TaskSpec::on(it.p1, &[it.region]), Read, 0);
-        // Pause both copies. If only one were silent, the switch would hold back the later write instead of sequencing
-        // it.
-        let slow = [it.a, it.b].map(|blade| it.fault(Fault::Pause(blade)));
-        it.stuck(it.t1, Write, 0);
-        it.stuck(it.t0, Discard(1), 0);
-        it.fault(Fault::Crash(it.p0));
-        it.await_death(it.p0);
-        it.stuck(late, Write, 0);
-        for pause in &slow {
-            it.lift(pause);
-        }
-        it.answered(late);
-        it.complete(late, Read, 0);
-    });
+    for takes_over in [false, true] {
+        play(|it| {
+            let late = it.run_extra_task(TaskSpec::on(it.p1, &[it.region]), Read, 0);
+            let slow = silence_both_copies(it, takes_over);
+            it.stuck(it.t1, Write, 0);
+            it.stuck(it.t0, Discard(1), 0);
+            it.fault(Fault::Crash(it.p0));
+            it.await_death(it.p0);
+            it.begin(late, Write, 0);
+            assert!(takes_over || !it.rig.task_idle(late));
+            for fault in &slow {
+                it.lift(fault);
+            }
+            it.answered(late);
+            it.complete(late, Read, 0);
+        });
+    }
 }
 
 #[test]

@@ -129,11 +129,10 @@ impl Budget {
         self.overhead.load(Relaxed)
     }
 
-    /// Records a new measurement of the overhead. A cap of [`PAGED_MIN`] or less has no room for overhead, so none is
-    /// charged to it.
+    /// Records a new measurement of the overhead.
     pub fn set_overhead(&self, pages: i64) {
         let limit = self.limit();
-        self.overhead.store(if self.cap() > PAGED_MIN { (pages - OVERHEAD_FREE).max(0) } else { 0 }, Relaxed);
+        self.overhead.store((pages - OVERHEAD_FREE).max(0), Relaxed);
         self.tolerate(limit - self.limit());
         self.measure_at.store(self.filled() + (self.cap() / MEASURE_SHARE).max(MEASURE_PAGES_MIN), Relaxed);
         self.awaits_measurement.store(false, Relaxed);

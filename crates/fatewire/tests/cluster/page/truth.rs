@@ -104,7 +104,7 @@ fn a_task_shows_as_held_while_no_majority_can_rule() {
     cluster.kill("r0-mem0");
     browser.wait_text("[data-task=writer] .badge", "held");
     browser.wait_text("[data-task=writer]", "rules on the death of r0-mem0");
-    wait_until("the idler to run on", || !browser.wait_text("[data-task=idler]", "r0-proc").contains("held"));
+    assert!(!browser.wait_text("[data-task=idler]", "r0-proc").contains("held"));
     browser.wait_text("#rack-state", "STALE");
 }
 
