@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: an interrupted call cannot keep a file whose descriptor has been closed
 """A blocked write whose descriptor another thread has closed fails at an ignored signal. Natively it goes on to its end."""
 
 from tracerlib import *

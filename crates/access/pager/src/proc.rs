@@ -128,6 +128,12 @@ fn file_kind(id: Tracee, fd: u64) -> Option<(FileType, u32, u32)> {
     Some((FileType::from_raw_mode(file.stx_mode.into()), file.stx_rdev_major, file.stx_rdev_minor))
 }
 
+/// A number in a descriptor's `fdinfo`, which the kernel answers without asking the file system.
+pub fn descriptor_field(id: Tracee, fd: &str, label: &str, radix: u32) -> Option<u64> {
+    let text = fs::read_to_string(format!("/proc/{}/fdinfo/{fd}", id.0)).ok()?;
+    u64::from_str_radix(word_after(&text, label)?, radix).ok()
+}
+
 /// The address range at the start of a line of `maps`.
 pub fn addresses(line: &str) -> Option<Range<u64>> {
     let (start, end) = line.split_once(' ')?.0.split_once('-')?;

@@ -35,6 +35,7 @@ impl Tracer {
             _ if !is_native && is_paged => self.answer(id, id.registers()?, -libc::ENOSYS),
             _ if !is_native => self.enter_foreign_call(id, architecture),
             libc::SYS_wait4 | libc::SYS_waitid => self.enter_wait(id),
+            libc::SYS_close | libc::SYS_close_range | libc::SYS_dup2 | libc::SYS_dup3 => self.enter_close(id),
             libc::SYS_io_submit => self.enter_submit(id),
             libc::SYS_sendfile | libc::SYS_splice | libc::SYS_copy_file_range => self.enter_splice(id),
             libc::SYS_sync | libc::SYS_syncfs => self.enter_sync(id),

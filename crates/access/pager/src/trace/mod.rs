@@ -30,7 +30,7 @@ use foldhash::{HashMap, HashSet};
 
 pub use self::attach::inject::send_descriptor;
 use self::attach::{inject, lower_cap, small, unpaged};
-use self::blocking::{descriptor, finish, sleepers};
+use self::blocking::{closing, descriptor, finish, sleepers};
 use self::clock::{Clock, Moment};
 use self::file_io::direct;
 use self::helpers::{kill, reapers};
@@ -85,6 +85,8 @@ pub struct Tracer {
     deadlines: BTreeSet<(Instant, i32)>,
     /// The sockets for which resumed calls are waiting, by thread.
     awaited: HashMap<Tracee, descriptor::Awaited>,
+    /// The closes that are waiting for other threads, by thread.
+    closes: HashMap<Tracee, closing::Close>,
     sampler: sleepers::Sampler,
     load_control: load_control::LoadControl,
     shrink: Option<lower_cap::Shrink>,
@@ -152,6 +154,8 @@ enum Phase {
     Calling(calls::Call),
     /// The thread is resuming a blocking call that tracing cut short.
     Finishing(Box<finish::Rest>),
+    /// The thread is closing a descriptor, and must not be interrupted.
+    Shielded(Box<closing::Shielded>),
     /// The thread will dump core once all pages are local. `asked` are the pages that were requested last.
     Dumping {
         asked: Vec<u64>,
@@ -268,6 +272,7 @@ impl Tracer {
             session: None,
             deadlines: BTreeSet::new(),
             awaited: HashMap::default(),
+            closes: HashMap::default(),
             sampler: sleepers::Sampler::default(),
             load_control: load_control::LoadControl::default(),
             shrink: None,
@@ -285,6 +290,7 @@ impl Tracer {
         // A thread with a waiting stop reports another only if it was killed, or if an exec took over its id. Either
         // way the old stop is void.
         self.waiting.retain(|(waiter, _)| *waiter != id);
+        self.closes.remove(&id);
         if let Some(thread) = self.threads.get_mut(&id) {
             thread.has_reported_signal = false;
         }
@@ -330,7 +336,7 @@ impl Tracer {
     pub fn freeze(&mut self) {
         if !std::mem::replace(&mut self.frozen, true) {
             // An interrupt fails only for a thread that has gone.
-            for (id, _) in self.program_threads() {
+            for (id, _) in self.program_threads().filter(|(_, thread)| !matches!(thread.phase, Phase::Shielded(_))) {
                 let _ = id.interrupt();
             }
         }
@@ -444,6 +450,7 @@ impl Tracer {
             }
             (Phase::Evictor(_), _) => Ok(id.resume(Resume::Run(0))?),
             (Phase::Substituting(_), _) => self.follow_substitute(id, stop),
+            (Phase::Shielded(_), _) => self.follow_shielded(id, stop),
             (Phase::Confining, _) => self.follow_seccomp(id, stop),
             (Phase::Launcher, _) => self.follow_launcher(id, stop),
             (Phase::InStub(_), _) => self.follow_stub(id, stop),
@@ -453,7 +460,10 @@ impl Tracer {
             (_, Stop::CallEntry) => self.route_call(id),
             (_, Stop::CallExit) => self.restore_clone_flags(id).and_then(|()| self.exit_call(id)),
             (_, Stop::Spawned) => self.claim_child(id),
-            (_, Stop::GroupStop(_)) => self.resume(id, Resume::Listen),
+            (_, Stop::GroupStop(_)) => {
+                self.clear_for_closes(id);
+                self.resume(id, Resume::Listen)
+            }
             (_, Stop::Signal(libc::SIGCHLD)) if is_from_helper => self.resume_interrupted(id, 0),
             (_, Stop::Signal(signal)) if is_32_bit => self.resume_32_bit(id, signal),
             _ if is_32_bit => self.resume_32_bit(id, 0),

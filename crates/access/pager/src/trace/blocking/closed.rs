@@ -1,4 +1,5 @@
-//! Ends an interrupted call whose descriptor another thread has closed meanwhile.
+//! Ends an interrupted call whose descriptor has been closed in a way that [`super::closing`] does not see, as through an
+//! io_uring, or that could not be moved to an alias.
 //!
 //! A blocked call keeps its file, but a restart or a remainder looks up the descriptor's number again, and would reach
 //! whatever has that number by then. The call's own file has gone with the interruption, so the call cannot go on.
@@ -12,7 +13,7 @@ use super::remainder::{Cursor, INTERRUPTED, is_interruption};
 use crate::trace::{Tracer, Unhandled};
 
 /// The calls that can block on the descriptor in their first argument.
-const CALLS: [i64; 17] = [
+pub const CALLS: [i64; 17] = [
     SYS_write,
     SYS_writev,
     SYS_pwritev2,
@@ -54,22 +55,26 @@ impl CallsFile {
 
 impl Tracer {
     /// If the call's descriptor no longer refers to `file`, returns the registers with which the call ends.
-    ///
-    /// It fails with `EBADF` unless it has received something, so that the program does not send the rest to that number
-    /// itself. If `file` is not sure, the call ends as a signal would end it.
     pub(super) fn end_if_closed(
         &mut self,
         id: Tracee,
         call: Registers,
         file: Option<CallsFile>,
     ) -> Result<Option<Registers>, Unhandled> {
-        let Some(file) = file.filter(|file| file.is_lost(id, call.rdi)) else { return Ok(None) };
+        file.filter(|file| file.is_lost(id, call.rdi)).map(|file| self.cut_off(id, call, file.is_sure)).transpose()
+    }
+
+    /// The registers with which a call ends that has lost its file.
+    ///
+    /// It fails with `EBADF` unless it has received something, so that the program does not send the rest to that number
+    /// itself. If the loss is not sure, the call ends as a signal would end it.
+    pub(super) fn cut_off(&mut self, id: Tracee, call: Registers, is_sure: bool) -> Result<Registers, Unhandled> {
         let has_more = self.examine(id, call, Cursor::default(), |call| call.has_more_to_send())? == Some(true);
         let result = match call.rax.cast_signed() {
-            result if file.is_sure && (has_more || is_interruption(result)) => -i64::from(EBADF),
+            result if is_sure && (has_more || is_interruption(result)) => -i64::from(EBADF),
             result if is_interruption(result) => INTERRUPTED,
             result => result,
         };
-        Ok(Some(Registers { orig_rax: u64::MAX, rax: result.cast_unsigned(), ..call }))
+        Ok(Registers { orig_rax: u64::MAX, rax: result.cast_unsigned(), ..call })
     }
 }

@@ -11,7 +11,9 @@ use rustix::net::sockopt::{self, Timeout};
 use rustix::net::{AddressFamily, RecvAncillaryBuffer, RecvFlags, ReturnFlags, SocketType};
 use rustix::termios::{LocalModes, SpecialCodeIndex, tcgetattr};
 
+use crate::proc;
 use crate::trace::attach::inject::take_descriptor;
+use crate::trace::memory::calls::has;
 
 const PEEK_BYTES_MAX: u64 = 1 << 18;
 
@@ -105,6 +107,37 @@ impl Descriptor {
             (FileType::CharacterDevice, 4 | 5 | 136..=143 | 166 | 188 | 204 | 229, _) => terminal(&copy(id, fd)?),
             _ => None,
         }
+    }
+}
+
+/// A descriptor whose closing needs care.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Closable {
+    Socket,
+    /// A pipe, a device, an eventfd or the like.
+    Stream,
+    /// A whole range of descriptors.
+    Unknown,
+}
+
+impl Closable {
+    pub fn of(id: Tracee, fd: u64) -> Option<Self> {
+        match FileType::from_raw_mode(attributes(id, fd)?.stx_mode.into()) {
+            FileType::Socket => Some(Self::Socket),
+            FileType::RegularFile | FileType::Directory | FileType::BlockDevice | FileType::Symlink => None,
+            _ => Some(Self::Stream),
+        }
+    }
+
+    pub fn may_block(self, id: Tracee, fd: u32) -> bool {
+        let flags = || proc::descriptor_field(id, &fd.to_string(), "flags:", 8);
+        self == Self::Unknown || flags().is_some_and(|flags| !has(flags, libc::O_NONBLOCK))
+    }
+
+    /// Whether closing it may wait until a peer has acknowledged everything.
+    pub fn may_linger(self, id: Tracee, fd: u32) -> bool {
+        let linger = || sockopt::socket_linger(copy(id, fd.into())?).ok()?;
+        self == Self::Unknown || (self == Self::Socket && linger().is_some_and(|time| !time.is_zero()))
     }
 }
 

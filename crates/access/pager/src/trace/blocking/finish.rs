@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
 use rustix::event::{PollFd, Timespec, poll};
 
+use super::alias::{Alias, Argument};
 use super::closed::CallsFile;
 use super::descriptor::Awaited;
 use super::remainder::{
@@ -23,11 +24,15 @@ use crate::trace::{Handled, Phase, Tracer, Unhandled};
 /// A blocking call that is being resumed for the rest of its bytes or of its timeout.
 pub struct Rest {
     /// The registers that the program will see when the call returns, with the result so far in `rax`.
-    registers: Registers,
+    pub(super) registers: Registers,
+    /// The descriptor that has been replaced in `registers`.
+    pub(super) alias: Option<Alias>,
     remainder: Remainder,
     /// What the remainder is going to wait for, if it only waits.
     awaited: Option<Awaited>,
     file: Option<CallsFile>,
+    /// Whether its descriptor is about to be closed, and there can be no alias.
+    is_cut_off: bool,
     cursor: Cursor,
     deadline: Option<Instant>,
     stage: Stage,
@@ -42,13 +47,25 @@ enum Stage {
     Last,
     /// The remainder has returned and there may be more to do, but working that out has to wait for a remote page.
     Returned,
+    /// The thread is making an alias for this argument, in place of the remainder.
+    Duplicating(Argument),
+}
+
+impl Rest {
+    pub(super) fn is_in_remainder(&self) -> bool {
+        self.stage == Stage::Entered
+    }
 }
 
 impl Tracer {
     /// Starts resuming the call that a stopped thread is returning from. Returns false if there is nothing to resume.
     pub(in crate::trace) fn begin_rest(&mut self, id: Tracee, registers: Registers) -> Result<bool, Unhandled> {
         let call = registers.orig_rax.cast_signed();
-        let Some((remainder, awaited, cursor)) = self.find_remainder(id, registers, Cursor::default())? else {
+        let found = self.find_remainder(id, registers, Cursor::default())?;
+        // The kernel's own restart would not find the descriptor.
+        let needs_alias = is_interruption(registers.rax.cast_signed()) && self.threatened(id, &registers).is_some();
+        let restart = (Remainder { call: registers, merge: Merge::Replace, timeout: None }, None, Cursor::default());
+        let Some((remainder, awaited, cursor)) = found.or(needs_alias.then_some(restart)) else {
             self.keep_only_exit_word(id);
             return Ok(false);
         };
@@ -58,7 +75,8 @@ impl Tracer {
         });
         id.set_registers(&again(remainder.call))?;
         let file = CallsFile::of(id, call, registers.rdi);
-        let rest = Rest { registers, remainder, awaited, file, cursor, deadline, stage: Stage::Due };
+        let (alias, is_cut_off) = (None, false);
+        let rest = Rest { registers, alias, remainder, awaited, file, is_cut_off, cursor, deadline, stage: Stage::Due };
         self.thread(id).phase = Phase::Finishing(Box::new(rest));
         Ok(true)
     }
@@ -116,6 +134,10 @@ impl Tracer {
         let goes_on = match stop {
             // `PTRACE_SYSCALL` reports the remainder's entry with the same kind of stop as an exit.
             Stop::CallExit if stage == Stage::Due => self.enter_remainder(id).map(|()| true)?,
+            Stop::CallExit if let Stage::Duplicating(argument) = stage => {
+                self.adopt_alias(id, argument)?;
+                self.repeat_remainder(id)?
+            }
             Stop::CallExit => (stage == Stage::Returned || self.merge_remainder(id)?) && self.repeat_remainder(id)?,
             Stop::Signal(signal) => self.is_unseen(id, signal)?,
             Stop::GroupStop(_) => false,
@@ -124,7 +146,7 @@ impl Tracer {
         if goes_on {
             return self.resume(id, Resume::UntilCallExit);
         }
-        let Some(&mut Rest { mut registers, .. }) = self.rest(id) else { return Ok(()) };
+        let Some(&mut Rest { mut registers, alias, .. }) = self.rest(id) else { return Ok(()) };
         // If the result asks the kernel for a restart, keep the call's number, which the restart needs. Otherwise clear
         // it.
         if registers.rax.cast_signed() == INTERRUPTED || !is_interruption(registers.rax.cast_signed()) {
@@ -134,13 +156,54 @@ impl Tracer {
         self.abandon_rest(id);
         self.thread(id).phase = Phase::Running;
         self.keep_only_exit_word(id);
-        self.dispatch(id, stop)
+        match alias {
+            Some(alias) => self.close_alias(id, stop, alias, registers),
+            None => self.dispatch(id, stop),
+        }
+    }
+
+    /// If a close is waiting for this thread, makes it duplicate the descriptor in place of the remainder that it is
+    /// entering, and returns true. If it may not, the remainder takes only what is ready, and is the last.
+    fn begin_alias(&mut self, id: Tracee) -> Result<bool, Unhandled> {
+        let Some(&mut Rest { registers, alias, .. }) = self.rest(id) else { return Ok(false) };
+        let Some((argument, closed)) = self.threatened(id, &registers) else { return Ok(false) };
+        let is_possible = alias.is_none_or(|alias| alias.argument == argument);
+        let duplication = self.duplication(id, registers, argument, &closed).filter(|_| is_possible);
+        let Some(rest) = self.rest(id) else { return Ok(false) };
+        match duplication {
+            Some(call) => {
+                id.set_registers(&call)?;
+                rest.stage = Stage::Duplicating(argument);
+            }
+            None => {
+                id.interrupt()?;
+                rest.is_cut_off = true;
+            }
+        }
+        Ok(duplication.is_some())
+    }
+
+    fn adopt_alias(&mut self, id: Tracee, argument: Argument) -> Handled {
+        let fd = id.registers()?.rax;
+        let Some(rest) = self.rest(id) else { return Ok(()) };
+        rest.stage = Stage::Returned;
+        rest.is_cut_off = fd.cast_signed() < 0;
+        if !rest.is_cut_off {
+            // An earlier alias is among the descriptors that are about to be closed.
+            let given = std::mem::replace(argument.of(&mut rest.registers), fd);
+            rest.alias.get_or_insert(Alias { argument, given });
+            *argument.of(&mut rest.remainder.call) = fd;
+        }
+        Ok(())
     }
 
     fn enter_remainder(&mut self, id: Tracee) -> Handled {
         // Wait for the thaw, because the time left cannot be computed until the thread can run.
         if self.frozen {
             return Err(Unhandled::Wait);
+        }
+        if self.begin_alias(id)? {
+            return Ok(());
         }
         let Some(rest) = self.rest(id) else { return Ok(()) };
         rest.stage = Stage::Entered;
@@ -213,8 +276,10 @@ impl Tracer {
 
     /// Sets up the next remainder, and says whether there is one.
     fn repeat_remainder(&mut self, id: Tracee) -> Result<bool, Unhandled> {
-        let Some(&mut Rest { registers, cursor, file, .. }) = self.rest(id) else { return Ok(false) };
-        if let Some((ended, rest)) = self.end_if_closed(id, registers, file)?.zip(self.rest(id)) {
+        let Some(&mut Rest { registers, cursor, file, is_cut_off, .. }) = self.rest(id) else { return Ok(false) };
+        let ended =
+            if is_cut_off { Some(self.cut_off(id, registers, true)?) } else { self.end_if_closed(id, registers, file)? };
+        if let Some((ended, rest)) = ended.zip(self.rest(id)) {
             rest.registers = ended;
             return Ok(false);
         }

@@ -16,7 +16,7 @@ use crate::trace::memory::calls::has;
 use crate::trace::seccomp::confinement::Confinement;
 
 pub const INTERRUPTED: i64 = -4;
-const RESTART_AS_HANDLER_SAYS: i64 = -512;
+pub const RESTART_AS_HANDLER_SAYS: i64 = -512;
 pub const RESTART_UNLESS_HANDLED: i64 = -514;
 /// The most bytes that the kernel moves in one call.
 const TRANSFER_MAX: u64 = 0x7FFF_F000;

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use fatewire_sys::ptrace::{Registers, Resume, Tracee};
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
-use super::remainder::{INTERRUPTED, RESTART_UNLESS_HANDLED};
+use super::remainder::{INTERRUPTED, RESTART_AS_HANDLER_SAYS, RESTART_UNLESS_HANDLED};
 use crate::abi::PAGE;
 use crate::proc;
 use crate::trace::{Handled, Phase, Tracer, Unhandled};
@@ -24,7 +24,7 @@ const SIGNAL_WAIT: Duration = Duration::from_millis(2);
 /// A thread's signals, as sets with a bit for each.
 pub(in crate::trace) struct SignalSets {
     /// The signals that would be discarded if the process were not traced.
-    ignored: u64,
+    pub ignored: u64,
     /// The pending, unblocked signals of the thread (`own`) and of its process (`shared`).
     own: u64,
     shared: u64,
@@ -76,19 +76,31 @@ impl Tracer {
             self.release(id);
         }
         let mut registers = id.registers()?;
+        // The thread is about to make a call, which may be the kernel's restart of one that began long ago.
+        if registers.orig_rax.cast_signed() < 0 && registers.rcx == registers.rip.wrapping_add(CALL_BYTES) {
+            let rax = RESTART_AS_HANDLER_SAYS.cast_unsigned();
+            let begun = Registers { orig_rax: registers.rax, rax, rip: registers.rcx, ..registers };
+            registers = if signal == 0 && self.threatened(id, &begun).is_some() { begun } else { registers };
+        }
         let (call, result) = (registers.orig_rax.cast_signed(), registers.rax.cast_signed());
         // The `syscall` instruction leaves its return address in rcx. If rip differs, the kernel has already set up a
         // signal handler, and the call is over.
         if (signal == 0 || self.is_unseen(id, signal)?) && call >= 0 && registers.rcx == registers.rip {
-            if let Some(ended) = self.end_if_closed(id, registers, self.sampled_file(id, &registers))? {
-                id.set_registers(&ended)?;
-                self.keep_only_exit_word(id);
-                return self.resume(id, Resume::Run(signal));
-            }
-            if self.begin_rest(id, registers)? {
+            let mut ended = self.end_if_closed(id, registers, self.sampled_file(id, &registers))?;
+            if ended.is_none() && self.begin_rest(id, registers)? {
                 return self.resume(id, Resume::UntilCallExit);
             }
+            if ended.is_none() && self.threatened(id, &registers).is_some() {
+                ended = Some(self.cut_off(id, registers, true)?);
+            }
+            if let Some(ended) = ended {
+                id.set_registers(&ended)?;
+                self.keep_only_exit_word(id);
+                self.clear_for_closes(id);
+                return self.resume(id, Resume::Run(signal));
+            }
         }
+        self.clear_for_closes(id);
         if call >= 0 && result == INTERRUPTED && call != libc::SYS_close {
             registers.rax = RESTART_UNLESS_HANDLED.cast_unsigned();
             id.set_registers(&registers)?;

@@ -162,7 +162,7 @@ impl Tracer {
 }
 
 /// Parses `/proc/PID/syscall`.
-fn parse_call(text: &str) -> Option<Call> {
+pub fn parse_call(text: &str) -> Option<Call> {
     let mut words = text.split_whitespace();
     let number = words.next()?.parse().ok();
     let others = words.map(|word| u64::from_str_radix(word.strip_prefix("0x")?, 16).ok());

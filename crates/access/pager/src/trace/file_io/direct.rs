@@ -17,7 +17,7 @@ use rustix::fs::{AtFlags, CWD, FileType, StatxFlags, makedev, statx};
 
 use super::arrivals::may_pass_descriptors;
 use crate::evict::inhibit;
-use crate::proc;
+use crate::proc::{self, descriptor_field};
 use crate::trace::memory::calls::{has, may_inspect};
 use crate::trace::{Handled, Tracer, Unhandled};
 
@@ -252,12 +252,6 @@ fn waits_in_read(process: Tracee) -> bool {
     proc::threads(process)
         .into_iter()
         .any(|id| proc::state(id) == Some('D') && call(id).is_some_and(|it| READS.contains(&it)))
-}
-
-/// A number in a descriptor's `fdinfo`, which the kernel answers without asking the file system.
-fn descriptor_field(id: Tracee, fd: &str, label: &str, radix: u32) -> Option<u64> {
-    let text = fs::read_to_string(format!("/proc/{}/fdinfo/{fd}", id.0)).ok()?;
-    u64::from_str_radix(text.lines().find_map(|line| line.strip_prefix(label))?.trim(), radix).ok()
 }
 
 fn is_direct(id: Tracee, fd: &str) -> bool {

@@ -1,0 +1,95 @@
+//! Moves a resumed call to a second descriptor of its file, because another thread is about to close the first. The
+//! call's own thread makes that descriptor, and closes it when the call ends.
+#![allow(non_upper_case_globals, reason = "libc names the calls so")]
+
+use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
+use libc::{SYS_close, SYS_epoll_pwait, SYS_epoll_pwait2, SYS_epoll_wait, SYS_fcntl, SYS_splice};
+
+use super::closed::CALLS;
+use super::closing::{Descriptors, Shielded};
+use super::signals::again;
+use crate::proc;
+use crate::trace::entry::int;
+use crate::trace::{Handled, Phase, Tracer};
+
+/// An alias gets no lower number than this, or than half of the limit on open files, because a program may count on
+/// getting the lowest free number.
+const NUMBER_MIN: u64 = 512;
+
+/// An argument that names a descriptor on which its call can block.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Argument {
+    First,
+    Third,
+}
+
+impl Argument {
+    /// The argument of a call that is one of `descriptors`.
+    pub fn among(call: &Registers, descriptors: &Descriptors) -> Option<Self> {
+        Self::find(call.orig_rax, call.rdi, call.rdx, descriptors)
+    }
+
+    pub fn find(number: u64, first: u64, third: u64, descriptors: &Descriptors) -> Option<Self> {
+        let (number, is_among) = (number.cast_signed(), |fd| descriptors.contains(&int(fd).cast_unsigned()));
+        let is_wait = matches!(number, SYS_epoll_wait | SYS_epoll_pwait | SYS_epoll_pwait2);
+        if (is_wait || CALLS.contains(&number)) && is_among(first) {
+            Some(Self::First)
+        } else {
+            (number == SYS_splice && is_among(third)).then_some(Self::Third)
+        }
+    }
+
+    pub fn of(self, call: &mut Registers) -> &mut u64 {
+        match self {
+            Self::First => &mut call.rdi,
+            Self::Third => &mut call.rdx,
+        }
+    }
+}
+
+/// An argument that has been replaced, and what the program gave.
+#[derive(Clone, Copy)]
+pub struct Alias {
+    pub argument: Argument,
+    pub given: u64,
+}
+
+fn closing(fd: u64, call: Registers) -> Registers {
+    Registers { orig_rax: SYS_close.cast_unsigned(), rdi: fd, ..call }
+}
+
+impl Tracer {
+    /// The call that makes an alias of `argument` outside `avoided`, if the thread's filters allow one.
+    pub(super) fn duplication(
+        &self,
+        id: Tracee,
+        mut call: Registers,
+        argument: Argument,
+        avoided: &Descriptors,
+    ) -> Option<Registers> {
+        let limit = proc::limits(id, ["Max open files"])[0].map_or(0, |[soft, _]| soft);
+        let (usual, fd) = (NUMBER_MIN.min(limit / 2), *argument.of(&mut call));
+        // One descriptor needs no avoiding, since it is open.
+        let rdx = if avoided.start() == avoided.end() { usual } else { usual.max(u64::from(*avoided.end()) + 1) };
+        let rsi = libc::F_DUPFD_CLOEXEC.cast_unsigned().into();
+        let duplication = Registers { orig_rax: SYS_fcntl.cast_unsigned(), rdi: fd, rsi, rdx, ..call };
+        let allows = |other| self.threads[&id].confinement.allows_instead(other, &call);
+        (rdx < limit && allows(&duplication) && allows(&closing(rdx, call))).then_some(duplication)
+    }
+
+    /// The number of the alias that a thread's call is using.
+    pub(super) fn alias_of(&self, id: Tracee) -> Option<u32> {
+        let Phase::Finishing(rest) = &self.threads.get(&id)?.phase else { return None };
+        Some(int(*rest.alias?.argument.of(&mut { rest.registers })).cast_unsigned())
+    }
+
+    /// Has a thread whose call has ended close its alias, and then return with `after`. A signal for which it is stopped
+    /// is delivered afterwards.
+    pub(super) fn close_alias(&mut self, id: Tracee, stop: Stop, alias: Alias, mut after: Registers) -> Handled {
+        let fd = std::mem::replace(alias.argument.of(&mut after), alias.given);
+        id.set_registers(&again(closing(fd, after)))?;
+        self.shield(id, Shielded { mask: id.swap_signal_mask(u64::MAX)?, after: Some(after) });
+        self.thread(id).sleep = None;
+        if stop == Stop::CallExit { self.resume(id, Resume::UntilCallExit) } else { self.follow_shielded(id, stop) }
+    }
+}

@@ -1,0 +1,154 @@
+//! Handles the calls that close descriptors.
+//!
+//! A blocked call keeps its file when another thread closes the descriptor. But an interruption drops the file, and a
+//! restart or a remainder looks up the number again. So a close first interrupts each call on its descriptor, and waits
+//! until that call has moved to an [`Alias`](super::alias::Alias).
+//!
+//! A `close` that lingers cannot be resumed at all, so it is shielded from interruptions.
+#![allow(non_upper_case_globals, reason = "libc names the calls so")]
+
+use std::ops::RangeInclusive;
+
+use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
+use libc::{SYS_close, SYS_close_range, SYS_dup2, SYS_dup3};
+
+use super::alias::Argument;
+use super::descriptor::Closable;
+use super::signals::SignalSets;
+use super::sleepers::parse_call;
+use crate::proc;
+use crate::trace::entry::int;
+use crate::trace::memory::calls::Call;
+use crate::trace::{Handled, Phase, Tracer, Unhandled};
+
+/// The most threads that are looked at in one attempt, since the tracer must stay ready to freeze.
+const BATCH: usize = 32;
+
+pub type Descriptors = RangeInclusive<u32>;
+
+/// A close that waits for the other threads of its process.
+pub struct Close {
+    descriptors: Descriptors,
+    /// The threads that have yet to be looked at.
+    left: Vec<Tracee>,
+    /// The threads that may be in a call on one of the descriptors.
+    awaited: Vec<Tracee>,
+}
+
+/// A thread that is closing a descriptor with some signals blocked. It stops again before it runs any user code, so a
+/// freeze does not interrupt it.
+pub struct Shielded {
+    /// Its own signal mask.
+    pub mask: u64,
+    /// The registers with which it goes on, if the descriptor is an alias.
+    pub after: Option<Registers>,
+}
+
+/// The descriptors that a call would close for all the threads of its process.
+fn closed_by(call: &Registers) -> Option<Descriptors> {
+    let [first, second, third] = [call.rdi, call.rsi, call.rdx].map(|register| int(register).cast_unsigned());
+    match call.orig_rax.cast_signed() {
+        SYS_close => Some(first..=first),
+        SYS_dup2 | SYS_dup3 if first != second => Some(second..=second),
+        SYS_close_range if third == 0 => Some(first..=second),
+        _ => None,
+    }
+}
+
+impl Tracer {
+    pub(in crate::trace) fn enter_close(&mut self, id: Tracee) -> Handled {
+        let call = id.registers()?;
+        let Some(descriptors) = closed_by(&call) else { return self.resume(id, Resume::Run(0)) };
+        let kind = if descriptors.start() == descriptors.end() {
+            Closable::of(id, (*descriptors.start()).into())
+        } else {
+            Some(Closable::Unknown)
+        };
+        let Some(kind) = kind else {
+            self.closes.remove(&id);
+            return self.resume(id, Resume::Run(0));
+        };
+        if !self.closes.contains_key(&id) {
+            let is_alone = self.thread(id).small.is_some() || self.image(id).is_some_and(|image| image.users == 1);
+            if !is_alone && kind.may_block(id, *descriptors.start()) {
+                let left = proc::threads(id).into_iter().filter(|other| *other != id).collect();
+                self.closes.insert(id, Close { descriptors: descriptors.clone(), left, awaited: Vec::new() });
+            }
+        }
+        if let Some(mut close) = self.closes.remove(&id) {
+            self.progressed |= !close.left.is_empty();
+            close.awaited.extend(close.left.drain(close.left.len().saturating_sub(BATCH)..));
+            // The program does not know of an alias, so for it that number is not open.
+            let has_it = |other: &Tracee| self.alias_of(*other) == Some(*descriptors.start());
+            if call.orig_rax.cast_signed() == SYS_close && close.awaited.iter().any(has_it) {
+                return self.answer(id, call, -libc::EBADF);
+            }
+            close.awaited.retain(|other| self.interrupt_user(*other, &descriptors));
+            if !close.left.is_empty() || !close.awaited.is_empty() {
+                self.closes.insert(id, close);
+                return Err(Unhandled::Wait);
+            }
+        }
+        if !kind.may_linger(id, *descriptors.start()) {
+            return self.resume(id, Resume::Run(0));
+        }
+        let ignored = SignalSets::of(id).ignored;
+        let mask = id.swap_signal_mask(u64::MAX)?;
+        id.swap_signal_mask(mask | ignored)?;
+        self.shield(id, Shielded { mask, after: None });
+        self.resume(id, Resume::UntilCallExit)
+    }
+
+    /// Interrupts a thread that may be in a call on one of these descriptors, and returns whether a close must wait for it.
+    fn interrupt_user(&self, id: Tracee, descriptors: &Descriptors) -> bool {
+        match self.threads.get(&id).map(|thread| &thread.phase) {
+            Some(Phase::Finishing(rest)) if Argument::among(&rest.registers, descriptors).is_some() => {
+                !rest.is_in_remainder() || id.interrupt().is_ok()
+            }
+            Some(Phase::Shielded(shielded)) => shielded.after.is_some(),
+            Some(Phase::Running | Phase::Calling(Call::Receive)) if !self.is_execing(id) => {
+                // The kernel does not show the call of a thread that is running.
+                let uses = |call: [u64; 9]| Argument::find(call[0], call[1], call[3], descriptors).is_some();
+                let may_use = |text: String| text.starts_with("running") || parse_call(&text).is_some_and(uses);
+                proc::read(id, "syscall").is_ok_and(may_use) && id.interrupt().is_ok()
+            }
+            _ => false,
+        }
+    }
+
+    /// The argument of a thread's call that a waiting close is about to take away, and all that it takes.
+    pub(super) fn threatened(&self, id: Tracee, call: &Registers) -> Option<(Argument, Descriptors)> {
+        let mut closes = self.closes.values().filter(|close| close.awaited.contains(&id));
+        closes.find_map(|close| Some((Argument::among(call, &close.descriptors)?, close.descriptors.clone())))
+    }
+
+    /// Tells the waiting closes that this stopped thread is in no call that will go on.
+    pub(in crate::trace) fn clear_for_closes(&mut self, id: Tracee) {
+        for close in self.closes.values_mut() {
+            close.awaited.retain(|other| *other != id);
+        }
+    }
+
+    pub(super) fn shield(&mut self, id: Tracee, shielded: Shielded) {
+        self.thread(id).phase = Phase::Shielded(Box::new(shielded));
+    }
+
+    pub(in crate::trace) fn follow_shielded(&mut self, id: Tracee, stop: Stop) -> Handled {
+        match stop {
+            Stop::CallExit if !id.is_entering_call() => {}
+            // The kernel queues a blocked signal again. The interrupt brings a stop from which to follow the call.
+            Stop::Signal(signal) => return id.interrupt().map(|()| self.resume(id, Resume::Run(signal)))?,
+            Stop::GroupStop(_) => return self.resume(id, Resume::Listen),
+            _ => return self.resume(id, Resume::UntilCallExit),
+        }
+        if let Phase::Shielded(shielded) = std::mem::replace(&mut self.thread(id).phase, Phase::Running) {
+            id.swap_signal_mask(shielded.mask)?;
+            if let Some(after) = shielded.after {
+                id.set_registers(&after)?;
+                // Only the kernel's signal handling turns a result that asks for a restart into one.
+                id.interrupt()?;
+            }
+        }
+        self.resume(id, Resume::Run(0))
+    }
+}
