@@ -1,17 +1,21 @@
-# Bytes went to another client (tracer-2, partly fixed)
+# Bytes went to another client (tracer-2, tracer-2b)
 
-**Found** by a model tester. One thread was blocked writing to a client, another closed that descriptor, and the next connection got its number. After an ignored signal the rest went to the second client.
+**Found** by a model tester, and fixed by a model. One thread was blocked writing to a client, another closed that descriptor, and the next connection got its number. After an ignored signal the rest went to the second client.
 
 **Cause.** A remainder, like the kernel's own restart, looks up the number again. The interruption has already dropped the call's reference, so the first connection is closed before the tracer sees a stop.
 
-**Fix.** The samples of sleeping threads name the call and its file, and a resumed call remembers its file. If the number refers to anything else, the call is not resumed. It fails with `EBADF`, or ends as after a
-signal if the sample may have been of an earlier call.
+**First attempt.** The samples of sleeping threads name the call and its file, and a call whose number refers to anything else fails with `EBADF`. That missed every close within 50 ms of a sample, and
+the first client never got the rest (tracer-2b). It remains for closes that the tracer cannot see.
 
-**What is left.** The first client does not get the rest (tracer-2b, expected to fail). A close before the first sample, which is within 50 ms of the sleep, is not seen. For calls other than the `read` and `write` families, neither is one before the last sleep or [after the last sample](open-descriptors-counted-as-closed.md).
+**Fix.** `close`, `dup2`, `dup3` and `close_range` are traced. If the descriptor can block and the process has other threads, the close waits while each thread's call is read from `/proc`. A thread in a call on that
+descriptor is interrupted, duplicates it, finishes its call on the duplicate, and closes that. A running thread shows no call, so it is interrupted too.
 
-**Why not more.** Only the `close` itself could save the file. Every `close`, `dup2` and `close_range` of every process would stop, at [15 to 100 µs](the-cost-of-tracing.md) each, and a loop that closes a million
-descriptors would take most of a minute. Each close of a blocking socket would also have to read every thread's current call, which a server with a thread for each connection cannot afford. Holding a copy from the first sample instead would keep every closed socket open until the next sample. None of this was built.
+**Rejected.** Reissuing the call with ignored signals blocked needs no duplicate, but a vectored call takes several remainders. Deferring the close does not work for `dup2`. A second filter for threaded
+processes alone cannot be installed by one that has dropped root without `no_new_privs`.
 
-**Cost.** A sample of a newly sleeping thread reads two more files in `/proc`.
+**What is left.** Regular files are not checked, since that would make every close of a threaded program cost time for each thread. So the source of a `sendfile`, or a file on which `flock` waits, can still change. Closes through an io_uring, or by
+another process with `CLONE_FILES`, are noticed only by the samples. A fork inherits the duplicate.
 
-**Test.** The script `tracer-2-bytes-go-to-another-client`.
+**Cost.** Each close is a stop, at [15 to 100 µs](the-cost-of-tracing.md). A loop that closes a million numbers takes tens of seconds.
+
+**Tests.** The scripts `tracer-2`, `tracer-2b` and `tracer-2c`. Both scenes of `tracer-2` fail on f6873d2.

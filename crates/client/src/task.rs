@@ -231,6 +231,12 @@ impl Task {
         self.session().say(&FromTask::Frozen(hold));
     }
 
+    /// The connection to the processor blade, which is all that [`Task::frozen`] uses.
+    #[doc(hidden)]
+    pub fn connection(&self) -> std::os::fd::BorrowedFd<'_> {
+        std::os::fd::AsFd::as_fd(self.session())
+    }
+
     /// For a `run` task: confirms that its program has had the signal for [`crate::Event::Failed`].
     #[doc(hidden)]
     pub fn signalled(&self) {

@@ -1,8 +1,7 @@
 #!/usr/bin/env python3
-# expected to fail: unconfirmed hold
-"""Known bug K34: a `run` that does not confirm its hold delays the declaration by a lease. Its program also runs on past it.
+"""A `run` that does not confirm its hold delays the declaration by a lease. Its program also runs on past it.
 
-`run` is kept stopped as a debugger would keep it, so SIGCONT does not wake it. Then the memory blade of its program is killed.
+Each thread of `run` is kept stopped as a debugger would keep it, so SIGCONT does not wake it. Then the memory blade of its program is killed.
 With CONTROL=1 `run` is left alone.
 """
 
@@ -35,7 +34,8 @@ def test():
         )
         until(lambda: os.path.getsize(log), what="the ticker")
         blade = rack.part("r0-mem0")["pid"]
-        if not CONTROL and (ptrace(SEIZE, run.pid, None, None) or ptrace(INTERRUPT, run.pid, None, None)):
+        held = [] if CONTROL else [int(thread) for thread in os.listdir(f"/proc/{run.pid}/task")]
+        if any(ptrace(SEIZE, thread, None, None) or ptrace(INTERRUPT, thread, None, None) for thread in held):
             raise SetupError("cannot stop `run`")
         time.sleep(0.1)
         killed = time.time_ns()
@@ -43,7 +43,8 @@ def test():
         when = until(lambda: declared(rack, "ticker"), what="the declaration")
         time.sleep(5)
         late = ticks_after(log, when)
-        ptrace(DETACH, run.pid, None, None)
+        for thread in held:
+            ptrace(DETACH, thread, None, None)
     delay, over = (when - killed) / 1e6, (late[-1] - when) / 1e6 if late else 0
     return delay > 200 or bool(
         late

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: the tracer sometimes sleeps for 50 ms while a process waits for its failure signal
 """In a program with four processes, one sometimes gets its class's signal 50 ms after the others.
 
 Twenty such programs fail with a group mate, round after round. A round counts if nine in ten processes have their

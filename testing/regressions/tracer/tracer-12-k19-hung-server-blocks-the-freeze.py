@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: k19 hung server blocks the freeze
 """K19: while a FUSE server outside the task hangs, the tracer blocks. If the processor blade is then paused, the
 program is not frozen, and prints after its task was declared dead. With CONTROL=1 the server does not hang."""
 

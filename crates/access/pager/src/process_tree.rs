@@ -29,6 +29,7 @@ use crate::fault::stalls::Recent;
 use crate::pager::{Pager, silence};
 use crate::remote::Remote;
 use crate::remote::growth::shrink::Shrinker;
+use crate::supervise::guard::Guard;
 use crate::supervise::sizing::Reading;
 use crate::trace::Tracer;
 use crate::trace::file_io::arrivals;
@@ -110,6 +111,8 @@ pub struct ProcessTree {
     /// When the timer last ended an absence of the pager that began while the first process was running.
     woken: Option<Instant>,
     active: Instant,
+    /// Whether stops may be pending whose SIGCHLD has been read already.
+    has_more_stops: bool,
 }
 
 fn cap_pages(local_bytes: u64) -> i64 {
@@ -170,6 +173,7 @@ impl ProcessTree {
             looked: None,
             woken: None,
             active: Instant::now(),
+            has_more_stops: false,
         })
     }
 
@@ -177,6 +181,15 @@ impl ProcessTree {
     /// zero, while its descriptors are still open.
     pub fn before_failure(&mut self, warn: impl Fn() + 'static) {
         self.before_failure = Box::new(warn);
+    }
+
+    pub(crate) fn set_guard(&mut self, guard: Guard) {
+        self.tracer.guard = Some(guard);
+    }
+
+    /// Lets the program run without a lease from now on.
+    pub(crate) fn dismiss_guard(&self) {
+        self.tracer.guard.iter().for_each(Guard::dismiss);
     }
 
     /// How the first process ended, if it has ended while others live on.
@@ -281,7 +294,8 @@ impl ProcessTree {
         let began = Instant::now();
         // Do not spin while frozen: no further stop is urgent, and thousands of other tasks may be freezing at the same
         // time.
-        let spin = if self.tracer.frozen { Duration::ZERO } else { SPIN };
+        let was_frozen = self.tracer.frozen;
+        let spin = if was_frozen { Duration::ZERO } else { SPIN };
         let waiting = loop {
             if !self.take_stops() {
                 return Some(self.conclude());
@@ -307,7 +321,9 @@ impl ProcessTree {
             limit = limit.min(self.meter.tick(&self.pager, || self.tracer.spaces()));
         }
         let limit = match self.active.elapsed() {
-            _ if self.is_job_stopped() => Duration::ZERO,
+            _ if self.has_more_stops || self.is_job_stopped() => Duration::ZERO,
+            // The guard has stopped the program, which may be free to go on by now.
+            _ if self.tracer.frozen && !was_frozen => Duration::ZERO,
             quiet if quiet < spin => Duration::ZERO,
             quiet if waiting => limit.min((quiet / 8).min(Duration::from_millis(10))),
             _ => limit,
@@ -336,6 +352,7 @@ impl ProcessTree {
     /// Passes the pending stops to the tracer, for up to [`TURN`]. Returns false once no traced thread is left.
     fn take_stops(&mut self) -> bool {
         let began = Instant::now();
+        self.has_more_stops = false;
         loop {
             match ptrace::next_stop() {
                 Wait::NoneLeft => return false,
@@ -353,6 +370,7 @@ impl ProcessTree {
                     self.tracer.handle(thread, stop);
                     self.active = Instant::now();
                     if self.active - began > TURN {
+                        self.has_more_stops = true;
                         return true;
                     }
                 }

@@ -4,11 +4,12 @@
 
 use crate::shared::SharedWords;
 use fatewire_wire::command::Attachment;
-use fatewire_wire::control_page::ControlPage;
+use fatewire_wire::control_page::{ControlPage, Gauge};
 use fatewire_wire::watermarks::Watermarks;
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
+use std::time::Duration;
 
 /// Creates the control page of a task that was admitted with `maps`, and returns the descriptor to send to that task.
 pub fn create(maps: &[Attachment]) -> io::Result<(ControlPage, OwnedFd)> {
@@ -30,6 +31,19 @@ pub fn create_watermarks(extents: usize) -> io::Result<(Watermarks, OwnedFd)> {
 /// Maps the watermarks that a processor blade sent.
 pub fn open_watermarks(file: impl AsFd, extents: usize) -> io::Result<Watermarks> {
     Ok(Watermarks::new(Arc::new(SharedWords::open(file, Watermarks::words(extents))?), 0))
+}
+
+/// Wakes whoever is in [`await_nudge`] on this control page.
+pub fn nudge(page: &ControlPage) {
+    // SAFETY: the call only takes the address for a key, and touches no memory.
+    unsafe { libc::syscall(libc::SYS_futex, page.gauge(Gauge::Nudge).as_ptr(), libc::FUTEX_WAKE, i32::MAX) };
+}
+
+/// Sleeps until [`nudge`] is called, for at most `limit`.
+pub fn await_nudge(page: &ControlPage, limit: Duration) {
+    let limit = libc::timespec { tv_sec: limit.as_secs().cast_signed(), tv_nsec: limit.subsec_nanos().into() };
+    // SAFETY: the call only reads the word and the limit.
+    unsafe { libc::syscall(libc::SYS_futex, page.gauge(Gauge::Nudge).as_ptr(), libc::FUTEX_WAIT, 0, &raw const limit) };
 }
 
 #[cfg(test)]

@@ -3,6 +3,7 @@
 
 pub mod account;
 pub mod child;
+pub mod companion;
 pub mod control_page;
 pub mod cooperative;
 pub mod folder;

@@ -226,6 +226,11 @@ impl Tracee {
         Ok(self.signal_information()?[4])
     }
 
+    /// The process that sent the signal of a [`Stop::Signal`], if it sent it to this thread alone.
+    pub fn sender_to_thread(self) -> Option<u32> {
+        self.signal_information().ok().filter(|words| words[2].cast_signed() == libc::SI_TKILL).map(|words| words[4])
+    }
+
     fn signal_information(self) -> io::Result<[u32; 32]> {
         // SAFETY: this request fills a `siginfo_t`, which is 32 such words.
         unsafe { self.fetch(libc::PTRACE_GETSIGINFO, 0) }
@@ -298,6 +303,12 @@ impl Tracee {
     pub fn signal_process(self, signal: i32) -> io::Result<()> {
         // SAFETY: the call takes no pointers.
         check(unsafe { libc::kill(self.0, signal) }).map(drop)
+    }
+
+    /// Sends SIGSTOP to this thread alone. Unlike the other requests, it may come from any process.
+    pub fn send_stop(self) -> io::Result<()> {
+        // SAFETY: the call takes no pointers.
+        check(unsafe { libc::syscall(libc::SYS_tkill, self.0, libc::SIGSTOP) }).map(drop)
     }
 
     /// Whether the thread has not been reaped yet, so that its id cannot have been reused.

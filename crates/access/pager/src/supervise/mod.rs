@@ -1,6 +1,7 @@
 //! Makes a program follow its task's fate: it is frozen while the task is held or has no lease, and killed when the
 //! task fails.
 
+pub(crate) mod guard;
 mod law;
 pub(crate) mod sizing;
 
@@ -19,6 +20,7 @@ use fatewire_wire::class::FailsOn;
 use fatewire_wire::control_page::{Gauge, State};
 use fatewire_wire::usage::{LocalMemory, Paging};
 
+use self::guard::Guard;
 use self::sizing::Sizing;
 use crate::abi::PAGE;
 use crate::remote::growth::GROWTH_PAGES_MIN;
@@ -92,8 +94,11 @@ impl Job<'_> {
         let private = task.private().ok_or_else(|| Failure::Remote("the task has no private region".into()))?;
         let remote = Arc::new(PrivateRegion::new(task.clone(), private.clone()));
         let cap = task.admission().cap.unwrap_or(self.cap);
+        // The guard is a fork, so it starts while this process is still small.
+        let guard = Guard::start(task).map_err(Failure::step("start its guard"))?;
         let mut tree =
             ProcessTree::start(self.command, cap.first_bytes(), self.mapped, remote, privilege::find(task)?)?;
+        tree.set_guard(guard);
         let control_page = task.control_page().clone();
         tree.before_failure(move || control_page.gauge(Gauge::Failing).store(1, SeqCst));
         Ok(Supervisor {
@@ -226,6 +231,7 @@ impl Supervisor<'_> {
                     self.kill_at = Some(Instant::now() + mitigation.grace);
                     self.task.signalled();
                 }
+                self.tree.dismiss_guard();
                 self.fate = Some(cause);
             }
         }

@@ -39,6 +39,7 @@ use self::seccomp::confinement;
 use crate::abi::STRANDED;
 use crate::memory::space::Space;
 use crate::pager::Pager;
+use crate::supervise::guard::Guard;
 use crate::{Failure, MappedFiles, Privilege};
 
 /// If a new process's parent has not reported it within this time, the parent was killed by SIGKILL. The new process,
@@ -94,6 +95,7 @@ pub struct Tracer {
     /// Whether the rack has kept the task waiting for some time.
     pub waits_for_rack: bool,
     pub frozen: bool,
+    pub guard: Option<Guard>,
     dying: bool,
     /// Whether a waiting stop has made progress, so that it is worth retrying soon.
     pub progressed: bool,
@@ -279,6 +281,7 @@ impl Tracer {
             clock: Clock::new(),
             waits_for_rack: false,
             frozen: false,
+            guard: None,
             dying: false,
             progressed: false,
             started: false,
@@ -286,7 +289,13 @@ impl Tracer {
     }
 
     /// Deals with a stop, now or later.
-    pub fn handle(&mut self, id: Tracee, stop: Stop) {
+    pub fn handle(&mut self, id: Tracee, mut stop: Stop) {
+        if let Some(guard) = &self.guard {
+            guard.set_running(id, false);
+            if stop == Stop::Signal(libc::SIGSTOP) && guard.has_stopped(id) {
+                stop = Stop::Paused;
+            }
+        }
         // A thread with a waiting stop reports another only if it was killed, or if an exec took over its id. Either
         // way the old stop is void.
         self.waiting.retain(|(waiter, _)| *waiter != id);
@@ -340,10 +349,12 @@ impl Tracer {
                 let _ = id.interrupt();
             }
         }
+        self.guard.iter().for_each(|guard| guard.set_frozen(true));
     }
 
     pub fn thaw(&mut self) {
         if std::mem::replace(&mut self.frozen, false) {
+            self.guard.iter().for_each(|guard| guard.set_frozen(false));
             for (id, thread) in &mut self.threads {
                 if let Some(how) = thread.parked.take() {
                     let _ = id.resume_unless_killed(how);
@@ -474,6 +485,14 @@ impl Tracer {
 
     fn resume(&mut self, id: Tracee, how: Resume) -> Handled {
         let Some(how) = self.adjust_resume_for_debugger(id, how) else { return Ok(()) };
+        if let Some(guard) = &self.guard {
+            // These stop again before they run any user code. An exec may also give up the thread's id.
+            let will_stop = |it: &Thread| matches!(it.phase, Phase::Shielded(_) | Phase::Calling(calls::Call::Exec));
+            guard.set_running(id, !self.threads.get(&id).is_none_or(will_stop));
+            if guard.has_acted() {
+                self.freeze();
+            }
+        }
         if self.frozen {
             self.thread(id).parked = Some(how);
             return Ok(());

@@ -44,6 +44,7 @@ struct Client {
     process: Option<OwnedFd>,
     /// The descriptor of the client's control page or latest watermarks, until it has been sent.
     shared: Option<OwnedFd>,
+    control_page: Option<ControlPage>,
     has_task: bool,
     has_exited: bool,
     /// See [`FromTask::FileSystem`].
@@ -125,7 +126,16 @@ impl Clients {
         driver.watch(&socket, self.last.0, Interest::Read)?;
         self.clients.insert(
             self.last,
-            Client { socket, peer, process, shared: None, has_task: false, has_exited: false, file_system: None },
+            Client {
+                socket,
+                peer,
+                process,
+                shared: None,
+                control_page: None,
+                has_task: false,
+                has_exited: false,
+                file_system: None,
+            },
         );
         self.taskless.insert(self.last);
         Ok(())
@@ -232,7 +242,9 @@ impl Host for Clients {
     }
 
     fn new_control_page(&mut self, client: ClientId, maps: &[Attachment]) -> Result<ControlPage, String> {
-        self.share(client, control_page::create(maps))
+        let page = self.share(client, control_page::create(maps))?;
+        self.clients.entry(client).and_modify(|client| client.control_page = Some(page.clone()));
+        Ok(page)
     }
 
     fn new_watermarks(&mut self, client: ClientId, extents: usize) -> Result<Watermarks, String> {
@@ -271,6 +283,10 @@ impl Host for Clients {
     }
 
     fn signal(&mut self, id: ClientId, signal: Signal) {
+        // SIGCONT does nothing for a pager that is blocked, or that a debugger holds. Its guard then stands in.
+        if let Some(page) = self.clients.get(&id).and_then(|client| client.control_page.as_ref()) {
+            control_page::nudge(page);
+        }
         let Some(pidfd) = self.clients.get(&id).and_then(|client| client.process.as_ref()) else { return };
         let number = if signal == Signal::Kill { process::Signal::KILL } else { process::Signal::CONT };
         if let Err(error) = process::pidfd_send_signal(pidfd, number) {

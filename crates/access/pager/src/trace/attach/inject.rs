@@ -86,6 +86,7 @@ impl Tracer {
         // If a thread other than the main one called exec, it now has the main thread's id. `former` is its old id.
         let former = id.other()?;
         self.execing.remove(&former);
+        self.guard.iter().for_each(|guard| guard.set_running(former, false));
         self.note_finished(former);
         self.outlast_evictor(id)?;
         let confinement = self.threads.get(&former).map(|thread| thread.confinement.clone()).unwrap_or_default();

@@ -277,8 +277,11 @@ impl Tracer {
     /// Sets up the next remainder, and says whether there is one.
     fn repeat_remainder(&mut self, id: Tracee) -> Result<bool, Unhandled> {
         let Some(&mut Rest { registers, cursor, file, is_cut_off, .. }) = self.rest(id) else { return Ok(false) };
-        let ended =
-            if is_cut_off { Some(self.cut_off(id, registers, true)?) } else { self.end_if_closed(id, registers, file)? };
+        let ended = if is_cut_off {
+            Some(self.cut_off(id, registers, true)?)
+        } else {
+            self.end_if_closed(id, registers, file)?
+        };
         if let Some((ended, rest)) = ended.zip(self.rest(id)) {
             rest.registers = ended;
             return Ok(false);

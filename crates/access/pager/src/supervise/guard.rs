@@ -1,0 +1,144 @@
+//! The *guard*: a process that stops the program if the tracer has not frozen it in time. A debugger may be holding
+//! `run`, or the tracer may be waiting for a lock on the program's memory.
+//!
+//! The guard sends SIGSTOP to each thread. A traced thread stops before it takes a signal, and stays so until the tracer
+//! is back. The tracer then discards the signal, and freezes the program itself.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
+
+use fatewire_client::Task;
+use fatewire_client::pipelined::now;
+use fatewire_sys::companion::Companion;
+use fatewire_sys::control_page;
+use fatewire_sys::priority::{self, Priority};
+use fatewire_sys::ptrace::Tracee;
+use fatewire_sys::shared::SharedWords;
+use fatewire_wire::control_page::State;
+
+/// How long after the lease's end the guard acts, so that the tracer usually comes first. A declaration waits longer
+/// than this for the lease.
+const HEAD_START: Duration = Duration::from_millis(2);
+/// How often the guard looks while the program may not run.
+const PERIOD: Duration = Duration::from_millis(50);
+const SLICE: Duration = Duration::from_micros(100);
+
+/// Thread ids are below this.
+const IDS: usize = 1 << 22;
+const IDS_PER_PAGE: usize = 8 * 4096;
+
+// The layout, in words.
+/// Not zero while the tracer has frozen the program.
+const IS_FROZEN: usize = 0;
+/// Not zero once the program has had its last signal from the rack, after which it needs no lease.
+const IS_DISMISSED: usize = 1;
+/// Not zero if the guard has stopped the program, and the tracer has yet to freeze it.
+const HAS_ACTED: usize = 2;
+/// A word for each page of [`RUNNING`], which is not zero if that was ever used. Reading a page would allocate it.
+const USED: usize = 8;
+/// A bit for each thread that the tracer has let run.
+const RUNNING: usize = 512;
+
+/// What the tracer and the guard share.
+#[derive(Clone)]
+struct Board(Arc<SharedWords>);
+
+impl Board {
+    fn word(&self, index: usize) -> &AtomicU64 {
+        &(*self.0).as_ref()[index]
+    }
+
+    fn is_set(&self, index: usize) -> bool {
+        self.word(index).load(SeqCst) != 0
+    }
+
+    fn set(&self, index: usize, is_so: bool) {
+        self.word(index).store(is_so.into(), SeqCst);
+    }
+
+    fn running(&self) -> impl Iterator<Item = Tracee> {
+        let pages = (0..IDS / IDS_PER_PAGE).filter(|page| self.is_set(USED + page));
+        let words = pages.flat_map(|page| page * IDS_PER_PAGE / 64..(page + 1) * IDS_PER_PAGE / 64);
+        let ids = words.filter(|word| self.is_set(RUNNING + word)).flat_map(|word| 64 * word..64 * (word + 1));
+        ids.filter(|id| self.word(RUNNING + id / 64).load(SeqCst) >> (id % 64) & 1 == 1)
+            .filter_map(|id| id.try_into().ok().map(Tracee))
+    }
+
+    fn watch(&self, task: &Task) {
+        let _ = priority::set(Priority::Prompt(SLICE));
+        let page = task.control_page();
+        loop {
+            // The clock comes first, so that a pause in between cannot make a renewed lease look expired.
+            let time = now();
+            let (left, state) = ((page.lease() + HEAD_START).since(time), page.state());
+            let may_run = state == State::Open && !left.is_zero();
+            if !may_run && !self.is_set(IS_FROZEN) && !self.is_set(IS_DISMISSED) {
+                // The tracer lists a thread and then reads this, so a thread that is missed below is never resumed.
+                self.set(HAS_ACTED, true);
+                for id in self.running() {
+                    // It fails only for a thread that has gone.
+                    let _ = id.send_stop();
+                }
+                if let State::Held(hold) = state {
+                    task.frozen(hold);
+                }
+            }
+            control_page::await_nudge(page, if may_run { left } else { PERIOD });
+        }
+    }
+}
+
+/// The tracer's side of the guard.
+pub struct Guard {
+    board: Board,
+    process: Companion,
+}
+
+impl Guard {
+    /// Starts the guard of a program that is frozen.
+    pub(crate) fn start(task: &Task) -> io::Result<Self> {
+        let board = Board(SharedWords::create("fatewire-guard", RUNNING + IDS / 64)?.0.into());
+        board.set(IS_FROZEN, true);
+        let (its_board, its_task) = (board.clone(), task.clone());
+        #[allow(unsafe_code, reason = "only this module knows what the guard uses")]
+        // SAFETY: `watch` takes no lock, and uses only the task's connection.
+        let process =
+            unsafe { Companion::fork(c"fatewire-guard", task.connection(), move || its_board.watch(&its_task)) }?;
+        Ok(Self { board, process })
+    }
+
+    pub(crate) fn set_frozen(&self, is_frozen: bool) {
+        self.board.set(IS_FROZEN, is_frozen);
+        if is_frozen {
+            self.board.set(HAS_ACTED, false);
+        }
+    }
+
+    pub(crate) fn dismiss(&self) {
+        self.board.set(IS_DISMISSED, true);
+    }
+
+    pub(crate) fn has_acted(&self) -> bool {
+        self.board.is_set(HAS_ACTED)
+    }
+
+    /// Says whether the guard would have to stop this thread.
+    pub(crate) fn set_running(&self, id: Tracee, is_running: bool) {
+        let id = id.0.cast_unsigned() as usize;
+        let (word, bit) = (self.board.word(RUNNING + id / 64), 1 << (id % 64));
+        if is_running {
+            self.board.set(USED + id / IDS_PER_PAGE, true);
+            word.fetch_or(bit, SeqCst);
+        } else {
+            word.fetch_and(!bit, SeqCst);
+        }
+    }
+
+    /// Whether the SIGSTOP that a thread is about to take is the guard's.
+    pub(crate) fn has_stopped(&self, id: Tracee) -> bool {
+        // In a pid namespace of the program's, a sender outside it has the id zero.
+        id.sender_to_thread().is_some_and(|sender| sender == self.process.pid || sender == 0)
+    }
+}
