@@ -6,10 +6,10 @@
 
 **Fix.** A remainder on a connection is issued only when it can move a byte at once. Until then the thread sleeps in `pause`, and the tracer polls a copy of the socket, which takes no error. A sender
 waits only while `SO_MEMINFO` shows its buffer full: waiting for `POLLOUT` alone could block where the kernel would not. If a remainder takes the error after all, the call fails with it, so it is never lost. That
-happens if the reset comes between the look and the call, under a filter that forbids `pause`, and for `sendfile` and `splice`, which may have nothing left to send and so must not wait.
+happens if the reset comes between the look and the call, and under a filter that forbids `pause`. `sendfile` and `splice` wait only if their source has bytes left.
 
-**Not fixed.** The remainder of `recvmmsg` can still take an error, since it must clear the one that the kernel stores at an interruption.
+**`recvmmsg`** (tracer-1b). The kernel stores an interruption as the socket's error. The tracer takes that, and each remainder then receives one message, which stores none. A real error is lost only if it comes between the interruption and the tracer's look.
 
 **Cost.** Such a call takes two more stops, and one descriptor of the tracer's while it waits.
 
-**Test.** The script, and `being_reset` in `blocked.c`.
+**Test.** The scripts `tracer-1` and `tracer-1b`, and `being_reset` in `blocked.c`.

@@ -97,9 +97,7 @@ most such hosts would not page at all. Probing the address space's lock before e
 
 ## What is left
 
-- A direct descriptor on NFS is found only by a scan, twice a second, if the task hands it out and it gets the flag there, or if it
-  arrives from a mount that `run` cannot see. To close the first, every `sendmsg` would have to stop, and an outsider could still take
-  the descriptor with `pidfd_getfd`. To close the second, every `recvmsg` on every host would have to stop.
+- [Some direct descriptors on NFS](descriptors-that-crossed-the-tasks-edge.md) are found only by a scan, twice a second.
 - A batch that was claimed before a mount is still evicted after it.
 - A server with a Unix socket grows past its cap once NFS is first mounted on its host. That is far likelier than the read that it
   guards against, but it is told on stderr and loses nothing. Stopping all of its calls from then on would keep it paged, and was not built.

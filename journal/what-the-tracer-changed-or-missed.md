@@ -1,4 +1,4 @@
-# What the tracer changed or missed (outside-3, tracer-6, tracer-14, tracer-15, pager-8, K11)
+# What the tracer changed or missed (outside-3, tracer-6, tracer-6b, tracer-14, tracer-15, pager-8, K11)
 
 **Found** by model testers. Each id's script is its test.
 
@@ -9,6 +9,7 @@
 | tracer-15 | A pidfd was readable, and `waitpid` with `WNOHANG` found nothing | The tracer had yet to reap the child | A wait starts only once no ended process is left to reap |
 | pager-8 | After `pthread_exit` in the main thread, a new io_uring was unusable | Descriptors were taken through the main thread | They are taken through the calling thread, from Linux 6.9 on |
 | tracer-6 | A core dump under `fatewire debug` had zeros | The signal was delivered without fetching the pages | It takes the same path as without a debugger |
-| K11 | A dump under a low `ulimit -c` looked whole, and had zeros | The pages were not fetched | There is no dump, and `run` says why |
+| tracer-6b | A core dump after a seccomp kill had zeros | The kernel gives no stop before it, and does not wait for a page while it dumps | The kernel gets a copy of the filter that traps unless the call has a mark. The tracer fetches the pages, and repeats the call with the mark. `SECCOMP_RET_TRACE` would not do, since a later filter could outrank it. |
+| K11 | A dump under a low `ulimit -c` looked whole, and had zeros | The pages were not fetched | They are, whatever the limit, and the kernel cuts the dump as it would natively. At first there was no dump at all. |
 
-**What is left.** A dump after a seccomp kill still has zeros (tracer-6b, expected to fail). The kernel gives the tracer no stop before it, and does not wait for a page while it dumps.
+**What is left.** A kill is not turned into a trap if the filter returns its accumulator, is too long for twelve more instructions, is in a page of a file that has not been read, or kills a 32-bit call.

@@ -14,7 +14,9 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/epoll.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/sendfile.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
@@ -70,6 +72,38 @@ static void broken(void) {
     while ((got = write(ends[0], big, sizeof big)) > 0) total += got;
     printf("after %ld bytes: %s\n", total, strerror(errno));
     verdict(errno == ECONNRESET);
+}
+/* The same for bytes that come from a file or a pipe. */
+static void broken_from(int source, int is_pipe) {
+    MUST(write(source + is_pipe, big, 1 << 20) == 1 << 20);
+    tcp(ends), setsockopt(ends[0], SOL_SOCKET, SO_SNDBUF, &(int){65536}, 4), delay = arm(), start(abort_later);
+    /* The first remainder may still find some room. */
+    if (strcmp(trigger, "none")) signal(SIGALRM, SIG_IGN), ualarm(100000, 100000);
+    long got = is_pipe ? splice(source, 0, ends[0], 0, 1 << 20, 0) : sendfile(ends[0], source, &(off_t){0}, 1 << 20);
+    printf("the call gave %ld (%m)\n", got);
+    verdict(got > 0);
+}
+static void broken_file(void) { signal(SIGPIPE, SIG_IGN), broken_from(memfd_create("data", 0), 0); }
+static void broken_pipe(void) {
+    MUST(!pipe(ends) && ends[1] == ends[0] + 1 && fcntl(ends[0], F_SETPIPE_SZ, 1 << 20) > 0);
+    signal(SIGPIPE, SIG_IGN), broken_from(ends[0], 1);
+}
+static void *refuse_later(void *unused) { return usleep(delay), close(ends[1]), send(ends[0], big, 1, 0), unused; }
+/* A batch of datagrams ends at an error, which the next call reports. */
+static void refused(void) {
+    struct sockaddr_in at[2];
+    struct mmsghdr messages[3];
+    for (int i = 0; i < 3; i++) messages[i] = (struct mmsghdr){0};
+    for (int i = 0; i < 2; i++) {
+        at[i] = (struct sockaddr_in){.sin_family = AF_INET, .sin_addr.s_addr = htonl(INADDR_LOOPBACK)};
+        MUST(!bind(ends[i] = socket(AF_INET, SOCK_DGRAM, 0), (void *)&at[i], sizeof *at));
+        MUST(!getsockname(ends[i], (void *)&at[i], &(socklen_t){sizeof *at}));
+    }
+    for (int i = 0; i < 2; i++) MUST(!connect(ends[i], (void *)&at[!i], sizeof *at));
+    MUST(send(ends[1], big, 1, 0) == 1), delay = arm(), start(refuse_later);
+    int got = recvmmsg(ends[0], messages, 3, 0, 0), next = recv(ends[0], sink, 1, MSG_DONTWAIT);
+    printf("recvmmsg gave %d, and the next call %d (%m)\n", got, next);
+    verdict(got == 1 && next == -1 && errno == ECONNREFUSED);
 }
 static void *switch_clients(void *unused) {
     int second[2], old = ends[0];
@@ -141,7 +175,7 @@ static void credentials(void) {
     MUST(write(ends[1], big, 100) == 100), delay = arm(), start(send_rest);
     long got = recvmsg(ends[0], &message, MSG_WAITALL);
     printf("recvmsg with MSG_WAITALL gave %ld of 200\n", got);
-    verdict(got == 200);
+    verdict(got == 200 && message.msg_controllen == CMSG_SPACE(sizeof(struct ucred)));
 }
 static void *read_later(void *unused) {
     usleep(delay);
@@ -183,6 +217,7 @@ int main(int count, char **given) {
     MUST(count == 3), trigger = given[2];
     char *name = given[1];
 #define SCENE(it) if (!strcmp(name, #it)) it();
+    SCENE(refused) SCENE(broken_file) SCENE(broken_pipe)
     SCENE(reset) SCENE(broken) SCENE(reused) SCENE(reused_send) SCENE(reused_whole) SCENE(pipe_write) SCENE(timed_wait) SCENE(vectored) SCENE(credentials) SCENE(linger) SCENE(early)
     if (!strncmp(name, "sandboxed_", 10)) sandboxed(name + 10);
     return 2;

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: calls that the manual omits
 """An ignored signal ends a lingering close, shortens recvmsg with SO_PASSCRED, and shortens a filtered writev."""
 
 from tracerlib import *

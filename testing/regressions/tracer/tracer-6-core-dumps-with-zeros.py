@@ -18,12 +18,13 @@ def dump(rack, program, cap, scene, limit):
     if scene == "debug":
         pid = process.stdout.readline().strip()
         rack.fw("debug", pid, "--", "-batch", "-ex", "set var go = 1", "-ex", "continue", "-ex", "continue", timeout=60)
-    said = finish(process, 60)[1]
+    finish(process, 60)
     cores = glob.glob(rack.folder + "/core") + glob.glob(rack.folder + "/core.*")
-    if not cores and "no core is dumped" in said and limit < 32:
-        return False
-    if not cores:
+    if not cores and not cap:
         raise SetUpFailed("no core was dumped in the working folder")
+    if not cores:
+        print(f"{scene}, limit {limit} MiB, under run: no core was dumped")
+        return True
     data = Path(cores[0]).read_bytes()
     for core in cores:
         os.remove(core)
@@ -35,7 +36,7 @@ def dump(rack, program, cap, scene, limit):
     print(
         f"{scene}, limit {limit} MiB, {'under run' if cap else 'natively'}: {found} pages right, {zeros} zeros, {len(data) >> 10} KiB long"
     )
-    return zeros > 64
+    return zeros > 64 or not found
 
 
 def test():
@@ -50,7 +51,7 @@ def test():
             for scene, limit in ([("abort", 1024)] if CONTROL else cases)
             if dump(rack, program, "8MiB", scene, limit)
         ]
-        return bool(wrong), "dumps with zeros in place of data: " + (", ".join(wrong) or "none")
+        return bool(wrong), "dumps that are missing, or have zeros in place of data: " + (", ".join(wrong) or "none")
 
 
 main(test)

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: the kernel gives the tracer no stop before a seccomp kill
 """The core dump of a process that its seccomp filter has killed has zeros for its remote pages."""
 
 import os

@@ -138,7 +138,7 @@ impl ProcessTree {
         kernel::require(&[kernel::IO_URING_CALLS]).map_err(Failure::NoIoUring)?;
         let signals = Signals::catch_all().map_err(Failure::step("catch signals"))?;
         let watches_arrivals = arrivals::must_watch();
-        let filter = filter::program(watches_arrivals, !mapped.devices.is_empty());
+        let filter = filter::program(watches_arrivals, arrivals::may_be_unseen(), !mapped.devices.is_empty());
         let first = Child::spawn(command, &filter, &signals).map_err(Failure::NoPtrace)?;
         #[allow(unsafe_code, reason = "only the program knows which descriptors it owns")]
         // SAFETY: `fatewire` adopts no inherited descriptor, and makes all its own close-on-exec.

@@ -27,8 +27,10 @@ pub mod area {
     pub const STACK_BYTES: u64 = 3 * PAGE;
     /// The top of the first evictor thread's stack. The other threads' stacks follow it.
     pub const EVICTOR_STACK: u64 = LAUNCHER_STACK + STACK_BYTES;
+    /// Room for the tracer's copy of the longest seccomp filter, with its header.
+    pub const FILTER: u64 = LAUNCHER_STACK + THREADS as u64 * STACK_BYTES;
     /// Like [`SENTINEL`], for the userfaultfd of shared memory.
-    pub const SHARED_SENTINEL: u64 = LAUNCHER_STACK + THREADS as u64 * STACK_BYTES;
+    pub const SHARED_SENTINEL: u64 = FILTER + 9 * PAGE;
     /// A page that is always registered, so that every fork is reported. Its contents mean nothing.
     pub const SENTINEL: u64 = SHARED_SENTINEL + PAGE;
     /// The size of a staging buffer, and of the scratch area.

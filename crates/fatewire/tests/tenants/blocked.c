@@ -19,11 +19,10 @@
 
 enum { BYTES = MIB, PART = 1000, THIRD = BYTES / 3 };
 
-static int seconds, is_handled, is_ignored;
+static int seconds, is_handled;
 static char *data;
 static struct timespec limit;
 static _Atomic int begun, ended;
-static _Atomic long signals_began;
 static __thread const char *name;
 static __thread double began;
 
@@ -144,13 +143,6 @@ static void sending(int kind, int call) {
 
 static void send_the_rest(int fd) { MUST(write(fd, data + PART, BYTES - PART) == BYTES - PART); }
 
-/* A `recvmmsg` whose first interruption comes while data flows may leave a message short, as the manual says. So the
- * signals get their half of the time first, even if a busy machine has made them start late. */
-static void send_the_rest_after_signals(int fd) {
-    while (is_ignored && (!signals_began || micros() < signals_began + seconds * 0.5e6)) usleep(1000);
-    send_the_rest(fd);
-}
-
 enum { RECV, RECVMSG, WITH_CONTROL, RECVMMSG };
 
 static void receiving(int kind, int call) {
@@ -162,7 +154,7 @@ static void receiving(int kind, int call) {
     if (call == WITH_CONTROL) message.msg_control = control, message.msg_controllen = sizeof control;
     connect_ends(kind, ends);
     MUST(write(ends[1], data, PART) == PART);
-    later(call == RECVMMSG ? send_the_rest_after_signals : send_the_rest, ends[1]), begin();
+    later(send_the_rest, ends[1]), begin();
     if (call == RECV) check(recv(ends[0], copy, BYTES, MSG_WAITALL), BYTES, 0);
     else if (call != RECVMMSG) check(recvmsg(ends[0], &message, MSG_WAITALL), BYTES, 0);
     else check(recvmmsg(ends[0], messages, 2, MSG_WAITALL, NULL), 2, 0), MUST(messages[0].msg_len == THIRD);
@@ -337,7 +329,7 @@ static void nothing(int number) { (void)number; }
 
 int main(int count, char **arguments) {
     MUST(count == 3);
-    limit.tv_sec = seconds = atoi(arguments[2]), is_handled = !strcmp(arguments[1], "handled"), is_ignored = !strcmp(arguments[1], "ignored");
+    limit.tv_sec = seconds = atoi(arguments[2]), is_handled = !strcmp(arguments[1], "handled");
     data = map(BYTES, 0);
     for (size_t i = 0; i < BYTES / 8; i++) ((uint64_t *)data)[i] = mix(i + 1);
     MUST(signal(SIGUSR2, SIG_IGN) != SIG_ERR && !sigaction(SIGUSR1, &(struct sigaction){.sa_handler = nothing}, NULL));
@@ -356,7 +348,6 @@ int main(int count, char **arguments) {
             int number = is_handled && round > 5 ? SIGUSR1 : (int[]){SIGUSR2, SIGCHLD, SIGWINCH}[round % 3];
             for (size_t i = 0; i < CALLS; i++) pthread_kill(threads[i], number);
             MUST(!kill(getpid(), SIGURG));
-            if (!round) signals_began = micros();
             for (size_t i = 0; !is_handled && micros() > half_time + 90e6 && i < CALLS; i++) {
                 if (!has_returned[i]) WRONG("%s never returned", calls[i].name);
             }

@@ -197,6 +197,12 @@ impl Tracee {
             .is_ok_and(|words| faults.contains(&words[0].cast_signed()) && words[2].cast_signed() > 0)
     }
 
+    /// Whether the SIGSYS of a [`Stop::Signal`] comes from `SECCOMP_RET_TRAP`.
+    pub fn is_trapped_by_filter(self) -> bool {
+        const SYS_SECCOMP: u32 = 1;
+        self.signal_information().is_ok_and(|words| words[2] == SYS_SECCOMP)
+    }
+
     /// Whether SIGKILL has moved the thread out of the stop that it reported, perhaps into a [`Stop::Exiting`].
     pub fn has_left_stop(self) -> bool {
         let exiting = libc::PTRACE_EVENT_EXIT << 8 | libc::SIGTRAP;

@@ -12,7 +12,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use crate::threads::lock;
 
 /// File systems whose direct reads are known to write to the buffer without pinning it, or without marking it dirty.
-const UNPINNED: &[&str] = &["9p", "ceph", "cifs", "lustre", "nfs", "nfs4", "smb3"];
+pub const UNPINNED: &[&str] = &["9p", "ceph", "cifs", "lustre", "nfs", "nfs4", "smb3"];
 const MOUNTS: &str = "/proc/self/mountinfo";
 
 #[derive(Default)]

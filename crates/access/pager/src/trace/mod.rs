@@ -30,7 +30,7 @@ use foldhash::{HashMap, HashSet};
 
 pub use self::attach::inject::send_descriptor;
 use self::attach::{inject, lower_cap, small, unpaged};
-use self::blocking::{closing, descriptor, finish, sleepers};
+use self::blocking::{closing, descriptor, finish, shield, sleepers};
 use self::clock::{Clock, Moment};
 use self::file_io::direct;
 use self::helpers::{kill, reapers};
@@ -156,16 +156,16 @@ enum Phase {
     Calling(calls::Call),
     /// The thread is resuming a blocking call that tracing cut short.
     Finishing(Box<finish::Rest>),
-    /// The thread is closing a descriptor, and must not be interrupted.
-    Shielded(Box<closing::Shielded>),
+    /// The thread is in a call that must not be interrupted.
+    Shielded(Box<shield::Shielded>),
     /// The thread will dump core once all pages are local. `asked` are the pages that were requested last.
     Dumping {
         asked: Vec<u64>,
     },
     /// The thread is making a call of the tracer's in place of its own, and then continues with these registers.
     Substituting(Box<Registers>),
-    /// The thread is installing a seccomp filter.
-    Confining,
+    /// The thread is installing a seccomp filter. If that is the tracer's copy, this has the address and the code of its own.
+    Confining(Option<(u64, Vec<seccomp::bpf::Instruction>)>),
     /// The thread is running the stub.
     InStub(Box<inject::Injection>),
 }
@@ -462,7 +462,7 @@ impl Tracer {
             (Phase::Evictor(_), _) => Ok(id.resume(Resume::Run(0))?),
             (Phase::Substituting(_), _) => self.follow_substitute(id, stop),
             (Phase::Shielded(_), _) => self.follow_shielded(id, stop),
-            (Phase::Confining, _) => self.follow_seccomp(id, stop),
+            (Phase::Confining(_), _) => self.follow_seccomp(id, stop),
             (Phase::Launcher, _) => self.follow_launcher(id, stop),
             (Phase::InStub(_), _) => self.follow_stub(id, stop),
             (&Phase::Starting { forked }, _) => {
@@ -478,7 +478,10 @@ impl Tracer {
             (_, Stop::Signal(libc::SIGCHLD)) if is_from_helper => self.resume_interrupted(id, 0),
             (_, Stop::Signal(signal)) if is_32_bit => self.resume_32_bit(id, signal),
             _ if is_32_bit => self.resume_32_bit(id, 0),
-            (_, Stop::Signal(signal)) => self.trap(id, signal).unwrap_or_else(|| self.resume_interrupted(id, signal)),
+            (_, Stop::Signal(signal)) => {
+                let handled = (signal == libc::SIGSYS).then(|| self.complete_kill(id)).flatten();
+                handled.or_else(|| self.trap(id, signal)).unwrap_or_else(|| self.resume_interrupted(id, signal))
+            }
             _ => self.resume_interrupted(id, 0),
         }
     }

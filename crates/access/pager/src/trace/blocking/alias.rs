@@ -6,7 +6,8 @@ use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
 use libc::{SYS_close, SYS_epoll_pwait, SYS_epoll_pwait2, SYS_epoll_wait, SYS_fcntl, SYS_splice};
 
 use super::closed::CALLS;
-use super::closing::{Descriptors, Shielded};
+use super::closing::Descriptors;
+use super::shield::Shielded;
 use super::signals::again;
 use crate::proc;
 use crate::trace::entry::int;
@@ -88,7 +89,8 @@ impl Tracer {
     pub(super) fn close_alias(&mut self, id: Tracee, stop: Stop, alias: Alias, mut after: Registers) -> Handled {
         let fd = std::mem::replace(alias.argument.of(&mut after), alias.given);
         id.set_registers(&again(closing(fd, after)))?;
-        self.shield(id, Shielded { mask: id.swap_signal_mask(u64::MAX)?, after: Some(after) });
+        let shielded = Shielded { mask: id.swap_signal_mask(u64::MAX)?, after: Some(after) };
+        self.thread(id).phase = Phase::Shielded(Box::new(shielded));
         self.thread(id).sleep = None;
         if stop == Stop::CallExit { self.resume(id, Resume::UntilCallExit) } else { self.follow_shielded(id, stop) }
     }

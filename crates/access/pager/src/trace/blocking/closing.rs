@@ -4,17 +4,16 @@
 //! restart or a remainder looks up the number again. So a close first interrupts each call on its descriptor, and waits
 //! until that call has moved to an [`Alias`](super::alias::Alias).
 //!
-//! A `close` that lingers cannot be resumed at all, so it is shielded from interruptions.
+//! A `close` that lingers cannot be resumed at all, so it gets a [shield](super::shield).
 #![allow(non_upper_case_globals, reason = "libc names the calls so")]
 
 use std::ops::RangeInclusive;
 
-use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
+use fatewire_sys::ptrace::{Registers, Resume, Tracee};
 use libc::{SYS_close, SYS_close_range, SYS_dup2, SYS_dup3};
 
 use super::alias::Argument;
 use super::descriptor::Closable;
-use super::signals::SignalSets;
 use super::sleepers::parse_call;
 use crate::proc;
 use crate::trace::entry::int;
@@ -33,15 +32,6 @@ pub struct Close {
     left: Vec<Tracee>,
     /// The threads that may be in a call on one of the descriptors.
     awaited: Vec<Tracee>,
-}
-
-/// A thread that is closing a descriptor with some signals blocked. It stops again before it runs any user code, so a
-/// freeze does not interrupt it.
-pub struct Shielded {
-    /// Its own signal mask.
-    pub mask: u64,
-    /// The registers with which it goes on, if the descriptor is an alias.
-    pub after: Option<Registers>,
 }
 
 /// The descriptors that a call would close for all the threads of its process.
@@ -89,14 +79,7 @@ impl Tracer {
                 return Err(Unhandled::Wait);
             }
         }
-        if !kind.may_linger(id, *descriptors.start()) {
-            return self.resume(id, Resume::Run(0));
-        }
-        let ignored = SignalSets::of(id).ignored;
-        let mask = id.swap_signal_mask(u64::MAX)?;
-        id.swap_signal_mask(mask | ignored)?;
-        self.shield(id, Shielded { mask, after: None });
-        self.resume(id, Resume::UntilCallExit)
+        if kind.may_linger(id, *descriptors.start()) { self.shield(id) } else { self.resume(id, Resume::Run(0)) }
     }
 
     /// Interrupts a thread that may be in a call on one of these descriptors, and returns whether a close must wait for it.
@@ -127,28 +110,5 @@ impl Tracer {
         for close in self.closes.values_mut() {
             close.awaited.retain(|other| *other != id);
         }
-    }
-
-    pub(super) fn shield(&mut self, id: Tracee, shielded: Shielded) {
-        self.thread(id).phase = Phase::Shielded(Box::new(shielded));
-    }
-
-    pub(in crate::trace) fn follow_shielded(&mut self, id: Tracee, stop: Stop) -> Handled {
-        match stop {
-            Stop::CallExit if !id.is_entering_call() => {}
-            // The kernel queues a blocked signal again. The interrupt brings a stop from which to follow the call.
-            Stop::Signal(signal) => return id.interrupt().map(|()| self.resume(id, Resume::Run(signal)))?,
-            Stop::GroupStop(_) => return self.resume(id, Resume::Listen),
-            _ => return self.resume(id, Resume::UntilCallExit),
-        }
-        if let Phase::Shielded(shielded) = std::mem::replace(&mut self.thread(id).phase, Phase::Running) {
-            id.swap_signal_mask(shielded.mask)?;
-            if let Some(after) = shielded.after {
-                id.set_registers(&after)?;
-                // Only the kernel's signal handling turns a result that asks for a restart into one.
-                id.interrupt()?;
-            }
-        }
-        self.resume(id, Resume::Run(0))
     }
 }

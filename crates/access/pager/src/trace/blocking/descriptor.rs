@@ -65,6 +65,18 @@ impl Awaited {
 }
 
 impl Readiness {
+    /// Inspects a socket for a receive of one more message, without taking its error.
+    pub fn of_message(id: Tracee, fd: u64) -> Option<Self> {
+        let awaited = Awaited { socket: copy(id, fd)?, events: PollFlags::IN };
+        let mut fds = [awaited.poll_fd()];
+        poll(&mut fds, Some(&Timespec::default())).ok()?;
+        Some(match fds[0].revents() {
+            found if found.contains(PollFlags::ERR) => Self::Ended,
+            found if found.is_empty() => Self::Blocked(awaited),
+            _ => Self::Ready,
+        })
+    }
+
     /// Inspects a socket without taking its error.
     pub fn of(id: Tracee, fd: u64, sends: bool) -> Option<Self> {
         let events = if sends { PollFlags::OUT } else { PollFlags::IN | PollFlags::RDHUP };
@@ -162,7 +174,13 @@ fn path(id: Tracee, fd: u64) -> Option<String> {
 
 /// Reads cached attributes, because the file system's server may be a process that the tracer has stopped.
 fn attributes(id: Tracee, fd: u64) -> Option<Statx> {
-    rustix::fs::statx(CWD, path(id, fd)?, AtFlags::STATX_DONT_SYNC, StatxFlags::TYPE | StatxFlags::INO).ok()
+    rustix::fs::statx(
+        CWD,
+        path(id, fd)?,
+        AtFlags::STATX_DONT_SYNC,
+        StatxFlags::TYPE | StatxFlags::INO | StatxFlags::SIZE,
+    )
+    .ok()
 }
 
 /// How many bytes, up to `most`, are ready in a socket. Returns `None` at end of file, or if control data is attached
@@ -174,6 +192,25 @@ pub fn plain_bytes(id: Tracee, fd: u64, most: u64) -> Option<u64> {
         Ok(seen) if seen.bytes > 0 && !seen.flags.contains(ReturnFlags::CTRUNC) => Some(seen.bytes as u64),
         Err(rustix::io::Errno::AGAIN) => Some(0),
         _ => None,
+    }
+}
+
+pub fn wants_credentials(id: Tracee, fd: u64) -> bool {
+    Closable::of(id, fd) == Some(Closable::Socket)
+        && copy(id, fd).is_some_and(|it| sockopt::socket_passcred(it) == Ok(true))
+}
+
+/// Takes a socket's pending error.
+pub fn take_error(id: Tracee, fd: u64) {
+    let _ = copy(id, fd).map(sockopt::socket_error);
+}
+
+/// Whether a pipe has bytes, or a file has some beyond `offset`, which by default is its position.
+pub fn has_bytes(id: Tracee, fd: u64, offset: Option<u64>) -> Option<bool> {
+    let file = attributes(id, fd)?;
+    match FileType::from_raw_mode(file.stx_mode.into()) {
+        FileType::Fifo => Some(rustix::io::ioctl_fionread(copy(id, fd)?).ok()? > 0),
+        _ => Some(offset.or_else(|| proc::descriptor_field(id, &number(fd)?.to_string(), "pos:", 10))? < file.stx_size),
     }
 }
 

@@ -13,12 +13,14 @@ use rustix::event::{PollFd, Timespec, poll};
 
 use super::alias::{Alias, Argument};
 use super::closed::CallsFile;
-use super::descriptor::Awaited;
+use super::descriptor::{Awaited, Descriptor};
 use super::remainder::{
-    Cursor, Expiry, INTERRUPTED, InterruptedCall, Merge, Nothing, Remainder, is_connection_error, is_interruption,
+    Cursor, Expiry, INTERRUPTED, InterruptedCall, Merge, Nothing, RESTART_AS_HANDLER_SAYS, Remainder, first_message,
+    is_connection_error, is_interruption,
 };
 use super::signals::{SignalSets, again};
 use crate::trace::attach::small::read_if_present;
+use crate::trace::memory::calls::has;
 use crate::trace::{Handled, Phase, Tracer, Unhandled};
 
 /// A blocking call that is being resumed for the rest of its bytes or of its timeout.
@@ -52,6 +54,12 @@ enum Stage {
 }
 
 impl Rest {
+    fn new(id: Tracee, registers: Registers, remainder: Remainder, deadline: Option<Instant>) -> Self {
+        let (file, cursor) = (CallsFile::of(id, registers.orig_rax.cast_signed(), registers.rdi), Cursor::default());
+        let (alias, awaited) = (None, None);
+        Self { registers, alias, remainder, awaited, file, is_cut_off: false, cursor, deadline, stage: Stage::Due }
+    }
+
     pub(super) fn is_in_remainder(&self) -> bool {
         self.stage == Stage::Entered
     }
@@ -60,7 +68,10 @@ impl Rest {
 impl Tracer {
     /// Starts resuming the call that a stopped thread is returning from. Returns false if there is nothing to resume.
     pub(in crate::trace) fn begin_rest(&mut self, id: Tracee, registers: Registers) -> Result<bool, Unhandled> {
-        let call = registers.orig_rax.cast_signed();
+        self.examine(id, registers, Cursor::default(), |call| {
+            call.clear_interruption();
+            Ok(())
+        })?;
         let found = self.find_remainder(id, registers, Cursor::default())?;
         // The kernel's own restart would not find the descriptor.
         let needs_alias = is_interruption(registers.rax.cast_signed()) && self.threatened(id, &registers).is_some();
@@ -74,11 +85,28 @@ impl Tracer {
             _ => self.asleep_since(id, &registers).checked_add(timeout.length),
         });
         id.set_registers(&again(remainder.call))?;
-        let file = CallsFile::of(id, call, registers.rdi);
-        let (alias, is_cut_off) = (None, false);
-        let rest = Rest { registers, alias, remainder, awaited, file, is_cut_off, cursor, deadline, stage: Stage::Due };
+        let rest = Rest { awaited, cursor, ..Rest::new(id, registers, remainder, deadline) };
         self.thread(id).phase = Phase::Finishing(Box::new(rest));
         Ok(true)
+    }
+
+    /// Handles the entry to a `recvmmsg` with `MSG_WAITALL` on a stream, and returns `None` for any other. It takes one
+    /// message at a time from the start, since after an interruption the kernel would go on to fill the next.
+    pub(in crate::trace) fn enter_batch(&mut self, id: Tracee) -> Option<Handled> {
+        let call = id.registers().ok()?;
+        let is_batch = has(call.r10, libc::MSG_WAITALL) && !has(call.r10, libc::MSG_DONTWAIT | libc::MSG_WAITFORONE);
+        let Descriptor::Socket(socket) = Descriptor::of(id, call.rdi) else { return None };
+        let first = first_message(call, socket);
+        if !is_batch || !socket.is_stream || !self.thread(id).confinement.allows_instead(&first.call, &call) {
+            return None;
+        } else if self.frozen {
+            return Some(Err(Unhandled::Wait));
+        }
+        let entered = id.set_registers(&first.call).map_err(Unhandled::from);
+        let deadline = first.timeout.and_then(|timeout| Instant::now().checked_add(timeout.length));
+        let registers = Registers { rax: RESTART_AS_HANDLER_SAYS.cast_unsigned(), ..call };
+        self.thread(id).phase = Phase::Finishing(Box::new(Rest::new(id, registers, first, deadline)));
+        Some(entered.and_then(|()| self.enter_remainder(id)).and_then(|()| self.resume(id, Resume::UntilCallExit)))
     }
 
     fn find_remainder(
@@ -277,6 +305,7 @@ impl Tracer {
     /// Sets up the next remainder, and says whether there is one.
     fn repeat_remainder(&mut self, id: Tracee) -> Result<bool, Unhandled> {
         let Some(&mut Rest { registers, cursor, file, is_cut_off, .. }) = self.rest(id) else { return Ok(false) };
+        self.check_resumed_receive(id, &registers)?;
         let ended = if is_cut_off {
             Some(self.cut_off(id, registers, true)?)
         } else {

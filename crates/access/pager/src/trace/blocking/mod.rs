@@ -6,5 +6,6 @@ pub mod closing;
 pub mod descriptor;
 pub mod finish;
 pub mod remainder;
+pub mod shield;
 pub mod signals;
 pub mod sleepers;

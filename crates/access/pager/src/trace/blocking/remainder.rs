@@ -10,7 +10,7 @@ use std::time::Duration;
 use fatewire_sys::ptrace::{Registers, Tracee};
 use libc::*;
 
-use super::descriptor::{Awaited, Descriptor, Readiness, Socket, plain_bytes};
+use super::descriptor::{Awaited, Descriptor, Readiness, Socket, has_bytes, plain_bytes, take_error};
 use crate::trace::Unhandled;
 use crate::trace::memory::calls::has;
 use crate::trace::seccomp::confinement::Confinement;
@@ -31,6 +31,8 @@ const MESSAGE_SEGMENTS: u64 = 24;
 const MESSAGE_CONTROL: u64 = 32;
 const MESSAGE_CONTROL_BYTES: u64 = 40;
 const MESSAGE_LENGTH: u64 = 56;
+/// How much of the stack below its pointer a thread may be using.
+const RED_ZONE: u64 = 128;
 
 /// The flags of `preadv2` and `pwritev2` that mean nothing to a pipe, a socket or a terminal.
 const STORAGE_FLAGS: i32 = RWF_HIPRI | RWF_DSYNC | RWF_SYNC | RWF_APPEND | RWF_NOAPPEND;
@@ -145,6 +147,12 @@ fn idle(length: Option<Duration>, error: i32) -> Option<Timeout> {
     length.map(|length| Timeout { length, kind: Expiry::Idle(error) })
 }
 
+/// A `recvmmsg` that has received nothing, for its first message alone.
+pub fn first_message(call: Registers, socket: Socket) -> Remainder {
+    let rdx = if has(call.r10, MSG_WAITFORONE) { call.rdx } else { low(call.rdx).min(1) };
+    Remainder { call: Registers { rdx, ..call }, merge: Merge::Replace, timeout: idle(socket.receive_timeout, EAGAIN) }
+}
+
 impl InterruptedCall<'_> {
     /// The remainder. If it only waits, this also returns what for.
     pub fn remainder(&mut self) -> Result<(Remainder, Option<Awaited>), Nothing> {
@@ -155,8 +163,39 @@ impl InterruptedCall<'_> {
             _ if is_interruption(result) => self.whole(),
             _ => Err(None),
         }?;
-        require(self.allows(&remainder.call))?;
-        self.spare_error(remainder)
+        let (mut remainder, awaited) = self.spare_error(remainder)?;
+        if !self.allows(&remainder.call) {
+            remainder.call = self.as_vectored(remainder.call)?;
+            require(self.allows(&remainder.call))?;
+        }
+        Ok((remainder, awaited))
+    }
+
+    /// The vectored form of a plain call. Its vector goes on the stack, where a signal's frame would.
+    fn as_vectored(&mut self, call: Registers) -> Result<Registers, Nothing> {
+        let segment = call.rsp.wrapping_sub(RED_ZONE + SEGMENT_BYTES + MESSAGE_BYTES) & !7;
+        let (number, rsi, rdx) = match call.orig_rax.cast_signed() {
+            SYS_write => (SYS_writev, segment, 1),
+            SYS_read => (SYS_readv, segment, 1),
+            SYS_sendto => (SYS_sendmsg, segment + SEGMENT_BYTES, call.r10),
+            SYS_recvfrom => (SYS_recvmsg, segment + SEGMENT_BYTES, call.r10),
+            _ => return Err(None),
+        };
+        // An `iovec`, and then a `msghdr`.
+        for (address, word) in (segment..).step_by(8).zip([call.rsi, call.rdx, 0, 0, segment, 1, 0, 0, 0]) {
+            self.word(address)?;
+            self.id.swap_word(address, word).map_err(|_| None)?;
+        }
+        Ok(Registers { orig_rax: number.cast_unsigned(), rsi, rdx, ..call })
+    }
+
+    /// Removes the error that a `recvmmsg` leaves on its socket if it is interrupted after its first message.
+    pub fn clear_interruption(&self) {
+        let call = self.registers;
+        let is_short = self.number() == SYS_recvmmsg && (1..low(call.rdx)).contains(&call.rax);
+        if is_short && !has(call.r10, MSG_DONTWAIT | MSG_WAITFORONE) && self.socket(call.rdi).is_some() {
+            take_error(self.id, call.rdi);
+        }
     }
 
     /// Whether the call is a send that has moved some of its bytes, but not all.
@@ -181,27 +220,37 @@ impl InterruptedCall<'_> {
     /// A call that has moved bytes leaves that error for the next call, but one that has moved none returns and clears
     /// it. So the remainder is issued only when it can move a byte at once. Until then the thread sleeps in `pause`. On
     /// a Unix socket the original call would have cleared the error too.
-    fn spare_error(&self, remainder: Remainder) -> Result<(Remainder, Option<Awaited>), Nothing> {
+    fn spare_error(&mut self, remainder: Remainder) -> Result<(Remainder, Option<Awaited>), Nothing> {
         let (call, number) = (remainder.call, remainder.call.orig_rax.cast_signed());
-        // An interrupted `recvmmsg` leaves an error of its own on the socket, which its remainder has to take.
-        let adds = matches!(remainder.merge, Merge::Add | Merge::AddAt(_)) && self.number() != SYS_recvmmsg;
+        let adds = matches!(remainder.merge, Merge::Add | Merge::AddAt(_));
+        let pause = Registers { orig_rax: SYS_pause.cast_unsigned(), ..call };
+        let waiting = Remainder { call: pause, merge: Merge::Discard, timeout: remainder.timeout };
         let (fd, sends) = match number {
+            SYS_recvmmsg if adds => {
+                return match Readiness::of_message(self.id, call.rdi) {
+                    Some(Readiness::Ended) => Err(None),
+                    Some(Readiness::Blocked(awaited)) if self.allows(&pause) => Ok((waiting, Some(awaited))),
+                    _ => Ok((remainder, None)),
+                };
+            }
             SYS_read | SYS_recvfrom if adds => (call.rdi, false),
             SYS_write | SYS_writev | SYS_sendto | SYS_sendfile if adds => (call.rdi, true),
             SYS_splice if adds => (call.rdx, true),
             _ => return Ok((remainder, None)),
         };
         let Some(socket) = self.socket(fd).filter(|socket| socket.is_stream) else { return Ok((remainder, None)) };
-        let pause = Registers { orig_rax: SYS_pause.cast_unsigned(), ..call };
+        // The source of a `sendfile` or `splice` may have run out, and then it would not block.
+        let has_source = match number {
+            SYS_sendfile => has_bytes(self.id, call.rsi, (call.rdx != 0).then(|| self.word(call.rdx)).transpose()?),
+            SYS_splice => has_bytes(self.id, call.rdi, None),
+            _ => Some(true),
+        };
         match Readiness::of(self.id, fd, sends) {
             // A send that moves nothing would also raise SIGPIPE.
             Some(Readiness::Ended) if sends || !socket.is_unix => Err(None),
             _ if socket.is_unix => Ok((remainder, None)),
-            // The source of a `sendfile` or `splice` may have run out, and then it would not block.
-            Some(Readiness::Blocked(awaited))
-                if ![SYS_sendfile, SYS_splice].contains(&number) && self.allows(&pause) =>
-            {
-                Ok((Remainder { call: pause, merge: Merge::Discard, ..remainder }, Some(awaited)))
+            Some(Readiness::Blocked(awaited)) if has_source == Some(true) && self.allows(&pause) => {
+                Ok((waiting, Some(awaited)))
             }
             _ if matches!(remainder.merge, Merge::Add) => {
                 Ok((Remainder { merge: Merge::AddOrFail, ..remainder }, None))
@@ -264,7 +313,7 @@ impl InterruptedCall<'_> {
             SYS_recvfrom | SYS_recvmsg | SYS_accept | SYS_accept4 => {
                 total(self.socket(call.rdi).ok_or(None)?.receive_timeout, EAGAIN)
             }
-            SYS_recvmmsg => idle(self.socket(call.rdi).ok_or(None)?.receive_timeout, EAGAIN),
+            SYS_recvmmsg => return Ok(first_message(call, self.socket(call.rdi).ok_or(None)?)),
             SYS_write | SYS_writev | SYS_pwritev2 | SYS_sendto | SYS_sendmsg | SYS_sendmmsg | SYS_sendfile => {
                 self.send_timeout(self.socket(call.rdi).ok_or(None)?)
             }
@@ -371,11 +420,13 @@ impl InterruptedCall<'_> {
         // The kernel has written `recvmmsg`'s remaining time back to its argument, so zero there means that it timed
         // out.
         require(done < count && !wants_one && (sends || self.time(call.r8, 1)? != Some(Duration::ZERO)))?;
-        // On a stream, receive one message at a time. Otherwise the kernel would move on to the next message after one
-        // that was cut short.
-        let rdx = if socket.is_stream && !sends { 1 } else { count - done };
-        let call = Registers { rsi: last + MESSAGE_BYTES, rdx, ..call };
-        let timeout = idle(if sends { socket.send_timeout } else { socket.receive_timeout }, EAGAIN);
+        // Receive one message at a time. Otherwise the kernel would move on to the next message after one that was cut
+        // short, and would store each interruption as the socket's error.
+        let call = Registers { rsi: last + MESSAGE_BYTES, rdx: if sends { count - done } else { 1 }, ..call };
+        let timeout = match idle(if sends { socket.send_timeout } else { socket.receive_timeout }, EAGAIN) {
+            None if !sends => self.stored(call.r8, 1)?,
+            timeout => timeout,
+        };
         Ok(Remainder { call, merge: Merge::Add, timeout })
     }
 

@@ -125,9 +125,9 @@ impl Tracer {
     }
 
     /// Prepares a core dump. The kernel does not wait for remote pages while it dumps, so the other threads are stopped
-    /// and every page is fetched first, beyond the cap. If the pages exceed the core size limit or half
-    /// of the host's available memory, there is no dump, since it would have zeros in their place.
-    fn dump_core(&mut self, id: Tracee, signal: i32) -> Handled {
+    /// and every page is fetched first, beyond the cap. If the pages exceed half of the host's
+    /// available memory, there is no dump, since it would have zeros in their place.
+    pub(in crate::trace) fn dump_core(&mut self, id: Tracee, signal: i32) -> Handled {
         let Some(image) = self.image(id) else { return self.resume(id, Resume::Run(signal)) };
         if image.owner.is_some_and(|owner| owner != id) {
             return Err(Unhandled::Wait);
@@ -136,14 +136,14 @@ impl Tracer {
         if !matches!(self.thread(id).phase, Phase::Dumping { .. }) {
             let private = space.table().remote_pages(0..u64::MAX).count();
             let bytes = (private + self.remote_shared_pages(id)) as u64 * PAGE;
-            if bytes > proc::core_limit(id).min(proc::available_bytes() / 2) {
+            if bytes > proc::available_bytes() / 2 {
                 // This limit, unlike zero, also stops a dump into a pipe.
                 let none = Rlimit { current: Some(1), maximum: Some(1) };
                 let outcome = match prlimit(Pid::from_raw(id.0), Resource::Core, none) {
                     Ok(_) => "no core is dumped: ",
                     Err(_) => "a core dump has zeros: ",
                 };
-                self.say_once("its remote pages exceed `ulimit -c` or half of the available memory".into(), outcome);
+                self.say_once("its remote pages exceed half of the available memory".into(), outcome);
                 return self.resume(id, Resume::Run(signal));
             }
             let sharers =

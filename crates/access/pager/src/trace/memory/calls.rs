@@ -16,7 +16,7 @@ use crate::abi::PAGE;
 use crate::memory::space::{Space, pages};
 use crate::memory::table::{Entry, State};
 use crate::proc;
-use crate::trace::file_io::arrivals::{enter_receive, may_have_received};
+use crate::trace::file_io::arrivals::{enter_receive, may_have_control_data};
 use crate::trace::file_io::rings::enter_taking_descriptor;
 use crate::trace::{Handled, Phase, Tracer, Unhandled, to};
 
@@ -224,7 +224,7 @@ impl Tracer {
             (&Call::SetUpRing { flags }, _) => return self.exit_ring_setup(id, registers, flags),
             (Call::Remove, _) => return self.end_removal(id).and_then(|()| self.resume(id, Resume::Run(0))),
             (Call::Receive, _) => {
-                if result.is_some() && may_have_received(id, &registers) {
+                if result.is_some() && may_have_control_data(id, &registers) {
                     self.check_foreign_descriptors(id)?;
                 }
                 self.release(id);

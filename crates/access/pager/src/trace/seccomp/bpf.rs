@@ -76,9 +76,13 @@ pub fn may_return(program: &[Instruction], known: &[u32], action: u32) -> bool {
 }
 
 /// An instruction's code, its constant, and how far it jumps if its test holds and if not.
-fn decode(instruction: Instruction) -> (u32, u32, u8, u8) {
+pub fn decode(instruction: Instruction) -> (u32, u32, u8, u8) {
     let [low, high, if_so, if_not, k @ ..] = instruction.to_le_bytes();
     (u32::from(u16::from_le_bytes([low, high])), u32::from_le_bytes(k), if_so, if_not)
+}
+
+pub fn encode(code: u32, k: u32, if_so: u8, if_not: u8) -> Instruction {
+    u64::from(code) | u64::from(if_so) << 16 | u64::from(if_not) << 24 | u64::from(k) << 32
 }
 
 fn calculate(operation: u32, a: u32, b: u32) -> Option<u32> {
@@ -109,11 +113,7 @@ fn compare(operation: u32, a: u32, b: u32) -> Option<bool> {
 
 #[cfg(test)]
 mod tests {
-    use super::*;
-
-    fn step(code: u32, k: u32, if_so: u8, if_not: u8) -> Instruction {
-        u64::from(code) | u64::from(if_so) << 16 | u64::from(if_not) << 24 | u64::from(k) << 32
-    }
+    use super::{encode as step, *};
 
     #[test]
     fn an_action_that_depends_on_an_argument_is_found_for_its_call_alone() {

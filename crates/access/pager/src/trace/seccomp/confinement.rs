@@ -45,10 +45,18 @@ impl Confinement {
 
     /// Whether the thread may be made to issue `call` in place of `own`, a call that its filters have let through.
     pub fn allows_instead(&self, call: &Registers, own: &Registers) -> bool {
+        self.verdicts(call).all(is_allowing) && (!self.is_unknown || call.orig_rax == own.orig_rax)
+    }
+
+    /// The action with which the filters, as the program wrote them, kill for this call.
+    pub(super) fn kill_for(&self, call: &Registers) -> Option<u32> {
+        let kills = [libc::SECCOMP_RET_KILL_PROCESS, libc::SECCOMP_RET_KILL_THREAD];
+        kills.into_iter().find(|kill| self.verdicts(call).any(|verdict| verdict == *kill))
+    }
+
+    fn verdicts(&self, call: &Registers) -> impl Iterator<Item = u32> {
         let arguments = [call.rdi, call.rsi, call.rdx, call.r10, call.r8, call.r9];
-        let allows =
-            |filter: &Arc<[_]>| is_allowing(evaluate(filter, call.orig_rax.cast_signed(), call.rip, &arguments));
-        self.filters.iter().all(allows) && (!self.is_unknown || call.orig_rax == own.orig_rax)
+        self.filters.iter().map(move |filter| evaluate(filter, call.orig_rax.cast_signed(), call.rip, &arguments))
     }
 
     fn of(filter: &[bpf::Instruction]) -> Self {
@@ -116,22 +124,26 @@ impl Tracer {
         if self.may_start_evictor(id)? {
             return self.start_evictor(id, again(id.registers()?), false);
         }
+        let mut replaced = None;
         if let Some(image) = self.image(id) {
             let space = Arc::clone(&image.space);
             self.pause_eviction(id, &space)?;
             let call = id.registers()?;
-            if has_supervisor(&call) {
-                let filter = self.read_new_filter(id, &space, call.rdx)?;
-                self.keep_only_exit_word(id);
-                if let Some(name) = filter.as_deref().and_then(hidden_call) {
-                    let reason = format!("it would pass {name} to a supervisor, and paging needs to see that call");
-                    self.say_once(reason, "a seccomp filter fails with EBUSY: ");
-                    self.release(id);
-                    return self.answer(id, call, -libc::EBUSY);
-                }
+            let filter = self.read_new_filter(id, &space, call.rdx)?;
+            self.keep_only_exit_word(id);
+            if let Some(name) = filter.as_deref().filter(|_| has_supervisor(&call)).and_then(hidden_call) {
+                let reason = format!("it would pass {name} to a supervisor, and paging needs to see that call");
+                self.say_once(reason, "a seccomp filter fails with EBUSY: ");
+                self.release(id);
+                return self.answer(id, call, -libc::EBUSY);
+            }
+            if let Some(filter) = filter
+                && self.add_traps(id, &space, &call, &filter)?
+            {
+                replaced = Some((call.rdx, filter));
             }
         }
-        self.thread(id).phase = Phase::Confining;
+        self.thread(id).phase = Phase::Confining(replaced);
         self.resume(id, Resume::UntilCallExit)
     }
 
@@ -139,11 +151,15 @@ impl Tracer {
         if stop != Stop::CallExit {
             return self.resume(id, Resume::UntilCallExit);
         }
-        let call = id.registers()?;
+        let (mut call, mut given) = (id.registers()?, None);
+        if let Phase::Confining(Some((address, filter))) = &self.thread(id).phase {
+            (call.rdx, given) = (*address, Some(filter.clone()));
+            id.set_registers(&call)?;
+        }
         if call.rax.cast_signed() >= 0 {
             let is_for_all =
                 call.orig_rax.cast_signed() == libc::SYS_seccomp && call.rsi & libc::SECCOMP_FILTER_FLAG_TSYNC != 0;
-            let filter = read_filter(id, call.rdx);
+            let filter = given.or_else(|| read_filter(id, call.rdx));
             // The filter was in a file's page that had not been read when the call began.
             if let Some(name) = filter.as_deref().filter(|_| has_supervisor(&call)).and_then(hidden_call)
                 && self.image(id).is_some()

@@ -15,8 +15,8 @@ pub const TAG: u32 = 0xFA7E;
 
 // Offsets in `seccomp_data`.
 const NUMBER: u32 = 0;
-const ARCHITECTURE: u32 = 4;
-const fn argument(index: u32) -> u32 {
+pub(super) const ARCHITECTURE: u32 = 4;
+pub(super) const fn argument(index: u32) -> u32 {
     16 + 8 * index
 }
 
@@ -94,6 +94,8 @@ const TRACED: &[(i64, &[Test])] = {
         (SYS_pwritev, &[IsNot(argument(3) + 4, ADDRESS, 0)]),
         (SYS_preadv2, &[IsNot(argument(3) + 4, ADDRESS, 0), IsNot(argument(3) + 4, -1, -1)]),
         (SYS_pwritev2, &[IsNot(argument(3) + 4, ADDRESS, 0), IsNot(argument(3) + 4, -1, -1)]),
+        (SYS_recvmsg, &[Is(argument(2), MSG_WAITALL | MSG_DONTWAIT, MSG_WAITALL)]),
+        (SYS_recvmmsg, &[Is(argument(3), MSG_WAITALL | MSG_DONTWAIT, MSG_WAITALL)]),
         (SYS_close, &[]),
         (SYS_close_range, &[]),
         (SYS_dup2, &[]),
@@ -124,11 +126,13 @@ const TRACED: &[(i64, &[Test])] = {
     ]
 };
 
-/// Calls that are also traced if the task watches for received descriptors.
+/// Calls that are also traced if the kernel has a file system that does not pin, since it may be mounted out of sight.
 const RECEIVING: &[(i64, &[Test])] = &[(libc::SYS_recvmsg, &[]), (libc::SYS_recvmmsg, &[])];
 
-/// Calls that are traced in place of [`RECEIVING`] otherwise. If a non-pinning file system is mounted later, any Unix
-/// socket becomes a risk.
+/// Calls that are also traced if such a file system is mounted.
+const SENDING: &[(i64, &[Test])] = &[(libc::SYS_sendmsg, &[]), (libc::SYS_sendmmsg, &[])];
+
+/// Calls that are traced in place of [`SENDING`] otherwise. If one is mounted later, any Unix socket becomes a risk.
 const UNIX_SOCKETS: &[(i64, &[Test])] = {
     const IS_UNIX: &[Test] = &[Test::Is(argument(0), -1, libc::AF_UNIX)];
     &[(libc::SYS_socket, IS_UNIX), (libc::SYS_socketpair, IS_UNIX)]
@@ -163,7 +167,7 @@ fn branch(code: u16, k: u32, skip_if_so: usize, skip_if_not: usize) -> Instructi
 
 /// Assembles the filter. It reads the arguments only of calls that have rows, so the kernel can cache the verdict for
 /// every other call and skip the filter.
-pub fn program(watches_arrivals: bool, has_maps: bool) -> Vec<Instruction> {
+pub fn program(watches_arrivals: bool, may_receive: bool, has_maps: bool) -> Vec<Instruction> {
     let unknown = step(RETURN, libc::SECCOMP_RET_TRACE | TAG);
     let mut program = vec![
         // The i386 and x32 calls have different numbers, which the rows would miss. So they all stop.
@@ -184,8 +188,9 @@ pub fn program(watches_arrivals: bool, has_maps: bool) -> Vec<Instruction> {
     }
     program.extend([step(RETURN, libc::SECCOMP_RET_ALLOW), step(RETURN, libc::SECCOMP_RET_TRACE | TAG)]);
     let not_the_stubs = Test::IsNot(argument(5), -1, UNTRACED.cast_signed());
-    let arrivals = if watches_arrivals { RECEIVING } else { UNIX_SOCKETS };
-    let optional = arrivals.iter().chain(SUBMITTING.iter().filter(|_| has_maps));
+    let arrivals = if watches_arrivals { SENDING } else { UNIX_SOCKETS };
+    let receiving = RECEIVING.iter().filter(|_| watches_arrivals || may_receive);
+    let optional = arrivals.iter().chain(receiving).chain(SUBMITTING.iter().filter(|_| has_maps));
     for (number, tests) in TRACED.iter().chain(optional) {
         let left = |done: usize| 3 * (tests.len() + 1 - done) + 1;
         let number = u32::try_from(*number).expect("call numbers are small");

@@ -3,5 +3,6 @@
 pub mod bpf;
 pub mod confinement;
 pub mod filter;
+mod kills;
 pub mod stub_calls;
 mod supervised;

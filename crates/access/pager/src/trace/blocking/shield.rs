@@ -1,0 +1,57 @@
+//! Shields the calls that an interruption would spoil for good. Such a call runs with the ignored signals blocked, and
+//! stops when it returns, so a freeze need not interrupt it either.
+
+use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
+
+use super::descriptor::wants_credentials;
+use super::remainder::is_interruption;
+use super::signals::SignalSets;
+use crate::trace::memory::calls::has;
+use crate::trace::{Handled, Phase, Tracer};
+
+pub struct Shielded {
+    /// The thread's own signal mask.
+    pub mask: u64,
+    /// The registers with which it goes on, if the call is the tracer's.
+    pub after: Option<Registers>,
+}
+
+impl Tracer {
+    /// Lets a thread make the call that it is entering.
+    pub(super) fn shield(&mut self, id: Tracee) -> Handled {
+        let ignored = SignalSets::of(id).ignored;
+        let mask = id.swap_signal_mask(u64::MAX)?;
+        id.swap_signal_mask(mask | ignored)?;
+        self.thread(id).phase = Phase::Shielded(Box::new(Shielded { mask, after: None }));
+        self.resume(id, Resume::UntilCallExit)
+    }
+
+    /// Handles the entry to a `recvmsg` that waits for all of its bytes and their sender's credentials, which an
+    /// interruption drops. Returns `None` for any other.
+    pub(in crate::trace) fn enter_whole_receive(&mut self, id: Tracee) -> Option<Handled> {
+        let call = id.registers().ok()?;
+        (has(call.rdx, libc::MSG_WAITALL) && wants_credentials(id, call.rdi)).then(|| self.shield(id))
+    }
+
+    pub(in crate::trace) fn follow_shielded(&mut self, id: Tracee, stop: Stop) -> Handled {
+        match stop {
+            Stop::CallExit if !id.is_entering_call() => {}
+            // The kernel queues a blocked signal again. The interrupt brings a stop from which to follow the call.
+            Stop::Signal(signal) => return id.interrupt().map(|()| self.resume(id, Resume::Run(signal)))?,
+            Stop::GroupStop(_) => return self.resume(id, Resume::Listen),
+            _ => return self.resume(id, Resume::UntilCallExit),
+        }
+        let now = id.registers()?;
+        self.check_resumed_receive(id, &now)?;
+        if let Phase::Shielded(shielded) = std::mem::replace(&mut self.thread(id).phase, Phase::Running) {
+            id.swap_signal_mask(shielded.mask)?;
+            let after = shielded.after.unwrap_or(now);
+            id.set_registers(&after)?;
+            // Only the kernel's signal handling turns a result that asks for a restart into one.
+            if is_interruption(after.rax.cast_signed()) {
+                id.interrupt()?;
+            }
+        }
+        self.resume(id, Resume::Run(0))
+    }
+}

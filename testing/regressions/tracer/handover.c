@@ -1,0 +1,48 @@
+/* A descriptor passes over a Unix socket between a task and a process outside it. From then on a direct read could begin
+ * unseen, so no page may be evicted. Usage: handover gives|takes|takes_late FILE FATEWIRE..., which runs itself inside. */
+#define _GNU_SOURCE
+#include <fcntl.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
+#include <sys/time.h>
+#include <sys/wait.h>
+#include <unistd.h>
+#define MUST(c) ((c) ? (void)0 : (printf("SETUP line %d: %s (%m)\n", __LINE__, #c), exit(2)))
+enum { PAGES = 4096, SOCKET = 9 };
+static void pass(int socket, int file) {
+    char byte = 0, control[CMSG_SPACE(sizeof file)];
+    struct msghdr message = {.msg_iov = &(struct iovec){&byte, 1}, .msg_iovlen = 1, .msg_control = control, .msg_controllen = sizeof control};
+    *CMSG_FIRSTHDR(&message) = (struct cmsghdr){.cmsg_len = CMSG_LEN(sizeof file), .cmsg_level = SOL_SOCKET, .cmsg_type = SCM_RIGHTS};
+    memcpy(CMSG_DATA(CMSG_FIRSTHDR(&message)), &file, sizeof file);
+    MUST((file < 0 ? recvmsg(socket, &message, 0) : sendmsg(socket, &message, 0)) == 1);
+}
+static int evicted(void) {
+    unsigned char is_local[PAGES];
+    char *memory = mmap(0, PAGES * 4096, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    int count = 0;
+    MUST(!mincore(memset(memory, 1, PAGES * 4096), PAGES * 4096, is_local) && !munmap(memory, PAGES * 4096));
+    for (int i = 0; i < PAGES; i++) count += !is_local[i];
+    return count;
+}
+static int inside(char *scene, char *path) {
+    MUST(evicted() > 0);
+    /* With a timeout, the tracer resumes the call after the ignored signal. */
+    if (!strcmp(scene, "takes_late")) MUST(!setsockopt(SOCKET, SOL_SOCKET, SO_RCVTIMEO, &(struct timeval){60, 0}, sizeof(struct timeval)));
+    MUST(write(SOCKET, "", 1) == 1), signal(SIGALRM, SIG_IGN), ualarm(100000, 0);
+    pass(SOCKET, strcmp(scene, "gives") ? -1 : open(path, O_RDONLY));
+    int count = evicted();
+    return printf("%d pages were evicted\n", count), count > 0;
+}
+int main(int count, char **given) {
+    int ends[2], status;
+    if (count == 3) return inside(given[1], given[2]);
+    MUST(!socketpair(AF_UNIX, SOCK_STREAM, 0, ends));
+    if (!fork()) MUST(dup2(ends[1], SOCKET) == SOCKET && !execvp(given[3], given + 3));
+    MUST(!close(ends[1]) && read(ends[0], &status, 1) == 1), usleep(500000);
+    if (strcmp(given[1], "gives")) pass(ends[0], open(given[2], O_RDONLY | O_DIRECT));
+    return wait(&status), WEXITSTATUS(status);
+}
