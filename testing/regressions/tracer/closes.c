@@ -67,7 +67,8 @@ static int open_files(void) {
 static void play(int is_quiet) {
     pthread_t caller;
     int next[2], before = open_files();
-    connect_ends(next), connect_ends(ends), caller_id = handled = 0, memset(copy, 0, BYTES);
+    caller_id = handled = 0;
+    connect_ends(next), connect_ends(ends), memset(copy, 0, BYTES);
     MUST(!pipe(through) && fcntl(through[0], F_SETPIPE_SZ, BYTES) > 0 && write(through[1], data, BYTES) == BYTES);
     MUST(!pthread_create(&caller, 0, make_call, 0));
     while (!caller_id || !is_blocked()) usleep(200);
