@@ -1,5 +1,7 @@
 #!/usr/bin/python3
-"""`down` must fail, and name the blade, if a storage blade's last sync fails. CONTROL=1 lets the sync succeed."""
+# variants: COMMAND=restart
+"""`down` and `restart` must fail, and name the blade, if a storage blade's last sync fails.
+CONTROL=1 lets the sync succeed."""
 
 from rig import *
 
@@ -13,14 +15,15 @@ def test(rack):
     rack.fw("stop", rack.task)
     if not CONTROL:
         rack.tell("r0-disk0", "syncs 0")
-    done = rack.fw("down", check=False)
-    named = [part for part in ("r0-disk0", "r0-disk1") if part in done.stderr]
+    command = ["restart", "r0-disk0"] if os.environ.get("COMMAND") == "restart" else ["down"]
+    done = rack.fw(*command, check=False)
+    named = [part for part in ("r0-disk0", "r0-disk1") if f"{part} stopped without a last sync" in done.stderr]
     rack.tell("r0-disk0", "syncs -1")
     rack.again()
     rack.healthy("v")
     rack.fw("down")
     expected = (0, []) if CONTROL else (1, ["r0-disk0"])
-    return (done.returncode, named) != expected, f"`down` exited with {done.returncode}: {done.stderr.strip()}"
+    return (done.returncode, named) != expected, f"`{command[0]}` exited with {done.returncode}: {done.stderr.strip()}"
 
 
 main(test)

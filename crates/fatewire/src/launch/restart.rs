@@ -99,7 +99,10 @@ fn replace_process(
     check()?;
     let stopped = process::stop_all(&config.folder, [part.name.as_str()], stops.timeout, Mounts::Leave)?;
     stops.killed.0.extend(stopped.killed.0);
-    super::foreground::start(config, &[part], folder_lock)?;
+    let is_unsynced = stopped.parts > 0 && config.folder.unsynced_marker(&part.name).exists();
+    let unsynced = Vec::from_iter(is_unsynced.then(|| part.name.clone()));
+    let started = super::foreground::start(config, &[part], folder_lock);
+    process::Stopped { unsynced, ..Default::default() }.check().and(started)?;
     match ready::wait(ready::TIMEOUT, || ready::serving(config, &[part]))? {
         None => Ok(()),
         Some(unmet) => bail!("{} was started again, but {unmet}; `fatewire status` shows why", part.name),
