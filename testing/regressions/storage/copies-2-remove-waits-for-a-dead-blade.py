@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: a blade that died beside one corrupt page cannot be removed
 """`remove` of a dead blade waits in vain, although the volume is healthy on two others and has no corrupt page left.
 
 r0-disk1 dies, and one page is corrupt on r0-disk0. The copy is rebuilt on r0-disk2, and the page is then written whole.

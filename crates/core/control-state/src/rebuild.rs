@@ -296,6 +296,12 @@ impl Rack {
         Ok(())
     }
 
+    /// Whether `blade` is dead, and the group has all its copies without it. Its copy is kept only for corrupt pages.
+    pub(crate) fn is_replaced(&self, blade: PartId, id: GroupId) -> bool {
+        let row = &self.view().groups[&id];
+        self.view().parts[&blade].state == PartState::Dead && self.has_all_copies(row, &row.members)
+    }
+
     fn has_all_copies(&self, row: &GroupRow, members: &[Incarnation]) -> bool {
         members.iter().filter(|member| self.view().alive(**member).is_some()).count() >= row.replicas.into()
     }

@@ -104,7 +104,7 @@ impl Rack {
             drained: row.drained,
             capacity_bytes: if row.kind == PartKind::Controller { 0 } else { bytes(info.capacity_pages) },
             placed_bytes: bytes(self.index.pages_on.of(&id)) + self.index.local_on.of(&id),
-            groups: self.index.groups_on.of(id).count() as u64,
+            groups: self.index.groups_on.of(id).filter(|group| !self.is_replaced(id, *group)).count() as u64,
             tasks: self.index.tasks_on.of(id).count() as u64,
             operations: 0,
             cause: None,

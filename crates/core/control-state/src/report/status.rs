@@ -137,7 +137,7 @@ pub struct PartStatus {
     /// The bytes that are placed on a blade, whether written or not. For a processor blade, this is the sum of its
     /// tasks' caps.
     pub placed_bytes: u64,
-    /// The number of mirror groups with a copy on the blade.
+    /// The number of mirror groups with a copy on the blade. A dead blade's copy counts until it has been replaced.
     pub groups: u64,
     /// The number of tasks on the blade.
     pub tasks: u64,
