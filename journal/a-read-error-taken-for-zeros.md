@@ -10,6 +10,6 @@ A read, a write or a scrub loads a lost leaf again. Stopping at every read error
 
 **Cost.** A blade whose disk fails all reads exits, where it used to pass each read to its mirror. A bad sector is tried three more times.
 
-**Left.** One block that fails all four reads while its neighbours work, and later recovers, is still given up. `storage-K13b` shows that for the root. Refusing to start would close it, but a blade would then never get past a lasting bad sector by itself.
+**Left.** One block that failed while its neighbours worked was still given up, [until storage-K13b](one-bad-block-erased-a-store.md).
 
 **Tests.** Both scripts, and `a_leaf_that_failed_to_load_once_…`.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: without FIEMAP a blade takes punched slots for its reserve
 """On a file system without FIEMAP, a blade that has restarted after a trim has no reserve.
 
 Each blade has its own tmpfs. A volume is partly trimmed, the rack restarts while there is room, and other files then

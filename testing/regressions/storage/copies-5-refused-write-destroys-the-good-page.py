@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: a refused write to part of a corrupt page destroys the absent mirror's good image
 """A write that fails costs a flushed page, of which the mirror has a good image.
 
 A bit flips in a page on r0-disk0, and r0-disk1 restarts. Meanwhile a write to one sector of that page is refused. It

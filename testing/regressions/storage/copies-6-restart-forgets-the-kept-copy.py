@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: a member's restart makes the controller forget the copy that has the only good page
 """The copy that is kept for its good page is erased, if any member restarts before its blade returns.
 
 r0-disk1 dies, and one page is corrupt on r0-disk0. The volume is rebuilt on r0-disk2, which is then restarted. Nothing

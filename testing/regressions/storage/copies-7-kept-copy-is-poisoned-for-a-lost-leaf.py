@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: the copy that is kept for its good pages is overwritten if the others have lost their index leaf
 """One flipped bit in an index leaf, and a mirror that is away for 6 s, cost 2 MiB. The mirror has missed no write.
 
 r0-disk1 is away, so the volume is rebuilt on r0-disk2, with the leaf's pages as corrupt. r0-disk1 is kept for those

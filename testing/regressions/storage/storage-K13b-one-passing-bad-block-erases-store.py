@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: a root that cannot be read at one start is given up
 """The block that holds a lone copy's root cannot be read during one start, while the rest of the disk can. The blade
 takes the store for lost and replaces it. CONTROL=1 has no bad block."""
 

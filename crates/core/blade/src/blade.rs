@@ -85,7 +85,7 @@ impl<S: Store> Blade<S> {
             }
         }
         for replica in &mut closed {
-            replica.seal()?;
+            replica.sync()?;
         }
         Ok(())
     }

@@ -31,8 +31,6 @@ pub enum Fault {
 #[derive(Debug)]
 enum Recent {
     Wrote(u32),
-    /// A write to part of this page, which was corrupt.
-    Unapplied(u32),
     Discarded(Range<u32>),
 }
 
@@ -109,10 +107,6 @@ impl<P: Pages> Replica<P> {
         self.pages.sync()
     }
 
-    pub fn seal(&mut self) -> Result<(), StoreError> {
-        self.pages.seal()
-    }
-
     fn range(&self, first: u32, count: u32) -> Result<Range<u32>, Malformed> {
         first.checked_add(count).filter(|end| *end <= self.length).map(|end| first..end).ok_or(Malformed)
     }
@@ -129,9 +123,8 @@ impl<P: Pages> Replica<P> {
         (pages, beyond.unwrap_or(range.end))
     }
 
-    /// Applies a write. It fails unless the write is the next in the group's sequence. Returns false for a write to part
-    /// of a corrupt page, which takes its place in the sequence and leaves the page corrupt.
-    pub fn apply(&mut self, apply: &Apply, body: &[u8]) -> Result<bool, Fault> {
+    /// Applies a write. It fails unless the write is the next in the group's sequence.
+    pub fn apply(&mut self, apply: &Apply, body: &[u8]) -> Result<(), Fault> {
         let position = Position { seq: apply.seq.get(), ..self.position() };
         if position.seq != self.position().seq + 1 {
             return Err(Malformed.into());
@@ -144,21 +137,12 @@ impl<P: Pages> Replica<P> {
             Recent::Discarded(range)
         } else {
             self.range(page, 1)?;
-            self.write(page, arg as usize, body, record, position)?
+            self.write(page, arg as usize, body, record, position)?;
+            Recent::Wrote(page)
         };
-        let is_applied = !matches!(recent, Recent::Unapplied(_));
         while self.tail.pop_front_if(|(seq, _)| *seq <= apply.confirmed.get()).is_some() {}
         self.tail.push_back((position.seq, recent));
-
-        Ok(is_applied)
-    }
-
-    /// The pages of the writes in the tail that [`Self::apply`] could not apply.
-    pub fn unapplied(&self) -> Vec<u32> {
-        self.tail
-            .iter()
-            .filter_map(|(_, it)| if let Recent::Unapplied(page) = it { Some(*page) } else { None })
-            .collect()
+        Ok(())
     }
 
     /// Commits a write of all or part of a page together with its retry `record`, so that a crash keeps both or neither.
@@ -169,27 +153,21 @@ impl<P: Pages> Replica<P> {
         body: &[u8],
         record: Edit<'_>,
         position: Position,
-    ) -> Result<Recent, Fault> {
+    ) -> Result<(), Fault> {
         if let (0, Ok(image)) = (offset, <&Page>::try_from(body)) {
-            self.pages.commit(&[Edit::Write(page, image), record], position)?;
-            return Ok(Recent::Wrote(page));
+            return Ok(self.pages.commit(&[Edit::Write(page, image), record], position)?);
         }
         if body.is_empty() {
-            self.pages.commit(&[record], position)?;
-            return Ok(Recent::Wrote(page));
+            return Ok(self.pages.commit(&[record], position)?);
         }
         let mut image = match self.pages.read(page)? {
             Content::Hole => [0; PAGE_SIZE],
             Content::Data(image) => *image,
-            // The old checksum must go, or an image without this write could pass for the page.
-            Content::Corrupt(_) => {
-                self.pages.commit(&[Edit::Poison(page, None), record], position)?;
-                return Ok(Recent::Unapplied(page));
-            }
+            // Only a disk has corrupt pages, and the switch sends it whole ones.
+            Content::Corrupt(_) => return Err(Malformed.into()),
         };
         image.get_mut(offset..offset + body.len()).ok_or(Malformed)?.copy_from_slice(body);
-        self.pages.commit(&[Edit::Write(page, &image), record], position)?;
-        Ok(Recent::Wrote(page))
+        Ok(self.pages.commit(&[Edit::Write(page, &image), record], position)?)
     }
 
     pub fn read(&mut self, page: u32) -> Result<Content<'_>, Fault> {
@@ -217,7 +195,7 @@ impl<P: Pages> Replica<P> {
         let (mut export, mut written) = (Export::default(), BTreeSet::new());
         for (_, recent) in self.tail.iter().filter(|(at, _)| *at > seq) {
             match recent {
-                Recent::Wrote(page) | Recent::Unapplied(page) => _ = written.insert(*page),
+                Recent::Wrote(page) => _ = written.insert(*page),
                 Recent::Discarded(range) => export.shape.holes.push(range.clone()),
             }
         }

@@ -24,7 +24,6 @@ struct Visit<S: Store> {
     slot: SharedSlot<S>,
     applied: bool,
     sync: bool,
-    seal: bool,
 }
 
 /// The state machine on one of a blade's data lanes.
@@ -63,7 +62,7 @@ impl<S: Store> Server<S> {
         let visit = match self.visits.entry((link, group)) {
             Entry::Occupied(visit) => visit.into_mut(),
             Entry::Vacant(vacant) => match self.blade.slot(group) {
-                Some(slot) => vacant.insert(Visit { slot, applied: false, sync: false, seal: false }),
+                Some(slot) => vacant.insert(Visit { slot, applied: false, sync: false }),
                 None => return Ok(None),
             },
         };
@@ -101,13 +100,7 @@ impl<S: Store> Server<S> {
         match Inbound::parse(frame)? {
             Inbound::Apply(apply, body) => {
                 let group = GroupId(apply.group.get());
-                let visit = self.with(link, group, |copy| {
-                    if !copy.apply(&apply, body)? {
-                        io.say(link, &FromBlade::Unapplied { group, seq: apply.seq.get(), page: apply.page.get() });
-                    }
-                    Ok(())
-                })?;
-                if let Some(visit) = visit {
+                if let Some(visit) = self.with(link, group, |copy| copy.apply(&apply, body))? {
                     visit.applied = true;
                 }
             }
@@ -117,7 +110,6 @@ impl<S: Store> Server<S> {
             Inbound::Sync(point) => {
                 if let Some(visit) = self.with(link, GroupId(point.group.get()), |_| Ok(()))? {
                     visit.sync = true;
-                    visit.seal |= point.tag == Tag::Seal;
                 }
             }
             Inbound::Control(message) => self.control(link, switch_epoch, message, io)?,
@@ -149,8 +141,7 @@ impl<S: Store> Server<S> {
                 self.with(link, call.group, |copy| {
                     copy.sync()?;
                     let (retry_table, clean_shutdowns) = (copy.retry_table()?, copy.clean_shutdowns.clone());
-                    let (position, unapplied) = (copy.position(), copy.unapplied());
-                    say(FromBlade::Opened { call, position, retry_table, clean_shutdowns, unapplied })
+                    say(FromBlade::Opened { call, position: copy.position(), retry_table, clean_shutdowns })
                 })
             }
             ToBlade::Tail { call, seq } => self.with(link, call.group, |copy| {
@@ -208,9 +199,6 @@ impl<S: Store> Server<S> {
             if visit.sync {
                 copy.flush_predictor.flushed(self.blade.flushed_again(group));
                 copy.sync()?;
-                if visit.seal {
-                    copy.seal()?;
-                }
             } else if copy.flush_predictor.wrote() {
                 self.ahead.push(visit.slot.clone());
             }

@@ -112,10 +112,4 @@ pub trait Pages: Send + 'static {
 
     /// Makes the replica's current state durable, including anything that an earlier process left unsynced.
     fn sync(&mut self) -> Result<(), StoreError>;
-
-    /// Syncs, and then makes it durable that the sync has ended. Until then, damage to the last synced commits looks like
-    /// a write that a power cut tore, and the replica comes back without them.
-    fn seal(&mut self) -> Result<(), StoreError> {
-        self.sync()
-    }
 }

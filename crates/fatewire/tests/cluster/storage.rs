@@ -172,12 +172,33 @@ fn folder(cluster: &Cluster, blade: &str) -> PathBuf {
     cluster.part(blade).data_dir.into()
 }
 
-fn move_to_own_drive(cluster: &Cluster, blade: &str, mib: u64) -> Drive {
+/// A drive under a running blade. The cluster is stopped before it is unmounted, or the blade would miss its files.
+struct OwnDrive<'a>(&'a Cluster, Drive);
+
+impl OwnDrive<'_> {
+    fn cut_power(&self) {
+        self.1.cut_power();
+    }
+
+    fn restore_power(&self) {
+        self.1.restore_power();
+    }
+}
+
+impl Drop for OwnDrive<'_> {
+    fn drop(&mut self) {
+        if !std::thread::panicking() {
+            self.0.ok(&["down"]);
+        }
+    }
+}
+
+fn move_to_own_drive<'a>(cluster: &'a Cluster, blade: &str, mib: u64) -> OwnDrive<'a> {
     let folder = folder(cluster, blade);
     cluster.kill(blade);
     let drive = Drive::new(&folder, mib);
     cluster.start(blade);
-    drive
+    OwnDrive(cluster, drive)
 }
 
 fn copy_folder(from: &PathBuf, to: &PathBuf) {
@@ -238,9 +259,9 @@ fn a_task_whose_unflushed_writes_every_copy_lost_is_failed() {
     let mut writer = volume.client();
     writer.write(PAGES, 1).unwrap();
 
-    drives.iter().for_each(Drive::cut_power);
+    drives.iter().for_each(OwnDrive::cut_power);
     cluster.kill_all(&BLADES);
-    drives.iter().for_each(Drive::restore_power);
+    drives.iter().for_each(OwnDrive::restore_power);
     for blade in &BLADES {
         cluster.start(blade);
     }
@@ -316,9 +337,9 @@ fn lose_power_everywhere(client: fn(&Volume<'_>) -> Client) {
     let black_out = || {
         let switch = cluster.with_role(Role::Active).name;
         cluster.with_role(Role::Standby);
-        drives.iter().for_each(Drive::cut_power);
+        drives.iter().for_each(OwnDrive::cut_power);
         cluster.kill_all(&[&switch, BLADES[0], BLADES[1]]);
-        drives.iter().for_each(Drive::restore_power);
+        drives.iter().for_each(OwnDrive::restore_power);
         for part in [&switch, BLADES[0], BLADES[1]].iter() {
             cluster.start(part);
         }

@@ -55,6 +55,11 @@ impl Link {
         (self != Self::HOLE && self != Self::LOST).then_some(self.sum.get())
     }
 
+    /// The link to the same image in another slot.
+    pub fn in_slot(self, slot: u32) -> Self {
+        Self { slot: slot.into(), ..self }
+    }
+
     /// Whether `image` matches the checksum.
     pub fn matches(self, image: &Page) -> bool {
         checksum(image) == self.sum.get()

@@ -1,7 +1,7 @@
 //! Writes and loads checkpoints.
 //!
-//! A checkpoint's root holds the index's directory, the free slots and each replica's metadata. It is stored as a
-//! linked list of twinned blocks. Successive checkpoints use the two anchors alternately, so a torn write leaves the
+//! A checkpoint's root holds the index's directory, the free slots, each replica's metadata and the leaves' twins.
+//! It is stored as a linked list of twinned blocks. Successive checkpoints use the two anchors alternately, so a torn write leaves the
 //! previous anchor intact.
 
 use crate::block::{JOURNAL_BLOCKS, PIECE_BYTES, read_twinned, write_twinned};
@@ -9,8 +9,8 @@ use crate::index::{Directory, Index};
 use crate::metadata::Metadata;
 use crate::space::Space;
 use crate::{Error, FORMAT_VERSION, Medium};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use std::io;
 
 const MAGIC: [u8; 8] = *b"fatewire";
 
@@ -39,6 +39,16 @@ struct RootBlock {
     piece: Vec<u8>,
 }
 
+/// Takes the next section of a root. An earlier release's root ends before the later sections.
+fn section<T: DeserializeOwned + Default>(rest: &mut &[u8]) -> Result<T, Error> {
+    if rest.is_empty() {
+        return Ok(T::default());
+    }
+    let (value, later) = postcard::take_from_bytes(rest).map_err(|_| Error::Damaged)?;
+    *rest = later;
+    Ok(value)
+}
+
 impl Anchor {
     /// The newest anchor that can be read.
     pub fn newest(medium: &impl Medium) -> Result<Option<Self>, Error> {
@@ -55,22 +65,25 @@ impl Anchor {
         Ok(anchors.into_iter().max_by_key(|anchor| anchor.start))
     }
 
-    /// Loads the root and the retry tables. Returns `None` if any block of the root is damaged.
-    pub fn load(&self, medium: &impl Medium) -> io::Result<Option<(Directory, Space, Metadata)>> {
+    /// Loads the root and the retry tables. Returns `None` if there is no root, or the file has been cut short of it.
+    pub fn load(&self, medium: &impl Medium) -> Result<Option<(Directory, Space, Metadata)>, Error> {
+        if self.root.is_none() {
+            return Ok(None);
+        }
         let (mut bytes, mut slots, mut next) = (Vec::new(), Vec::new(), self.root);
         while let Some(slot) = next {
             let block = read_twinned::<RootBlock>(medium, slot)?;
-            let Some(block) = block.filter(|block| block.start == self.start) else { return Ok(None) };
+            let Some(block) = block.filter(|block| block.start == self.start) else {
+                return if u64::from(slot) < medium.blocks()? { Err(Error::Damaged) } else { Ok(None) };
+            };
             bytes.extend(block.piece);
             slots.push(slot);
             next = block.next;
         }
-        let Ok(((directory, mut space), rest)) = postcard::take_from_bytes::<(Directory, Space)>(&bytes) else {
-            return Ok(None);
-        };
-        // A root of format 1 ends before the metadata.
-        let metadata = if rest.is_empty() { Ok(Metadata::default()) } else { postcard::from_bytes(rest) };
-        let Ok(mut metadata) = metadata else { return Ok(None) };
+        let mut rest = &bytes[..];
+        let (mut directory, mut space, mut metadata): (Directory, Space, Metadata) =
+            (section(&mut rest)?, section(&mut rest)?, section(&mut rest)?);
+        directory.set_twins(section(&mut rest)?);
         metadata.load_tables(medium)?;
         space.set_root(&slots);
         Ok(Some((directory, space, metadata)))
@@ -85,8 +98,9 @@ impl Anchor {
         let start = lap + u64::from(JOURNAL_BLOCKS) + 1;
         index.store_leaves(medium)?;
         index.metadata.store_tables(medium, &mut index.space)?;
-        let root = postcard::to_stdvec(&(&index.directory, index.space.settled(), &index.metadata))
-            .expect("a vector takes any root");
+        let root =
+            postcard::to_stdvec(&(&index.directory, index.space.settled(), &index.metadata, index.directory.twins()))
+                .expect("a vector takes any root");
         let slots = root.chunks(PIECE_BYTES).map(|_| index.space.take(medium)).collect::<Result<Vec<_>, _>>()?;
         for (at, piece) in root.chunks(PIECE_BYTES).enumerate() {
             let block = RootBlock { start, next: slots.get(at + 1).copied(), piece: piece.into() };

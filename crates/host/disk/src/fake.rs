@@ -127,8 +127,13 @@ impl FakeFile {
 
     /// Lets other files take all the free space of the disk.
     pub fn fill_disk(&self) {
+        self.leave_room(0);
+    }
+
+    /// Lets other files take all but this many free blocks of the disk.
+    pub fn leave_room(&self, blocks: u64) {
         let mut inner = self.inner();
-        inner.capacity = Some(inner.allocated.len());
+        inner.capacity = Some(inner.allocated.len() + blocks);
     }
 
     /// Makes holes of the blocks that hold zeros, as `cp -a` does.
@@ -187,8 +192,13 @@ impl Medium for FakeFile {
         self.inner().allocate(blocks)
     }
 
-    fn allocated(&self) -> io::Result<RoaringBitmap> {
-        Ok(self.inner().allocated.clone())
+    fn available(&self) -> u64 {
+        let inner = self.inner();
+        inner.capacity.map_or(u64::MAX, |capacity| capacity.saturating_sub(inner.allocated.len()))
+    }
+
+    fn allocated(&self) -> io::Result<Option<RoaringBitmap>> {
+        Ok(Some(self.inner().allocated.clone()))
     }
 
     fn punch(&self, blocks: Range<u32>) -> io::Result<()> {

@@ -2,12 +2,12 @@
 //!
 //! The index has two levels. The upper one, the [`Directory`], is always in memory, and takes about 20 bytes for each
 //! leaf. A leaf covers 2 MiB of a replica and fills one slot. It is in memory only while it is changed or recently
-//! used.
+//! used. A second slot holds its *twin*, because no page of a lost leaf can be recognised on another disk.
 
 use crate::block::Link;
 use crate::journal::{Change, Record};
 use crate::metadata::{Metadata, StoredTable};
-use crate::space::Space;
+use crate::space::{GROWTH_FLOOR, OVERWRITE_FLOOR, Space};
 use crate::{Error, Medium};
 use fatewire_blade::Edit;
 use fatewire_wire::{GroupId, PAGE_SIZE, Position};
@@ -31,9 +31,40 @@ const _: () = assert!(size_of::<Leaf>() == PAGE_SIZE);
 pub struct Directory {
     /// The position of every replica in the store.
     pub positions: BTreeMap<GroupId, Position>,
-    /// Where each leaf is stored. A leaf that has changed since the last checkpoint has [`Link::HOLE`] here, and is in
-    /// `Index::dirty`.
-    leaves: BTreeMap<LeafId, Link>,
+    /// Where each leaf is stored. A leaf that has changed since the last checkpoint is `StoredLeaf::DIRTY` here,
+    /// and is in `Index::dirty`.
+    leaves: BTreeMap<LeafId, StoredLeaf>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct StoredLeaf {
+    link: Link,
+    /// The slot of the twin, or zero if an earlier release or a full disk has left the leaf without one.
+    #[serde(skip)]
+    twin: u32,
+}
+
+impl StoredLeaf {
+    const DIRTY: Self = Self { link: Link::HOLE, twin: 0 };
+
+    /// Each slot that holds the leaf, with the link to it.
+    fn copies(self) -> impl Iterator<Item = (u32, Link)> {
+        [self.link, self.link.in_slot(self.twin)].into_iter().filter_map(|link| Some((link.slot()?, link)))
+    }
+}
+
+impl Directory {
+    /// The slots of the leaves' twins, in the order of the leaves. They are a section of the root of their own.
+    pub fn twins(&self) -> Vec<u32> {
+        self.leaves.values().map(|leaf| leaf.twin).collect()
+    }
+
+    /// Restores what [`Self::twins`] returned.
+    pub fn set_twins(&mut self, twins: Vec<u32>) {
+        for (leaf, twin) in self.leaves.values_mut().zip(twins) {
+            leaf.twin = twin;
+        }
+    }
 }
 
 /// The state of every replica, as of the last commit.
@@ -66,13 +97,13 @@ impl Index {
         const ROOT_ENTRIES_PER_SLOT: usize = 64;
         let root_entries = self.directory.leaves.len() + self.metadata.root_entries();
         let root = root_entries.div_ceil(ROOT_ENTRIES_PER_SLOT) + self.space.root_slots();
-        (self.dirty.len() + self.metadata.pending_slots() + root) as u64
+        (2 * self.dirty.len() + self.metadata.pending_slots() + root) as u64
     }
 
     /// An upper bound on the slots that a commit of `edits` takes, together with what it adds to the next checkpoint.
     pub fn commit_slots(&self, group: GroupId, edits: &[Edit<'_>]) -> u64 {
         let mut last_leaf = None;
-        let mut leaf_of = |page: u32| usize::from(last_leaf.replace(page / LEAF_PAGES) != Some(page / LEAF_PAGES));
+        let mut leaf_of = |page: u32| 2 * usize::from(last_leaf.replace(page / LEAF_PAGES) != Some(page / LEAF_PAGES));
         let slots_for = |edit: &Edit<'_>| match edit {
             Edit::Write(page, _) => 1 + leaf_of(*page),
             Edit::Poison(page, _) => leaf_of(*page),
@@ -112,20 +143,27 @@ impl Index {
         Ok(None)
     }
 
-    /// Checks the stored leaves of these ascending pages on the device. A damaged one counts as changed, so that the
-    /// next checkpoint writes it again from the cache.
+    /// Checks the stored leaves of these ascending pages on the device. One that lacks two good copies counts as changed
+    /// if the disk has room, so that the next checkpoint writes it again.
     pub fn check_leaves(&mut self, medium: &impl Medium, group: GroupId, pages: &[u32]) -> io::Result<()> {
         let mut image = [[0; PAGE_SIZE]];
         for pages in pages.chunk_by(|one, next| one / LEAF_PAGES == next / LEAF_PAGES) {
             let id = (group, pages[0] / LEAF_PAGES);
-            let Some((link, slot)) = self.directory.leaves.get(&id).and_then(|link| Some((*link, link.slot()?))) else {
-                continue;
-            };
-            medium.read_device(slot, &mut image)?;
+            let Some(&stored) = self.directory.leaves.get(&id).filter(|it| **it != StoredLeaf::DIRTY) else { continue };
+            let mut good = 0;
+            for (slot, link) in stored.copies() {
+                medium.read_device(slot, &mut image)?;
+                good += usize::from(link.matches(&image[0]));
+            }
             self.retry_lost_leaf(group, pages[0]);
             // A leaf that is cached as lost has nothing to save, and the device may yet read it again.
-            if !link.matches(&image[0]) && self.leaf(medium, id)?.is_some_and(|leaf| !is_lost(leaf)) {
-                tracing::warn!(%group, first_page = id.1 * LEAF_PAGES, "rewriting a damaged index leaf from memory");
+            if good < 2
+                && self.leaf(medium, id)?.is_some_and(|leaf| !is_lost(leaf))
+                && self.space.make_room(medium, self.checkpoint_slots() + 2) >= Some(OVERWRITE_FLOOR)
+            {
+                if good < stored.copies().count() {
+                    tracing::warn!(%group, first_page = id.1 * LEAF_PAGES, "rewriting a damaged index leaf");
+                }
                 self.fill(medium, id, 0..0, Link::HOLE)?;
             }
         }
@@ -175,10 +213,21 @@ impl Index {
         self.metadata.remove(&mut self.space, group);
     }
 
-    /// Writes every changed leaf to a free slot.
+    /// Writes every changed leaf to two free slots. On a full disk it may get only one, because the twins that an earlier
+    /// release's leaves lack would use up the room for overwrites.
     pub fn store_leaves(&mut self, medium: &impl Medium) -> Result<(), Error> {
+        let left = self.space.make_room(medium, self.checkpoint_slots());
+        let has_room = left.is_some_and(|left| left + self.space.retired() >= GROWTH_FLOOR);
+        for (id, leaf) in &self.dirty {
+            let link = Link::store(medium, self.space.take(medium)?, transmute_ref!(&**leaf))?;
+            self.directory.leaves.insert(*id, StoredLeaf { link, twin: 0 });
+        }
         for (id, leaf) in std::mem::take(&mut self.dirty) {
-            self.directory.leaves.insert(id, Link::store(medium, self.space.take(medium)?, transmute_ref!(&*leaf))?);
+            if has_room {
+                let twin = self.space.take(medium)?;
+                medium.write(twin, transmute_ref!(&*leaf))?;
+                self.directory.leaves.entry(id).and_modify(|stored| stored.twin = twin);
+            }
             self.clean.put(id, leaf);
         }
         Ok(())
@@ -191,8 +240,8 @@ impl Index {
     fn leaf(&mut self, medium: &impl Medium, id: LeafId) -> io::Result<Option<&Leaf>> {
         match self.directory.leaves.get(&id) {
             None => Ok(None),
-            Some(&Link::HOLE) => Ok(Some(&self.dirty[&id])),
-            Some(&link) => Ok(Some(self.clean.try_get_or_insert(id, || load_leaf(medium, id, link))?)),
+            Some(&StoredLeaf::DIRTY) => Ok(Some(&self.dirty[&id])),
+            Some(&stored) => Ok(Some(self.clean.try_get_or_insert(id, || load_leaf(medium, id, stored))?)),
         }
     }
 
@@ -215,8 +264,8 @@ impl Index {
 
     /// Points pages of one leaf at `link`, and retires what they pointed at.
     fn fill(&mut self, medium: &impl Medium, id: LeafId, pages: Range<u32>, link: Link) -> io::Result<()> {
-        let stored = self.directory.leaves.insert(id, Link::HOLE);
-        if stored != Some(Link::HOLE) {
+        let stored = self.directory.leaves.insert(id, StoredLeaf::DIRTY);
+        if stored != Some(StoredLeaf::DIRTY) {
             let leaf = match stored {
                 Some(stored) => {
                     let cached = self.clean.pop(&id).filter(|leaf| !is_lost(leaf));
@@ -224,12 +273,12 @@ impl Index {
                 }
                 None => Box::new([Link::HOLE; _]),
             };
-            if let Some(slot) = stored.and_then(Link::slot) {
+            for (slot, _) in stored.into_iter().flat_map(StoredLeaf::copies) {
                 self.space.retire(slot);
             }
             self.dirty.insert(id, leaf);
         }
-        let leaf = self.dirty.get_mut(&id).expect("a leaf listed as a hole is dirty");
+        let leaf = self.dirty.get_mut(&id).expect("the directory lists it as dirty");
         for page in pages {
             if let Some(slot) = std::mem::replace(&mut leaf[(page % LEAF_PAGES) as usize], link).slot() {
                 self.space.retire(slot);
@@ -243,13 +292,16 @@ fn is_lost(leaf: &Leaf) -> bool {
     leaf.iter().all(|link| *link == Link::LOST)
 }
 
-/// Reads a leaf. If the leaf is damaged, all its pages become corrupt, because any of them may have held data. The
-/// slots of those pages are leaked.
-fn load_leaf(medium: &impl Medium, (group, number): LeafId, link: Link) -> io::Result<Box<Leaf>> {
+/// Reads a leaf. If its twin is damaged too, all its pages become corrupt, because any of them may have held data.
+/// The slots of those pages are leaked.
+fn load_leaf(medium: &impl Medium, (group, number): LeafId, stored: StoredLeaf) -> io::Result<Box<Leaf>> {
     let mut leaf: Box<Leaf> = Box::new([Link::HOLE; _]);
-    if !link.load(medium, transmute_mut!(&mut *leaf))? {
-        tracing::warn!(%group, first_page = number * LEAF_PAGES, "an index leaf fails its checksum");
-        leaf.fill(Link::LOST);
+    for (slot, link) in stored.copies() {
+        if link.load(medium, transmute_mut!(&mut *leaf))? {
+            return Ok(leaf);
+        }
+        tracing::warn!(%group, first_page = number * LEAF_PAGES, slot, "a copy of an index leaf fails its checksum");
     }
+    leaf.fill(Link::LOST);
     Ok(leaf)
 }

@@ -42,6 +42,11 @@ enum Error {
     Io(#[from] std::io::Error),
     #[error("it has format {0}, and this release reads up to format {FORMAT_VERSION}; run a newer release")]
     Version(u32),
+    #[error(
+        "a block of its anchors, root, journal or retry tables cannot be read, and its files are left as they are; repair \
+         the disk, or move the files away if its volumes have other copies, then start the blade again"
+    )]
+    Damaged,
     #[error("it has reached its largest size, 16 TiB; delete or trim a volume")]
     Full,
     #[error("one commit's edits do not fit in the journal")]

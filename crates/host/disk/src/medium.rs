@@ -4,14 +4,14 @@ use crate::spares::{self, SPARES_MAX};
 use fatewire_wire::{PAGE_SIZE, Page};
 use fiemap::Fiemap;
 use roaring::RoaringBitmap;
-use rustix::fs::{Advice, FallocateFlags, OFlags, fadvise, fallocate};
+use rustix::fs::{Advice, FallocateFlags, OFlags, fadvise, fallocate, fstatvfs};
 use rustix::io::Errno;
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::num::NonZeroU64;
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -52,6 +52,16 @@ pub trait Medium: Send + Sync + 'static {
         (first..).zip(into).try_for_each(|(block, image)| self.read(block, image))
     }
 
+    /// Whether a read has given zeros for a bad sector.
+    fn has_bad_blocks(&self) -> bool {
+        false
+    }
+
+    /// Fails if the next start would not find what has been synced, because the files are not where they were opened.
+    fn check_in_place(&self) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Writes a block.
     fn write(&self, block: u32, image: &Page) -> io::Result<()>;
 
@@ -61,8 +71,11 @@ pub trait Medium: Send + Sync + 'static {
     /// Allocates disk space for `blocks`. Returns whether the disk had the space.
     fn reserve(&self, blocks: Range<u32>) -> bool;
 
-    /// The blocks that have disk space, whether written or only reserved.
-    fn allocated(&self) -> io::Result<RoaringBitmap>;
+    /// The blocks that have disk space, whether written or only reserved, if the file system can tell.
+    fn allocated(&self) -> io::Result<Option<RoaringBitmap>>;
+
+    /// How many more blocks the file system has room for.
+    fn available(&self) -> u64;
 
     /// Returns the disk space of blocks whose contents are no longer needed.
     fn punch(&self, blocks: Range<u32>) -> io::Result<()>;
@@ -87,6 +100,7 @@ pub struct FileMedium {
     scan: Mutex<Range<u32>>,
     /// Set if the page cache could not be dropped. Reads then use direct I/O.
     cache_is_suspect: AtomicBool,
+    has_bad_blocks: AtomicBool,
 }
 
 /// Writes that the kernel has not seen yet.
@@ -128,6 +142,7 @@ impl FileMedium {
             run: Mutex::default(),
             scan: Mutex::default(),
             cache_is_suspect: AtomicBool::new(false),
+            has_bad_blocks: AtomicBool::new(false),
         })
     }
 
@@ -196,16 +211,21 @@ impl FileMedium {
     /// The store gives up what a bad block held. A disk that fails every read may work again with all its data, so that
     /// is an error.
     fn salvage(&self, block: u32, into: &mut Page, error: io::Error) -> io::Result<()> {
+        // Past the end of the file there is nothing to lose.
+        if bytes(block) >= self.cached.metadata()?.len() {
+            into.fill(0);
+            return Ok(());
+        }
         for _ in 0..READ_ATTEMPTS {
             if self.read_uncached(block, into).is_ok() {
                 return Ok(());
             }
-            // Past the end of the file there is nothing to lose.
-            if bytes(block) < self.cached.metadata()?.len() && !self.is_readable() {
+            if !self.is_readable() {
                 return Err(error);
             }
         }
         tracing::warn!(path = ?self.path, block, "cannot read a block, so it counts as damaged: {error}");
+        self.has_bad_blocks.store(true, Relaxed);
         *into = self.read_halves(block);
         Ok(())
     }
@@ -309,6 +329,23 @@ impl Medium for FileMedium {
         Ok(())
     }
 
+    fn check_in_place(&self) -> io::Result<()> {
+        let spares = self.spares.iter().map(|(block, file)| (spares::path_of(&self.path, *block), file));
+        for (path, file) in spares.chain([(self.path.clone(), &self.cached)]) {
+            let (open, lost) = (file.metadata()?, "has been moved, deleted or replaced while the blade ran");
+            match path.metadata() {
+                Ok(named) if (named.dev(), named.ino()) == (open.dev(), open.ino()) => {}
+                Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+                _ => return Err(io::Error::other(format!("{} {lost}", path.display()))),
+            }
+        }
+        Ok(())
+    }
+
+    fn has_bad_blocks(&self) -> bool {
+        self.has_bad_blocks.load(Relaxed)
+    }
+
     fn write(&self, block: u32, image: &Page) -> io::Result<()> {
         if let Some(spare) = self.spares.get(&block) {
             return spare.write_all_at(image, 0).and_then(|()| spare.sync_data());
@@ -333,16 +370,16 @@ impl Medium for FileMedium {
         !matches!(outcome, Err(Errno::NOSPC | Errno::DQUOT | Errno::FBIG))
     }
 
-    fn allocated(&self) -> io::Result<RoaringBitmap> {
+    fn available(&self) -> u64 {
+        fstatvfs(&self.cached).map_or(0, |disk| disk.f_bavail.saturating_mul(disk.f_frsize) / PAGE_SIZE as u64)
+    }
+
+    fn allocated(&self) -> io::Result<Option<RoaringBitmap>> {
         let block = |offset: u64| u32::try_from(offset / PAGE_SIZE as u64).unwrap_or(u32::MAX);
         let (mut blocks, mut span) = (RoaringBitmap::new(), 0..0);
         for extent in Fiemap::new(&self.cached) {
             let extent = match extent {
-                // A file system that cannot list its extents is taken to have no holes.
-                Err(error) if Errno::from_io_error(&error) == Some(Errno::OPNOTSUPP) => {
-                    blocks.insert_range(0..block(self.cached.metadata()?.len()));
-                    break;
-                }
+                Err(error) if Errno::from_io_error(&error) == Some(Errno::OPNOTSUPP) => return Ok(None),
                 other => other?,
             };
             // An extent may end within a block, and the next one continue it.
@@ -351,7 +388,7 @@ impl Medium for FileMedium {
             let first = block(start.next_multiple_of(PAGE_SIZE as u64)).max(block(extent.fe_logical));
             blocks.insert_range(first..block(span.end));
         }
-        Ok(blocks)
+        Ok(Some(blocks))
     }
 
     fn punch(&self, blocks: Range<u32>) -> io::Result<()> {
@@ -370,7 +407,8 @@ impl Medium for FileMedium {
         self.cached.sync_data().inspect_err(|error| {
             let run = self.run();
             self.replace_bad_blocks(error, unsynced | &run.unsynced);
-        })
+        })?;
+        self.check_in_place()
     }
 
     fn uncache(&self) -> io::Result<()> {

@@ -1,6 +1,6 @@
 //! Recovery, which runs every time that a store is opened.
 
-use crate::block::read_twinned;
+use crate::block::{FIRST_SLOT, read_twinned};
 use crate::checkpoint::Anchor;
 use crate::index::Index;
 use crate::journal::{self, Batch, Change};
@@ -12,6 +12,9 @@ use std::io;
 ///
 /// If the replay ends before a point that is known to have been durable, synced commits have been lost, and it is not
 /// known which replicas they changed. Every replica is then invalidated, so that it is rebuilt from its mirror.
+///
+/// That cannot be undone, and a replica may have no mirror. So recovery fails, with nothing written, if the disk may yet
+/// read what is missing, or if pages are there and the root that lists them is not.
 pub fn recover(medium: &impl Medium, seal: &impl Medium, limits: &Limits) -> Result<(Anchor, Index), Error> {
     // After a failed sync, the page cache still shows blocks that never reached the disk, so it must be dropped.
     medium.sync()?;
@@ -23,6 +26,9 @@ pub fn recover(medium: &impl Medium, seal: &impl Medium, limits: &Limits) -> Res
     let scan = journal::scan(medium, anchor.start)?;
     let durable = scan.durable.max(sealed.ok().flatten().unwrap_or(0));
     let root = anchor.load(medium)?;
+    if root.is_none() && anchor.start == 0 && durable > 0 && medium.blocks()? > FIRST_SLOT.into() {
+        return Err(Error::Damaged);
+    }
     let batches = if root.is_some() { &scan.batches[..] } else { &[] };
     let mut reached = if root.is_some() { anchor.start } else { 0 };
     let (directory, space, metadata) = root.unwrap_or_default();
@@ -39,6 +45,10 @@ pub fn recover(medium: &impl Medium, seal: &impl Medium, limits: &Limits) -> Res
     }
 
     let truncated = reached > 0 && medium.blocks()? < u64::from(index.space.end());
+    let damaged = index.metadata.take_damaged();
+    if medium.has_bad_blocks() && (reached == 0 || reached < durable || !damaged.is_empty()) {
+        return Err(Error::Damaged);
+    }
     if reached < durable || truncated {
         tracing::warn!(reached, durable, truncated, "the store has lost synced data, so its copies must be rebuilt");
         for group in Vec::from_iter(index.directory.positions.keys().copied()) {
@@ -46,11 +56,11 @@ pub fn recover(medium: &impl Medium, seal: &impl Medium, limits: &Limits) -> Res
         }
     }
     // Without its retry table, a replica could apply a resent write twice.
-    for group in index.metadata.take_damaged() {
+    for group in damaged {
         tracing::warn!(%group, "a retry table is damaged, so its copy must be rebuilt");
         index.invalidate(group);
     }
-    index.space.survey(medium)?;
+    index.space.survey(medium, index.checkpoint_slots())?;
     anchor.advance(medium, &mut index, anchor.start.max(durable), limits.retired_slots)?;
     index.space.make_room(medium, index.checkpoint_slots());
     index.space.fill_holes(medium);

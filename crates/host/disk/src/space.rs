@@ -15,13 +15,16 @@ const RUN_SLOTS: u32 = 64;
 const SHORT_PUNCHES_MAX: usize = 4096;
 
 /// This many unused slots keep their disk space, beyond those for the next checkpoint. They serve when the disk is full.
-const RESERVE_SLOTS: u64 = 512 + GROWTH_FLOOR;
+const RESERVE_SLOTS: u64 = 768 + GROWTH_FLOOR;
 
 /// A write to a hole must leave this many reserved slots, so that pages can always be overwritten.
 pub const GROWTH_FLOOR: u64 = 192;
 
 /// An overwrite must leave this many reserved slots, so that a copy can always be opened and trimmed.
 pub const OVERWRITE_FLOOR: u64 = 32;
+
+/// What a start leaves free for the disk's other files, such as a controller replica's log.
+const OTHERS_BLOCKS: u64 = 16_384;
 
 /// The file ends before this slot, just short of 16 TiB.
 const SLOTS_END: u32 = u32::MAX - (2 * RUN_SLOTS - 1);
@@ -82,12 +85,22 @@ impl Space {
         (self.end as usize / 8).div_ceil(PIECE_BYTES) + 1
     }
 
-    /// Learns from the file system which slots have disk space.
-    pub fn survey(&mut self, medium: &impl Medium) -> io::Result<()> {
+    /// Learns from the file system which slots have disk space. If it cannot tell, free slots are reserved again, which
+    /// takes no room if they still have it, until there are enough for a checkpoint of `slots`.
+    pub fn survey(&mut self, medium: &impl Medium, slots: u64) -> io::Result<()> {
         let mut used = RoaringBitmap::new();
         used.insert_range(FIRST_SLOT..self.end);
         used -= &self.free;
-        let allocated = medium.allocated()?;
+        let Some(allocated) = medium.allocated()? else {
+            for slot in self.free.clone() {
+                if self.reserved.len() >= RESERVE_SLOTS + slots {
+                    break;
+                } else if medium.reserve(slot..slot + 1) {
+                    self.reserved.insert(slot);
+                }
+            }
+            return Ok(());
+        };
         self.unallocated = &used - &allocated;
         self.reserved = allocated - used;
         self.reserved.remove_range(..FIRST_SLOT);
@@ -95,12 +108,17 @@ impl Space {
         Ok(())
     }
 
-    /// Allocates disk space for the slots in use that have none, as far as the disk allows. Otherwise overwriting them
-    /// would free no room.
+    /// Allocates disk space for the slots in use that have none, as long as [`OTHERS_BLOCKS`] stay free. Otherwise
+    /// overwriting them would free no room.
     pub fn fill_holes(&mut self, medium: &impl Medium) {
         let holes = self.unallocated.clone();
         let mut holes = holes.iter();
-        while let Some(span) = holes.next_range().filter(|span| medium.reserve(*span.start()..span.end() + 1)) {
+        while let Some(span) = holes.next_range() {
+            let room = u32::try_from(medium.available().saturating_sub(OTHERS_BLOCKS)).unwrap_or(u32::MAX);
+            let span = *span.start()..(span.end() + 1).min(span.start().saturating_add(room));
+            if span.is_empty() || !medium.reserve(span.clone()) {
+                break;
+            }
             self.unallocated.remove_range(span);
         }
     }

@@ -13,7 +13,8 @@ use std::path::{Path, PathBuf};
 /// A disk with more bad blocks than this in one file needs to be replaced.
 pub const SPARES_MAX: usize = 64;
 
-fn path_of(file: &Path, block: u32) -> PathBuf {
+/// The file that is the spare for `block`.
+pub fn path_of(file: &Path, block: u32) -> PathBuf {
     file.with_extension(block.to_string())
 }
 

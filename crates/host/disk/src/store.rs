@@ -80,10 +80,9 @@ struct State {
     anchor: Anchor,
     index: Index,
     journal: Journal,
-    /// Commits since the store was opened, and how many of them are durable, and how many a durable seal covers.
+    /// Commits since the store was opened, and how many of them are durable.
     committed: u64,
     durable: u64,
-    sealed: u64,
     unsynced_pages: usize,
     /// Only one sync runs at a time, since the kernel reports a lost write to only one caller.
     syncing: bool,
@@ -99,10 +98,11 @@ fn describe(name: &str, error: &Error) -> StoreError {
 }
 
 /// Records that the journal is durable up to block number `durable`. The seal is written only after the
-/// journal's sync, so any version of it that survives a crash is true. Only [`Pages::seal`] syncs it.
+/// journal's sync, so any version of it that survives a crash is true. Until it is durable too, damage to the last
+/// commits would look like a write that a power cut tore, and the store would come back without them.
 fn write_seal(seal: &impl Medium, durable: u64) -> io::Result<()> {
     write_twinned(seal, 0, &durable)?;
-    seal.submit()
+    seal.sync()
 }
 
 impl DiskStore {
@@ -147,7 +147,6 @@ impl<M: Medium> DiskStore<M> {
             journal,
             committed: 0,
             durable: 0,
-            sealed: 0,
             unsynced_pages: 0,
             syncing: false,
             failure: None,
@@ -363,6 +362,7 @@ impl<M: Medium> Pages for DiskPages<M> {
     fn read_uncached(&mut self, pages: &[u32], mut found: impl FnMut(u32, Content<'_>)) -> Result<(), StoreError> {
         let (shared, group) = (&self.shared, self.group);
         let links: Vec<_> = shared.attempt(&mut *shared.lock()?, |State { index, .. }| {
+            shared.medium.check_in_place()?;
             index.check_leaves(&shared.medium, group, pages)?;
             pages.iter().map(|&page| Ok((page, index.find(&shared.medium, group, page)?))).collect()
         })?;
@@ -408,17 +408,5 @@ impl<M: Medium> Pages for DiskPages<M> {
 
     fn sync(&mut self) -> Result<(), StoreError> {
         self.shared.sync(self.shared.lock()?, self.needs).map(drop)
-    }
-
-    fn seal(&mut self) -> Result<(), StoreError> {
-        let shared = &self.shared;
-        let state = shared.sync(shared.lock()?, self.needs)?;
-        if state.sealed >= self.needs {
-            return Ok(());
-        }
-        let covers = state.durable;
-        drop(state);
-        let outcome = shared.seal.sync();
-        shared.attempt(&mut *shared.lock()?, |state| Ok(outcome.map(|()| state.sealed = state.sealed.max(covers))?))
     }
 }

@@ -57,6 +57,12 @@ fn contents(copy: &mut impl Pages) -> Contents {
     found
 }
 
+fn blocks(file: &FakeFile) -> Vec<Page> {
+    let mut images = vec![[0; PAGE_SIZE]; file.blocks().unwrap().try_into().unwrap()];
+    file.read_device(0, &mut images).unwrap();
+    images
+}
+
 struct Trial {
     rng: SmallRng,
     disk: FakeDisk,
@@ -151,20 +157,27 @@ impl Trial {
         copy.commit(&edits, position)
     }
 
-    /// Builds a store in which every commit, and the seal, is durable.
+    /// Builds a store in which every commit is durable.
     fn settled(seed: u64) -> Self {
         let mut trial = Self::new(seed);
         for copy in trial.live(120).unwrap().iter_mut() {
             copy.sync().unwrap();
         }
-        trial.disk.seal.sync().unwrap();
         trial
     }
 
     /// Checks that each copy on a damaged disk is either up to date or at the zero position. Returns how many are at
-    /// the zero position.
+    /// the zero position, which is all of them if the store refuses to open. It must then have written nothing.
     fn check_damaged(&self, disk: &FakeDisk) -> usize {
-        let store = disk.open(self.limits).unwrap();
+        let before = disk.snapshot();
+        let store = match disk.open(self.limits) {
+            Ok(store) => store,
+            Err(error) => {
+                assert!(error.0.contains("left as they are"), "{error}");
+                assert!(blocks(&disk.pages) == blocks(&before.pages) && blocks(&disk.seal) == blocks(&before.seal));
+                return self.allowed.len();
+            }
+        };
         let mut invalidated = 0;
         for (group, allowed) in (0..).zip(&self.allowed) {
             let (position, expected, expected_metadata) = allowed.last().unwrap();
@@ -243,13 +256,13 @@ fn a_lost_block_or_a_truncated_file_never_passes_for_a_good_copy() {
 }
 
 #[test]
-fn a_flipped_bit_and_a_power_cut_never_undo_a_sealed_commit() {
+fn a_flipped_bit_and_a_power_cut_never_undo_a_synced_commit() {
     for seed in 0..20 {
         let disk = FakeDisk::default();
         let open = || disk.open(TINY).unwrap().open(GroupId(1), PAGES).unwrap();
         let mut copy = open();
         copy.commit(&[Edit::Write(0, &image(1)), Edit::Write(1, &image(2))], Position { term: 1, seq: 1 }).unwrap();
-        copy.seal().unwrap();
+        copy.sync().unwrap();
         disk.cut_power(seed);
         for block in disk.pages.used_blocks() {
             disk.pages.damage(block, |found| found[9] ^= u8::from(*found == image(1)));

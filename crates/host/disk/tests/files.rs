@@ -222,7 +222,7 @@ fn terabytes_of_sparse_copies_take_the_room_of_what_was_written() {
 
     let store = DiskStore::open(dir.path()).unwrap();
     assert_eq!(store.open(GroupId(511), EXTENT_PAGES_MAX).unwrap().read(LAST), Ok(Content::Data(&[9; _])));
-    assert!(room(dir.path()) < 8 * MIB, "8 TiB of copies take {} bytes", room(dir.path()));
+    assert!(room(dir.path()) < 12 * MIB, "8 TiB of copies take {} bytes", room(dir.path()));
 }
 
 #[test]
@@ -294,7 +294,7 @@ fn an_uncached_read_rewrites_a_leaf_that_is_damaged_beneath_the_cache() {
                 image[100] ^= u8::from(image[4..8] == link);
             });
         }
-        assert_eq!(leaves, 1);
+        assert_eq!(leaves, 2);
         copy.read_uncached(&[0], |_, content| assert_eq!(content, Content::Data(&[1; _]))).unwrap();
         drop(copy);
         assert_eq!(open().read(0), Ok(Content::Data(&[1; _])));
@@ -322,5 +322,63 @@ fn a_leaf_that_failed_to_load_once_is_read_again_for_a_read_a_write_or_a_scrub()
             _ => {}
         }
         assert_eq!(copy.read(0), Ok(Content::Data(&[1; _])), "{next}");
+    }
+}
+
+#[test]
+fn a_leaf_outlives_the_loss_of_either_of_its_blocks_even_under_a_write() {
+    let disk = FakeDisk::default();
+    let open = |disk: &FakeDisk| disk.open(TINY).unwrap().open(GroupId(1), 8).unwrap();
+    let mut copy = open(&disk);
+    copy.commit(&[Edit::Write(0, &[1; _])], at(1)).and_then(|()| copy.sync()).unwrap();
+    drop((copy, open(&disk)));
+    let (link, mut leaves) = (checksum(xxh3_64(&[1; PAGE_SIZE])).to_le_bytes(), 0);
+    for block in disk.pages.used_blocks() {
+        let disk = disk.snapshot();
+        disk.pages.damage(block, |image| {
+            if image[4..8] == link {
+                leaves += 1;
+                image.fill(0);
+            }
+        });
+        let mut copy = open(&disk);
+        copy.commit(&[Edit::Write(1, &[2; _])], at(2)).unwrap();
+        assert_eq!(copy.read(0), Ok(Content::Data(&[1; _])), "block {block}");
+    }
+    assert_eq!(leaves, 2);
+}
+
+#[test]
+fn a_store_whose_root_or_anchors_are_lost_is_left_alone() {
+    let dir = tempdir().unwrap();
+    write_sample(dir.path());
+    drop(DiskStore::open(dir.path()).unwrap());
+    let path = dir.path().join("pages");
+    let whole = fs::read(&path).unwrap();
+    let is_twinned = |block: &[u8]| block[..PAGE_SIZE / 2] == block[PAGE_SIZE / 2..] && block[0] != block[1];
+    let root = whole.chunks(PAGE_SIZE).rposition(is_twinned).unwrap();
+    for blocks in [root..root + 1, 0..2] {
+        let mut damaged = whole.clone();
+        damaged[blocks.start * PAGE_SIZE..blocks.end * PAGE_SIZE].fill(0);
+        fs::write(&path, &damaged).unwrap();
+        let error = DiskStore::open(dir.path()).unwrap_err();
+        assert!(error.0.contains("left as they are") && fs::read(&path).unwrap() == damaged, "{error}");
+    }
+    fs::write(&path, &whole).unwrap();
+    check_sample(&DiskStore::open(dir.path()).unwrap(), FORMAT_VERSION);
+}
+
+#[test]
+fn nothing_is_synced_once_a_file_has_been_moved_deleted_or_replaced() {
+    for (name, is_replaced) in [("pages", false), ("pages", true), ("seal", false)] {
+        let dir = tempdir().unwrap();
+        let mut copy = DiskStore::open(dir.path()).unwrap().open(GroupId(1), 8).unwrap();
+        let (path, away) = (dir.path().join(name), dir.path().join("away"));
+        fs::rename(&path, &away).unwrap();
+        if is_replaced {
+            fs::copy(&away, &path).unwrap();
+        }
+        let error = copy.commit(&[Edit::Write(0, &[1; _])], at(1)).and_then(|()| copy.sync()).unwrap_err();
+        assert!(error.0.contains("has been moved"), "{error}");
     }
 }

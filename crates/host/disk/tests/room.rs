@@ -1,8 +1,8 @@
 //! A store on a full disk, and one with a large root.
 
 use fatewire_blade::{Content, Edit, Pages, Store, StoreError};
-use fatewire_disk::Limits;
 use fatewire_disk::fake::{FakeDisk, TINY};
+use fatewire_disk::{Limits, Medium};
 use fatewire_wire::{EXTENT_PAGES_MAX, GroupId, Position};
 use std::ops::Range;
 
@@ -109,4 +109,14 @@ fn lanes_that_race_for_the_reserve_all_overwrite() {
             scope.spawn(|| (0..10).for_each(|round| write(copy, 0..256, round).unwrap()));
         }
     });
+}
+
+#[test]
+fn a_sparse_copy_of_a_store_leaves_room_for_the_disk_s_other_files() {
+    let disk = FakeDisk::default();
+    write(&mut open(&disk, TINY, 1), 0..8000, 0).unwrap();
+    disk.pages.make_sparse();
+    disk.pages.leave_room(6000);
+    check(&mut open(&disk, TINY, 1), 0..8000, 0);
+    assert!(disk.pages.available() > 4000, "{} blocks are left", disk.pages.available());
 }

@@ -24,7 +24,8 @@ pub const DIGEST_PAGES: usize = 256;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, TryFromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(u8)]
 pub enum Tag {
-    /// An [`Apply`] whose body goes at byte `arg` of the page. With no body it only adds to the retry table.
+    /// An [`Apply`] whose body goes at byte `arg` of the page. With no body it only adds to the retry table. A storage
+    /// blade gets only whole pages.
     Write = 1,
     /// An [`Apply`] that turns `arg` pages into holes.
     Discard,
@@ -42,9 +43,6 @@ pub enum Tag {
     Data,
     /// A [`Fetched`] whose page failed its checksum.
     Corrupt,
-    /// A `Sync` to a group's only replica. The blade also makes it durable that these writes were synced, because no
-    /// mirror could show that they were lost.
-    Seal,
 }
 
 /// The next write in a group's sequence, with the fields that identify it in the retry table.
@@ -243,15 +241,8 @@ pub enum FromBlade<'a> {
     /// The blade's store has failed for this reason, and the blade is about to exit.
     Failed(String),
     /// The replica's position and retry table, which the blade has just synced. `clean_shutdowns` lists the blade's
-    /// earlier incarnations whose acknowledged writes the replica is known to have. `unapplied` repeats the pages of the
-    /// `Unapplied` writes that may not have been confirmed.
-    Opened {
-        call: Call,
-        position: Position,
-        retry_table: RetryTable,
-        clean_shutdowns: Vec<CleanShutdown>,
-        unapplied: Vec<u32>,
-    },
+    /// earlier incarnations whose acknowledged writes the replica is known to have.
+    Opened { call: Call, position: Position, retry_table: RetryTable, clean_shutdowns: Vec<CleanShutdown> },
     /// The answer to `Tail` or `Export`. An export covers the pages up to `end`, and the range from `end` to `next_end`
     /// would fill the next chunk.
     Patch {
@@ -265,8 +256,6 @@ pub enum FromBlade<'a> {
     Digests { call: Call, end: u32, digests: Vec<Digest> },
     /// An `Adopt` or `Import` has been applied.
     Done { call: Call },
-    /// Write `seq` was to part of a corrupt page, which stays corrupt. This precedes any acknowledgement of that write.
-    Unapplied { group: GroupId, seq: u64, page: u32 },
     /// The blade has no replica to open.
     Missing { call: Call },
 }
@@ -280,7 +269,7 @@ impl FromBlade<'_> {
             | Self::Digests { call, .. }
             | Self::Done { call }
             | Self::Missing { call } => Some(*call),
-            Self::Pong | Self::Groups(_) | Self::Failed(_) | Self::Unapplied { .. } => None,
+            Self::Pong | Self::Groups(_) | Self::Failed(_) => None,
         }
     }
 }
@@ -317,7 +306,7 @@ impl<'a> Inbound<'a> {
         match head(frame)?.0 {
             Tag::Write | Tag::Discard => head(frame).map(|(apply, body)| Self::Apply(apply, body)),
             Tag::Read | Tag::Probe => head(frame).map(|(fetch, _)| Self::Fetch(fetch)),
-            Tag::Sync | Tag::Seal => head(frame).map(|(point, _)| Self::Sync(point)),
+            Tag::Sync => head(frame).map(|(point, _)| Self::Sync(point)),
             _ => Err(Malformed),
         }
     }

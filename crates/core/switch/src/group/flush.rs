@@ -52,10 +52,8 @@ impl Group {
         let stream = &mut self.stream;
         if stream.syncing < seq {
             stream.syncing = stream.sequenced;
-            let is_alone = self.replicas.iter().filter(|replica| replica.whole).count() == 1;
+            let sync = SeqPoint { tag: Tag::Sync, group: self.id.0.into(), seq: stream.syncing.into() };
             for replica in &self.replicas {
-                let tag = if is_alone && replica.whole { Tag::Seal } else { Tag::Sync };
-                let sync = SeqPoint { tag, group: self.id.0.into(), seq: stream.syncing.into() };
                 turn.io.send(replica.link, sync.as_bytes(), &[]);
             }
         }

@@ -7,6 +7,7 @@
 //!
 //! - [`sequence`] handles the reads and writes of a group that is serving.
 //! - [`backlog`] holds the requests that cannot start yet.
+//! - [`merge`] makes a whole page of a write to part of a volume's page.
 //! - [`open`] opens a group, and [`choose`] picks the disk to trust after all replicas of a volume have restarted.
 //! - [`lateness`] steers reads away from a slow replica.
 //! - [`flush`] makes a volume's writes durable.
@@ -18,6 +19,7 @@ mod backlog;
 mod choose;
 mod flush;
 mod lateness;
+mod merge;
 mod open;
 mod rebuild;
 mod scrub;
@@ -32,7 +34,7 @@ use crate::pipeline::{Parked, ROUNDS_PER_WAIT_REASON, Turn};
 use fatewire_wire::blade::{FromBlade, ToBlade};
 use fatewire_wire::page::Status;
 use fatewire_wire::retry_table::RetryTable;
-use fatewire_wire::{Epoch, GroupId, Incarnation, Io, LinkId, MapId, PartId, TenantId, Time, Version};
+use fatewire_wire::{Epoch, GroupId, Incarnation, Io, LinkId, MapId, PartId, Position, TenantId, Time, Version};
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -92,6 +94,9 @@ pub struct Group {
     /// Empty unless the group serves.
     replicas: Vec<Replica>,
     term: u64,
+    /// Positions of earlier terms at which the group has served. One with the present sequence number names the present
+    /// contents.
+    past_positions: Vec<Position>,
     new_term: Option<term::NewTerm>,
     stream: sequence::Stream,
     checks: lateness::Checks,
@@ -128,6 +133,7 @@ impl Group {
             phase: Phase::Stopped(Time::NEVER),
             replicas: Vec::new(),
             term: 0,
+            past_positions: Vec::new(),
             new_term: None,
             stream: sequence::Stream::default(),
             checks: lateness::Checks::default(),
@@ -229,6 +235,7 @@ impl Group {
         if self.serving() {
             self.served = Some(self.stream.served(MapId(turn.shared.tables.index().complete_through)));
             self.note_absent_disks();
+            self.note_position();
         }
         self.phase = Phase::Stopped(until);
         // Opening syncs every replica, so a pending flush has nothing more to wait for after that.
@@ -269,9 +276,6 @@ impl Group {
 
     /// Handles a blade's answer to a call. An answer to an abandoned call is ignored.
     pub fn answered(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, from: Incarnation, answer: FromBlade<'_>) {
-        if let FromBlade::Unapplied { seq, page, .. } = answer {
-            return self.unapplied(turn, from, seq, page);
-        }
         let Some(call) = answer.call() else { return };
         // The writers are reported even if this opening has been abandoned, because every opening is abandoned while a
         // dead member has not been declared.
@@ -346,7 +350,7 @@ impl Group {
     /// the retry table. Returns whether the group has work in progress.
     pub fn round(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, report: &mut Report) -> bool {
         let awaits_blades = self.transfers.call().is_some() || self.new_term.is_some();
-        let busy = !self.serving() || self.stream.callers().next().is_some() || awaits_blades;
+        let busy = !self.serving() || self.stream.is_busy() || awaits_blades;
         self.stalled_rounds = if busy { self.stalled_rounds + 1 } else { 0 };
         let waiting = busy || self.rebuild.is_some() || self.scrub.is_some();
         for replica in self.replicas.iter_mut().filter(|replica| waiting || replica.operations > 0) {
@@ -377,6 +381,7 @@ impl Group {
             report.stalled.push((self.id, reason));
         }
         self.watch_scrub(turn);
+        self.sweep_bases();
         if self.retry_table.entries() >= self.sweep_at {
             self.sweep_retry_table(turn);
         }

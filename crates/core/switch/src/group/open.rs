@@ -37,8 +37,6 @@ struct Candidate {
     /// Set if the incarnation that the row names shut down cleanly. The value is the row version with which it was last
     /// opened.
     clean_shutdown: Option<Version>,
-    /// The pages of unconfirmed writes that it could not apply.
-    unapplied: Vec<u32>,
     /// Whether the row calls it a member, and yet it has no copy, or one that is behind the floor.
     lacks_copy: bool,
     /// Whether the group is waiting for a reply from this candidate, to a message that it has sent or is about to send.
@@ -119,7 +117,6 @@ impl Group {
             link: self.ask_to_open(turn, holder, call),
             answer: None,
             clean_shutdown: None,
-            unapplied: Vec::new(),
             lacks_copy: false,
             owes: true,
         };
@@ -149,8 +146,7 @@ impl Group {
             return;
         };
         match (answer, &mut opening.goal) {
-            (FromBlade::Opened { position, retry_table, clean_shutdowns, unapplied, .. }, None) => {
-                sender.unapplied = unapplied;
+            (FromBlade::Opened { position, retry_table, clean_shutdowns, .. }, None) => {
                 sender.lacks_copy = !opening.from_disks && Some(position) < self.assignment.row.floor;
                 sender.answer = Some((position, retry_table));
                 opening.last_term = opening.last_term.max(position.term);
@@ -314,16 +310,13 @@ impl Group {
         self.replicas = members.iter().map(replica).collect();
         self.phase = Phase::Serving;
         self.term = term;
+        // If writes were lost, their sequence numbers will be used again.
+        self.past_positions.retain(|past| past.seq == seq);
         self.stream = Stream::at(seq);
         self.served = None;
         self.reopen_delay = REOPEN_DELAY_MIN;
         self.stalled_rounds = 0;
         self.assignment.wants_writers = false;
-        for member in members {
-            for page in &member.unapplied {
-                self.unapplied(turn, member.incarnation, seq, *page);
-            }
-        }
         self.advance(turn);
         self.drive_rebuild(turn);
         self.drive_scrub(turn);

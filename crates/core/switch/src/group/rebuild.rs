@@ -8,14 +8,14 @@
 //! that recovery can never mistake a half-built disk for a complete one. If the group stops, the rebuild starts again.
 //!
 //! An absent member of a volume stays in the row meanwhile, unless a write or a flush drops it, so its disk still counts
-//! if the others are lost. If that disk returns as the target and has missed nothing, it keeps its term.
+//! if the others are lost. A disk that returns as the target and has missed nothing gets the group's term at once.
 
 use super::transfer::{Job, Purpose};
 use super::{Group, Replica};
 use crate::mail::{Commit, Mail};
 use crate::pipeline::Turn;
 use fatewire_wire::blade::{Call, FromBlade, Patch, ToBlade};
-use fatewire_wire::{Incarnation, Io, LinkId, PAGE_SIZE, Position, Time};
+use fatewire_wire::{Incarnation, Io, LinkId, PAGE_SIZE, Time};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -66,8 +66,8 @@ pub struct Rebuild {
     pages: u32,
     /// The number of pages with data that have been copied so far.
     copied: u32,
-    /// Whether any page has been passed on as corrupt.
-    has_corrupt_pages: bool,
+    /// Whether any page is corrupt on every replica.
+    pub has_corrupt_pages: bool,
     /// The least time that a chunk has taken to export.
     quickest: Duration,
     start_seq: u64,
@@ -184,14 +184,15 @@ impl Group {
     pub(super) fn rebuild_answered(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, answer: &FromBlade<'_>) {
         let Some(mut rebuild) = self.rebuild.take() else { return };
         let is_member = self.assignment.row.members.iter().any(|member| member.part == rebuild.rebuild_target.part);
-        let current = Position { term: self.term, seq: self.stream.sequenced };
         match (rebuild.step, answer) {
-            (Step::Opening(_), FromBlade::Opened { position, .. }) if is_member && *position != current => {
+            (Step::Opening(_), FromBlade::Opened { position, .. })
+                if is_member && !self.has_missed_nothing(*position) =>
+            {
                 rebuild.step = Step::Dropping;
             }
-            (Step::Opening(link), FromBlade::Opened { .. }) => {
-                rebuild.is_current = is_member;
-                turn.io.say(link, &self.adopt(rebuild.call, if is_member { self.term } else { 0 }));
+            (Step::Opening(link), FromBlade::Opened { position, .. }) => {
+                rebuild.is_current = self.durable() && self.has_missed_nothing(*position);
+                turn.io.say(link, &self.adopt(rebuild.call, if rebuild.is_current { self.term } else { 0 }));
                 // The target confirms the `Adopt` in the same way as a chunk.
                 rebuild.imports = 1;
                 rebuild.copied = 0;
@@ -219,7 +220,6 @@ impl Group {
         let Some(rebuild) = self.rebuild.as_mut() else { return };
         rebuild.pages = patch.pages.len().try_into().unwrap_or(u32::MAX);
         rebuild.imports += 1;
-        rebuild.has_corrupt_pages |= !patch.corrupt.is_empty();
         rebuild.copied = rebuild.copied.saturating_add(rebuild.pages);
         let (rebuild_target, call) = (rebuild.rebuild_target, rebuild.call);
         let link = self.replica(rebuild_target).expect("a job ends when its replica leaves").link;

@@ -14,6 +14,7 @@
 //! therefore costs one write and one fetch per round trip, however many tasks use it.
 
 use super::lateness::Health;
+use super::merge::Bases;
 use super::{Group, Replica, Served};
 use crate::Map;
 use crate::mail::Mail;
@@ -36,28 +37,28 @@ struct Write {
     /// Whether the write replaces the whole page.
     whole: bool,
     absorbed: bool,
-    /// Whether the write is to part of a page that is corrupt on every replica.
-    failed: bool,
 }
 
-/// The requests that share one reply. There is nearly always only one, which needs no allocation.
+/// The requests that share one reply. There is nearly always only one, which needs no allocation. The fetch of a
+/// [base](super::merge) begins with none.
+#[derive(Default)]
 struct Waiters {
-    first: Caller,
+    first: Option<Caller>,
     others: Vec<Caller>,
 }
 
 impl Waiters {
     fn of(first: Caller) -> Self {
-        Self { first, others: Vec::new() }
+        Self { first: Some(first), others: Vec::new() }
     }
 
     fn iter(&self) -> impl Iterator<Item = &Caller> {
-        std::iter::once(&self.first).chain(&self.others)
+        self.first.iter().chain(&self.others)
     }
 
     fn acknowledge(&self, turn: &mut Turn<'_, impl Io<Mail>>, watermark: page::Watermark, body: &[u8]) {
         if self.others.is_empty() {
-            return turn.acknowledge(&self.first, watermark, Body::Own(body));
+            return self.first.iter().for_each(|caller| turn.acknowledge(caller, watermark, Body::Own(body)));
         }
         let common = body.into();
         for caller in self.iter() {
@@ -102,6 +103,7 @@ pub struct Stream {
     fetching: Map<u32, u64>,
     /// The replies that are being held, each with the sequence number that must be confirmed first.
     held_replies: Vec<(u64, Waiters, Vec<u8>)>,
+    pub bases: Bases,
     pub flushes: VecDeque<(u64, Caller)>,
 }
 
@@ -145,6 +147,11 @@ impl Stream {
         }
     }
 
+    /// Whether any request or fetch is in flight.
+    pub fn is_busy(&self) -> bool {
+        self.callers().next().is_some() || !self.reads.is_empty()
+    }
+
     /// Every request in flight.
     pub fn callers(&self) -> impl Iterator<Item = &Caller> {
         (self.writes.iter().map(|write| &write.caller))
@@ -163,20 +170,13 @@ impl Stream {
         last.whole && last.caller.task.id != task.id && tables.access(last.caller.task) == Access::Admitted
     }
 
-    /// Makes write `seq` end with an error, because no replica could apply it.
-    pub fn fail_write(&mut self, seq: u64) {
-        if let Some(write) = self.writes.iter_mut().find(|write| write.seq == seq) {
-            write.failed = true;
-        }
-    }
-
     /// What the switch must remember of this stream when the group stops.
     pub fn served(&self, last_mapping: MapId) -> Served {
         Served { confirmed: self.confirmed, flushed: self.flushed, sequenced: self.sequenced, last_mapping }
     }
 }
 
-fn no_good_copy(group: GroupId, page: u32) -> String {
+pub fn no_good_copy(group: GroupId, page: u32) -> String {
     format!("no copy of page {page} of extent {group} passes its checksum")
 }
 
@@ -187,12 +187,7 @@ impl Group {
     /// different writes under the next sequence numbers, and recovery could then choose it by mistake.
     pub fn has_room(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, request: &Request, page: u32) -> bool {
         let writes = matches!(request.op, Op::Write | Op::Discard);
-        let blocked = || {
-            self.stream.writes.len() >= GROUP_WINDOW
-                || self.transfers.locks(page..page + request.pages())
-                // A write from before the group opened is not on every replica, and would be acknowledged if resent.
-                || self.transfers.first_unapplied().is_some_and(|seq| seq <= self.stream.confirmed)
-        };
+        let blocked = || self.stream.writes.len() >= GROUP_WINDOW || self.transfers.locks(page..page + request.pages());
         self.serving()
             && !(writes && (blocked() || self.holds_writes() || self.durable() && !self.require_complete(turn)))
     }
@@ -273,6 +268,13 @@ impl Group {
                 let reason = "too many ports have written this extent; end some of their tasks, or use more regions";
                 turn.answer(&caller, Status::Invalid, reason.as_bytes());
             }
+            Op::Write if self.needs_base(request, body) => match self.merge(request, page, body) {
+                Ok(image) => self.write(turn, caller, &Request { arg: 0.into(), ..*request }, page, &image),
+                Err(reason) => {
+                    turn.shared.counters.refused += 1;
+                    turn.answer(&caller, Status::Corrupt, reason.as_bytes());
+                }
+            },
             Op::Write | Op::Discard => self.write(turn, caller, request, page, body),
             Op::Read | Op::Probe => {
                 turn.shared.counters.reads += 1;
@@ -299,7 +301,9 @@ impl Group {
         let seq = stream.sequenced;
         let tag = if request.op == Op::Discard {
             stream.last_discard = seq;
-            stream.fetching.clear();
+            let pages = page..page + request.pages();
+            stream.fetching.retain(|page, _| !pages.contains(page));
+            stream.bases.discard(&pages);
             Tag::Discard
         } else if absorbed {
             stream.absorbed += 1;
@@ -307,6 +311,7 @@ impl Group {
         } else {
             stream.dirty.insert(page, seq);
             stream.fetching.remove(&page);
+            stream.bases.set(page, body);
             Tag::Write
         };
         let apply = Apply {
@@ -326,10 +331,24 @@ impl Group {
         let bytes = self.retry_table.bytes();
         self.retry_table.record(&apply.retry_record());
         turn.shared.budget.add(self.assignment.row.tenant, self.retry_table.bytes() - bytes);
-        stream.writes.push_back(Write { caller, seq, page, whole: body.len() == PAGE_SIZE, absorbed, failed: false });
+        stream.writes.push_back(Write { caller, seq, page, whole: body.len() == PAGE_SIZE, absorbed });
         for replica in &mut self.replicas {
             replica.operations += 1;
             turn.io.send(replica.link, apply.as_bytes(), body);
+        }
+    }
+
+    /// Fetches a page for which no read waits, unless it is being fetched. If the tenant's reads have no room, this
+    /// leaves it to the call that follows the group's next answer.
+    pub(super) fn prefetch(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, page: u32) {
+        let has_room = |channel| turn.shared.scheduler.has_room(turn.now, channel, self.tenant(), true);
+        let may_start = self.stream.reads.is_empty() || self.channels(Direction::Read).all(has_room);
+        if may_start && !self.stream.fetching.contains_key(&page) {
+            let (group, page) = (self.id.0.into(), page.into());
+            let fetch = Fetch { tag: Tag::Read, group, ticket: 0.into(), page, arg: 0.into() };
+            self.schedule_check(turn);
+            self.read(turn, Waiters::default(), fetch, Vec::new());
+            self.update_charges(&mut turn.shared.scheduler);
         }
     }
 
@@ -343,8 +362,8 @@ impl Group {
     ) {
         let Some(replica) = self.reader(&corrupt) else {
             let reason = no_good_copy(self.id, fetch.page.get());
-            turn.shared.counters.refused += 1;
             for caller in waiters.iter() {
+                turn.shared.counters.refused += 1;
                 turn.answer(caller, Status::Corrupt, reason.as_bytes());
             }
             return;
@@ -416,7 +435,12 @@ impl Group {
         if let Entry::Occupied(latest) = self.stream.fetching.entry(read.fetch.page.get())
             && *latest.get() == head.ticket.get()
         {
-            latest.remove();
+            let (page, _) = latest.remove_entry();
+            if head.tag == Tag::Data {
+                self.stream.bases.set(page, body);
+            } else if self.reader(&[&read.corrupt[..], &[from]].concat()).is_none() {
+                self.stream.bases.set_corrupt(page);
+            }
         }
         if head.tag == Tag::Corrupt {
             read.corrupt.push(from);
@@ -454,7 +478,6 @@ impl Group {
     pub(super) fn advance(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) {
         let reached = |seq_of: fn(&Replica) -> u64| self.replicas.iter().map(seq_of).min().unwrap_or(0);
         let (applied, synced) = (reached(|replica| replica.applied), reached(|replica| replica.synced));
-        let applied = self.transfers.first_unapplied().map_or(applied, |seq| applied.min(seq.saturating_sub(1)));
         let (watermark, stream) = (self.watermark(applied), &mut self.stream);
         if applied > stream.confirmed {
             stream.confirmed = applied;
@@ -464,12 +487,7 @@ impl Group {
                 if stream.dirty.get(&write.page) == Some(&write.seq) {
                     stream.dirty.remove(&write.page);
                 }
-                if write.failed {
-                    turn.shared.counters.refused += 1;
-                    turn.answer(&write.caller, Status::Corrupt, no_good_copy(self.id, write.page).as_bytes());
-                } else {
-                    turn.acknowledge(&write.caller, watermark, Body::Own(&[]));
-                }
+                turn.acknowledge(&write.caller, watermark, Body::Own(&[]));
             }
             for (_, waiters, body) in stream.held_replies.extract_if(.., |(barrier, ..)| *barrier <= applied) {
                 waiters.acknowledge(turn, watermark, &body);

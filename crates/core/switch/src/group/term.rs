@@ -27,9 +27,26 @@ impl Group {
         ToBlade::Adopt { call, position, retry_table: self.retry_table.clone(), patch: Patch::default() }
     }
 
+    fn position(&self) -> Position {
+        Position { term: self.term, seq: self.stream.sequenced }
+    }
+
+    /// Remembers the present position, before the term may change.
+    pub(super) fn note_position(&mut self) {
+        let now = self.position();
+        self.past_positions.retain(|past| past.seq == now.seq && *past != now);
+        self.past_positions.push(now);
+    }
+
+    /// Whether a disk at `position` has every write that has been sequenced, and no other.
+    pub(super) fn has_missed_nothing(&self, position: Position) -> bool {
+        position == self.position() || position.seq == self.stream.sequenced && self.past_positions.contains(&position)
+    }
+
     /// Tells the members to adopt a new term, and returns it. The rows' version has risen since any other disk was a
     /// replica, so that disk's term is lower.
     pub(super) fn begin_term(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, drops_absent: bool) -> u64 {
+        self.note_position();
         let floor = self.assignment.row.floor.unwrap_or_default();
         let (call, term) = (turn.call(self.id), self.assignment.version.0.max(floor.term + 1).max(self.term));
         let awaited: Vec<_> = self.replicas.iter().filter(|it| it.whole).map(|it| it.incarnation).collect();

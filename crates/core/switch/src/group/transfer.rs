@@ -29,9 +29,6 @@ pub struct Job {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Purpose {
     Repair,
-    /// A repair that brings a replica the write with this sequence number, which it could not apply. The write is not
-    /// confirmed before that.
-    Write(u64),
     /// A chunk of a rebuild.
     Chunk,
 }
@@ -81,12 +78,6 @@ impl Transfers {
         self.running.as_ref().is_some_and(|running| running.involves(incarnation))
     }
 
-    /// The first write that some replica has acknowledged and yet lacks.
-    pub fn first_unapplied(&self) -> Option<u64> {
-        let jobs = self.running.iter().map(|running| &running.job).chain(&self.queue);
-        jobs.filter_map(|job| if let Purpose::Write(seq) = job.purpose { Some(seq) } else { None }).min()
-    }
-
     /// Drops the jobs for a rebuild target that has left. A repair that might have read from it starts again.
     pub fn forget(&mut self, target: Incarnation) {
         if let Some(running) = self.running.take_if(|it| it.job.to == target || it.sources.contains(&target)) {
@@ -118,14 +109,6 @@ impl Group {
         }
     }
 
-    /// Handles a replica's report that write `seq` was to part of a page that is corrupt there.
-    pub(super) fn unapplied(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, to: Incarnation, seq: u64, page: u32) {
-        if self.replica(to).is_some() {
-            self.transfers.queue.push_front(Job { to, range: page..page + 1, purpose: Purpose::Write(seq) });
-            self.next_transfer(turn);
-        }
-    }
-
     pub(super) fn transfer(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, job: Job) {
         self.transfers.queue.push_back(job);
         self.next_transfer(turn);
@@ -145,10 +128,7 @@ impl Group {
         while self.transfers.running.is_none() {
             let Some(job) = self.transfers.queue.pop_front() else { return self.drive_scrub(turn) };
             let (call, range, sources) = (turn.call(self.id), job.range.clone(), self.sources(&job));
-            let Some(&source) = sources.last() else {
-                self.repair_ended(turn, &job, false);
-                continue;
-            };
+            let Some(&source) = sources.last() else { continue };
             // A returning disk may already have most of the pages, so the target sends its digests first and gets only
             // the pages that differ.
             if job.purpose == Purpose::Chunk && self.durable() {
@@ -196,8 +176,6 @@ impl Group {
         }
         if running.job.purpose == Purpose::Chunk {
             self.chunk_copied(turn, running.job.range.end..running.next_end);
-        } else {
-            self.repair_ended(turn, &running.job, running.unread.is_some_and(|unread| unread.is_empty()));
         }
         self.next_transfer(turn);
     }
@@ -241,23 +219,18 @@ impl Group {
             _ => running.sources.clear(),
         }
         if is_chunk {
-            let may_be_old = self.rebuild.as_ref().is_some_and(|rebuild| !rebuild.is_current);
-            let corrupt = if may_be_old && running.sources.is_empty() { unread.clone() } else { Vec::new() };
+            let mut corrupt = if running.sources.is_empty() { unread.clone() } else { Vec::new() };
+            if let Some(rebuild) = &mut self.rebuild {
+                // Whatever a current target can read is right, even if no checksum is left to show it.
+                corrupt.retain(|it| !rebuild.is_current || running.have.contains(&(it.page, None)));
+                rebuild.has_corrupt_pages |= !corrupt.is_empty();
+                corrupt.retain(|_| !rebuild.is_current);
+            }
             self.pass_chunk_on(turn, Patch { corrupt, ..patch });
         } else {
             running.imports += 1;
             self.say(turn, running.job.to, &ToBlade::Import { call: running.call, patch });
         }
         running.unread = Some(unread);
-    }
-
-    /// Lets the write that waited for this repair be confirmed. It fails if no replica could supply its page.
-    fn repair_ended(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, job: &Job, is_repaired: bool) {
-        if let Purpose::Write(seq) = job.purpose {
-            if !is_repaired {
-                self.stream.fail_write(seq);
-            }
-            self.advance(turn);
-        }
     }
 }

@@ -15,10 +15,9 @@ impl Group {
         match frame {
             Outbound::Fetched(head, body) => self.stream.fits_read(from, head, body),
             Outbound::SeqPoint(point) => point.seq.get() <= self.stream.sequenced || self.replica(from).is_none(),
-            Outbound::Control(FromBlade::Opened { position, unapplied, .. }) => {
-                position.seq <= Watermark::SEQ_MAX && position.term < u64::MAX && unapplied.iter().all(|it| *it < pages)
+            Outbound::Control(FromBlade::Opened { position, .. }) => {
+                position.seq <= Watermark::SEQ_MAX && position.term < u64::MAX
             }
-            Outbound::Control(FromBlade::Unapplied { page, .. }) => *page < pages,
             Outbound::Control(FromBlade::Patch { end, next_end, patch, .. }) => {
                 end <= next_end && *next_end <= pages && patch.fits(pages)
             }

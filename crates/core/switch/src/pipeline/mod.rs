@@ -226,6 +226,10 @@ impl Pipeline {
         if !group.has_room(turn, request, page) {
             return Some(Wait::Group(extent.group));
         }
+        if body.is_some_and(|body| group.needs_base(request, body)) && !group.has_base(turn, origin.port, request, page)
+        {
+            return Some(Wait::Group(extent.group));
+        }
         if group.adds_page(&turn.shared.tables, mapping.task, request.op, page) {
             if group.over_share(turn, direction) {
                 return Some(Wait::Group(extent.group));
@@ -280,11 +284,13 @@ impl Pipeline {
         self.shared.throttle.request_arrived();
         if let Some(wait) = self.run(now, origin, &request, Some(body), true, io) {
             // A write that joins a long backlog keeps its data. Ports are told to resend all the dataless writes of a
-            // backlog at once, so most of a long backlog would be resent only to wait again.
-            let is_deep = |group: &mut Group| {
+            // backlog at once, so most of a long backlog would be resent only to wait again. So would a write that
+            // needs a base.
+            let would_wait_again = |group: &mut Group| {
                 group.backlog.queue(Direction::Write).requests.len() >= Direction::Write.extent_share()
+                    || group.needs_base(&request, body)
             };
-            let must_keep = matches!(wait, Wait::Group(id) if self.groups.get_mut(&id).is_some_and(is_deep));
+            let must_keep = matches!(wait, Wait::Group(id) if self.groups.get_mut(&id).is_some_and(would_wait_again));
             self.park(&wait, self.body_quota.park(origin, request, body, must_keep), VecDeque::push_back);
         }
     }
@@ -390,7 +396,6 @@ impl Pipeline {
             Outbound::Fetched(head, _) => GroupId(head.group.get()),
             Outbound::SeqPoint(point) => GroupId(point.group.get()),
             Outbound::Control(FromBlade::Pong) => return Ok(()),
-            Outbound::Control(FromBlade::Unapplied { group, .. }) => *group,
             Outbound::Control(message) => message.call().ok_or(Malformed)?.group,
         };
         if self.groups.get(&id).is_some_and(|group| !group.is_possible(from, &frame)) {

@@ -50,11 +50,11 @@ fn verify_first_copy(volume: &Volume<'_>) {
 }
 
 #[test]
-fn an_unreadable_block_is_mended_from_the_mirror_wherever_it_is() {
+fn an_unreadable_block_is_mended_from_the_mirror_or_keeps_its_blade_from_starting() {
     let cluster = Cluster::up_with(SHAPE);
     let (volume, blade) = (Volume::create(&cluster), Blade::of(&cluster));
     volume.rewrite();
-    // A start takes a checkpoint, which writes the volume's one leaf and then the root after its pages.
+    // A start takes a checkpoint, which writes the volume's one leaf, its twin, its retry table and then the root after its pages.
     cluster.kill(BLADES[0]);
     cluster.start(BLADES[0]);
     volume.await_mirrored();
@@ -64,14 +64,27 @@ fn an_unreadable_block_is_mended_from_the_mirror_wherever_it_is() {
     let saved = cluster.scratch("saved");
     copy_folder(&blade.folder, &saved);
 
-    let places = [page, root - 1, root, 0, 1, JOURNAL].map(|block| ("pages", block));
+    let mut refusals = Vec::new();
+    let places = [page, root - 3, root - 2, root - 1, root, 0, 1, JOURNAL].map(|block| ("pages", block));
     for (file, block) in places.into_iter().chain([("seal", 0)]) {
         println!("block {block} of {file}");
-        blade.start('r', file, block, BLOCK).ok();
+        let start = blade.start('r', file, block, BLOCK);
+        if cluster.pid(BLADES[0]).is_none() {
+            start.refused("its files are left as they are");
+            refusals.push(block);
+            assert!(fs::read(blade.folder.join("pages")).unwrap() == fs::read(saved.join("pages")).unwrap());
+            fs::remove_dir_all(&blade.folder).unwrap();
+            cluster.start(BLADES[0]);
+        } else {
+            start.ok();
+        }
         verify_first_copy(&volume);
         cluster.kill(BLADES[0]);
         copy_folder(&saved, &blade.folder);
     }
+    // A start needs only the newer anchor.
+    let is_expected = |anchor| refusals == [root - 1, root, anchor, JOURNAL];
+    assert!(is_expected(0) || is_expected(1), "the blade refused to start for blocks {refusals:?}");
 }
 
 #[test]

@@ -103,7 +103,6 @@ fn nonsense(random: &mut StdRng, calls: &[Call], tickets: &[u64]) -> Vec<u8> {
                 position,
                 retry_table: RetryTable::default(),
                 clean_shutdowns: Vec::new(),
-                unapplied: vec![page; random.random_range(0..8) / 7],
             })
         }
         5 | 6 => {
@@ -112,7 +111,6 @@ fn nonsense(random: &mut StdRng, calls: &[Call], tickets: &[u64]) -> Vec<u8> {
             encode(&FromBlade::Patch { call, end, next_end, patch: Patch { corrupt, ..Patch::default() } })
         }
         7 => encode(&FromBlade::Digests { call, end, digests: vec![(page, random.random::<bool>().then_some(1))] }),
-        8 => encode(&FromBlade::Unapplied { group: GROUP, seq, page }),
         _ => encode(&FromBlade::Done { call }),
     }
 }

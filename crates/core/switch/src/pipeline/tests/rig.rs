@@ -163,13 +163,7 @@ impl Rig {
                 let (position, retry_table) = (Position { term: 1, seq }, RetryTable::default());
                 self.hear(
                     link,
-                    &encode(&FromBlade::Opened {
-                        call,
-                        position,
-                        retry_table,
-                        clean_shutdowns: Vec::new(),
-                        unapplied: Vec::new(),
-                    }),
+                    &encode(&FromBlade::Opened { call, position, retry_table, clean_shutdowns: Vec::new() }),
                 );
             }
         }

@@ -1,0 +1,13 @@
+# No reserve without FIEMAP (copies-3), and no room for other files
+
+**Found** by a model tester. On tmpfs, after a trim and a restart, an overwrite on a full disk stopped both blades.
+
+**Cause.** A file system that cannot list its extents was taken to have no holes, so punched slots counted as the reserve.
+
+**Fix.** There, a start reserves free slots again, one by one, which takes no room if they still have it.
+
+The tester also suspected that a start after a sparse restore allocates the file's holes until the disk is full, and so stops a controller replica on it. It did. It leaves 64 MiB free.
+
+**Cost.** Without FIEMAP, free slots beyond the reserve give their room back only once they have been used again.
+
+**Tests.** The script, and `a_sparse_copy_of_a_store_leaves_room_…`.
