@@ -1,0 +1,47 @@
+#!/usr/bin/python3
+"""A service waits for a volume to be mounted on its folder. A short job with the same name is admitted meanwhile, and
+its end removes the service. The start that was waiting still happens, but nothing restarts it after its next crash.
+CONTROL=1 gives the job another name."""
+
+# expected to fail: the name is protected only until the attempt has been launched
+
+import os
+import signal
+import sys
+from pathlib import Path
+
+sys.dont_write_bytecode = True
+from clients_common import *
+
+
+def body(rack):
+    rack.up(processors=1)
+    Path("fate.toml").write_text("version = 1\n[class.service]\nrestart = true\n")
+    rack.fw("fate", "apply", "fate.toml")
+    for name, path in ("outer", "m"), ("inner", "m/in"):
+        rack.fw("volume", "create", name, "--size", "32MiB")
+        rack.mount(name, rack.path(path), name, "--fate", "service")
+    Path("m/in/file").write_text("data")
+    sh("sync", "--file-system", "m/in")
+    rack.fw("stop", "outer")
+    os.kill(rack.task("inner")["pid"], signal.SIGKILL)
+    until(lambda: "is waiting for a volume" in rack.fw("logs", "inner", check=False).stdout, 30, "the service to wait")
+
+    job = rack.fw("run", "--name", "other" if CONTROL else "inner", "--local", "16MiB", "--", "true", check=False)
+    rack.mount("outer", rack.path("m"), "outer", "--fate", "service")
+
+    def is_readable():
+        return sh("cat", "m/in/file", check=False).returncode == 0
+
+    def pid():
+        return (task := rack.task("inner"))["state"] == "running" and task["pid"]
+
+    until(is_readable, 30, "the start that was waiting")
+    os.kill(old := until(pid, 10, "its task"), signal.SIGKILL)
+    is_back = until(lambda: pid() not in (old, False, None) and is_readable(), 10)
+    health = rack.fw("status").stdout.splitlines()[0]
+    is_lost = not is_back and job.returncode == 0 and ": healthy" in health
+    return is_lost, f"the job gave {job.returncode}; the service is {'back' if is_back else 'gone'}; {health}"
+
+
+main(body)
