@@ -13,4 +13,4 @@ With a mirror, the copy that is further ahead wins. A mirror is dropped in a new
 
 **Left.** If the last flush is damaged on every mirror, and the power fails before the kernel has written any of their seals, they still roll back together.
 
-**Tests.** The script, and `a_flipped_bit_and_a_power_cut_never_undo_a_sealed_commit`.
+**Tests.** The script, and `a_flipped_bit_and_a_power_cut_never_undo_a_synced_commit`.

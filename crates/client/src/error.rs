@@ -31,6 +31,9 @@ pub enum Error {
     /// No copy of a volume's page passes its checksum.
     #[error("{0}")]
     Corrupt(String),
+    /// The write is to a hole of a volume, and a disk that holds a copy is full. That page is unchanged.
+    #[error("{0}")]
+    NoSpace(String),
     /// The request had no answer by its deadline, which is thirty seconds by default. The text says what it waited for.
     #[error("no answer in time: {0}")]
     TimedOut(String),
@@ -47,6 +50,7 @@ impl From<fatewire_port::Error> for Error {
             Port::Ended => Self::Ended,
             Port::Broken(text) => Self::Broken(text),
             Port::Corrupt(text) => Self::Corrupt(text),
+            Port::NoSpace(text) => Self::NoSpace(text),
             Port::TimedOut(text) => Self::TimedOut(text),
             Port::Invalid(_) | Port::Full => Self::Invalid(error.to_string()),
         }

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: a storage blade takes all free room to fill the holes of a restored store
 """A volume has many pages of zeros, of which `cp -a` makes holes. Its backup is restored on a disk with 60 MiB to spare.
 
 At `up` the storage blades allocate those holes until the disk is full. The controller's replicas share the disk, and

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: a write to a hole on a full disk stops the blade and its mirror
 """One volume fills the blades' disks, and both blades exit, so every other volume on them is out of reach too.
 
 CONTROL=1 stops writing before the disks are full."""

@@ -66,7 +66,7 @@ pub struct Job {
     unanswered: u32,
     /// The buffer in which a read of several pages is assembled. It is empty for every other job.
     gathered: Vec<u8>,
-    failure: Option<String>,
+    failure: Option<Error>,
 }
 
 fn narrow<T: TryFrom<u64>>(value: u64) -> T {
@@ -127,7 +127,7 @@ impl Job {
                 match to.submit(self.arrived, tag, export.mapping, op) {
                     Ok(()) => self.unanswered += 1,
                     Err(Error::Full) => return Err(Blocked::Room),
-                    Err(error) => self.failure = Some(error.to_string()),
+                    Err(error) => self.failure = Some(error),
                 }
             }
             if self.work == Work::Write {
@@ -147,7 +147,7 @@ impl Job {
                 self.gathered[tag.at as usize..][..piece.len()].copy_from_slice(piece);
             }
             Ok(_) => {}
-            Err(why) => _ = self.failure.get_or_insert_with(|| why.to_string()),
+            Err(why) => _ = self.failure.get_or_insert_with(|| why.clone()),
         }
     }
 
@@ -170,7 +170,8 @@ impl Job {
     pub fn reply(&self, last: &[u8], output: &mut Vec<u8>, structured: bool) {
         let mut put = |reply: Reply<'_>| reply.put(output, self.cookie, structured);
         match (&self.failure, self.work) {
-            (Some(why), _) => put(Reply::Error(Errno::Io, why)),
+            (Some(Error::NoSpace(why)), _) => put(Reply::Error(Errno::NoSpace, why)),
+            (Some(why), _) => put(Reply::Error(Errno::Io, &why.to_string())),
             (None, Work::Read) if self.gathered.is_empty() => {
                 put(Reply::Data(self.start, self.piece(self.start, last)))
             }

@@ -4,7 +4,7 @@ use crate::Mail;
 use crate::blade::{Blade, SharedSlot, lock};
 use crate::replica::{Fault, Replica};
 use crate::store::{Content, Store, StoreError};
-use fatewire_wire::blade::{Call, Fetch, Fetched, FromBlade, Inbound, Patch, SeqPoint, Tag, ToBlade};
+use fatewire_wire::blade::{Call, Fetch, Fetched, FromBlade, GROUP_WINDOW, Inbound, Patch, SeqPoint, Tag, ToBlade};
 use fatewire_wire::{
     Event, GroupId, Identity, Io, Lane, LinkId, Machine, Malformed, PipelineId, SwitchEpoch, Time, Version,
 };
@@ -17,6 +17,9 @@ use zerocopy::IntoBytes;
 /// A store that is not ready to grow is polled at this interval. After `SHORTAGE_MAX`, the rebuild continues anyway.
 const SHORTAGE_POLL: Duration = Duration::from_micros(200);
 const SHORTAGE_MAX: Duration = Duration::from_millis(50);
+
+/// An idle lane looks this often whether other files have changed the room on its disk.
+const ROOM_POLL: Duration = Duration::from_millis(250);
 
 /// A group that has had frames in this turn of the event loop, and the acknowledgement that is due at the end of the
 /// turn.
@@ -33,6 +36,9 @@ pub struct Server<S: Store> {
     /// Links from switches, each with the switch epoch that it has claimed.
     links: BTreeMap<LinkId, Option<SwitchEpoch>>,
     visits: BTreeMap<(LinkId, GroupId), Visit<S>>,
+    /// The room that those links have been told of.
+    room: usize,
+    room_due: Time,
     /// The replicas for which a flush is predicted. They are synced once the previous turn's acknowledgements have been
     /// sent.
     ahead: Vec<SharedSlot<S>>,
@@ -48,7 +54,19 @@ impl<S: Store> Server<S> {
     /// The lane that serves `pipeline`.
     pub fn new(blade: Arc<Blade<S>>, pipeline: PipelineId) -> Self {
         let (links, visits, ahead, imported, drops) = Default::default();
-        Self { blade, pipeline, links, visits, ahead, imported, short_since: None, drops, failed: false }
+        Self {
+            blade,
+            pipeline,
+            links,
+            visits,
+            room: GROUP_WINDOW,
+            room_due: Time::default(),
+            ahead,
+            imported,
+            short_since: None,
+            drops,
+            failed: false,
+        }
     }
 
     /// Runs `work` on a replica, and fails if `link` does not own it. A frame that arrives after the replica was
@@ -94,6 +112,9 @@ impl<S: Store> Server<S> {
         let claimed = self.links.get_mut(&link).ok_or(Malformed)?;
         let Some(switch_epoch) = *claimed else {
             *claimed = Some(self.blade.claim(frame)?);
+            if self.room < GROUP_WINDOW {
+                io.say(link, &FromBlade::Room(self.room));
+            }
             return Ok(());
         };
         self.blade.obeys(switch_epoch)?;
@@ -181,6 +202,18 @@ impl<S: Store> Server<S> {
             }
         }
         .map(drop)
+    }
+
+    /// Tells the switch of a change in the store's room. This precedes the acknowledgements that let it send more writes.
+    /// Returns the time at which to call again.
+    fn report_room(&mut self, now: Time, io: &mut impl Io<Mail>) -> Time {
+        let Some(room) = self.blade.room() else { return Time::NEVER };
+        if std::mem::replace(&mut self.room, room) != room {
+            for (link, _) in self.links.iter().filter(|(_, claimed)| claimed.is_some()) {
+                io.say(*link, &FromBlade::Room(room));
+            }
+        }
+        now + ROOM_POLL
     }
 
     /// Sends one acknowledgement for each group that was written or flushed in this turn, after at most one sync.
@@ -307,10 +340,13 @@ impl<S: Store> Machine for Server<S> {
     }
 
     fn tick(&mut self, now: Time, io: &mut impl Io<Mail>) -> Time {
+        if now >= self.room_due || self.visits.values().any(|visit| visit.applied) && self.room_due != Time::NEVER {
+            self.room_due = self.report_room(now, io);
+        }
         if let Err(error) = self.acknowledge(io).and_then(|()| self.drop_next()) {
             self.fail(error, io);
         }
-        let due = self.confirm_imports(now, io);
+        let due = self.confirm_imports(now, io).min(self.room_due);
         if self.ahead.is_empty() && self.drops.is_empty() { due } else { now }
     }
 }

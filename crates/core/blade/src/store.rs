@@ -60,6 +60,11 @@ pub trait Store: Send + Sync + 'static {
     /// The groups whose replicas the store held when the blade started.
     fn groups(&self) -> Vec<GroupId>;
 
+    /// How many more writes to holes the store can take, wherever they fall. It is `None` if the store cannot fill up.
+    fn room(&self) -> Option<u64> {
+        None
+    }
+
     /// Whether the store could take many new pages now without blocking its caller. If not, it starts preparing for
     /// them.
     fn is_ready_to_grow(&self) -> bool {

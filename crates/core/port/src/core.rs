@@ -518,6 +518,7 @@ impl Core {
             Status::Broken => Err(Error::Broken(text())),
             Status::Invalid => Err(Error::Invalid(text())),
             Status::Corrupt => Err(Error::Corrupt(text())),
+            Status::NoSpace => Err(Error::NoSpace(text())),
         };
         let edge = match (&result, slot.request.op) {
             (Ok(_), page::Op::Read | page::Op::Probe) => Edge::READ,

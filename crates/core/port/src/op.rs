@@ -74,6 +74,9 @@ pub enum Error {
     /// No copy of the page passes its checksum.
     #[error("{0}")]
     Corrupt(String),
+    /// The write is to a hole, and a disk that holds a copy is full. It had no effect.
+    #[error("{0}")]
+    NoSpace(String),
     /// The deadline passed. The text says what the request was waiting for. A write cannot land on any that begins
     /// after this.
     #[error("no answer in time: {0}")]

@@ -511,50 +511,38 @@ fn a_new_log_neither_shows_nor_erases_the_volumes_of_a_lost_one_nor_repeats_its_
 }
 
 #[test]
-fn a_blade_whose_disk_is_full_says_so_and_its_mirror_carries_on() {
-    let cluster = Cluster::up_with(SHAPE);
-    let _drive = move_to_own_drive(&cluster, BLADES[0], 32);
-    let volume = Volume::create(&cluster);
-    volume.rewrite();
-    let mut client = volume.client();
-    client.port.write(&client.map, 64 << 20, &vec![7; 48 << 20]).unwrap();
-    client.flush().unwrap();
-
-    cluster.wait_part(BLADES[0], PartHealth::Dead);
-    cluster.wait_region("data", RegionHealth::Degraded);
-    let events = cluster.ok(&["events"]);
-    assert!(events.contains("No space left on device"), "{events}");
-    let mut found = vec![0; 48 << 20];
-    client.port.read(&client.map, 64 << 20, &mut found).unwrap();
-    assert!(found.iter().all(|&byte| byte == 7));
-    volume.verify();
-}
-
-#[test]
-fn a_flush_that_fits_on_no_disk_is_not_acknowledged() {
-    let cluster = Cluster::up_with(SHAPE);
-    let _drives = BLADES.map(|blade| move_to_own_drive(&cluster, blade, 32));
-    let ballast = BLADES.map(|blade| folder(&cluster, blade).join("ballast"));
-    for path in &ballast {
-        fs::write(path, vec![1; 12 << 20]).unwrap();
-    }
-    let volume = Volume::create(&cluster);
-    let errors = volume.under_load(|| {
-        // Overwrites alone would never fill a disk.
-        let mut filler = volume.client();
-        filler.port.write(&filler.map, 64 << 20, &vec![7; 32 << 20]).and_then(|()| filler.flush()).unwrap_err();
-        wait_until("both blades to exit", || BLADES.iter().all(|blade| cluster.pid(blade).is_none()));
-        cluster.wait_region("data", RegionHealth::Unavailable);
+fn a_full_disk_refuses_writes_to_holes_until_it_has_room_and_serves_the_rest() {
+    for full in [&BLADES[..1], &BLADES] {
+        let cluster = Cluster::up_with(SHAPE);
+        let _drives = Vec::from_iter(full.iter().map(|blade| move_to_own_drive(&cluster, blade, 64)));
+        let ballast = Vec::from_iter(full.iter().map(|blade| folder(&cluster, blade).join("ballast")));
         for path in &ballast {
-            fs::remove_file(path).unwrap();
+            fs::write(path, vec![1; 24 << 20]).unwrap();
         }
-    });
-    assert_eq!(errors.len(), WRITERS, "{errors:?}");
-
-    for blade in &BLADES {
-        cluster.start(blade);
+        let volume = Volume::create(&cluster);
+        volume.rewrite();
+        let pids = BLADES.map(|blade| cluster.pid(blade));
+        let (mut filler, data) = (volume.client(), vec![7; 32 << 20]);
+        let errors = volume.under_load(|| {
+            let outcome = filler.port.write(&filler.map, 64 << 20, &data);
+            assert!(
+                matches!(&outcome, Err(Error::NoSpace(why)) if full.iter().any(|it| why.contains(it))),
+                "{outcome:?}"
+            );
+            volume.await_progress();
+            for path in &ballast {
+                fs::remove_file(path).unwrap();
+            }
+            wait_until("the room to be noticed", || filler.port.write(&filler.map, 64 << 20, &data).is_ok());
+            filler.flush().unwrap();
+        });
+        assert!(errors.is_empty(), "{errors:?}");
+        assert_eq!(BLADES.map(|blade| cluster.pid(blade)), pids);
+        let mut found = vec![0; data.len()];
+        filler.port.read(&filler.map, 64 << 20, &mut found).unwrap();
+        assert!(found == data);
+        volume.verify_copies(BLADES[0]);
     }
-    volume.verify();
 }
 
 /// Flips a bit in each image of this version of a page, and returns how many there were.

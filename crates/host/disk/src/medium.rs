@@ -74,7 +74,7 @@ pub trait Medium: Send + Sync + 'static {
     /// The blocks that have disk space, whether written or only reserved, if the file system can tell.
     fn allocated(&self) -> io::Result<Option<RoaringBitmap>>;
 
-    /// How many more blocks the file system has room for.
+    /// How many more blocks the file system has room for, or `u64::MAX` if it does not say.
     fn available(&self) -> u64;
 
     /// Returns the disk space of blocks whose contents are no longer needed.
@@ -371,7 +371,8 @@ impl Medium for FileMedium {
     }
 
     fn available(&self) -> u64 {
-        fstatvfs(&self.cached).map_or(0, |disk| disk.f_bavail.saturating_mul(disk.f_frsize) / PAGE_SIZE as u64)
+        let known = fstatvfs(&self.cached).ok().filter(|disk| disk.f_blocks > 0);
+        known.map_or(u64::MAX, |disk| disk.f_bavail.saturating_mul(disk.f_frsize) / PAGE_SIZE as u64)
     }
 
     fn allocated(&self) -> io::Result<Option<RoaringBitmap>> {

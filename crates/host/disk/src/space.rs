@@ -14,14 +14,18 @@ const RUN_SLOTS: u32 = 64;
 /// One checkpoint returns at most this many spans that are shorter than a run, because requests wait meanwhile.
 const SHORT_PUNCHES_MAX: usize = 4096;
 
-/// This many unused slots keep their disk space, beyond those for the next checkpoint. They serve when the disk is full.
-const RESERVE_SLOTS: u64 = 768 + GROWTH_FLOOR;
+/// This many unused slots keep their disk space, beyond those for the next checkpoint. They serve when the disk is full,
+/// and take a group's writes in flight if other files fill it at once.
+const RESERVE_SLOTS: u64 = 1280 + GROWTH_FLOOR;
 
 /// A write to a hole must leave this many reserved slots, so that pages can always be overwritten.
 pub const GROWTH_FLOOR: u64 = 192;
 
 /// An overwrite must leave this many reserved slots, so that a copy can always be opened and trimmed.
 pub const OVERWRITE_FLOOR: u64 = 32;
+
+/// What the journal and the file system's own records may take between two looks at the disk's free room.
+const OVERHEAD_BLOCKS: u64 = 256;
 
 /// What a start leaves free for the disk's other files, such as a controller replica's log.
 const OTHERS_BLOCKS: u64 = 16_384;
@@ -144,6 +148,17 @@ impl Space {
             }
         }
         self.reserved.len().checked_sub(slots)
+    }
+
+    /// How many more slots writes to holes may take, beside a checkpoint of `slots`, if the file system has `available`
+    /// blocks. Those do not count once it refuses them, as at a quota.
+    pub fn spare(&mut self, medium: &impl Medium, slots: u64, available: u64) -> u64 {
+        let can_grow = self.make_room(medium, slots) >= Some(RESERVE_SLOTS);
+        let unused = self.free.len() + u64::from(SLOTS_END - self.end);
+        let growth = if can_grow { available.saturating_sub(OVERHEAD_BLOCKS) } else { 0 };
+        let usable =
+            self.reserved.len().saturating_add(growth).min(unused) + self.retired.difference_len(&self.unallocated);
+        usable.saturating_sub(slots + GROWTH_FLOOR + u64::from(RUN_SLOTS))
     }
 
     /// The reason why no more slots can be reserved.

@@ -315,6 +315,15 @@ impl<M: Medium> Store for DiskStore<M> {
         self.shared.checkpoint(self.shared.lock()?).map(drop)
     }
 
+    fn room(&self) -> Option<u64> {
+        /// A page, and both copies of a leaf.
+        const SLOTS_PER_WRITE: u64 = 3;
+        let available = self.shared.medium.available();
+        // A store that has failed must not be taken for a full one.
+        let index = &mut self.shared.lock().ok()?.index;
+        Some(index.space.spare(&self.shared.medium, index.checkpoint_slots(), available) / SLOTS_PER_WRITE)
+    }
+
     fn groups(&self) -> Vec<GroupId> {
         self.groups.clone()
     }

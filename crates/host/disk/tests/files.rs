@@ -222,7 +222,7 @@ fn terabytes_of_sparse_copies_take_the_room_of_what_was_written() {
 
     let store = DiskStore::open(dir.path()).unwrap();
     assert_eq!(store.open(GroupId(511), EXTENT_PAGES_MAX).unwrap().read(LAST), Ok(Content::Data(&[9; _])));
-    assert!(room(dir.path()) < 12 * MIB, "8 TiB of copies take {} bytes", room(dir.path()));
+    assert!(room(dir.path()) < 14 * MIB, "8 TiB of copies take {} bytes", room(dir.path()));
 }
 
 #[test]

@@ -258,6 +258,9 @@ pub enum FromBlade<'a> {
     Done { call: Call },
     /// The blade has no replica to open.
     Missing { call: Call },
+    /// The blade's disk has room for this many unconfirmed writes to holes in each group, until it says otherwise. A link
+    /// begins with [`GROUP_WINDOW`].
+    Room(usize),
 }
 
 impl FromBlade<'_> {
@@ -269,7 +272,7 @@ impl FromBlade<'_> {
             | Self::Digests { call, .. }
             | Self::Done { call }
             | Self::Missing { call } => Some(*call),
-            Self::Pong | Self::Groups(_) | Self::Failed(_) => None,
+            Self::Pong | Self::Groups(_) | Self::Failed(_) | Self::Room(_) => None,
         }
     }
 }

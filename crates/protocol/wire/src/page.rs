@@ -137,6 +137,8 @@ pub enum Status {
     /// The range leaves its extent, and this sending had no effect. The body is the number of its pages that lie in the
     /// extent, as four little-endian bytes.
     TooLong,
+    /// The write is to a hole, and a disk that holds a copy is full. It had no effect. The body names the blade.
+    NoSpace,
 }
 
 impl Status {

@@ -3,20 +3,25 @@
 //! A disk may find the page corrupt. It could then neither apply the write nor keep the checksum by which a good image
 //! on an absent disk is recognised. So the write waits in the backlog until some member has supplied the page, which is
 //! its *base*. If none can, the write is refused before it has any effect.
+//!
+//! While a member's disk is full, every write waits for its base, because one to a hole must be refused in the same way.
+//! As a disk nears that point, the group keeps fewer writes in flight, so that those still fit.
 
 use super::Group;
 use super::sequence::no_good_copy;
 use crate::Map;
 use crate::mail::Mail;
-use crate::pipeline::Turn;
 use crate::pipeline::scheduler::Direction;
-use fatewire_wire::page::{Op, Request};
-use fatewire_wire::{Io, PAGE_SIZE, Page, PortId};
+use crate::pipeline::{Blades, Turn};
+use fatewire_wire::blade::GROUP_WINDOW;
+use fatewire_wire::page::{Op, Request, Status};
+use fatewire_wire::{Incarnation, Io, PAGE_SIZE, Page, PortId};
 use std::collections::BTreeSet;
 use std::ops::Range;
 
 enum State {
     Wanted,
+    Hole,
     /// What the page holds after the last write that has been sequenced.
     Image(Box<Page>),
     Corrupt,
@@ -36,7 +41,7 @@ impl Bases {
     /// Notes that `page` holds `body` from now on. An empty one stands for a hole.
     pub fn set(&mut self, page: u32, body: &[u8]) {
         if let Some(base) = self.0.get_mut(&page) {
-            base.state = State::Image(Box::new(body.try_into().unwrap_or([0; PAGE_SIZE])));
+            base.state = body.try_into().map_or(State::Hole, |image| State::Image(Box::new(image)));
         }
     }
 
@@ -48,15 +53,28 @@ impl Bases {
 
     pub fn discard(&mut self, pages: &Range<u32>) {
         for (_, base) in self.0.iter_mut().filter(|(page, _)| pages.contains(page)) {
-            base.state = State::Image(Box::new([0; PAGE_SIZE]));
+            base.state = State::Hole;
         }
     }
 }
 
 impl Group {
-    /// Whether the request is a write to part of a volume's page.
-    pub fn needs_base(&self, request: &Request, body: &[u8]) -> bool {
-        self.durable() && request.op == Op::Write && body.len() < PAGE_SIZE
+    /// The member of a volume's group that has the least room, and for how many writes to holes.
+    fn fullest(&self, blades: &Blades) -> Option<(usize, Incarnation)> {
+        let members = self.replicas.iter().filter(|replica| self.durable() && replica.whole);
+        members.map(|member| (blades.room(member.incarnation), member.incarnation)).min()
+    }
+
+    /// The most writes that may be unconfirmed. A full disk gets only overwrites, for which it always has room.
+    pub(super) fn window(&self, blades: &Blades) -> usize {
+        self.fullest(blades).map(|(room, _)| room).filter(|room| *room > 0).unwrap_or(GROUP_WINDOW)
+    }
+
+    /// Whether the request is a write to part of a volume's page, or to a volume with a full disk.
+    pub fn needs_base(&self, blades: &Blades, request: &Request, body: &[u8]) -> bool {
+        self.durable()
+            && request.op == Op::Write
+            && (body.len() < PAGE_SIZE || matches!(self.fullest(blades), Some((0, _))))
     }
 
     /// Whether a write that [needs a base](Self::needs_base) can start. If not, this fetches the base.
@@ -74,19 +92,33 @@ impl Group {
     }
 
     /// The whole page as the write leaves it, or the reason why the write is refused.
-    pub(super) fn merge(&mut self, request: &Request, page: u32, body: &[u8]) -> Result<Page, String> {
-        let image = match &self.stream.bases.0[&page].state {
-            State::Image(base) => {
-                let mut image = **base;
-                image[request.arg.get() as usize..][..body.len()].copy_from_slice(body);
-                Ok(image)
+    pub(super) fn merge(
+        &mut self,
+        blades: &Blades,
+        request: &Request,
+        page: u32,
+        body: &[u8],
+    ) -> Result<Page, (Status, String)> {
+        let base = match (&self.stream.bases.0[&page].state, self.fullest(blades)) {
+            (State::Hole, Some((0, blade))) => {
+                let blade = self.name_of(blade);
+                Err((
+                    Status::NoSpace,
+                    format!("the disk of {blade} is full; make room on it, or delete or trim a volume"),
+                ))
             }
-            State::Wanted | State::Corrupt => Err(no_good_copy(self.id, page)),
+            (State::Image(base), _) => Ok(**base),
+            (State::Wanted | State::Corrupt, _) if body.len() < PAGE_SIZE => {
+                Err((Status::Corrupt, no_good_copy(self.id, page)))
+            }
+            _ => Ok([0; PAGE_SIZE]),
         };
         if self.backlog.queue(Direction::Write).requests.iter().all(|it| it.request.page != request.page) {
             self.stream.bases.0.remove(&page);
         }
-        image
+        let mut image = base?;
+        image[request.arg.get() as usize..][..body.len()].copy_from_slice(body);
+        Ok(image)
     }
 
     /// Drops the bases of writes that have left the backlog without starting.

@@ -22,7 +22,7 @@ use crate::pipeline::batch::Body;
 use crate::pipeline::scheduler::{Channel, Direction};
 use crate::pipeline::{Caller, Turn};
 use crate::tables::{Access, Tables, TaskKey};
-use fatewire_wire::blade::{Apply, Fetch, Fetched, GROUP_WINDOW, SeqPoint, Tag};
+use fatewire_wire::blade::{Apply, Fetch, Fetched, SeqPoint, Tag};
 use fatewire_wire::page::{self, Op, Request, Status};
 
 use fatewire_wire::{GroupId, Incarnation, Io, MapId, PAGE_SIZE, PortId};
@@ -187,7 +187,10 @@ impl Group {
     /// different writes under the next sequence numbers, and recovery could then choose it by mistake.
     pub fn has_room(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, request: &Request, page: u32) -> bool {
         let writes = matches!(request.op, Op::Write | Op::Discard);
-        let blocked = || self.stream.writes.len() >= GROUP_WINDOW || self.transfers.locks(page..page + request.pages());
+        let blocked = || {
+            self.stream.writes.len() >= self.window(&turn.shared.blades)
+                || self.transfers.locks(page..page + request.pages())
+        };
         self.serving()
             && !(writes && (blocked() || self.holds_writes() || self.durable() && !self.require_complete(turn)))
     }
@@ -268,13 +271,15 @@ impl Group {
                 let reason = "too many ports have written this extent; end some of their tasks, or use more regions";
                 turn.answer(&caller, Status::Invalid, reason.as_bytes());
             }
-            Op::Write if self.needs_base(request, body) => match self.merge(request, page, body) {
-                Ok(image) => self.write(turn, caller, &Request { arg: 0.into(), ..*request }, page, &image),
-                Err(reason) => {
-                    turn.shared.counters.refused += 1;
-                    turn.answer(&caller, Status::Corrupt, reason.as_bytes());
+            Op::Write if self.needs_base(&turn.shared.blades, request, body) => {
+                match self.merge(&turn.shared.blades, request, page, body) {
+                    Ok(image) => self.write(turn, caller, &Request { arg: 0.into(), ..*request }, page, &image),
+                    Err((status, reason)) => {
+                        turn.shared.counters.refused += 1;
+                        turn.answer(&caller, status, reason.as_bytes());
+                    }
                 }
-            },
+            }
             Op::Write | Op::Discard => self.write(turn, caller, request, page, body),
             Op::Read | Op::Probe => {
                 turn.shared.counters.reads += 1;

@@ -3,7 +3,7 @@
 use super::ROUND;
 use crate::Map;
 use crate::mail::{Holder, Mail, Report};
-use fatewire_wire::blade::ToBlade;
+use fatewire_wire::blade::{GROUP_WINDOW, ToBlade};
 use fatewire_wire::{Incarnation, Io, LinkId, PartId, SwitchEpoch, Time};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -20,6 +20,8 @@ struct Blade {
     pinged: bool,
     /// After any group finds the blade late, all groups prefer other replicas for their reads until this time.
     avoided_until: Time,
+    /// The last [`Room`](fatewire_wire::blade::FromBlade::Room) on the current link.
+    room: Option<usize>,
 }
 
 #[derive(Default)]
@@ -73,11 +75,20 @@ impl Blades {
         self.blades.get(&incarnation).is_some_and(|blade| now < blade.avoided_until)
     }
 
+    pub fn set_room(&mut self, incarnation: Incarnation, writes: usize) {
+        self.blades.entry(incarnation).or_default().room = Some(writes);
+    }
+
+    /// How many unconfirmed writes to holes each group may have on this blade.
+    pub fn room(&self, incarnation: Incarnation) -> usize {
+        self.blades.get(&incarnation).and_then(|blade| blade.room).map_or(GROUP_WINDOW, |it| it.min(GROUP_WINDOW))
+    }
+
     /// Forgets `link`, and returns the blade at its other end, if it led to one.
     pub fn closed(&mut self, link: LinkId) -> Option<Incarnation> {
         let (incarnation, _) = self.by_link.remove(&link)?;
         let blade = self.blades.entry(incarnation).or_default();
-        (blade.link, blade.pinged) = (None, false);
+        (blade.link, blade.pinged, blade.room) = (None, false, None);
         Some(incarnation)
     }
 

@@ -226,7 +226,8 @@ impl Pipeline {
         if !group.has_room(turn, request, page) {
             return Some(Wait::Group(extent.group));
         }
-        if body.is_some_and(|body| group.needs_base(request, body)) && !group.has_base(turn, origin.port, request, page)
+        if body.is_some_and(|body| group.needs_base(&turn.shared.blades, request, body))
+            && !group.has_base(turn, origin.port, request, page)
         {
             return Some(Wait::Group(extent.group));
         }
@@ -288,7 +289,7 @@ impl Pipeline {
             // needs a base.
             let would_wait_again = |group: &mut Group| {
                 group.backlog.queue(Direction::Write).requests.len() >= Direction::Write.extent_share()
-                    || group.needs_base(&request, body)
+                    || group.needs_base(&self.shared.blades, &request, body)
             };
             let must_keep = matches!(wait, Wait::Group(id) if self.groups.get_mut(&id).is_some_and(would_wait_again));
             self.park(&wait, self.body_quota.park(origin, request, body, must_keep), VecDeque::push_back);
@@ -396,6 +397,10 @@ impl Pipeline {
             Outbound::Fetched(head, _) => GroupId(head.group.get()),
             Outbound::SeqPoint(point) => GroupId(point.group.get()),
             Outbound::Control(FromBlade::Pong) => return Ok(()),
+            Outbound::Control(FromBlade::Room(writes)) => {
+                self.shared.blades.set_room(from, *writes);
+                return Ok(());
+            }
             Outbound::Control(message) => message.call().ok_or(Malformed)?.group,
         };
         if self.groups.get(&id).is_some_and(|group| !group.is_possible(from, &frame)) {
