@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: `what-if` takes the racks from its own host's description
 """A rack is added as docs/cluster.md says: `up` on the hosts that changed and on those with replicas.
 
 On any other host, `what-if HOST` leaves that rack out. It says that the loss of a host costs nothing, though a region

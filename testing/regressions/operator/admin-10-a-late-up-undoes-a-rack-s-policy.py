@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: every host copies the first rack's policy when it first learns of another rack
 """A rack is added, and the operator then takes a tenant's user and quota away in that rack.
 
 Later, a host that has no share in the rack runs `up` with the present topology, as after a reboot. The user and the

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: a copy of a cluster keeps trying to start the original's mounts
 """A backup is started beside its original, as docs/cluster.md allows. It has the original's mount service.
 
 At the original's next `down` and `up`, the copy mounts its own volume on that folder first. A program of the original

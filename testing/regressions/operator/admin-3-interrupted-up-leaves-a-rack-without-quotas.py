@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: only the `up` that adds a rack to the description copies the policy to it
 """`up --racks 2` gets Ctrl-C while it waits for the new rack. The same command again says "serving".
 
 The new rack has no quotas and the built-in specification, and neither command says so.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: `down` ignores `--rack`
 """`down --help` offers `--rack N`, "the rack to act on", and `restart --all --rack N` obeys it.
 
 `down --rack 1` stops rack 0 as well, and exits with 0. Rack 0's tasks end, and its regions are lost.

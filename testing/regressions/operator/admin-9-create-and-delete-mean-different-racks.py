@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: a host without a processor blade creates in the fleet's first rack, and looks names up in its own
 """Host b has rack 1's storage blades and no processor blade. Rack 1 has a volume called `scratch`.
 
 On b, `volume create scratch` succeeds, since it goes to rack 0. `volume delete scratch` then deletes rack 1's.

@@ -1,14 +1,16 @@
 //! `fatewire down`, which stops all of this host's parts.
 
+use super::spare;
 use crate::cli::Global;
 use crate::tasks::stop::Timeout;
+use anyhow::ensure;
 use fatewire_cluster::stop::stop_within;
 use fatewire_config::Folder;
 
 /// Stop this host's parts and their tasks, and keep volumes
 ///
 /// Tasks end as at `fatewire stop`. If one has to be killed, or a storage blade cannot sync its disk, everything still
-/// stops, and this command then fails.
+/// stops, and this command then fails. If tasks on other hosts need this host's parts, only its processor blades stop.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   fatewire down
@@ -17,11 +19,16 @@ use fatewire_config::Folder;
 pub struct Args {
     #[command(flatten)]
     limit: Timeout,
+    /// Stop the parts even if tasks on other hosts need them
+    #[arg(long)]
+    force: bool,
 }
 
 pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
+    ensure!(global.rack.is_none(), "`down` stops every rack's parts on this host, so it takes no --rack");
     let folder = Folder::at(&global.dir)?;
-    let outcome = stop_within(&folder, args.limit.timeout)?;
+    let may_go_on = || if args.force { Ok(()) } else { spare::check_host(global) };
+    let outcome = stop_within(&folder, args.limit.timeout, may_go_on)?;
     let stopped = outcome.parts;
     global.print(&outcome.killed.add_to(serde_json::json!({ "stopped": stopped })), || match stopped {
         0 => format!("nothing runs in {}", folder.root().display()),

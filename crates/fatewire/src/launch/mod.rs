@@ -12,6 +12,7 @@ pub mod restart;
 mod spare;
 pub mod start;
 mod topology;
+mod twin;
 pub mod up;
 
 use fatewire_cluster::{foreground, local_parts, lock_folder, lock_maintenance, process, ready, shutdown};

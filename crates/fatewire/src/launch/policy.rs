@@ -1,14 +1,52 @@
 //! Gives a rack that was added later the fate specification, quotas and tenants' users that the others have.
 
-use crate::cli::Global;
+use crate::cli::{Global, complain};
 use crate::operate::Session;
 use anyhow::bail;
+use fatewire_config::Config;
 use fatewire_control_state::query::{Answer, Query, Rules, TenantUsage};
+use fatewire_controller::Client;
 use fatewire_wire::RackId;
 use fatewire_wire::command::{Command, Quota};
 
+/// The file that exists while a rack still has to get the policy, so that the next `up` finishes an interrupted one.
+fn marker(config: &Config, rack: RackId) -> std::path::PathBuf {
+    config.folder.lock(&format!(".new-rack-{rack}"))
+}
+
+/// Marks the racks that `old` lacks. One that serves already was added by other hosts, and may have its own policy by now.
+pub fn mark_new_racks(old: &Config, new: &Config) -> anyhow::Result<()> {
+    let serves = |rack| {
+        let status = Client::new(old, &old.caller(None).ok()?).ok()?.status(&[rack], false).ok()?;
+        Some(status.racks.iter().any(|it| it.serving))
+    };
+    for rack in new.racks().into_iter().filter(|rack| !old.racks().contains(rack)) {
+        if new.host == fatewire_config::ONLY_HOST || serves(rack) != Some(true) {
+            std::fs::File::create(marker(new, rack))?;
+        }
+    }
+    Ok(())
+}
+
+/// Gives each marked rack the policy of the first other rack, or says why it could not.
+pub fn copy_to_marked_racks(global: &Global, config: &Config) -> anyhow::Result<()> {
+    let (marked, others): (Vec<_>, Vec<_>) = config.racks().into_iter().partition(|it| marker(config, *it).exists());
+    for rack in marked {
+        if let Some(&from) = others.first()
+            && let Err(error) = copy(global, from, rack)
+        {
+            complain(&format!(
+                "rack {rack} lacks the specification and the quotas of rack {from} ({error:#}); unless `up` on \
+                 another host copies them, repeat `fate apply` and `tenant set`"
+            ));
+        }
+        std::fs::remove_file(marker(config, rack))?;
+    }
+    Ok(())
+}
+
 /// Copies the policy of rack `from` to rack `to`, except what `to` has been given already.
-pub fn copy(global: &Global, from: RackId, to: RackId) -> anyhow::Result<()> {
+fn copy(global: &Global, from: RackId, to: RackId) -> anyhow::Result<()> {
     let mut session = Session::open(&Global { tenant: None, rack: Some(to), ..global.clone() })?;
     let ((rules, tenants), (own_rules, own_tenants)) = (read(&mut session, from)?, read(&mut session, to)?);
     if own_rules.spec_version == 0 {

@@ -1,14 +1,16 @@
-//! Checks that the cluster can spare a part, by what a controller majority says now.
+//! Checks that the cluster can spare a part or a host, by what a controller majority says now.
 
 use super::{mount_users, ready};
 use crate::cli::Global;
 use crate::operate::{Session, domain, parts};
 use anyhow::{Context, bail, ensure};
-use fatewire_config::{Config, Part};
-use fatewire_control_state::status::PartHealth;
+use fatewire_cluster::lock;
+use fatewire_config::{Config, ONLY_HOST, Part};
+use fatewire_control_state::status::{PartHealth, RegionStatus, Status, TaskHealth, TaskStatus};
 use fatewire_controller::{RackReport, Reports};
 use fatewire_wire::RackId;
 use fatewire_wire::view::PartKind;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// How long a replica that hears the leader may take to apply a command.
@@ -21,6 +23,46 @@ pub fn check(global: &Global, session: &mut Session, part: &Part) -> anyhow::Res
         PartKind::Processor => mount_users::check(session, part),
         PartKind::Memory | PartKind::Storage | PartKind::Switch => check_domain(global, session, part),
     }
+}
+
+/// Fails if a task on another host would lose its controller, its switch or its pages along with this host's parts.
+/// Where nobody can say, there is no service left to take away.
+pub fn check_host(global: &Global) -> anyhow::Result<()> {
+    let operator = Global { tenant: None, ..global.clone() };
+    let Some(config) = operator.config().ok().filter(|config| config.host != ONLY_HOST) else { return Ok(()) };
+    let running = |part: &&Part| matches!(lock::holder(&config.folder, &part.name), Ok(Some(_)));
+    let own: Vec<_> = config.local().filter(running).map(|part| part.name.clone()).collect();
+    let status = (!own.is_empty()).then(|| Session::open_to_all_racks(&operator)?.status(true));
+    let Some(Ok(status)) = status else { return Ok(()) };
+    let is_current = |task: &&TaskStatus| status.racks.iter().any(|it| it.rack == task.rack && it.stale.is_none());
+    let running = status.tasks.iter().filter(|task| task.state == TaskHealth::Running).filter(is_current);
+    let processors: BTreeSet<_> =
+        running.filter(|task| needs(&status, task, &own)).map(|task| &task.processor).collect();
+    let hosts = status.parts.iter().filter(|part| processors.contains(&part.name) && part.host != config.host);
+    let hosts: Vec<_> = hosts.map(|part| part.host.as_str()).collect::<BTreeSet<_>>().into_iter().collect();
+    ensure!(
+        hosts.is_empty(),
+        "this host's tasks have stopped, but tasks on {} still need its other parts; run `down` there and then here \
+         again, or add --force",
+        hosts.join(", ")
+    );
+    Ok(())
+}
+
+/// Whether `task` could not carry on, or end cleanly, without the parts called `own`.
+fn needs(status: &Status, task: &TaskStatus, own: &[String]) -> bool {
+    let part = |name: &String| status.parts.iter().find(|part| part.name == *name);
+    let serves_task =
+        |name: &&String| part(name).is_some_and(|it| it.kind == PartKind::Controller || it.rack == task.rack);
+    let stays = |blade: &String| !own.contains(blade) && part(blade).is_some_and(|it| it.state == PartHealth::Live);
+    let is_mapped = |region: &&RegionStatus| {
+        (region.rack, &region.tenant) == (task.rack, &task.tenant)
+            && task.maps.iter().any(|(_, name)| *name == region.name)
+    };
+    let regions = status.regions.iter().chain(&status.volumes).filter(is_mapped).chain(&task.private);
+    let mut copies = regions.flat_map(|region| &region.extents).map(|extent| &extent.blades);
+    !status.outages(&own.iter().filter(serves_task).cloned().collect::<Vec<_>>()).is_empty()
+        || copies.any(|blades| blades.iter().any(|blade| own.contains(blade)) && !blades.iter().any(stays))
 }
 
 /// Whether, in every rack, `counts` holds for enough replicas other than `name` to elect a leader, or for all of them.

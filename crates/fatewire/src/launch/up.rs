@@ -2,7 +2,7 @@
 
 use super::loopback::{self, Counts};
 use super::topology::Topology;
-use super::{bundle, policy};
+use super::{bundle, policy, twin};
 use crate::cli::{self, Global};
 use anyhow::bail;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
@@ -137,15 +137,24 @@ pub fn bring_up(global: &Global, args: &Args, interrupted: &AtomicBool) -> anyho
     if !movable && !running {
         check_original_stopped(&config)?;
     }
+    if movable && config.is_copy() && config.home.as_ref().and_then(Home::find).is_some() {
+        twin::mark(&folder)?;
+    }
     config.home = Some(Home::of(&folder)?);
     let usual = args.topology.as_deref().map(|file| bundle::beside(file).join(&config.host));
     bundle::install(&config, args.bundle.as_deref(), usual.as_deref(), running)?;
     // An unchanged description is not written again, so that a full disk does not keep the parts from starting.
     let old = Config::load(folder.root()).ok();
+    if let Some(old) = &old {
+        policy::mark_new_racks(old, &config)?;
+    }
     if old.as_ref() != Some(&config) {
         config.save()?;
     }
     stop::clear_marker(&folder)?;
+    if !running {
+        twin::remove_services(&config)?;
+    }
 
     let mut parts = super::local_parts(&config, &idle)?;
     parts.sort_by_key(|part| std::cmp::Reverse(part.kind));
@@ -166,7 +175,7 @@ pub fn bring_up(global: &Global, args: &Args, interrupted: &AtomicBool) -> anyho
     let why = |name: &String| format!("{name} stopped: {}", process::exit_reason(&folder, name));
     let trouble = exited.first().map(why).or(unmet.clone());
     if let Some(trouble) = trouble.filter(|_| fresh && (alone || !exited.is_empty())) {
-        stop::stop_in_order(&folder, &idle, None)?;
+        stop::stop_in_order(&folder, &idle, None, || Ok(()))?;
         bail!("the cluster did not start: {trouble}");
     }
     // An existing cluster has data to serve, so the parts that did start keep running while the operator repairs the
@@ -174,15 +183,7 @@ pub fn bring_up(global: &Global, args: &Args, interrupted: &AtomicBool) -> anyho
     for name in exited.iter() {
         cli::complain(&why(name));
     }
-    let known = old.map(|old| old.racks()).unwrap_or_default();
-    for (from, rack) in known.first().into_iter().cycle().zip(config.racks()).filter(|(_, it)| !known.contains(it)) {
-        if let Err(error) = policy::copy(global, *from, rack) {
-            cli::complain(&format!(
-                "rack {rack} lacks the specification and the quotas of rack {from} ({error:#}); unless `up` on \
-                 another host copies them, repeat `fate apply` and `tenant set`"
-            ));
-        }
-    }
+    policy::copy_to_marked_racks(global, &config)?;
     if let Some(unmet) = unmet.as_ref().filter(|_| args.detach && (alone || args.wait.is_some())) {
         bail!("the cluster does not serve: {unmet}; its parts keep trying until `fatewire down`");
     }

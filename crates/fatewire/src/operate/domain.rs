@@ -101,7 +101,7 @@ fn make_forecast(
     global: &Global,
     WhatIf { mut parts, hosts: mut host_names, tasks }: WhatIf,
 ) -> anyhow::Result<Forecast> {
-    let mut session = Session::open(global)?;
+    let mut session = Session::open_to_all_racks(global)?;
     let fleet = session.status(false)?;
     host_names.extend(hosts::take_hosts(&session.config, &fleet, &mut parts));
     let hosted = hosts::parts_on(&fleet, &host_names)?;
@@ -157,7 +157,7 @@ fn forecast(description: &Description) -> String {
 }
 
 pub fn why(global: &Global, Why { name: task, region }: Why) -> anyhow::Result<()> {
-    let mut session = Session::open(global)?;
+    let mut session = Session::open_to_all_racks(global)?;
     if region {
         let missing = format!("there is no region or volume named {task:?}; see `fatewire status`");
         return why_region(global, &mut session, &task, missing);

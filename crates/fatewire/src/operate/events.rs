@@ -22,7 +22,7 @@ pub struct Args {
 }
 
 pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
-    let mut session = Session::open(global)?;
+    let mut session = Session::open_to_all_racks(global)?;
     let mut seen: BTreeMap<_, _> = session.racks.iter().map(|rack| (*rack, 0)).collect();
     let mut events = Vec::new();
     for answer in session.ask_all(&Query::Events { after: 0 })? {

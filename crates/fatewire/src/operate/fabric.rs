@@ -41,7 +41,7 @@ pub fn note(rack: &RackStatus) -> Option<String> {
 }
 
 pub fn run(global: &Global, Args { latency, bandwidth, part, clear }: Args) -> anyhow::Result<()> {
-    let mut session = Session::open(global)?;
+    let mut session = Session::open_to_all_racks(global)?;
     session.require_operator("fabric")?;
     let latency_ns = latency.map(|span| span.as_nanos().try_into().unwrap_or(u64::MAX));
     let change = match (clear, part.clone()) {

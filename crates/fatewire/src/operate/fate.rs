@@ -149,7 +149,7 @@ fn match_actions(class: &Class) -> Vec<(String, &'static str)> {
 }
 
 fn rules(global: &Global) -> anyhow::Result<()> {
-    let answers = Session::open(global)?.ask_all(&Query::Rules)?.into_iter();
+    let answers = Session::open_to_all_racks(global)?.ask_all(&Query::Rules)?.into_iter();
     let racks: Vec<_> =
         answers.filter_map(|it| if let Answer::Rules(rules) = it { Some(rules) } else { None }).collect();
     let entry = |rules: &Rules| {

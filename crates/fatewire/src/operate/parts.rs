@@ -144,12 +144,12 @@ pub fn undrain_part(session: &mut Session, part: &str) -> anyhow::Result<()> {
 }
 
 pub fn drain(global: &Global, args: Drain) -> anyhow::Result<()> {
-    drain_part(&mut Session::open(global)?, &args.part, !args.no_wait)?;
+    drain_part(&mut Session::open_to_all_racks(global)?, &args.part, !args.no_wait)?;
     done(global, &args.part, if args.no_wait { "is being drained" } else { "is drained" })
 }
 
 pub fn undrain(global: &Global, args: Undrain) -> anyhow::Result<()> {
-    undrain_part(&mut Session::open(global)?, &args.part)?;
+    undrain_part(&mut Session::open_to_all_racks(global)?, &args.part)?;
     done(global, &args.part, "is back in use")
 }
 

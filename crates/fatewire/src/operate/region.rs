@@ -167,7 +167,7 @@ impl<'g> Regions<'g> {
     }
 
     fn list(&mut self) -> anyhow::Result<()> {
-        let status = self.session.status(false)?;
+        let status = Session::open_to_all_racks(self.global)?.status(false)?;
         if let Some(why) = status.racks.iter().find_map(|rack| rack.stale.as_ref()) {
             complain(&format!("this may be out of date: {why}"));
         }

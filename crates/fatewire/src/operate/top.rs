@@ -87,7 +87,7 @@ impl Counts {
 }
 
 pub fn run(global: &Global, Args { interval, count, follow }: Args) -> anyhow::Result<()> {
-    let mut session = Session::open(global)?;
+    let mut session = Session::open_to_all_racks(global)?;
     let is_live = std::io::stdout().is_terminal() && !global.json;
     let count = count.map_or(if is_live || follow { u64::MAX } else { 1 }, NonZeroU64::get);
     let first = status::read(&mut session)?;

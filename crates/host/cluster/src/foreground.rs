@@ -30,6 +30,9 @@ const SERVICE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Starts parts, and releases the caller's `folder_lock`. If the folder has a service, the service starts them.
 pub fn start(config: &Config, parts: &[&Part], folder_lock: File) -> anyhow::Result<()> {
+    if stop::is_half_done(&config.folder) {
+        stop::clear_marker(&config.folder)?;
+    }
     let Some(service) = Running::find(&config.folder, SERVICE)? else {
         return process::spawn_all(config, parts).map(drop);
     };
@@ -128,7 +131,7 @@ fn check_parts(
     let config = Config::load(folder.root())?;
     let idle = idle(&config)?;
     let stays = idle.len() < config.local().count() || (respawn && !stop::was_requested(folder));
-    if let Some(children) = children.filter(|_| stays && !interrupted.load(Relaxed)) {
+    if let Some(children) = children.filter(|_| stays && !stop::is_half_done(folder) && !interrupted.load(Relaxed)) {
         children.extend(by_pid(process::spawn_all(&config, &local_parts(&config, &idle)?)?));
     }
     Ok(stays)

@@ -6,7 +6,7 @@ use anyhow::bail;
 use fatewire_config::{Folder, socket};
 use fatewire_net::Authority;
 use fatewire_sys::packet::{PacketSocket, Received};
-use fatewire_wire::local::{FromProcessor, FromTask, PACKET_BYTES_MAX};
+use fatewire_wire::local::{FromProcessor, FromTask, PACKET_BYTES_MAX, ShutdownOrder};
 use fatewire_wire::stop::{END_WAIT, PART_WAIT};
 use fatewire_wire::{decode, encode};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -62,9 +62,9 @@ impl Shutdowns {
     /// gets only the caller's SIGTERM.
     pub fn begin(folder: &Folder, parts: &[&str], timeout: Option<Duration>, mounts: Mounts) -> Self {
         let authority = Authority::load(&folder.authority()).ok();
-        let unmount = mounts == Mounts::Unmount;
-        let order = authority
-            .map(|it| encode(&FromTask::Shutdown { credential: it.operator().token().into(), timeout, unmount }));
+        let kind = if mounts == Mounts::Unmount { FromTask::Shutdown } else { FromTask::ShutdownLeavingMounts };
+        let order =
+            authority.map(|it| encode(&kind(ShutdownOrder { credential: it.operator().token().into(), timeout })));
         let ask = |part: &&str| {
             let socket = socket::shortened(&folder.socket(part), PacketSocket::connect).ok()?;
             socket.send(order.as_ref()?, None).ok()?;

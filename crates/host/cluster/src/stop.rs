@@ -10,13 +10,22 @@ use std::time::Duration;
 /// The marker file that `down` leaves in the folder of locks. The leading dot keeps it apart from the parts' names.
 const STOPPED: &str = ".stopped";
 
+/// The marker file of a `down` that has stopped only the processor blades. The service must not start them again.
+const HALF_STOPPED: &str = ".half-stopped";
+
 /// Stops every part that runs in the folder.
 pub fn stop_everything(folder: &Folder) -> anyhow::Result<Stopped> {
-    stop_within(folder, None)
+    stop_within(folder, None, || Ok(()))
 }
 
 /// Like [`stop_everything`], but gives each task `timeout` to end, in place of its class's timeout.
-pub fn stop_within(folder: &Folder, timeout: Option<Duration>) -> anyhow::Result<Stopped> {
+///
+/// Once the processor blades have stopped, it calls `may_go_on`. If that fails, the other parts keep running.
+pub fn stop_within(
+    folder: &Folder,
+    timeout: Option<Duration>,
+    may_go_on: impl Fn() -> anyhow::Result<()>,
+) -> anyhow::Result<Stopped> {
     if lock::names(folder)?.is_empty() {
         return Ok(Stopped::default());
     }
@@ -25,7 +34,9 @@ pub fn stop_within(folder: &Folder, timeout: Option<Duration>) -> anyhow::Result
         // The disk may be full. Without the marker, the service would start the parts again.
         crate::foreground::end_service(folder)?;
     }
-    stop_in_order(folder, &lock::names(folder)?, timeout)
+    stop_in_order(folder, &lock::names(folder)?, timeout, || {
+        may_go_on().inspect_err(|_| drop(std::fs::File::create(folder.lock(HALF_STOPPED))))
+    })
 }
 
 /// Whether `down` has run since the last `up`. If it has not, a part that is not running has crashed.
@@ -33,9 +44,18 @@ pub fn was_requested(folder: &Folder) -> bool {
     folder.lock(STOPPED).exists()
 }
 
-/// Removes the marker that [`was_requested`] looks for.
+/// Whether `down` has stopped the processor blades, and has left the other parts for other hosts' tasks.
+pub(crate) fn is_half_done(folder: &Folder) -> bool {
+    folder.lock(HALF_STOPPED).exists()
+}
+
+/// Removes the markers that `down` leaves.
 pub fn clear_marker(folder: &Folder) -> std::io::Result<()> {
-    if was_requested(folder) { std::fs::remove_file(folder.lock(STOPPED)) } else { Ok(()) }
+    [HALF_STOPPED, STOPPED]
+        .map(|name| folder.lock(name))
+        .iter()
+        .filter(|it| it.exists())
+        .try_for_each(std::fs::remove_file)
 }
 
 /// Stops the named parts in three waves.
@@ -43,7 +63,12 @@ pub fn clear_marker(folder: &Folder) -> std::io::Result<()> {
 /// Processor blades stop first, while the rack can still accept their tasks' last writes. Switches and controller
 /// replicas stop next, so that they cannot declare the memory and storage blades dead and start rebuilds when those
 /// stop last.
-pub fn stop_in_order(folder: &Folder, names: &[String], timeout: Option<Duration>) -> anyhow::Result<Stopped> {
+pub fn stop_in_order(
+    folder: &Folder,
+    names: &[String],
+    timeout: Option<Duration>,
+    may_go_on: impl Fn() -> anyhow::Result<()>,
+) -> anyhow::Result<Stopped> {
     let config = Config::load(folder.root()).ok();
     let wave = |name: &str| match config.as_ref().and_then(|config| config.part(name).ok()).map(|part| part.kind) {
         Some(PartKind::Processor) => 0,
@@ -54,6 +79,12 @@ pub fn stop_in_order(folder: &Folder, names: &[String], timeout: Option<Duration
     // A blade may also fail while the tasks write for the last time, before its own wave.
     let running: Vec<_> = names.iter().filter(|name| matches!(lock::holder(folder, name), Ok(Some(_)))).collect();
     for now in 0..=2 {
+        if now == 1
+            && let Err(refusal) = may_go_on()
+        {
+            let killed = all.killed.check().err().map(|error| format!("; {error}")).unwrap_or_default();
+            anyhow::bail!("{refusal:#}{killed}");
+        }
         let names = names.iter().map(String::as_str).filter(|name| wave(name) == now);
         let stopped = process::stop_all(folder, names, timeout, Mounts::Unmount)?;
         all.parts += stopped.parts;

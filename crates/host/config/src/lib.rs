@@ -252,11 +252,12 @@ impl Config {
         })
     }
 
-    /// The rack that was asked for, or else the first with a processor blade on this host, or else the first.
+    /// The rack that was asked for, or else the first with a processor blade on this host, or else the first of
+    /// [`Config::near_racks`].
     pub fn rack(&self, wanted: Option<RackId>) -> Result<RackId, Error> {
         let racks = self.racks();
         let near = || self.local().find(|part| part.kind == PartKind::Processor).map(|part| part.rack);
-        let rack = wanted.or_else(near).or(racks.first().copied()).unwrap_or_default();
+        let rack = wanted.or_else(near).or_else(|| self.near_racks(None).ok()?.first().copied()).unwrap_or_default();
         if racks.contains(&rack) { Ok(rack) } else { Err(Error::NoRack(rack)) }
     }
 

@@ -35,19 +35,25 @@ pub enum FromTask {
     /// The operator, who opens no task, asks the processor to shut down. The first step stops every program. The second
     /// step starts at SIGTERM, and stops the other tasks; then the processor exits. The processor sends `Stopping` and
     /// then `Stopped` for each step. If this connection ends before SIGTERM, it carries on after the first step.
-    Shutdown {
-        /// The operator's token.
-        credential: Vec<u8>,
-        /// The stop timeout for every task, which overrides that of its class.
-        timeout: Option<Duration>,
-        /// Whether mounts are unmounted. Otherwise they are flushed and left in place, giving I/O errors.
-        unmount: bool,
-    },
+    ///
+    /// Its encoding never changes, so that `down` works after the binary has been replaced.
+    Shutdown(ShutdownOrder),
     /// A pager with an automatic cap asks for this many bytes of local memory. The control page shows how many it gets.
     ReserveLocal(u64),
     /// A mount names the file system that the processor must shut down if this connection ends, as the argument of
     /// `fatewire volume guard fail`. It is ignored unless it comes from root.
     FileSystem(Option<String>),
+    /// Like [`FromTask::Shutdown`], but mounts are flushed and left in place, giving I/O errors, and not unmounted.
+    ShutdownLeavingMounts(ShutdownOrder),
+}
+
+/// The operator's order to a processor blade to shut down.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShutdownOrder {
+    /// The operator's token.
+    pub credential: Vec<u8>,
+    /// The stop timeout for every task, which overrides that of its class.
+    pub timeout: Option<Duration>,
 }
 
 /// What an unprivileged pager asks its processor blade to do with the descriptor that is sent in the same packet.
@@ -151,4 +157,19 @@ pub struct Welcome {
     pub timing: Timing,
     /// The time on the processor blade's clock, by which the task's lease is measured.
     pub clock: Time,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::encode;
+
+    #[test]
+    fn a_shutdown_is_ordered_and_followed_in_the_bytes_of_the_third_release() {
+        let second = Duration::from_secs(1);
+        let order = ShutdownOrder { credential: vec![7], timeout: Some(second) };
+        assert_eq!(encode(&FromTask::Shutdown(order)), [0, 5, 1, 7, 1, 1, 0]);
+        assert_eq!(encode(&FromProcessor::Stopping(second)), [0, 4, 1, 0]);
+        assert_eq!(encode(&FromProcessor::Stopped(vec![("a".into(), "b".into())])), [0, 5, 1, 1, b'a', 1, b'b']);
+    }
 }

@@ -8,7 +8,7 @@ use fatewire_sys::packet::{PacketSocket, Received};
 use fatewire_sys::{control_page, untrusted};
 use fatewire_wire::command::{Attachment, Refusal};
 use fatewire_wire::control_page::ControlPage;
-use fatewire_wire::local::{Answer, Call, FromProcessor, FromTask, PACKET_BYTES_MAX};
+use fatewire_wire::local::{Answer, Call, FromProcessor, FromTask, PACKET_BYTES_MAX, ShutdownOrder};
 use fatewire_wire::service::Account;
 use fatewire_wire::stop::TIMEOUT_MAX;
 use fatewire_wire::watermarks::Watermarks;
@@ -174,14 +174,8 @@ impl Clients {
                     FromTask::FileSystem(file_system) if client.peer.uid.is_root() => {
                         self.clients.entry(id).and_modify(|client| client.file_system = file_system);
                     }
-                    FromTask::Shutdown { credential, timeout, unmount } => match self.identify(&credential) {
-                        Some(Identity::Operator) => {
-                            self.taskless.remove(&id);
-                            let timeout = timeout.map(|timeout| timeout.min(TIMEOUT_MAX));
-                            events.push(HostEvent::OperatorShutdown { client: id, timeout, unmount });
-                        }
-                        _ => self.remove(id, events),
-                    },
+                    FromTask::Shutdown(order) => self.shut_down(id, &order, true, events),
+                    FromTask::ShutdownLeavingMounts(order) => self.shut_down(id, &order, false, events),
                     message => events.push(HostEvent::Message(id, message)),
                 },
                 Received::Packet(..) | Received::End | Received::Nothing => self.remove(id, events),
@@ -214,6 +208,15 @@ impl Clients {
             client.shared = Some(file);
         }
         Ok(memory)
+    }
+
+    fn shut_down(&mut self, id: ClientId, order: &ShutdownOrder, unmount: bool, events: &mut Vec<HostEvent>) {
+        if self.identify(&order.credential) != Some(Identity::Operator) {
+            return self.remove(id, events);
+        }
+        self.taskless.remove(&id);
+        let timeout = order.timeout.map(|timeout| timeout.min(TIMEOUT_MAX));
+        events.push(HostEvent::OperatorShutdown { client: id, timeout, unmount });
     }
 
     fn identify(&self, credential: &[u8]) -> Option<Identity> {

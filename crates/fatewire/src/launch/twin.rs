@@ -1,0 +1,59 @@
+//! Takes the services out of a cluster's copy that starts beside its original. They would use the same folders, files
+//! and ports as the original's.
+
+use super::{process, ready, shutdown::Mounts};
+use crate::cli::complain;
+use anyhow::bail;
+use fatewire_config::{Config, Folder};
+use fatewire_controller::Client;
+use fatewire_wire::command::{Command, Refusal};
+use fatewire_wire::view::PartKind;
+use std::collections::BTreeSet;
+
+/// The file in the folder of locks that exists until the services have been removed.
+const MARKER: &str = ".twin";
+
+/// Records that the folder is a copy whose original is still in its place.
+pub fn mark(folder: &Folder) -> std::io::Result<()> {
+    std::fs::File::create(folder.lock(MARKER)).map(drop)
+}
+
+/// If the stopped cluster is marked, runs its controller alone for as long as it takes to remove the services.
+pub fn remove_services(config: &Config) -> anyhow::Result<()> {
+    let marker = config.folder.lock(MARKER);
+    if !marker.exists() {
+        return Ok(());
+    }
+    let replicas: Vec<_> = config.of_kind(PartKind::Controller).collect();
+    let children = process::spawn_all(config, &replicas)?;
+    let unmet = ready::wait(ready::TIMEOUT, || Ok(try_to_remove(config).err().map(|error| format!("{error:#}"))));
+    process::stop_all(&config.folder, replicas.iter().map(|part| part.name.as_str()), None, Mounts::Leave)?;
+    for (_, mut child) in children {
+        child.wait()?;
+    }
+    if let Some(unmet) = unmet? {
+        bail!("this copy would run its original's services, and they cannot be removed: {unmet}");
+    }
+    Ok(std::fs::remove_file(marker)?)
+}
+
+fn try_to_remove(config: &Config) -> anyhow::Result<()> {
+    let mut client = Client::new(config, &config.caller(None)?)?;
+    let status = client.status(&config.racks(), true)?;
+    if let Some(why) = status.racks.iter().find_map(|rack| rack.stale.as_ref()) {
+        bail!("{why}");
+    }
+    let waiting =
+        status.racks.iter().flat_map(|it| it.services_down.iter().map(|down| (it.rack, &down.tenant, &down.name)));
+    // A service that ended with its processor blade shows only as a task, until that blade is declared dead.
+    let placed = status.tasks.iter().map(|task| (task.rack, &task.tenant, &task.name));
+    for (rack, tenant, name) in waiting.chain(placed).collect::<BTreeSet<_>>() {
+        match client.propose(rack, Command::RemoveService { tenant: tenant.clone(), name: name.clone() }) {
+            Ok(_) => complain(&format!("this copy does not run {name}, which is its original's service")),
+            // The task is no service.
+            Err(Refusal::Invalid(_)) => {}
+            Err(refusal) => return Err(refusal.into()),
+        }
+    }
+    Ok(())
+}
