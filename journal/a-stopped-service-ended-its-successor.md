@@ -6,4 +6,4 @@ A service was stopped just as it restarted, and a new one took its name at once.
 controller took it for the new service's. The fix for access-3 had made a task's clean end finish its service in the same command, so the new service ended.
 
 A withdrawn attempt's end now finishes no service. `access-20` failed in its set-up in six runs of six before, and reaches its verdict since. That
-bug itself, the late task, is still open. The script also took it for a broken set-up if `stop` came early enough to report the crash, and now accepts that one message.
+bug itself, the late task, has [its own entry](stop-missed-an-attempt-in-flight.md). The script also took it for a broken set-up if `stop` came early enough to report the crash, and now accepts that one message.

@@ -52,9 +52,19 @@ impl Task {
 
     /// Opens a task in a cluster whose description has been read already.
     pub fn open_in(config: &Config, options: &Options) -> Result<Self, Error> {
+        Self::open_as(config, options, None)
+    }
+
+    /// Like [`Task::open_in`]. With a `service`, the task is its attempt, and is refused if that has been stopped.
+    #[doc(hidden)]
+    pub fn open_as(
+        config: &Config,
+        options: &Options,
+        service: Option<fatewire_wire::ServiceId>,
+    ) -> Result<Self, Error> {
         let (tenant, credentials) = config.tenant(options.tenant.as_deref())?;
         let credential = credentials.token().into_bytes();
-        let open = Call::Open { version: PROTOCOL_VERSION, credential, task: options.new_task(tenant) };
+        let open = Call::Open { version: PROTOCOL_VERSION, credential, task: options.new_task(tenant), service };
         let asked = fatewire_net::now();
         let (session, answer) = first_to_accept(config, &options.processors(config)?, &open)?;
         let during_call = asked..=fatewire_net::now();

@@ -1,10 +1,13 @@
 //! `fatewire run`, which runs an unmodified program as a task, either in the foreground or as a service.
 
 use crate::cli::{self, Global, TaskArgs};
+use crate::operate::mount::other_racks;
 use crate::tasks::cap::CapArgs;
 use fatewire_client::{Options, Task, TaskKind};
+use fatewire_config::Config;
 use fatewire_files::{Map, Maps};
 use fatewire_pager::{Ending, Exit, Job, MappedFiles};
+use fatewire_wire::ServiceId;
 use fatewire_wire::service::{Program, Workload};
 use std::ffi::OsString;
 use std::process::ExitCode;
@@ -53,11 +56,16 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
         let options = task.options(global, TaskKind::Run, Vec::new());
         return crate::tasks::detach::start(global, &options, Workload::Run(task.membership(), program));
     }
-    in_foreground(global, &task, program, false)
+    in_foreground(global, &task, program, None)
 }
 
 /// Runs `program` as a task until it ends, and returns its exit status.
-pub fn in_foreground(global: &Global, task: &TaskArgs, program: Program, is_service: bool) -> anyhow::Result<ExitCode> {
+pub fn in_foreground(
+    global: &Global,
+    task: &TaskArgs,
+    program: Program,
+    service: Option<ServiceId>,
+) -> anyhow::Result<ExitCode> {
     let Program { command, cap, maps, memory_on, summary: wants_summary } = program;
     let maps: Vec<_> = maps.into_iter().map(|(name, path)| Map { name, path: path.into() }).collect();
     let maps = Maps::prepare(&maps)?;
@@ -67,10 +75,12 @@ pub fn in_foreground(global: &Global, task: &TaskArgs, program: Program, is_serv
         local_bytes: cap.first_bytes(),
         ..task.options(global, TaskKind::Run, maps.names())
     };
-    let task = Task::open(&global.dir, &options)?;
-    if is_service {
-        fatewire_files::use_working_folder()?;
+    let (config, membership) = (Config::load(&global.dir).map_err(fatewire_client::Error::from)?, task);
+    let task = Task::open_as(&config, &options, service)?;
+    if config.racks().len() > 1 {
+        fatewire_sys::child::without_signals(|| other_racks::listen(global, membership, &task));
     }
+    fatewire_files::use_inherited(service.is_some())?;
     let devices = fatewire_sys::child::without_signals(|| maps.show(&task))
         .inspect_err(|_| drop(task.close(cli::CANNOT_START.into())))?;
     let mapped = MappedFiles { devices, flush: Maps::flusher(&task) };

@@ -29,7 +29,7 @@ def body(rack):
     Path("fate.toml").write_text("version = 1\n[class.service]\nrestart = true\n")
     rack.fw("fate", "apply", "fate.toml")
     rack.fw("volume", "create", "data", "--size", "256GiB")
-    rack.fw("fabric", "--latency", "2ms" if CONTROL else "50ms")  # Only widens the window.
+    rack.fw("fabric", "--latency", "2ms" if CONTROL else "10ms")  # Only widens the window.
     blade = rack.pid("part", "r0-proc0")
     command = subprocess.Popen(
         [FW, "volume", "mount", "data", rack.path("m"), "--name", "m", "--fate", "service", "--on", "r0-proc0"]

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: stop returns before a restart in progress
 """`stop` of a service that is just restarting returns before that start has ended: its task appears afterwards, and holds the name.
 
 Each round crashes the service, calls `stop` about 100 ms later, and detaches it again at once. CONTROL=1 leaves the crash out.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: inject undoes a kill without for
 """`inject` starts a part again although a `kill` without `for` is in force, when an overlapping `kill ... for` ends. CONTROL=1 leaves out the overlapping step.
 Imports corelib.py, and through it history/common.py.
 """

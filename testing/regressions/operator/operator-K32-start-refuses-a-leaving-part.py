@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: `start` calls a part that is still leaving "already running"
 """A processor blade has had SIGTERM, and its task takes eight seconds to stop. `start` says that the blade is already
 running. The blade then exits, and stays down.
 

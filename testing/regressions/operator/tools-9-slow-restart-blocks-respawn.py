@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: slow restart blocks respawn
 """While `restart` of a processor waits for a task to stop (90 s by default), the service starts no part that exits, and `start` hangs.
 
 Uses operator/oplib.py. CONTROL=1 leaves the restart out.

@@ -180,7 +180,7 @@ impl Client {
             lacked_watermarks: false,
         };
         let task = client.setup.spec.clone();
-        client.call(Asked::Open, Call::Open { version: PROTOCOL_VERSION, credential: Vec::new(), task });
+        client.call(Asked::Open, Call::Open { version: PROTOCOL_VERSION, credential: Vec::new(), task, service: None });
         client
     }
 

@@ -57,7 +57,7 @@ impl Greedy {
             let (tenant, kind, maps) = (TENANT.into(), TaskKind::Library, vec!["missing".into()]);
             let task =
                 NewTask { name, tenant, class, group, kind, private_pages, memory_on, maps, ..NewTask::default() };
-            let open = Call::Open { version: PROTOCOL_VERSION, credential: Vec::new(), task };
+            let open = Call::Open { version: PROTOCOL_VERSION, credential: Vec::new(), task, service: None };
             process.world_handle.post(process.processor.0, HostEvent::Message(client, FromTask::Call(open)));
             process.world_handle.post(process.processor.0, HostEvent::Gone(client));
         }

@@ -3,7 +3,7 @@
 //! Every call here may wait for the image, so none may be made in the process that serves it. See `run` in the crate's root.
 
 use crate::mount_point::{self, MountPoint};
-use crate::mount_table::mount_id;
+use crate::mount_table::{Mount, mount_id};
 use crate::{Error, followers, mount_table};
 use fatewire_sys::loop_device;
 use fatewire_sys::mount::{Cached, shut_down};
@@ -18,6 +18,9 @@ use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+
+/// A loop device's label starts with this. The ids of the guard and of the process that serves the image follow.
+const LABEL: &str = "fatewire ";
 
 /// Identifies a file system, wherever it is mounted and whatever else has its path or its loop device later.
 ///
@@ -45,7 +48,8 @@ impl Unattached {
         if format {
             crate::format::format(&image)?;
         }
-        let (device, loop_number) = loop_device::attach(&image).map_err(Error::Loop)?;
+        let label = format!("{LABEL}{} {}", std::process::id(), std::os::unix::process::parent_id());
+        let (device, loop_number) = loop_device::attach(&image, &label).map_err(Error::Loop)?;
         let disk_sequence = loop_device::sequence(&device).map_err(Error::Loop)?;
         let mounted = mount_privately(loop_number, "rw").and_then(|mount| {
             let file_system = FileSystem { loop_number, disk_sequence, mount: mount_id(&mount)? };
@@ -74,6 +78,23 @@ impl Unattached {
 }
 
 impl FileSystem {
+    /// Shuts down the file systems in this namespace that have lost their processes, and may still answer from their caches.
+    pub fn fail_orphans() {
+        for orphan in Mount::list().unwrap_or_default().iter().filter_map(Self::orphan) {
+            let _ = orphan.fail();
+        }
+    }
+
+    fn orphan(mount: &Mount) -> Option<Self> {
+        let loop_number = mount_table::loop_number(mount.device).filter(|_| mount.is_volume())?;
+        let device = File::open(loop_device::path(loop_number)).ok()?;
+        let label = loop_device::label(&device).ok()?;
+        // Reading would wait for a process that is paused. The ids alone prove nothing, as they may be another namespace's.
+        let is_gone = |pid| std::fs::read_link(format!("/proc/{pid}/exe")).is_err();
+        let is_dead = label.strip_prefix(LABEL)?.split(' ').all(is_gone) && mount_point::has_failed(mount.device);
+        is_dead.then_some(Self { loop_number, disk_sequence: loop_device::sequence(&device).ok()?, mount: mount.id })
+    }
+
     /// Shuts the file system down, so that calls on it fail. What is cached is lost. It stays mounted, so that no
     /// program writes to the folder beneath by mistake.
     pub fn fail(self) -> Result<(), Error> {

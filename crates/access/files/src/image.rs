@@ -8,6 +8,7 @@ use std::io;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::JoinHandle;
 
 /// The name of an image's file, while it has one.
@@ -27,7 +28,7 @@ impl Image {
         let private = tempfile::Builder::new().permissions(Permissions::from_mode(0o700)).tempdir();
         let private = private.map_err(|error| Error::Path(std::env::temp_dir(), error))?;
         let path = private.path().join(FILE_NAME);
-        let server = show(device, &path, Users::FileSystem)?;
+        let server = show(Arc::new(Strict { device, has_lost: false.into() }), &path, Users::FileSystem)?;
         let opened = open(&path);
         unmount(&path, UnmountFlags::DETACH).map_err(|error| Error::Fuse(error.into()))?;
         Ok((Self(server), opened))
@@ -36,5 +37,93 @@ impl Image {
     /// Whether the file system has been unmounted everywhere, and the kernel has closed the file after its last write.
     pub fn is_released(&self) -> bool {
         self.0.is_finished()
+    }
+}
+
+/// A device that refuses every flush once a change has failed.
+///
+/// FUSE cuts a loop device's large write in two. If only the second piece fails, the write returns short, and some kernels
+/// take that for success.
+struct Strict<D> {
+    device: Arc<D>,
+    has_lost: AtomicBool,
+}
+
+impl<D> Strict<D> {
+    fn note(&self, change: io::Result<()>) -> io::Result<()> {
+        change.inspect_err(|_| self.has_lost.store(true, Ordering::SeqCst))
+    }
+}
+
+impl<D: Device> Device for Strict<D> {
+    fn bytes(&self) -> u64 {
+        self.device.bytes()
+    }
+
+    fn read(&self, offset: u64, into: &mut [u8]) -> io::Result<()> {
+        self.device.read(offset, into)
+    }
+
+    fn write(&self, offset: u64, data: &[u8]) -> io::Result<()> {
+        self.note(self.device.write(offset, data))
+    }
+
+    fn zero(&self, offset: u64, bytes: u64) -> io::Result<()> {
+        self.note(self.device.zero(offset, bytes))
+    }
+
+    fn flush(&self) -> io::Result<()> {
+        if self.has_lost.load(Ordering::SeqCst) {
+            Err(io::Error::other("a write has failed"))
+        } else {
+            self.device.flush()
+        }
+    }
+
+    fn is_blank(&self, offset: u64, bytes: u64) -> io::Result<bool> {
+        self.device.is_blank(offset, bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::process::Command;
+
+    /// It takes writes only within its first MiB.
+    struct Faulty;
+
+    impl Device for Faulty {
+        fn bytes(&self) -> u64 {
+            4 << 20
+        }
+
+        fn read(&self, _: u64, _: &mut [u8]) -> io::Result<()> {
+            Ok(())
+        }
+
+        fn write(&self, offset: u64, data: &[u8]) -> io::Result<()> {
+            self.zero(offset, data.len() as u64)
+        }
+
+        fn zero(&self, offset: u64, bytes: u64) -> io::Result<()> {
+            if offset + bytes <= 1 << 20 { Ok(()) } else { Err(io::ErrorKind::Other.into()) }
+        }
+
+        fn flush(&self) -> io::Result<()> {
+            Ok(())
+        }
+
+        fn is_blank(&self, _: u64, _: u64) -> io::Result<bool> {
+            Ok(true)
+        }
+    }
+
+    #[test]
+    fn no_flush_succeeds_after_a_short_write() {
+        let script =
+            "sync $0 && echo synced; dd if=/dev/zero of=$0 bs=1280K count=1 conv=notrunc; sync $0 || echo refused";
+        let run = |path: &Path| Command::new("sh").args(["-c", script]).arg(path).output().unwrap();
+        assert_eq!(Image::serve(Arc::new(Faulty), run).unwrap().1.stdout, b"synced\nrefused\n");
     }
 }

@@ -25,7 +25,7 @@ pub use maps::{MAPS_MAX, Map, Maps};
 pub use mount_point::MountPoint;
 pub use mount_table::{has_live_volume, volumes_around};
 pub use remote::Remote;
-pub use users::{OpenWatcher, parent_of, use_working_folder};
+pub use users::{OpenWatcher, parent_of, use_inherited};
 
 use std::io;
 use std::path::PathBuf;

@@ -1,14 +1,14 @@
 //! Puts a file system on a folder, and takes it off. Both act on descriptors, since a path can change its meaning.
 
-use crate::mount_table::{Mount, loop_entry, mount_id};
+use crate::mount_table::{Mount, loop_number, mount_id};
 use crate::{Error, folder, followers};
 use fatewire_sys::mount::{Cached, copy_tree, shut_down};
 use rustix::fs::{Mode, OFlags, fstat, open, openat};
 use rustix::mount::{MoveMountFlags, UnmountFlags, move_mount};
+use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
-use std::{fs, io};
 
 /// How long an unmount waits for the mounts inside its file system to go, as they do when they are stopped together.
 const NESTED_WAIT: Duration = Duration::from_secs(2);
@@ -149,11 +149,11 @@ fn detach(root: &OwnedFd) -> rustix::io::Result<()> {
 }
 
 /// Whether a device is a loop device that can no longer be read.
-fn has_failed(number: u64) -> bool {
+pub(crate) fn has_failed(number: u64) -> bool {
     #[repr(align(4096))]
     struct Block([u8; 4096]);
     let probe = || {
-        let node = Path::new("/dev").join(fs::canonicalize(loop_entry(number)).ok()?.parent()?.file_name()?);
+        let node = fatewire_sys::loop_device::path(loop_number(number)?);
         let device = open(node, OFlags::DIRECT | OFlags::CLOEXEC, Mode::empty()).ok()?;
         rustix::io::read(device, &mut Block([0; 4096]).0).err()
     };

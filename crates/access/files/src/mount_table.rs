@@ -42,8 +42,13 @@ pub(crate) fn mount_id(file: &OwnedFd) -> rustix::io::Result<u64> {
     Ok(statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::MNT_ID)?.stx_mnt_id)
 }
 
+/// The number in a loop device's name.
+pub(crate) fn loop_number(device: u64) -> Option<u32> {
+    fs::canonicalize(loop_entry(device)).ok()?.parent()?.file_name()?.to_str()?.strip_prefix("loop")?.parse().ok()
+}
+
 /// The folder in `/sys` that describes a loop device.
-pub(crate) fn loop_entry(device: u64) -> PathBuf {
+fn loop_entry(device: u64) -> PathBuf {
     format!("/sys/dev/block/{}:{}/loop", major(device), minor(device)).into()
 }
 

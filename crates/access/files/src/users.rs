@@ -6,14 +6,16 @@
 //! the watcher is paused.
 
 use crate::{Error, mount_table};
+use fatewire_sys::mount::device_number;
 use nix::sys::fanotify::{EventFFlags, Fanotify, FanotifyEvent, InitFlags, MarkFlags, MaskFlags, Response};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fs::{Mode, OFlags};
 use rustix::process::{Pid, PidfdFlags, pidfd_open};
 use std::collections::HashMap;
 use std::ffi::CStr;
-use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
 use std::sync::{Mutex, PoisonError};
+use std::{fs, io};
 
 /// Adds or removes the exemption of reads. The kernel decides when a file is opened whether its reads can be watched, so
 /// they always are, and are exempt except during a pause.
@@ -24,13 +26,21 @@ const EXEMPTION: MarkFlags = MarkFlags::FAN_MARK_FILESYSTEM
 /// A `run` process has this name while it opens a file on its program's behalf.
 const USER_NAME: &CStr = c"fatewire-user";
 
-/// Makes the task of this `run` process depend on the mount that holds its working folder, if any. Call it on the main
-/// thread.
-pub fn use_working_folder() -> io::Result<()> {
+/// Makes the task of this `run` process depend on the mounts of the files that its program will inherit, and if asked on
+/// that of its working folder. Call it on the main thread.
+pub fn use_inherited(with_working_folder: bool) -> io::Result<()> {
     let name = rustix::thread::name()?;
     rustix::thread::set_name(USER_NAME)?;
-    // A folder that its user may not read is not recorded.
-    let _ = std::fs::File::open(".");
+    let descriptors: Vec<_> = fs::read_dir("/proc/self/fd")?.flatten().map(|it| it.path()).collect();
+    // `run` has no file of its own on a volume.
+    let files = descriptors.into_iter().filter(|path| device_number(path).is_ok_and(mount_table::is_volume));
+    for path in files.chain(with_working_folder.then(|| ".".into())) {
+        // The file is opened again only to be seen. One that its user may neither read nor write is not recorded.
+        if fs::metadata(&path).is_ok_and(|it| it.is_file() || it.is_dir()) {
+            let open = |access| rustix::fs::open(&path, access | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty());
+            let _ = open(OFlags::RDONLY).or_else(|_| open(OFlags::WRONLY));
+        }
+    }
     Ok(rustix::thread::set_name(&name)?)
 }
 
@@ -78,7 +88,7 @@ impl Tracer {
 }
 
 fn status(pid: u32) -> String {
-    String::from_utf8_lossy(&std::fs::read(format!("/proc/{pid}/status")).unwrap_or_default()).into_owned()
+    String::from_utf8_lossy(&fs::read(format!("/proc/{pid}/status")).unwrap_or_default()).into_owned()
 }
 
 fn status_field(status: &str, name: &str) -> Option<u32> {

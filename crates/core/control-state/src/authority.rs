@@ -43,7 +43,7 @@ pub fn tenant_served(
 ) -> Option<String> {
     match (sender, command) {
         (Identity::Tenant(tenant), _) => Some(tenant.clone()),
-        (_, Command::AddTask { task, .. }) => Some(task.tenant.clone()),
+        (_, Command::AddTask { task, .. } | Command::AddAttempt { task, .. }) => Some(task.tenant.clone()),
         (_, Command::AddService { service, .. }) => Some(service.tenant.clone()),
         (
             _,
@@ -76,6 +76,7 @@ impl Rack {
             Command::Join(join) | Command::Rejoin { join, .. } => is_named(&join.name),
             Command::Promote { switch: incarnation, .. }
             | Command::AddTask { processor: incarnation, .. }
+            | Command::AddAttempt { processor: incarnation, .. }
             | Command::AddService { processor: incarnation, .. } => {
                 view.parts.get(&incarnation.part).map_or(is_part, |row| is_named(&row.name))
             }

@@ -181,6 +181,10 @@ impl Rack {
             Command::AddTask { processor, task } => {
                 return self.add_task(processor, task).map(Reply::Admitted).map(Some);
             }
+            Command::AddAttempt { processor, task, service } => {
+                self.check_placed(service, processor)?;
+                return self.add_task(processor, task).map(Reply::Admitted).map(Some);
+            }
             Command::Map { task, name } => return self.map(task, &name).map(Reply::Attached).map(Some),
             Command::Grow { task, pages, lanes } => {
                 return self.grow(task, pages, lanes).map(Reply::Attached).map(Some);

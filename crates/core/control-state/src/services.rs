@@ -280,6 +280,15 @@ impl Rack {
         usable.min_by_key(|part| (needed(*part) > self.local_free(*part), service.last == Some(*part), load(*part)))
     }
 
+    /// Refuses an attempt that was launched before its service was stopped or moved.
+    pub(crate) fn check_placed(&self, id: ServiceId, processor: Incarnation) -> CommandResult {
+        self.check_processor(processor)?;
+        match self.view().services.get(&id) {
+            Some(row) if row.processor == processor => Ok(()),
+            _ => invalid("the task was stopped as it started"),
+        }
+    }
+
     /// The service, if any, whose attempt is asking to admit `task`. It fails if a mount that the service needs has
     /// gone since the attempt was placed, or if the task has the name of a service that is to restart elsewhere.
     pub(crate) fn attempt_of(&self, processor: Incarnation, task: &TaskInfo) -> CommandResult<Option<ServiceId>> {

@@ -12,7 +12,7 @@ use fatewire_wire::domain::Cause;
 use fatewire_wire::local::{Answer, Call, FromProcessor, FromTask, PACKET_BYTES_MAX, Welcome};
 use fatewire_wire::service::Account;
 use fatewire_wire::view::PartState;
-use fatewire_wire::{Incarnation, MapId, TaskId, Time, encode};
+use fatewire_wire::{Incarnation, MapId, ServiceId, TaskId, Time, encode};
 use std::sync::atomic::Ordering::Relaxed;
 
 /// The longest cause that a task may give for its own crash.
@@ -26,6 +26,7 @@ const ADMISSIONS_PER_TENANT_MAX: usize = 256;
 pub(crate) struct Admitting {
     client: ClientId,
     task: NewTask,
+    service: Option<ServiceId>,
 }
 
 impl<H: Host> Processor<H> {
@@ -75,9 +76,9 @@ impl<H: Host> Processor<H> {
 
     fn on_call(&mut self, now: Time, client: ClientId, id: Option<TaskId>, call: Call) -> Result<(), Refusal> {
         let id = match (id, &call) {
-            (None, Call::Open { credential, task, .. }) => {
+            (None, Call::Open { credential, task, service, .. }) => {
                 let processor = self.check_first_call(client, &task.tenant, credential)?;
-                return self.open(now, client, processor, task);
+                return self.open(now, client, processor, task, *service);
             }
             (None, _) => return Err(Refusal::Invalid("open a task first".into())),
             (Some(id), _) => id,
@@ -170,20 +171,31 @@ impl<H: Host> Processor<H> {
         }
     }
 
-    fn open(&mut self, now: Time, client: ClientId, processor: Incarnation, task: &NewTask) -> Result<(), Refusal> {
+    fn open(
+        &mut self,
+        now: Time,
+        client: ClientId,
+        processor: Incarnation,
+        task: &NewTask,
+        service: Option<ServiceId>,
+    ) -> Result<(), Refusal> {
         if task.maps.len() >= MAPPINGS_PER_TASK_MAX {
             return Err(too_many_mappings());
         }
         self.services.check_name(task)?;
         let task = NewTask { pid: self.host.pid(client), ..task.clone() };
-        let request = self.uplink.propose(now, Command::AddTask { processor, task: task.clone() });
+        let command = match service {
+            Some(service) => Command::AddAttempt { processor, task: task.clone(), service },
+            None => Command::AddTask { processor, task: task.clone() },
+        };
+        let request = self.uplink.propose(now, command);
         self.unclaimed_rows.admission_opened(request.serial);
-        self.proposals.insert(request, Proposal::Admit(Box::new(Admitting { client, task })));
+        self.proposals.insert(request, Proposal::Admit(Box::new(Admitting { client, task, service })));
         Ok(())
     }
 
     pub(crate) fn admission_answered(&mut self, now: Time, admitting: Admitting, outcome: Outcome) {
-        let Admitting { client, task: asked } = admitting;
+        let Admitting { client, task: asked, service } = admitting;
         let admission = match outcome {
             Ok(Reply::Admitted(admission)) => admission,
             other => return self.answer(client, Err(refusal_in(other))),
@@ -206,7 +218,7 @@ impl<H: Host> Processor<H> {
                 return self.answer(client, Err(refusal));
             }
         };
-        let withdrawn = self.services.adopt(id, &asked);
+        let withdrawn = self.services.adopt(id, &asked, service);
         let mut task = Task {
             client: Some(client),
             name: admission.name.clone(),

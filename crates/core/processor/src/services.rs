@@ -90,10 +90,12 @@ impl Services {
     }
 
     /// Assigns a new task to the launched attempt with the same tenant and name, if that has no task yet. Returns true if there
-    /// is such an attempt and it has been withdrawn.
-    pub fn adopt(&mut self, id: TaskId, task: &NewTask) -> bool {
-        let waiting = self.attempts.values_mut().find(|it| it.launched && it.task.is_none() && it.is_named_as(task));
-        waiting.is_some_and(|attempt| {
+    /// is such an attempt and it has been withdrawn. A task that names no `service` is never taken for a withdrawn one.
+    pub fn adopt(&mut self, id: TaskId, task: &NewTask, service: Option<ServiceId>) -> bool {
+        let mut named =
+            self.attempts.iter_mut().filter(|(own, it)| service.map_or(!it.withdrawn, |service| service == **own));
+        let waiting = named.find(|(_, it)| it.launched && it.task.is_none() && it.is_named_as(task));
+        waiting.is_some_and(|(_, attempt)| {
             attempt.task = Some(id);
             attempt.withdrawn
         })

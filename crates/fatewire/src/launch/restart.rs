@@ -97,11 +97,15 @@ fn replace_process(
 ) -> anyhow::Result<()> {
     let folder_lock = super::lock_folder(&config.folder)?;
     check()?;
-    let stopped = process::stop_all(&config.folder, [part.name.as_str()], stops.timeout, Mounts::Leave)?;
+    let stop = || process::stop_all(&config.folder, [part.name.as_str()], stops.timeout, Mounts::Leave);
+    // Only a processor blade's tasks take long to stop. Whoever starts it again first does this command's work.
+    let is_slow = part.kind == PartKind::Processor && lock::holder(&config.folder, &part.name)?.is_some();
+    let stopped = if is_slow { folder_lock.allow_starts(stop) } else { stop() }?;
     stops.killed.0.extend(stopped.killed.0);
     let is_unsynced = stopped.parts > 0 && config.folder.unsynced_marker(&part.name).exists();
     let unsynced = Vec::from_iter(is_unsynced.then(|| part.name.clone()));
-    let started = super::foreground::start(config, &[part], folder_lock);
+    let idle = lock::holder(&config.folder, &part.name)?.is_none().then_some(part);
+    let started = super::foreground::start(config, idle.as_slice(), folder_lock);
     process::Stopped { unsynced, ..Default::default() }.check().and(started)?;
     match ready::wait(ready::TIMEOUT, || ready::serving(config, &[part]))? {
         None => Ok(()),
@@ -148,7 +152,7 @@ fn await_rebuilds(session: &mut Session, part: &Part, degraded: u64) -> anyhow::
     let mut status = session.current(rack, false)?;
     parts::wait(|| {
         let busy = status.racks.iter().find(|rack| rack.rebuilding_groups > 0 || rack.degraded_groups > degraded);
-        let Some(copied) = busy.map(|rack| crate::units::show_size(rack.copied_bytes)) else { return Ok(None) };
+        let Some(copied) = busy.map(|rack| crate::units::show_progress(rack.copied_bytes)) else { return Ok(None) };
         status = session.current(rack, false).unwrap_or_else(|_| status.clone());
         Ok(Some(format!("rack {rack} is rebuilding; {copied} copied")))
     })?;

@@ -3,7 +3,7 @@
 use super::{foreground, process, ready};
 use crate::cli::Global;
 use anyhow::bail;
-use fatewire_cluster::lock;
+use fatewire_cluster::{lock, lock_starts};
 use std::time::{Duration, Instant};
 
 /// How long `start` waits by default. It is short, because a part may be unable to join until a later command starts
@@ -36,7 +36,10 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     let config = global.config()?;
     let parts = super::local_parts(&config, &args.parts)?;
     config.folder.create()?;
-    let folder_lock = super::lock_folder(&config.folder)?;
+    for part in &parts {
+        process::await_leaving(&config.folder, &part.name)?;
+    }
+    let folder_lock = lock_starts(&config.folder)?;
     let deadline = Instant::now() + EXIT_TIMEOUT;
     for part in &parts {
         if let Some(pid) = process::settled_holder(&config.folder, &part.name, deadline)? {

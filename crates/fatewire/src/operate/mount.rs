@@ -2,6 +2,7 @@
 
 mod guard;
 pub mod guard_process;
+pub mod other_racks;
 
 use super::Session;
 use crate::background;
@@ -11,6 +12,7 @@ use fatewire_client::pipelined::{self, Gauge};
 use fatewire_client::{Cause, Event, Options, Task, TaskKind};
 use fatewire_control_state::query::{Answer, Query};
 use fatewire_files::{Device, Image, MountPoint, Remote, needs_format};
+use fatewire_wire::ServiceId;
 use fatewire_wire::class::Class;
 use fatewire_wire::service::{Mount, Workload};
 use guard::Guard;
@@ -62,7 +64,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
         return start_service(global, &args);
     }
     background::detach(|caller| {
-        keep(global, &args, false, |task| args.announce(global, task.name()).and_then(|()| caller.release()))
+        keep(global, &args, None, |task| args.announce(global, task.name()).and_then(|()| caller.release()))
     })
 }
 
@@ -84,8 +86,10 @@ fn start_service(global: &Global, args: &Args) -> anyhow::Result<ExitCode> {
         return Ok(ExitCode::FAILURE);
     };
     let device = |path: PathBuf| fatewire_sys::mount::device_number(path).ok();
+    // The working folder itself may lie beneath the mount.
+    let folder = std::path::absolute(&args.path)?;
     ensure!(
-        device(args.path.clone()) != device(args.path.join("..")),
+        device(folder.clone()) != device(folder.join("..")),
         "{} has mounted it in another mount namespace than this command's; `fatewire stop {}` unmounts it",
         placed.processor,
         placed.name
@@ -94,9 +98,14 @@ fn start_service(global: &Global, args: &Args) -> anyhow::Result<ExitCode> {
 }
 
 /// The entry point of the process that a processor blade launches for each start of a mount that is a service.
-pub fn attempt(global: &Global, task: TaskArgs, Mount { volume, path }: Mount) -> anyhow::Result<()> {
+pub fn attempt(
+    global: &Global,
+    task: TaskArgs,
+    Mount { volume, path }: Mount,
+    service: ServiceId,
+) -> anyhow::Result<()> {
     let args = Args { volume, path: path.into(), task };
-    keep(global, &args, true, |task| {
+    keep(global, &args, Some(service), |task| {
         // This tells the processor blade that the attempt has started.
         task.control_page().gauge(Gauge::Pid).store(std::process::id().into(), Ordering::Relaxed);
         Ok(())
@@ -108,11 +117,12 @@ pub fn attempt(global: &Global, task: TaskArgs, Mount { volume, path }: Mount) -
 fn keep(
     global: &Global,
     args: &Args,
-    is_service: bool,
+    service: Option<ServiceId>,
     ready: impl FnOnce(&Task) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
-    let (tenant, _) = global.config()?.tenant(global.tenant.as_deref())?;
-    let task = Task::open(&global.dir, &args.options(global))?;
+    let (config, is_service) = (global.config()?, service.is_some());
+    let (tenant, _) = config.tenant(global.tenant.as_deref())?;
+    let task = Task::open_as(&config, &args.options(global), service)?;
     let mut action = "mount";
     let served = serve(args, &task, tenant, is_service, |task| ready(task).map(|()| action = "keep"));
     let failure = if is_service && action == "mount" { cli::CANNOT_START } else { 1 };

@@ -109,9 +109,11 @@ fn still_holds(status: &Status, name: &str) -> anyhow::Result<ready::Unmet> {
         _ if part.kind == PartKind::Switch && !status.racks.iter().all(|rack| rack.serving) => {
             Some("the other switch is taking over".to_owned())
         }
-        _ if part.groups > 0 => {
-            Some(format!("{name} still holds {}; {} copied", show_size(part.placed_bytes), show_size(copied)))
-        }
+        _ if part.groups > 0 => Some(format!(
+            "{name} still holds {}; {} copied",
+            show_size(part.placed_bytes),
+            crate::units::show_progress(copied)
+        )),
         _ => None,
     })
 }

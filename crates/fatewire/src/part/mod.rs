@@ -27,7 +27,9 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     if part.host != config.host {
         bail!("{} runs on host {}; start it there", part.name, part.host);
     }
-    if !args.rejoin {
+    if args.rejoin {
+        lock::announce_staying();
+    } else {
         lock::take(&config.folder, &part.name)?;
     }
     let data_dir = config.data_dir(part);
@@ -58,5 +60,5 @@ fn serve(config: &Config, part: &Part) -> anyhow::Result<Exit> {
     let folder = config.folder.clone();
     let emulator = Emulator::new(&part.name, move || agent::spawn(&folder));
     link_file::follow(&config.folder, emulator.clone()).context("cannot watch for injected faults")?;
-    fatewire_node::run(config, part, emulator)
+    fatewire_node::run(config, part, emulator, lock::announce_leaving)
 }

@@ -1,14 +1,16 @@
 //! The hidden command `fatewire attempt`, which a processor blade runs for each attempt of a service.
 
 pub mod needs;
+pub mod notes;
 mod output;
 mod reaper;
 
 use crate::cli::{self, FateArgs, Global, TaskArgs};
 use crate::operate::Session;
+use crate::operate::mount::other_racks::depends_on_mounts_of;
 use anyhow::{Context, bail};
 use fatewire_control_state::query::{Answer, Query};
-use fatewire_wire::class::DependsOn;
+use fatewire_wire::ServiceId;
 use fatewire_wire::service::{Membership, Workload};
 use needs::Needs;
 use reaper::Start;
@@ -64,32 +66,32 @@ impl Args {
 /// Waits for the attempt's turn and for its mounts, and then runs it as a child.
 fn reap(global: &Global, args: &Args) -> anyhow::Result<ExitCode> {
     let working_folder = std::env::current_dir()?;
-    let (membership, paths, mount_path) = match args.workload()? {
+    // Each mount may uncover links, so the paths are resolved whenever they are needed.
+    let (membership, files, folder): (_, Vec<_>, _) = match args.workload()? {
         Workload::Run(membership, program) => {
-            let maps = program.maps.into_iter().flat_map(|(_, path)| needs::parents(&working_folder.join(path)));
-            (membership, maps.chain([working_folder.clone()]).collect(), None)
+            (membership, program.maps.into_iter().map(|(_, path)| path).collect(), Some(working_folder.clone()))
         }
-        Workload::Mount(membership, mount) => {
-            let path = working_folder.join(mount.path);
-            (membership, needs::parents(&path), Some(path))
-        }
+        Workload::Mount(membership, mount) => (membership, vec![mount.path], None),
         Workload::OldCommandLine(_) => Default::default(),
     };
-    // An earlier attempt may have run without recording its folders, so a mount also looks for stored mounts above it.
-    let nested = mount_path.filter(|_| args.attempt > 0).map(|own| mount_paths(global).map(|all| (own, all)));
-    let nested = nested.transpose().context("cannot tell which mounts lie above this one")?;
-    let outer = || nested.as_ref().map(|(own, all)| needs::folders_above(own, all)).unwrap_or_default();
-    let start = Start::new(args.service, args.attempt);
-    let (global, task) = (global.clone(), args.task(membership));
-    let counts = move |tenant: &str| {
-        let class = || crate::operate::mount::class_of(&global, &task).ok().flatten();
-        tenant == global.tenant() && class().is_none_or(|class| class.depends_on != DependsOn::Nothing)
+    let paths = || -> Vec<_> {
+        files.iter().flat_map(|path| needs::parents(&working_folder.join(path))).chain(folder.clone()).collect()
     };
+    let start = Start::new(args.service, args.attempt);
+    let (own, task) = (global.clone(), args.task(membership));
+    let counts = move |tenant: &str| depends_on_mounts_of(&own, &task, tenant);
     let prepare = || {
-        let load = || Needs::load(args.service, &paths).context("cannot record which mounts the task uses");
-        load()?.wait(&args.name, start, &working_folder, outer)?;
-        // This adds the volumes that were mounted meanwhile.
+        let load = || Needs::load(args.service, &paths()).context("cannot record which mounts the task uses");
         let needs = load()?;
+        // A service that comes from another host or an earlier release has no record here, so it also looks for stored
+        // mounts. A mount always does, since one may have been added above it.
+        let looks = args.attempt > 0 && (folder.is_none() || !needs.has_started);
+        let stored = looks.then(|| mount_paths(global, !needs.has_started)).transpose();
+        let stored = stored.context("cannot tell which mounts the task needs")?.unwrap_or_default();
+        needs.wait(&args.name, start, &working_folder, || needs::folders_around(&paths(), &stored))?;
+        // This adds the volumes that were mounted meanwhile.
+        let mut needs = load()?;
+        needs.note_start();
         // Any user can take the socket's name, which must not keep the task from starting.
         if let Err(error) = needs.listen(counts) {
             cli::complain(&format!("cannot hear which mounts the task uses: {error}"));
@@ -101,25 +103,34 @@ fn reap(global: &Global, args: &Args) -> anyhow::Result<ExitCode> {
     reaper::run(&args.name, start, args.grace, prepare, &mut child).map(ExitCode::from)
 }
 
-/// The paths of the tenant's mounts that are services of this rack on this host.
-fn mount_paths(global: &Global) -> anyhow::Result<Vec<PathBuf>> {
+/// The paths of the tenant's mounts that are services on this host: in this rack, and if asked in the others that answer.
+fn mount_paths(global: &Global, in_all_racks: bool) -> anyhow::Result<Vec<PathBuf>> {
     let mut session = Session::open(global)?;
-    match session.ask_all(&Query::MountPaths { host: session.config.host.clone() })?.pop() {
-        Some(Answer::MountPaths(paths)) => {
-            Ok(paths.into_iter().map(|(folder, path)| PathBuf::from(folder).join(path)).collect())
+    let (query, mut all) = (Query::MountPaths { host: session.config.host.clone() }, Vec::new());
+    let is_own = |rack| global.rack == Some(rack);
+    for rack in session.config.near_racks(None)?.into_iter().filter(|rack| in_all_racks || is_own(*rack)) {
+        match session.ask(rack, query.clone()) {
+            Ok(Answer::MountPaths(paths)) => {
+                all.extend(paths.into_iter().map(|(folder, path)| PathBuf::from(folder).join(path)));
+            }
+            other if is_own(rack) => bail!("the controller answered {:?}", other?),
+            _ => {}
         }
-        other => bail!("the controller answered {other:?}"),
     }
+    Ok(all)
 }
 
 /// Runs the service's workload in the foreground, as a task with the service's name.
 fn run_workload(global: &Global, args: &Args) -> anyhow::Result<ExitCode> {
     // Die with the reaper, whose lock is all that keeps this attempt from overlapping with the next one.
     rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
+    let service = ServiceId(args.service);
     match args.workload()? {
-        Workload::Run(membership, program) => crate::run::in_foreground(global, &args.task(membership), program, true),
+        Workload::Run(membership, program) => {
+            crate::run::in_foreground(global, &args.task(membership), program, Some(service))
+        }
         Workload::Mount(membership, mount) => {
-            crate::operate::mount::attempt(global, args.task(membership), mount).map(|()| ExitCode::SUCCESS)
+            crate::operate::mount::attempt(global, args.task(membership), mount, service).map(|()| ExitCode::SUCCESS)
         }
         Workload::OldCommandLine(words) => {
             bail!("{words:?} is not a `fatewire run`; stop the task and detach it again")

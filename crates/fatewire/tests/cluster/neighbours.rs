@@ -145,7 +145,12 @@ fn clients_that_ask_for_a_task_and_hang_up_leave_a_bounded_backlog() {
         maps,
         ..NewTask::default()
     };
-    let call = Call::Open { version: fatewire_wire::PROTOCOL_VERSION, credential: credentials.token().into(), task };
+    let call = Call::Open {
+        version: fatewire_wire::PROTOCOL_VERSION,
+        credential: credentials.token().into(),
+        task,
+        service: None,
+    };
     let open = encode(&FromTask::Call(call));
     let leader = scene.cluster.with_role(Role::Leader).name;
     let followers = ["ctl0", "ctl1", "ctl2"].into_iter().filter(|name| *name != leader);

@@ -215,7 +215,12 @@ fn connections_that_were_refused_a_task_cannot_crowd_a_processor() {
     let (tenant, credentials) = fatewire_config::Config::load(cluster.dir()).unwrap().tenant(None).unwrap();
     let (name, kind, maps) = (None, TaskKind::Library, vec!["missing".into()]);
     let task = NewTask { name, tenant, class: None, group: None, kind, private_pages: 0, maps, ..NewTask::default() };
-    let call = Call::Open { version: fatewire_wire::PROTOCOL_VERSION, credential: credentials.token().into(), task };
+    let call = Call::Open {
+        version: fatewire_wire::PROTOCOL_VERSION,
+        credential: credentials.token().into(),
+        task,
+        service: None,
+    };
     let connect = || PacketSocket::connect(&cluster.dir().join("sockets/r0-proc0")).unwrap();
     let refused = connect();
     refused.send(&fatewire_wire::encode(&FromTask::Call(call)), None).unwrap();

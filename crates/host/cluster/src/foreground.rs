@@ -6,7 +6,7 @@
 use crate::cli::complain;
 use crate::lock;
 use crate::process::{self, Children, Running, by_pid, idle};
-use crate::{local_parts, lock_folder, ready, stop};
+use crate::{FolderLock, is_folder_locked, local_parts, lock_starts, ready, stop};
 use anyhow::bail;
 use fatewire_config::{Config, Folder, Part};
 use libsystemd::daemon::{self, NotifyState};
@@ -29,7 +29,7 @@ const RESPAWN_INTERVAL: Duration = Duration::from_secs(2);
 const SERVICE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Starts parts, and releases the caller's `folder_lock`. If the folder has a service, the service starts them.
-pub fn start(config: &Config, parts: &[&Part], folder_lock: File) -> anyhow::Result<()> {
+pub fn start(config: &Config, parts: &[&Part], folder_lock: FolderLock) -> anyhow::Result<()> {
     if stop::is_half_done(&config.folder) {
         stop::clear_marker(&config.folder)?;
     }
@@ -55,7 +55,7 @@ pub(crate) fn end_service(folder: &Folder) -> anyhow::Result<()> {
 /// Starts a part that the caller has killed, and waits until it has joined the rack.
 pub fn restart(config: &Config, name: &str, timeout: Duration) -> anyhow::Result<()> {
     let parts = [config.part(name)?];
-    start(config, &parts, lock_folder(&config.folder)?)?;
+    start(config, &parts, lock_starts(&config.folder)?)?;
     match ready::wait(timeout, || ready::joined_and(config, &parts, |_| None))? {
         Some(unmet) => bail!("after {timeout:?}, {unmet}"),
         None => Ok(()),
@@ -125,14 +125,14 @@ fn check_parts(
     children: Option<&mut Children>,
     interrupted: &AtomicBool,
 ) -> anyhow::Result<bool> {
-    // Taking the lock waits for any `down` or `restart` to finish, so that the parts they stop are not mistaken for
-    // crashed ones.
-    let _folder_lock = lock_folder(folder)?;
+    // Taking the lock waits for any `down` to finish, so that the parts it stops are not mistaken for crashed ones.
+    let _starts = lock_starts(folder)?;
     let config = Config::load(folder.root())?;
     let idle = idle(&config)?;
     let stays = idle.len() < config.local().count() || (respawn && !stop::was_requested(folder));
     if let Some(children) = children.filter(|_| stays && !stop::is_half_done(folder) && !interrupted.load(Relaxed)) {
         children.extend(by_pid(process::spawn_all(&config, &local_parts(&config, &idle)?)?));
     }
-    Ok(stays)
+    // A `restart` may be about to start the only part.
+    Ok(stays || is_folder_locked(folder))
 }

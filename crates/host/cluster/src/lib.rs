@@ -36,13 +36,42 @@ pub fn catch_interrupts() -> std::io::Result<Arc<AtomicBool>> {
     Ok(flag)
 }
 
-/// Takes the lock that lets one command at a time change the folder or start and stop its parts. Dropping the returned
-/// file releases the lock.
-pub fn lock_folder(folder: &Folder) -> anyhow::Result<File> {
-    // The leading dot keeps this name apart from the parts' own lock files.
-    let file = open_lock(&folder.lock(".launcher"), File::create)?;
+/// The lock of [`lock_folder`]. The leading dot keeps its name apart from the parts' own lock files.
+const FOLDER_LOCK: &str = ".command";
+
+/// The locks of a command that changes the folder or starts and stops its parts. Dropping this releases them.
+pub struct FolderLock {
+    _folder: Option<File>,
+    starts: File,
+}
+
+impl FolderLock {
+    /// Lets others start parts during `wait`.
+    pub fn allow_starts<T>(&self, wait: impl FnOnce() -> anyhow::Result<T>) -> anyhow::Result<T> {
+        self.starts.unlock()?;
+        let outcome = wait();
+        self.starts.lock()?;
+        outcome
+    }
+}
+
+/// Takes the lock that lets one command at a time change the folder or stop its parts, and then [`lock_starts`].
+pub fn lock_folder(folder: &Folder) -> anyhow::Result<FolderLock> {
+    let file = open_lock(&folder.lock(FOLDER_LOCK), File::create)?;
     file.lock()?;
-    Ok(file)
+    Ok(FolderLock { _folder: Some(file), ..lock_starts(folder)? })
+}
+
+/// Takes only the lock that lets one process at a time start parts.
+pub fn lock_starts(folder: &Folder) -> anyhow::Result<FolderLock> {
+    let starts = open_lock(&folder.lock(".launcher"), File::create)?;
+    starts.lock()?;
+    Ok(FolderLock { _folder: None, starts })
+}
+
+/// Whether some command holds [`lock_folder`].
+fn is_folder_locked(folder: &Folder) -> bool {
+    File::open(folder.lock(FOLDER_LOCK)).is_ok_and(|file| file.try_lock().is_err())
 }
 
 /// Takes the lock that lets one command at a time take parts out of service, from its first check until they are back.

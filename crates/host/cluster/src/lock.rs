@@ -42,6 +42,26 @@ fn replace_pid() -> Option<Pid> {
 /// The process that runs the part, if any. That process must not call this, because closing the file would release its
 /// lock.
 pub fn holder(folder: &Folder, part: &str) -> anyhow::Result<Option<Pid>> {
+    let lock = find(folder, part)?;
+    lock.map(|lock| lock.pid.with_context(|| format!("{part} runs in another container; act on it there"))).transpose()
+}
+
+/// Shows others that this process's part is stopping, by making its lock a shared one. That still keeps them from taking it.
+pub fn announce_leaving() {
+    let _ = rustix::fs::fcntl_lock(std::io::stdin(), FlockOperation::NonBlockingLockShared);
+}
+
+/// Whether the part's process has called [`announce_leaving`].
+pub fn is_leaving(folder: &Folder, part: &str) -> anyhow::Result<bool> {
+    Ok(find(folder, part)?.is_some_and(|lock| lock.typ == FlockType::ReadLock))
+}
+
+/// Takes back [`announce_leaving`].
+pub fn announce_staying() {
+    let _ = rustix::fs::fcntl_lock(std::io::stdin(), FlockOperation::NonBlockingLockExclusive);
+}
+
+fn find(folder: &Folder, part: &str) -> anyhow::Result<Option<Flock>> {
     let path = folder.lock(part);
     let file = match File::open(&path) {
         Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(None),
@@ -49,8 +69,7 @@ pub fn holder(folder: &Folder, part: &str) -> anyhow::Result<Option<Pid>> {
             other.with_context(|| format!("cannot open {path:?}, which takes the user who started the cluster"))?
         }
     };
-    let lock = rustix::process::fcntl_getlk(file, &Flock::from(FlockType::WriteLock))?;
-    lock.map(|lock| lock.pid.with_context(|| format!("{part} runs in another container; act on it there"))).transpose()
+    Ok(rustix::process::fcntl_getlk(file, &Flock::from(FlockType::WriteLock))?)
 }
 
 /// The name of every part that has ever run in the folder. It does not read the cluster's configuration, so it works

@@ -146,6 +146,18 @@ pub fn settled_holder(folder: &Folder, name: &str, deadline: Instant) -> anyhow:
     lock::holder(folder, name)
 }
 
+/// Waits for a part that is stopping of its own accord, as a processor blade does while its tasks end.
+pub fn await_leaving(folder: &Folder, name: &str) -> anyhow::Result<()> {
+    if let Some(part) = Running::find(folder, name)?
+        && lock::is_leaving(folder, name)?
+        && !part.ends_by(Instant::now() + Duration::from_secs(1))
+    {
+        crate::cli::complain(&format!("waiting for {name} to stop"));
+        while lock::is_leaving(folder, name)? && !part.ends_by(Instant::now() + Duration::from_secs(1)) {}
+    }
+    Ok(())
+}
+
 /// Waits for a process to end, if the kernel is already tearing it down.
 pub fn wait_if_exiting(pid: Pid) {
     if let Ok(pidfd) = rustix::process::pidfd_open(pid, PidfdFlags::empty())

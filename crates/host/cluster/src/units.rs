@@ -53,9 +53,19 @@ pub fn show_size(bytes: u64) -> String {
     ByteSize(bytes).display().iec().to_string()
 }
 
+/// Shows a count of bytes by which a wait judges progress, so that every change shows.
+pub fn show_progress(bytes: u64) -> String {
+    format!("{} ({bytes} bytes)", show_size(bytes))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn progress_shows_beyond_a_tebibyte() {
+        assert_ne!(show_progress(2 << 40), show_progress((2 << 40) + 4096));
+    }
 
     #[test]
     fn sizes_read_as_people_write_them() {

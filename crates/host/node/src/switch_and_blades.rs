@@ -86,7 +86,7 @@ pub fn memory_blade(config: &Config, part: &Part, emulator: Arc<Emulator>) -> an
 /// Runs a storage blade. Before it stops or restarts, the blade syncs its disk and records a clean shutdown. So neither
 /// `fatewire down` nor a restart after a pause loses writes that nobody has flushed, and the rack knows that none was
 /// lost.
-pub fn storage_blade(config: &Config, part: &Part, emulator: Arc<Emulator>) -> anyhow::Result<Exit> {
+pub fn storage_blade(config: &Config, part: &Part, emulator: Arc<Emulator>, on_sigterm: fn()) -> anyhow::Result<Exit> {
     let (folder, marker) = (config.data_dir(part), config.folder.unsynced_marker(&part.name));
     // One that a crash has left says nothing about this process.
     let _ = fs::remove_file(&marker);
@@ -98,7 +98,7 @@ pub fn storage_blade(config: &Config, part: &Part, emulator: Arc<Emulator>) -> a
     // A full disk must not keep the blade from starting.
     let _ = File::create(&marker).inspect_err(|error| tracing::warn!(?marker, "cannot create the file: {error}"));
     let last_sync = std::thread::spawn(move || {
-        let stopped = signals.forever().next().is_some();
+        let stopped = signals.forever().next().inspect(|_| on_sigterm()).is_some();
         let synced = ending.shut_down().inspect(|()| _ = fs::remove_file(&marker));
         let synced = synced.inspect_err(|error| tracing::error!(%error, "ending without a last sync"));
         if stopped || signals.pending().next().is_some() {

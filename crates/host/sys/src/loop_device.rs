@@ -1,6 +1,8 @@
 //! Loop devices, which show a file as a block device.
 
-use linux_raw_sys::loop_device::{LO_FLAGS_AUTOCLEAR, LOOP_CONFIGURE, LOOP_CTL_GET_FREE, loop_config};
+use linux_raw_sys::loop_device::{
+    LO_FLAGS_AUTOCLEAR, LOOP_CONFIGURE, LOOP_CTL_GET_FREE, LOOP_GET_STATUS64, loop_config, loop_info64,
+};
 use rustix::io::Errno;
 use rustix::ioctl::{Getter, Setter, ioctl, opcode};
 use std::fs::File;
@@ -12,8 +14,9 @@ pub fn path(number: u32) -> String {
     format!("/dev/loop{number}")
 }
 
-/// Attaches a free loop device to `file` until the device's last close, and returns it with its number.
-pub fn attach(file: &File) -> io::Result<(File, u32)> {
+/// Attaches a free loop device to `file` until the device's last close, and returns it with its number. The kernel
+/// keeps the first 63 bytes of `label`.
+pub fn attach(file: &File, label: &str) -> io::Result<(File, u32)> {
     let control = File::open("/dev/loop-control")?;
     loop {
         // SAFETY: this request takes no argument.
@@ -23,6 +26,7 @@ pub fn attach(file: &File) -> io::Result<(File, u32)> {
         let mut config: loop_config = unsafe { std::mem::zeroed() };
         config.fd = file.as_raw_fd().cast_unsigned();
         config.info.lo_flags = LO_FLAGS_AUTOCLEAR as u32;
+        config.info.lo_file_name.iter_mut().zip(label.bytes()).for_each(|(place, byte)| *place = byte);
         let attached = File::options().read(true).write(true).open(path(number)).and_then(|device| {
             // SAFETY: this request reads one `loop_config`, and writes nothing.
             unsafe { ioctl(&device, Setter::<LOOP_CONFIGURE, loop_config>::new(config)) }?;
@@ -40,4 +44,11 @@ pub fn attach(file: &File) -> io::Result<(File, u32)> {
 pub fn sequence(device: &File) -> io::Result<u64> {
     // SAFETY: this is BLKGETDISKSEQ, which writes one `u64`.
     Ok(unsafe { ioctl(device, Getter::<{ opcode::read::<u64>(0x12, 128) }, u64>::new()) }?)
+}
+
+/// The label that [`attach`] gave the device.
+pub fn label(device: &File) -> io::Result<String> {
+    // SAFETY: this request writes one `loop_info64`, which consists of integers.
+    let info = unsafe { ioctl(device, Getter::<LOOP_GET_STATUS64, loop_info64>::new()) }?;
+    Ok(info.lo_file_name.into_iter().take_while(|byte| *byte != 0).map(char::from).collect())
 }

@@ -452,6 +452,8 @@ pub enum Command {
     ConfirmDeath { switch: SwitchEpoch, dead: Incarnation },
     /// Changes some of a tenant's limits in this rack, and leaves the others.
     ChangeQuota { tenant: String, change: QuotaChange },
+    /// Like [`Command::AddTask`], for the attempt of a service. It is refused unless the service is placed on `processor`.
+    AddAttempt { processor: Incarnation, task: NewTask, service: ServiceId },
 }
 
 /// The result of a command that succeeded.

@@ -93,7 +93,8 @@ impl FromTask {
 #[allow(missing_docs, reason = "the variants explain their fields")]
 pub enum Call {
     /// The first message, with [`crate::PROTOCOL_VERSION`] and the tenant's credential. Answered by `Welcome`.
-    Open { version: u16, credential: Vec<u8>, task: NewTask },
+    /// An attempt names its `service`.
+    Open { version: u16, credential: Vec<u8>, task: NewTask, service: Option<crate::ServiceId> },
     /// A first message that opens no task, and asks for a program to be run as a service. Answered by `Placed`.
     Detach { version: u16, credential: Vec<u8>, service: Box<NewService> },
     /// Maps a named region or volume. Answered by `Attached`.

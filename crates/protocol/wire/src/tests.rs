@@ -104,7 +104,9 @@ fn the_first_call_of_another_version_is_recognised_and_can_read_its_refusal() {
     let (name, class, group, memory_on, maps) = Default::default();
     let kind = command::TaskKind::Library;
     let task = command::NewTask { name, tenant: "a".into(), class, group, kind, memory_on, maps, ..Default::default() };
-    let open = |version| encode(&FromTask::Call(Call::Open { version, credential: Vec::new(), task: task.clone() }));
+    let open = |version| {
+        encode(&FromTask::Call(Call::Open { version, credential: Vec::new(), task: task.clone(), service: None }))
+    };
     assert_eq!(FromTask::check_version(&open(PROTOCOL_VERSION)), Ok(()));
     assert_eq!(FromTask::check_version(&open(900)), Err(OtherVersion(900)));
     assert_eq!(FromTask::check_version(&[0, 0, 1, 1, 0xff]), Err(OtherVersion(1)));

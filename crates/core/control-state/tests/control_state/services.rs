@@ -86,3 +86,16 @@ fn a_service_that_is_about_to_start_keeps_its_name() {
     let mut rig = with_daemon();
     rig.refused(add_web(&rig, "p1"), "a detached task is named web");
 }
+
+#[test]
+fn an_attempt_is_admitted_only_until_its_service_is_stopped() {
+    for is_stopped in [false, true] {
+        let mut rig = with_daemon();
+        let service = *rig.rack.view().services.keys().next().unwrap();
+        if is_stopped {
+            rig.ok(Command::RemoveService { tenant: DEFAULT_TENANT.into(), name: "web".into() });
+        }
+        let (processor, task) = (rig.incarnation("p0"), task("web", "daemon", &[]));
+        assert_eq!(rig.send(Command::AddAttempt { processor, task, service }).is_err(), is_stopped);
+    }
+}

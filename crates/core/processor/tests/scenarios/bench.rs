@@ -220,7 +220,15 @@ impl Bench {
             maps,
             ..NewTask::default()
         };
-        self.say(client, FromTask::Call(Call::Open { version: PROTOCOL_VERSION, credential: credential.into(), task }));
+        self.say(
+            client,
+            FromTask::Call(Call::Open {
+                version: PROTOCOL_VERSION,
+                credential: credential.into(),
+                task,
+                service: None,
+            }),
+        );
     }
 
     /// Opens task `id` for client `id`.

@@ -1,6 +1,7 @@
 //! The mount's side of its guard, the helper process in [`super::guard_process`].
 
 use super::guard_process::{Order, Report, send};
+use super::other_racks::FarUsers;
 use crate::cli;
 use crate::tasks::attempt::needs;
 use anyhow::{Context, bail};
@@ -25,6 +26,7 @@ pub struct Guard {
     process: Child,
     orders: Arc<ChildStdin>,
     reports: mpsc::Receiver<Report>,
+    far_users: Arc<FarUsers>,
     /// The argument of `fatewire volume guard fail`.
     file_system: Option<String>,
     /// Whether the file system has taken the place of a dead one.
@@ -48,17 +50,21 @@ impl Guard {
             }
         })?;
         let (mount, pipe, folder) = (task.clone(), orders.clone(), folder.to_owned());
+        let far_users = Arc::new(FarUsers::default());
+        let far = far_users.clone();
         thread::Builder::new().name("users".into()).spawn(move || {
             for pid in users {
                 // This fails for a task that is not a service.
                 let _ = needs::note_use(pid, &tenant, &folder);
+                let _ = far.add(pid, &tenant, &mount);
                 let _ = send(&*pipe, &Order::User { pid, accepted: add_user(&mount, pid) });
             }
         })?;
         let (mount, pipe) = (task.clone(), orders.clone());
         thread::Builder::new().name("lease".into()).spawn(move || forward_lease(&mount, &pipe))?;
 
-        let mut guard = Self { task: task.clone(), process, orders, reports, file_system: None, has_replaced: false };
+        let mut guard =
+            Self { task: task.clone(), process, orders, reports, far_users, file_system: None, has_replaced: false };
         guard.await_done().map(|()| guard)
     }
 
@@ -68,9 +74,13 @@ impl Guard {
 
     /// Has the guard carry out its last order, and waits until it has exited.
     pub fn end(mut self, order: &Order) -> anyhow::Result<()> {
+        if !matches!(order, Order::Close { unmount: true }) {
+            self.far_users.release(false);
+        }
         // A dead guard is noticed below.
         let _ = send(&*self.orders, order);
         let done = self.await_done();
+        self.far_users.release(done.is_ok());
         self.task.set_file_system(None);
         self.process.wait()?;
         done

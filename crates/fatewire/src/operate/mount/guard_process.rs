@@ -71,6 +71,8 @@ enum Job {
     },
     /// Shut down the file system of a guard that has died
     Fail { file_system: String },
+    /// Shut down every file system that has lost its mount, its guard and its processor blade
+    FailOrphans,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -88,12 +90,17 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             })
         }
         Job::Fail { file_system } => serde_json::from_str::<FileSystem>(&file_system)?.fail(),
+        Job::FailOrphans => {
+            FileSystem::fail_orphans();
+            Ok(())
+        }
     };
     report(Report::Done(outcome.map_err(|error| error.to_string())));
     Ok(())
 }
 
 fn mount(image: &Path, format: bool, folder: &Path) -> Result<(FileSystem, PathBuf, Arc<OpenWatcher>), Error> {
+    FileSystem::fail_orphans();
     let unattached = Unattached::new(image, format)?;
     let watcher = Arc::new(OpenWatcher::watch(unattached.root(), |pid| report(Report::User(pid)))?);
     let (file_system, place) = (unattached.file_system(), MountPoint::open(folder)?);

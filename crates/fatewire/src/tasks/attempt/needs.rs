@@ -4,19 +4,16 @@
 //! host keeps the folders: those around the service's own paths, and those on which its program has opened a file. A
 //! mount tells the attempt's reaper of the latter.
 
+use super::notes;
 use super::reaper::Start;
 use crate::cli;
 use anyhow::{bail, ensure};
 use fatewire_files::{has_live_volume, volumes_around};
 use fatewire_wire::{decode, encode};
-use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType, connect, socket_with};
 use rustix::process::getppid;
 use std::collections::BTreeSet;
 use std::ffi::OsString;
-use std::io::{self, Read, Write, stdin};
-use std::net::Shutdown;
-use std::os::linux::net::SocketAddrExt;
-use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
+use std::io::{self, Read, stdin};
 use std::path::{Component, Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -28,8 +25,7 @@ const RECORD_BYTES_MAX: usize = 1 << 18;
 const WAIT_MAX: Duration = Duration::from_secs(12);
 const POLL: Duration = Duration::from_millis(20);
 
-/// How long a mount holds a program's first `open` for a reaper that does not answer.
-const NOTE_WAIT: Duration = Duration::from_secs(5);
+const LISTENER: &str = "attempt";
 
 /// The most links that one path may lead through, as in the kernel.
 const LINKS_MAX: usize = 40;
@@ -38,6 +34,8 @@ const LINKS_MAX: usize = 40;
 pub struct Needs {
     service: u64,
     folders: BTreeSet<OsString>,
+    /// Whether an attempt on this host has got as far as to start its workload.
+    pub has_started: bool,
 }
 
 impl Needs {
@@ -45,11 +43,12 @@ impl Needs {
     pub fn load(service: u64, paths: &[PathBuf]) -> io::Result<Self> {
         let mut record = vec![0; RECORD_BYTES_MAX];
         let bytes = rustix::io::pread(stdin(), &mut record[..], RECORD_OFFSET)?;
-        let own = decode::<(u64, _)>(&record[..bytes]).ok().filter(|(owner, _)| *owner == service);
+        let own = decode::<(u64, _, bool)>(&record[..bytes]).ok().filter(|(owner, ..)| *owner == service);
         if own.is_none() && bytes > 0 {
             rustix::fs::ftruncate(stdin(), RECORD_OFFSET)?;
         }
-        let mut needs = Self { service, folders: own.map(|(_, folders)| folders).unwrap_or_default() };
+        let (_, folders, has_started) = own.unwrap_or_default();
+        let mut needs = Self { service, folders, has_started };
         paths.iter().try_for_each(|path| needs.add(path)).map(|()| needs)
     }
 
@@ -58,10 +57,20 @@ impl Needs {
         let known = self.folders.len();
         self.folders.extend(volumes_around(&real)?.into_iter().map(Into::into));
         if self.folders.len() > known {
-            rustix::io::pwrite(stdin(), &encode(&(self.service, &self.folders)), RECORD_OFFSET)?;
+            self.save()?;
             rustix::fs::fdatasync(stdin())?;
         }
         Ok(())
+    }
+
+    fn save(&self) -> rustix::io::Result<usize> {
+        rustix::io::pwrite(stdin(), &encode(&(self.service, &self.folders, self.has_started)), RECORD_OFFSET)
+    }
+
+    /// Records that the workload starts. If that is lost, the next attempt only looks for stored mounts once more.
+    pub fn note_start(&mut self) {
+        self.has_started = true;
+        let _ = self.save();
     }
 
     /// Waits until every folder has a live volume, and then enters the working folder afresh.
@@ -85,7 +94,7 @@ impl Needs {
             }
             std::thread::sleep(POLL);
         }
-        if !self.folders.is_empty() {
+        if !self.folders.is_empty() || !outer().is_empty() {
             std::env::set_current_dir(working_folder)?;
         }
         Ok(())
@@ -93,24 +102,12 @@ impl Needs {
 
     /// Records, on another thread, the folders that mounts report. `counts` is asked about each mount's tenant.
     pub fn listen(mut self, counts: impl Fn(&str) -> bool + Send + 'static) -> io::Result<()> {
-        let listener = UnixListener::bind_addr(&SocketAddr::from_abstract_name(address(std::process::id()))?)?;
-        let mut hear = move |mut mount: UnixStream| {
-            if !rustix::net::sockopt::socket_peercred(&mount)?.uid.is_root() {
-                return Ok(());
-            }
-            let mut note = Vec::new();
-            mount.read_to_end(&mut note)?;
-            match decode::<(String, OsString)>(&note) {
-                Ok((tenant, folder)) if counts(&tenant) => self.add(folder.as_ref()),
-                _ => Ok(()),
-            }
-        };
-        let serve = move || {
-            for error in listener.incoming().flatten().filter_map(|mount| hear(mount).err()) {
-                cli::complain(&format!("cannot record that the task uses a mount: {error}"));
-            }
-        };
-        std::thread::Builder::new().spawn(serve).map(drop)
+        notes::listen(
+            LISTENER,
+            move |(tenant, folder): (String, OsString), _link| {
+                if counts(&tenant) { self.add(folder.as_ref()) } else { Ok(()) }
+            },
+        )
     }
 }
 
@@ -130,10 +127,9 @@ pub fn parents(path: &Path) -> Vec<PathBuf> {
     parents.filter(|parent| !parent.starts_with(&real)).collect()
 }
 
-/// The real paths of those `folders` that lie above `path`.
-pub fn folders_above(path: &Path, folders: &[PathBuf]) -> Vec<PathBuf> {
-    let parents = parents(path);
-    folders.iter().map(|it| resolve(it)).filter(|it| parents.iter().any(|parent| parent.starts_with(it))).collect()
+/// The real paths of those `folders` that lie at or above one of `paths`.
+pub fn folders_around(paths: &[PathBuf], folders: &[PathBuf]) -> Vec<PathBuf> {
+    folders.iter().map(|it| resolve(it)).filter(|it| paths.iter().any(|path| path.starts_with(it))).collect()
 }
 
 /// Follows the links in an absolute path, even those whose targets are missing.
@@ -156,21 +152,9 @@ fn resolve(path: &Path) -> PathBuf {
     real
 }
 
-fn address(reaper: u32) -> String {
-    format!("fatewire-attempt-{reaper}")
-}
-
 /// For a mount: tells the reaper above the `run` process `pid` that its program uses `folder`, and waits until that is
 /// recorded. It fails if the process is not a service's.
 pub fn note_use(pid: u32, tenant: &str, folder: &Path) -> io::Result<()> {
     let parent = fatewire_files::parent_of(pid).ok_or(io::ErrorKind::NotFound)?;
-    // The socket is made first, so that the timeout covers a listener that never accepts.
-    let mut reaper =
-        UnixStream::from(socket_with(AddressFamily::UNIX, SocketType::STREAM, SocketFlags::CLOEXEC, None)?);
-    reaper.set_write_timeout(Some(NOTE_WAIT))?;
-    reaper.set_read_timeout(Some(NOTE_WAIT))?;
-    connect(&reaper, &SocketAddrUnix::new_abstract_name(address(parent).as_bytes())?)?;
-    reaper.write_all(&encode(&(tenant, folder.as_os_str())))?;
-    reaper.shutdown(Shutdown::Write)?;
-    reaper.read(&mut [0]).map(drop)
+    notes::send(LISTENER, parent, &(tenant, folder.as_os_str()))?.read(&mut [0]).map(drop)
 }

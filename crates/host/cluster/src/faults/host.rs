@@ -24,6 +24,8 @@ pub struct Host {
     active: BTreeMap<usize, Fault>,
     /// The processes that have been sent SIGKILL, and may not have exited yet.
     killed: BTreeMap<String, Pid>,
+    /// The parts that were killed for good, and have not been seen running since.
+    left_dead: Parts,
     link_file: Option<File>,
     _lock: File,
 }
@@ -37,7 +39,14 @@ impl Host {
             Err(TryLockError::WouldBlock) => bail!("another `inject` or `chaos` is playing faults; wait for it to end"),
             other => other?,
         }
-        Ok(Self { config, active: BTreeMap::new(), killed: BTreeMap::new(), link_file: None, _lock: lock })
+        Ok(Self {
+            config,
+            active: BTreeMap::new(),
+            killed: BTreeMap::new(),
+            left_dead: Parts::new(),
+            link_file: None,
+            _lock: lock,
+        })
     }
 
     /// Applies a fault to this host's parts, and remembers it as `number`. It does not wait for killed processes to
@@ -45,11 +54,14 @@ impl Host {
     pub fn begin(&mut self, number: usize, fault: Fault) -> anyhow::Result<()> {
         self.active.insert(number, fault.clone());
         match &fault {
-            Fault::Kill { parts, .. } => {
+            Fault::Kill { parts, restart } => {
                 for name in self.local(parts) {
-                    if let Some(pid) = lock::holder(&self.config.folder, &name)? {
-                        self.killed.insert(name, pid);
+                    if let Some(pid) = lock::holder(&self.config.folder, &name)?
+                        && self.killed.insert(name.clone(), pid) != Some(pid)
+                    {
+                        self.left_dead.remove(&name);
                     }
+                    self.left_dead.extend((!restart).then_some(name));
                 }
                 self.signal(parts, Signal::KILL)
             }
@@ -78,7 +90,7 @@ impl Host {
         // Each step is tried even if an earlier one fails.
         let links = if has_links { self.publish_links() } else { Ok(()) };
         let resumed = self.signal(&(&paused - &still_paused), Signal::CONT);
-        links.and(resumed).and(self.start(&(&killed - &still_killed)))
+        links.and(resumed).and(self.start(&(&(&killed - &still_killed) - &self.left_dead)))
     }
 
     /// Waits until the killed processes have gone.

@@ -44,7 +44,7 @@ const READING_PER_TURN: Duration = Duration::from_millis(1);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(10);
 
 /// Runs one incarnation of the processor blade `name` on the calling thread.
-pub fn run(config: &Config, name: &str, emulator: &Arc<Emulator>) -> anyhow::Result<Exit> {
+pub fn run(config: &Config, name: &str, emulator: &Arc<Emulator>, on_sigterm: fn()) -> anyhow::Result<Exit> {
     let (part, authority) = (config.part(name)?, config.authority()?);
     let links = Listener::bind(part.bind).with_context(|| format!("cannot listen at {}", part.bind))?;
     let path = config.folder.socket(name);
@@ -60,6 +60,7 @@ pub fn run(config: &Config, name: &str, emulator: &Arc<Emulator>) -> anyhow::Res
     let (termination, raised) = UnixStream::pair()?;
     signal_hook::low_level::pipe::register(signal_hook::consts::SIGTERM, raised)?;
     driver.watch(&termination, TERMINATION, Interest::Read)?;
+    privileged_helpers::fail_orphans();
     let service_runner = ServiceRunner::new(config, part, authority.clone(), driver.mailbox())?;
     let clients = Clients::new(name, part.rack, authority);
     let mut processor = Processor::new(part.rack, config.controllers(), config.timing, join, clients);
@@ -95,6 +96,7 @@ pub fn run(config: &Config, name: &str, emulator: &Arc<Emulator>) -> anyhow::Res
                 }
                 LISTENER => accept(&listener, processor.host(), &driver, &mut events),
                 TERMINATION => {
+                    on_sigterm();
                     driver.unwatch(&termination)?;
                     events.push(HostEvent::Shutdown);
                 }

@@ -60,9 +60,18 @@ impl PrivilegedHelpers {
 /// Shuts down the file system of a mount that has gone without doing so. Its guard does that too, unless it was killed
 /// along with the mount.
 pub(super) fn fail_file_system(file_system: String) {
-    let fail = move || {
-        Command::new("/proc/self/exe").arg0("fatewire").args(["volume", "guard", "fail", &file_system]).output()
-    };
+    run_guard(vec!["fail".into(), file_system]);
+}
+
+/// Shuts down the file systems of mounts that were killed along with their guards and their processor blade.
+pub(super) fn fail_orphans() {
+    if rustix::process::geteuid().is_root() {
+        run_guard(vec!["fail-orphans".into()]);
+    }
+}
+
+fn run_guard(job: Vec<String>) {
+    let fail = move || Command::new("/proc/self/exe").arg0("fatewire").args(["volume", "guard"]).args(job).output();
     if let Err(error) = thread::Builder::new().name("fail_mount".into()).spawn(fail) {
         tracing::warn!(%error, "no thread is left to shut down a killed mount's file system");
     }

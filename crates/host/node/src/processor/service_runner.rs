@@ -130,6 +130,10 @@ impl ServiceRunner {
         command.args(["--tenant", &row.tenant, "--rack", &self.rack.to_string(), &row.name, &self.processor]);
         command.arg(workload_file(key)).env_clear().envs(row.launch.environment.iter().cloned());
         command.env("FATEWIRE_DIR", &self.cluster).env(CREDENTIALS_VARIABLE, key);
+        if matches!(job, Workload::Mount(..)) {
+            // The caller's may be gone by now.
+            command.env("TMPDIR", std::env::temp_dir());
+        }
         command.stdin(self.logs.open_lock(row)?).stdout(log.try_clone()?).stderr(log.try_clone()?);
         if process::geteuid().is_root() {
             chown(key, Some(uid), Some(gid))?;

@@ -1,0 +1,52 @@
+//! Carries a mount's note to a process of the task that uses it, through a socket that is named after that process.
+
+use crate::cli;
+use fatewire_wire::{decode, encode};
+use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType, connect, socket_with};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use std::io::{self, Read, Write};
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
+use std::time::Duration;
+
+/// How long a mount holds a program's first `open` for a process that does not answer.
+const WAIT: Duration = Duration::from_secs(5);
+
+fn address(role: &str, pid: u32) -> String {
+    format!("fatewire-{role}-{pid}")
+}
+
+/// Sends a note, and returns the connection on which the answer comes.
+pub fn send(role: &str, pid: u32, note: &impl Serialize) -> io::Result<UnixStream> {
+    // The socket is made first, so that the timeout covers a listener that never accepts.
+    let mut link = UnixStream::from(socket_with(AddressFamily::UNIX, SocketType::STREAM, SocketFlags::CLOEXEC, None)?);
+    link.set_write_timeout(Some(WAIT))?;
+    link.set_read_timeout(Some(WAIT))?;
+    connect(&link, &SocketAddrUnix::new_abstract_name(address(role, pid).as_bytes())?)?;
+    let note = encode(note);
+    link.write_all(&[&note.len().to_ne_bytes()[..], &note].concat()).map(|()| link)
+}
+
+/// Passes each note that root sends to `hear`, on another thread.
+pub fn listen<T: DeserializeOwned>(
+    role: &str,
+    mut hear: impl FnMut(T, UnixStream) -> io::Result<()> + Send + 'static,
+) -> io::Result<()> {
+    let listener = UnixListener::bind_addr(&SocketAddr::from_abstract_name(address(role, std::process::id()))?)?;
+    let mut receive = move |mut link: UnixStream| {
+        if !rustix::net::sockopt::socket_peercred(&link)?.uid.is_root() {
+            return Ok(());
+        }
+        let (mut length, mut note) = ([0; size_of::<usize>()], Vec::new());
+        link.read_exact(&mut length)?;
+        (&link).take(usize::from_ne_bytes(length) as u64).read_to_end(&mut note)?;
+        decode(&note).map_or(Ok(()), |note| hear(note, link))
+    };
+    let serve = move || {
+        for error in listener.incoming().flatten().filter_map(|link| receive(link).err()) {
+            cli::complain(&format!("cannot record that the task uses a mount: {error}"));
+        }
+    };
+    std::thread::Builder::new().name("notes".into()).spawn(serve).map(drop)
+}
