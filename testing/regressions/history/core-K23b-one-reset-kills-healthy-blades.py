@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: a reset of a blade's liveness link counts as a crash, with no second opinion
 """Every connection between the active switch's host and the memory blades' host is reset once, and new ones work at once.
 The rack takes that for a crash, and declares healthy blades dead.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: with heartbeats rarer than 0.4 s, a firewall's resets still count as crashes
 """Under a class with a heartbeat of 1 s, a firewall that rejects only the active switch still loses a mirrored region.
 
 The switch gives up a blade's liveness link 0.4 s after a missed heartbeat, but consults the standby only after two

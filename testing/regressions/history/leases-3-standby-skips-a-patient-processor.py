@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: after a short doubt, the standby pings a patient processor again only a heartbeat later
 """A task dies that a takeover would have saved, because the standby does not ping a processor with rare heartbeats.
 
 A blade pauses for 0.4 s, so the standby pings the processors, and then hangs up on them. Two seconds later the active

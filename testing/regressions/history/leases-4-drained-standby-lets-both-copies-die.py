@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: a drained standby does not take over from a switch whose page links are stalled
 """While one switch is drained, the other one's host starts to drop large packets, and a mirrored region is lost.
 
 The active switch reports the stall and asks to be replaced, but the drained standby, which reaches everybody, ignores

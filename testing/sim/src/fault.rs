@@ -58,6 +58,8 @@ pub enum Fault {
     Slow(Vec<PartIndex>, Vec<PartIndex>, Nanos),
     /// Some links between two parts break, and lose what is in flight.
     Reset(PartIndex, PartIndex),
+    /// Every link between the two parts breaks.
+    ResetAll(PartIndex, PartIndex),
     /// All links between the two parts that carry pages break. Their control links are not affected.
     ResetPageLinks(PartIndex, PartIndex),
     /// The controller's leader stands down.
@@ -86,7 +88,7 @@ impl Fault {
             Replace(it) => vec![*it],
             PowerLoss(parts) | Reboot(parts) | DisksLost(parts) => parts.clone(),
             Cut(a, b) | Split(a, b) | CutPageLinks(a, b) | Reject(a, b) | Slow(a, b, _) => [&a[..], b].concat(),
-            Reset(a, b) | ResetPageLinks(a, b) | SwapDisks(a, b) => vec![*a, *b],
+            Reset(a, b) | ResetAll(a, b) | ResetPageLinks(a, b) | SwapDisks(a, b) => vec![*a, *b],
             Rot(_) | RotPage(..) | ReadsFail(_) | Election | Drain(_) | PauseTask(_) => Vec::new(),
         }
     }
@@ -187,6 +189,7 @@ impl Rig {
             }
             Fault::PauseTask(task) => self.world.pause(self.tasks[task].process, self.random.random()),
             Fault::Reset(a, b) => self.world.reset_links(self.parts[a].site, self.parts[b].site, |_| true, 0.6),
+            Fault::ResetAll(a, b) => self.world.reset_links(self.parts[a].site, self.parts[b].site, |_| true, 1.0),
             Fault::ResetPageLinks(a, b) => {
                 self.world.reset_links(self.parts[a].site, self.parts[b].site, |lane| lane != Lane::Control, 1.0);
             }
@@ -259,13 +262,13 @@ impl Rig {
         }
     }
 
-    /// Submits the operator's command that declares the part's present incarnation dead.
     fn set_links(&mut self, from: &[PartIndex], to: &[PartIndex], set: fn(&mut World, SiteId, SiteId, bool), on: bool) {
         for (from, to) in pairs(from, to) {
             set(&mut self.world, self.parts[from].site, self.parts[to].site, on);
         }
     }
 
+    /// Submits the operator's command that declares the part's present incarnation dead.
     pub(crate) fn declare_dead(&mut self, part: PartIndex) {
         let part = self.parts[part].name.clone();
         let epoch = self.view().part_named(&part).map(|(_, row)| row.epoch).unwrap_or_default();

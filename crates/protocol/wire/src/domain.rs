@@ -55,7 +55,7 @@ pub struct Touch {
 /// The reason why a part is considered dead.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Verdict {
-    /// The part's link closed, or a dial to it was refused.
+    /// The part closed its link.
     #[error("its link closed")]
     LinkClosed,
     /// The part sent nothing for the whole of its silence timeout.

@@ -29,8 +29,8 @@ pub enum ToSwitch {
     /// The standby's answer to a [`Renewal`] that was relayed or that reports trouble. It travels by the same route as
     /// the renewal. The opinion is `None` until the standby has had time to ping every part.
     Opinion(SwitchEpoch, Option<Opinion>),
-    /// Opens a liveness link from the standby. The active switch echoes the message. After that the link carries
-    /// nothing, and its closing shows that the active switch has died.
+    /// Opens a liveness link from the other switch. The receiver echoes the message. After that the link carries
+    /// nothing, and its closing shows that the receiver has died.
     LivenessLink,
     /// A question from a controller replica or an operator, to which the switch replies with an [`Answer`].
     Ask(Question),
@@ -60,6 +60,9 @@ pub struct Renewal {
     pub unheard: Vec<Incarnation>,
     /// The active switch's timeouts, which differ from the standby's while the hosts take on a new round trip.
     pub timing: Timing,
+    /// Whether the active switch took over although it is drained, for a fault that a standby cannot see in itself. The
+    /// other switch would meet that fault again, so the drain is no reason for it to take over.
+    pub stands_in: bool,
 }
 
 /// The active switch's assessment of its own connectivity, which it reports to the standby.

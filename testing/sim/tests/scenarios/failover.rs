@@ -113,15 +113,11 @@ fn a_new_switch_neither_serves_nor_declares_until_the_old_lease_is_over() {
 #[test]
 fn the_old_switch_s_late_proposal_is_refused() {
     play(|it| {
+        it.fault(Fault::Split(vec![it.s0], vec![it.b]));
+        let cut = it.fault(Fault::Split(vec![it.s1], vec![it.b]));
+        assert!(it.rig.run_until_sent(2 * SECOND, "Declare").is_some());
         let late = it.fault(Fault::Cut(vec![it.s0], it.controllers()));
-        it.delay(it.s0, it.b);
-        // A reset breaks each link only with some probability, so several may be needed to hit the one that carries
-        // heartbeats.
-        let proposed = (0..20).any(|_| {
-            it.fault(Fault::Reset(it.s0, it.b));
-            it.rig.run_until_sent(5 * MILLISECOND, "Declare").is_some()
-        });
-        assert!(proposed);
+        it.lift(&cut);
         it.fault(Fault::Cut(it.controllers(), vec![it.s0]));
         it.fault(Fault::Drain(it.s0));
         it.await_takeover(it.s0);

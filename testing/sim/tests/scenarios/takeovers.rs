@@ -531,3 +531,118 @@ fn a_drained_standby_serves_for_as_long_as_that_saves_a_part() {
         it.settles_after(2);
     });
 }
+
+#[test]
+fn a_drained_standby_takes_over_from_a_switch_that_cannot_serve_and_hands_back_when_it_is_drained_again() {
+    let faults: [(fn(_, _) -> _, _); 2] =
+        [(Fault::CutPageLinks, PartKind::Memory), (Fault::Split, PartKind::Controller)];
+    for (fault, kind) in faults {
+        play(|it| {
+            let drain = Fault::Drain(*it.standby.last().unwrap());
+            it.fault(drain.clone());
+            it.rig.run_for(100 * MILLISECOND);
+            it.fault(fault(
+                vec![it.rig.active_switch()],
+                it.rig.parts(kind)[usize::from(kind == PartKind::Controller)..].to_vec(),
+            ));
+            it.all_write_within(6 * SECOND);
+            it.settles_after(1);
+            assert!(it.trouble().contains("is drained, but serves because the other switch could not reach"));
+            it.heal();
+            it.settles_after(1);
+            it.fault(drain);
+            it.settles_after(2);
+        });
+    }
+}
+
+fn patient(heartbeat: u64) -> Detect {
+    let heartbeat = Duration::from_secs(heartbeat);
+    Detect { heartbeat, silence: 3 * heartbeat, last_copy_grace: 20 * heartbeat }
+}
+
+fn assert_no_blade_died(it: &Fixture) {
+    let mut blades = [PartKind::Memory, PartKind::Processor].into_iter().flat_map(|kind| it.rig.parts(kind));
+    assert_eq!(blades.find(|part| it.rig.has_died(*part)), None);
+}
+
+#[test]
+fn a_firewall_kills_no_part_of_a_patient_class() {
+    for kind in [PartKind::Memory, PartKind::Processor] {
+        play(|it| {
+            it.rig.change_timeouts(patient(1));
+            it.rig.run_for(2 * SECOND);
+            it.fault(Fault::Reject(vec![it.rig.active_switch()], it.rig.parts(kind)));
+            it.settles_after(1);
+            assert_no_blade_died(it);
+        });
+    }
+}
+
+#[test]
+fn a_reset_of_every_link_to_a_blade_kills_nobody() {
+    play(|it| {
+        for switch in it.rig.parts(PartKind::Switch) {
+            for blade in it.rig.parts(PartKind::Memory) {
+                it.fault(Fault::ResetAll(switch, blade));
+            }
+        }
+        it.settles_after(0);
+        assert_no_blade_died(it);
+    });
+}
+
+#[test]
+fn a_last_copy_that_refuses_every_switch_has_its_grace() {
+    for fails_over in [false, true] {
+        play(|it| {
+            let (switches, blades) = (it.rig.parts(PartKind::Switch), it.rig.parts(PartKind::Memory));
+            it.fault(Fault::Reject(switches.clone(), blades.clone()));
+            for (switch, blade) in switches.iter().flat_map(|switch| blades.iter().map(move |blade| (switch, blade))) {
+                it.fault(Fault::ResetAll(*switch, *blade));
+            }
+            if fails_over {
+                it.fault(Fault::Crash(it.rig.active_switch()));
+            }
+            it.rig.run_for(15 * SECOND);
+            it.heal();
+            it.all_write_within(10 * SECOND);
+        });
+    }
+}
+
+#[test]
+fn a_switch_that_a_firewall_keeps_from_its_standby_too_gives_way() {
+    play(|it| {
+        let rejected = [it.rig.parts(PartKind::Memory), vec![*it.standby.last().unwrap()]].concat();
+        it.fault(Fault::Reject(vec![it.rig.active_switch()], rejected));
+        it.all_write_within(2 * SECOND);
+        it.settles_after(1);
+        assert_no_blade_died(it);
+    });
+}
+
+#[test]
+fn a_blade_that_crashes_with_the_switch_is_declared_dead_at_once() {
+    play(|it| {
+        let blade = it.rig.part("mem0");
+        it.fault(Fault::Crash(it.rig.active_switch()));
+        it.fault(Fault::Crash(blade));
+        assert!(it.rig.run_until(100 * MILLISECOND, |rig| rig.has_died(blade)));
+    });
+}
+
+#[test]
+fn a_standby_pings_a_patient_processor_in_each_doubt() {
+    play(|it| {
+        it.rig.change_timeouts(patient(10));
+        it.rig.run_for(11 * SECOND);
+        let doubt = Fault::Cut(vec![it.rig.active_switch()], it.all_but(&[]));
+        it.rig.inject(&doubt);
+        it.rig.run_for(80 * MILLISECOND);
+        it.rig.lift(&doubt);
+        it.rig.run_for(2 * SECOND);
+        it.fault(Fault::Drain(it.rig.active_switch()));
+        assert!(it.rig.run_until(500 * MILLISECOND, |rig| rig.view().active.unwrap().epoch.0 > 1));
+    });
+}

@@ -29,7 +29,7 @@ use fatewire_wire::command::Outcome;
 use fatewire_wire::controller::RequestId;
 use fatewire_wire::derived::Survey;
 use fatewire_wire::domain::{Cause, Domain, Edge, Seeds, Touch, Verdict};
-use fatewire_wire::switch::{Answer, Health, Opinion, Question, ToProcessor, ToSwitch};
+use fatewire_wire::switch::{Answer, Condition, Health, Opinion, Question, ToProcessor, ToSwitch};
 use fatewire_wire::view::{Change, Detect, MappingRow, PartKind, RegionState, TaskRow, TaskState, Update, View};
 use fatewire_wire::{Event, Incarnation, Io, Lane, LinkId, Malformed, PipelineId, SwitchEpoch, TaskId, Time};
 use std::collections::{BTreeMap, BTreeSet};
@@ -76,16 +76,16 @@ impl ActiveRole {
     /// Takes over, with what this switch has learned about its predecessor as the `standby`.
     pub fn begin(now: Time, base: &mut Base, epoch: SwitchEpoch, standby: &Standby, io: &mut impl Io<Mail>) -> Self {
         tracing::info!(switch_epoch = %epoch, "promoted");
-        let (view, inherited) = (base.uplink.view(), standby.timing(base));
+        let view = base.uplink.view();
         base.tables.begin_switch_epoch(epoch);
         base.watch.begin_switch_epoch(epoch, io);
         Self {
             epoch,
             began: now,
-            lease: Lease::new(now, base, epoch, inherited),
+            lease: Lease::new(now, base, epoch, standby),
             second_opinion: SecondOpinion::default(),
-            stalls: Stalls::new(base, standby.was_told_of_stall()),
-            processors: Processors::inherit(view, inherited.slack()),
+            stalls: Stalls::new(base, standby.last_report() == Some(Condition::Stalled)),
+            processors: Processors::inherit(view, standby.timing(base).slack()),
             groups: Groups::inherit(view, epoch, io),
             declaration: Declaration::default(),
             scrubs: Scrubs::default(),
@@ -307,7 +307,7 @@ impl ActiveRole {
         };
         seeds.parts.retain(|incarnation, verdict| match verdict {
             Verdict::Silent => !is_doubtful(incarnation),
-            // A firewall that rejects this switch alone also closes and refuses its links.
+            // A firewall that rejects this switch alone also closes a processor's link.
             Verdict::LinkClosed => {
                 base.watch.has_crashed(incarnation.part) || !self.second_opinion.defers(base, *incarnation)
             }

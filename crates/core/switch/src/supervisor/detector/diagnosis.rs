@@ -37,6 +37,12 @@ fn describe(now: Time, base: &Base, lease: &Lease, second_opinion: &SecondOpinio
         }),
         (lease.isolation.lacks_majority(base) && !lease.is_slow(base))
             .then(|| format!("no controller majority answers {me}")),
+        lease.stands_in.then(|| {
+            format!(
+                "{me} is drained, but serves because the other switch could not reach the blades or the controller; \
+                 mend that, and undrain and drain {me} to hand back"
+            )
+        }),
         (!missed.is_empty())
             .then(|| format!("{me} is drained, but serves on while the standby does not hear {}", missed.join(", "))),
         names(Some(true)).map(|parts| format!("{me} is cut off from {parts}, which the standby hears")),

@@ -1,12 +1,15 @@
 //! A liveness link: an idle connection to a part, which closes as soon as the part's process is killed. It reveals a
 //! crash much sooner than missed heartbeats do.
+//!
+//! Only an orderly close counts, because only the part's own kernel can make one. Resets, refusals and timeouts may all
+//! be the network's doing.
 
 use crate::Mail;
 use fatewire_wire::blade::ToBlade;
 use fatewire_wire::redial::{Backoff, Redial};
 use fatewire_wire::switch::ToSwitch;
 use fatewire_wire::view::{PartKind, PartRow};
-use fatewire_wire::{Event, Io, Lane, SwitchEpoch, Time};
+use fatewire_wire::{Closure, Event, Io, Lane, SwitchEpoch, Time};
 use std::time::Duration;
 
 const BACKOFF: Backoff = Backoff::Fixed(Duration::from_millis(100));
@@ -14,11 +17,10 @@ const BACKOFF: Backoff = Backoff::Fixed(Duration::from_millis(100));
 #[derive(Default)]
 pub struct LivenessLink {
     pub redial: Redial,
-    /// Whether the part has answered on the current link. Only the closing of an established link is evidence of a crash, and a
-    /// failed dial is not.
-    pub established: bool,
-    /// Whether an established link has closed, and no new one has been established since.
-    pub cut: bool,
+    /// Whether the part has answered on the current link.
+    established: bool,
+    /// Whether the part has closed an established link in order, and no new one has been established since.
+    pub ended: bool,
 }
 
 impl LivenessLink {
@@ -33,21 +35,15 @@ impl LivenessLink {
         }
     }
 
-    /// Closes the link, which is no evidence of a crash.
-    pub fn close(&mut self, io: &mut impl Io<Mail>) {
-        self.redial.close(io);
-        self.established = false;
-    }
-
     /// Handles an event on the link. Any frame means that the link is established.
     pub fn handle(&mut self, now: Time, event: &Event<'_, Mail>) {
-        if let Event::Closed { .. } = event {
+        if let Event::Closed { closure, .. } = event {
             self.redial.failed(now, BACKOFF);
-            self.cut |= self.established;
+            self.ended |= self.established && *closure == Closure::Ended;
             self.established = false;
         } else {
             self.established = true;
-            self.cut = false;
+            self.ended = false;
         }
     }
 }

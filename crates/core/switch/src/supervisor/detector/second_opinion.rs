@@ -100,14 +100,13 @@ impl SecondOpinion {
         let parts = || parts().map(|(peer, row, quiet)| (peer, row, processors.lag(peer.incarnation).max(quiet)));
         let overdue = || parts().filter(|(_, row, quiet)| base.watch.is_overdue(row, *quiet));
         self.unheard = overdue().map(|(peer, ..)| peer.incarnation).collect();
-        let is_there = |standby: &(&Peer, _, Duration)| !standby.0.refused && standby.2 < fresh_for;
+        let is_there = |standby: &(&Peer, _, Duration)| !standby.0.has_crashed() && standby.2 < fresh_for;
         let standby = base.watch.peers(view).find(|(_, row, _)| row.kind == PartKind::Switch);
         let has_standby = !self.unheard.is_empty() && standby.as_ref().is_some_and(is_there);
         let opinion = self.latest.as_ref().filter(|(at, _)| has_standby && clock.since(*at) < fresh_for);
         self.awaited = has_standby && opinion.is_none();
 
-        let hears_more =
-            |it: &&Opinion| it.can_serve && it.heard.iter().any(|incarnation| self.unheard.contains(incarnation));
+        let hears_more = |it: &&Opinion| it.heard.iter().any(|incarnation| self.unheard.contains(incarnation));
         let Some(opinion) = opinion.map(|(_, opinion)| opinion).filter(hears_more) else {
             self.better_since = None;
             self.gives_way = false;
@@ -136,6 +135,7 @@ impl SecondOpinion {
             parts().filter(|(peer, ..)| is_heard(peer)).map(|(_, row, _)| row.address.ip()).collect();
         let mut lost = overdue().filter(|(peer, ..)| opinion.heard.contains(&peer.incarnation));
         self.gives_way = is_confirmed
+            && opinion.can_serve
             && lost.any(|(peer, row, quiet)| {
                 !heard_hosts.contains(&row.address.ip())
                     || quiet.min(base.watch.quiet_to_pipelines(peer)) >= row.detect.silence

@@ -5,14 +5,12 @@
 //! replaced. Its successor blames the blades if it meets the same stall, so the two cannot keep replacing each other.
 
 use super::second_opinion::{Loss, Parts, SecondOpinion};
+use super::suspects::lane_silences;
 use crate::supervisor::Base;
 use crate::supervisor::processors::Processors;
 use fatewire_wire::{Incarnation, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
-
-/// A page link is stalled when it has owed an answer for this many silence timeouts.
-const SILENCES_UNTIL_STALLED: u32 = 4;
 
 /// How long the standby gets to take over, after which the declarations go ahead.
 const TAKEOVER_ALLOWANCE: Duration = Duration::from_secs(3);
@@ -47,7 +45,8 @@ impl Stalls {
         let (clock, unheard) = (base.watch.clock(), second_opinion.unheard());
         let is_stalled = |(blade, wait): &(&Incarnation, &Duration)| {
             let Some(row) = base.uplink.view().alive(**blade) else { return false };
-            **wait >= row.detect.silence * SILENCES_UNTIL_STALLED + base.timing.slack()
+            // The takeover is tried one silence timeout before the blade would be declared dead.
+            **wait >= row.detect.silence * (lane_silences(row.kind) - 1) + base.timing.slack()
                 && self.tried_until + **wait <= clock
                 && !unheard.contains(blade)
         };

@@ -1,8 +1,10 @@
 //! Decides from the detector's evidence which parts are to be declared dead.
 //!
-//! A closed link is strong evidence, and silence is weak evidence. A blade with the last copy of some mirrored memory
-//! is declared dead only if its death is certain, or after a long grace period. For that purpose, a copy on another
-//! blade that is also in doubt does not count.
+//! A blade or the standby dies only of its own act or its own silence. Its acts are to report a failure, to join again
+//! and to close its liveness link. A link that is reset or refused counts for nothing, since a firewall does that too.
+//!
+//! A blade with the last copy of some mirrored memory is declared dead only if its death is certain, or after a long
+//! grace period. For that purpose, a copy on another blade that is also in doubt does not count.
 
 use crate::supervisor::Base;
 use crate::supervisor::processors::Processors;
@@ -18,11 +20,16 @@ use std::time::Duration;
 const LANE_SILENCES_MEMORY: u32 = 5;
 const LANE_SILENCES_STORAGE: u32 = 20;
 
+/// The number of silence timeouts after which a blade of this kind is declared dead for a quiet data lane.
+pub fn lane_silences(kind: PartKind) -> u32 {
+    if kind == PartKind::Storage { LANE_SILENCES_STORAGE } else { LANE_SILENCES_MEMORY }
+}
+
 #[derive(Default)]
 pub struct Suspects {
     /// The parts to be declared dead, each with the reason.
     pub verdicts: BTreeMap<Incarnation, Verdict>,
-    /// The parts in `verdicts`, those already proposed, and those that have hung up or been quiet for half of their
+    /// The parts in `verdicts`, those already proposed, and those that have crashed or been quiet for half of their
     /// silence timeout.
     pub doubted: BTreeSet<Incarnation>,
 }
@@ -49,26 +56,24 @@ impl Suspects {
         let mut uncertain = Vec::new();
         for (peer, row, quiet) in base.watch.peers(view) {
             let quiet = quiet.min(base.watch.quiet_to_pipelines(peer));
-            let lane_silences =
-                if row.kind == PartKind::Storage { LANE_SILENCES_STORAGE } else { LANE_SILENCES_MEMORY };
             let lane_quiet = unanswered.get(&peer.incarnation).copied().unwrap_or_default();
             let silence = row.detect.silence + base.timing.slack();
-            let has_left = processors.has_left(now, peer.incarnation) && quiet >= silence / 2;
+            // The standby is asked only about overdue parts.
+            let has_left =
+                processors.has_left(now, peer.incarnation) && base.watch.is_overdue(row, quiet) && quiet >= silence / 2;
             let certain = match (&row.state, &peer.failed) {
                 (_, Some(reason)) => Some(Verdict::Failed(reason.clone())),
                 (PartState::Condemned(verdict), _) => Some(verdict.clone()),
-                _ => ((peer.refused && !peer.is_vouched_for()) || has_left).then_some(Verdict::LinkClosed),
+                _ => ((peer.has_crashed() && peer.refused) || has_left).then_some(Verdict::LinkClosed),
             };
-            let weighed = quiet.max(lane_quiet / lane_silences);
-            if certain.is_some() || peer.hung_up() || weighed >= silence / 2 {
+            let weighed = quiet.max(lane_quiet / lane_silences(row.kind));
+            if certain.is_some() || peer.has_crashed() || weighed >= silence / 2 {
                 suspects.doubted.insert(peer.incarnation);
             }
             let spent_grace = quiet.max(lane_quiet).min(sound_for) >= row.detect.last_copy_grace + base.timing.slack();
             match certain {
                 Some(verdict) => _ = suspects.verdicts.insert(peer.incarnation, verdict),
-                None if peer.hung_up() && !peer.is_vouched_for() => {
-                    uncertain.push((peer.incarnation, Verdict::LinkClosed, spent_grace))
-                }
+                None if peer.has_crashed() => uncertain.push((peer.incarnation, Verdict::LinkClosed, spent_grace)),
                 None if weighed >= silence => uncertain.push((peer.incarnation, Verdict::Silent, spent_grace)),
                 None => {}
             }

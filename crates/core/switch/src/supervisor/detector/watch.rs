@@ -16,8 +16,8 @@ use std::time::Duration;
 /// The longest that the supervisor sleeps, so that it notices promptly when a silence timeout expires.
 const SLEEP_MAX: Duration = Duration::from_millis(100);
 
-/// The first `QUICK_REDIALS` dials after a part's link closes follow each other this quickly. A refused dial shows that
-/// the part has crashed, and a successful one that only the link broke.
+/// The first `QUICK_REDIALS` dials after a part's link closes follow each other this quickly. A refused dial confirms
+/// a crash, and a successful one shows that only the link broke.
 const REDIAL_SOON: Duration = Duration::from_millis(1);
 const QUICK_REDIALS: u32 = 4;
 
@@ -25,7 +25,7 @@ const QUICK_REDIALS: u32 = 4;
 /// partition heals, TCP's back-off could keep the old link stalled for as long as the partition lasted.
 const STALE_AFTER: Duration = Duration::from_secs(3);
 
-/// A link that closes when its part's heartbeat is this late, plus the network's slack, is no evidence of a crash. In a
+/// A processor's link that closes when its heartbeat is this late, plus the network's slack, is no evidence of a crash. In a
 /// partition, either end may give the link up.
 const SILENT_AFTER: Duration = Duration::from_millis(400);
 
@@ -50,10 +50,8 @@ pub struct Peer {
     expected_at: Time,
     /// When the part last sent a frame to any pipeline, on the detector's clock.
     sent_pages_at: Time,
-    /// Whether the part's link has closed since the part was last heard from.
-    hung_up: bool,
     liveness_link: LivenessLink,
-    /// Whether the last dial was refused, which means that nothing listens at the part's address.
+    /// Whether the last dial was refused, because nothing listens at the part's address or because a firewall says so.
     pub refused: bool,
     /// The reason that the part gave, if it has reported its own failure.
     pub failed: Option<String>,
@@ -73,15 +71,9 @@ pub struct Peer {
 }
 
 impl Peer {
-    /// Whether the part's heartbeat link or liveness link has closed, and has not been established again.
-    pub fn hung_up(&self) -> bool {
-        self.hung_up || self.liveness_link.cut
-    }
-
-    /// Whether the part's liveness link is open. A crash closes that link first, so until then it is the network that
-    /// resets or refuses the other links.
-    pub fn is_vouched_for(&self) -> bool {
-        self.liveness_link.established
+    /// Whether the part has closed its liveness link, which is what a crash does.
+    pub fn has_crashed(&self) -> bool {
+        self.liveness_link.ended
     }
 
     /// Changes the interval between heartbeats. A shorter one comes with shorter timeouts, which must not be measured
@@ -99,10 +91,6 @@ impl Peer {
         if let Some(sent) = self.unanswered.pop_front() {
             self.round_trip = now.since(sent);
         }
-    }
-
-    fn is_silent(&self, clock: Time, slack: Duration) -> bool {
-        clock.since(self.expected_at) >= SILENT_AFTER + slack
     }
 
     fn record_heard(&mut self, clock: Time) {
@@ -184,6 +172,7 @@ impl Watch {
                 peer.redial.close(io);
                 peer.greeted = false;
                 peer.asked_at = None;
+                peer.due = peer.redial.next_dial();
             }
         }
     }
@@ -210,7 +199,6 @@ impl Watch {
             heartbeat,
             expected_at: self.clock.now(),
             sent_pages_at: Time(0),
-            hung_up: false,
             liveness_link: LivenessLink::default(),
             refused: false,
             failed: None,
@@ -241,14 +229,15 @@ impl Watch {
         }
     }
 
-    /// Discards all evidence and closes all links, because this switch has been promoted. New links to blades present
-    /// `switch_epoch`.
+    /// Starts afresh, because this switch has been promoted. New links to blades present `switch_epoch`. Only the
+    /// liveness links stay, which show the blades that crashed together with the last switch.
     pub fn begin_switch_epoch(&mut self, switch_epoch: SwitchEpoch, io: &mut impl Io<Mail>) {
         self.switch_epoch = switch_epoch;
         self.pings_processors = false;
-        for (part, old) in std::mem::take(&mut self.peers) {
-            self.peers.insert(part, self.fresh(old.incarnation, old.heartbeat));
-            old.close(io);
+        for (part, mut old) in std::mem::take(&mut self.peers) {
+            old.redial.close(io);
+            self.peers
+                .insert(part, Peer { liveness_link: old.liveness_link, ..self.fresh(old.incarnation, old.heartbeat) });
         }
     }
 
@@ -271,16 +260,11 @@ impl Watch {
 
     /// Whether the part has been quiet for so long that the closing of its link says nothing more.
     pub fn is_silent(&self, part: PartId) -> bool {
-        self.peers.get(&part).is_some_and(|peer| peer.is_silent(self.clock.now(), self.slack))
+        self.peers.get(&part).is_some_and(|peer| self.clock.now().since(peer.expected_at) >= SILENT_AFTER + self.slack)
     }
 
-    /// Whether the part's liveness link has closed, which is what a crash does.
     pub fn has_crashed(&self, part: PartId) -> bool {
-        self.peers.get(&part).is_some_and(|peer| peer.liveness_link.cut)
-    }
-
-    pub fn hung_up(&self, part: PartId) -> bool {
-        self.peers.get(&part).is_some_and(Peer::hung_up)
+        self.peers.get(&part).is_some_and(Peer::has_crashed)
     }
 
     /// Records that a frame has arrived directly from `part`.
@@ -289,7 +273,6 @@ impl Watch {
         peer.record_heard(self.clock.now());
         peer.greeted = true;
         peer.redial.answered();
-        peer.hung_up = false;
         peer.refused = false;
         peer.asked_at = None;
         if std::mem::take(&mut peer.stale) {
@@ -328,7 +311,7 @@ impl Watch {
     /// Records that a link which this switch dialled to `part` has closed, or was `refused`.
     pub fn closed(&mut self, part: PartId, refused: bool) {
         let Some(peer) = self.peers.get_mut(&part) else { return };
-        peer.hung_up |= std::mem::take(&mut peer.greeted) && !peer.is_silent(self.clock.now(), self.slack);
+        peer.greeted = false;
         peer.refused = refused;
     }
 
@@ -415,17 +398,7 @@ impl Watch {
         for (part, peer) in &mut self.peers {
             let row = &view.parts[part];
             self.clock.confirm(peer.heard_at + row.detect.silence / 2);
-            // Liveness links cover the crashes that must be noticed at once: a blade's by the active switch, and the
-            // active switch's by the standby.
-            let urgent = if self.switch_epoch.0 == 0 {
-                view.active.is_some_and(|it| it.switch == peer.incarnation)
-            } else {
-                is_blade(row)
-            };
-            if peer.is_silent(self.clock.now(), self.slack) {
-                // If the part's end timed out, the link would be reset when the part is back.
-                peer.liveness_link.close(io);
-            } else if urgent && peer.greeted {
+            if peer.greeted && row.kind != PartKind::Processor {
                 peer.liveness_link.keep(now, row, self.switch_epoch, io);
             }
             if !(is_blade(row) || self.pings_processors && row.kind == PartKind::Processor) {
@@ -434,7 +407,6 @@ impl Watch {
             if peer.due <= now {
                 let clock = self.clock.now();
                 if peer.asked_at.take_if(|at| clock.since(*at) >= self.stale_after).is_some() {
-                    // The switch closes this link itself, so `hung_up` is not set.
                     peer.redial.close(io);
                     peer.greeted = false;
                     peer.stale = true;

@@ -6,6 +6,7 @@
 //! majority knows.
 
 use super::lease_length::{self, LeaseLength};
+use super::standby::Standby;
 use crate::Mail;
 use crate::supervisor::Base;
 use crate::supervisor::detector::isolation::Isolation;
@@ -38,6 +39,8 @@ pub struct Lease {
     switch_epoch: SwitchEpoch,
     /// The longest timeouts that an earlier switch is known to have had.
     inherited: Timing,
+    /// See [`Renewal::stands_in`].
+    pub stands_in: bool,
     /// The time by which all leases of earlier switches have expired, once it is known.
     starts_at: Option<Time>,
     /// The time of the latest request that anyone has granted.
@@ -55,14 +58,15 @@ pub struct Lease {
 }
 
 impl Lease {
-    pub fn new(now: Time, base: &Base, switch_epoch: SwitchEpoch, inherited: Timing) -> Self {
+    pub fn new(now: Time, base: &Base, switch_epoch: SwitchEpoch, standby: &Standby) -> Self {
         Self {
             isolation: Isolation::new(now, base),
             length: LeaseLength::default(),
             timely_at: base.watch.clock(),
             relay_at: now,
             switch_epoch,
-            inherited,
+            inherited: standby.timing(base),
+            stands_in: matches!(standby.last_report(), Some(Condition::Stalled | Condition::NoMajority)),
             starts_at: None,
             granted: None,
             published: Time(0),
@@ -173,7 +177,8 @@ impl Lease {
         stalls: &Stalls,
         io: &mut impl Io<Mail>,
     ) -> Time {
-        let active = base.uplink.view().active.expect("this switch is the active one");
+        let (active, me) = base.uplink.view().active_switch().expect("this switch is the active one");
+        self.stands_in &= me.drained;
         let length = base.timing.switch_lease();
         if self.starts_at.is_none() && base.uplink.majority_knows(self.switch_epoch) {
             let length = lease_length::longest(active, self.inherited);
@@ -185,9 +190,9 @@ impl Lease {
             self.renew_at = now + length / RENEWALS;
             self.find_standby(now, base, io);
             let condition = match second_opinion.condition() {
-                _ if self.is_slow(base) => Condition::Slow,
                 Condition::CutOff => Condition::CutOff,
                 _ if stalls.gives_way() => Condition::Stalled,
+                _ if self.is_slow(base) => Condition::Slow,
                 _ if self.isolation.lacks_majority(base) => Condition::NoMajority,
                 other => other,
             };
@@ -197,6 +202,7 @@ impl Lease {
                 condition,
                 unheard: second_opinion.unheard().iter().copied().collect(),
                 timing: base.timing,
+                stands_in: self.stands_in,
             });
             let standby_is_late = self.standby.is_none() || self.owed.is_some();
             if probe || standby_is_late {

@@ -143,9 +143,9 @@ impl Standby {
         self.contact.as_ref().map_or(base.timing, |contact| contact.renewal.timing.max(base.timing))
     }
 
-    /// Whether the active switch's last report was of a stall.
-    pub fn was_told_of_stall(&self) -> bool {
-        self.contact.as_ref().is_some_and(|contact| contact.renewal.condition == Condition::Stalled)
+    /// The condition that the active switch reported last.
+    pub fn last_report(&self) -> Option<Condition> {
+        Some(self.contact.as_ref()?.renewal.condition)
     }
 
     fn keep_probing(&mut self, now: Time, clock: Time) {
@@ -212,19 +212,20 @@ impl Standby {
         };
         let quick_for = self.quick_since.map_or(Duration::ZERO, |at| base.watch.clock().since(at));
         let is_better = |span: Duration| span.min(quick_for) >= WORSE_FOR + base.timing.slack() && hears_as_much();
+        let stands_in = contact.is_some_and(|contact| contact.renewal.stands_in);
         match reported {
-            // Even a drained switch serves to save a part. It hands back once the other one hears as much.
+            // Even a drained switch serves to save a part, or to end an outage.
             Some((Condition::CutOff, _)) if is_quick => return Some(Reason::CutOff),
-            _ if drained => {}
-            _ if row.drained && hears_as_much() => return Some(Reason::Drained),
             Some((Condition::NoMajority, span)) if is_better(span) => return Some(Reason::NoMajority),
             Some((Condition::Stalled, span)) if is_better(span) => return Some(Reason::Stalled),
+            _ if drained => {}
+            Some(_) if !stands_in && row.drained && hears_as_much() => return Some(Reason::Drained),
             Some((Condition::Slow, span)) if span >= SLOW_FOR && is_quick && hears_as_much() => {
                 return Some(Reason::Slow);
             }
             _ => {}
         }
-        let hung_up = contact.is_some_and(|contact| contact.hung_up) || base.watch.hung_up(active.switch.part);
+        let hung_up = contact.is_some_and(|contact| contact.hung_up) || base.watch.has_crashed(active.switch.part);
         let has_stopped = contact.is_some() && is_quick && quiet >= self.timing(base).switch_silence();
         let is_gone = hung_up || has_stopped || quiet >= silence;
         ((is_gone && hears_blades) || quiet >= silence * SILENCES_UNTIL_FORCED_TAKEOVER).then_some(Reason::Gone)
