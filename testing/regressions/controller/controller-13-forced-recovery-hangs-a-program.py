@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: forced recovery hangs a program
 """A recovery that forgets the growth of a program's private region leaves the program waiting for ever.
 
 ctl2 is down while the program grows. Then ctl0 and ctl1 are lost with their disks, and all three are started.

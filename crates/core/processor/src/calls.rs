@@ -103,9 +103,9 @@ impl<H: Host> Processor<H> {
                 return Err(too_many_mappings());
             }
             Call::Grow { pages, lanes } => {
-                self.propose(now, Command::Grow { task: id, pages, lanes }, Proposal::Attach(id))
+                self.propose(now, Command::Grow { task: id, pages, lanes }, Proposal::Growth(id))
             }
-            Call::Shrink(pages) => self.propose(now, Command::Shrink { task: id, pages }, Proposal::Attach(id)),
+            Call::Shrink(pages) => self.shrink(now, id, pages),
             Call::Unmap(mapping) => {
                 self.propose(now, Command::Unmap { task: id, mapping }, Proposal::Unmap(id, mapping))
             }
@@ -230,6 +230,7 @@ impl<H: Host> Processor<H> {
             control_page,
             cells: Vec::new(),
             has_private: admission.private.is_some(),
+            grown: Vec::new(),
             stage: Stage::Running,
             holds: 0,
             forgotten: false,
@@ -331,7 +332,7 @@ impl<H: Host> Processor<H> {
         }
     }
 
-    fn crash(&mut self, now: Time, id: TaskId, cause: Cause) {
+    pub(crate) fn crash(&mut self, now: Time, id: TaskId, cause: Cause) {
         let task = self.task(id);
         if task.stage != Stage::Running {
             return;

@@ -7,6 +7,7 @@
 mod calls;
 mod endings;
 mod fate;
+mod growth;
 mod host;
 mod machine;
 mod pending;

@@ -20,7 +20,7 @@ use fatewire_wire::domain::Cause;
 use fatewire_wire::machine::Exit;
 use fatewire_wire::processor::Answer;
 use fatewire_wire::switch::{ToProcessor, ToSwitch};
-use fatewire_wire::view::{Change, Detect, PartRow, TaskState, Update};
+use fatewire_wire::view::{Change, Detect, Extent, PartRow, TaskState, Update};
 use fatewire_wire::{
     Boot, Endpoint, Event, Identity, Incarnation, Io, LinkId, Machine, MapId, RackId, TaskId, Time, Timing, decode,
 };
@@ -30,6 +30,8 @@ use std::collections::{BTreeMap, BTreeSet};
 pub(crate) enum Proposal {
     Admit(Box<Admitting>),
     Attach(TaskId),
+    Growth(TaskId),
+    CheckGrowth(TaskId, Vec<Extent>),
     /// A call of this client, which is answered with `Done`.
     Call(ClientId),
     Unmap(TaskId, MapId),
@@ -187,6 +189,7 @@ impl<H: Host> Processor<H> {
                     TaskState::Running | TaskState::Condemned(_) => {}
                 },
                 Change::Service(id, row) => self.on_service_row(now, id, row),
+                Change::LeaptTo(_) => self.check_growth(now),
                 _ => {}
             }
         }
@@ -216,6 +219,8 @@ impl<H: Host> Processor<H> {
             }
             Some(Proposal::Call(client)) => self.answer(client, outcome.map(|_| fatewire_wire::local::Answer::Done)),
             Some(Proposal::Attach(id)) => self.mapping_answered(now, id, None, outcome),
+            Some(Proposal::Growth(id)) => self.growth_answered(now, id, outcome),
+            Some(Proposal::CheckGrowth(id, before)) => self.growth_checked(now, id, &before, outcome),
             Some(Proposal::Unmap(id, mapping)) => self.unmap_answered(now, id, mapping, outcome),
             Some(Proposal::Condemn(tasks)) => {
                 self.condemning = false;

@@ -6,6 +6,7 @@ use fatewire_wire::class::FailsOn;
 use fatewire_wire::command::TaskKind;
 use fatewire_wire::control_page::{Cell, ControlPage, Gauge, MAPPINGS_PER_TASK_MAX};
 use fatewire_wire::domain::{Edge, Touch};
+use fatewire_wire::view::Extent;
 use fatewire_wire::{LinkId, MapId, Time};
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
@@ -39,6 +40,8 @@ pub(crate) struct Task {
     pub cells: Vec<Option<MapId>>,
     /// Whether the task was admitted with a private region. If so, `Grow` needs no further cell.
     pub has_private: bool,
+    /// The extents that the task relies on, as of its last `Grow` or `Shrink`.
+    pub grown: Vec<Extent>,
     pub stage: Stage,
     /// How many times the task has been held. This is also the number of its latest hold.
     pub holds: u32,

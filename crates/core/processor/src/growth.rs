@@ -1,0 +1,70 @@
+//! Grows and shrinks tasks' private regions, and fails a task whose growth the controller has forgotten.
+//!
+//! A recovery of the controller can lose an extent that holds a program's pages. Requests for those pages would wait for
+//! ever, or read zeros once the region had grown again.
+
+use crate::Processor;
+use crate::host::Host;
+use crate::machine::Proposal;
+use crate::task::Stage;
+use fatewire_wire::command::{Command, Outcome, Refusal, Reply};
+use fatewire_wire::domain::Cause;
+use fatewire_wire::view::Extent;
+use fatewire_wire::{GroupId, TaskId, Time};
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+const FORGOTTEN: &str = "a recovery of the controller lost part of its memory";
+
+impl<H: Host> Processor<H> {
+    pub(crate) fn shrink(&mut self, now: Time, id: TaskId, pages: Range<u64>) {
+        self.task(id).grown.retain(|extent| extent.first < pages.start || pages.end < extent.end());
+        self.propose(now, Command::Shrink { task: id, pages }, Proposal::Growth(id));
+    }
+
+    /// Answers a task's `Grow` or `Shrink`.
+    pub(crate) fn growth_answered(&mut self, now: Time, id: TaskId, mut outcome: Outcome) {
+        if let (Ok(Reply::Attached(attachment)), Some(task)) = (&outcome, self.tasks.get_mut(&id)) {
+            if task.grown.iter().all(is_among(&attachment.extents)) {
+                task.grown.clone_from(&attachment.extents);
+            } else {
+                self.crash(now, id, Cause::Crashed(FORGOTTEN.into()));
+                outcome = Err(Refusal::Fenced(FORGOTTEN.into()));
+            }
+        }
+        self.mapping_answered(now, id, None, outcome);
+    }
+
+    /// Asks for the layout of each private region that has grown, after the controller has leapt.
+    pub(crate) fn check_growth(&mut self, now: Time) {
+        for id in self.tasks.keys().copied().collect::<Vec<_>>() {
+            self.check_growth_of(now, id);
+        }
+    }
+
+    fn check_growth_of(&mut self, now: Time, id: TaskId) {
+        if let Some(task) = self.tasks.get(&id).filter(|task| task.stage == Stage::Running && !task.grown.is_empty()) {
+            let check = Proposal::CheckGrowth(id, task.grown.clone());
+            self.propose(now, Command::Grow { task: id, pages: 0, lanes: 1 }, check);
+        }
+    }
+
+    /// The task had the extents `before` when the check began, and may have given some up since.
+    pub(crate) fn growth_checked(&mut self, now: Time, id: TaskId, before: &[Extent], outcome: Outcome) {
+        match (outcome, self.tasks.get(&id)) {
+            (Ok(Reply::Attached(attachment)), Some(task)) => {
+                let had = is_among(before);
+                if !task.grown.iter().filter(|extent| had(extent)).all(is_among(&attachment.extents)) {
+                    self.crash(now, id, Cause::Crashed(FORGOTTEN.into()));
+                }
+            }
+            (Err(Refusal::NoMajority(_) | Refusal::Busy(_)), _) => self.check_growth_of(now, id),
+            _ => {}
+        }
+    }
+}
+
+fn is_among(extents: &[Extent]) -> impl Fn(&Extent) -> bool + use<> {
+    let groups: BTreeSet<GroupId> = extents.iter().map(|extent| extent.group).collect();
+    move |extent| groups.contains(&extent.group)
+}
