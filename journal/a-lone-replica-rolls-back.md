@@ -15,3 +15,5 @@ The first fix committed in two phases. `redb` then trusts the one bit that selec
 **Cost.** A second flush for each commit of a lone replica.
 
 **Test.** The script `controller-4`, and `no_flipped_bit_in_the_byte_that_selects_the_last_commit_…`.
+
+The refusal first advised `controller replace`, which needs another replica. It names a backup instead, and the script checks that.

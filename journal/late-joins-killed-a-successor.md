@@ -11,3 +11,6 @@ Known as K27, shown by a model tester, and fixed by a model.
 **Cost.** A restarted switch joins in two commits. Controller replicas still join in one, since their rows fence nothing.
 
 **Tests.** `incarnations::the_last_requests_of_a_dead_process_do_not_condemn_its_successor`, and the script `controller-12`.
+
+**Controller replicas** were left out at first, as a model saw by reading. A dead replica's late join lost no data, but it took its successor's row, which then showed as
+`joining` until its next restart. Replicas name the epoch too, at one more commit for each start. `the_last_requests_of_a_dead_process_…` covers them.

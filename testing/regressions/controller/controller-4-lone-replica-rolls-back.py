@@ -22,6 +22,8 @@ def test():
         code, out, err = c.attempt("start", "ctl0")
         say("start exits", code, out.strip(), err)
         if "ctl0" not in c.pids():
+            if "controller replace" in err + c.log("ctl0"):
+                return True, "the replica advises `controller replace`, which needs another replica"
             return False, "the replica refuses to start"
         time.sleep(1)
         names = [it["name"] for it in c.status()["regions"]]

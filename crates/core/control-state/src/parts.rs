@@ -55,7 +55,7 @@ impl Rack {
         }
         // A delayed join from a dead process can arrive after its successor has joined, and must not condemn the
         // successor. So a join names the epoch that it replaces. Under earlier rules a blade had to ask twice instead.
-        let names_epoch = *kind != PartKind::Controller && self.follows(RULES_OF_PROTOCOL_3);
+        let names_epoch = self.follows(RULES_OF_PROTOCOL_3);
         if names_epoch && row.state != PartState::Dead && replacing != Some(row.epoch) {
             return Ok(Reply::Occupied(row.epoch));
         }

@@ -62,6 +62,12 @@ pub enum Error {
         /// The replica's name.
         name: String,
     },
+    /// The log cannot be read, and no other replica has one.
+    #[error(
+        "cannot use {0:?} ({1}), and there is no other replica; restore that file from a backup, or move it away to \
+         begin a new log, which knows no volumes"
+    )]
+    OnlyLog(PathBuf, DiskError),
     /// The log was written under other settings, and would replay differently under these.
     #[error("{0:?} was written under another topology: {1}; start this host from that topology, in a new folder")]
     Settings(PathBuf, charter::Difference),

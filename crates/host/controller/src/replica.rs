@@ -13,7 +13,7 @@ use fatewire_config::{Config, Part};
 use fatewire_control_state::Rack;
 use fatewire_control_state::query::{Answer, Description, Query};
 use fatewire_net::Credentials;
-use fatewire_wire::command::{Command, Join, Outcome, Refusal};
+use fatewire_wire::command::{Command, Join, Outcome, Refusal, Reply};
 use fatewire_wire::controller::{FromController, NotLeader, RequestId};
 use fatewire_wire::domain::Seeds;
 use fatewire_wire::switch::{self as to_switch, Question};
@@ -61,6 +61,7 @@ impl Replica {
         let path = config.data_dir(part).join(LOG_FILE);
         let unusable = |cause| match cause {
             DiskError::Settings(difference) => Error::Settings(path.clone(), difference),
+            cause if config.controllers().len() == 1 => Error::OnlyLog(path.clone(), cause),
             cause => Error::Log { path: path.clone(), cause, name: part.name.clone() },
         };
         let replica = Arc::new(Self {
@@ -152,29 +153,37 @@ impl Replica {
     /// leadership, and proposes [`Command::Tick`] if the rack needs one.
     async fn maintain(self: Arc<Self>, rack: RackId, group: Arc<Group>) {
         let me = self.credentials.identity();
-        let id = |serial| RequestId { client: self.join.boot.0, serial };
+        let mut id = RequestId { client: self.join.boot.0, serial: 1 };
+        let mut join = Command::Join(self.join.clone());
         loop {
-            let join = Command::Join(self.join.clone());
-            let joined = match group.propose(me.clone(), id(1), join.clone(), Time::NEVER, None).await {
+            let joined = match group.propose(me.clone(), id, join.clone(), Time::NEVER, None).await {
                 Err(NotLeader::Redirect(leader)) if let Some(leader) = self.peers.named(&leader) => {
                     let deadline = Instant::now() + self.peers.campaign();
-                    self.peers.request(leader, &Call::Propose(rack, id(1), join, Time::NEVER), deadline).await.ok()
+                    self.peers.request(leader, &Call::Propose(rack, id, join.clone(), Time::NEVER), deadline).await.ok()
                 }
                 outcome => outcome.ok(),
             };
             match joined {
                 None | Some(Err(Refusal::Busy(_))) => sleep(JOIN_RETRY).await,
                 Some(Err(refusal)) => break tracing::warn!(%rack, %refusal, "the rack does not list this replica"),
+                Some(Ok(Reply::Occupied(epoch))) => {
+                    join = Command::Rejoin { join: self.join.clone(), epoch };
+                    id.serial += 1;
+                }
                 Some(Ok(_)) => break,
             }
         }
-        for serial in 2.. {
+        for serial in id.serial + 1.. {
             sleep(fatewire_control_state::TICK).await;
             group.compact().await;
             group.review_leadership().await;
             group.forget_redirected();
             if group.wants_tick() {
-                drop(group.propose(Identity::Operator, id(serial), Command::Tick, Time::NEVER, None).await);
+                drop(
+                    group
+                        .propose(Identity::Operator, RequestId { serial, ..id }, Command::Tick, Time::NEVER, None)
+                        .await,
+                );
             }
         }
     }

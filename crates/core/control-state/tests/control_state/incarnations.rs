@@ -32,11 +32,16 @@ fn a_blade_rejoins_only_after_its_last_incarnation_is_declared_and_no_old_proces
 
 #[test]
 fn the_last_requests_of_a_dead_process_do_not_condemn_its_successor() {
-    for name in ["m0", "s1"] {
+    for name in ["m0", "s1", "c0"] {
         let mut rig = Rig::new();
-        let (delayed, epoch) = (rig.joining(name), rig.incarnation(name).epoch);
-        rig.kill(&[name]);
-        rig.join(name).unwrap();
+        if name == "c0" {
+            rig.join(name).unwrap();
+        }
+        let (delayed, epoch) = (Join { boot: Boot(u64::MAX), ..rig.joining(name) }, rig.incarnation(name).epoch);
+        if name != "c0" {
+            rig.kill(&[name]);
+        }
+        rig.ok(Command::Rejoin { join: rig.joining(name), epoch });
         let successor = rig.incarnation(name);
         for _ in 0..3 {
             for late in [Command::Join(delayed.clone()), Command::Rejoin { join: delayed.clone(), epoch }] {
@@ -44,6 +49,17 @@ fn the_last_requests_of_a_dead_process_do_not_condemn_its_successor() {
             }
         }
         assert_eq!(rig.rack.view().alive(successor).unwrap().state, PartState::Live);
+    }
+}
+
+#[test]
+fn in_an_old_log_only_the_second_join_of_one_process_condemns_a_live_blade() {
+    let mut rig = Rig::of_old_log(Shape::default(), &[1]);
+    let (live, first) = (rig.incarnation("m0"), rig.joining("m0"));
+    let second = Join { boot: Boot(u64::MAX), ..first.clone() };
+    for (join, condemns) in [(&first, false), (&second, false), (&first, false), (&first, true)] {
+        assert!(matches!(rig.send(Command::Join(join.clone())), Err(Refusal::Busy(_))));
+        assert_eq!(rig.rack.view().alive(live).unwrap().state != PartState::Live, condemns);
     }
 }
 
