@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: on one host, `up` keeps a rack's present number of switches
 """On one host, a switch is removed. `undrain` says that it is back in use, and `up` succeeds.
 
 The rack still has one switch, and no command gives it a second. A rack that is added later gets only one too, and is

@@ -77,7 +77,7 @@ impl Counts {
             bail!("there is no rack {rack}; racks count from 0, and --racks adds more");
         }
         let kinds = [
-            (PartKind::Switch, None, 2, ""),
+            (PartKind::Switch, Some(2), 2, ""),
             (PartKind::Memory, self.memory, 4, "--memory"),
             (PartKind::Storage, self.storage, 3, "--storage"),
             (PartKind::Processor, self.processors, 4, "--processors"),

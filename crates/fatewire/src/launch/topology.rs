@@ -247,6 +247,11 @@ fn check_change(old: &Config, new: &Config) -> anyhow::Result<()> {
             ensure!(!runs, "{name} runs, and the topology no longer has it; `fatewire remove {name}` first");
             continue;
         };
+        ensure!(
+            was.kind != PartKind::Controller || was.bind.port() == now.bind.port() || !runs,
+            "{name} runs on port {}, where commands could no longer reach it; `fatewire down` before `ports` changes",
+            was.bind.port()
+        );
         let (from, to) = (old.data_dir(was), new.data_dir(now));
         let is_filled = |path: &Path| path.read_dir().is_ok_and(|mut entries| entries.next().is_some());
         ensure!(
