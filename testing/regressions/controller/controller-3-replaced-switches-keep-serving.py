@@ -4,6 +4,7 @@
 Hosts a and b (a switch each, and a processor, a memory blade and a storage blade on a) are cut off from the three
 replicas and the other blades. The operator starts host b's switch on a spare machine. That switch takes over, and
 declares a's parts dead, and its tasks failed. Those tasks go on reading old data, and have writes acknowledged.
+If the new switch is refused, the operator turns host b off and declares its switch dead, as the refusal says.
 With CONTROL=1 the two old switches are cut off from each other too.
 """
 
@@ -38,17 +39,16 @@ def test():
         time.sleep(2)
         hosts.cut("ab", "n")
         hosts.write_topology(b="n")
-        up = subprocess.run(
-            hosts["n"].argv("up", "--detach", "--topology", hosts.root / "topology.toml", "--host", "b"),
-            capture_output=True,
-            timeout=60,
-            check=False,
-        )
-        if up.returncode and b"fatewire declare-dead b-r0-switch0" in up.stderr and not c.serving():
-            return False, "the new switch was refused, because the old one may still be running"
+        up = lambda: hosts["n"].attempt("up", "--detach", "--topology", hosts.root / "topology.toml", "--host", "b")
+        code, _, said = up()
+        if code and "fatewire declare-dead b-r0-switch0" in said and not c.serving():
+            say("the new switch was refused, because the old one may still be running")
+            hosts.cut_power("b")
+            c("declare-dead", "b-r0-switch0")
+            up()
         failed = lambda: any(t["name"] == "left" and t["state"] == "failed" for t in c.status()["tasks"])
         if not wait(failed, 40):
-            return False, "the new switch did not take over, so only one serves"
+            raise Setup("the new switch did not take over")
         if not write(right, NEW * 64, seconds=20):
             raise Setup("the new switch does not serve")
         say(
