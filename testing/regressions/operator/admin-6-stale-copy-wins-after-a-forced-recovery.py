@@ -1,9 +1,10 @@
 #!/usr/bin/python3
-# expected to fail: an empty member lets a stale one pass for current
+# variants: MODE=backup
 """A replica and a storage blade stop, as with their host. The volume gets other blades, and is written and flushed.
 
 After `down`, the other two replicas' logs are lost, so `up` goes on from the first one's. Every storage blade has its
 folder intact. The volume is `healthy`, with its old contents.
+With MODE=backup all three logs go back to that replica's, so that nothing shows that entries were lost.
 CONTROL=1 leaves that replica running, so the recovery forgets nothing.
 """
 
@@ -37,8 +38,10 @@ c("down")
 
 for name in ("ctl0", "ctl1"):
     shutil.rmtree(c.dir / "parts" / name)
+    if os.environ.get("MODE") == "backup":
+        shutil.copytree(c.dir / "parts/ctl2", c.dir / "parts" / name)
 c.up()
 is_healthy = c.healthy(15)
 got = c.reads("v") if is_healthy else "nothing"
 print(c("volume", "list"))
-verdict(isinstance(got, dict) and got != {"new": 256}, f"the volume reads {got}")
+verdict(got != {"new": 256}, f"the volume reads {got}")

@@ -14,7 +14,7 @@ use crate::state::{State, count, show};
 use crate::{CommandResult, Rack, invalid};
 use fatewire_wire::command::{Destination, Refusal};
 use fatewire_wire::domain::Cause;
-use fatewire_wire::view::{GroupRow, PartState};
+use fatewire_wire::view::{GroupRow, PartKind, PartState};
 use fatewire_wire::*;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -265,9 +265,11 @@ impl Rack {
     ) -> CommandResult {
         let row = self.group_at(id, epoch)?;
         let (region, mut former) = (row.region, holders(row).collect::<BTreeSet<_>>());
+        let may_have_moved = self.follows(RULES_OF_PROTOCOL_3) && self.view().may_have_moved(id);
+        let is_disk = |part| self.view().parts.get(part).is_some_and(|row| row.kind == PartKind::Storage);
         if row.floor.is_none()
             || members.is_empty()
-            || !members.iter().all(|incarnation| former.remove(&incarnation.part))
+            || !members.iter().all(|it| former.remove(&it.part) || (may_have_moved && is_disk(&it.part)))
         {
             return invalid("a volume's group can settle only on one or more of the blades that hold it");
         }

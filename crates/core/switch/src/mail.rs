@@ -89,6 +89,9 @@ pub(crate) struct Assignment {
     /// the incarnation in `row`.
     pub members: Vec<Holder>,
     pub rebuild_target: Option<Holder>,
+    /// The storage blades other than the members, if the row [may be outdated](fatewire_wire::view::View::may_have_moved).
+    /// A dead one is `None`.
+    pub outsiders: Vec<Option<Holder>>,
     /// The highest id of any mapping that could have used the group before this switch was promoted.
     pub inherited: MapId,
     /// Whether the group should send [`Message::Writers`]. After a failover, the supervisor needs it to learn which

@@ -407,6 +407,15 @@ impl View {
         Update { version: newer.version, last_id: newer.last_id, changes: changes.collect() }
     }
 
+    /// Whether `group` is a volume's, and nothing rules out a move whose record the controller has lost, in a recovery or
+    /// by going back to a backup. A member that has not restarted does, since it still has a current copy or none.
+    pub fn may_have_moved(&self, group: GroupId) -> bool {
+        self.groups.get(&group).is_some_and(|row| match row.floor {
+            Some(floor) if floor == Position::default() => group.0 <= self.leapt_to,
+            floor => floor.is_some() && row.members.iter().all(|member| self.alive(*member).is_none()),
+        })
+    }
+
     /// Whether the copies of `group` on blades of this kind may be freed, because it is gone for good. A group without a
     /// row may also be newer than these rows.
     pub fn has_deleted(&self, group: GroupId, kind: PartKind) -> bool {

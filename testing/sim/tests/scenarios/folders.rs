@@ -122,6 +122,29 @@ fn a_move_that_the_controller_has_forgotten_leaves_no_empty_copy_in_the_place_of
 }
 
 #[test]
+fn a_copy_that_the_controller_has_forgotten_beats_a_stale_member_however_late_its_blade_starts() {
+    play(|it| {
+        write_and_flush(it);
+        let before = it.rig.controller_state();
+        let b_away = it.fault(Fault::Crash(it.b));
+        it.await_death(it.b);
+        it.rig.run_for(10 * SECOND);
+        write_and_flush(it);
+        assert!(it.rig.holds_data(it.c));
+        let (wiped, c_away) = (it.fault(Fault::Wipe(it.a)), it.fault(Fault::Crash(it.c)));
+        it.rig.recover_controller(before);
+        it.rig.run_for(5 * SECOND);
+        it.lift(&b_away);
+        it.lift(&wiped);
+        it.rig.run_for(5 * SECOND);
+        let reader = waiting_reader(it, 5);
+        it.lift(&c_away);
+        it.answered(reader);
+        assert!(it.rig.task_was_served(reader));
+    });
+}
+
+#[test]
 fn a_half_built_copy_under_a_member_s_name_does_not_pass_for_a_whole_one() {
     play(|it| {
         it.fault(Fault::Drain(it.b));

@@ -9,6 +9,7 @@
 //! - [`backlog`] holds the requests that cannot start yet.
 //! - [`merge`] makes a whole page of a write to part of a volume's page.
 //! - [`open`] opens a group, and [`choose`] picks the disk to trust after all replicas of a volume have restarted.
+//! - [`moves`] finds a copy whose move the controller has forgotten.
 //! - [`lateness`] steers reads away from a slow replica.
 //! - [`flush`] makes a volume's writes durable.
 //! - [`transfer`] copies pages between replicas, for a [`rebuild`] or to repair a page. [`scrub`] compares replicas.
@@ -20,6 +21,7 @@ mod choose;
 mod flush;
 mod lateness;
 mod merge;
+mod moves;
 mod open;
 mod rebuild;
 mod scrub;
@@ -172,7 +174,8 @@ impl Group {
 
     /// The blades that the group may need a link to.
     pub fn holders(&self) -> impl Iterator<Item = &Holder> {
-        self.assignment.members.iter().chain(&self.assignment.rebuild_target)
+        let Assignment { members, rebuild_target, outsiders, .. } = &self.assignment;
+        members.iter().chain(rebuild_target).chain(outsiders.iter().flatten())
     }
 
     /// The live members that are still the incarnation that the group's row names, and so have not restarted.

@@ -24,6 +24,10 @@ use std::time::Duration;
 /// continues without them.
 const ABSENT_REPLICA_WAIT: Duration = Duration::from_secs(5);
 
+/// How long a volume waits for a blade that may have a forgotten copy. It only needs to cover a cold start, in which the
+/// blades rejoin one by one.
+const ABSENT_OUTSIDER_WAIT: Duration = Duration::from_secs(2);
+
 const AWAITING_WATERMARKS: &str = "the volume waits for each processor blade to say which writes its tasks have seen, \
     or to be declared dead by the controller";
 
@@ -96,7 +100,9 @@ impl Group {
         let Assignment { row, version, predates_leap, .. } = &self.assignment;
         // A member may have given up its copy in a move that the controller has forgotten. An empty one must not take
         // its place.
-        let may_create = !(*predates_leap && row.members.contains(&holder.incarnation));
+        let is_target = row.rebuild_target == Some(holder.incarnation) && self.serving();
+        let has_restarted = self.assignment.members.contains(holder) && !row.members.contains(&holder.incarnation);
+        let may_create = !*predates_leap || is_target || has_restarted;
         turn.io.say(link, &ToBlade::Open { call, pages: row.pages, version: *version, may_create });
         link
     }
@@ -109,8 +115,11 @@ impl Group {
             return;
         }
         let from_disks = self.intact().next().is_none() || self.assignment.row.floor == Some(Position::default());
-        let holders: Vec<_> =
-            if from_disks { self.assignment.members.iter().collect() } else { self.intact().collect() };
+        let holders: Vec<_> = if from_disks {
+            self.assignment.members.iter().chain(self.outsiders().iter().flatten()).collect()
+        } else {
+            self.intact().collect()
+        };
         let call = turn.call(self.id);
         let candidate = |holder: &Holder| Candidate {
             incarnation: holder.incarnation,
@@ -153,6 +162,9 @@ impl Group {
                 sender.owes = false;
                 let is_member = |epoch| self.assignment.row.members.contains(&Incarnation { epoch, ..from });
                 sender.clean_shutdown = clean_shutdowns.iter().find(|it| is_member(it.epoch)).map(|it| it.opened);
+            }
+            (FromBlade::Missing { .. }, None) if self.assignment.members.iter().all(|it| it.incarnation != from) => {
+                opening.candidates.retain(|it| it.incarnation != from);
             }
             (FromBlade::Missing { .. }, None) => (sender.lacks_copy, sender.owes) = (true, false),
             (FromBlade::Patch { .. }, Some(goal)) if goal.source != Some(from) => {}
@@ -241,6 +253,25 @@ impl Group {
     /// Chooses among restarted replicas, and has the chosen ones begin a new term. Returns `None` if the group must
     /// wait.
     fn recover(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, opening: &mut Opening) -> Option<Goal> {
+        let patience_ends = opening.began + ABSENT_OUTSIDER_WAIT;
+        let answers: Vec<_> = opening.candidates.iter().map(|it| (it.incarnation, it.position())).collect();
+        let members = match self.find_moved_copies(&answers, turn.now < patience_ends) {
+            Ok(Some(moved)) => {
+                opening.candidates.retain(|it| moved.contains(&it.incarnation));
+                moved.len()
+            }
+            Ok(None) => {
+                opening.candidates.retain(|it| !self.is_outsider(it.incarnation));
+                self.assignment.row.members.len()
+            }
+            Err(reason) => {
+                if turn.now < patience_ends {
+                    turn.wake_at(patience_ends, self.id);
+                }
+                opening.obstacle = Some(reason);
+                return None;
+            }
+        };
         let row = &self.assignment.row;
         let floor = row.floor.unwrap_or_default();
         let answers: Vec<_> = opening.candidates.iter().map(Candidate::position).collect();
@@ -249,7 +280,7 @@ impl Group {
             return None;
         }
 
-        let (winner, lost_writes) = match choose(&answers, row.members.len(), floor, self.served) {
+        let (winner, lost_writes) = match choose(&answers, members, floor, self.served) {
             Choice::Trust { winner, lost_writes } => (winner, lost_writes),
             Choice::WaitBriefly(winner) if turn.now >= opening.began + ABSENT_REPLICA_WAIT => (winner, true),
             Choice::WaitBriefly(_) => {

@@ -53,6 +53,9 @@ impl Groups {
                 endpoint: row_of_part.endpoint(Lane::Data(row.pipeline)),
             })
         };
+        let blades = view.parts.iter().take_while(|_| view.may_have_moved(id));
+        let is_outsider = |part: &PartId| row.members.iter().all(|member| member.part != *part);
+        let outsiders = blades.filter(|(part, it)| it.kind == PartKind::Storage && is_outsider(part));
         Assignment {
             row: row.clone(),
             version: view.version,
@@ -61,6 +64,7 @@ impl Groups {
             rebuild_target: row.rebuild_target.and_then(|rebuild_target| {
                 holder(rebuild_target.part).filter(|holder| holder.incarnation == rebuild_target)
             }),
+            outsiders: outsiders.map(|(part, _)| holder(*part)).collect(),
             inherited: self.inherited,
             wants_writers: self.unheard.contains_key(&id),
             served: None,
@@ -127,8 +131,8 @@ impl Groups {
             base.watch.sweep();
         }
         let groups = view.groups.iter().take_while(|_| !disks.is_empty());
-        changed
-            .extend(groups.filter(|(_, row)| row.copies().any(|copy| disks.contains(&copy.part))).map(|(id, _)| *id));
+        let is_on_disks = |row: &GroupRow| row.copies().any(|copy| disks.contains(&copy.part));
+        changed.extend(groups.filter(|(id, row)| is_on_disks(row) || view.may_have_moved(**id)).map(|(id, _)| *id));
         let new = self.assign(view, changed.into_iter().map(|id| (id, None)), io);
         base.loader.charge(now, new);
     }

@@ -101,6 +101,7 @@ pub fn assignment(region: u16, durable: bool, blades: &[u16]) -> Assignment {
         predates_leap: false,
         members,
         rebuild_target: None,
+        outsiders: Vec::new(),
         inherited,
         wants_writers: false,
         served: None,

@@ -1,0 +1,61 @@
+//! Finds a volume's latest copy on a blade that its row does not name.
+//!
+//! The controller may have lost the record of a move, in a recovery or by going back to a backup. A blade that the volume
+//! has left may still hold a copy that reaches the row's floor. So when all members have restarted, the other storage
+//! blades, the *outsiders*, are asked for their copies too.
+
+use super::Group;
+use crate::mail::{Assignment, Holder};
+use fatewire_wire::view::LEAP;
+use fatewire_wire::{Incarnation, Position};
+
+const ABSENT: &str = "the controller may have lost the record of a move, so the volume waits until every dead storage \
+    blade has been started or removed";
+
+const UNCLEAR: &str = "the controller may have lost the record of a move, and the volume's latest copy has fewer \
+    writes than another; restore the controller's log";
+
+impl Group {
+    /// The blades that may have a later copy than the members, unless this switch has seen the members serve.
+    pub(super) fn outsiders(&self) -> &[Option<Holder>] {
+        if self.served.is_none() { &self.assignment.outsiders } else { &[] }
+    }
+
+    pub(super) fn is_outsider(&self, blade: Incarnation) -> bool {
+        self.assignment.members.iter().all(|member| member.incarnation != blade)
+    }
+
+    /// Returns the outsiders that must take the members' place, if any, or else why that cannot be decided yet.
+    ///
+    /// A log that has leapt is known to have lost entries, so every dead outsider is awaited. Otherwise one is awaited
+    /// only if a member lacks its copy, and only while the group `is_patient`.
+    pub(super) fn find_moved_copies(
+        &self,
+        answers: &[(Incarnation, Position)],
+        is_patient: bool,
+    ) -> Result<Option<Vec<Incarnation>>, &'static str> {
+        let Assignment { row, members, version, predates_leap, .. } = &self.assignment;
+        let floor = row.floor.unwrap_or_default();
+        let has_leapt = *predates_leap && floor.term / LEAP < version.0 / LEAP;
+        let own = || answers.iter().filter(|it| !self.is_outsider(it.0)).map(|it| it.1);
+        // If no member can be trusted, the folders may only be under the wrong names, and must be put back.
+        if !has_leapt && own().max().is_some_and(|best| best < floor) {
+            return Ok(None);
+        }
+        if self.outsiders().contains(&None) && (has_leapt || is_patient && own().any(|it| it < floor)) {
+            return Err(ABSENT);
+        }
+        let best = answers.iter().map(|it| it.1).max().unwrap_or_default();
+        if best.term == 0 || own().any(|it| it.term == best.term) {
+            return Ok(None);
+        }
+        if members.len() < row.members.len() {
+            return Err(ABSENT);
+        }
+        // A rebuild target may have taken a term that the members never did, before they went on without it.
+        if answers.iter().any(|it| it.1.term > 0 && it.1.seq > best.seq) {
+            return if has_leapt { Err(UNCLEAR) } else { Ok(None) };
+        }
+        Ok(Some(answers.iter().filter(|it| it.1 == best).map(|it| it.0).take(row.replicas.into()).collect()))
+    }
+}

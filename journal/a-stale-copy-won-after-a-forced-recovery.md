@@ -1,0 +1,23 @@
+# A stale copy won after a forced recovery (admin-6)
+
+**Found** by a model, by reading, and then shown by a model tester. A model fixed it. A recovery forgot that a volume had left both its blades. One of them still had its old copy,
+which was at the old floor. In a cold start that copy won, and the current ones were erased as strays.
+
+**Fix.** A switch's first choice among a volume's restarted disks asks every storage blade of the rack. A copy of a later term outside the row wins, and the
+controller makes its blade a member. So the data comes back without the lost log. After a leap the choice waits for dead blades too, because in a cold start they rejoin in any order.
+A log that was restored from a backup shows no such sign, so there it waits for them only if a member lacks its copy, and for two seconds. Five delayed an ordinary recovery past a scenario's limit.
+
+The latest copy is not trusted if another has more writes. A rebuild target takes its term at the same time as the members, so it may have a term that they never got.
+
+**Dropped.** Refusing to create an empty copy on a restarted member. That misses the case in which both members are stale, and leaves the operator no way on.
+
+**Cost.** A cold start asks every storage blade about every volume's group. After a leap, a volume whose blades have all restarted waits once for every dead storage blade.
+
+**Left.**
+
+- After a restore from a backup, the stale copy still wins if the blades with the current ones are down. Waiting for every dead blade in every cold start would close that, and
+  make one dead blade stop all volumes.
+- A leap can also forget that a switch moved to another machine. Its old machine then passes the check that guards a move. That matters only if both machines run under
+  that one name while the moved switch and its partner are cut off together. The only fix that we see is `declare-dead` for each switch after every leap, which was not built.
+
+**Tests.** The script in both modes, and `folders::a_copy_that_the_controller_has_forgotten_…`, with two knock-outs.
