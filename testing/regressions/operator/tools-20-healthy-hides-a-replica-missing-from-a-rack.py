@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: healthy hides a replica missing from a rack
 """One host's folder is restored from a backup made before rack 1 was added. Its replica is then not in rack 1's group.
 
 `status` says `healthy` for both racks, and `what-if` of another host shows no outage. That host's loss then stops rack 1.

@@ -44,7 +44,9 @@ pub fn complete(
                 row.cause = unheard.map(|(leader, ..)| {
                     format!("it answers this host but not the leader, {leader}, so the network is at fault")
                 });
-                if dropped {
+                if mine.is_none() {
+                    row.cause = Some(format!("it does not know the rack; run `fatewire up` on host {}", part.host));
+                } else if dropped {
                     row.cause.get_or_insert_with(|| "it was away, and has no vote until it has caught up".to_owned());
                 }
                 match mine.filter(|it| it.caught_up && !dropped && (joined || status.stale)) {

@@ -303,11 +303,17 @@ impl RegionStatus {
 
 impl Status {
     /// Adds the status of other racks. Every rack lists the controller replicas, so only the first rack's entries for
-    /// them are kept.
+    /// them are kept. A replica is live only if it is so in every rack.
     pub fn append(&mut self, mut other: Self) {
-        let is_controller = |part: &&PartStatus| part.kind == PartKind::Controller;
-        let listed: BTreeSet<_> = self.parts.iter().filter(is_controller).map(|part| part.name.clone()).collect();
-        other.parts.retain(|part| !listed.contains(&part.name));
+        for replica in self.parts.iter_mut().filter(|part| part.kind == PartKind::Controller) {
+            let theirs = other.parts.extract_if(.., |part| part.name == replica.name).next();
+            if let Some(theirs) = theirs.filter(|it| it.state != PartHealth::Live && replica.state == PartHealth::Live)
+            {
+                let cause = theirs.cause.as_deref().unwrap_or("it has not caught up");
+                (replica.state, replica.role) = (theirs.state, None);
+                replica.cause = Some(format!("in rack {}, {cause}", theirs.rack));
+            }
+        }
         self.stale |= other.stale;
         self.racks.append(&mut other.racks);
         self.parts.append(&mut other.parts);
