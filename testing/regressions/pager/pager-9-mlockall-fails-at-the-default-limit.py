@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: mlockall fails at the default limit
 """A tiny program's mlockall(MCL_CURRENT) fails with ENOMEM under the usual `ulimit -l` of 8 MiB, and natively succeeds.
 
 The program runs without CAP_IPC_LOCK, as an ordinary user's does. With CONTROL=1 it keeps that right."""

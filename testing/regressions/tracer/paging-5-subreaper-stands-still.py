@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: a reaper's wait and the exits of two evictors wait for each other
 """A subreaper stands still for multiples of 5 s when two of its large children end at about the same time.
 
 With CONTROL=1 it is no subreaper."""

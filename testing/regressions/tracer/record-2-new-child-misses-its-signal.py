@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: a process that is being forked gets neither its failure signal nor the SIGTERM of a stop
 # variants: MODE=stop
 """A program keeps forking workers, and its task fails under a class whose notice is SIGTERM. The newest worker gets no
 signal, and runs on after the declaration until its grace is over.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: k29 slow write of a read only page
 """K29: a direct write from a read-only page, to a file system that stalls for 80 s, ends the task.
 With CONTROL=1 the page is writable."""
 

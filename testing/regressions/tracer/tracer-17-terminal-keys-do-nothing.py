@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: terminal keys do nothing
 """Plays an interactive shell. Ctrl-C does not end `run -- timeout 8 sleep 8`, since `timeout` makes its own process
 group. A program that suspends itself, as those in raw mode do on Ctrl-Z, does not give the shell its prompt back.
 With CONTROL=1 the program is plain `sleep`, which is sent Ctrl-C and Ctrl-Z."""

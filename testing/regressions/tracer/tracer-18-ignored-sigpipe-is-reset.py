@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: ignored sigpipe is reset
 """A program that is started with SIGPIPE ignored, as systemd starts services, gets the default action under `run`.
 With CONTROL=1 the signal is SIGUSR1."""
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: group signal arrives twice
 """One SIGTERM to the job's process group, as from `kill %1`, reaches the program twice unless its first thread takes
 it in a handler. With CONTROL=1 the signal goes to `run` alone."""
 

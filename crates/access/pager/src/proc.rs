@@ -36,6 +36,12 @@ pub fn is_changing_mappings(id: Tracee) -> bool {
     stat_field(id, 3).is_ok_and(|state: char| state == 'D') && read(id, "syscall").map_or(true, within)
 }
 
+/// Whether the pager leads the process group that has its terminal.
+pub fn leads_foreground_job() -> bool {
+    let own = std::process::id().cast_signed();
+    stat_field(Tracee(own), 8).is_ok_and(|foreground: i32| foreground == own)
+}
+
 pub fn heap_start(id: Tracee) -> io::Result<u64> {
     stat_field(id, 47)
 }
@@ -91,7 +97,11 @@ pub fn is_thread_of(id: Tracee, process: Tracee) -> bool {
 }
 
 pub fn leaves_to_default(id: Tracee, signal: i32) -> bool {
-    !is_in_set(id, "SigCgt", signal) && !is_in_set(id, "SigIgn", signal)
+    !is_in_set(id, "SigCgt", signal) && !ignores(id, signal)
+}
+
+pub fn ignores(id: Tracee, signal: i32) -> bool {
+    is_in_set(id, "SigIgn", signal)
 }
 
 /// The first word after `label` at the start of a line.

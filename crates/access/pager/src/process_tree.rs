@@ -20,7 +20,7 @@ use fatewire_wire::Time;
 use fatewire_wire::cap::{CAP_BYTES_MIN, Share};
 use fatewire_wire::domain::Cause;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::process::{Pid, Resource, Rlimit, getpgid, getpgrp, getpid, getrlimit, getsid, setrlimit};
 
 use self::forwarded::Forwarded;
 use crate::abi::PAGE;
@@ -99,10 +99,10 @@ pub struct ProcessTree {
     forwarded: Forwarded,
     /// The last signal delivered to the first process, with its sender and the time.
     delivered: Option<(i32, u32, Instant)>,
-    /// The signal by which job control has stopped the first process. `stop_asked` says whether the pager got a stop
-    /// signal too.
+    /// The signal by which job control has stopped the first process.
     stopped: Option<i32>,
-    stop_asked: bool,
+    /// The sender of a stop signal for the whole job, which is zero for a terminal, until the job has stopped.
+    stop_asked: Option<u32>,
     /// Wakes a stopped pager at `wake_at`, while the program runs.
     wake_timer: WakeTimer,
     wake_at: Time,
@@ -167,7 +167,7 @@ impl ProcessTree {
             forwarded: Forwarded::default(),
             delivered: None,
             stopped: None,
-            stop_asked: false,
+            stop_asked: None,
             wake_timer: WakeTimer::new().map_err(Failure::step("create a timer"))?,
             wake_at: Time(0),
             looked: None,
@@ -359,7 +359,7 @@ impl ProcessTree {
                 Wait::Running => return true,
                 Wait::Stopped(thread, stop) => {
                     if thread == self.first.thread && self.exit.is_none() {
-                        self.note_first(thread, stop);
+                        self.note_first(stop);
                     }
                     if let Stop::Signal(signal) = stop {
                         self.note_signal(thread, signal);
@@ -378,19 +378,33 @@ impl ProcessTree {
         }
     }
 
-    fn note_first(&mut self, thread: Tracee, stop: Stop) {
+    fn note_first(&mut self, stop: Stop) {
         match stop {
             Stop::Exited(_) | Stop::Killed(_) => self.exit = Some(stop),
-            Stop::Signal(signal) => self.delivered = thread.signal_sender().ok().map(|by| (signal, by, Instant::now())),
+            Stop::Signal(_) => {}
             Stop::GroupStop(signal) => self.stopped = Some(signal),
             _ => self.stopped = None,
         }
     }
 
     fn note_signal(&mut self, thread: Tracee, signal: i32) {
-        if self.forwarded.contains(signal) && thread.belongs_to(self.first.thread) {
-            let is_ours = |sender: u32| sender == std::process::id() || Tracee(sender.cast_signed()).exists();
-            self.forwarded.delivered(signal, !thread.signal_sender().is_ok_and(is_ours));
+        let Some(sender) = thread.signal_sender().ok().filter(|_| thread.belongs_to(self.first.thread)) else { return };
+        self.delivered = Some((signal, sender, Instant::now()));
+        let is_from_task = || Tracee(sender.cast_signed()).exists();
+        if self.forwarded.contains(signal) {
+            self.forwarded.delivered(signal, sender != std::process::id() && !is_from_task());
+        }
+        match signal {
+            libc::SIGSTOP | libc::SIGTSTP | libc::SIGTTIN | libc::SIGTTOU if !is_from_task() => {
+                // Whoever stops the program alone will continue it alone, which would not wake the pager.
+                let is_asked = |asker: &u32| signal != libc::SIGSTOP && [*asker, std::process::id()].contains(&sender);
+                self.stop_asked = self.stop_asked.filter(is_asked).filter(|_| !proc::ignores(thread, signal));
+            }
+            // A program in raw mode suspends itself at Ctrl-Z, and the shell then needs to see its job stop.
+            libc::SIGTSTP if proc::leaves_to_default(thread, signal) && proc::leads_foreground_job() => {
+                self.stop_asked = Some(sender);
+            }
+            _ => {}
         }
     }
 
@@ -402,33 +416,48 @@ impl ProcessTree {
 
     /// Forwards a signal to the program, unless the program got its own copy as a member of the same process group.
     fn forward(&mut self, Received { signal, sender, is_wake_up }: Received) {
+        if signal == libc::SIGCONT {
+            self.tracer.guard.iter().for_each(Guard::wake);
+        }
         if is_wake_up || signal == libc::SIGCHLD || sender == Some(std::process::id()) {
             return;
         }
         self.forwarded.received(signal);
         match signal {
-            libc::SIGTSTP | libc::SIGTTIN | libc::SIGTTOU => self.stop_asked = true,
+            libc::SIGTSTP | libc::SIGTTIN | libc::SIGTTOU => self.stop_asked = Some(sender.unwrap_or(0)),
             libc::SIGCONT => {
-                self.stop_asked = false;
+                self.stop_asked = None;
                 self.stopped = None;
             }
             _ => {}
         }
+        let is_to_group = signal != libc::SIGCONT && self.tracer.guard.as_ref().is_some_and(|it| it.has_got(signal));
+        let group = |id: Tracee| getpgid(Pid::from_raw(id.0)).ok();
+        // Natively the first process would lead the job's group, and could not have left it by making its own.
+        if (is_to_group || signal == libc::SIGCONT)
+            && self.exit.is_none()
+            && getpgrp() == getpid()
+            && group(self.first.thread) == Pid::from_raw(self.pid())
+        {
+            let _ = self.first.thread.signal_group(signal);
+            return;
+        }
         // A terminal signals the whole process group, so kernel signals are not forwarded. The exceptions are an
         // inherited alarm, and a hangup, which only the session leader gets.
-        let leads_session = || rustix::process::getsid(None) == Ok(rustix::process::getpid());
+        let leads_session = || getsid(None) == Ok(getpid());
         if sender.is_none() && !(signal == libc::SIGALRM || (signal == libc::SIGHUP && leads_session())) {
             return;
         }
+        let lacks_it = |id: Tracee| !is_to_group || group(id) != Some(getpgrp());
         self.take_stops();
         let is_same = |(other, by, when): (i32, u32, Instant)| {
             other == signal && Some(by) == sender && when.elapsed() < SAME_SIGNAL
         };
         if self.exit.is_some() {
-            self.tracer.signal_all(signal);
+            self.tracer.signal_those(signal, lacks_it);
         } else if self.delivered.take().is_some_and(is_same) {
             self.forwarded.delivered(signal, false);
-        } else {
+        } else if lacks_it(self.first.thread) {
             let _ = self.first.thread.signal_process(signal);
         }
     }
@@ -436,8 +465,8 @@ impl ProcessTree {
     /// Stops the pager when job control has stopped the program, so that the shell sees the job stop. The whole tree is
     /// frozen first, because nobody checks the lease while the pager is stopped.
     fn follow_job_control(&mut self) {
-        if let Some(signal) = self.stopped.filter(|_| self.stop_asked) {
-            self.stop_asked = false;
+        if let Some(signal) = self.stopped.filter(|_| self.stop_asked.is_some()) {
+            self.stop_asked = None;
             self.stopped = None;
             self.freeze();
             act_on_signal(signal);

@@ -320,12 +320,11 @@ fn remap_if_unwritable(source: u64, bytes: u64, target: u64) -> Result<bool> {
     }
 }
 
-/// Moves a page out of the scratch area, waiting for the end of any direct read into it that started while it was
-/// writable.
+/// Moves a page out of the scratch area, waiting for the end of any direct I/O on it. The tracer ends a wait for a pin
+/// that no I/O explains.
 fn take_once_unpinned(source: u64, target: u64) -> Result<u8> {
-    /// Attempts are a millisecond apart, so this is longer than the kernel's timeout for a disk request.
-    const ATTEMPTS: u32 = 60_000;
-    for attempt in 0..ATTEMPTS {
+    let mut is_first = true;
+    loop {
         let mut request = [target, source, PAGE, DONT_WAKE, 0];
         let pause = [0_u64, 1_000_000];
         // SAFETY: the arguments are laid out as `uffdio_move` and `timespec`, and both pages are the stub's own.
@@ -340,12 +339,11 @@ fn take_once_unpinned(source: u64, target: u64) -> Result<u8> {
                 // The program's `mlockall` may have locked the source or the target.
                 Err(_) => drop(call(kernel::MUNLOCK, [target, source + PAGE - target, 0, 0, 0])),
             }
-            if attempt > 0 {
+            if !core::mem::replace(&mut is_first, false) {
                 let _ = call(kernel::NANOSLEEP, [&raw const pause as u64, 0, 0, 0, 0]);
             }
         }
     }
-    Err(kernel::EBUSY)
 }
 
 /// Stores an outcome. The store is volatile because the compiler would turn a loop of plain stores into a call to

@@ -6,11 +6,30 @@ use std::io::{self, PipeReader, Read, Write};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use rustix::process::{Resource, Rlimit};
 
 use crate::ptrace::Tracee;
 use crate::raw::{check, new_fd};
+
+/// The action for SIGPIPE with which this process started. Rust's runtime replaces that before `main`, so a constructor
+/// reads it.
+static INHERITED_SIGPIPE: AtomicUsize = AtomicUsize::new(libc::SIG_DFL);
+
+#[used]
+#[unsafe(link_section = ".init_array")]
+static READ_SIGPIPE: extern "C" fn() = {
+    extern "C" fn read() {
+        // SAFETY: zeros are a valid `sigaction`, and the call only fills it.
+        unsafe {
+            let mut action: libc::sigaction = std::mem::zeroed();
+            libc::sigaction(libc::SIGPIPE, std::ptr::null(), &raw mut action);
+            INHERITED_SIGPIPE.store(action.sa_sigaction, Relaxed);
+        }
+    }
+    read
+};
 
 /// One instruction of a seccomp filter.
 pub type Instruction = libc::sock_filter;
@@ -51,7 +70,7 @@ impl Child {
             if traced.read(&mut [0]).is_ok_and(|length| length == 1) {
                 // SAFETY: every pointer is to data built above, and `argv` ends with a null.
                 let reached_exec = unsafe {
-                    libc::signal(libc::SIGPIPE, libc::SIG_DFL);
+                    libc::signal(libc::SIGPIPE, INHERITED_SIGPIPE.load(Relaxed));
                     libc::signal(libc::SIGCHLD, signals.former_child_action);
                     libc::sigprocmask(libc::SIG_SETMASK, &raw const signals.former_mask, std::ptr::null_mut());
                     let flags = libc::SECCOMP_FILTER_FLAG_SPEC_ALLOW;

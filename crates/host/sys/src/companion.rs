@@ -23,7 +23,8 @@ pub struct Companion {
 }
 
 impl Companion {
-    /// Runs `work` in a new process and session, with every signal blocked and only the descriptor `kept`.
+    /// Runs `work` in a new process, with every signal blocked and only the descriptor `kept`. `name` also replaces its
+    /// command line, so that `pkill -f` does not take it for its parent.
     ///
     /// # Safety
     ///
@@ -40,7 +41,7 @@ impl Companion {
             let id = unsafe { libc::fork() };
             if id == 0 {
                 let _ = process::set_parent_process_death_signal(Some(Signal::KILL));
-                let _ = (process::setsid(), process::chdir(c"/"), rustix::thread::set_name(name));
+                let _ = (process::chdir(c"/"), rustix::thread::set_name(name), set_command_line(name));
                 // SAFETY: nothing uses the descriptors that close, and the exit runs no destructor.
                 unsafe {
                     if let Some(below) = kept.checked_sub(1) {
@@ -64,6 +65,39 @@ impl Companion {
         let builder = thread::Builder::new().name("companion".into()).stack_size(STACK_BYTES);
         let thread = without_signals(|| builder.spawn(look_after))?;
         Ok(Self { pid: forked.recv().map_err(io::Error::other)??, parent: Some((alive, thread)) })
+    }
+}
+
+fn set_command_line(name: &CStr) -> Option<()> {
+    let stat = std::fs::read("/proc/self/stat").ok()?;
+    let stat = String::from_utf8_lossy(&stat);
+    // These are the fields `arg_start` and `arg_end`.
+    let mut bounds = stat.rsplit_once(')')?.1.split_whitespace().skip(45).map(str::parse::<usize>);
+    let (start, end) = (bounds.next()?.ok()?, bounds.next()?.ok()?);
+    // SAFETY: the kernel put the arguments there, in writable memory, and this process has no use for them.
+    let line = unsafe { std::slice::from_raw_parts_mut(start as *mut u8, end.checked_sub(start)?) };
+    line.fill(0);
+    line.get_mut(..name.count_bytes())?.copy_from_slice(name.to_bytes());
+    Some(())
+}
+
+/// The blocked signals that are pending for this process.
+pub fn pending() -> Vec<i32> {
+    // SAFETY: zeros are a valid signal set.
+    unsafe {
+        let mut pending = std::mem::zeroed();
+        libc::sigpending(&raw mut pending);
+        (1..=64).filter(|signal| libc::sigismember(&raw const pending, *signal) == 1).collect()
+    }
+}
+
+/// Takes one instance of a blocked signal, and returns whether there was any.
+pub fn discard(signal: i32) -> bool {
+    // SAFETY: zeros are a valid signal set and a valid time, and the call stores nothing.
+    unsafe {
+        let (mut only, no_wait) = std::mem::zeroed();
+        libc::sigaddset(&raw mut only, signal);
+        libc::sigtimedwait(&raw const only, std::ptr::null_mut(), &raw const no_wait) == signal
     }
 }
 

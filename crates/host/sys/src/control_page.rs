@@ -9,6 +9,7 @@ use fatewire_wire::watermarks::Watermarks;
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 /// Creates the control page of a task that was admitted with `maps`, and returns the descriptor to send to that task.
@@ -35,15 +36,18 @@ pub fn open_watermarks(file: impl AsFd, extents: usize) -> io::Result<Watermarks
 
 /// Wakes whoever is in [`await_nudge`] on this control page.
 pub fn nudge(page: &ControlPage) {
+    page.gauge(Gauge::Nudges).fetch_add(1, SeqCst);
     // SAFETY: the call only takes the address for a key, and touches no memory.
-    unsafe { libc::syscall(libc::SYS_futex, page.gauge(Gauge::Nudge).as_ptr(), libc::FUTEX_WAKE, i32::MAX) };
+    unsafe { libc::syscall(libc::SYS_futex, page.gauge(Gauge::Nudges).as_ptr(), libc::FUTEX_WAKE, i32::MAX) };
 }
 
-/// Sleeps until [`nudge`] is called, for at most `limit`.
-pub fn await_nudge(page: &ControlPage, limit: Duration) {
+/// Sleeps until there have been more than `seen` of [`Gauge::Nudges`], for at most `limit`.
+pub fn await_nudge(page: &ControlPage, seen: u64, limit: Duration) {
     let limit = libc::timespec { tv_sec: limit.as_secs().cast_signed(), tv_nsec: limit.subsec_nanos().into() };
     // SAFETY: the call only reads the word and the limit.
-    unsafe { libc::syscall(libc::SYS_futex, page.gauge(Gauge::Nudge).as_ptr(), libc::FUTEX_WAIT, 0, &raw const limit) };
+    unsafe {
+        libc::syscall(libc::SYS_futex, page.gauge(Gauge::Nudges).as_ptr(), libc::FUTEX_WAIT, seen, &raw const limit)
+    };
 }
 
 #[cfg(test)]

@@ -311,6 +311,12 @@ impl Tracee {
         check(unsafe { libc::kill(self.0, signal) }).map(drop)
     }
 
+    /// Sends a signal to the process group that this thread's process leads.
+    pub fn signal_group(self, signal: i32) -> io::Result<()> {
+        // SAFETY: the call takes no pointers.
+        check(unsafe { libc::killpg(self.0, signal) }).map(drop)
+    }
+
     /// Sends SIGSTOP to this thread alone. Unlike the other requests, it may come from any process.
     pub fn send_stop(self) -> io::Result<()> {
         // SAFETY: the call takes no pointers.

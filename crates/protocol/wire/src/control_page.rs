@@ -108,8 +108,8 @@ pub enum Gauge {
     /// Not zero while a `run` task's program may be failing. The pager sets it before the program's descriptors close,
     /// which is the first that other tasks can learn of it.
     Failing,
-    /// Always zero. It is a futex, by which the processor wakes the guard of a pager that is late to obey.
-    Nudge,
+    /// How often the guard of a pager has been woken, as the processor does when the pager is late to obey. It is a futex.
+    Nudges,
 }
 
 /// The memory behind a control page or watermarks: a shared mapping on a real host, and a vector in the simulator.

@@ -3,26 +3,34 @@
 //!
 //! The guard sends SIGSTOP to each thread. A traced thread stops before it takes a signal, and stays so until the tracer
 //! is back. The tracer then discards the signal, and freezes the program itself.
+//!
+//! The guard is also in the pager's process group, so its pending signals show which of the pager's went to that group.
 
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use fatewire_client::Task;
 use fatewire_client::pipelined::now;
-use fatewire_sys::companion::Companion;
+use fatewire_sys::companion::{self, Companion};
 use fatewire_sys::control_page;
 use fatewire_sys::priority::{self, Priority};
 use fatewire_sys::ptrace::Tracee;
 use fatewire_sys::shared::SharedWords;
-use fatewire_wire::control_page::State;
+use fatewire_wire::control_page::{ControlPage, Gauge, State};
+
+use crate::proc;
 
 /// How long after the lease's end the guard acts, so that the tracer usually comes first. A declaration waits longer
 /// than this for the lease.
 const HEAD_START: Duration = Duration::from_millis(2);
 /// How often the guard looks while the program may not run.
 const PERIOD: Duration = Duration::from_millis(50);
+/// A signal that the pager has not asked about within this time went to the guard alone, and is discarded.
+const SIGNAL_AGE_MAX: Duration = Duration::from_millis(400);
+/// The longest that the pager waits for the guard to discard the previous signal.
+const DISCARD_WAIT: Duration = Duration::from_millis(10);
 const SLICE: Duration = Duration::from_micros(100);
 
 /// Thread ids are below this.
@@ -36,6 +44,8 @@ const IS_FROZEN: usize = 0;
 const IS_DISMISSED: usize = 1;
 /// Not zero if the guard has stopped the program, and the tracer has yet to freeze it.
 const HAS_ACTED: usize = 2;
+/// A bit for each signal of which the guard is to discard one instance.
+const CLAIMED: usize = 3;
 /// A word for each page of [`RUNNING`], which is not zero if that was ever used. Reading a page would allocate it.
 const USED: usize = 8;
 /// A bit for each thread that the tracer has let run.
@@ -69,7 +79,9 @@ impl Board {
     fn watch(&self, task: &Task) {
         let _ = priority::set(Priority::Prompt(SLICE));
         let page = task.control_page();
+        let (mut old_signals, mut swept) = (Vec::new(), Instant::now());
         loop {
+            let nudges = page.gauge(Gauge::Nudges).load(SeqCst);
             // The clock comes first, so that a pause in between cannot make a renewed lease look expired.
             let time = now();
             let (left, state) = ((page.lease() + HEAD_START).since(time), page.state());
@@ -85,7 +97,17 @@ impl Board {
                     task.frozen(hold);
                 }
             }
-            control_page::await_nudge(page, if may_run { left } else { PERIOD });
+            let claimed = self.word(CLAIMED).load(SeqCst);
+            for signal in (1..=64).filter(|signal| claimed >> (signal - 1) & 1 == 1) {
+                companion::discard(signal);
+                old_signals.retain(|old| *old != signal);
+            }
+            self.word(CLAIMED).fetch_and(!claimed, SeqCst);
+            if swept.elapsed() > SIGNAL_AGE_MAX {
+                old_signals.into_iter().for_each(|signal| while companion::discard(signal) {});
+                (old_signals, swept) = (companion::pending(), Instant::now());
+            }
+            control_page::await_nudge(page, nudges, if may_run { left } else { PERIOD });
         }
     }
 }
@@ -94,6 +116,7 @@ impl Board {
 pub struct Guard {
     board: Board,
     process: Companion,
+    page: ControlPage,
 }
 
 impl Guard {
@@ -102,11 +125,11 @@ impl Guard {
         let board = Board(SharedWords::create("fatewire-guard", RUNNING + IDS / 64)?.0.into());
         board.set(IS_FROZEN, true);
         let (its_board, its_task) = (board.clone(), task.clone());
+        // Its name lacks the word "fatewire", so that a `pkill` of that does not look like a signal to the group.
         #[allow(unsafe_code, reason = "only this module knows what the guard uses")]
         // SAFETY: `watch` takes no lock, and uses only the task's connection.
-        let process =
-            unsafe { Companion::fork(c"fatewire-guard", task.connection(), move || its_board.watch(&its_task)) }?;
-        Ok(Self { board, process })
+        let process = unsafe { Companion::fork(c"fw-guard", task.connection(), move || its_board.watch(&its_task)) }?;
+        Ok(Self { board, process, page: task.control_page().clone() })
     }
 
     pub(crate) fn set_frozen(&self, is_frozen: bool) {
@@ -134,6 +157,32 @@ impl Guard {
         } else {
             word.fetch_and(!bit, SeqCst);
         }
+    }
+
+    /// Whether the guard has got a signal that the pager has just taken. The kernel signals a group's newer members first.
+    pub(crate) fn has_got(&self, signal: i32) -> bool {
+        let (claimed, bit, began) = (self.board.word(CLAIMED), 1 << (signal - 1), Instant::now());
+        while claimed.load(SeqCst) & bit != 0 {
+            if began.elapsed() > DISCARD_WAIT {
+                return false;
+            }
+            std::thread::sleep(SLICE);
+        }
+        let has_it = proc::is_pending_for_process(self.id(), signal);
+        if has_it {
+            claimed.fetch_or(bit, SeqCst);
+            control_page::nudge(&self.page);
+        }
+        has_it
+    }
+
+    /// Continues the guard, which SIGSTOP to the group has stopped too.
+    pub(crate) fn wake(&self) {
+        let _ = self.id().signal_process(libc::SIGCONT);
+    }
+
+    fn id(&self) -> Tracee {
+        Tracee(self.process.pid.cast_signed())
     }
 
     /// Whether the SIGSTOP that a thread is about to take is the guard's.

@@ -32,7 +32,7 @@ pub use self::attach::inject::send_descriptor;
 use self::attach::{inject, lower_cap, small, unpaged};
 use self::blocking::{closing, descriptor, finish, shield, sleepers};
 use self::clock::{Clock, Moment};
-use self::file_io::direct;
+use self::file_io::{direct, pins};
 use self::helpers::{kill, reapers};
 use self::memory::{calls, memory_file};
 use self::seccomp::confinement;
@@ -40,7 +40,7 @@ use crate::abi::STRANDED;
 use crate::memory::space::Space;
 use crate::pager::Pager;
 use crate::supervise::guard::Guard;
-use crate::{Failure, MappedFiles, Privilege};
+use crate::{Failure, MappedFiles, Privilege, proc};
 
 /// If a new process's parent has not reported it within this time, the parent was killed by SIGKILL. The new process,
 /// which has never run, is killed too. A new thread dies with its parent anyway.
@@ -74,6 +74,7 @@ pub struct Tracer {
     /// The pages that are kept local for each thread's call.
     accesses: HashMap<Tracee, memory_file::Access>,
     direct_scans: direct::Scans,
+    pins: pins::Watch,
     /// The evictors that [`Tracer::begin_teardown`] has killed, until they have gone.
     first_to_go: HashSet<Tracee>,
     helpers: helpers::Helpers,
@@ -137,6 +138,8 @@ struct Thread {
     has_finished: bool,
     /// The threads of an evictor that must end before this one goes on.
     outlasts: Vec<Tracee>,
+    /// The signals for every process that the thread's own may not have taken yet. A child that it makes gets them too.
+    untaken: Vec<i32>,
 }
 
 enum Phase {
@@ -234,6 +237,7 @@ impl Thread {
             has_reported_signal: false,
             has_finished: false,
             outlasts: Vec::new(),
+            untaken: Vec::new(),
         }
     }
 
@@ -266,6 +270,7 @@ impl Tracer {
             starved: HashMap::default(),
             accesses: HashMap::default(),
             direct_scans: direct::Scans::default(),
+            pins: pins::Watch::default(),
             first_to_go: HashSet::default(),
             helpers: helpers::Helpers::default(),
             shared: shmem::Shared::default(),
@@ -302,6 +307,7 @@ impl Tracer {
         self.closes.remove(&id);
         if let Some(thread) = self.threads.get_mut(&id) {
             thread.has_reported_signal = false;
+            thread.untaken.retain(|signal| stop == Stop::Spawned || proc::is_pending_for_process(id, *signal));
         }
         // Load control keeps a thread stopped only if it was interrupted in a fault. One that is in a system call
         // continues.
@@ -326,6 +332,7 @@ impl Tracer {
         }
         self.relieve_starvation();
         self.count_unpaged();
+        self.watch_pins();
         self.scan_descriptors();
         let is_fetching = self.review_shared();
         let overdue: Vec<_> =
@@ -370,12 +377,24 @@ impl Tracer {
         self.first_to_go.extend(evictors.map(|(id, _)| *id).filter(|id| id.signal_process(libc::SIGKILL).is_ok()));
     }
 
-    /// Sends a signal to every process. After SIGKILL, any process that is still being created is killed too.
+    /// Sends a signal to every process, and to any that is being created.
     pub fn signal_all(&mut self, signal: i32) {
+        self.signal_those(signal, |_| true);
+    }
+
+    pub fn signal_those(&mut self, signal: i32, is_wanted: impl Fn(Tracee) -> bool) {
         self.dying |= signal == libc::SIGKILL;
-        let processes = self.program_threads().filter(|(_, thread)| thread.leads_process);
-        for (id, _) in processes {
-            let _ = id.signal_process(signal);
+        for (id, thread) in &mut self.threads {
+            // An unclaimed process gets the signal through its parent's record.
+            let is_known = signal == libc::SIGKILL || !matches!(thread.phase, Phase::Unclaimed(_));
+            if is_known && !matches!(thread.phase, Phase::Evictor(_)) && is_wanted(*id) {
+                if thread.leads_process {
+                    let _ = id.signal_process(signal);
+                }
+                if signal != libc::SIGKILL && !thread.untaken.contains(&signal) {
+                    thread.untaken.push(signal);
+                }
+            }
         }
     }
 

@@ -7,12 +7,12 @@
 //! attaching always happens while only one thread runs in the address space.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::Relaxed};
 
 use fatewire_sys::ptrace::{Registers, Resume, Tracee};
 
 use super::inject::UNEVICTABLE_SHARE;
-use crate::abi::PAGE;
+use crate::abi::{PAGE, area};
 use crate::memory::table::PageCounts;
 use crate::pager::Pager;
 use crate::proc;
@@ -34,6 +34,7 @@ pub struct Small {
     pub pages: AtomicI64,
     /// The highest program break that it has asked for, or zero.
     heap_end: AtomicU64,
+    locks_new_mappings: AtomicBool,
 }
 
 /// The parameters of the clone that a small process's thread started last.
@@ -66,7 +67,8 @@ impl Tracer {
     }
 
     fn add_small(&self, pages: i64, heap_end: u64) -> Arc<Small> {
-        let small = Small { pager: Arc::clone(&self.pager), pages: 0.into(), heap_end: heap_end.into() };
+        let (pager, locks_new_mappings) = (Arc::clone(&self.pager), false.into());
+        let small = Small { pager, pages: 0.into(), heap_end: heap_end.into(), locks_new_mappings };
         small.charge(pages);
         self.pager.make_room();
         small.into()
@@ -105,6 +107,10 @@ impl Tracer {
             },
             libc::SYS_set_tid_address => {
                 self.thread(id).exit_word = call.rdi;
+                true
+            }
+            libc::SYS_mlockall if !could_lock_stub(id) => {
+                small.locks_new_mappings.fetch_or(has(call.rdi, libc::MCL_FUTURE), Relaxed);
                 true
             }
             libc::SYS_mprotect | libc::SYS_execve | libc::SYS_execveat | libc::SYS_exit => true,
@@ -166,7 +172,19 @@ impl Tracer {
             self.join_image(user, place);
             self.keep_only_exit_word(user);
         }
+        if let Some((image, small)) = self.image(id).zip(small) {
+            image.locks_new_mappings = small.locks_new_mappings.load(Relaxed);
+        }
     }
+}
+
+/// Whether the limit on locked memory would let a process lock all that it has, and the mappings that attaching adds.
+fn could_lock_stub(id: Tracee) -> bool {
+    const CAP_IPC_LOCK: u32 = 14;
+    let field = |name, radix| proc::status_field(id, name).and_then(|it| u64::from_str_radix(&it, radix).ok());
+    let limit = proc::limits(id, ["Max locked memory"])[0].map_or(u64::MAX, |[soft, _]| soft);
+    field("CapEff", 16).is_some_and(|capabilities| capabilities >> CAP_IPC_LOCK & 1 == 1)
+        || field("VmSize", 10).is_none_or(|kib| kib * 1024 + area::BYTES + PAGE <= limit)
 }
 
 /// Reads a word from a process that is not paged, unless the read could block on a file system.

@@ -4,5 +4,6 @@ pub mod arrivals;
 pub mod asynchronous;
 pub mod direct;
 pub mod fuse;
+pub mod pins;
 pub mod rings;
 pub mod syncs;

@@ -10,12 +10,18 @@ use std::time::Duration;
 use fatewire_sys::ptrace::{Resume, Stop, Tracee};
 
 use crate::proc;
+use crate::trace::blocking::signals::again;
 use crate::trace::clock::Moment;
 use crate::trace::{Handled, Phase, Tracer, Unhandled};
 
 /// The longest that a reaper is kept stopped. It is generous because the evictor's exit may have to free all of a
 /// process's memory.
 const PAUSE_MAX: Duration = Duration::from_secs(5);
+
+/// The calls whose entry may be waiting for the pause to end. The thread that is to take the signal backs out of one, and
+/// makes it again afterwards.
+const MAY_WAIT: [i64; 6] =
+    [libc::SYS_wait4, libc::SYS_waitid, libc::SYS_close, libc::SYS_close_range, libc::SYS_dup2, libc::SYS_dup3];
 
 /// A reaper that is kept stopped while one evictor exits.
 pub struct ReaperPause {
@@ -88,7 +94,7 @@ impl Tracer {
             Stage::Taking(taker, _)
                 if taker == id && stop == Stop::Paused && proc::is_pending_for_process(id, libc::SIGCHLD) =>
             {
-                return Ok(id.resume(Resume::Run(0)).map(|()| true)?);
+                return Ok(id.resume_unless_killed(Resume::Run(0)).map(|()| true)?);
             }
             Stage::Taking(taker, mask) if taker == id => {
                 let has_news = self.reaper_pause.take().is_some_and(|pause| pause.has_news);
@@ -111,9 +117,14 @@ impl Tracer {
     }
 
     fn approach_signal(&mut self, id: Tracee, stop: Stop) -> Result<bool, Unhandled> {
+        let is_running = self.threads.get(&id).is_some_and(|it| matches!(it.phase, Phase::Running));
         let is_free = self.threads.get(&id).is_some_and(|it| matches!(it.phase, Phase::Running | Phase::Finishing(_)));
         if matches!(stop, Stop::GroupStop(_)) || !proc::is_pending_for_process(id, libc::SIGCHLD) {
             self.reaper_pause = None;
+        } else if stop == Stop::CallEntry && is_running && MAY_WAIT.contains(&id.registers()?.orig_rax.cast_signed()) {
+            id.set_registers(&again(id.registers()?))?;
+            id.interrupt()?;
+            return Ok(id.resume_unless_killed(Resume::Run(0)).map(|()| true)?);
         } else if stop != Stop::Paused {
             id.interrupt()?;
         } else if is_free {
@@ -121,7 +132,7 @@ impl Tracer {
             if let Some(pause) = &mut self.reaper_pause {
                 pause.stage = Stage::Taking(id, mask);
             }
-            return Ok(id.resume(Resume::Run(0)).map(|()| true)?);
+            return Ok(id.resume_unless_killed(Resume::Run(0)).map(|()| true)?);
         }
         Ok(false)
     }
@@ -140,6 +151,6 @@ impl Tracer {
         // Interrupt the thread, so that it stops once more. Any blocking call that was cut short is resumed from that
         // stop.
         id.interrupt()?;
-        Ok(id.resume(Resume::Run(if is_dropped { 0 } else { libc::SIGCHLD })).map(|()| true)?)
+        Ok(id.resume_unless_killed(Resume::Run(if is_dropped { 0 } else { libc::SIGCHLD })).map(|()| true)?)
     }
 }

@@ -1,0 +1,63 @@
+//! Ends a task whose evictor waits for a pin that will never go.
+//!
+//! The evictor learns that a read-only page is pinned only when it can no longer put it back. It then waits for as long
+//! as the I/O takes. If the process has no I/O under way, a device holds the page, perhaps for ever.
+
+use std::time::{Duration, Instant};
+
+use fatewire_sys::ptrace::Tracee;
+use foldhash::HashMap;
+
+use crate::trace::Tracer;
+use crate::trace::blocking::descriptor::Descriptor;
+use crate::trace::blocking::sleepers::parse_call;
+use crate::{Failure, proc};
+
+/// How long an evictor may wait with no I/O to be seen. It is longer than the kernel's timeout for a disk request, which
+/// may have been asynchronous.
+const WAIT_MAX: Duration = Duration::from_secs(60);
+const PERIOD: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(in crate::trace) struct Watch {
+    due: Option<Instant>,
+    /// For each space, the start of its evictor's command, and how long that has been seen to wait in vain.
+    waits: HashMap<u32, (Instant, Duration)>,
+}
+
+impl Tracer {
+    pub(in crate::trace) fn watch_pins(&mut self) {
+        if self.frozen || self.waits_for_rack || self.pins.due.is_some_and(|due| due > Instant::now()) {
+            return;
+        }
+        let former =
+            std::mem::replace(&mut self.pins, Watch { due: Some(Instant::now() + PERIOD), ..Watch::default() });
+        for (place, image) in &self.images {
+            let since = image.space.table().overcommit.command.as_ref().map(|(since, _)| *since);
+            let Some(since) = since.filter(|since| since.elapsed() > PERIOD) else { continue };
+            let mut users = self.threads.iter().filter(|(_, thread)| thread.image == Some(*place));
+            if !users.any(|(id, _)| !self.is_execing(*id) && may_be_in_io(*id)) {
+                let before = former.waits.get(place).filter(|(began, _)| *began == since);
+                let waited = before.map_or(PERIOD, |(_, waited)| *waited + PERIOD);
+                self.pins.waits.insert(*place, (since, waited));
+                if waited > WAIT_MAX {
+                    self.pager.fail(Failure::StrandedPage);
+                }
+            }
+        }
+    }
+}
+
+/// Whether a thread is reading or writing a file or a block device, or is waiting for asynchronous I/O.
+fn may_be_in_io(id: Tracee) -> bool {
+    use libc::{SYS_io_getevents, SYS_io_submit, SYS_io_uring_enter, SYS_pread64, SYS_preadv, SYS_preadv2};
+    use libc::{SYS_pwrite64, SYS_pwritev, SYS_pwritev2, SYS_read, SYS_readv, SYS_write, SYS_writev};
+    let plain = [SYS_read, SYS_readv, SYS_write, SYS_writev];
+    let positioned = [SYS_pread64, SYS_preadv, SYS_preadv2, SYS_pwrite64, SYS_pwritev, SYS_pwritev2];
+    let call = proc::read(id, "syscall").ok().and_then(|text| parse_call(&text));
+    call.map(|call| (call[0].cast_signed(), call[1])).is_some_and(|(number, fd)| {
+        [SYS_io_submit, SYS_io_getevents, SYS_io_uring_enter].contains(&number)
+            || positioned.contains(&number)
+            || (plain.contains(&number) && matches!(Descriptor::of(id, fd), Descriptor::File))
+    })
+}
