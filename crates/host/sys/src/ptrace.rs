@@ -237,6 +237,15 @@ impl Tracee {
         self.signal_information().ok().filter(|words| words[2].cast_signed() == libc::SI_TKILL).map(|words| words[4])
     }
 
+    /// Whether a signal is queued for a stopped thread's whole process.
+    pub fn has_shared_signal(self) -> bool {
+        const PEEK_SIGNALS: u64 = 0x4209;
+        // This is a `ptrace_peeksiginfo_args` for the first signal in the shared queue.
+        let (first, mut information) = ([0_u32, 0, 1, 1], [0_u32; 32]);
+        // SAFETY: the request fills at most one `siginfo_t`.
+        unsafe { libc::syscall(libc::SYS_ptrace, PEEK_SIGNALS, self.0, &raw const first, &raw mut information) > 0 }
+    }
+
     fn signal_information(self) -> io::Result<[u32; 32]> {
         // SAFETY: this request fills a `siginfo_t`, which is 32 such words.
         unsafe { self.fetch(libc::PTRACE_GETSIGINFO, 0) }

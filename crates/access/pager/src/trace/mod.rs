@@ -128,8 +128,6 @@ struct Thread {
     broadcast: Option<Box<kill::Broadcast>>,
     /// When the thread's current stop started waiting for pages that may never arrive.
     waits_since: Option<Moment>,
-    /// When the thread's current stop started waiting for another thread to take an ignored signal.
-    yields_since: Option<Instant>,
     sleep: Option<sleepers::Sleep>,
     forced_attach: Option<lower_cap::ForcedAttach>,
     /// Whether a debugger has been told of the signal for which it is stopped.
@@ -231,7 +229,6 @@ impl Thread {
             confinement: confinement::Confinement::default(),
             broadcast: None,
             waits_since: None,
-            yields_since: None,
             sleep: None,
             forced_attach: None,
             has_reported_signal: false,
@@ -519,6 +516,7 @@ impl Tracer {
             self.thread(id).parked = Some(how);
             return Ok(());
         }
+        self.catch_woken_threads(id);
         Ok(id.resume_unless_killed(how)?)
     }
 

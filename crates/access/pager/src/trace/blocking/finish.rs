@@ -18,7 +18,7 @@ use super::remainder::{
     Cursor, Expiry, INTERRUPTED, InterruptedCall, Merge, Nothing, RESTART_AS_HANDLER_SAYS, Remainder, first_message,
     is_connection_error, is_interruption,
 };
-use super::signals::{SignalSets, again};
+use super::signals::{SignalSets, again, is_unseen};
 use crate::trace::attach::small::read_if_present;
 use crate::trace::memory::calls::has;
 use crate::trace::{Handled, Phase, Tracer, Unhandled};
@@ -167,7 +167,7 @@ impl Tracer {
                 self.repeat_remainder(id)?
             }
             Stop::CallExit => (stage == Stage::Returned || self.merge_remainder(id)?) && self.repeat_remainder(id)?,
-            Stop::Signal(signal) => self.is_unseen(id, signal)?,
+            Stop::Signal(signal) => is_unseen(id, signal),
             Stop::GroupStop(_) => false,
             _ => true,
         };

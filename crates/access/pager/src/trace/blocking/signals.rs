@@ -4,7 +4,6 @@
 //! program must not see that.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use fatewire_sys::ptrace::{Registers, Resume, Tracee};
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
@@ -18,8 +17,6 @@ use crate::trace::{Handled, Phase, Tracer, Unhandled};
 const CALL_BYTES: u64 = 2;
 /// How many pages are asked for at a time before a core dump.
 const GATHER_PAGES: usize = 256;
-/// The longest that a thread stays stopped so that another can take an ignored signal.
-const SIGNAL_WAIT: Duration = Duration::from_millis(2);
 
 /// A thread's signals, as sets with a bit for each.
 pub(in crate::trace) struct SignalSets {
@@ -48,6 +45,11 @@ impl SignalSets {
     pub fn is_any_pending(&self) -> bool {
         self.own | self.shared != 0
     }
+}
+
+/// Whether `signal` is ignored, so that an untraced thread would never have seen it.
+pub(super) fn is_unseen(id: Tracee, signal: i32) -> bool {
+    SignalSets::of(id).ignored >> (signal - 1) & 1 == 1
 }
 
 /// Rewinds the registers of a thread that is stopped in a system call, so that it makes the same call again.
@@ -85,7 +87,7 @@ impl Tracer {
         let (call, result) = (registers.orig_rax.cast_signed(), registers.rax.cast_signed());
         // The `syscall` instruction leaves its return address in rcx. If rip differs, the kernel has already set up a
         // signal handler, and the call is over.
-        if (signal == 0 || self.is_unseen(id, signal)?) && call >= 0 && registers.rcx == registers.rip {
+        if (signal == 0 || is_unseen(id, signal)) && call >= 0 && registers.rcx == registers.rip {
             let mut ended = self.end_if_closed(id, registers, self.sampled_file(id, &registers))?;
             if ended.is_none() && self.begin_rest(id, registers)? {
                 return self.resume(id, Resume::UntilCallExit);
@@ -108,20 +110,24 @@ impl Tracer {
         self.resume(id, Resume::Run(signal))
     }
 
-    /// Whether `signal` is ignored, so that an untraced thread would never have seen it.
+    /// Must be called before a stopped thread goes on, since it will take any signal that is pending for its process.
     ///
-    /// An ignored signal that arrives during this thread's stop interrupts another thread's call. If this thread
-    /// resumed and took that signal first, the other would return early with no stop at which to resume its call. So
-    /// this thread waits briefly.
-    pub(in crate::trace) fn is_unseen(&mut self, id: Tracee, signal: i32) -> Result<bool, Unhandled> {
-        let signals = SignalSets::of(id);
-        let is_contested = !self.frozen && !signals.is_alone && signals.shared & signals.ignored != 0;
-        let since = &mut self.thread(id).yields_since;
-        if is_contested && since.get_or_insert_with(Instant::now).elapsed() < SIGNAL_WAIT {
-            return Err(Unhandled::Wait);
+    /// An ignored one has woken another thread, whose call would then return early with no stop at which to resume it.
+    /// So the threads that are awake are interrupted.
+    pub(in crate::trace) fn catch_woken_threads(&self, id: Tracee) {
+        if !id.has_shared_signal() {
+            return;
         }
-        *since = None;
-        Ok(signals.ignored >> (signal - 1) & 1 == 1)
+        let signals = SignalSets::of(id);
+        if !signals.is_alone && signals.shared & signals.ignored != 0 {
+            let is_running = |id: &Tracee| self.threads.get(id).is_some_and(|it| matches!(it.phase, Phase::Running));
+            for other in proc::threads(id).into_iter().filter(|other| *other != id && is_running(other)) {
+                if matches!(proc::state(other), Some('R' | 'D')) {
+                    // It fails only for a thread that has gone.
+                    let _ = other.interrupt();
+                }
+            }
+        }
     }
 
     /// Prepares a core dump. The kernel does not wait for remote pages while it dumps, so the other threads are stopped
