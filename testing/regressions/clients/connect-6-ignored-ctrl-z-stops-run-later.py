@@ -2,7 +2,6 @@
 """A program ignores Ctrl-Z. Later it is paused and continued by its own process id, as by cpulimit, and never runs again.
 CONTROL=1 leaves the Ctrl-Z out."""
 
-# expected to fail: run remembers the SIGTSTP for ever, and stops itself at the program's next stop
 
 import os
 import signal
