@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: the switch absorbs a new write into another task's write that has already timed out
 # variants: BLADES=1
 """A region's memory blades are paused under a class with a long `silence`, until a write has ended with EIO. Another
 export then writes the same pages. That write is acknowledged when the blades resume, and the pages hold the failed one.

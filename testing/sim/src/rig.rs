@@ -434,6 +434,11 @@ impl Rig {
             .all(|op| op.task != task || op.outcome == fatewire_check::record::Outcome::Done)
     }
 
+    /// What the task's last request asked, with the value that it wrote or read.
+    pub fn last_action(&self, task: TaskIndex) -> Option<fatewire_check::record::Action> {
+        self.history.borrow().record.ops.iter().rfind(|op| op.task == task).map(|op| op.action)
+    }
+
     pub(crate) fn order(&mut self, task: TaskIndex, order: Order) {
         self.tasks[task].client.borrow_mut().expect_order();
         self.world.world_handle().post(self.tasks[task].process, order);

@@ -157,9 +157,6 @@ impl<P: Pages> Replica<P> {
         if let (0, Ok(image)) = (offset, <&Page>::try_from(body)) {
             return Ok(self.pages.commit(&[Edit::Write(page, image), record], position)?);
         }
-        if body.is_empty() {
-            return Ok(self.pages.commit(&[record], position)?);
-        }
         let mut image = match self.pages.read(page)? {
             Content::Hole => [0; PAGE_SIZE],
             Content::Data(image) => *image,

@@ -2,8 +2,9 @@
 
 use crate::scene::{Scene, play, play_on};
 use fatewire_check::oracle::Class;
+use fatewire_check::record::Action;
 use fatewire_sim::Verb::{Discard, Read, Write};
-use fatewire_sim::{Fault, MILLISECOND, SECOND, TaskSpec};
+use fatewire_sim::{Fault, MILLISECOND, SECOND, TaskSpec, timeouts};
 
 #[test]
 fn a_read_waits_for_a_write_that_one_replica_lacks() {
@@ -44,7 +45,7 @@ fn silence_both_copies(it: &mut Scene, takes_over: bool) -> Vec<Fault> {
 }
 
 #[test]
-fn a_dead_task_s_write_absorbs_no_later_one() {
+fn a_dead_task_s_write_undoes_no_later_one() {
     for takes_over in [false, true] {
         play(|it| {
             let slow = silence_both_copies(it, takes_over);
@@ -60,6 +61,26 @@ fn a_dead_task_s_write_absorbs_no_later_one() {
             it.complete(it.t1, Read, 0);
         });
     }
+}
+
+/// The history's checker lets a write that timed out take effect at any time, so this compares the values itself.
+#[test]
+fn a_write_that_timed_out_undoes_no_later_one() {
+    play(|it| {
+        it.rig.change_timeouts(timeouts(5000, 120_000, 120_000));
+        let pauses = silence_both_copies(it, false);
+        it.stuck(it.t0, Write, 0);
+        it.rig.run_for(31 * SECOND);
+        assert!(it.rig.task_idle(it.t0) && !it.rig.task_was_served(it.t0));
+        it.stuck(it.t1, Write, 0);
+        for pause in &pauses {
+            it.lift(pause);
+        }
+        it.answered(it.t1);
+        let Some(Action::Write(value)) = it.rig.last_action(it.t1) else { panic!("t1 did not write") };
+        it.complete(it.t1, Read, 0);
+        assert_eq!(it.rig.last_action(it.t1), Some(Action::Read(value)));
+    });
 }
 
 #[test]
@@ -84,7 +105,7 @@ fn a_dead_task_s_discard_undoes_no_later_write() {
 }
 
 #[test]
-fn an_absorbed_write_is_not_applied_when_it_is_sent_again() {
+fn overlapping_writes_are_not_applied_twice_when_they_are_sent_again() {
     play(|it| {
         let slow = it.delay(it.s0, it.b);
         it.stuck(it.t0, Write, 0);

@@ -8,10 +8,8 @@
 //! unconfirmed write ends the sharing, because its task may have been declared dead, and a dead task's write must not
 //! first appear later.
 //!
-//! A write is *absorbed* if another task's write of the whole page is still unconfirmed. No task can have seen that
-//! other write yet, so this one is ordered just before it, and only its retry record is sent to the replicas. The
-//! record comes after the other write in the sequence, so no replica has the record without the page. A hot page
-//! therefore costs one write and one fetch per round trip, however many tasks use it.
+//! Every write is applied, even beside another that is unconfirmed. The switch cannot know that the other's caller still
+//! waits, so it cannot treat the two as concurrent.
 
 use super::lateness::Health;
 use super::merge::Bases;
@@ -21,7 +19,6 @@ use crate::mail::Mail;
 use crate::pipeline::batch::Body;
 use crate::pipeline::scheduler::{Channel, Direction};
 use crate::pipeline::{Caller, Turn};
-use crate::tables::{Access, Tables, TaskKey};
 use fatewire_wire::blade::{Apply, Fetch, Fetched, SeqPoint, Tag};
 use fatewire_wire::page::{self, Op, Request, Status};
 
@@ -34,9 +31,6 @@ struct Write {
     caller: Caller,
     seq: u64,
     page: u32,
-    /// Whether the write replaces the whole page.
-    whole: bool,
-    absorbed: bool,
 }
 
 /// The requests that share one reply. There is nearly always only one, which needs no allocation. The fetch of a
@@ -92,8 +86,6 @@ pub struct Stream {
     /// The replicas have been asked to sync the writes up to this sequence number.
     pub syncing: u64,
     writes: VecDeque<Write>,
-    /// How many of `writes` are absorbed.
-    absorbed: usize,
     /// The last unconfirmed write to each page.
     dirty: Map<u32, u64>,
     last_discard: u64,
@@ -160,16 +152,6 @@ impl Stream {
             .chain(self.flushes.iter().map(|(_, caller)| caller))
     }
 
-    /// Whether a write by `task` can be absorbed by the last unconfirmed write to `page`.
-    ///
-    /// The task of that last write must not be held or dead. Otherwise its write would be ordered after one that began
-    /// after its death.
-    fn absorbs(&self, tables: &Tables, task: TaskKey, page: u32) -> bool {
-        let Some(&seq) = self.dirty.get(&page).filter(|seq| **seq > self.last_discard) else { return false };
-        let last = &self.writes[self.writes.partition_point(|write| write.seq < seq)];
-        last.whole && last.caller.task.id != task.id && tables.access(last.caller.task) == Access::Admitted
-    }
-
     /// What the switch must remember of this stream when the group stops.
     pub fn served(&self, last_mapping: MapId) -> Served {
         Served { confirmed: self.confirmed, flushed: self.flushed, sequenced: self.sequenced, last_mapping }
@@ -200,12 +182,11 @@ impl Group {
         matches!(request.op, Op::Write | Op::Discard) && !self.retry_table.has_place(port, request.slot.get())
     }
 
-    /// Whether a request would add a page to the blades' work. One that shares a fetch or is absorbed does not.
-    pub fn adds_page(&self, tables: &Tables, task: TaskKey, op: Op, page: u32) -> bool {
+    /// Whether a request would add a page to the blades' work. One that shares a fetch does not.
+    pub fn adds_page(&self, op: Op, page: u32) -> bool {
         match op {
             Op::Read => !self.stream.fetching.contains_key(&page),
-            Op::Write => self.durable() || !self.stream.absorbs(tables, task, page),
-            Op::Probe | Op::Discard => true,
+            Op::Write | Op::Probe | Op::Discard => true,
             Op::Flush => false,
         }
     }
@@ -215,7 +196,7 @@ impl Group {
     pub fn over_share(&self, turn: &mut Turn<'_, impl Io<Mail>>, direction: Direction) -> bool {
         let pages = match direction {
             Direction::Read => self.stream.reads.len(),
-            Direction::Write => self.stream.writes.len() - self.stream.absorbed,
+            Direction::Write => self.stream.writes.len(),
         };
         !self.durable()
             && turn.shared.scheduler.observe(turn.now, self.assignment.row.region)
@@ -229,7 +210,7 @@ impl Group {
         let channel = move |replica: &Replica, direction| Channel { blade: replica.incarnation, direction, durable };
         let writes = self.replicas.iter().map(move |replica| {
             let behind = usize::try_from(stream.sequenced.saturating_sub(replica.applied)).unwrap_or(usize::MAX);
-            (channel(replica, Direction::Write), behind.min(stream.writes.len() - stream.absorbed))
+            (channel(replica, Direction::Write), behind.min(stream.writes.len()))
         });
         let reads = stream.reads.len() + stream.held_replies.len();
         writes.chain(self.reader(&[]).map(|index| (channel(&self.replicas[index], Direction::Read), reads)))
@@ -298,9 +279,6 @@ impl Group {
 
     fn write(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, caller: Caller, request: &Request, page: u32, body: &[u8]) {
         turn.shared.counters.writes += 1;
-        let absorbed =
-            request.op == Op::Write && !self.durable() && self.stream.absorbs(&turn.shared.tables, caller.task, page);
-        let body = if absorbed { &[] } else { body };
         let stream = &mut self.stream;
         stream.sequenced += 1;
         let seq = stream.sequenced;
@@ -310,9 +288,6 @@ impl Group {
             stream.fetching.retain(|page, _| !pages.contains(page));
             stream.bases.discard(&pages);
             Tag::Discard
-        } else if absorbed {
-            stream.absorbed += 1;
-            Tag::Write
         } else {
             stream.dirty.insert(page, seq);
             stream.fetching.remove(&page);
@@ -336,7 +311,7 @@ impl Group {
         let bytes = self.retry_table.bytes();
         self.retry_table.record(&apply.retry_record());
         turn.shared.budget.add(self.assignment.row.tenant, self.retry_table.bytes() - bytes);
-        stream.writes.push_back(Write { caller, seq, page, whole: body.len() == PAGE_SIZE, absorbed });
+        stream.writes.push_back(Write { caller, seq, page });
         for replica in &mut self.replicas {
             replica.operations += 1;
             turn.io.send(replica.link, apply.as_bytes(), body);
@@ -488,7 +463,6 @@ impl Group {
             stream.confirmed = applied;
             self.stalled_rounds = 0;
             while let Some(write) = stream.writes.pop_front_if(|write| write.seq <= applied) {
-                stream.absorbed -= usize::from(write.absorbed);
                 if stream.dirty.get(&write.page) == Some(&write.seq) {
                     stream.dirty.remove(&write.page);
                 }

@@ -231,7 +231,7 @@ impl Pipeline {
         {
             return Some(Wait::Group(extent.group));
         }
-        if group.adds_page(&turn.shared.tables, mapping.task, request.op, page) {
+        if group.adds_page(request.op, page) {
             if group.over_share(turn, direction) {
                 return Some(Wait::Group(extent.group));
             }
