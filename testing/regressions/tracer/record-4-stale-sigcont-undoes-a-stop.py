@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: run forwards a job's SIGCONT after the job's next SIGSTOP
 """The whole job gets SIGCONT, and SIGSTOP a moment later. When its timer wakes `run`, it forwards the old SIGCONT, and the
 stopped job runs again.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: run remembers a Ctrl-Z that its program ignored, and stops at the program's next SIGSTOP
 """A program ignores a SIGTSTP to its job. Later the program alone gets SIGSTOP and SIGCONT, and never runs again, because
 `run` has stopped itself.
 

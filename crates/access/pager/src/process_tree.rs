@@ -15,7 +15,7 @@ use fatewire_sys::child::{
     Child, Received, Signals, StartFailure, WakeTimer, act_on_signal, release_inherited_descriptors, suspend_unless,
 };
 use fatewire_sys::ptrace::{self, Stop, Tracee, Wait};
-use fatewire_sys::{kernel, uffd};
+use fatewire_sys::{companion, kernel, uffd};
 use fatewire_wire::Time;
 use fatewire_wire::cap::{CAP_BYTES_MIN, Share};
 use fatewire_wire::domain::Cause;
@@ -103,6 +103,7 @@ pub struct ProcessTree {
     stopped: Option<i32>,
     /// The sender of a stop signal for the whole job, which is zero for a terminal, until the job has stopped.
     stop_asked: Option<u32>,
+    suspension: Suspension,
     /// Wakes a stopped pager at `wake_at`, while the program runs.
     wake_timer: WakeTimer,
     wake_at: Time,
@@ -113,6 +114,15 @@ pub struct ProcessTree {
     active: Instant,
     /// Whether stops may be pending whose SIGCHLD has been read already.
     has_more_stops: bool,
+}
+
+/// Whether the pager has stopped itself with its job, and nobody has continued the job since.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Suspension {
+    None,
+    Asleep,
+    /// The pager stops again when the hold ends.
+    WokenForHold,
 }
 
 fn cap_pages(local_bytes: u64) -> i64 {
@@ -168,6 +178,7 @@ impl ProcessTree {
             delivered: None,
             stopped: None,
             stop_asked: None,
+            suspension: Suspension::None,
             wake_timer: WakeTimer::new().map_err(Failure::step("create a timer"))?,
             wake_at: Time(0),
             looked: None,
@@ -188,7 +199,11 @@ impl ProcessTree {
     }
 
     /// Lets the program run without a lease from now on.
-    pub(crate) fn dismiss_guard(&self) {
+    pub(crate) fn dismiss_guard(&mut self) {
+        // A stopped program could not act on its failure signal.
+        if std::mem::replace(&mut self.suspension, Suspension::None) != Suspension::None {
+            self.tracer.signal_all(libc::SIGCONT);
+        }
         self.tracer.guard.iter().for_each(Guard::dismiss);
     }
 
@@ -266,6 +281,15 @@ impl ProcessTree {
 
     /// Lets the threads run.
     pub fn thaw(&mut self) {
+        if self.suspension == Suspension::WokenForHold {
+            self.freeze();
+            self.forward_signals();
+            if self.suspension == Suspension::WokenForHold {
+                // The caller must look at the lease again afterwards, so this leaves the program frozen.
+                self.suspension = Suspension::Asleep;
+                return suspend_unless(|| self.is_first_continued());
+            }
+        }
         self.tracer.thaw();
     }
 
@@ -383,7 +407,7 @@ impl ProcessTree {
             Stop::Exited(_) | Stop::Killed(_) => self.exit = Some(stop),
             Stop::Signal(_) => {}
             Stop::GroupStop(signal) => self.stopped = Some(signal),
-            _ => self.stopped = None,
+            _ => (self.stopped, self.suspension) = (None, Suspension::None),
         }
     }
 
@@ -416,11 +440,22 @@ impl ProcessTree {
 
     /// Forwards a signal to the program, unless the program got its own copy as a member of the same process group.
     fn forward(&mut self, Received { signal, sender, is_wake_up }: Received) {
-        if signal == libc::SIGCONT {
-            self.tracer.guard.iter().for_each(Guard::wake);
-        }
-        if is_wake_up || signal == libc::SIGCHLD || sender == Some(std::process::id()) {
+        if signal == libc::SIGCHLD || sender == Some(std::process::id()) {
             return;
+        }
+        let guard = self.tracer.guard.as_ref();
+        let is_for_hold = signal == libc::SIGCONT && guard.zip(sender).is_some_and(|(it, by)| it.is_for_hold(by));
+        let is_to_group = !is_wake_up && !is_for_hold && guard.is_some_and(|guard| guard.has_got(signal));
+        if signal == libc::SIGCONT {
+            guard.into_iter().for_each(Guard::wake);
+            if is_for_hold && self.suspension == Suspension::Asleep {
+                self.suspension = Suspension::WokenForHold;
+            }
+            // If another is pending, the job may have had SIGSTOP since this one was read.
+            if is_wake_up || is_for_hold || companion::pending().contains(&libc::SIGCONT) {
+                return;
+            }
+            self.suspension = Suspension::None;
         }
         self.forwarded.received(signal);
         match signal {
@@ -431,10 +466,9 @@ impl ProcessTree {
             }
             _ => {}
         }
-        let is_to_group = signal != libc::SIGCONT && self.tracer.guard.as_ref().is_some_and(|it| it.has_got(signal));
         let group = |id: Tracee| getpgid(Pid::from_raw(id.0)).ok();
         // Natively the first process would lead the job's group, and could not have left it by making its own.
-        if (is_to_group || signal == libc::SIGCONT)
+        if is_to_group
             && self.exit.is_none()
             && getpgrp() == getpid()
             && group(self.first.thread) == Pid::from_raw(self.pid())
@@ -469,12 +503,14 @@ impl ProcessTree {
             self.stop_asked = None;
             self.stopped = None;
             self.freeze();
+            self.suspension = Suspension::Asleep;
             act_on_signal(signal);
         } else if self.is_job_stopped() {
             self.woken = None;
             self.freeze();
             self.forward_signals();
             if self.stopped.take().is_some() {
+                self.suspension = Suspension::Asleep;
                 // A stop signal discards the pager's copy of a SIGCONT to the job, but the stopped program keeps its own.
                 suspend_unless(|| self.is_first_continued());
             }

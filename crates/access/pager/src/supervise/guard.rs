@@ -19,6 +19,7 @@ use fatewire_sys::priority::{self, Priority};
 use fatewire_sys::ptrace::Tracee;
 use fatewire_sys::shared::SharedWords;
 use fatewire_wire::control_page::{ControlPage, Gauge, State};
+use rustix::net::sockopt::socket_peercred;
 
 use crate::proc;
 
@@ -117,6 +118,8 @@ pub struct Guard {
     board: Board,
     process: Companion,
     page: ControlPage,
+    /// The process id of the processor blade.
+    processor: u32,
 }
 
 impl Guard {
@@ -129,7 +132,8 @@ impl Guard {
         #[allow(unsafe_code, reason = "only this module knows what the guard uses")]
         // SAFETY: `watch` takes no lock, and uses only the task's connection.
         let process = unsafe { Companion::fork(c"fw-guard", task.connection(), move || its_board.watch(&its_task)) }?;
-        Ok(Self { board, process, page: task.control_page().clone() })
+        let processor = socket_peercred(task.connection()).map_or(u32::MAX, |it| it.pid.as_raw_pid().cast_unsigned());
+        Ok(Self { board, process, processor, page: task.control_page().clone() })
     }
 
     pub(crate) fn set_frozen(&self, is_frozen: bool) {
@@ -176,9 +180,17 @@ impl Guard {
         has_it
     }
 
-    /// Continues the guard, which SIGSTOP to the group has stopped too.
+    /// Continues the guard, if SIGSTOP to the group has stopped it.
     pub(crate) fn wake(&self) {
-        let _ = self.id().signal_process(libc::SIGCONT);
+        if proc::state(self.id()) == Some('T') && self.id().signal_process(libc::SIGCONT).is_ok() {
+            // That signal must not pass for one to the group.
+            self.has_got(libc::SIGCONT);
+        }
+    }
+
+    /// Whether a SIGCONT from `sender` only asks the pager to obey a hold.
+    pub(crate) fn is_for_hold(&self, sender: u32) -> bool {
+        sender == self.processor && !self.board.is_set(IS_DISMISSED)
     }
 
     fn id(&self) -> Tracee {
