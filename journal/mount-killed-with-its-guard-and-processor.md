@@ -1,6 +1,6 @@
 # A mount that was killed with its guard and its processor kept answering
 
-Id: clients-13, with `MODE=processor` and `MODE=start`. A model suspected it, and a model reproduced and fixed it.
+Ids: connect-12, and clients-13 with `MODE=processor` and `MODE=start`. A model suspected it, and a model reproduced and fixed it.
 
 **Cause.** Nobody was left to shut the file system down.
 

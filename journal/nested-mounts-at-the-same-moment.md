@@ -1,6 +1,6 @@
 # Nested mounts that started together hid one another
 
-Id: mounts-1. A model suspected it, and a model reproduced and fixed it.
+Ids: mounts-1 and connect-14. A model suspected it, and a model reproduced and fixed it.
 
 **How it showed.** With `strace` delaying one mount's `move_mount`, both commands succeeded, and the inner path led to the outer volume.
 

@@ -1,6 +1,6 @@
 # A program outlived a mount that it used
 
-Id: mounts-2. Models suspected both cases, and a model reproduced and fixed them.
+Ids: mounts-2 and connect-10. Models suspected both cases, and a model reproduced and fixed them.
 
 **How it showed.** A mount was killed. A program that had only inherited a descriptor there, or that ran in another rack, got no notice.
 

@@ -80,17 +80,15 @@ pub fn in_foreground(
     if config.racks().len() > 1 {
         fatewire_sys::child::without_signals(|| other_racks::listen(global, membership, &task));
     }
-    fatewire_files::use_inherited(service.is_some())?;
-    let devices = fatewire_sys::child::without_signals(|| maps.show(&task))
+    fatewire_files::use_inherited(maps.folders().chain(service.map(|_| ".".into())))?;
+    let shown = fatewire_sys::child::without_signals(|| maps.show(&task))
         .inspect_err(|_| drop(task.close(cli::CANNOT_START.into())))?;
-    let mapped = MappedFiles { devices, flush: Maps::flusher(&task) };
+    let mapped = MappedFiles { devices: shown.devices(), flush: Maps::flusher(&task) };
     let job = Job { command: &command, cap, mapped: &mapped };
     let (ending, summary) =
         with_complaints(|say| job.run(&task, say)).inspect_err(|_| drop(task.close(cli::CANNOT_START.into())))?;
-    if !mapped.devices.is_empty() {
-        // The thread that watches the files may not have run yet.
-        Maps::check(&task, &mapped.devices)?;
-    }
+    // The thread that watches the files may not have run yet.
+    shown.check();
     // The end is recorded before the summary is printed, because printing blocks if standard error is a full pipe.
     let ending = crate::tasks::ending::record(global, &task, ending)?;
     if wants_summary {

@@ -4,7 +4,6 @@ time under the default class. The command succeeds, but the new mount is stopped
 there lands in the folder beneath. With MODE=run, the new task is a program in the foreground, which gets SIGTERM.
 CONTROL=1 gives the new task another name."""
 
-# expected to fail: the processor takes the new task for the attempt of the stopped service
 # variants: MODE=run
 
 import os

@@ -2,7 +2,6 @@
 """A service works in a folder whose volume another rack has mounted. The mount is killed and restarts. The service does
 not fail with it, and gets I/O errors for good. CONTROL=1 has both in one rack."""
 
-# expected to fail: a mount records only the users in its own rack
 
 import os
 import signal

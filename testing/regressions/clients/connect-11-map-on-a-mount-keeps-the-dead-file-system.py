@@ -2,7 +2,6 @@
 """A service has a --map whose path lies on a mounted volume. That mount is killed and restarts. The service does not
 fail, but goes on seeing the dead file system, so it cannot save there. CONTROL=1 puts the mapped file elsewhere."""
 
-# expected to fail: the mapped file keeps the dead mount in the task's namespace, and is no use of that mount
 
 import os
 import signal

@@ -2,7 +2,6 @@
 """A mount, its guard and its processor blade are killed at once, as when their control group is. The volume is mounted
 elsewhere and changed, and the dead mount still reads the old contents. CONTROL=1 spares the guard."""
 
-# expected to fail: only those three processes shut the file system down
 
 import os
 import signal

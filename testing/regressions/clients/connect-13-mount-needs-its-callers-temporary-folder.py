@@ -2,7 +2,6 @@
 """A mount that restarts was made in a session with a TMPDIR of its own, which is removed at logout. After `down` and `up`
 the mount never comes back. CONTROL=1 keeps the folder."""
 
-# expected to fail: each start makes its image's file in the stored TMPDIR
 
 import os
 import sys

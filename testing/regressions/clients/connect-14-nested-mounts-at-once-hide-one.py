@@ -2,7 +2,6 @@
 """Two nested volumes are mounted at the same moment, as by two units at boot. Both commands succeed, but the outer volume
 covers the inner one, so a file that is saved there is not on the inner volume. CONTROL=1 mounts the outer one first."""
 
-# expected to fail: the check for a hidden volume is not atomic with the mount
 
 import os
 import subprocess

@@ -3,7 +3,6 @@
 its end removes the service. The start that was waiting still happens, but nothing restarts it after its next crash.
 CONTROL=1 gives the job another name."""
 
-# expected to fail: the name is protected only until the attempt has been launched
 
 import os
 import signal

@@ -4,8 +4,7 @@ relative path. The outermost mount is killed and restarts. The service runs on, 
 the innermost mount. With MODE=getcwd, the service just asks for its working folder, which fails from then on.
 CONTROL=1 kills nothing."""
 
-# expected to fail: the inner mounts are copied, and a working folder stays in the detached originals
-# variants: MODE=getcwd
+# variants: MODE=getcwd MOUNTS=private
 
 import os
 import signal
@@ -33,6 +32,8 @@ while True:
 
 
 def body(rack):
+    if os.environ.get("MOUNTS") == "private":
+        sh("mount", "--make-rprivate", "/")  # Within this script's own namespace.
     rack.up()
     Path("fate.toml").write_text("version = 1\n[class.service]\nrestart = true\n")
     rack.fw("fate", "apply", "fate.toml")

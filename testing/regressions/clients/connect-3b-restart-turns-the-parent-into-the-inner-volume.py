@@ -2,7 +2,6 @@
 """A service works in a volume that is mounted inside another. The operator restarts the outer mount's processor blade.
 The service then saves ../report without an error, but the file is on the inner volume. CONTROL=1 restarts nothing."""
 
-# expected to fail: the inner mount is copied, and a working folder stays in the detached original
 
 import os
 import sys

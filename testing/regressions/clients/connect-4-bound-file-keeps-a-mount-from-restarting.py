@@ -2,7 +2,6 @@
 """A file is bind-mounted inside a volume, as resolv.conf is in a chroot. The mount is killed, and every restart is then
 refused. CONTROL=1 binds a folder."""
 
-# expected to fail: only mounts on folders are carried over to the new file system
 
 import os
 import signal

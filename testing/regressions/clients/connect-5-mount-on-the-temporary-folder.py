@@ -2,7 +2,6 @@
 """A volume is mounted on the temporary folder, as on /tmp for a build. The command fails, blames the fuse module, and
 leaves a dead file system there, so that no program can make a temporary file. CONTROL=1 mounts it beside that folder."""
 
-# expected to fail: the new file system hides the image's file, which is then unmounted by its path
 
 import os
 import sys

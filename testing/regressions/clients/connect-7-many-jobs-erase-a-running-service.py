@@ -3,7 +3,6 @@
 processor blade then stalls, the service starts again beside its old process, finds its own lock file taken, and exits
 for good. CONTROL=1 detaches 16 jobs."""
 
-# expected to fail: the oldest folders of logs are deleted even if their services are running
 # alone: it starts thousands of tasks
 
 import os

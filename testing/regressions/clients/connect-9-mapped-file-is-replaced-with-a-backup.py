@@ -2,7 +2,6 @@
 """The file beneath a --map is replaced from outside, by a command that keeps a backup. The task does not fail, and what
 it then writes and syncs goes to a local file. CONTROL=1 keeps no backup, which fails the task as it should."""
 
-# expected to fail: the mount moves with the renamed file, and only its presence is checked
 
 import os
 import subprocess

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: a start that waits for a mount claims any task of its name
 # variants: MODE=stopped
 """A service waits for a mount of another rack, and its owner runs a foreground task of the same name. That task is taken
 for the service's, so its clean end removes the service for good.

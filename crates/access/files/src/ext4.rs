@@ -73,7 +73,7 @@ impl Unattached {
         place.cover(&self.mount)?;
         let file_system = self.file_system;
         // A follower's copy would keep the file system from being written after `umount`.
-        mount_table::watch(move || !file_system.withdraw().unwrap_or(false)).map_err(Error::Watch)
+        mount_table::watch(None, move || !file_system.withdraw().unwrap_or(false)).map_err(Error::Watch)
     }
 }
 

@@ -1,7 +1,7 @@
 //! Opens a folder as root, without following a symbolic link that another user could have placed.
 
 use crate::Error;
-use rustix::fs::{CWD, FileType, Mode, OFlags, fstat, mkdirat, openat, readlinkat};
+use rustix::fs::{CWD, FileType, Mode, OFlags, fstat, mkdirat, mknodat, openat, readlinkat};
 use rustix::io::Errno;
 use std::ffi::OsStr;
 use std::os::fd::{AsFd, OwnedFd};
@@ -20,12 +20,26 @@ pub fn open_with_parent(path: &Path) -> Result<(PathBuf, OwnedFd, Option<OwnedFd
 }
 
 /// Opens the folder at `path` as if `top` were at `top_path`. Missing folders are made, and no link is followed.
-pub fn open_below(top: &OwnedFd, top_path: &Path, path: &Path) -> Result<OwnedFd, Error> {
+fn open_below(top: &OwnedFd, top_path: &Path, path: &Path) -> Result<OwnedFd, Error> {
     let folder = top.try_clone().map_err(|error| Error::Path(path.into(), error))?;
     let mut walk =
         Walk { whole: path, steps: vec![Step { folder, path: top_path.into(), is_guarded: false }], links: 0 };
     walk.follow(&path.components().skip(top_path.components().count()).collect::<PathBuf>())?;
     Ok(walk.steps.pop().expect("the first step stays").folder)
+}
+
+/// Like [`open_below`], for a file of any kind. If it is missing, one of the kind `make` is made.
+pub fn open_entry_below(top: &OwnedFd, top_path: &Path, path: &Path, make: Option<FileType>) -> Result<OwnedFd, Error> {
+    let Some((parent, name)) =
+        path.parent().zip(path.file_name()).filter(|_| path != top_path && make != Some(FileType::Directory))
+    else {
+        return open_below(top, top_path, path);
+    };
+    let parent = open_below(top, top_path, parent)?;
+    // If that fails, the file is there already, or cannot be opened.
+    let _ = make.map(|kind| mknodat(&parent, name, kind, Mode::RUSR, 0));
+    let entry = openat(parent, name, OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty());
+    entry.map_err(|error| Error::Path(path.into(), error.into()))
 }
 
 struct Walk<'a> {

@@ -1,7 +1,9 @@
 //! A volume that is served as a FUSE file, for [`FileSystem`](crate::FileSystem) to mount.
 
 use crate::fuse::{Users, show};
+use crate::mount_point::path_of;
 use crate::{Device, Error};
+use rustix::fs::{Mode, OFlags};
 use rustix::mount::{UnmountFlags, unmount};
 use std::fs::Permissions;
 use std::io;
@@ -25,8 +27,13 @@ impl Image {
         // which would deadlock. Containers may refuse the call, so the error is ignored.
         let _ = rustix::process::configure_io_flusher_behavior(true);
 
-        let private = tempfile::Builder::new().permissions(Permissions::from_mode(0o700)).tempdir();
-        let private = private.map_err(|error| Error::Path(std::env::temp_dir(), error))?;
+        // The temporary folder is reached through a descriptor, because the new file system may cover it.
+        let unusable = |error| Error::Path(std::env::temp_dir(), error);
+        let temporary = rustix::fs::open(std::env::temp_dir(), OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
+        let temporary = temporary.map_err(|error| unusable(error.into()))?;
+        let private =
+            tempfile::Builder::new().permissions(Permissions::from_mode(0o700)).tempdir_in(path_of(&temporary));
+        let private = private.map_err(unusable)?;
         let path = private.path().join(FILE_NAME);
         let server = show(Arc::new(Strict { device, has_lost: false.into() }), &path, Users::FileSystem)?;
         let opened = open(&path);

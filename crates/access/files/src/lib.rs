@@ -21,7 +21,7 @@ mod whole_pages;
 pub use ext4::{FileSystem, Unattached};
 pub use format::{VOLUME_BYTES_MIN, needs_format};
 pub use image::Image;
-pub use maps::{MAPS_MAX, Map, Maps};
+pub use maps::{MAPS_MAX, Map, Maps, Shown};
 pub use mount_point::MountPoint;
 pub use mount_table::{has_live_volume, volumes_around};
 pub use remote::Remote;
@@ -66,7 +66,7 @@ pub enum Error {
     Link(PathBuf),
     #[error("something is already mounted on {0:?}; unmount it, or choose another folder")]
     Occupied(PathBuf),
-    #[error("cannot keep what is mounted on {0:?} in place: {1}; unmount it first, or use Linux 6.15")]
+    #[error("cannot keep what is mounted on {0:?} in place: {1}; unmount it first")]
     Carry(PathBuf, io::Error),
     #[error("cannot mount through /dev/fuse: {0}; load the fuse module and let this user open that device")]
     Fuse(io::Error),

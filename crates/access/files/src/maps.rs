@@ -1,14 +1,18 @@
 //! `run --map`: files that only one task's programs see.
 
 use crate::fuse::{Users, show};
-use crate::mount_table::{self, Mount};
+use crate::mount_point::path_of;
+use crate::mount_table;
 use crate::{Error, Remote};
 use fatewire_client::{Cause, Task};
 use fatewire_sys::mount::{device_number, stat_in_child};
-use std::io;
-use std::path::PathBuf;
+use rustix::fs::{Mode, OFlags, open};
+use std::os::fd::OwnedFd;
+use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
+use std::{fs, io};
 
 /// The most files that one task may map. Each file's threads need a port each, so this many use at most 41 of the
 /// task's 64 ports.
@@ -17,6 +21,9 @@ pub const MAPS_MAX: usize = 8;
 /// The first kernel in which FUSE pins the buffer of a read or write. The pager may evict any page that is not pinned,
 /// so on an older kernel it could evict a buffer while a read fills it.
 const KERNEL_MIN: (u32, u32) = (6, 9);
+
+/// How often the files are looked for. A rename, unlike an unmount, is no change of the mounts.
+const RENAME_POLL: Duration = Duration::from_millis(50);
 
 /// A region or volume, and where to show it. It is written `NAME:PATH`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -75,34 +82,76 @@ impl Maps {
         task.maps().iter().any(|map| map.durable).then(|| Arc::new(flush) as _)
     }
 
-    /// Fails the task if one of the files that [`Maps::show`] returned has been unmounted. Returns whether all are there.
-    ///
-    /// The kernel unmounts a file when somebody outside the namespace removes or replaces the one beneath it. Programs
-    /// would then read and write a local file.
-    pub fn check(task: &Task, devices: &[u64]) -> io::Result<bool> {
-        let mounts = Mount::list()?;
-        let gone = devices.iter().position(|device| mounts.iter().all(|it| it.device != *device));
-        if let Some(index) = gone {
-            let number = index + 1;
-            task.crash(Cause::Crashed(format!("the file of its --map number {number} was removed or replaced")));
-        }
-        Ok(gone.is_none())
+    /// The folders that hold the files.
+    pub fn folders(&self) -> impl Iterator<Item = PathBuf> {
+        let real = |map: &Map| map.path.canonicalize().or_else(|_| std::path::absolute(&map.path)).ok();
+        self.0.iter().filter_map(move |map| Some(real(map)?.parent()?.to_owned()))
     }
 
-    /// Shows the files, and serves them on threads of their own until the process ends. Returns their device numbers.
-    pub fn show(self, task: &Task) -> Result<Vec<u64>, Error> {
-        let mut devices = Vec::new();
+    /// Shows the files, and serves them on threads of their own until the process ends.
+    pub fn show(self, task: &Task) -> Result<Shown, Error> {
+        let mut files = Vec::new();
         for (map, mapping) in self.0.iter().zip(task.maps()) {
             show(Remote::new(task, mapping), &map.path, Users::Programs)?;
             // Until the first `stat`, the kernel assumes that the file is empty and that root owns it, so it would append
             // at offset 0, and refuse writes in an ordinary user's namespace.
-            let device = stat_in_child(&map.path).and_then(|()| device_number(&map.path));
-            devices.push(device.map_err(|error| Error::Path(map.path.clone(), error))?);
+            let file = stat_in_child(&map.path).and_then(|()| Place::of(&map.path));
+            files.push(file.map_err(|error| Error::Path(map.path.clone(), error))?);
         }
-        if !devices.is_empty() {
-            let (task, devices) = (task.clone(), devices.clone());
-            mount_table::watch(move || Self::check(&task, &devices).unwrap_or(true)).map_err(Error::Namespace)?;
+        let shown = Shown { task: task.clone(), files: files.into() };
+        if !shown.files.is_empty() {
+            let watched = shown.clone();
+            mount_table::watch(Some(RENAME_POLL), move || watched.check()).map_err(Error::Namespace)?;
         }
-        Ok(devices)
+        Ok(shown)
+    }
+}
+
+/// The files that a task's programs see.
+#[derive(Clone)]
+pub struct Shown {
+    task: Task,
+    files: Arc<[Place]>,
+}
+
+impl Shown {
+    /// Their device numbers.
+    pub fn devices(&self) -> Vec<u64> {
+        self.files.iter().map(|file| file.device).collect()
+    }
+
+    /// Fails the task if one of the files has left its path. Returns whether all are there.
+    ///
+    /// That happens when somebody outside the namespace removes, renames, replaces or covers the file beneath. Programs
+    /// would then read and write a local file.
+    pub fn check(&self) -> bool {
+        let gone = self.files.iter().position(Place::is_lost);
+        if let Some(index) = gone {
+            let number = index + 1;
+            self.task.crash(Cause::Crashed(format!("the file of its --map number {number} was removed or replaced")));
+        }
+        gone.is_none()
+    }
+}
+
+/// Where a file was shown.
+struct Place {
+    device: u64,
+    path: PathBuf,
+    folder: OwnedFd,
+}
+
+impl Place {
+    fn of(path: &Path) -> io::Result<Self> {
+        let path = fs::read_link(path_of(&open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?))?;
+        let folder = open(path.parent().unwrap_or(&path), OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+        Ok(Self { device: device_number(&path)?, path, folder })
+    }
+
+    /// A folder above may be renamed, as long as no other file takes the path.
+    fn is_lost(&self) -> bool {
+        let in_folder = Path::new(&path_of(&self.folder)).join(self.path.file_name().unwrap_or_default());
+        device_number(in_folder).map_or_else(|error| error.kind() == io::ErrorKind::NotFound, |it| it != self.device)
+            || device_number(&self.path).is_ok_and(|it| it != self.device)
     }
 }

@@ -3,8 +3,8 @@
 use crate::mount_table::{Mount, loop_number, mount_id};
 use crate::{Error, folder, followers};
 use fatewire_sys::mount::{Cached, copy_tree, shut_down};
-use rustix::fs::{Mode, OFlags, fstat, open, openat};
-use rustix::mount::{MoveMountFlags, UnmountFlags, move_mount};
+use rustix::fs::{FileType, Mode, OFlags, fstat, open, openat};
+use rustix::mount::{MountPropagationFlags, MoveMountFlags, UnmountFlags, mount_change, move_mount};
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::{Path, PathBuf};
@@ -69,18 +69,12 @@ impl MountPoint {
 
     /// Attaches a mount. It goes under a dead one, which is then unmounted, so that the folder is never uncovered.
     pub(crate) fn cover(self, mount: &OwnedFd) -> Result<(), Error> {
-        if self.holds_dead {
-            // It may have lost every process that could shut it down. One of another type may refuse the call.
-            let root = openat(&self.folder, ".", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty());
-            let _ = root.map(|root| shut_down(root, Cached::Drop));
-            carry_over(&self, mount)?;
-        }
-        let mut how = BY_DESCRIPTORS;
-        how.set(MoveMountFlags::MOVE_MOUNT_BENEATH, self.holds_dead);
-        let moved = move_mount(mount, "", &self.folder, "", how);
-        let replaced = moved.and_then(|()| if self.holds_dead { detach(&self.folder) } else { Ok(()) });
         let failed = |error: io::Error| Error::Path(self.path.clone(), error);
-        replaced.map_err(|error| failed(error.into()))?;
+        if self.holds_dead {
+            self.replace(mount)?;
+        } else {
+            move_mount(mount, "", &self.folder, "", BY_DESCRIPTORS).map_err(|error| failed(error.into()))?;
+        }
         if !self.holds_dead
             && let Some(other) = self.rival(mount)?
         {
@@ -88,6 +82,22 @@ impl MountPoint {
             return Err(Error::Occupied(other));
         }
         followers::show(mount, &self.path, &self.parent, &self.folder).map_err(failed)
+    }
+
+    fn replace(&self, mount: &OwnedFd) -> Result<(), Error> {
+        let failed = |error: rustix::io::Errno| Error::Path(self.path.clone(), error.into());
+        // It may have lost every process that could shut it down. One of another type may refuse the call.
+        let root = openat(&self.folder, ".", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty());
+        let _ = root.map(|root| shut_down(root, Cached::Drop));
+        let inside = self.mounts_inside()?.into_iter().map(|it| Inner::open(self, mount, it.path));
+        let inside = inside.collect::<Result<Vec<_>, _>>()?;
+        if !inside.is_empty() {
+            // Otherwise its unmount would take the inner mounts apart in other namespaces.
+            mount_change(path_of(&self.folder), MountPropagationFlags::PRIVATE).map_err(failed)?;
+        }
+        move_mount(mount, "", &self.folder, "", BY_DESCRIPTORS | MoveMountFlags::MOVE_MOUNT_BENEATH).map_err(failed)?;
+        inside.into_iter().try_for_each(Inner::carry_over)?;
+        detach(&self.folder).map_err(failed)
     }
 
     /// The path of a mount that was attached since [`MountPoint::open`], and that hides `mount` or is hidden by it. Of two
@@ -108,20 +118,33 @@ impl MountPoint {
     }
 }
 
-/// Attaches to `new` a copy of each mount inside the dead file system `old`, which takes the originals with it.
-fn carry_over(old: &MountPoint, new: &OwnedFd) -> Result<(), Error> {
-    for inner in old.mounts_inside()? {
-        let failed = |error: io::Error| Error::Carry(inner.path.clone(), error);
-        // Its path leads to the last of the mounts that are stacked there.
-        let original = folder::open_below(&old.folder, &old.path, &inner.path)?;
-        let copy = copy_tree(&original).map_err(failed)?;
-        let target = folder::open_below(new, &old.path, &inner.path)?;
-        move_mount(copy, "", target, "", BY_DESCRIPTORS).map_err(|error| failed(error.into()))?;
-    }
-    Ok(())
+/// A mount inside a dead file system, and its place in the new one.
+struct Inner {
+    path: PathBuf,
+    root: OwnedFd,
+    target: OwnedFd,
 }
 
-/// Unmounts `device` from where its mount `id` is, or else from `folder`, to which [`carry_over`] may have copied it. It
+impl Inner {
+    fn open(old: &MountPoint, new: &OwnedFd, path: PathBuf) -> Result<Self, Error> {
+        // The path leads to the last of the mounts that are stacked there.
+        let root = folder::open_entry_below(&old.folder, &old.path, &path, None)?;
+        let kind = fstat(&root).map_err(|error| Error::Carry(path.clone(), error.into()))?.st_mode;
+        let kind = if FileType::from_raw_mode(kind).is_dir() { FileType::Directory } else { FileType::RegularFile };
+        Ok(Self { target: folder::open_entry_below(new, &old.path, &path, Some(kind))?, root, path })
+    }
+
+    /// Moves the mount itself, because the working folders and open folders of programs lie in it. A copy takes its place
+    /// until the dead file system has gone.
+    fn carry_over(self) -> Result<(), Error> {
+        let beneath = BY_DESCRIPTORS | MoveMountFlags::MOVE_MOUNT_BENEATH;
+        let stood_in = copy_tree(&self.root).and_then(|copy| Ok(move_mount(copy, "", &self.root, "", beneath)?));
+        let moved = stood_in.and_then(|()| Ok(move_mount(&self.root, "", &self.target, "", BY_DESCRIPTORS)?));
+        moved.map_err(|error| Error::Carry(self.path, error))
+    }
+}
+
+/// Unmounts `device` from where its mount `id` is, or else from `folder`, where a copy of it may stand. It
 /// is left in place if another mount lies inside it or over it, because that would be unmounted too.
 pub(crate) fn unmount(id: u64, device: u64, folder: &Path) -> io::Result<()> {
     let deadline = Instant::now() + NESTED_WAIT;
@@ -145,7 +168,12 @@ pub(crate) fn unmount(id: u64, device: u64, folder: &Path) -> io::Result<()> {
 }
 
 fn detach(root: &OwnedFd) -> rustix::io::Result<()> {
-    rustix::mount::unmount(format!("/proc/self/fd/{}", root.as_raw_fd()), UnmountFlags::DETACH)
+    rustix::mount::unmount(path_of(root), UnmountFlags::DETACH)
+}
+
+/// A path that leads to an open file, whatever covers it. It is good for other processes too.
+pub(crate) fn path_of(file: &OwnedFd) -> String {
+    format!("/proc/{}/fd/{}", std::process::id(), file.as_raw_fd())
 }
 
 /// Whether a device is a loop device that can no longer be read.

@@ -7,6 +7,7 @@ use std::ffi::OsString;
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 use std::{fs, io};
 
 /// The folders at or above a real path that a volume is mounted on, alive or dead.
@@ -22,12 +23,13 @@ pub fn has_live_volume(folder: &Path) -> io::Result<bool> {
     Ok(is_there && !fs::File::open(folder).and_then(|root| root.sync_all()).is_err_and(is_dead))
 }
 
-/// Calls `goes_on` at once and at each change of the mounts, on a thread of its own, until it returns false.
-pub(crate) fn watch(mut goes_on: impl FnMut() -> bool + Send + 'static) -> io::Result<()> {
+/// Calls `goes_on` at once, at each change of the mounts and after each `interval`, on a thread of its own, until it returns false.
+pub(crate) fn watch(interval: Option<Duration>, mut goes_on: impl FnMut() -> bool + Send + 'static) -> io::Result<()> {
     let table = fs::File::open("/proc/self/mountinfo")?;
+    let interval = interval.and_then(|it| it.try_into().ok());
     let watch = move || {
         while goes_on() {
-            let _ = poll(&mut [PollFd::new(&table, PollFlags::PRI)], None);
+            let _ = poll(&mut [PollFd::new(&table, PollFlags::PRI)], interval.as_ref());
         }
     };
     std::thread::Builder::new().name("mounts".into()).spawn(watch).map(drop)

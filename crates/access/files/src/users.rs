@@ -26,15 +26,15 @@ const EXEMPTION: MarkFlags = MarkFlags::FAN_MARK_FILESYSTEM
 /// A `run` process has this name while it opens a file on its program's behalf.
 const USER_NAME: &CStr = c"fatewire-user";
 
-/// Makes the task of this `run` process depend on the mounts of the files that its program will inherit, and if asked on
-/// that of its working folder. Call it on the main thread.
-pub fn use_inherited(with_working_folder: bool) -> io::Result<()> {
+/// Makes the task of this `run` process depend on the mounts of the files that its program will inherit, and on
+/// those of `folders`. Call it on the main thread.
+pub fn use_inherited(folders: impl Iterator<Item = std::path::PathBuf>) -> io::Result<()> {
     let name = rustix::thread::name()?;
     rustix::thread::set_name(USER_NAME)?;
     let descriptors: Vec<_> = fs::read_dir("/proc/self/fd")?.flatten().map(|it| it.path()).collect();
     // `run` has no file of its own on a volume.
     let files = descriptors.into_iter().filter(|path| device_number(path).is_ok_and(mount_table::is_volume));
-    for path in files.chain(with_working_folder.then(|| ".".into())) {
+    for path in files.chain(folders) {
         // The file is opened again only to be seen. One that its user may neither read nor write is not recorded.
         if fs::metadata(&path).is_ok_and(|it| it.is_file() || it.is_dir()) {
             let open = |access| rustix::fs::open(&path, access | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty());

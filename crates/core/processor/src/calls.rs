@@ -182,7 +182,9 @@ impl<H: Host> Processor<H> {
         if task.maps.len() >= MAPPINGS_PER_TASK_MAX {
             return Err(too_many_mappings());
         }
-        self.services.check_name(task)?;
+        if service.is_none() {
+            self.services.check_name(task)?;
+        }
         let task = NewTask { pid: self.host.pid(client), ..task.clone() };
         let command = match service {
             Some(service) => Command::AddAttempt { processor, task: task.clone(), service },
@@ -218,7 +220,7 @@ impl<H: Host> Processor<H> {
                 return self.answer(client, Err(refusal));
             }
         };
-        let withdrawn = self.services.adopt(id, &asked, service);
+        let withdrawn = service.is_some_and(|service| self.services.adopt(id, &asked, service));
         let mut task = Task {
             client: Some(client),
             name: admission.name.clone(),

@@ -1,7 +1,7 @@
 //! Runs the services (detached tasks) that the controller places on this processor, and reports how each attempt ended.
 //!
 //! The controller decides whether and where a service runs again. An attempt is one run of a service. It is an ordinary
-//! `fatewire run` process, and the processor recognises its task by tenant and name.
+//! `fatewire run` process, which names its service when it opens its task.
 
 use crate::Processor;
 use crate::endings::Batch;
@@ -83,19 +83,19 @@ impl Services {
             .any(|it| !it.withdrawn && it.task == Some(task) && it.again == Some(false) && !it.unstarted)
     }
 
-    /// Checks that `task` does not have the name of an attempt that is waiting to start.
+    /// Checks that a task that is no attempt does not have the name of one that is yet to start, or to start again.
     pub fn check_name(&self, task: &NewTask) -> Result<(), Refusal> {
-        let waiting = self.attempts.values().find(|it| !it.launched && !it.withdrawn && it.is_named_as(task));
+        let is_due = |it: &Attempt| it.task.is_none() || it.again == Some(true);
+        let waiting = self.attempts.values().find(|it| is_due(it) && !it.withdrawn && it.is_named_as(task));
         waiting.map_or(Ok(()), |attempt| Err(name_is_taken(&attempt.row.name)))
     }
 
-    /// Assigns a new task to the launched attempt with the same tenant and name, if that has no task yet. Returns true if there
-    /// is such an attempt and it has been withdrawn. A task that names no `service` is never taken for a withdrawn one.
-    pub fn adopt(&mut self, id: TaskId, task: &NewTask, service: Option<ServiceId>) -> bool {
-        let mut named =
-            self.attempts.iter_mut().filter(|(own, it)| service.map_or(!it.withdrawn, |service| service == **own));
-        let waiting = named.find(|(_, it)| it.launched && it.task.is_none() && it.is_named_as(task));
-        waiting.is_some_and(|(_, attempt)| {
+    /// Assigns a new task to the launched attempt of `service`, if that has its tenant and name, and no task yet. Returns
+    /// true if there is such an attempt and it has been withdrawn.
+    pub fn adopt(&mut self, id: TaskId, task: &NewTask, service: ServiceId) -> bool {
+        let waiting =
+            self.attempts.get_mut(&service).filter(|it| it.launched && it.task.is_none() && it.is_named_as(task));
+        waiting.is_some_and(|attempt| {
             attempt.task = Some(id);
             attempt.withdrawn
         })

@@ -8,6 +8,7 @@ use fatewire_wire::processor::LogRange;
 use fatewire_wire::service::{Output, ServiceRow};
 use fatewire_wire::{RackId, ServiceId};
 use rustix::fs::{FallocateFlags, fallocate};
+use rustix::process::{FlockType, fcntl_getlk};
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom};
 use std::os::unix::fs::OpenOptionsExt;
@@ -16,11 +17,13 @@ use std::path::{Component, Path, PathBuf};
 /// How many bytes are kept at the end of each log.
 const KEPT_BYTES: u64 = 16 << 20;
 
-/// The most logs that one tenant keeps in one rack. Beyond this, the logs that were started longest ago are deleted.
+/// The most logs that one tenant keeps in one rack. Beyond this, the oldest logs of tasks that do not run are deleted.
 const LOGS_PER_TENANT_MAX: usize = 2048;
 
 /// The most bytes of a log in one answer.
 const ANSWER_BYTES_MAX: u64 = 256 << 10;
+
+const LOCK: &str = "lock";
 
 pub(super) struct Logs(PathBuf);
 
@@ -37,20 +40,29 @@ impl Logs {
             fs::remove_file(folder.join(earlier.to_string()))?;
         }
         let log = File::options().append(true).create(true).mode(0o600).open(folder.join(service.to_string()))?;
+        self.keep(row);
         let siblings = self.0.join(&row.tenant).read_dir()?.flatten();
         let mut siblings: Vec<_> =
             siblings.filter_map(|it| Some((it.metadata().ok()?.modified().ok()?, it.path()))).collect();
         siblings.sort_unstable();
         for (_, path) in siblings.iter().rev().skip(LOGS_PER_TENANT_MAX) {
-            let _ = fs::remove_dir_all(path);
+            let holder = File::open(path.join(LOCK))
+                .ok()
+                .and_then(|lock| fcntl_getlk(lock, &FlockType::WriteLock.into()).ok()?);
+            let _ = if holder.is_some() { touch(path) } else { fs::remove_dir_all(path) };
         }
         Ok(log)
+    }
+
+    /// Makes a service's log the newest, so that it is kept until the next attempt.
+    pub fn keep(&self, row: &ServiceRow) {
+        let _ = self.folder(&row.tenant, &row.name).and_then(|folder| touch(&folder));
     }
 
     /// Opens the lock file that keeps an attempt from starting while processes of the previous attempt remain. It is in
     /// the log's folder.
     pub fn open_lock(&self, row: &ServiceRow) -> io::Result<File> {
-        let path = self.folder(&row.tenant, &row.name)?.join("lock");
+        let path = self.folder(&row.tenant, &row.name)?.join(LOCK);
         File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)
     }
 
@@ -85,6 +97,10 @@ impl Logs {
             Err(io::Error::other("bad name"))
         }
     }
+}
+
+fn touch(folder: &Path) -> io::Result<()> {
+    File::open(folder)?.set_modified(std::time::SystemTime::now())
 }
 
 fn services_in(folder: &Path) -> impl Iterator<Item = ServiceId> + use<> {

@@ -106,6 +106,7 @@ impl ServiceRunner {
                         Err(error)
                     })
                 });
+                self.logs.keep(&row);
                 let _ = fs::remove_file(workload_file(&key));
                 let _ = fs::remove_file(key);
                 log_exit(service, &row, &status);
