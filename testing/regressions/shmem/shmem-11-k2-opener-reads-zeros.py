@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-# expected to fail: k2 opener reads zeros
-"""K2: a process that opens paged shared memory through /proc/PID/map_files reads zeros if `run` is stopped for longer than the lease (45 s),
+"""K2: a process that opens paged shared memory through /proc/PID/map_files reads zeros if `run` is stopped, or held by a debugger, for longer than the lease (45 s),
 or at once if `run` is killed while the open waits. CONTROL=1 continues `run` after a second."""
 
+import ctypes
+import os
 import signal
 import threading
 import time
@@ -21,20 +22,26 @@ def read_all(path, found):
 zeros = 0
 with Rack() as rack:
     program = rack.build("shmem-scenes.c")
-    for case in ["continued"] if CONTROL else ["killed", "stopped"]:
+    for case in ["continued"] if CONTROL else ["killed", "stopped", "held"]:
         run = rack.start([program, "wait-for-reader", "trigger"], stdin=-1)
         path, found = run.stdout.readline().strip(), []
         if not path.startswith("/proc/"):
             verdict(2, path)
-        run.send_signal(signal.SIGSTOP)
+        if case in ("killed", "held"):
+            seize, interrupt, ptrace = 0x4206, 0x4207, ctypes.CDLL(None).ptrace
+            if ptrace(seize, run.pid, None, None) or ptrace(interrupt, run.pid, None, None):
+                verdict(2, "cannot hold `run`")
+            os.waitpid(run.pid, 0)
+        else:
+            run.send_signal(signal.SIGSTOP)
         reader = threading.Thread(target=read_all, args=(path, found), daemon=True)
         reader.start()
         time.sleep(1)
-        if case != "stopped":
+        if case in ("killed", "continued"):
             run.send_signal(signal.SIGKILL if case == "killed" else signal.SIGCONT)
         reader.join(60)
         print(f"{case}: the reader got {len(found)} pages, {sum(found)} of them zeros")
         zeros += sum(found)
-        run.send_signal(signal.SIGCONT)
+        run.send_signal(signal.SIGKILL if case == "held" else signal.SIGCONT)
         print(run.communicate("\n", timeout=30)[0].strip(), "status", run.returncode)
 verdict(int(zeros > 0), f"{zeros} pages were read as zeros")

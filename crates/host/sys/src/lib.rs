@@ -12,6 +12,7 @@ pub mod heap;
 pub mod inherit;
 pub mod keep_alive;
 pub mod kernel;
+mod lease_keeper;
 pub mod liveness_link;
 pub mod loop_device;
 pub mod mapped_buffer;

@@ -11,6 +11,7 @@ use rustix::fs::{FallocateFlags, SeekFrom, fallocate, seek};
 use rustix::mm::{self, Advice, MapFlags, ProtFlags};
 use rustix::pipe::{self, PipeFlags, SpliceFlags};
 
+use crate::lease_keeper;
 use crate::raw::check;
 use crate::uffd::{FillError, Uffd};
 
@@ -25,6 +26,8 @@ pub struct Shmem {
     start: u64,
     bytes: usize,
     wants_lease: AtomicBool,
+    /// Whether the keeper has the file, which it gets before the first page is taken.
+    is_kept: AtomicBool,
 }
 
 /// How [`Shmem::take`] failed.
@@ -43,7 +46,7 @@ impl Shmem {
         let (uffd, protection) = (Uffd::for_this_process()?, ProtFlags::READ | ProtFlags::WRITE);
         // SAFETY: the kernel picks the address, so nothing is mapped over.
         let mapping = unsafe { mm::mmap(ptr::null_mut(), bytes, protection, MapFlags::SHARED, &file, 0) }?;
-        let this = Self { file, uffd, start: mapping as u64, bytes, wants_lease: true.into() };
+        let this = Self { file, uffd, start: mapping as u64, bytes, wants_lease: true.into(), is_kept: false.into() };
         for advice in [Advice::LinuxDontFork, Advice::LinuxDontDump] {
             // SAFETY: the mapping is this value's own, and the advice changes no contents.
             unsafe { mm::madvise(mapping, bytes, advice) }?;
@@ -68,6 +71,10 @@ impl Shmem {
     /// A pipe holds on to the pages while the kernel removes them from the file and from every mapping. They are
     /// read only after that, so no store is missed. The caller must know that none is pinned for writing; see [`crate::pins`].
     pub fn take(&self, runs: &[Range<u64>], data: &mut [u8]) -> Result<(), TakeError> {
+        if !self.is_kept.load(Relaxed) {
+            lease_keeper::keep(&self.file).map_err(TakeError::Refused)?;
+            self.is_kept.store(true, Relaxed);
+        }
         let mut pages = self.hold(runs, data.len()).map_err(TakeError::Refused)?;
         let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
         for run in runs {
@@ -116,8 +123,7 @@ impl Shmem {
 
     /// Whether someone else has opened the file, or is waiting to, before [`Shmem::end_lease`].
     pub fn is_lease_broken(&self) -> bool {
-        let is_leased = || control(&self.file, libc::F_GETLEASE, 0).is_ok_and(|lease| lease == libc::F_WRLCK.into());
-        self.wants_lease.load(Relaxed) && !is_leased()
+        self.wants_lease.load(Relaxed) && !is_leased(&self.file)
     }
 
     /// Opens the file again, for reading only. That ends the lease.
@@ -129,8 +135,15 @@ impl Shmem {
     /// Lets others open the file.
     pub fn end_lease(&self) {
         self.wants_lease.store(false, Relaxed);
+        self.dismiss_keeper();
         // It fails only if the lease has ended already.
         let _ = control(&self.file, libc::F_SETLEASE, libc::F_UNLCK);
+    }
+
+    fn dismiss_keeper(&self) {
+        if self.is_kept.swap(false, Relaxed) {
+            lease_keeper::release(&self.file);
+        }
     }
 
     /// Cuts the file to nothing, so that whoever still reaches it gets an error in place of zeros.
@@ -147,6 +160,7 @@ impl AsFd for Shmem {
 
 impl Drop for Shmem {
     fn drop(&mut self) {
+        self.dismiss_keeper();
         // SAFETY: the mapping is this value's own, and nothing refers to it.
         let _ = unsafe { mm::munmap(self.start as *mut _, self.bytes) };
     }
@@ -157,6 +171,11 @@ fn take_lease(file: &File) -> io::Result<()> {
     control(file, libc::F_SETLEASE, libc::F_WRLCK)?;
     // Without an owner, the kernel sends no signal when someone waits for the lease.
     control(file, libc::F_SETOWN, 0).map(drop)
+}
+
+/// Whether the file has its lease, and nobody waits for that to end.
+pub(crate) fn is_leased(file: &File) -> bool {
+    control(file, libc::F_GETLEASE, 0).is_ok_and(|lease| lease == libc::F_WRLCK.into())
 }
 
 fn control(file: &File, command: i32, argument: i32) -> io::Result<i64> {
