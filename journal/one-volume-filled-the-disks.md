@@ -12,6 +12,7 @@ writes, and four times a second when idle.
 
 **Left.** The blade still exits if other files fill its disk at once and more than the reserve is in flight, or if a rebuild brings it more than fits. A mount or a mapped file reports `EIO`, not `ENOSPC`.
 
-**Rejected.** If the blade refused a sequenced write, a mirror with more room would be ahead, and one of the two would have to be rebuilt.
+**Rejected.** If the blade refused a sequenced write, a mirror with more room would be ahead, and one of the two would have to be rebuilt. A rebuild that waited for room would keep
+its place for ever, whereas the blade's exit moves the copy to another.
 
 **Tests.** The script, and `a_full_disk_refuses_writes_to_holes_…`, which replaces the two tests that expected the exits.

@@ -340,7 +340,8 @@ impl<S: Store> Machine for Server<S> {
     }
 
     fn tick(&mut self, now: Time, io: &mut impl Io<Mail>) -> Time {
-        if now >= self.room_due || self.visits.values().any(|visit| visit.applied) && self.room_due != Time::NEVER {
+        let has_written = !self.imported.is_empty() || self.visits.values().any(|visit| visit.applied);
+        if now >= self.room_due || has_written && self.room_due != Time::NEVER {
             self.room_due = self.report_room(now, io);
         }
         if let Err(error) = self.acknowledge(io).and_then(|()| self.drop_next()) {

@@ -4,7 +4,7 @@
 //! on an absent disk is recognised. So the write waits in the backlog until some member has supplied the page, which is
 //! its *base*. If none can, the write is refused before it has any effect.
 //!
-//! While a member's disk is full, every write waits for its base, because one to a hole must be refused in the same way.
+//! While a replica's disk is full, every write waits for its base, because one to a hole must be refused in the same way.
 //! As a disk nears that point, the group keeps fewer writes in flight, so that those still fit.
 
 use super::Group;
@@ -59,10 +59,10 @@ impl Bases {
 }
 
 impl Group {
-    /// The member of a volume's group that has the least room, and for how many writes to holes.
+    /// The replica of a volume's group that has the least room, and for how many writes to holes.
     fn fullest(&self, blades: &Blades) -> Option<(usize, Incarnation)> {
-        let members = self.replicas.iter().filter(|replica| self.durable() && replica.whole);
-        members.map(|member| (blades.room(member.incarnation), member.incarnation)).min()
+        let disks = self.replicas.iter().filter(|_| self.durable());
+        disks.map(|disk| (blades.room(disk.incarnation), disk.incarnation)).min()
     }
 
     /// The most writes that may be unconfirmed. A full disk gets only overwrites, for which it always has room.
