@@ -1,4 +1,4 @@
-# An idle volume waited for a lost blade (tools-15, open; copies-1)
+# An idle volume waited for a lost blade (tools-15, copies-1)
 
 **Found** by a model tester. One of two blades was lost. After a plain `down` and `up`, a volume that nobody had used was unavailable.
 
@@ -11,7 +11,10 @@ copy [must still count](a-kept-copy-was-never-used.md). So was trusting any clea
 **Why it was undone.** A second model tester found copies-1. The survivor's higher term made a later start drop a mirror that had missed no write, and one
 flipped bit then destroyed 512 flushed pages. That is worse than a wait, which starting the lost blade with an empty folder ends.
 
-**Untried.** Keep that mechanism (c1f83bb), and let `matches_winner` accept a member with the winner's sequence number and at least the floor's term. A unit
-test forbids exactly that, so first find out why.
+**Fix.** The operator says that the blade is gone. Once it is dead and drained, as by `remove`, a member that shut down cleanly in the incarnation that the row names serves without it. That member has
+every acknowledged write. The reason that a waiting request gets names the command.
 
-**Tests.** The script `copies-1` passes, and `tools-15` is expected to fail.
+**Left.** Without that command the volume still waits, and so does one from before a forced recovery of the controller. Going on after a timeout was rejected: with an earlier controller log, the absent
+blade may have the only current copy.
+
+**Tests.** Both scripts, `a_member_that_shut_down_cleanly_serves_alone_…` and `an_old_disk_does_not_serve_alone_…`.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: one lost blade and down
 """One of two storage blades is lost for good and declared dead. An idle volume is only `degraded`, until a plain `down` and `up`.
 
 Then it is unavailable, though that copy was shut down cleanly, and `remove` of the dead blade does not help.

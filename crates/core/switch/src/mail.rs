@@ -94,6 +94,8 @@ pub(crate) struct Assignment {
     pub outsiders: Vec<Option<Holder>>,
     /// The highest id of any mapping that could have used the group before this switch was promoted.
     pub inherited: MapId,
+    /// How many of the row's members are on blades that are dead and drained, which the operator does not expect back.
+    pub abandoned: usize,
     /// Whether the group should send [`Message::Writers`]. After a failover, the supervisor needs it to learn which
     /// tasks wrote to the group.
     pub wants_writers: bool,

@@ -167,3 +167,34 @@ fn a_member_that_returns_with_an_old_disk_does_not_count_while_it_catches_up() {
         it.fault(Fault::Crash(it.b));
     });
 }
+
+#[test]
+fn a_member_that_shut_down_cleanly_serves_alone_once_its_dead_mirror_is_drained() {
+    play(|it| {
+        it.fault(Fault::Crash(it.c));
+        it.fault(Fault::Crash(it.b));
+        it.rig.run_for(SECOND);
+        let pause = it.fault(Fault::Pause(it.a));
+        it.await_death(it.a);
+        it.fail_over();
+        it.lift(&pause);
+        let reader = waiting_reader(it, 0);
+        it.fault(Fault::Drain(it.b));
+        it.answered(reader);
+        assert!(it.rig.task_was_served(reader));
+    });
+}
+
+#[test]
+fn an_old_disk_does_not_serve_alone_although_its_dead_mirror_is_drained() {
+    play(|it| {
+        it.rig.back_up(it.a);
+        write_and_flush(it);
+        it.fault(Fault::Crash(it.b));
+        let old = it.fault(Fault::OldDisk(it.a));
+        it.fail_over();
+        it.lift(&old);
+        it.fault(Fault::Drain(it.b));
+        waiting_reader(it, 5);
+    });
+}

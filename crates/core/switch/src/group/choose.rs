@@ -7,7 +7,8 @@
 //! 1. it has reached the *floor*, the position that the group's row records as durable;
 //! 2. it has every flush that this switch remembers acknowledging;
 //! 3. if this switch has never served the group, every member has answered, because any of them may be the only one
-//!    that is up to date.
+//!    that is up to date. A dead blade that the operator has drained need not, if a member has shut down cleanly in the
+//!    incarnation that the row names. No write was acknowledged without that one.
 
 use super::Served;
 use crate::mail::WatermarkReport;
@@ -26,8 +27,8 @@ pub enum Choice {
     Wait(&'static str),
 }
 
-const ABSENT: &str =
-    "the volume waits for a storage blade that holds it to be started, since no other copy is known to be current";
+const ABSENT: &str = "the volume waits for a storage blade that holds it to be started, since no other copy is known to be current; \
+    if that blade is gone for good and its mirror was stopped cleanly, `fatewire remove` it";
 const OUTDATED: &str =
     "every copy of the volume is older than its last acknowledged flush: its blades' folders were wiped or replaced";
 
@@ -43,7 +44,7 @@ pub fn is_foreign(answers: &[Position], floor: Position, now: Version) -> bool {
     floor == Position::default() && answers.iter().any(|copy| copy.seq > 0 && copy.term / LEAP >= now.0 / LEAP)
 }
 
-/// Chooses among the replicas' positions in `answers`. `members` is the number of members in the group's row, and
+/// Chooses among the replicas' positions in `answers`. `members` is the number of members that count, and
 /// `remembered` is set if this switch has served the group.
 pub fn choose(answers: &[Position], members: usize, floor: Position, remembered: Option<Served>) -> Choice {
     let everyone = answers.len() == members;
@@ -93,7 +94,7 @@ pub fn unaffected_mappings(
     let WatermarkReport { present, ended } = report;
     let forked =
         present.iter().chain(ended).any(|it| it.watermark.is_degraded(members) && it.watermark.seq() < winner.seq)
-            && answers.iter().any(|copy| copy.seq < winner.seq);
+            && (answers.len() < members.len() || answers.iter().any(|copy| copy.seq < winner.seq));
     let eligible = present.iter().chain(ended.iter().filter(|_| !forked));
     eligible.filter(|it| it.watermark.seq() <= winner.seq).map(|it| it.mapping).collect()
 }

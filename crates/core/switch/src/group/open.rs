@@ -262,7 +262,11 @@ impl Group {
             }
             Ok(None) => {
                 opening.candidates.retain(|it| !self.is_outsider(it.incarnation));
-                self.assignment.row.members.len()
+                // After a leap, the row may name a member that has since been dropped.
+                let Assignment { row, abandoned, predates_leap, .. } = &self.assignment;
+                let is_survivor = |it: &Candidate| it.clean_shutdown.is_some() && Some(it.position()) >= row.floor;
+                row.members.len()
+                    - if !predates_leap && opening.candidates.iter().any(is_survivor) { *abandoned } else { 0 }
             }
             Err(reason) => {
                 if turn.now < patience_ends {

@@ -56,6 +56,8 @@ impl Groups {
         let blades = view.parts.iter().take_while(|_| view.may_have_moved(id));
         let is_outsider = |part: &PartId| row.members.iter().all(|member| member.part != *part);
         let outsiders = blades.filter(|(part, it)| it.kind == PartKind::Storage && is_outsider(part));
+        let is_abandoned =
+            |part| view.incarnation(part).is_none() && view.parts.get(&part).is_some_and(|it| it.drained);
         Assignment {
             row: row.clone(),
             version: view.version,
@@ -66,6 +68,7 @@ impl Groups {
             }),
             outsiders: outsiders.map(|(part, _)| holder(*part)).collect(),
             inherited: self.inherited,
+            abandoned: row.members.iter().filter(|member| is_abandoned(member.part)).count(),
             wants_writers: self.unheard.contains_key(&id),
             served: None,
         }

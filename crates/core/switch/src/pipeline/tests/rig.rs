@@ -102,6 +102,7 @@ pub fn assignment(region: u16, durable: bool, blades: &[u16]) -> Assignment {
         members,
         rebuild_target: None,
         outsiders: Vec::new(),
+        abandoned: 0,
         inherited,
         wants_writers: false,
         served: None,
