@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: a copy's switch dials the original's parts, whose addresses are in the copied log
 """The folder of an idle, running cluster is copied, as by a snapshot. `up` in the copy starts "a separate cluster".
 
 The copy's switch reaches the original's parts, which then refuse their own switch. The original's tasks fail, and its

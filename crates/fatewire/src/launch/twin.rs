@@ -1,11 +1,12 @@
-//! Takes the services out of a cluster's copy that starts beside its original. They would use the same folders, files
-//! and ports as the original's.
+//! Separates a cluster's copy from an original that is still in its place. The copy's services would use the same
+//! folders, files and ports as the original's, and its log may name the addresses of the original's running parts.
 
 use super::{process, ready, shutdown::Mounts};
 use crate::cli::complain;
 use anyhow::bail;
 use fatewire_config::{Config, Folder};
 use fatewire_controller::Client;
+use fatewire_net::Authority;
 use fatewire_wire::command::{Command, Refusal};
 use fatewire_wire::view::PartKind;
 use std::collections::BTreeSet;
@@ -13,9 +14,12 @@ use std::collections::BTreeSet;
 /// The file in the folder of locks that exists until the services have been removed.
 const MARKER: &str = ".twin";
 
-/// Records that the folder is a copy whose original is still in its place.
-pub fn mark(folder: &Folder) -> std::io::Result<()> {
-    std::fs::File::create(folder.lock(MARKER)).map(drop)
+/// Gives the copy a secret that the original's parts do not accept, and marks it for [`remove_services`].
+pub fn separate(folder: &Folder) -> anyhow::Result<()> {
+    std::fs::File::create(folder.lock(MARKER))?;
+    Authority::generate().save(&folder.authority())?;
+    complain("this copy has a secret of its own, so its tenants need new `fatewire credentials`");
+    Ok(())
 }
 
 /// If the stopped cluster is marked, runs its controller alone for as long as it takes to remove the services.

@@ -138,7 +138,7 @@ pub fn bring_up(global: &Global, args: &Args, interrupted: &AtomicBool) -> anyho
         check_original_stopped(&config)?;
     }
     if movable && config.is_copy() && config.home.as_ref().and_then(Home::find).is_some() {
-        twin::mark(&folder)?;
+        twin::separate(&folder)?;
     }
     config.home = Some(Home::of(&folder)?);
     let usual = args.topology.as_deref().map(|file| bundle::beside(file).join(&config.host));

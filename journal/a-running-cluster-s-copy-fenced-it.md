@@ -1,0 +1,14 @@
+# `up` in a copy of a running cluster fenced the original (admin-13)
+
+Found by a model tester, and fixed by a model.
+
+**How it showed.** After `cp -a` of a running cluster's folder and `up` in the copy, the original's tasks failed and its volumes gave `EIO`.
+
+**Cause.** The copy's log had the original's parts as live, with their addresses. With the same secret, its switch reached them at a higher switch epoch.
+
+**Fix.** A one-host copy whose original is still in its place gets a new secret before any part starts. A backup that replaces its original keeps the secret.
+A topology's copy is refused while its original runs on the same machine, as before.
+
+**Cost.** The original's tenant credentials and page tokens do not work in such a copy.
+
+**Test.** `testing/regressions/operator/admin-13-*`.
