@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: `restart` asks only whether a mount's direct users would start again
 """A service on r0-proc1 uses a mount on r0-proc0. Both have `restart = true`, so `restart r0-proc0` goes ahead.
 
 The service fails with the mount. That taints the region which it wrote, and ends its group mate, which is on another

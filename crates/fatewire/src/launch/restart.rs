@@ -51,7 +51,8 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
         // Processor blades restart last, so that the detached tasks that restart on them are not disturbed again.
         // Among them, one whose mounts are in use comes after those of the users.
         let tasks = session.status(true)?.tasks;
-        chosen.sort_by_key(|part| (std::cmp::Reverse(part.kind), mount_users::stranded(&tasks, part).is_some()));
+        chosen
+            .sort_by_key(|part| (std::cmp::Reverse(part.kind), !mount_users::on_other_blades(&tasks, part).is_empty()));
     }
     let _maintenance = (!args.force).then(|| super::lock_maintenance(&config.folder)).transpose()?;
     let interrupted = Arc::new(AtomicBool::new(false));
