@@ -5,7 +5,6 @@ use crate::session::Session;
 use fatewire_config::{Config, Part, socket};
 use fatewire_sys::packet::PacketSocket;
 use fatewire_wire::command::{NewTask, Refusal, TaskKind};
-use fatewire_wire::local::{Answer, Call};
 use fatewire_wire::view::PartKind;
 use fatewire_wire::{PAGE_SIZE, RackId};
 use rand::seq::SliceRandom;
@@ -81,8 +80,12 @@ impl Options {
     }
 }
 
-/// Makes `call` on each processor in turn, until one accepts it or refuses it for a reason that all of them share.
-pub(crate) fn first_to_accept(config: &Config, processors: &[&Part], call: &Call) -> Result<(Session, Answer), Error> {
+/// Tries `call` on each processor in turn, until one accepts it or refuses it for a reason that all of them share.
+pub(crate) fn first_to_accept<T>(
+    config: &Config,
+    processors: &[&Part],
+    call: impl Fn(&Session) -> Result<T, Error>,
+) -> Result<(Session, T), Error> {
     let deadline = Instant::now() + config.timing.command_deadline();
     let attempt = |part: &Part| {
         let name = &part.name;
@@ -90,7 +93,7 @@ pub(crate) fn first_to_accept(config: &Config, processors: &[&Part], call: &Call
             Error::Unreachable(format!("cannot reach {name} ({error}); use `fatewire up`, or `fatewire start {name}`"))
         })?;
         let session = Session::new(socket, name, config.timing.command_deadline() + ANSWER_MARGIN);
-        session.call(call.clone()).map(|answer| (session, answer))
+        call(&session).map(|answer| (session, answer))
     };
     let mut last =
         Error::Unreachable("this host has no processor blade in that rack; choose another with --rack".into());

@@ -66,7 +66,7 @@ impl Task {
         let credential = credentials.token().into_bytes();
         let open = Call::Open { version: PROTOCOL_VERSION, credential, task: options.new_task(tenant), service };
         let asked = fatewire_net::now();
-        let (session, answer) = first_to_accept(config, &options.processors(config)?, &open)?;
+        let (session, answer) = first_to_accept(config, &options.processors(config)?, |it| it.call(open.clone()))?;
         let during_call = asked..=fatewire_net::now();
         let (Answer::Welcome(welcome), Some(control_page)) = (answer, session.control_page().cloned()) else {
             return Err(unusable_answer(&session));

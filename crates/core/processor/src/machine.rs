@@ -252,6 +252,12 @@ impl<H: Host> Processor<H> {
     fn fence(&mut self, now: Time) {
         self.fail_all(now);
         let cause = format!("{} was declared dead before a controller majority answered it", self.name);
+        // `Fenced` would send the caller to another blade, though the controller may have added its service.
+        for proposal in self.proposals.values() {
+            if let Proposal::Detach(client, _) = proposal {
+                self.callers.remove(client);
+            }
+        }
         let unadmitted: Vec<_> = self.callers.iter().copied().filter(|it| !self.clients.contains_key(it)).collect();
         for client in unadmitted {
             self.answer(client, Err(Refusal::Fenced(cause.clone())));

@@ -158,8 +158,13 @@ impl Uplink {
 
     /// Sends a command at the end of this turn. Commands in flight together may commit in any order.
     pub fn propose(&mut self, now: Time, command: Command) -> RequestId {
+        self.propose_before(now, Time::NEVER, command)
+    }
+
+    /// Like [`Uplink::propose`], but gives up at `expiry` if that comes before the command's usual deadline.
+    pub fn propose_before(&mut self, now: Time, expiry: Time, command: Command) -> RequestId {
         let id = self.next_id();
-        let deadline = now + self.timing.command_deadline();
+        let deadline = expiry.min(now + self.timing.command_deadline());
         self.pending.insert(id, PendingCommand { command, deadline, send_at: now, sent_to: None, refusal: None });
         self.pending_due = now;
         id

@@ -95,8 +95,9 @@ pub enum Call {
     /// The first message, with [`crate::PROTOCOL_VERSION`] and the tenant's credential. Answered by `Welcome`.
     /// An attempt names its `service`.
     Open { version: u16, credential: Vec<u8>, task: NewTask, service: Option<crate::ServiceId> },
-    /// A first message that opens no task, and asks for a program to be run as a service. Answered by `Placed`.
-    Detach { version: u16, credential: Vec<u8>, service: Box<NewService> },
+    /// A first message that opens no task, and asks for a program to be run as a service. Answered by `Placed`, or
+    /// by `Expired` if the processor blade's clock has reached `expiry`. The controller does not take it after then.
+    Detach { version: u16, credential: Vec<u8>, service: Box<NewService>, expiry: Time },
     /// Maps a named region or volume. Answered by `Attached`.
     Map(String),
     /// Ends a mapping and its edges. Answered by `Done`.
@@ -143,6 +144,8 @@ pub enum Answer {
     Placed(Placed),
     /// The call took effect.
     Done,
+    /// The call had expired, and had no effect. The processor blade's clock showed this time.
+    Expired(Time),
 }
 
 /// All that a new task needs to reach its memory.
