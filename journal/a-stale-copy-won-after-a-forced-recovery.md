@@ -15,9 +15,9 @@ The latest copy is not trusted if another has more writes. A rebuild target take
 
 **Left.**
 
-- After a restore from a backup, the stale copy still wins if the blades with the current ones are down. Waiting for every dead blade in every cold start would close that, and
+- After a restore from a backup, the stale copy still wins if the blades with the current ones are down (controller-17, expected to fail). Waiting for every dead blade in every cold start would close that, and
   make one dead blade stop all volumes.
 - A leap can also forget that a switch moved to another machine. Its old machine then passes the check that guards a move. That matters only if both machines run under
   that one name while the moved switch and its partner are cut off together. The only fix that we see is `declare-dead` for each switch after every leap, which was not built.
 
-**Tests.** The script in both modes, and `folders::a_copy_that_the_controller_has_forgotten_…`, with two knock-outs.
+**Tests.** The script in each mode, and `folders::a_copy_that_the_controller_has_forgotten_…`, with two knock-outs.

@@ -1,10 +1,11 @@
 #!/usr/bin/python3
-# variants: MODE=backup
+# variants: MODE=backup LATE=1
 """A replica and a storage blade stop, as with their host. The volume gets other blades, and is written and flushed.
 
 After `down`, the other two replicas' logs are lost, so `up` goes on from the first one's. Every storage blade has its
 folder intact. The volume is `healthy`, with its old contents.
 With MODE=backup all three logs go back to that replica's, so that nothing shows that entries were lost.
+With LATE=1 the blades with the current copies start later than the others.
 CONTROL=1 leaves that replica running, so the recovery forgets nothing.
 """
 
@@ -40,6 +41,9 @@ for name in ("ctl0", "ctl1"):
     shutil.rmtree(c.dir / "parts" / name)
     if os.environ.get("MODE") == "backup":
         shutil.copytree(c.dir / "parts/ctl2", c.dir / "parts" / name)
+if os.environ.get("LATE") and not CONTROL:
+    early = ["ctl0", "ctl1", "ctl2", "r0-switch0", "r0-switch1", "r0-disk0", "r0-disk1"]
+    c("start", *early), time.sleep(8)
 c.up()
 is_healthy = c.healthy(15)
 got = c.reads("v") if is_healthy else "nothing"
