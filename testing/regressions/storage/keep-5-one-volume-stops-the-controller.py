@@ -29,14 +29,13 @@ def test(rack):
         say("a write was refused:", error)
     handle.shutdown()
     rack.fw("stop", rack.task, check=False)
-    for tasks in range(100):
-        if rack.fw("run", "--local", "16MiB", "--", "true", check=False).returncode:
+    for commands in range(200):
+        if rack.fw("region", "create", f"r{commands}", "--size", "1MiB", check=False).returncode:
             break
     stopped = [name for name in rack.names() if not rack.pid(name)]
-    if stopped:
-        say("start:", rack.start(*stopped, check=False).stderr.strip()[:300])
     deleted = rack.fw("volume", "delete", "scratch", check=False)
-    return bool(stopped), f"after {tasks} tasks, {stopped} have stopped; `volume delete` says {deleted.stderr.strip()!r}"
+    rack.kill(*rack.names())
+    return bool(stopped), f"after {commands} commands, {stopped} have stopped; `volume delete` says {deleted.stderr!r}"
 
 
 main(test)
