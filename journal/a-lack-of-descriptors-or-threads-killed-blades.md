@@ -1,4 +1,4 @@
-# A lack of descriptors or threads killed healthy blades (core-5, core-9)
+# A lack of descriptors or threads killed healthy blades (core-5, core-9, leases-1)
 
 Found by a model tester, and fixed by a model.
 
@@ -9,6 +9,9 @@ Found by a model tester, and fixed by a model.
 **Fix.** A round counts only if its ping went out on a link that is still open. A lane that cannot start closes its new link and keeps its mail, and is tried again.
 A liveness link that gets no thread had the same fault, since its closing means a crash. It stays with the control lane.
 
-**Cost.** Requests that need the new link or lane wait for as long as the shortage lasts. The switch keeps no descriptors back for its own dials.
+**What that fix broke (leases-1).** One starved part now stalled its regions for good, beside a healthy standby, mirror or spare. So a switch whose pipeline has not run for 4 s gives way to a standby whose pipelines have.
+A blade that turns page links away counts as stalled, and is declared dead only if all that it holds has a sound copy elsewhere. A dial that fails for the switch's own shortage counts against nobody.
 
-**Tests.** `a_blade_is_not_stuck_while_no_link_to_it_can_be_made` in the switch, `lane_start` in the network crate, and the scripts `core-5` and `core-9`.
+**Cost.** Where no other part can step in, requests wait for as long as the shortage lasts. The switch keeps no descriptors back for its own dials.
+
+**Tests.** `a_blade_is_not_stuck_while_no_link_to_it_can_be_made` in the switch, `lane_start` in the network crate, and the scripts `core-5`, `core-9` and `leases-1`.

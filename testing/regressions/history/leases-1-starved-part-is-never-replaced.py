@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: a part that cannot start a thread stalls requests for good, and nothing takes its place
 # variants: MODE=blade MODE=rebuild
 """One part that can start no thread stops a region for good, although a healthy part could take its place.
 

@@ -153,6 +153,8 @@ pub(crate) struct Report {
     pub blade_operations: Vec<(PartId, u64)>,
     /// The blades that have not answered this pipeline's ping, each with how long the pipeline has waited.
     pub unanswered: Vec<(Incarnation, Duration)>,
+    /// The blades that have accepted no link from this pipeline, each with how long the pipeline has tried.
+    pub turned_away: Vec<(Incarnation, Duration)>,
     /// When each blade last sent this pipeline anything.
     pub heard: Vec<(Incarnation, Time)>,
     pub stalled: Vec<(GroupId, String)>,

@@ -81,8 +81,8 @@ pub enum Condition {
     /// No controller majority answers the switch. The standby should take over if one answers it, and if it hears as
     /// many parts.
     NoMajority,
-    /// Some blades answer the switch's heartbeats but not its requests for pages, and their deaths would do harm. The
-    /// standby should take over as for `NoMajority`.
+    /// Some blades answer the switch's heartbeats but not its requests for pages, and their deaths would do harm. Or
+    /// the switch cannot start a pipeline. The standby should take over as for `NoMajority`.
     Stalled,
 }
 

@@ -547,7 +547,7 @@ fn a_drained_standby_takes_over_from_a_switch_that_cannot_serve_and_hands_back_w
             ));
             it.all_write_within(6 * SECOND);
             it.settles_after(1);
-            assert!(it.trouble().contains("is drained, but serves because the other switch could not reach"));
+            assert!(it.trouble().contains("is drained, but serves because the other switch could not"));
             it.heal();
             it.settles_after(1);
             it.fault(drain);

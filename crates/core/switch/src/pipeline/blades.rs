@@ -4,7 +4,7 @@ use super::ROUND;
 use crate::Map;
 use crate::mail::{Holder, Mail, Report};
 use fatewire_wire::blade::{GROUP_WINDOW, ToBlade};
-use fatewire_wire::{Incarnation, Io, LinkId, PartId, SwitchEpoch, Time};
+use fatewire_wire::{Closure, Incarnation, Io, LinkId, PartId, SwitchEpoch, Time};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
@@ -18,6 +18,8 @@ struct Blade {
     /// Whether the last ping went out on the current link. A round counts only then, since a link that cannot be made
     /// or kept shows that one end lacks descriptors or threads, and not that the blade is stuck.
     pinged: bool,
+    /// The number of rounds since a link was lost through no shortage of this switch, if the blade has sent nothing since.
+    turned_away: Option<u32>,
     /// After any group finds the blade late, all groups prefer other replicas for their reads until this time.
     avoided_until: Time,
     /// The last [`Room`](fatewire_wire::blade::FromBlade::Room) on the current link.
@@ -52,7 +54,8 @@ impl Blades {
     pub fn heard_on(&mut self, link: LinkId, now: Time) -> Option<Incarnation> {
         let (incarnation, heard_at) = self.by_link.get_mut(&link)?;
         *heard_at = now;
-        self.blades.entry(*incarnation).or_default().unanswered = None;
+        let blade = self.blades.entry(*incarnation).or_default();
+        (blade.unanswered, blade.turned_away) = (None, None);
         Some(*incarnation)
     }
 
@@ -85,10 +88,11 @@ impl Blades {
     }
 
     /// Forgets `link`, and returns the blade at its other end, if it led to one.
-    pub fn closed(&mut self, link: LinkId) -> Option<Incarnation> {
+    pub fn closed(&mut self, link: LinkId, closure: Closure) -> Option<Incarnation> {
         let (incarnation, _) = self.by_link.remove(&link)?;
         let blade = self.blades.entry(incarnation).or_default();
         (blade.link, blade.pinged, blade.room) = (None, false, None);
+        blade.turned_away = (closure != Closure::Exhausted).then(|| blade.turned_away.unwrap_or(0));
         Some(incarnation)
     }
 
@@ -104,13 +108,17 @@ impl Blades {
         }
         for (incarnation, blade) in &mut self.blades {
             if !std::mem::take(&mut blade.used) && (blade.unanswered.is_none() || blade.link.is_none()) {
-                blade.unanswered = None;
+                (blade.unanswered, blade.turned_away) = (None, None);
                 continue;
             }
             let rounds = blade.unanswered.map_or(0, |rounds| rounds + u32::from(blade.pinged));
             blade.pinged = blade.link.is_some();
             blade.unanswered = Some(rounds);
             report.unanswered.push((*incarnation, ROUND * rounds));
+            if let Some(rounds) = &mut blade.turned_away {
+                report.turned_away.push((*incarnation, ROUND * *rounds));
+                *rounds += 1;
+            }
             if let Some(link) = blade.link {
                 io.say(link, &ToBlade::Ping);
             }

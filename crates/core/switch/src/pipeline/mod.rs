@@ -26,7 +26,8 @@ use fatewire_wire::domain::Edge;
 use fatewire_wire::page::{Op, Reply, Request, Status, Watermark};
 use fatewire_wire::switch::{Counters, Scrubbed};
 use fatewire_wire::{
-    Event, GroupId, Incarnation, Io, Lane, LinkId, Machine, Malformed, PipelineId, RackId, SwitchEpoch, TenantId, Time,
+    Closure, Event, GroupId, Incarnation, Io, Lane, LinkId, Machine, Malformed, PipelineId, RackId, SwitchEpoch,
+    TenantId, Time,
 };
 use parked::BodyQuota;
 use scheduler::{Channel, Direction, Scheduler};
@@ -415,8 +416,8 @@ impl Pipeline {
         Ok(())
     }
 
-    fn closed(&mut self, now: Time, link: LinkId, io: &mut impl Io<Mail>) {
-        if let Some(incarnation) = self.shared.blades.closed(link) {
+    fn closed(&mut self, now: Time, link: LinkId, closure: Closure, io: &mut impl Io<Mail>) {
+        if let Some(incarnation) = self.shared.blades.closed(link, closure) {
             let turn = &mut Turn { now, io, shared: &mut self.shared };
             for group in self.groups.values_mut() {
                 group.lost_link(turn, incarnation);
@@ -474,7 +475,7 @@ impl Pipeline {
             Message::Redial(incarnation) => {
                 if let Some(link) = self.shared.blades.owing(incarnation) {
                     io.close(link);
-                    self.closed(now, link, io);
+                    self.closed(now, link, Closure::Broken, io);
                 }
             }
             Message::Scrub(id) if self.groups.contains_key(&id) => self.visit(now, id, io, Group::scrub),
@@ -553,10 +554,10 @@ impl Machine for Pipeline {
                 if outcome.is_err() {
                     self.shared.counters.malformed += 1;
                     io.close(link);
-                    self.closed(now, link, io);
+                    self.closed(now, link, Closure::Broken, io);
                 }
             }
-            Event::Closed { link, .. } => self.closed(now, link, io),
+            Event::Closed { link, closure } => self.closed(now, link, closure, io),
             Event::Mail(Mail(message)) => self.mail(now, message, io),
         }
         self.take_turns(now, io);

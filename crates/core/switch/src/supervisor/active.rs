@@ -14,7 +14,7 @@ use super::departures::Departures;
 use super::detector::diagnosis;
 use super::detector::second_opinion::SecondOpinion;
 use super::detector::stalls::Stalls;
-use super::detector::suspects::Suspects;
+use super::detector::suspects::{LaneWaits, Suspects};
 use super::failover::announcer::Announcer;
 use super::failover::confirmation::Confirmation;
 use super::failover::lease::Lease;
@@ -281,24 +281,24 @@ impl ActiveRole {
     /// The first step in handling a failure: decides which parts are suspects, and holds their domain in the tables and
     /// at the processors.
     fn hold(&mut self, now: Time, base: &mut Base, io: &mut impl Io<Mail>) {
-        let mut unanswered = BTreeMap::<_, Duration>::new();
+        let mut lane_waits = LaneWaits::default();
         for (pipeline, report) in &self.reports {
             for (incarnation, at) in &report.heard {
                 base.watch.heard_by_pipeline(*incarnation, now.since(*at));
             }
-            for (incarnation, wait) in &report.unanswered {
-                unanswered.entry(*incarnation).and_modify(|longest| *longest = *wait.max(longest)).or_insert(*wait);
+            lane_waits.add(report);
+            for (incarnation, _) in &report.unanswered {
                 if base.watch.returned.contains(incarnation) {
                     io.post(Lane::Data(*pipeline), Mail(Message::Redial(*incarnation)));
                 }
             }
         }
         let (proposed, sound_for) = (self.declaration.proposed_parts(), self.lease.isolation.sound_for(base));
-        let suspects = Suspects::weigh(now, base, &self.processors, &unanswered, proposed, sound_for);
+        let suspects = Suspects::weigh(now, base, &self.processors, &lane_waits, proposed, sound_for);
         self.doubted = suspects.doubted;
         let mut seeds = Seeds { parts: suspects.verdicts, tasks: self.condemned.clone() };
         self.second_opinion.weigh(base, &self.processors);
-        self.stalls.weigh(base, &self.processors, &self.second_opinion, &unanswered);
+        self.stalls.weigh(base, &self.processors, &self.second_opinion, &lane_waits);
         let is_doubtful = |incarnation: &Incarnation| {
             let silence = base.uplink.view().parts[&incarnation.part].detect.silence;
             self.second_opinion.defers(base, *incarnation)

@@ -4,7 +4,7 @@
 //! dead. This file routes events to the current role.
 //!
 //! - [`active`] is the active role, and [`failover`] has the standby role and the lease.
-//! - [`loader`] copies the controller's rows into the tables.
+//! - [`loader`] copies the controller's rows into the tables, and [`lanes`] starts the pipelines.
 //! - [`detector`] finds failed parts, [`declaration`] has the controller declare them dead, and [`processors`] sends
 //!   the holds and notices.
 //! - [`groups`] assigns mirror groups to pipelines, [`balance`] moves regions to even out load, and [`scrub`] compares
@@ -17,12 +17,14 @@ mod departures;
 mod detector;
 mod failover;
 mod groups;
+mod lanes;
 mod loader;
 mod processors;
 mod scrub;
 mod surveys;
 mod watermark_query;
 
+use crate::mail::Message;
 use crate::{Mail, Tables};
 use active::ActiveRole;
 use detector::watch::Watch;
@@ -32,6 +34,7 @@ use fatewire_wire::machine::{Exit, StallProbe};
 use fatewire_wire::switch::{Answer, Health, Question, ToSwitch};
 use fatewire_wire::view::{Change, Update};
 use fatewire_wire::{Event, Identity, Io, LinkId, Machine, Malformed, Time, Timing, decode};
+use lanes::Lanes;
 use loader::Loader;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -44,6 +47,7 @@ struct Base {
     timing: Timing,
     balancing: Balancing,
     tables: Arc<Tables>,
+    lanes: Lanes,
     loader: Loader,
     watch: Watch,
 }
@@ -77,6 +81,7 @@ impl Supervisor {
             uplink,
             timing,
             balancing,
+            lanes: Lanes::default(),
             loader: Loader::new(tables.clone()),
             tables,
             watch: Watch::new(Box::new(cores), timing.slack()),
@@ -140,13 +145,14 @@ impl Supervisor {
         if update.changes.iter().any(|change| matches!(change, Change::Part(..))) {
             base.watch.follow(now, view, me, io);
         }
+        base.lanes.start(base.watch.clock(), update, io);
         match (&mut self.role, mine) {
             (Role::Active(role), _) => role.update(now, base, update, io),
             (Role::Standby(standby), Some(active)) => {
                 base.uplink.withdraw_broadcast();
                 self.role = Role::Active(Box::new(ActiveRole::begin(now, base, active.epoch, standby, io)));
             }
-            (Role::Standby(standby), None) => standby.start_pipelines(update, io),
+            (Role::Standby(_), None) => {}
         }
     }
 
@@ -214,6 +220,9 @@ impl Machine for Supervisor {
             && role.handle_dialled(now, base, &event, io)
         {
             return;
+        }
+        if let Event::Mail(Mail(Message::Report(pipeline, _))) = &event {
+            base.lanes.reported(*pipeline);
         }
         match (event, &mut self.role) {
             (Event::Accepted(link, who @ (Identity::Part(_) | Identity::Operator)), _) => {

@@ -65,16 +65,21 @@ fn a_blade_that_acknowledges_writes_is_not_stuck_while_its_pings_wait_behind_the
 
 #[test]
 fn a_blade_is_not_stuck_while_no_link_to_it_can_be_made() {
-    let mut rig = writing(&[1, 2]);
-    for _ in 0..40 {
-        if let Some(link) = rig.io.links.remove(&1) {
-            rig.pipeline.handle(rig.now, Event::Closed { link, closure: Closure::Broken }, &mut rig.io);
+    for (closure, turned_away) in [(Closure::Exhausted, &[][..]), (Closure::Ended, &[(1, 9)])] {
+        let mut rig = writing(&[1, 2]);
+        for _ in 0..40 {
+            if let Some(link) = rig.io.links.remove(&1) {
+                rig.pipeline.handle(rig.now, Event::Closed { link, closure }, &mut rig.io);
+            }
+            rig.pass(250);
         }
-        rig.pass(250);
+        let Some(Message::Report(_, report)) = rig.io.messages.last() else { panic!("each round ends with a report") };
+        let seconds = |waits: &[(Incarnation, Duration)]| -> Vec<_> {
+            waits.iter().map(|(blade, wait)| (blade.part.0, wait.as_secs())).collect()
+        };
+        assert_eq!(seconds(&report.unanswered), [(1, 0), (2, 9)]);
+        assert_eq!(seconds(&report.turned_away), turned_away);
     }
-    let Some(Message::Report(_, report)) = rig.io.messages.last() else { panic!("each round ends with a report") };
-    let seconds: Vec<_> = report.unanswered.iter().map(|(blade, wait)| (blade.part.0, wait.as_secs())).collect();
-    assert_eq!(seconds, [(1, 0), (2, 9)]);
 }
 
 /// Returns a random well-formed frame from a blade. It names a recent call or ticket, and its numbers are often

@@ -5,11 +5,10 @@
 //! replaced. Its successor blames the blades if it meets the same stall, so the two cannot keep replacing each other.
 
 use super::second_opinion::{Loss, Parts, SecondOpinion};
-use super::suspects::lane_silences;
+use super::suspects::{LaneWaits, lane_silences};
 use crate::supervisor::Base;
 use crate::supervisor::processors::Processors;
 use fatewire_wire::{Incarnation, Time};
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// How long the standby gets to take over, after which the declarations go ahead.
@@ -34,13 +33,12 @@ impl Stalls {
         Self { tried_until, stalled: Parts::new(), asking_since: None }
     }
 
-    /// `unanswered` gives, for each blade, the longest that a pipeline has been waiting for its answer.
     pub fn weigh(
         &mut self,
         base: &Base,
         processors: &Processors,
         second_opinion: &SecondOpinion,
-        unanswered: &BTreeMap<Incarnation, Duration>,
+        lane_waits: &LaneWaits,
     ) {
         let (clock, unheard) = (base.watch.clock(), second_opinion.unheard());
         let is_stalled = |(blade, wait): &(&Incarnation, &Duration)| {
@@ -50,7 +48,8 @@ impl Stalls {
                 && self.tried_until + **wait <= clock
                 && !unheard.contains(blade)
         };
-        let stalled: Parts = unanswered.iter().filter(is_stalled).map(|(blade, _)| *blade).collect();
+        let waits = lane_waits.unanswered.iter().chain(&lane_waits.turned_away);
+        let stalled: Parts = waits.filter(is_stalled).map(|(blade, _)| *blade).collect();
         if stalled != self.stalled {
             let harm = |parts: &Parts| Loss::of(parts, base, processors).harm();
             let is_harmful = !stalled.is_empty() && harm(&(&stalled | unheard)) > harm(unheard);

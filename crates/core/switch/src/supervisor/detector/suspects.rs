@@ -6,6 +6,7 @@
 //! A blade with the last copy of some mirrored memory is declared dead only if its death is certain, or after a long
 //! grace period. For that purpose, a copy on another blade that is also in doubt does not count.
 
+use crate::mail::Report;
 use crate::supervisor::Base;
 use crate::supervisor::processors::Processors;
 use fatewire_wire::domain::Verdict;
@@ -25,6 +26,25 @@ pub fn lane_silences(kind: PartKind) -> u32 {
     if kind == PartKind::Storage { LANE_SILENCES_STORAGE } else { LANE_SILENCES_MEMORY }
 }
 
+/// For each blade, the longest that a pipeline has waited for an answer on an open link, and for a link at all.
+#[derive(Default)]
+pub struct LaneWaits {
+    pub unanswered: BTreeMap<Incarnation, Duration>,
+    pub turned_away: BTreeMap<Incarnation, Duration>,
+}
+
+impl LaneWaits {
+    pub fn add(&mut self, report: &Report) {
+        for (longest, waits) in
+            [(&mut self.unanswered, &report.unanswered), (&mut self.turned_away, &report.turned_away)]
+        {
+            for (blade, wait) in waits {
+                longest.entry(*blade).and_modify(|longest| *longest = *wait.max(longest)).or_insert(*wait);
+            }
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct Suspects {
     /// The parts to be declared dead, each with the reason.
@@ -39,24 +59,30 @@ fn holds_last_copy(view: &View, blade: Incarnation, doubted: &BTreeSet<Incarnati
     mirrored.any(|row| row.members.contains(&blade) && row.members.iter().all(|member| doubted.contains(member)))
 }
 
+/// Whether every group that has a copy on `blade` has another one that is not in doubt.
+fn is_dispensable(view: &View, blade: Incarnation, doubted: &BTreeSet<Incarnation>) -> bool {
+    let is_sound = |member: &Incarnation| view.alive(*member).is_some() && !doubted.contains(member);
+    let mut groups = view.groups.values().filter(|row| row.members.iter().any(|member| member.part == blade.part));
+    groups.all(|row| row.members.iter().any(is_sound))
+}
+
 impl Suspects {
-    /// Evaluates the evidence about every watched part. `unanswered` gives, for each blade, the longest that a pipeline
-    /// has been waiting for its answer. `proposed` gives the parts whose deaths the controller may already have
-    /// committed. `sound_for` is how long this switch's own links have been sound.
+    /// Evaluates the evidence about every watched part. `proposed` gives the parts whose deaths the controller may
+    /// already have committed. `sound_for` is how long this switch's own links have been sound.
     pub fn weigh(
         now: Time,
         base: &Base,
         processors: &Processors,
-        unanswered: &BTreeMap<Incarnation, Duration>,
+        lane_waits: &LaneWaits,
         proposed: impl Iterator<Item = Incarnation>,
         sound_for: Duration,
     ) -> Self {
         let view = base.uplink.view();
         let mut suspects = Self { doubted: proposed.collect(), ..Self::default() };
-        let mut uncertain = Vec::new();
+        let (mut uncertain, mut unlinked) = (Vec::new(), Vec::new());
         for (peer, row, quiet) in base.watch.peers(view) {
             let quiet = quiet.min(base.watch.quiet_to_pipelines(peer));
-            let lane_quiet = unanswered.get(&peer.incarnation).copied().unwrap_or_default();
+            let lane_quiet = lane_waits.unanswered.get(&peer.incarnation).copied().unwrap_or_default();
             let silence = row.detect.silence + base.timing.slack();
             // The standby is asked only about overdue parts.
             let has_left =
@@ -67,7 +93,9 @@ impl Suspects {
                 _ => ((peer.has_crashed() && peer.refused) || has_left).then_some(Verdict::LinkClosed),
             };
             let weighed = quiet.max(lane_quiet / lane_silences(row.kind));
-            if certain.is_some() || peer.has_crashed() || weighed >= silence / 2 {
+            let turned_away =
+                lane_waits.turned_away.get(&peer.incarnation).copied().unwrap_or_default() / lane_silences(row.kind);
+            if certain.is_some() || peer.has_crashed() || weighed.max(turned_away) >= silence / 2 {
                 suspects.doubted.insert(peer.incarnation);
             }
             let spent_grace = quiet.max(lane_quiet).min(sound_for) >= row.detect.last_copy_grace + base.timing.slack();
@@ -75,6 +103,7 @@ impl Suspects {
                 Some(verdict) => _ = suspects.verdicts.insert(peer.incarnation, verdict),
                 None if peer.has_crashed() => uncertain.push((peer.incarnation, Verdict::LinkClosed, spent_grace)),
                 None if weighed >= silence => uncertain.push((peer.incarnation, Verdict::Silent, spent_grace)),
+                None if turned_away >= silence => unlinked.push(peer.incarnation),
                 None => {}
             }
         }
@@ -83,6 +112,9 @@ impl Suspects {
                 suspects.verdicts.insert(incarnation, verdict);
             }
         }
+        // Such a blade may only lack a thread for now, and still serves its other lanes. So it goes only if no data does.
+        unlinked.retain(|blade| is_dispensable(view, *blade, &suspects.doubted));
+        suspects.verdicts.extend(unlinked.into_iter().map(|blade| (blade, Verdict::Silent)));
         suspects
     }
 }

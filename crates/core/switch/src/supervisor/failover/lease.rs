@@ -191,7 +191,7 @@ impl Lease {
             self.find_standby(now, base, io);
             let condition = match second_opinion.condition() {
                 Condition::CutOff => Condition::CutOff,
-                _ if stalls.gives_way() => Condition::Stalled,
+                _ if stalls.gives_way() || base.lanes.are_starved(base.watch.clock()) => Condition::Stalled,
                 _ if self.is_slow(base) => Condition::Slow,
                 _ if self.isolation.lacks_majority(base) => Condition::NoMajority,
                 other => other,

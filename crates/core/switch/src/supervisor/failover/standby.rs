@@ -6,13 +6,13 @@
 //! promotion. A takeover waits for a full lease after the rows change, so a request for promotion that is refused does
 //! not disturb the active switch.
 
-use crate::mail::{Mail, Message};
+use crate::Mail;
 use crate::supervisor::Base;
 use fatewire_wire::command::Command;
 use fatewire_wire::controller::RequestId;
 use fatewire_wire::switch::{Condition, Opinion, Renewal, ToSwitch};
-use fatewire_wire::view::{Change, PartKind, PartState, Update};
-use fatewire_wire::{Io, Lane, LinkId, PipelineId, SwitchEpoch, Time, Timing};
+use fatewire_wire::view::{PartKind, PartState};
+use fatewire_wire::{Io, LinkId, SwitchEpoch, Time, Timing};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -77,8 +77,6 @@ pub struct Standby {
     /// The earliest times at which the next opinion may be sent directly (index 0) and through the controller's
     /// replicas (index 1).
     opinion_at: [Time; 2],
-    /// Pipelines whose threads have been started.
-    started: BTreeSet<PipelineId>,
 }
 
 impl Standby {
@@ -161,18 +159,6 @@ impl Standby {
         })
     }
 
-    /// Starts the threads of the pipelines that own the groups in `update`. Starting them during a takeover would delay
-    /// the start of the wait for the old lease.
-    pub fn start_pipelines(&mut self, update: &Update, io: &mut impl Io<Mail>) {
-        for change in &update.changes {
-            if let Change::Group(_, Some(row)) = change
-                && self.started.insert(row.pipeline)
-            {
-                io.post(Lane::Data(row.pipeline), Mail(Message::Assign(Vec::new())));
-            }
-        }
-    }
-
     pub fn closed(&mut self, link: LinkId) {
         if let Some(contact) = self.contact.as_mut().filter(|contact| contact.link == Some(link)) {
             contact.link = None;
@@ -217,7 +203,9 @@ impl Standby {
             // Even a drained switch serves to save a part, or to end an outage.
             Some((Condition::CutOff, _)) if is_quick => return Some(Reason::CutOff),
             Some((Condition::NoMajority, span)) if is_better(span) => return Some(Reason::NoMajority),
-            Some((Condition::Stalled, span)) if is_better(span) => return Some(Reason::Stalled),
+            Some((Condition::Stalled, span)) if is_better(span) && base.lanes.have_started() => {
+                return Some(Reason::Stalled);
+            }
             _ if drained => {}
             Some(_) if !stands_in && row.drained && hears_as_much() => return Some(Reason::Drained),
             Some((Condition::Slow, span)) if span >= SLOW_FOR && is_quick && hears_as_much() => {
