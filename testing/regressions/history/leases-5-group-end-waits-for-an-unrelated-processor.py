@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: after a takeover, a group's clean end waits for every processor in the rack
 """After a host is lost with the active switch and a patient processor, no program in any group can end.
 
 r0-proc0 runs one task of a class with a `silence` of 60 s. It and the active switch are killed together. A job on

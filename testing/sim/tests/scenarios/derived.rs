@@ -225,3 +225,22 @@ fn the_writer_of_a_lost_region_taints_its_output_when_its_processor_dies_with_th
         assert!(it.rig.remedy(output).is_some());
     });
 }
+
+#[test]
+fn a_group_s_end_waits_for_no_processor_whose_edges_it_does_not_need() {
+    play(|it| {
+        let output = derive(it, it.region);
+        let mate = TaskSpec { group: Some("pair".into()), ..TaskSpec::on(it.p1, &[]) };
+        let [job, _] = [mate.clone(), mate].map(|spec| it.rig.start_task(spec));
+        it.rig.run_for(100 * MILLISECOND);
+        // Neither the writer's processor nor the blades can tell the new switch that the source is open.
+        let cut = it.fault(Fault::Split(vec![it.s0, it.s1], vec![it.p0, it.a, it.b]));
+        it.fault(Fault::Drain(it.s0));
+        it.await_takeover(it.s0);
+        it.rig.close_task(job);
+        assert!(it.rig.run_until(400 * MILLISECOND, |rig| rig.task(job).closed.end != NEVER));
+        it.lift(&cut);
+        it.rig.run_for(SECOND);
+        assert_eq!(crash(it, it.t0, [output]), [true]);
+    });
+}

@@ -27,7 +27,6 @@ use super::watermark_query::WatermarkQuery;
 use crate::mail::{Mail, Message, Report};
 use fatewire_wire::command::Outcome;
 use fatewire_wire::controller::RequestId;
-use fatewire_wire::derived::Survey;
 use fatewire_wire::domain::{Cause, Domain, Edge, Seeds, Touch, Verdict};
 use fatewire_wire::switch::{Answer, Condition, Health, Opinion, Question, ToProcessor, ToSwitch};
 use fatewire_wire::view::{Change, Detect, MappingRow, PartKind, RegionState, TaskRow, TaskState, Update, View};
@@ -359,20 +358,18 @@ impl ActiveRole {
         if binds_at <= now { self.declaration.propose(now, base, self.epoch) } else { binds_at }
     }
 
-    /// Reports the edges that the controller's pending steps need. After a takeover, it waits until each processor with
-    /// tasks has reported or been declared dead, and the blades have named the writers of the regions concerned.
+    /// Reports the edges that the controller's pending steps need. After a takeover, the edges of a region are unknown
+    /// until its blades have named its writers, and each processor that maps it has reported or been declared dead.
     fn survey(&mut self, now: Time, base: &mut Base) -> Time {
         let view = base.uplink.view();
-        if view.pending.is_empty() || self.processors.owing_touches().any(|incarnation| has_tasks(view, incarnation)) {
+        if view.pending.is_empty() {
             return Time::NEVER;
         }
-        if !self.groups.unheard.is_empty() {
-            let regions = Survey::regions(view);
-            if self.groups.unheard.values().any(|region| regions.contains(region)) {
-                return Time::NEVER;
-            }
-        }
-        self.surveys.propose(now, base, &self.processors, &self.declaration, self.epoch)
+        let unreported: BTreeSet<_> = self.processors.owing_touches().map(|incarnation| incarnation.part).collect();
+        let mappings = view.mappings.values().take_while(|_| !unreported.is_empty());
+        let owed = mappings.filter(|row| unreported.contains(&view.tasks[&row.task].processor)).map(|row| row.region);
+        let unknown = owed.chain(self.groups.unheard.values().copied()).collect();
+        self.surveys.propose(now, base, &self.processors, &self.declaration, &unknown, self.epoch)
     }
 
     pub fn tick(&mut self, now: Time, base: &mut Base, io: &mut impl Io<Mail>) -> Time {

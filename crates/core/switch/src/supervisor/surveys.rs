@@ -10,9 +10,9 @@ use super::processors::Processors;
 use fatewire_wire::command::{Command, Outcome, Reply};
 use fatewire_wire::controller::RequestId;
 use fatewire_wire::derived::{Pending, Survey};
-use fatewire_wire::domain::Edge;
+use fatewire_wire::domain::{Edge, Touch};
 use fatewire_wire::view::{TaskRow, TaskState, View};
-use fatewire_wire::{SwitchEpoch, TaskId, Time, Version};
+use fatewire_wire::{RegionId, SwitchEpoch, TaskId, Time, Version};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -33,14 +33,15 @@ pub struct Surveys {
 }
 
 impl Surveys {
-    /// Proposes a survey for the pending steps. The caller must have restored every edge since the last failover.
-    /// Returns the time at which to call again.
+    /// Proposes a survey for the pending steps. `unknown` has the regions whose edges have not all been restored
+    /// since the last failover. Returns the time at which to call again.
     pub fn propose(
         &mut self,
         now: Time,
         base: &mut Base,
         processors: &Processors,
         declaration: &Declaration,
+        unknown: &BTreeSet<RegionId>,
         switch: SwitchEpoch,
     ) -> Time {
         let view = base.uplink.view();
@@ -52,12 +53,22 @@ impl Surveys {
             return due;
         }
         self.prove_ends(now, view, processors, declaration);
-        let is_ready = |step: &Pending| !matches!(step, Pending::End(task) if self.unproven.contains_key(task));
+        // The end of a task that maps nothing taintable needs no edge, so it need not wait for unknown ones.
+        let knows_edges = unknown.is_empty() || Survey::regions(view).is_disjoint(unknown);
+        let taintable = view.mappings.values().take_while(|_| !knows_edges).filter(|row| row.rule.taints);
+        let need_edges: BTreeSet<_> = taintable.map(|row| row.task).collect();
+        let is_ready = |step: &Pending| match step {
+            Pending::End(task) => !self.unproven.contains_key(task) && !need_edges.contains(task),
+            Pending::Unmap(_) | Pending::Recheck(_) => knows_edges,
+        };
         if !view.pending.iter().any(is_ready) {
             self.idle = (view.version, now + RETRY_DELAY);
             return self.idle.1;
         }
-        let mut survey = Survey::of(view, |id| base.loader.touch(id).filter(|touch| touch.edge != Edge::NONE));
+        // Every survey removes the links of sources that have no writer. Those wait for one that knows the edges.
+        let assumed = if knows_edges { Edge::NONE } else { Edge::TOUCHED };
+        let touch = |id| base.loader.touch(id).map(|touch| Touch { edge: touch.edge | assumed, ..touch });
+        let mut survey = Survey::of(view, |id| touch(id).filter(|touch| touch.edge != Edge::NONE));
         survey.steps.retain(is_ready);
         self.in_flight = Some(base.uplink.propose(now, Command::Survey { switch, survey }));
         Time::NEVER
