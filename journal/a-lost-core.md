@@ -53,3 +53,6 @@ rack stalls until it is back, where it used to fail over after a second.
 
 The roll call sees the switch's own host. A processor on another host that loses its core for a second is still declared dead,
 and safely so: it looks like a pause, and is fenced like one.
+
+That is the other half of K28, and it stays. Such a processor sends nothing for its class's whole `silence`, which is what the class defines as death.
+A second heartbeat thread would keep it alive while the thread that delivers its notices cannot run.

@@ -15,8 +15,10 @@ shorter partitions or ones that cost no last copy. So 200,000 seeds said nothing
 | The supervisor redials the control link, and has the pipelines follow once the blade answers on the new one | Works on any kernel, and a slow disk never sets it off. It mends only links to blades. |
 
 We took the first and the last. The first is for time: without it, a read waited 5.4 s after a cut of 8 s. The last is for data,
-which must not depend on the kernel's age. On an older kernel, other links can still lag by as long as the partition lasted, so a
-processor with a long silence timeout may be declared dead although it was cut off for little more than half of it.
+which must not depend on the kernel's age. On an older kernel, other links can still lag by as long as the partition lasted.
+
+That left a processor with a long silence timeout to be declared dead after a cut of little more than half of it (K28). A model fixed that: the processor
+replaces its own link after the same 3 s. `path::a_patient_processor_is_heard_as_soon_as_a_partition_heals` shows it, in the simulator only.
 
 A replaced link's frames can arrive after those of its successor. That was already safe: a copy obeys only the link that opened
 it last, and a late `Open` can only force one more recovery, since nothing follows it until it has been answered.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: a blade that reaches the controller but no switch rejoins and is declared dead, over and over
 """A memory blade is cut off from the switches, and still reaches the controller. One cut gets it declared dead many times.
 
 CONTROL=1 cuts it off from the controller too. Needs root.

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: write after reset fails in failover
 """A write that begins long after `region reset` has returned fails with EIO if the switch fails over under it.
 
 The task made no request since the reset. A failover is promised to show only as delay. CONTROL=1 leaves out the reset.

@@ -2,6 +2,7 @@
 
 use crate::Mail;
 use crate::blade::Blade;
+use crate::departure::Departure;
 use crate::replica::Fault;
 use crate::store::{Store, StoreError};
 use fatewire_uplink::{Heard, Uplink};
@@ -10,12 +11,6 @@ use fatewire_wire::machine::Exit;
 use fatewire_wire::{Event, Identity, Io, Lane, LinkId, Machine, Malformed, PipelineId, SwitchEpoch, Time, decode};
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
-
-/// How long a fenced blade waits before it restarts, if no active switch ever reached it. The controller places
-/// replicas on each new incarnation, and an unreachable one stalls their writers until it is declared dead, so it must
-/// not rejoin in a tight loop.
-const UNREACHED_DELAY: Duration = Duration::from_secs(5);
 
 /// The state machine on a blade's control lane.
 pub struct ControlLane<S: Store> {
@@ -23,15 +18,15 @@ pub struct ControlLane<S: Store> {
     uplink: Uplink,
     /// Links from switches, each with the switch epoch that it has claimed.
     links: BTreeMap<LinkId, Option<SwitchEpoch>>,
-    /// When to exit and restart. It is set once this incarnation has been declared dead.
-    leave_at: Time,
+    /// Set once this incarnation has been declared dead.
+    departure: Option<Departure>,
     exit: Option<Exit>,
 }
 
 impl<S: Store> ControlLane<S> {
     /// Creates the lane, which joins the rack through `uplink`.
     pub fn new(blade: Arc<Blade<S>>, uplink: Uplink) -> Self {
-        Self { blade, uplink, links: BTreeMap::new(), leave_at: Time::NEVER, exit: None }
+        Self { blade, uplink, links: BTreeMap::new(), departure: None, exit: None }
     }
 
     fn frame(&mut self, link: LinkId, frame: &[u8], io: &mut impl Io<Mail>) -> Result<(), Fault> {
@@ -70,7 +65,7 @@ impl<S: Store> Machine for ControlLane<S> {
     type Mail = Mail;
 
     fn handle(&mut self, now: Time, event: Event<'_, Mail>, io: &mut impl Io<Mail>) {
-        if self.uplink.handle(now, &event, io) {
+        if self.uplink.handle(now, &event, io) || self.departure.as_mut().is_some_and(|it| it.handle(&event)) {
             return;
         }
         match event {
@@ -95,16 +90,16 @@ impl<S: Store> Machine for ControlLane<S> {
                     tracing::info!(epoch = %me.epoch, "joined");
                     self.blade.joined(me.epoch);
                 }
-                Heard::Fenced if self.blade.is_claimed() => self.leave_at = now,
-                Heard::Fenced => self.leave_at = self.leave_at.min(now + UNREACHED_DELAY),
+                Heard::Fenced => _ = self.departure.get_or_insert_with(|| Departure::new(now, self.blade.is_claimed())),
                 Heard::Rejected(reason) => self.exit = Some(Exit::Failed(reason)),
                 Heard::Update(_) | Heard::Outcome(..) | Heard::Lease(..) | Heard::Notices(_) | Heard::Relayed(..) => {}
             }
         }
-        if self.leave_at <= now {
+        let due = self.departure.as_mut().map_or(Some(Time::NEVER), |it| it.tick(now, self.uplink.view(), io));
+        if due.is_none() {
             self.exit.get_or_insert(Exit::Fenced);
         }
-        self.uplink.tick(now, io).min(self.leave_at)
+        self.uplink.tick(now, io).min(due.unwrap_or(now))
     }
 
     fn exit(&self) -> Option<Exit> {

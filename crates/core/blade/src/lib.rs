@@ -9,6 +9,7 @@
 
 mod blade;
 mod control_lane;
+mod departure;
 #[cfg(test)]
 mod fake;
 mod flush_predictor;

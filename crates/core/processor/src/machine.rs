@@ -245,6 +245,13 @@ impl<H: Host> Processor<H> {
             ToProcessor::ReportWatermarks(groups) => {
                 io.say(link, &ToSwitch::Watermarks(self.volumes.report(&groups.into_iter().collect())));
             }
+            ToProcessor::Generations(generations) => {
+                for (task, mapping, generation) in generations {
+                    if let Some(task) = self.tasks.get(&task) {
+                        task.advance(mapping, generation);
+                    }
+                }
+            }
             ToProcessor::Fenced => self.fence(now),
         }
     }
@@ -302,6 +309,10 @@ impl<H: Host> Processor<H> {
         let Some((me, row)) = self.own_row() else { return Time::NEVER };
         // No lease is longer than the default class's, so no class's heartbeats may be rarer.
         let heartbeat = row.detect.heartbeat.min(Detect::default().heartbeat);
+        // A processor of a stricter class has been declared dead by the time that its link is stale.
+        if row.detect.silence > self.timing.stale_link() {
+            self.link.replace_if_stale(now, self.timing.stale_link(), io);
+        }
         if self.unfrozen.is_empty() {
             self.link.confirm(io);
         }

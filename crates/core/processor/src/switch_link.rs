@@ -2,7 +2,7 @@
 //! confirmations of holds.
 //!
 //! The switch treats a closed link as a sign that the processor has died. So the processor closes the link only when a
-//! later switch has taken over, or after a malformed frame.
+//! later switch has taken over, after a malformed frame, or when the link has long been silent.
 
 use crate::task::Task;
 use fatewire_wire::control_page::Switch;
@@ -23,8 +23,8 @@ pub(crate) struct SwitchLink {
     redial: Redial,
     /// When the next heartbeat is due, while there is a link.
     beat_at: Time,
-    /// Whether the switch has sent nothing since the last heartbeat.
-    unanswered: bool,
+    /// The send time of the first heartbeat since the switch last sent anything.
+    unanswered: Option<Time>,
     /// The send time of the last heartbeat that the switch has answered with a lease.
     leased: Time,
     /// The serial of the hold that has yet to be confirmed on this link.
@@ -54,13 +54,22 @@ impl SwitchLink {
             self.leased = *asked;
         }
         self.redial.answered();
-        self.unanswered = false;
+        self.unanswered = None;
     }
 
     /// Whether a dial or a heartbeat is due while the last one is still unanswered. The switch may then have been
     /// replaced.
     pub fn is_in_doubt(&self, now: Time) -> bool {
-        self.due() <= now && self.unanswered
+        self.due() <= now && self.unanswered.is_some()
+    }
+
+    /// Replaces a link on which the switch has owed an answer for `limit`. After a partition heals, TCP's back-off could
+    /// keep that link stalled for as long as the partition lasted.
+    pub fn replace_if_stale<M>(&mut self, now: Time, limit: Duration, io: &mut impl Io<M>) {
+        if self.redial.link().is_some() && self.unanswered.take_if(|since| now.since(*since) >= limit).is_some() {
+            self.redial.close(io);
+            self.owed = None;
+        }
     }
 
     pub fn lost(&mut self, now: Time) {
@@ -99,7 +108,7 @@ impl SwitchLink {
             let beat = Beat { asked: now, leased: self.leased, failing };
             io.say(self.redial.link().expect("a dial was due"), &ToSwitch::Beat(beat));
             self.beat_at = now + heartbeat;
-            self.unanswered = true;
+            self.unanswered.get_or_insert(now);
         }
         // A new specification may have shortened the heartbeat interval.
         self.beat_at = self.beat_at.min(now + heartbeat);

@@ -7,7 +7,7 @@ use fatewire_wire::command::TaskKind;
 use fatewire_wire::control_page::{Cell, ControlPage, Gauge, MAPPINGS_PER_TASK_MAX};
 use fatewire_wire::domain::{Edge, Touch};
 use fatewire_wire::view::Extent;
-use fatewire_wire::{LinkId, MapId, Time};
+use fatewire_wire::{Generation, LinkId, MapId, Time};
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
@@ -106,6 +106,13 @@ impl Task {
     /// Frees a mapping's cell, and says whether it had one.
     pub fn detach(&mut self, mapping: MapId) -> bool {
         self.cells.iter_mut().any(|cell| cell.take_if(|it| *it == mapping).is_some())
+    }
+
+    /// Tells the task's ports that a mapping's region has been reset, so that their next writes do not seem to predate that.
+    pub fn advance(&self, mapping: MapId, generation: Generation) {
+        if let Some(index) = self.cells.iter().position(|cell| *cell == Some(mapping)) {
+            self.control_page.record(Cell { index, mapping }, generation, Edge::NONE);
+        }
     }
 
     /// The touches that the task's ports have recorded in its control page.

@@ -149,6 +149,16 @@ impl ControlPage {
         Self::new(on_heap(Self::words(maps)), maps)
     }
 
+    /// Adds `edge` to a mapping's touches in `generation`. A later generation replaces the touches of an earlier one.
+    #[inline]
+    pub fn record(&self, cell: Cell, generation: Generation, edge: Edge) {
+        let fresh = cell.mapping.0 << TAG_SHIFT | u64::from(generation.0) << GENERATION_SHIFT;
+        let _ = self.word(CELLS + 2 * cell.index + 1).fetch_update(SeqCst, SeqCst, |old| {
+            let new = if old & !EDGE_MASK == fresh { old } else { fresh } | u64::from(edge.0) & EDGE_MASK;
+            (new > old && new >> TAG_SHIFT == old >> TAG_SHIFT).then_some(new)
+        });
+    }
+
     /// Records a touch, unless `edge` is [`Edge::NONE`], and then says what to do with an answer from `switch_epoch`.
     #[inline]
     pub fn check_delivery(
@@ -159,11 +169,7 @@ impl ControlPage {
         switch_epoch: SwitchEpoch,
     ) -> Delivery {
         if edge != Edge::NONE {
-            let fresh = cell.mapping.0 << TAG_SHIFT | u64::from(generation.0) << GENERATION_SHIFT;
-            let _ = self.word(CELLS + 2 * cell.index + 1).fetch_update(SeqCst, SeqCst, |old| {
-                let new = if old & !EDGE_MASK == fresh { old } else { fresh } | u64::from(edge.0) & EDGE_MASK;
-                (new > old && new >> TAG_SHIFT == old >> TAG_SHIFT).then_some(new)
-            });
+            self.record(cell, generation, edge);
         }
         match self.state() {
             State::Open if self.switch_epoch() == switch_epoch => Delivery::Deliver,
@@ -296,7 +302,7 @@ impl ControlPage {
         self.word(CELLS_USED).fetch_max(cell.index as u64 + 1, SeqCst);
     }
 
-    /// The latest generation that the task's ports have seen of a mapping, and whether they have read or written it in
+    /// The latest generation of a mapping that is known here, and whether the task's ports have read or written it in
     /// that generation.
     #[inline]
     pub fn touch(&self, cell: Cell) -> (Generation, Edge) {

@@ -115,6 +115,8 @@ pub enum ToProcessor {
     ReportWatermarks(Vec<GroupId>),
     /// This incarnation of the processor has been declared dead.
     Fenced,
+    /// The regions of these mappings have been reset, and are in these generations.
+    Generations(Vec<(TaskId, MapId, Generation)>),
 }
 
 /// The highest watermark that a task has received from one extent of a volume.

@@ -62,6 +62,12 @@ impl Timing {
         self.scaled(0, 4)
     }
 
+    /// A link between a switch and a blade is replaced when a heartbeat on it has been unanswered for this long. After
+    /// a partition heals, TCP's back-off could keep the old link stalled for as long as the partition lasted.
+    pub const fn stale_link(self) -> Duration {
+        self.scaled(3000, 8)
+    }
+
     /// The lower bound of Raft's election timeout. A follower that hears no leader waits for [`Timing::election_max`],
     /// and then for a random time between the two bounds. A closed link or a failed probe starts an election sooner.
     pub const fn election_min(self) -> Duration {

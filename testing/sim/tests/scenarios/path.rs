@@ -5,6 +5,8 @@ use fatewire_check::oracle::Class;
 use fatewire_check::record::Action;
 use fatewire_sim::Verb::{Discard, Read, Write};
 use fatewire_sim::{Fault, MILLISECOND, SECOND, TaskSpec, timeouts};
+use fatewire_wire::command::Command;
+use fatewire_wire::view::{Detect, PartState};
 
 #[test]
 fn a_read_waits_for_a_write_that_one_replica_lacks() {
@@ -255,5 +257,54 @@ fn a_retry_is_refused_after_a_reset_and_a_survivor_s_new_write_is_not() {
         it.complete(reader, Read, 0);
         it.complete(idle, Write, 1);
         assert!(!it.rig.task_was_served(it.t0) && it.rig.task_was_served(idle));
+    });
+}
+
+#[test]
+fn a_write_that_begins_after_a_reset_survives_a_failover() {
+    for reset_by_first_switch in [true, false] {
+        play(|it| {
+            it.complete(it.t0, Write, 0);
+            let (switch, unheard) = if reset_by_first_switch { (it.s0, Vec::new()) } else { (it.s1, vec![it.p0]) };
+            let cut = it.fault(Fault::Cut(vec![it.s0], unheard));
+            it.rig.command(Command::Reset(it.rig.region_name(it.region))).unwrap();
+            it.rig.run_for(10 * MILLISECOND);
+            if !reset_by_first_switch {
+                it.fail_over();
+            }
+            it.lift(&cut);
+            it.rig.run_for(SECOND);
+            it.fault(Fault::Pause(switch));
+            it.complete(it.t0, Write, 0);
+            assert!(it.rig.task_was_served(it.t0));
+        });
+    }
+}
+
+#[test]
+fn a_patient_processor_is_heard_as_soon_as_a_partition_heals() {
+    play(|it| {
+        let silence = std::time::Duration::from_secs(12);
+        it.rig.change_timeouts(Detect { silence, ..Detect::default() });
+        it.fault(Fault::Crash(it.s1));
+        let split = it.fault(Fault::Split(vec![it.s0], vec![it.p0]));
+        it.rig.run_for(8 * SECOND);
+        it.rig.set_back_off(8 * SECOND);
+        it.lift(&split);
+        it.rig.set_back_off(0);
+        it.rig.run_for(10 * SECOND);
+        assert!(!it.rig.has_died(it.p0));
+    });
+}
+
+#[test]
+fn a_blade_that_reaches_no_switch_stays_dead_until_it_does() {
+    play(|it| {
+        let name = ["mem0", "mem1", "mem2"].into_iter().find(|name| it.rig.part(name) == it.c).unwrap();
+        let split = it.fault(Fault::Split(vec![it.s0, it.s1], vec![it.c]));
+        it.await_death(it.c);
+        assert!(!it.rig.run_until(20 * SECOND, |rig| rig.view().part_named(name).unwrap().1.state != PartState::Dead));
+        it.lift(&split);
+        assert!(it.rig.run_until(SECOND, |rig| rig.view().part_named(name).unwrap().1.state == PartState::Live));
     });
 }

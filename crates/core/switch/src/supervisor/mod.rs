@@ -84,7 +84,7 @@ impl Supervisor {
             lanes: Lanes::default(),
             loader: Loader::new(tables.clone()),
             tables,
-            watch: Watch::new(Box::new(cores), timing.slack()),
+            watch: Watch::new(Box::new(cores), timing),
         };
         Self {
             base,

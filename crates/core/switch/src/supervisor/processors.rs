@@ -4,7 +4,7 @@ use crate::Mail;
 use fatewire_wire::switch::{Beat, ToProcessor};
 use fatewire_wire::timeouts::outlast;
 use fatewire_wire::view::{Change, Detect, PartKind, RegionState, TaskState, Update, View};
-use fatewire_wire::{Incarnation, Io, LinkId, PartId, TaskId, Time};
+use fatewire_wire::{Generation, Incarnation, Io, LinkId, MapId, PartId, RegionId, TaskId, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -103,6 +103,9 @@ impl Processors {
         let serial = processor.unconfirmed.map_or(0, |(serial, _)| serial);
         io.say(link, &ToProcessor::Hold { serial, tasks: processor.held.clone() });
         processor.reported = true;
+        if let Some(generations) = generations(view, |_| true).remove(&incarnation.part) {
+            io.say(link, &ToProcessor::Generations(generations));
+        }
         processor.link.replace(link).filter(|old| *old != link)
     }
 
@@ -226,16 +229,17 @@ impl Processors {
     }
 
     /// Sends the failure notices in `update`, in one frame for each processor. It also fences processors that are now
-    /// dead, and advises the surviving tasks that map a newly broken region.
+    /// dead, passes resets on, and advises the surviving tasks that map a newly broken region.
     pub fn notify(&mut self, view: &View, update: &Update, io: &mut impl Io<Mail>) {
         let mut notices = BTreeMap::<PartId, Vec<_>>::new();
-        let mut broken = BTreeSet::new();
+        let (mut broken, mut reset) = (BTreeSet::new(), BTreeSet::new());
         for change in &update.changes {
             match change {
                 Change::Task(id, Some(row)) if let Some(cause) = failure(&row.state) => {
                     notices.entry(row.processor).or_default().push((*id, cause));
                 }
                 Change::Region(id, Some(row)) if row.state != RegionState::Sound => _ = broken.insert(*id),
+                Change::Region(id, Some(row)) if row.generation != Generation(0) => _ = reset.insert(*id),
                 _ => {}
             }
         }
@@ -247,6 +251,11 @@ impl Processors {
             io.say(link, &ToProcessor::Fenced);
         }
 
+        if !reset.is_empty() {
+            for (part, generations) in generations(view, |region| reset.contains(&region)) {
+                self.say(view, part, &ToProcessor::Generations(generations), io);
+            }
+        }
         if broken.is_empty() {
             return;
         }
@@ -266,6 +275,17 @@ impl Processors {
             io.say(link, message);
         }
     }
+}
+
+/// For each processor, its tasks' mappings of the `wanted` regions that have ever been reset.
+fn generations(view: &View, wanted: impl Fn(RegionId) -> bool) -> BTreeMap<PartId, Vec<(TaskId, MapId, Generation)>> {
+    let mut all = BTreeMap::<_, Vec<_>>::new();
+    for (id, row) in view.mappings.iter().filter(|(_, row)| wanted(row.region)) {
+        if let generation @ Generation(1..) = view.regions[&row.region].generation {
+            all.entry(view.tasks[&row.task].processor).or_default().push((row.task, *id, generation));
+        }
+    }
+    all
 }
 
 fn failure(state: &TaskState) -> Option<String> {

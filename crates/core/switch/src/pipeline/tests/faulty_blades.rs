@@ -2,11 +2,13 @@
 
 use super::rig::{PAGES, Rig, assignment, group, holder};
 use crate::mail::{Message, WatermarkReport};
+use fatewire_wire::Incarnation;
 use fatewire_wire::blade::{Call, CorruptPage, Fetched, FromBlade, Inbound, Patch, SeqPoint, Tag, ToBlade};
 use fatewire_wire::page::{Op, Status};
 use fatewire_wire::retry_table::RetryTable;
 use fatewire_wire::{Closure, Epoch, Event, GroupId, Machine, PAGE_SIZE, Position, encode};
 use rand::prelude::*;
+use std::time::Duration;
 use zerocopy::IntoBytes;
 
 const GROUP: GroupId = GroupId(1 << 16);

@@ -9,7 +9,7 @@ use fatewire_wire::machine::StallProbe;
 use fatewire_wire::processor::{Answer, Question};
 use fatewire_wire::redial::{Backoff, Redial};
 use fatewire_wire::view::{GroupRow, PartKind, PartRow, PartState, View};
-use fatewire_wire::{Closure, Epoch, Event, GroupId, Incarnation, Io, Lane, PartId, SwitchEpoch, Time, decode};
+use fatewire_wire::{Closure, Epoch, Event, GroupId, Incarnation, Io, Lane, PartId, SwitchEpoch, Time, Timing, decode};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -20,10 +20,6 @@ const SLEEP_MAX: Duration = Duration::from_millis(100);
 /// a crash, and a successful one shows that only the link broke.
 const REDIAL_SOON: Duration = Duration::from_millis(1);
 const QUICK_REDIALS: u32 = 4;
-
-/// A link is replaced when a heartbeat on it has been unanswered for this long, plus twice the network's slack. After a
-/// partition heals, TCP's back-off could keep the old link stalled for as long as the partition lasted.
-const STALE_AFTER: Duration = Duration::from_secs(3);
 
 /// A processor's link that closes when its heartbeat is this late, plus the network's slack, is no evidence of a crash. In a
 /// partition, either end may give the link up.
@@ -132,12 +128,11 @@ fn is_stray(row: &GroupRow, part: PartId) -> bool {
 }
 
 impl Watch {
-    pub fn new(cores: Box<dyn StallProbe>, slack: Duration) -> Self {
-        let stale_after = STALE_AFTER + 2 * slack;
+    pub fn new(cores: Box<dyn StallProbe>, timing: Timing) -> Self {
         Self {
             clock: DetectorClock::new(cores),
-            slack,
-            stale_after,
+            slack: timing.slack(),
+            stale_after: timing.stale_link(),
             pings_processors: false,
             switch_epoch: SwitchEpoch(0),
             peers: BTreeMap::new(),

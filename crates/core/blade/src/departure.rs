@@ -1,0 +1,52 @@
+//! Decides when a blade that has been declared dead restarts.
+//!
+//! The controller places replicas on each new incarnation, and an unreachable one stalls their writers until it is
+//! declared dead. So the blade first waits until it can reach the active switch.
+
+use crate::Mail;
+use fatewire_wire::switch::{Question, ToSwitch};
+use fatewire_wire::view::View;
+use fatewire_wire::{Event, Io, Lane, LinkId, Time};
+use std::time::Duration;
+
+/// How long the blade waits first, if no active switch ever reached it. A firewall may let only its own dials through.
+const UNREACHED_DELAY: Duration = Duration::from_secs(5);
+
+/// How often the blade dials. Earlier dials stay open until they fail, so a slow link needs no longer interval.
+const DIAL_INTERVAL: Duration = Duration::from_millis(250);
+const DIALS_MAX: usize = 32;
+
+pub struct Departure {
+    dial_at: Time,
+    links: Vec<LinkId>,
+    is_answered: bool,
+}
+
+impl Departure {
+    pub fn new(now: Time, was_reached: bool) -> Self {
+        Self { dial_at: if was_reached { now } else { now + UNREACHED_DELAY }, links: Vec::new(), is_answered: false }
+    }
+
+    /// Handles `event` if it is on a link to a switch that the blade has dialled, and returns whether it was.
+    pub fn handle(&mut self, event: &Event<'_, Mail>) -> bool {
+        let (Event::Frame(link, _) | Event::Closed { link, .. }) = *event else { return false };
+        let is_own = self.links.extract_if(.., |open| *open == link).count() > 0;
+        self.is_answered |= is_own && matches!(event, Event::Frame(..));
+        is_own
+    }
+
+    /// Returns the time at which to call again, or `None` when the blade is to restart.
+    pub fn tick(&mut self, now: Time, view: &View, io: &mut impl Io<Mail>) -> Option<Time> {
+        if self.dial_at <= now {
+            let (_, switch) = view.active_switch()?;
+            if self.links.len() == DIALS_MAX {
+                io.close(self.links.remove(0));
+            }
+            let link = io.dial(&switch.endpoint(Lane::Control));
+            io.say(link, &ToSwitch::Ask(Question::Health));
+            self.links.push(link);
+            self.dial_at = now + DIAL_INTERVAL;
+        }
+        (!self.is_answered).then_some(self.dial_at)
+    }
+}

@@ -1,0 +1,15 @@
+# A write after a reset failed in a failover (history-2)
+
+Found by a model tester, and fixed by a model.
+
+**How it showed.** A task was idle across `region reset`. Seconds later its next write met a takeover, and failed with EIO.
+
+**Cause.** A port learned of a reset only from an answer, so that write seemed to predate the reset. Such a write must fail if it was sent twice, or it could apply twice.
+
+**Fix.** The switch tells the processors of each reset, and again on each new link. They put the generation into the control page, where ports already look.
+
+**Cost.** The switch reads through its mappings once for each reset, and once for each processor that reports.
+
+**Left.** A write that begins before that news arrives still fails if it is sent twice. That takes a reset within milliseconds of the switch's failure, or during it.
+
+**Tests.** `path::a_write_that_begins_after_a_reset_survives_a_failover`, and the script.
