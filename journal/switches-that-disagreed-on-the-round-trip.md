@@ -8,8 +8,10 @@ Found by a model tester, and fixed by a model.
 
 **Fix.** A renewal carries the active switch's timing. The standby uses the longer of the two to judge it and to wait out its leases, and serves under its own.
 
-**Cost.** None.
+**A second case.** A standby with the smaller value that had never had a renewal still waited too little, and served while the old switch held a majority's lease.
+A model suspected it from the code, and another showed it in the simulator. The rows hold the longest timing under which a lease may be outstanding.
+A switch raises it before it serves, and lowers it once its predecessors' leases have expired.
 
-**Left.** A standby with the smaller value that has never had a renewal waits too little, if the old switch still serves on a majority's lease. The rows would have to hold the timing.
+**Cost.** One more commit when the timing changes, and one more field in state format 6.
 
-**Tests.** The script `controller-5`.
+**Tests.** The script `controller-5`, and `takeovers::a_standby_with_a_smaller_round_trip_waits_out_a_lease_that_it_never_saw`.

@@ -173,6 +173,11 @@ impl Rig {
         self.world.set_back_off(span);
     }
 
+    /// Sets the timeouts of the processes that start from now on.
+    pub fn set_timing(&mut self, timing: Timing) {
+        self.shape.timing = timing;
+    }
+
     /// Starts a new process for a part.
     pub(crate) fn launch(&mut self, index: PartIndex) {
         let Shape { timing, tables, fixed_addresses, pipelines, eager_balancing, .. } = self.shape;

@@ -89,6 +89,7 @@ impl Rack {
             | Command::Survey { switch, .. }
             | Command::ConfirmDeath { switch, .. }
             | Command::ChangeLeaseLength { switch, .. }
+            | Command::SetTiming { switch, .. }
             | Command::Balance { switch, .. } => {
                 if view.active_switch().is_none_or(|(active, _)| active.epoch != *switch) {
                     return Err(Refusal::Fenced(format!("switch epoch {switch} is over")));

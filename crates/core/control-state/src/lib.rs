@@ -195,6 +195,7 @@ impl Rack {
             }
             Command::Promote { switch, replacing, urgent } => self.promote(switch, replacing, urgent)?,
             Command::ChangeLeaseLength { changes, .. } => self.change_lease_length(changes),
+            Command::SetTiming { timing, .. } => self.set_timing(timing),
             Command::Declare { proposal, .. } => self.declare(proposal, notify)?,
             Command::FinishRebuild { group, epoch, floor, copied, .. } => {
                 self.finish_rebuild(group, epoch, floor, copied, false)?

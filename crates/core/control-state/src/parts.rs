@@ -36,6 +36,9 @@ impl Rack {
     /// Grants a part its next incarnation. A live incarnation is condemned only if it has the epoch `replacing`.
     pub(crate) fn join(&mut self, join: Join, replacing: Option<Epoch>) -> CommandResult<Reply> {
         let Join { name, kind, boot, .. } = &join;
+        if self.state.removed.contains(name) {
+            return invalid(format!("{name} was removed; `fatewire undrain {name}` lets it join again"));
+        }
         let Some((id, row)) = self.view().part_named(name) else {
             let id = self.new_part(name, *kind)?;
             return Ok(Reply::Joined(self.grant(id, join)));
@@ -98,9 +101,6 @@ impl Rack {
 
     fn new_part(&mut self, name: &str, kind: PartKind) -> CommandResult<PartId> {
         check_name("part", name)?;
-        if self.state.removed.contains(name) {
-            return invalid(format!("{name} was removed; `fatewire undrain {name}` lets it join again"));
-        }
         let switches = self.view().parts.values().filter(|row| row.kind == PartKind::Switch);
         if kind == PartKind::Switch && switches.count() >= SWITCHES_MAX {
             return Err(Refusal::Full(format!("a rack has {SWITCHES_MAX} switches; remove one before adding {name}")));
@@ -206,11 +206,17 @@ impl Rack {
             self.condemn_part(incarnation, Verdict::Failed(why.to_owned()));
         }
         let epoch = SwitchEpoch(self.state.after(replacing.0));
-        let lease_changes = self.view().active.map_or(0, |active| active.lease_changes);
-        self.record(Change::Active(Active { switch, epoch, lease_changes }));
+        let (lease_changes, timing) = self.view().active.map(|it| (it.lease_changes, it.timing)).unwrap_or_default();
+        self.record(Change::Active(Active { switch, epoch, lease_changes, timing }));
         self.end_quarantine();
         self.log_part(EventKind::Promoted, switch.part, &format!("became active for switch epoch {epoch}"));
         Ok(())
+    }
+
+    pub(crate) fn set_timing(&mut self, timing: Timing) {
+        if let Some(before) = self.view().active.filter(|active| active.timing != timing) {
+            self.record(Change::Active(Active { timing, ..before }));
+        }
     }
 
     pub(crate) fn change_lease_length(&mut self, changes: u32) {
@@ -284,7 +290,7 @@ impl Rack {
     }
 
     pub(crate) fn undrain(&mut self, name: &str) -> CommandResult {
-        if self.state.removed.remove(name) {
+        if self.state.removed.remove(name) && self.view().part_named(name).is_none() {
             return Ok(());
         }
         let (id, row) = self.part(name)?;
@@ -297,7 +303,8 @@ impl Rack {
     }
 
     pub(crate) fn remove(&mut self, name: &str) -> CommandResult {
-        if self.state.removed.contains(name) {
+        let is_begun = self.state.removed.contains(name);
+        if is_begun && self.view().part_named(name).is_none() {
             return Ok(());
         }
         let (id, row) = self.part(name)?;
@@ -308,8 +315,19 @@ impl Rack {
         if view.active_switch().is_some_and(|(active, _)| active.switch.part == id) {
             return invalid(format!("{name} is the active switch; wait for the standby to take over"));
         }
-        if row.kind == PartKind::Switch && row.state == PartState::Dead {
-            self.check_harmless(id)?;
+        if row.kind == PartKind::Switch
+            && let Err(refusal) = self.check_harmless(id)
+        {
+            if row.state == PartState::Dead && !is_begun {
+                return Err(refusal);
+            }
+            // A live standby is declared dead and kept from joining again. Its row goes once that death is confirmed.
+            self.condemn_part(
+                Incarnation { part: id, epoch: row.epoch },
+                Verdict::Failed("it is being removed".into()),
+            );
+            self.state.removed.insert(name.to_owned());
+            return Err(Refusal::Busy(format!("the active switch has not seen the removal, so {refusal}")));
         }
         if let tasks @ 1.. = self.index.tasks_on.of(id).count() {
             return invalid(format!("{name} still runs {}; stop them, or wait for them to end", count(tasks, "task")));

@@ -454,6 +454,8 @@ pub enum Command {
     ChangeQuota { tenant: String, change: QuotaChange },
     /// Like [`Command::AddTask`], for the attempt of a service. It is refused unless the service is placed on `processor`.
     AddAttempt { processor: Incarnation, task: NewTask, service: ServiceId },
+    /// Sets [`Active::timing`](crate::view::Active::timing) to the active switch's own.
+    SetTiming { switch: SwitchEpoch, timing: crate::Timing },
 }
 
 /// The result of a command that succeeded.

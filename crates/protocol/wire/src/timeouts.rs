@@ -27,7 +27,7 @@ pub const LEADER_SILENCE: Duration = Duration::from_millis(150);
 pub const RAFT_HEARTBEAT: Duration = Duration::from_millis(150);
 
 /// The timeouts that a cluster's parts must agree on. They all grow with the network's round trip.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Timing {
     /// The longest ordinary round trip between two parts. It is zero on one host.
     pub round_trip: Duration,

@@ -93,6 +93,10 @@ pub struct Active {
     /// How many times the switches' leases have been toggled between short and long. A promotion keeps this count.
     #[serde(deserialize_with = "crate::stored::since_5")]
     pub lease_changes: u32,
+    /// The longest timeouts under which this switch or an earlier one may hold or have granted a lease that has not
+    /// expired. A promotion keeps them.
+    #[serde(deserialize_with = "crate::stored::since_6")]
+    pub timing: crate::Timing,
 }
 
 impl Active {

@@ -646,3 +646,22 @@ fn a_standby_pings_a_patient_processor_in_each_doubt() {
         assert!(it.rig.run_until(500 * MILLISECOND, |rig| rig.view().active.unwrap().epoch.0 > 1));
     });
 }
+
+#[test]
+fn a_standby_with_a_smaller_round_trip_waits_out_a_lease_that_it_never_saw() {
+    let timing = Timing { round_trip: Duration::from_millis(400) };
+    play_with(timing, |it| {
+        let (old, crash) = (it.rig.active_switch(), Fault::Crash(*it.standby.last().unwrap()));
+        it.rig.inject(&crash);
+        it.rig.run_for(5 * SECOND);
+        it.fault(Fault::Split(vec![old], it.all_but(&[])));
+        it.rig.set_timing(Timing::LOOPBACK);
+        it.rig.lift(&crash);
+        it.rig.request(it.tasks[0], Verb::Write, it.region, 0);
+        let last_renewal = timing.switch_lease() / 4;
+        it.rig.run_for((timing.switch_lease() - last_renewal).as_nanos().try_into().unwrap());
+        assert!(!it.rig.task_idle(it.tasks[0]), "a write was answered during the old switch's lease");
+        it.rig.require("the new timeouts", |rig| rig.view().active.unwrap().timing == Timing::LOOPBACK);
+        it.all_write_within(SECOND);
+    });
+}

@@ -83,6 +83,21 @@ fn a_switch_moves_or_is_removed_only_once_it_is_known_to_be_harmless() {
 }
 
 #[test]
+fn a_live_standby_keeps_its_place_until_the_active_switch_has_seen_its_removal() {
+    let mut rig = Rig::new();
+    let (dead, remove) = (rig.incarnation("s1"), Command::Remove("s1".into()));
+    rig.ok(Command::Drain("s1".into()));
+    for _ in 0..2 {
+        assert!(matches!(rig.send(remove.clone()), Err(Refusal::Busy(text)) if text.contains("declare-dead s1")));
+        rig.refused(Command::Join(rig.joining("s2")), "2 switches");
+        rig.refused(Command::Join(rig.joining("s1")), "was removed");
+    }
+    rig.ok(Command::ConfirmDeath { switch: rig.switch_epoch(), dead });
+    rig.ok(remove);
+    rig.join("s2").unwrap();
+}
+
+#[test]
 fn a_promotion_ends_the_old_switch_epoch() {
     let mut rig = Rig::new();
     let late = rig.declaring(rig.seeds(&["m0"]));

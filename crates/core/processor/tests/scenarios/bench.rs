@@ -102,7 +102,12 @@ pub fn task_row(id: u64, state: TaskState) -> Change {
 }
 
 pub fn promotion(switch_epoch: u32) -> Change {
-    Change::Active(Active { switch: SWITCH, epoch: SwitchEpoch(switch_epoch), lease_changes: 0 })
+    Change::Active(Active {
+        switch: SWITCH,
+        epoch: SwitchEpoch(switch_epoch),
+        lease_changes: 0,
+        timing: Timing::LOOPBACK,
+    })
 }
 
 /// Task `id` has mapping `id + 1`.

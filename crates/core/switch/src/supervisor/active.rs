@@ -135,7 +135,7 @@ impl ActiveRole {
             self.groups.go_on_without(view, &self.declaration.proposed_parts().collect(), io);
         }
         self.groups.answered(id, outcome, io);
-        self.lease.answered(id);
+        self.lease.answered(id, outcome);
         self.confirmation.answered(id, outcome);
         self.departures.answered(id, outcome);
         self.surveys.answered(now, id, outcome);

@@ -86,7 +86,8 @@ impl Scene {
     fn active_switch() -> Self {
         let mut scene = Self::new(Identity::Part("switch".into()));
         assert!(!scene.grants(1), "it has not caught up");
-        let active = Some(Active { switch: INCARNATION, epoch: SwitchEpoch(1), lease_changes: 0 });
+        let active =
+            Some(Active { switch: INCARNATION, epoch: SwitchEpoch(1), lease_changes: 0, timing: Timing::LOOPBACK });
         let view = View { active, parts: [(INCARNATION.part, switch_row(PartState::Live))].into(), ..View::default() };
         let said = scene.event(Event::Mail(Mail::Rows(RACK, Box::new(view.clone()))));
         assert_eq!(said, [FromController::Snapshot(view)]);
@@ -157,7 +158,12 @@ impl Scene {
 
 #[test]
 fn a_switch_epoch_gets_no_lease_once_the_update_that_ends_it_has_left() {
-    let promotion = Change::Active(Active { switch: INCARNATION, epoch: SwitchEpoch(2), lease_changes: 0 });
+    let promotion = Change::Active(Active {
+        switch: INCARNATION,
+        epoch: SwitchEpoch(2),
+        lease_changes: 0,
+        timing: Timing::LOOPBACK,
+    });
     for end in [promotion, Change::Part(INCARNATION.part, Some(switch_row(PartState::Dead)))] {
         let mut scene = Scene::active_switch();
         assert!(scene.grants(1) && !scene.grants(2));
@@ -203,7 +209,12 @@ fn a_deferral_is_put_off_only_so_far_and_not_at_all_once_a_switch_has_gone() {
 
 #[test]
 fn a_promotion_or_an_answer_ends_the_deferral_and_follows_what_waited() {
-    let changes = vec![Change::Active(Active { switch: INCARNATION, epoch: SwitchEpoch(2), lease_changes: 0 })];
+    let changes = vec![Change::Active(Active {
+        switch: INCARNATION,
+        epoch: SwitchEpoch(2),
+        lease_changes: 0,
+        timing: Timing::LOOPBACK,
+    })];
     let promotion = Update { version: Version(2), last_id: 0, changes };
     let answer = FromController::Outcome(REQUEST, Ok(Reply::Done(Version(1))));
     for (mail, last) in [

@@ -12,6 +12,7 @@ use crate::supervisor::Base;
 use crate::supervisor::detector::isolation::Isolation;
 use crate::supervisor::detector::second_opinion::SecondOpinion;
 use crate::supervisor::detector::stalls::Stalls;
+use fatewire_wire::command::{Command, Outcome};
 use fatewire_wire::controller::RequestId;
 use fatewire_wire::redial::{Backoff, Redial};
 use fatewire_wire::switch::{Condition, Renewal, ToSwitch};
@@ -39,6 +40,8 @@ pub struct Lease {
     switch_epoch: SwitchEpoch,
     /// The longest timeouts that an earlier switch is known to have had.
     inherited: Timing,
+    /// The request that puts this switch's timeouts into the rows.
+    setting_timing: Option<RequestId>,
     /// See [`Renewal::stands_in`].
     pub stands_in: bool,
     /// The time by which all leases of earlier switches have expired, once it is known.
@@ -67,6 +70,7 @@ impl Lease {
             switch_epoch,
             inherited: standby.timing(base),
             stands_in: matches!(standby.last_report(), Some(Condition::Stalled | Condition::NoMajority)),
+            setting_timing: None,
             starts_at: None,
             granted: None,
             published: Time(0),
@@ -116,7 +120,8 @@ impl Lease {
         }
     }
 
-    pub fn answered(&mut self, id: RequestId) {
+    pub fn answered(&mut self, id: RequestId, outcome: &Outcome) {
+        self.setting_timing.take_if(|sent| *sent == id && outcome.is_err());
         self.length.answered(id);
     }
 
@@ -221,7 +226,14 @@ impl Lease {
         if self.started(now).is_some() {
             self.length.tick(now, base, active);
         }
-        let usable = self.started(now).and(self.granted);
+        // The rows tell a successor how long to wait, so they must cover every lease that has not expired.
+        let inherited_until = self.starts_at.map_or(Time::NEVER, |at| at + outlast(self.inherited.long_switch_lease()));
+        let is_due = active.timing < base.timing || (active.timing > base.timing && inherited_until <= now);
+        if is_due && self.setting_timing.is_none() {
+            let command = Command::SetTiming { switch: self.switch_epoch, timing: base.timing };
+            self.setting_timing = Some(base.uplink.propose(now, command));
+        }
+        let usable = self.started(now).and(self.granted).filter(|_| active.timing >= base.timing);
         let until = usable.map(|asked| self.length.end_of_lease(asked, active, base.timing));
         if let Some(until) = until.filter(|until| *until > self.published) {
             base.tables.set_lease(until);

@@ -138,7 +138,8 @@ impl Standby {
 
     /// The timeouts by which to judge the active switch and to wait out its leases: its own, if they are longer.
     pub fn timing(&self, base: &Base) -> Timing {
-        self.contact.as_ref().map_or(base.timing, |contact| contact.renewal.timing.max(base.timing))
+        let told = self.contact.as_ref().map(|contact| contact.renewal.timing);
+        base.timing.max(told.max(base.uplink.view().active.map(|active| active.timing)).unwrap_or_default())
     }
 
     /// The condition that the active switch reported last.
