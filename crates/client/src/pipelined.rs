@@ -3,9 +3,9 @@
 use crate::session::Session;
 use fatewire_net::{Driver, Interest, Mailbox, Ticket};
 use fatewire_port::Core;
-use fatewire_wire::MapId;
 use fatewire_wire::command::Attachment;
 use fatewire_wire::control_page::ControlPage;
+use fatewire_wire::{MapId, PAGE_SIZE};
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
@@ -58,7 +58,11 @@ impl Port {
 
     /// Makes a mapping available to requests, or updates its extents. The call is cheap if nothing has changed.
     pub fn attach(&mut self, attachment: &Attachment) -> Result<(), Error> {
-        self.core.attach(attachment)
+        if self.session.private.get() == Some(&attachment.mapping) {
+            self.core.attach(attachment)
+        } else {
+            self.core.attach_within(attachment, attachment.bytes / PAGE_SIZE as u64)
+        }
     }
 
     /// Forgets a mapping. Its requests in flight still complete.

@@ -12,7 +12,7 @@ use fatewire_wire::control_page::{ControlPage, State};
 use fatewire_wire::local::{
     Answer, Call, FromProcessor, FromTask, PACKET_BYTES_MAX, PrivilegedStep, STEP_BYTES_MAX, Unpinned,
 };
-use fatewire_wire::{decode, encode};
+use fatewire_wire::{MapId, decode, encode};
 use rustix::event::{PollFd, PollFlags, Timespec, epoll, poll};
 use std::collections::VecDeque;
 use std::io;
@@ -30,6 +30,8 @@ pub(crate) struct Session {
     /// How long a call waits for its answer. The processor refuses a call sooner than this, unless it is paused.
     call_timeout: Duration,
     control_page: OnceLock<ControlPage>,
+    /// The mapping of the task's private region, which alone can grow.
+    pub private: OnceLock<MapId>,
     /// The channel of [`FromTask::PrivilegedChannel`].
     privileged_channel: OnceLock<PacketSocket>,
     /// Held by the thread that waits for an answer on that channel.
@@ -62,6 +64,7 @@ impl Session {
             socket,
             processor: processor.into(),
             call_timeout,
+            private: OnceLock::new(),
             control_page,
             privileged_channel,
             inbox: Mutex::new(inbox),

@@ -71,6 +71,9 @@ impl Task {
         let (Answer::Welcome(welcome), Some(control_page)) = (answer, session.control_page().cloned()) else {
             return Err(unusable_answer(&session));
         };
+        if let Some(private) = &welcome.admission.private {
+            _ = session.private.set(private.mapping);
+        }
         let (session, welcome, port_indexes) = (Arc::new(session), *welcome, Mutex::default());
         let task = Self(Arc::new(Shared { session, control_page, welcome, kind: options.kind, port_indexes }));
         if matches!(options.kind, TaskKind::Run | TaskKind::Mount) && !during_call.contains(&task.0.welcome.clock) {
@@ -137,7 +140,7 @@ impl Task {
 
     /// Like [`Task::grow`], but spreads the new pages over `lanes` pipelines, which can then serve them in parallel.
     pub fn grow_across(&self, pages: u64, lanes: u16) -> Result<Attachment, Error> {
-        self.attach(Call::Grow { pages, lanes })
+        self.attach(Call::Grow { pages, lanes }).inspect(|private| _ = self.session().private.set(private.mapping))
     }
 
     /// Gives back the extents of a `run` task's private region that lie within these pages. Only the pager needs this.

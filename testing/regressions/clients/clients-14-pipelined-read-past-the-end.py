@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: pipelined read past the end
 """A pipelined request past the end of a named region waits 30 s and ends in TimedOut, where the manual says Invalid.
 
 CONTROL=1 passes a range that is out of bounds to a blocking call instead."""

@@ -48,6 +48,8 @@ impl Default for Options {
 
 struct Mapping {
     cell: Cell,
+    /// The page at which the region is known to end.
+    end: u64,
     attached: Vec<Extent>,
     /// The extents of `attached`, updated with the moves between pipelines that the switch has reported since.
     extents: Vec<Extent>,
@@ -184,6 +186,11 @@ impl Core {
 
     /// Makes a mapping available to requests, or updates its extents. The call is cheap if nothing has changed.
     pub fn attach(&mut self, attachment: &Attachment) -> Result<(), Error> {
+        self.attach_within(attachment, u64::MAX)
+    }
+
+    /// Like [`Core::attach`], for a region that cannot grow. Requests that pass the page `end` are refused.
+    pub fn attach_within(&mut self, attachment: &Attachment, end: u64) -> Result<(), Error> {
         if self.mappings.get(&attachment.mapping).is_none_or(|known| known.attached != attachment.extents) {
             self.check_open()?;
             let cell = self.control_page.cell(attachment.mapping).ok_or_else(|| unmapped(attachment.mapping))?;
@@ -193,7 +200,7 @@ impl Core {
             if attachment.durable && watermarks.is_none() {
                 return Err(unmapped(attachment.mapping));
             }
-            self.mappings.insert(attachment.mapping, Mapping { cell, attached, extents, watermarks });
+            self.mappings.insert(attachment.mapping, Mapping { cell, end, attached, extents, watermarks });
         }
         Ok(())
     }
@@ -266,7 +273,12 @@ impl Core {
         }
         let misfit = || Error::Invalid("the request is empty, or longer than one request may be".into());
         let (op, page, arg, data) = op.fields().ok_or_else(misfit)?;
-        let Mapping { cell, extents, watermarks, .. } = self.mappings.get(&mapping).ok_or_else(|| unmapped(mapping))?;
+        let Mapping { cell, end, extents, watermarks, .. } =
+            self.mappings.get(&mapping).ok_or_else(|| unmapped(mapping))?;
+        let pages = if matches!(op, page::Op::Discard | page::Op::Probe) { u64::from(arg) } else { 1 };
+        if pages > end.saturating_sub(page) {
+            return Err(Error::Invalid(format!("the request at page {page} passes the end, at page {end}")));
+        }
         // A page beyond the known extents is sent anyway, because only the switch knows whether it exists.
         let extent = extents.partition_point(|extent| extent.first <= page).saturating_sub(1);
         let owner = extents.get(extent).map(|extent| extent.pipeline).unwrap_or_default();
