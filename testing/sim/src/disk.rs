@@ -72,7 +72,7 @@ impl Disk {
         self.contents().copies.get(&group).map(|copy| copy.now.clone())
     }
 
-    /// How far the copy ever came in any of these terms.
+    /// The last write that the copy ever applied in any of these terms.
     pub fn reached(&self, group: GroupId, terms: Range<u64>) -> u64 {
         self.contents().reached.range((group, terms.start)..(group, terms.end)).map(|(_, seq)| *seq).max().unwrap_or(0)
     }
@@ -167,9 +167,13 @@ impl Handle {
             return Err(StoreError("the disk has failed".into()));
         }
         let copy = copies.get_mut(&self.group).expect("a copy is not removed while it is open");
+        let before = copy.now.position;
         change(copy, *durable);
-        let furthest = reached.entry((self.group, copy.now.position.term)).or_default();
-        *furthest = copy.now.position.seq.max(*furthest);
+        // A position that the copy has only adopted shows no write in that term.
+        if copy.now.position.term == before.term && copy.now.position.seq > before.seq {
+            let furthest = reached.entry((self.group, before.term)).or_default();
+            *furthest = copy.now.position.seq.max(*furthest);
+        }
         Ok(())
     }
 }

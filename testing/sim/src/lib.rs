@@ -14,6 +14,7 @@ mod hosts;
 mod observer;
 mod parts;
 mod recovery;
+mod reports;
 mod rig;
 mod storm;
 mod takeover;

@@ -4,6 +4,7 @@
 use crate::consensus::Commit;
 use crate::history::value_in;
 use crate::parts::Part;
+use crate::reports::Unreported;
 use crate::{Rig, trace};
 use fatewire_check::Promise;
 use fatewire_check::record::{self, Copies, Death, Nanos, RegionIndex, Span, TaskIndex};
@@ -20,6 +21,9 @@ pub(crate) struct Observer {
     pub before: View,
     last_event: u64,
     pub regions: BTreeMap<RegionIndex, RegionId>,
+    pub unreported: Unreported,
+    /// The parts that were alive when the latest switch replaced another.
+    inherited: BTreeSet<Incarnation>,
     /// Volumes that have lost unflushed writes.
     rolled_back: BTreeSet<RegionIndex>,
     /// The groups that have answered a request while one of their members was dead.
@@ -112,7 +116,11 @@ impl Rig {
                 self.cover("regions moved off a busy pipeline");
             }
             (Command::Balance { .. }, _) => self.cover("regions moved off a busy blade"),
-            (Command::Promote { replacing, .. }, _) if replacing.0 > 0 => self.cover("switch failovers"),
+            (Command::Promote { replacing, .. }, _) if replacing.0 > 0 => {
+                self.cover("switch failovers");
+                self.observer.inherited =
+                    self.view().parts.keys().filter_map(|part| self.view().incarnation(*part)).collect();
+            }
             (Command::Survey { .. }, _) => {
                 for change in &update.changes {
                     if let Change::Link(_, maker) = change {
@@ -199,6 +207,7 @@ impl Rig {
         let declared: Vec<_> = events.iter().filter(|event| event.event == EventKind::Declared).collect();
         let Some(first) = declared.first() else { return };
         let tasks: Vec<TaskIndex> = first.tasks.iter().map(|name| index_in(name)).collect();
+        let took_its_edges = self.ends_unreported_processor(&commit.command);
         let death = Death {
             declared: Span::at(self.now()),
             parts: declared.iter().filter_map(|event| event.part.clone()).collect(),
@@ -213,7 +222,7 @@ impl Rig {
                 .observer
                 .regions
                 .iter()
-                .filter(|(_, id)| self.unheard(**id))
+                .filter(|(_, id)| took_its_edges && self.unheard(**id))
                 .map(|(region, _)| *region)
                 .collect(),
             tasks: tasks.clone(),
@@ -240,15 +249,24 @@ impl Rig {
         self.history.borrow_mut().record.deaths.push(death);
     }
 
-    /// Whether there has been a failover, and every copy of one of the region's extents may have been unreachable for
-    /// the new switch.
+    /// Whether `command` declares a processor dead that ran under an earlier switch, and never reported to this one.
+    fn ends_unreported_processor(&self, command: &Command) -> bool {
+        let Command::Declare { switch, proposal } = command else { return false };
+        let Observer { before, inherited, unreported, .. } = &self.observer;
+        proposal.seeds.parts.keys().any(|part| {
+            before.alive(*part).is_some_and(|row| row.kind == PartKind::Processor)
+                && inherited.contains(part)
+                && unreported.borrow().contains(&(*switch, *part))
+        })
+    }
+
+    /// Whether the region is lost, or every copy of one of its extents may have been unreachable for the switch.
     fn unheard(&self, region: RegionId) -> bool {
         let view = &self.observer.before;
         let silent = |incarnation: &Incarnation| self.holder(view, *incarnation).is_none_or(|part| part.had_fault);
         let mut groups = view.groups.values().filter(|row| row.region == region);
         let is_lost = view.regions.get(&region).is_some_and(|row| matches!(row.state, RegionState::Lost(_)));
-        view.active.is_some_and(|active| active.epoch.0 > 1)
-            && (is_lost || groups.any(|row| row.members.iter().all(silent)))
+        is_lost || groups.any(|row| row.members.iter().all(silent))
     }
 
     fn copies_before(&self, region: RegionId) -> Option<Copies> {

@@ -2,6 +2,7 @@
 
 use crate::client::{Order, SimulatedHost};
 use crate::disk::{Contents, Disk};
+use crate::reports::Watched;
 use crate::world::{Lanes, Launch, ProcessId, Program, Shared, SiteId, share};
 use crate::{Layout, RACK, Rig};
 use fatewire_blade::{Blade, ControlLane, Server};
@@ -237,7 +238,7 @@ impl Rig {
                     self.cores.clone(),
                 );
                 let pipeline = move |id| Box::new(share(Pipeline::new(RACK, id, tables.clone()))) as Box<dyn Program>;
-                (Box::new(share(supervisor)), Some(Box::new(pipeline)))
+                (Box::new(share(Watched::new(supervisor, self.observer.unreported.clone()))), Some(Box::new(pipeline)))
             }
             PartKind::Memory | PartKind::Storage => {
                 let blade = Blade::new(part.disk.clone(), boot);
