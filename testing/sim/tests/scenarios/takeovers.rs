@@ -45,7 +45,7 @@ impl Fixture {
         let standby = rig.parts(PartKind::Switch).into_iter().find(|it| *it != rig.active_switch()).unwrap();
         let (active, standby) = (rig.host_of(rig.active_switch()), rig.host_of(standby));
         let mut fixture = Self { rig, region, tasks, active, standby, faults: Vec::new() };
-        fixture.all_write_within(SECOND);
+        fixture.all_write_within(SECOND.max((2 * timing.switch_lease()).as_nanos().try_into().unwrap()));
         fixture.rig.run_for((200 + 17 * seed) * MILLISECOND);
         fixture
     }
