@@ -369,3 +369,15 @@ fn a_switch_that_restarts_at_once_at_a_new_address_joins_without_the_operator() 
         });
     }
 }
+
+#[test]
+fn a_short_stall_of_both_disks_causes_no_takeover() {
+    play_on(Class::MIRRORED, true, |it| {
+        let stall = it.fault(Fault::CutPageLinks(vec![it.s0, it.s1], vec![it.a, it.b]));
+        it.stuck(it.t0, Write, 0);
+        it.rig.run_for(8 * SECOND);
+        it.lift(&stall);
+        it.answered(it.t0);
+        assert_eq!(it.rig.view().active.unwrap().epoch.0, 1);
+    });
+}
