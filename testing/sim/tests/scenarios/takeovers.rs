@@ -655,7 +655,11 @@ fn a_standby_with_a_smaller_round_trip_waits_out_a_lease_that_it_never_saw() {
         it.rig.inject(&crash);
         it.rig.run_for(5 * SECOND);
         it.fault(Fault::Split(vec![old], it.all_but(&[])));
+        // The replicas restart too. A leader with the old timeouts would put the promotion off for long enough.
         it.rig.set_timing(Timing::LOOPBACK);
+        let restart = Fault::Reboot(it.rig.parts(PartKind::Controller));
+        it.rig.inject(&restart);
+        it.rig.lift(&restart);
         it.rig.lift(&crash);
         it.rig.request(it.tasks[0], Verb::Write, it.region, 0);
         let last_renewal = timing.switch_lease() / 4;
