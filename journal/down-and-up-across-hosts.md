@@ -13,11 +13,20 @@ Bugs admin-1 to -5, -7, -9 and -10. A model tester found them, and a model fixed
 | admin-1 | `what-if`, `volume list` and `fabric` missed a rack that was added through other hosts | They used the host's own description | They ask the replicas, as `status` does |
 | admin-9 | On a host without a processor blade, `volume create` and `volume delete` meant different racks | Two rules for the usual rack | One rule |
 
+A model tester then broke these fixes in three ways, each with a script:
+
+| Id | How it showed | Fix |
+| --- | --- | --- |
+| resume-2 | `down` on all hosts at once: two hosts each counted on the other's switch | A host waits until its processor blades show as stopped, and counts on no host whose have |
+| resume-5 | An original that had been restored in place had another inode, so its copy kept the services | Any other cluster at the original's path counts |
+| resume-6 | A copy with a damaged controller log stopped its replicas again, so `controller replace` refused | They keep running, and the next `up` goes on |
+
 **Rejected.** For admin-5, refusing before anything stops: two hosts with tasks would each wait for the other. For admin-10, the specification's version as a flag: it stays 0 for the built-in one.
 
 **Cost.** `down` on every host may need a second pass. A copy beside its original has to be given its services again.
 
 **What is left.** A host that first learns of a rack while the whole cluster is down still copies the policy, since nobody can say that the rack is old. That needs a flag in the rack's stored state.
+Two hosts without processor blades that run `down` at the same moment can still count on each other. A copy does not find an original that was renamed.
 A stop through systemd or Ctrl-C is not checked against other hosts' tasks, since it cannot be refused.
 
 **Tests.** admin-4's script needed a build of the third release, and checked nothing without one. It passed by hand with that build, and a unit test that pins the bytes replaces it.

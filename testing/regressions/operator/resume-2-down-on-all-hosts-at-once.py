@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: each `down` counts on the parts that the other is about to stop
 """A rack lies on three hosts, as in packaging/topology.toml. `down` runs on all of them at once, as from a parallel ssh.
 
 The two hosts with a switch each find that the rack can spare them, and stop. The third host's program, which needs

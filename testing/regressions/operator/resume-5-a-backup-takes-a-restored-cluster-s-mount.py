@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: a copy knows its original only by the inode that the original's folder had
 """A cluster's folder is restored from a backup, in its old place. Later that backup is started beside it.
 
 The backup does not take the restored folder for its original, so it keeps the mount service, and takes over the mount

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: `up` in a copy needs the controller before it starts anything, and stops the replicas when it fails
 """One of three controller logs is damaged in a backup, which is started while its original's folder is in place.
 
 `up` names `controller replace --force`, but leaves no replica running, so that command refuses. The backup's volume

@@ -31,9 +31,10 @@ pub fn check_host(global: &Global) -> anyhow::Result<()> {
     let operator = Global { tenant: None, ..global.clone() };
     let Some(config) = operator.config().ok().filter(|config| config.host != ONLY_HOST) else { return Ok(()) };
     let running = |part: &&Part| matches!(lock::holder(&config.folder, &part.name), Ok(Some(_)));
-    let own: Vec<_> = config.local().filter(running).map(|part| part.name.clone()).collect();
-    let status = (!own.is_empty()).then(|| Session::open_to_all_racks(&operator)?.status(true));
+    let mut own: Vec<_> = config.local().filter(running).map(|part| part.name.clone()).collect();
+    let status = (!own.is_empty()).then(|| status_once_seen_leaving(&operator));
     let Some(Ok(status)) = status else { return Ok(()) };
+    own.extend(status.parts.iter().filter(|part| is_leaving(&status, &part.host)).map(|part| part.name.clone()));
     let is_current = |task: &&TaskStatus| status.racks.iter().any(|it| it.rack == task.rack && it.stale.is_none());
     let running = status.tasks.iter().filter(|task| task.state == TaskHealth::Running).filter(is_current);
     let processors: BTreeSet<_> =
@@ -47,6 +48,29 @@ pub fn check_host(global: &Global) -> anyhow::Result<()> {
         hosts.join(", ")
     );
     Ok(())
+}
+
+/// Whether the host has processor blades and none is live, as when `down` has begun there.
+fn is_leaving(status: &Status, host: &str) -> bool {
+    let mut processors = status.parts.iter().filter(|it| it.host == host && it.kind == PartKind::Processor).peekable();
+    processors.peek().is_some() && processors.all(|it| it.state != PartHealth::Live)
+}
+
+/// A status that shows this host's processor blades as stopped. Of two hosts that leave together, at least one then
+/// sees the other, and does not count on its parts.
+fn status_once_seen_leaving(operator: &Global) -> anyhow::Result<Status> {
+    let session = Session::open_to_all_racks(operator)?;
+    let (host, mut status) = (&session.config.host, session.status(true)?);
+    let has_processors = session.config.local().any(|part| part.kind == PartKind::Processor);
+    ready::wait(APPLY_TIMEOUT, || {
+        let has_tasks = status.tasks.iter().any(|task| task.state == TaskHealth::Running);
+        if !has_processors || !has_tasks || is_leaving(&status, host) {
+            return Ok(None);
+        }
+        status = session.status(true)?;
+        Ok(Some("the rack has yet to see this host's processor blades stop".into()))
+    })?;
+    Ok(status)
 }
 
 /// Whether `task` could not carry on, or end cleanly, without the parts called `own`.

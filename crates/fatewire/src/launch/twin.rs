@@ -10,6 +10,7 @@ use fatewire_net::Authority;
 use fatewire_wire::command::{Command, Refusal};
 use fatewire_wire::view::PartKind;
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 /// The file in the folder of locks that exists until the services have been removed.
 const MARKER: &str = ".twin";
@@ -22,21 +23,23 @@ pub fn separate(folder: &Folder) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// If the stopped cluster is marked, runs its controller alone for as long as it takes to remove the services.
-pub fn remove_services(config: &Config) -> anyhow::Result<()> {
+/// If the cluster is marked, runs its `idle` controller replicas for as long as it takes to remove the services. If that
+/// fails, they keep running, so that `controller replace` can mend them.
+pub fn remove_services(config: &Config, idle: &[String], timeout: Duration) -> anyhow::Result<()> {
     let marker = config.folder.lock(MARKER);
     if !marker.exists() {
         return Ok(());
     }
-    let replicas: Vec<_> = config.of_kind(PartKind::Controller).collect();
+    let replicas: Vec<_> = config.of_kind(PartKind::Controller).filter(|it| idle.contains(&it.name)).collect();
     let children = process::spawn_all(config, &replicas)?;
-    let unmet = ready::wait(ready::TIMEOUT, || Ok(try_to_remove(config).err().map(|error| format!("{error:#}"))));
+    if let Some(unmet) = ready::wait(timeout, || Ok(try_to_remove(config).err().map(|error| format!("{error:#}"))))? {
+        bail!(
+            "only this copy's controller runs, since its original's services cannot be removed yet: {unmet}; then run `up` again"
+        );
+    }
     process::stop_all(&config.folder, replicas.iter().map(|part| part.name.as_str()), None, Mounts::Leave)?;
     for (_, mut child) in children {
         child.wait()?;
-    }
-    if let Some(unmet) = unmet? {
-        bail!("this copy would run its original's services, and they cannot be removed: {unmet}");
     }
     Ok(std::fs::remove_file(marker)?)
 }

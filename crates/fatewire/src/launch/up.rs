@@ -137,7 +137,7 @@ pub fn bring_up(global: &Global, args: &Args, interrupted: &AtomicBool) -> anyho
     if !movable && !running {
         check_original_stopped(&config)?;
     }
-    if movable && config.is_copy() && config.home.as_ref().and_then(Home::find).is_some() {
+    if movable && config.is_copy() && config.home.as_ref().is_some_and(|home| home.has_other_cluster(&folder)) {
         twin::separate(&folder)?;
     }
     config.home = Some(Home::of(&folder)?);
@@ -152,9 +152,7 @@ pub fn bring_up(global: &Global, args: &Args, interrupted: &AtomicBool) -> anyho
         config.save()?;
     }
     stop::clear_marker(&folder)?;
-    if !running {
-        twin::remove_services(&config)?;
-    }
+    twin::remove_services(&config, &idle, args.wait.unwrap_or(ready::TIMEOUT))?;
 
     let mut parts = super::local_parts(&config, &idle)?;
     parts.sort_by_key(|part| std::cmp::Reverse(part.kind));

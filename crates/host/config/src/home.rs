@@ -29,6 +29,12 @@ impl Home {
         Self::of(folder).is_ok_and(|it| it.inode == self.inode && (it.device == self.device || it.path == self.path))
     }
 
+    /// Whether a cluster other than `folder` lies at this home's path: the original, or a backup that took its place.
+    pub fn has_other_cluster(&self, folder: &Folder) -> bool {
+        let there = Folder::at(&PathBuf::from(&self.path)).ok().filter(|it| it.description().exists());
+        there.and_then(|it| Self::of(&it).ok()).is_some_and(|it| !it.is(folder))
+    }
+
     /// The folder itself, if it is still in its place on this machine.
     pub fn find(&self) -> Option<Folder> {
         Folder::at(&PathBuf::from(&self.path)).ok().filter(|folder| self.is(folder))
