@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: open of a leased file is denied
 """On a mount, opening a file on which another process holds a write lease (as Samba does) fails with EPERM, even for root.
 
 Natively the open waits until the holder gives the lease up. CONTROL=1 uses a plain folder. Uses clients_common.py."""
@@ -18,7 +17,12 @@ def body(rack):
     rack.fw("volume", "create", "data", "--size", "32MiB")
     os.mkdir("m") if CONTROL else rack.mount("data", "m", "m")
     fd = os.open("m/file", os.O_RDWR | os.O_CREAT)
-    signal.signal(signal.SIGIO, lambda *_: fcntl.fcntl(fd, fcntl.F_SETLEASE, fcntl.F_UNLCK))
+
+    def give_up(*_):
+        sh("touch", "m/other", timeout=20)  # The holder needs the file system first.
+        fcntl.fcntl(fd, fcntl.F_SETLEASE, fcntl.F_UNLCK)
+
+    signal.signal(signal.SIGIO, give_up)
     fcntl.fcntl(fd, fcntl.F_SETLEASE, fcntl.F_WRLCK)
     done = sh("cat", "m/file", check=False)
     os.close(fd)

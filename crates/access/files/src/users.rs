@@ -6,22 +6,28 @@
 //! the watcher is paused.
 
 use crate::{Error, mount_table};
+use fatewire_sys::fanotify::{self, Event};
 use fatewire_sys::mount::device_number;
-use nix::sys::fanotify::{EventFFlags, Fanotify, FanotifyEvent, InitFlags, MarkFlags, MaskFlags, Response};
+use nix::sys::fanotify::{EventFFlags, Fanotify, InitFlags, MarkFlags, MaskFlags, Response};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{Mode, OFlags};
 use rustix::process::{Pid, PidfdFlags, pidfd_open};
 use std::collections::HashMap;
 use std::ffi::CStr;
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Mutex, PoisonError};
-use std::{fs, io};
+use std::time::Duration;
+use std::{fs, io, thread};
 
 /// Adds or removes the exemption of reads. The kernel decides when a file is opened whether its reads can be watched, so
 /// they always are, and are exempt except during a pause.
 const EXEMPTION: MarkFlags = MarkFlags::FAN_MARK_FILESYSTEM
     .union(MarkFlags::FAN_MARK_IGNORED_MASK)
     .union(MarkFlags::FAN_MARK_IGNORED_SURV_MODIFY);
+
+/// If events wait this long without any being read, another thread starts to read them.
+const STALL: Duration = Duration::from_millis(10);
 
 /// A `run` process has this name while it opens a file on its program's behalf.
 const USER_NAME: &CStr = c"fatewire-user";
@@ -59,7 +65,7 @@ pub struct OpenWatcher {
     device: u64,
     report: fn(u32),
     /// The calls that wait for the end of a pause. It is `None` while there is no pause.
-    held: Mutex<Option<Vec<FanotifyEvent>>>,
+    held: Mutex<Option<Vec<Event>>>,
     /// The tracers seen so far, keyed by the `TracerPid` of the programs that they trace.
     tracers: Mutex<HashMap<u32, Tracer>>,
 }
@@ -70,7 +76,7 @@ struct Tracer {
     /// A pidfd, which tells this tracer apart from a later process with the same id.
     process: OwnedFd,
     /// The opens that wait for [`OpenWatcher::answer`]. It is `None` once the tracer has been accepted.
-    waiting: Option<Vec<FanotifyEvent>>,
+    waiting: Option<Vec<Event>>,
 }
 
 impl Tracer {
@@ -101,7 +107,7 @@ impl OpenWatcher {
     pub fn watch(root: BorrowedFd<'_>, report: fn(u32)) -> Result<Self, Error> {
         let watch = || {
             let flags = InitFlags::FAN_CLASS_CONTENT | InitFlags::FAN_CLOEXEC | InitFlags::FAN_UNLIMITED_QUEUE;
-            let group = Fanotify::init(flags, EventFFlags::O_CLOEXEC | EventFFlags::O_NONBLOCK)?;
+            let group = Fanotify::init(flags, EventFFlags::O_CLOEXEC)?;
             let calls = MaskFlags::FAN_OPEN_PERM | MaskFlags::FAN_ACCESS_PERM | MaskFlags::FAN_ONDIR;
             group.mark(MarkFlags::FAN_MARK_ADD | MarkFlags::FAN_MARK_FILESYSTEM, calls, root, Some("."))?;
             group.mark(MarkFlags::FAN_MARK_ADD | EXEMPTION, MaskFlags::FAN_ACCESS_PERM, root, Some("."))?;
@@ -112,14 +118,36 @@ impl OpenWatcher {
     }
 
     /// Handles permission events for ever.
+    ///
+    /// If a process holds a lease on an event's file, reading the event waits until that is given up. The holder may
+    /// first need to open other files, so further threads take over meanwhile.
     pub fn serve(&self) -> ! {
-        loop {
-            // An error here means that the kernel could not open an event's file for this process. It has then denied
-            // that one call itself.
-            for call in self.group.read_events().unwrap_or_default() {
-                self.admit(call);
+        let handled = AtomicU64::new(0);
+        let handle_next = || {
+            // After an error the kernel has denied that one call itself.
+            let _ = fanotify::read(&self.group).map(|call| self.admit(call));
+            handled.fetch_add(1, Relaxed);
+        };
+        let has_events = || rustix::io::ioctl_fionread(&self.group).is_ok_and(|bytes| bytes > 0);
+        thread::scope(|scope| {
+            scope.spawn(|| {
+                loop {
+                    handle_next();
+                }
+            });
+            loop {
+                let _ = poll(&mut [PollFd::new(&self.group, PollFlags::IN)], None);
+                let before = handled.load(Relaxed);
+                thread::sleep(STALL);
+                if has_events() && handled.load(Relaxed) == before {
+                    let _ = thread::Builder::new().spawn_scoped(scope, || {
+                        while has_events() {
+                            handle_next();
+                        }
+                    });
+                }
             }
-        }
+        })
     }
 
     /// Begins or ends a pause, in which the opens and reads of other processes wait.
@@ -140,14 +168,14 @@ impl OpenWatcher {
         }
     }
 
-    fn admit(&self, call: FanotifyEvent) {
-        if call.pid().cast_unsigned() == std::process::id() {
+    fn admit(&self, call: Event) {
+        if call.pid == std::process::id() {
             return self.respond(call, Response::FAN_ALLOW);
         }
         if let Some(held) = &mut *self.held.lock().unwrap_or_else(PoisonError::into_inner) {
             return held.push(call);
         }
-        if !call.mask().contains(MaskFlags::FAN_OPEN_PERM) {
+        if !call.is_open {
             self.respond(call, Response::FAN_ALLOW);
         } else if let Some(new_tracer) = self.screen(call) {
             (self.report)(new_tracer);
@@ -156,8 +184,8 @@ impl OpenWatcher {
 
     /// Allows an `open`, or queues it until its tracer is accepted. Returns the tracer's process id if it has not been
     /// seen before.
-    fn screen(&self, open: FanotifyEvent) -> Option<u32> {
-        let (opener, status) = (open.pid().cast_unsigned(), status(open.pid().cast_unsigned()));
+    fn screen(&self, open: Event) -> Option<u32> {
+        let (opener, status) = (open.pid, status(open.pid));
         let is_run =
             status.strip_prefix("Name:\t").is_some_and(|rest| rest.as_bytes().starts_with(USER_NAME.to_bytes()));
         let thread = if is_run { Some(opener) } else { status_field(&status, "TracerPid:").filter(|it| *it != 0) };
@@ -190,8 +218,8 @@ impl OpenWatcher {
         });
     }
 
-    fn respond(&self, open: FanotifyEvent, response: Response) {
-        let Some(number) = open.fd().map(|file| file.as_raw_fd()) else { return };
+    fn respond(&self, open: Event, response: Response) {
+        let number = open.file.as_raw_fd();
         // The event's descriptor is closed before the response is sent, since it could otherwise make the opener's next
         // `umount` fail as busy. If a newer event reuses the descriptor's number meanwhile, the kernel applies the
         // response to the older event, which is the right one.

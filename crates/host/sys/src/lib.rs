@@ -6,6 +6,7 @@ pub mod child;
 pub mod companion;
 pub mod control_page;
 pub mod cooperative;
+pub mod fanotify;
 pub mod folder;
 pub mod frames;
 pub mod heap;
