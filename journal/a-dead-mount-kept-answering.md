@@ -16,7 +16,7 @@ the guard removes.
 
 **Cost.** Cached reads wait during a failover that outlasts the lease. Every read passes the kernel's check of that exemption.
 
-**Left: access-8.** An ext4 that has been shut down still answers listings, `stat` and mapped pages from its cache. Dropping the
+**Left: access-8**, which has [its own entry](dead-mount-answered-from-its-caches.md). An ext4 that has been shut down still answers listings, `stat` and mapped pages from its cache. Dropping the
 caches afterwards, by a remount and `POSIX_FADV_DONTNEED` on the loop device, changed nothing for a folder that had just been written.
 A guard that stays and denies every `open` would stop listings, but not `stat`.
 

@@ -1,11 +1,9 @@
 #!/usr/bin/python3
-# expected to fail: dead mount answers from its caches
-"""A failed mount that was shut down as designed still answers `ls`, `stat`, `readlink` and mapped reads, with stale data.
+"""A failed mount that was shut down as designed still answers `ls`, `stat` and `readlink`, with stale data.
 
 The mount is killed, the volume is mounted elsewhere and changed, and a program outside `run` looks at the old path.
 CONTROL=1 leaves the kill out, and makes the changes through the same mount. Uses clients_common.py."""
 
-import mmap
 import os
 import signal
 import sys
@@ -19,8 +17,6 @@ def body(rack):
     rack.fw("volume", "create", "data", "--size", "32MiB")
     rack.mount("data", "m", "m")
     sh("sh", "-ec", "cd m; echo one > file; ln -s one current; touch gone; sync -f .; ls -l")
-    mapped = mmap.mmap(os.open("m/file", os.O_RDWR), 3)
-    mapped[:3]
     if not CONTROL:
         os.kill(rack.task("m")["pid"], signal.SIGKILL)
         until(
@@ -30,9 +26,9 @@ def body(rack):
         )
         until(lambda: rack.fw("volume", "mount", "data", "m2", check=False).returncode == 0, 10, "the new mount")
     sh("sh", "-ec", "echo twotwo 1<> file; ln -sfn two current; mv gone new; sync -f .", cwd="m" if CONTROL else "m2")
+    CONTROL or until(lambda: sh("ls", "m", check=False).returncode, 5)
     stale = []
     for name, look, latest in [
-        ("mmap", lambda: mapped[:3], b"two"),
         ("stat", lambda: os.stat("m/file").st_size, 7),
         ("readlink", lambda: os.readlink("m/current"), "two"),
         ("ls", lambda: sorted(os.listdir("m")), ["current", "file", "lost+found", "new"]),

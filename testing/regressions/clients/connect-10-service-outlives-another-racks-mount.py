@@ -28,9 +28,9 @@ def body(rack):
         return rack.fw("logs", "web", check=False).stdout.count("tick")
 
     until(ticks, 30, "the service to start")
-    device = os.stat("m").st_dev
+    device = disk_of("m")
     os.kill(rack.task("m")["pid"], signal.SIGKILL)
-    until(lambda: os.stat("m").st_dev != device, 30, "the mount to restart")
+    until(lambda: is_replaced("m", device), 30, "the mount to restart")
     before = ticks()
     works = until(lambda: ticks() > before, 15)
     return not works, f"the service is {rack.task('web')['state']}, and {'reads' if works else 'cannot read'} its file"

@@ -23,9 +23,9 @@ def body(rack):
     rack.mount("data", rack.path("m"), "m", "--fate", "service")
     start = "run", "--detach", "--name", "web", "--fate", "service", "--local", "16MiB"
     rack.fw(*start, "--map", "board:board" if CONTROL else "board:m/board", "--", "sh", "-c", PROGRAM)
-    device = os.stat("m").st_dev
+    device = disk_of("m")
     os.kill(rack.task("m")["pid"], signal.SIGKILL)
-    until(lambda: os.stat("m").st_dev != device, 30, "the mount to restart")
+    until(lambda: is_replaced("m", device), 30, "the mount to restart")
     Path("go").touch()
     has_saved = until(lambda: os.path.exists("m/file"), 10)
     log = rack.fw("logs", "web").stdout.splitlines()[-1:]

@@ -52,9 +52,9 @@ def body(rack):
 
     await_more()
     if not CONTROL:
-        device = os.stat("m").st_dev
+        device = disk_of("m")
         os.kill(rack.task("outer")["pid"], signal.SIGKILL)
-        until(lambda: os.stat("m").st_dev != device, 30, "the outer mount to be replaced")
+        until(lambda: is_replaced("m", device), 30, "the outer mount to be replaced")
     await_more()
     names = record.read_text().split()
     if mode == "getcwd":

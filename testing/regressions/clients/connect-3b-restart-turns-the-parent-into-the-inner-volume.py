@@ -3,7 +3,6 @@
 The service then saves ../report without an error, but the file is on the inner volume. CONTROL=1 restarts nothing."""
 
 
-import os
 import sys
 from pathlib import Path
 
@@ -23,9 +22,9 @@ def body(rack):
     start = "run", "--detach", "--name", "web", "--fate", "service", "--on", "r0-proc1", "--local", "16MiB", "--"
     rack.fw(*start, "sh", "-c", PROGRAM, rack.tmp, cwd="m/inner")
     if not CONTROL:
-        device = os.stat("m").st_dev
+        device = disk_of("m")
         rack.fw("restart", "r0-proc0")
-        until(lambda: os.stat("m").st_dev != device, 30, "the outer mount to be replaced")
+        until(lambda: is_replaced("m", device), 30, "the outer mount to be replaced")
     Path("go").touch()
     log = until(lambda: "saved" in (text := rack.fw("logs", "web").stdout) and text, 30, "the service to save")
     places = [str(path) for path in Path("m").glob("**/report")]

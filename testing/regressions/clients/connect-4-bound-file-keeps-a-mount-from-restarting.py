@@ -21,14 +21,14 @@ def body(rack):
     sh("mkdir" if CONTROL else "touch", "settings", "m/settings")
     sh("sync", "--file-system", "m")
     sh("mount", "--bind", "settings", "m/settings")
-    device = os.stat("m").st_dev
+    device = disk_of("m")
     os.kill(rack.task("m")["pid"], signal.SIGKILL)
 
     def refusals():
         return rack.fw("logs", "m", check=False).stdout.count("is not a folder")
 
-    until(lambda: os.stat("m").st_dev != device or refusals() >= 3, 30, "the mount to restart or be refused")
-    return os.stat("m").st_dev == device, f"{refusals()} restarts were refused"
+    until(lambda: is_replaced("m", device) or refusals() >= 3, 30, "the mount to restart or be refused")
+    return not is_replaced("m", device), f"{refusals()} restarts were refused"
 
 
 main(body)

@@ -24,7 +24,7 @@ if MODE == "restart":
         verdict(False, "restart refused")
 else:
     c.kill("r0-proc0"), c("start", "r0-proc0")
-need(until(lambda: (outer / "saved").exists() and c.healthy()), "the outer mount did not come back")
-back = until(lambda: (inner / "saved").exists(), 6)
+need(until(lambda: os.path.exists(outer / "saved") and c.healthy()), "the outer mount did not come back")
+back = until(lambda: os.path.exists(inner / "saved"), 6)
 print(c("status").splitlines()[0], [(task["name"], task["state"], task["cause"]) for task in c.status()["tasks"]])
 verdict(not back, "the inner volume is in place" if back else f"db/wal holds {os.listdir(inner)}")

@@ -70,7 +70,7 @@ impl Unattached {
 
     /// Puts the file system on a folder.
     pub fn attach(self, place: MountPoint) -> Result<(), Error> {
-        place.cover(&self.mount)?;
+        place.cover(&self.mount, || Ok(()))?;
         let file_system = self.file_system;
         // A follower's copy would keep the file system from being written after `umount`.
         mount_table::watch(None, move || !file_system.withdraw().unwrap_or(false)).map_err(Error::Watch)
@@ -95,10 +95,21 @@ impl FileSystem {
         is_dead.then_some(Self { loop_number, disk_sequence: loop_device::sequence(&device).ok()?, mount: mount.id })
     }
 
-    /// Shuts the file system down, so that calls on it fail. What is cached is lost. It stays mounted, so that no
+    /// Shuts the file system down, so that calls on it fail. What is cached is lost. Its folder stays covered, so that no
     /// program writes to the folder beneath by mistake.
     pub fn fail(self) -> Result<(), Error> {
-        self.with_root(|root| shut_down(root, Cached::Drop)).map_err(Error::ShutDown)
+        let failed = self.with_root(|root| shut_down(root, Cached::Drop)).map_err(Error::ShutDown);
+        self.bury();
+        failed
+    }
+
+    /// Puts a tombstone wherever the file system, which has been shut down, is still mounted.
+    pub fn bury(self) {
+        if let Ok(Some(device)) = self.open_device()
+            && let Ok(found) = device.metadata()
+        {
+            crate::tombstone::bury(found.rdev());
+        }
     }
 
     /// Like [`FileSystem::fail`], but first writes what is cached. It shuts down even if that fails.
@@ -148,7 +159,7 @@ impl FileSystem {
 }
 
 /// Mounts a loop device on no folder. `access` is `rw` or `ro`.
-fn mount_privately(loop_number: u32, access: &str) -> rustix::io::Result<OwnedFd> {
+pub(crate) fn mount_privately(loop_number: u32, access: &str) -> rustix::io::Result<OwnedFd> {
     let context = fsopen("ext4", FsOpenFlags::FSOPEN_CLOEXEC)?;
     fsconfig_set_string(&context, "source", loop_device::path(loop_number))?;
     fsconfig_set_string(&context, "errors", "remount-ro")?;
@@ -159,6 +170,6 @@ fn mount_privately(loop_number: u32, access: &str) -> rustix::io::Result<OwnedFd
     fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, limits)
 }
 
-fn open_root(mount: &OwnedFd) -> rustix::io::Result<OwnedFd> {
+pub(crate) fn open_root(mount: &OwnedFd) -> rustix::io::Result<OwnedFd> {
     openat(mount, ".", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())
 }

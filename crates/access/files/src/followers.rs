@@ -59,12 +59,16 @@ pub(crate) fn show(mount: &OwnedFd, path: &Path, parent: &OwnedFd, covered: &Own
 
 /// Unmounts `device` in each follower that is not using it, if this namespace has no mount of it. Returns whether that is so.
 pub(crate) fn withdraw(device: u64) -> io::Result<bool> {
-    if Mount::list()?.iter().any(|it| it.device == device) {
+    let own = Mount::list()?;
+    if own.iter().any(|it| it.device == device) {
         return Ok(false);
     }
+    // Its successor covers such a copy, which keeps the folder covered until then.
+    let is_replaced = |copy: &Mount| own.iter().any(|it| it.path == copy.path && it.is_volume());
     for pid in list()? {
         let Ok(process) = pidfd_open(pid, PidfdFlags::empty()) else { continue };
-        for copy in Mount::list_of(pid).unwrap_or_default().iter().filter(|it| it.device == device) {
+        for copy in Mount::list_of(pid).unwrap_or_default().iter().filter(|it| it.device == device && !is_replaced(it))
+        {
             let _ = in_namespace_of(process.as_fd(), || {
                 let is_on_top = device_number(&copy.path)? == device;
                 if is_on_top { Ok(unmount(&copy.path, UnmountFlags::NOFOLLOW)?) } else { Ok(()) }

@@ -39,14 +39,20 @@ pub fn needs_format(device: &impl Device) -> Result<bool, Error> {
 
 /// Makes the file system in memory, and copies it to `image`.
 pub(crate) fn format(image: &File) -> Result<(), Error> {
+    let draft = make_in_memory(image.metadata().map_err(Error::Format)?.len(), &[])?;
+    copy(&draft, image).map_err(Error::Format)
+}
+
+/// Makes a file system in a file in memory. `options` are for `mkfs.ext4`.
+pub(crate) fn make_in_memory(bytes: u64, options: &[&str]) -> Result<File, Error> {
     let blank = || {
-        let draft = File::from(memfd_create("ext4", MemfdFlags::CLOEXEC)?);
-        draft.set_len(image.metadata()?.len()).map(|()| draft)
+        let draft = File::from(memfd_create(crate::image::FILE_NAME, MemfdFlags::CLOEXEC)?);
+        draft.set_len(bytes).map(|()| draft)
     };
     let draft = blank().map_err(Error::Format)?;
     let path = format!("/proc/{}/fd/{}", std::process::id(), draft.as_raw_fd());
-    run(Command::new("mkfs.ext4").args(["-q", "-F", "-m", "0", "-b", &BLOCK_BYTES.to_string(), &path]))?;
-    copy(&draft, image).map_err(Error::Format)
+    run(Command::new("mkfs.ext4").args(options).args(["-q", "-F", "-m", "0", "-b", &BLOCK_BYTES.to_string(), &path]))?;
+    Ok(draft)
 }
 
 /// Copies the first block last. It has the superblock.

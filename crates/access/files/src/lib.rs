@@ -14,6 +14,7 @@ mod maps;
 mod mount_point;
 mod mount_table;
 mod remote;
+mod tombstone;
 mod truncations;
 mod users;
 mod whole_pages;

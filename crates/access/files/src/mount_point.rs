@@ -5,6 +5,7 @@ use crate::{Error, folder, followers};
 use fatewire_sys::mount::{Cached, copy_tree, shut_down};
 use rustix::fs::{FileType, Mode, OFlags, fstat, open, openat};
 use rustix::mount::{MountPropagationFlags, MoveMountFlags, UnmountFlags, mount_change, move_mount};
+use std::fs::File;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::{Path, PathBuf};
@@ -23,7 +24,10 @@ pub struct MountPoint {
     path: PathBuf,
     folder: OwnedFd,
     parent: OwnedFd,
+    device: u64,
     holds_dead: bool,
+    /// A lock on the dead file system's device, so that a tombstone and a new mount take turns at replacing it.
+    _lock: Option<File>,
 }
 
 impl MountPoint {
@@ -32,19 +36,41 @@ impl MountPoint {
         if !rustix::process::geteuid().is_root() {
             return Err(Error::NotRoot);
         }
-        let failed = |error: io::Error| Error::Path(path.into(), error);
-        let device_of = |folder: &OwnedFd| fstat(folder).map(|it| it.st_dev).map_err(|error| failed(error.into()));
-        let (real, folder, parent) = folder::open_with_parent(path)?;
-        let device = device_of(&folder)?;
-        let parent = parent.ok_or_else(|| Error::Occupied(path.into()))?;
-        let holds_dead = device_of(&parent)? != device;
-        if holds_dead && !has_failed(device) {
+        let place = Self::open_as_it_is(path)?;
+        let holds_dead = place.holds_dead;
+        if holds_dead && !has_failed(place.device) {
             return Err(Error::Occupied(path.into()));
         }
-        let place = Self { path: real, folder, parent, holds_dead };
         match place.mounts_inside()?.into_iter().find(|it| !holds_dead && it.is_volume()) {
             Some(hidden) => Err(Error::Occupied(hidden.path)),
             None => Ok(place),
+        }
+    }
+
+    /// Opens a folder that holds `device`, whose file system has been shut down.
+    pub(crate) fn open_dead(path: &Path, device: u64) -> Result<Self, Error> {
+        Some(Self::open_as_it_is(path)?)
+            .filter(|it| it.holds_dead && it.device == device)
+            .ok_or_else(|| Error::Occupied(path.into()))
+    }
+
+    fn open_as_it_is(path: &Path) -> Result<Self, Error> {
+        let failed = |error: io::Error| Error::Path(path.into(), error);
+        let device_of = |folder: &OwnedFd| fstat(folder).map(|it| it.st_dev).map_err(|error| failed(error.into()));
+        let mut locked: Option<(u64, File)> = None;
+        loop {
+            let (real, folder, parent) = folder::open_with_parent(path)?;
+            let parent = parent.ok_or_else(|| Error::Occupied(path.into()))?;
+            let device = device_of(&folder)?;
+            let holds_dead = device_of(&parent)? != device;
+            let lock = locked.take().filter(|(held, _)| *held == device).map(|(_, lock)| lock);
+            let Some(number) = loop_number(device).filter(|_| holds_dead && lock.is_none()) else {
+                return Ok(Self { path: real, folder, parent, device, holds_dead, _lock: lock });
+            };
+            let lock = File::open(fatewire_sys::loop_device::path(number)).map_err(failed)?;
+            drop(folder);
+            lock.lock().map_err(failed)?;
+            locked = Some((device, lock));
         }
     }
 
@@ -68,10 +94,11 @@ impl MountPoint {
     }
 
     /// Attaches a mount. It goes under a dead one, which is then unmounted, so that the folder is never uncovered.
-    pub(crate) fn cover(self, mount: &OwnedFd) -> Result<(), Error> {
+    /// `seal` is called before that, once the places for the mounts inside have been made.
+    pub(crate) fn cover(self, mount: &OwnedFd, seal: impl FnOnce() -> Result<(), Error>) -> Result<(), Error> {
         let failed = |error: io::Error| Error::Path(self.path.clone(), error);
         if self.holds_dead {
-            self.replace(mount)?;
+            self.replace(mount, seal)?;
         } else {
             move_mount(mount, "", &self.folder, "", BY_DESCRIPTORS).map_err(|error| failed(error.into()))?;
         }
@@ -84,20 +111,22 @@ impl MountPoint {
         followers::show(mount, &self.path, &self.parent, &self.folder).map_err(failed)
     }
 
-    fn replace(&self, mount: &OwnedFd) -> Result<(), Error> {
+    fn replace(&self, mount: &OwnedFd, seal: impl FnOnce() -> Result<(), Error>) -> Result<(), Error> {
         let failed = |error: rustix::io::Errno| Error::Path(self.path.clone(), error.into());
         // It may have lost every process that could shut it down. One of another type may refuse the call.
         let root = openat(&self.folder, ".", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty());
         let _ = root.map(|root| shut_down(root, Cached::Drop));
         let inside = self.mounts_inside()?.into_iter().map(|it| Inner::open(self, mount, it.path));
         let inside = inside.collect::<Result<Vec<_>, _>>()?;
+        seal()?;
         if !inside.is_empty() {
             // Otherwise its unmount would take the inner mounts apart in other namespaces.
             mount_change(path_of(&self.folder), MountPropagationFlags::PRIVATE).map_err(failed)?;
         }
         move_mount(mount, "", &self.folder, "", BY_DESCRIPTORS | MoveMountFlags::MOVE_MOUNT_BENEATH).map_err(failed)?;
         inside.into_iter().try_for_each(Inner::carry_over)?;
-        detach(&self.folder).map_err(failed)
+        // If somebody has unmounted the dead one meanwhile, they expect a bare folder.
+        detach(&self.folder).inspect_err(|_| _ = detach(mount)).map_err(failed)
     }
 
     /// The path of a mount that was attached since [`MountPoint::open`], and that hides `mount` or is hidden by it. Of two
@@ -183,7 +212,7 @@ pub(crate) fn has_failed(number: u64) -> bool {
     let probe = || {
         let node = fatewire_sys::loop_device::path(loop_number(number)?);
         let device = open(node, OFlags::DIRECT | OFlags::CLOEXEC, Mode::empty()).ok()?;
-        rustix::io::read(device, &mut Block([0; 4096]).0).err()
+        Some(rustix::io::read(device, &mut Block([0; 4096]).0))
     };
-    probe().is_some_and(|error| error != rustix::io::Errno::INVAL)
+    probe().is_some_and(|read| read.map_or_else(|error| error != rustix::io::Errno::INVAL, |bytes| bytes == 0))
 }

@@ -101,8 +101,9 @@ impl Mount {
     }
 }
 
-/// Whether a device holds the file system of a volume. Its loop device's file shows as `/` once it has lost its path.
+/// Whether a device holds the file system of a volume, or its tombstone. Its loop device's file shows as `/` once it has lost its path.
 pub(crate) fn is_volume(device: u64) -> bool {
     let file = fs::read(loop_entry(device).join("backing_file")).unwrap_or_default();
-    file == b"/\n" || file.trim_ascii_end().ends_with(crate::image::FILE_NAME.as_bytes())
+    file == b"/\n"
+        || String::from_utf8_lossy(&file).trim_end().trim_end_matches(" (deleted)").ends_with(crate::image::FILE_NAME)
 }

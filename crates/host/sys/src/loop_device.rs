@@ -1,10 +1,11 @@
 //! Loop devices, which show a file as a block device.
 
 use linux_raw_sys::loop_device::{
-    LO_FLAGS_AUTOCLEAR, LOOP_CONFIGURE, LOOP_CTL_GET_FREE, LOOP_GET_STATUS64, loop_config, loop_info64,
+    LO_FLAGS_AUTOCLEAR, LOOP_CONFIGURE, LOOP_CTL_GET_FREE, LOOP_GET_STATUS64, LOOP_SET_CAPACITY, loop_config,
+    loop_info64,
 };
 use rustix::io::Errno;
-use rustix::ioctl::{Getter, Setter, ioctl, opcode};
+use rustix::ioctl::{Getter, NoArg, Setter, ioctl, opcode};
 use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
@@ -51,4 +52,13 @@ pub fn label(device: &File) -> io::Result<String> {
     // SAFETY: this request writes one `loop_info64`, which consists of integers.
     let info = unsafe { ioctl(device, Getter::<LOOP_GET_STATUS64, loop_info64>::new()) }?;
     Ok(info.lo_file_name.into_iter().take_while(|byte| *byte != 0).map(char::from).collect())
+}
+
+/// Makes the device take its file's present size, and drops the blocks that are cached and unused.
+pub fn reload(device: &File) -> io::Result<()> {
+    // SAFETY: these requests take no argument. The second is BLKFLSBUF.
+    unsafe {
+        ioctl(device, NoArg::<LOOP_SET_CAPACITY>::new())?;
+        Ok(ioctl(device, NoArg::<{ opcode::none(0x12, 97) }>::new())?)
+    }
 }

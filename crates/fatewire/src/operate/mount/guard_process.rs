@@ -123,7 +123,9 @@ fn obey(file_system: FileSystem, folder: &Path, watcher: Arc<OpenWatcher>) -> Re
     fatewire_sys::scheduling::prioritize_notices(rustix::thread::gettid());
     match ending.recv() {
         Ok(Order::Close { unmount }) => {
-            file_system.close().and(if unmount { file_system.unmount(folder) } else { Ok(()) })
+            let closed = file_system.close().and(if unmount { file_system.unmount(folder) } else { Ok(()) });
+            file_system.bury();
+            closed
         }
         _ => file_system.fail(),
     }
