@@ -11,7 +11,7 @@
 | record-4b | A hold that was lifted continued a suspended job | `run` forwarded the processor's SIGCONT | It does not, and stops again when the hold ends |
 | connect-6, record-6 | After an ignored Ctrl-Z, SIGSTOP and SIGCONT to the program stopped it for good | `run` took any later stop for the job's | The request lapses if the program ignores it, or if someone else stops the program |
 | tracer-18 | An ignored SIGPIPE was reset | Rust's runtime overwrites the action before `main` | A constructor reads it first |
-| record-2 | A process that was being forked missed a stop's or a failure's signal | Only known processes were signalled | A child gets each such signal that its parent had not taken when the fork began |
+| record-2 | A process that was being forked missed a stop's or a failure's signal | Only known processes were signalled | A child gets each such signal that was sent during its fork |
 
 **What is left.** The guard has another name and command line than `run`, so that `pkill` does not signal both. Whoever signals both by their ids, and not the program, within a second loses that signal.
 A first process in its own group is not given the terminal, so reading it stops that process.

@@ -12,4 +12,5 @@
 | tracer-6b | A core dump after a seccomp kill had zeros | The kernel gives no stop before it, and does not wait for a page while it dumps | The kernel gets a copy of the filter that traps unless the call has a mark. The tracer fetches the pages, and repeats the call with the mark. `SECCOMP_RET_TRACE` would not do, since a later filter could outrank it. |
 | K11 | A dump under a low `ulimit -c` looked whole, and had zeros | The pages were not fetched | They are, whatever the limit, and the kernel cuts the dump as it would natively. At first there was no dump at all. |
 
-**What is left.** A kill is not turned into a trap if the filter returns its accumulator, is too long for twelve more instructions, is in a page of a file that has not been read, or kills a 32-bit call.
+**What is left.** A kill is not turned into a trap if it is [of one thread](five-fixes-of-the-tracer-that-broke-something.md), or if the filter returns its accumulator, is too long for eight more instructions, is in a page of a file that has not been read, or kills a 32-bit call or a vsyscall.
+If one filter kills the process for a call and another only the thread, the second wins.

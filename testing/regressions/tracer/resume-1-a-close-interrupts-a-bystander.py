@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: a close interrupts running threads, and the interrupt can stay pending into a shielded call
 """One thread closes pipes of its own. There is no signal and no freeze, yet other threads' calls are cut short.
 
 A `recvmsg` with `MSG_WAITALL` and `SO_PASSCRED` returns too few bytes and no credentials. A `close`

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: the trap that stands in for a kill resets the handler of SIGSYS, or reaches it
 """`run` turns a seccomp filter's kills into traps, and a program that handles SIGSYS can tell.
 
 If the thread that is killed blocks signals, the kernel resets the handler, and the whole process dies of its next trap.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: the guard's SIGSTOP is known only by its sender, and sending it discards a pending SIGCONT
 """A debugger holds `run` while both switches pause for a second, so the guard stops two programs. Then all is well again.
 
 The program that may queue no signals (`ulimit -i 0`) stays stopped for ever, since its SIGSTOP names no sender.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: every child gets the stop's SIGTERM for as long as its parent has that signal pending
 """A program blocks SIGTERM while it works, and then saves through a shell command. `fatewire stop` comes during the work.
 
 The command starts a second after the signal, and is killed by it all the same. Nothing is saved, and `stop` reports

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: Ctrl-Z goes on to the first process's own group, which is not orphaned as the job's group is
 """`run -- timeout ...` is a terminal's only command, as under `ssh -t`, and the user presses Ctrl-Z.
 
 No shell could continue the job, so natively the kernel ignores the key. Under `run` the program stops for ever.

@@ -20,7 +20,7 @@ use fatewire_wire::Time;
 use fatewire_wire::cap::{CAP_BYTES_MIN, Share};
 use fatewire_wire::domain::Cause;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::process::{Pid, Resource, Rlimit, getpgid, getpgrp, getpid, getrlimit, getsid, setrlimit};
+use rustix::process::{Pid, Resource, Rlimit, getpgid, getpgrp, getpid, getppid, getrlimit, getsid, setrlimit};
 
 use self::forwarded::Forwarded;
 use crate::abi::PAGE;
@@ -472,8 +472,15 @@ impl ProcessTree {
             && self.exit.is_none()
             && getpgrp() == getpid()
             && group(self.first.thread) == Pid::from_raw(self.pid())
+            && getsid(Pid::from_raw(self.pid())) == getsid(None)
         {
-            let _ = self.first.thread.signal_group(signal);
+            // Natively these do not stop a job that has no shell to continue it.
+            let has_shell = || getppid().is_some_and(|parent| getsid(Some(parent)) == getsid(None));
+            if matches!(signal, libc::SIGTSTP | libc::SIGTTIN | libc::SIGTTOU) && !has_shell() {
+                self.stop_asked = None;
+            } else {
+                let _ = self.first.thread.signal_group(signal);
+            }
             return;
         }
         // A terminal signals the whole process group, so kernel signals are not forwarded. The exceptions are an

@@ -232,9 +232,9 @@ impl Tracee {
         Ok(self.signal_information()?[4])
     }
 
-    /// The process that sent the signal of a [`Stop::Signal`], if it sent it to this thread alone.
-    pub fn sender_to_thread(self) -> Option<u32> {
-        self.signal_information().ok().filter(|words| words[2].cast_signed() == libc::SI_TKILL).map(|words| words[4])
+    /// Whether the signal of a [`Stop::Signal`] was sent to this thread alone.
+    pub fn is_signal_for_thread(self) -> bool {
+        self.signal_information().is_ok_and(|words| words[2].cast_signed() == libc::SI_TKILL)
     }
 
     /// Whether a signal is queued for a stopped thread's whole process.

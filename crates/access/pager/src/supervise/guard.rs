@@ -51,6 +51,11 @@ const CLAIMED: usize = 3;
 const USED: usize = 8;
 /// A bit for each thread that the tracer has let run.
 const RUNNING: usize = 512;
+/// A bit for each thread to which the guard has sent SIGSTOP.
+const STOPPED: usize = RUNNING + IDS / 64;
+/// A bit for each process that had SIGCONT pending then, which a stop signal discards.
+const CONTINUED: usize = STOPPED + IDS / 64;
+const WORDS: usize = CONTINUED + IDS / 64;
 
 /// What the tracer and the guard share.
 #[derive(Clone)]
@@ -67,6 +72,13 @@ impl Board {
 
     fn set(&self, index: usize, is_so: bool) {
         self.word(index).store(is_so.into(), SeqCst);
+    }
+
+    /// Sets a thread's bit in the bitmap at `first`, and returns what that was.
+    fn swap_bit(&self, first: usize, id: Tracee, is_so: bool) -> bool {
+        let id = id.0.cast_unsigned() as usize;
+        let (word, bit) = (self.word(first + id / 64), 1 << (id % 64));
+        (if is_so { word.fetch_or(bit, SeqCst) } else { word.fetch_and(!bit, SeqCst) }) & bit != 0
     }
 
     fn running(&self) -> impl Iterator<Item = Tracee> {
@@ -90,9 +102,17 @@ impl Board {
             if !may_run && !self.is_set(IS_FROZEN) && !self.is_set(IS_DISMISSED) {
                 // The tracer lists a thread and then reads this, so a thread that is missed below is never resumed.
                 self.set(HAS_ACTED, true);
+                for id in self.running().filter(|id| id.leads_process()) {
+                    if proc::is_pending_for_process(id, libc::SIGCONT) {
+                        self.swap_bit(CONTINUED, id, true);
+                    }
+                }
                 for id in self.running() {
+                    self.swap_bit(STOPPED, id, true);
                     // It fails only for a thread that has gone.
                     let _ = id.send_stop();
+                    // The tracer may have cleared the bit for an earlier signal meanwhile.
+                    self.swap_bit(STOPPED, id, true);
                 }
                 if let State::Held(hold) = state {
                     task.frozen(hold);
@@ -125,7 +145,7 @@ pub struct Guard {
 impl Guard {
     /// Starts the guard of a program that is frozen.
     pub(crate) fn start(task: &Task) -> io::Result<Self> {
-        let board = Board(SharedWords::create("fatewire-guard", RUNNING + IDS / 64)?.0.into());
+        let board = Board(SharedWords::create("fatewire-guard", WORDS)?.0.into());
         board.set(IS_FROZEN, true);
         let (its_board, its_task) = (board.clone(), task.clone());
         // Its name lacks the word "fatewire", so that a `pkill` of that does not look like a signal to the group.
@@ -153,14 +173,8 @@ impl Guard {
 
     /// Says whether the guard would have to stop this thread.
     pub(crate) fn set_running(&self, id: Tracee, is_running: bool) {
-        let id = id.0.cast_unsigned() as usize;
-        let (word, bit) = (self.board.word(RUNNING + id / 64), 1 << (id % 64));
-        if is_running {
-            self.board.set(USED + id / IDS_PER_PAGE, true);
-            word.fetch_or(bit, SeqCst);
-        } else {
-            word.fetch_and(!bit, SeqCst);
-        }
+        self.board.set(USED + id.0.cast_unsigned() as usize / IDS_PER_PAGE, true);
+        self.board.swap_bit(RUNNING, id, is_running);
     }
 
     /// Whether the guard has got a signal that the pager has just taken. The kernel signals a group's newer members first.
@@ -199,7 +213,16 @@ impl Guard {
 
     /// Whether the SIGSTOP that a thread is about to take is the guard's.
     pub(crate) fn has_stopped(&self, id: Tracee) -> bool {
-        // In a pid namespace of the program's, a sender outside it has the id zero.
-        id.sender_to_thread().is_some_and(|sender| sender == self.process.pid || sender == 0)
+        // The sender is zero in a pid namespace of the program's, and if the program may queue no more signals.
+        let (sender, was_sent) = (id.signal_sender().ok(), self.board.swap_bit(STOPPED, id, false));
+        if was_sent && proc::is_about_to_get(id, libc::SIGSTOP) {
+            self.board.swap_bit(STOPPED, id, true);
+        }
+        sender == Some(self.process.pid) || (sender == Some(0) && (was_sent || id.is_signal_for_thread()))
+    }
+
+    /// Whether the guard's SIGSTOP has discarded a SIGCONT of this thread's process. It says so only once.
+    pub(crate) fn has_discarded_continue(&self, id: Tracee) -> bool {
+        self.board.swap_bit(CONTINUED, id, false)
     }
 }

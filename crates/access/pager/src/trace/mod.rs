@@ -40,7 +40,7 @@ use crate::abi::STRANDED;
 use crate::memory::space::Space;
 use crate::pager::Pager;
 use crate::supervise::guard::Guard;
-use crate::{Failure, MappedFiles, Privilege, proc};
+use crate::{Failure, MappedFiles, Privilege};
 
 /// If a new process's parent has not reported it within this time, the parent was killed by SIGKILL. The new process,
 /// which has never run, is killed too. A new thread dies with its parent anyway.
@@ -136,8 +136,8 @@ struct Thread {
     has_finished: bool,
     /// The threads of an evictor that must end before this one goes on.
     outlasts: Vec<Tracee>,
-    /// The signals for every process that the thread's own may not have taken yet. A child that it makes gets them too.
-    untaken: Vec<i32>,
+    /// The signals that every process has been sent since the thread's last stop. If it is forking, its child gets them too.
+    signalled: Vec<i32>,
 }
 
 enum Phase {
@@ -234,7 +234,7 @@ impl Thread {
             has_reported_signal: false,
             has_finished: false,
             outlasts: Vec::new(),
-            untaken: Vec::new(),
+            signalled: Vec::new(),
         }
     }
 
@@ -296,6 +296,11 @@ impl Tracer {
             guard.set_running(id, false);
             if stop == Stop::Signal(libc::SIGSTOP) && guard.has_stopped(id) {
                 stop = Stop::Paused;
+                if guard.has_discarded_continue(id) {
+                    // SIGCONT in turn discards the stops that other threads have yet to take.
+                    self.freeze();
+                    let _ = id.signal_process(libc::SIGCONT);
+                }
             }
         }
         // A thread with a waiting stop reports another only if it was killed, or if an exec took over its id. Either
@@ -304,7 +309,7 @@ impl Tracer {
         self.closes.remove(&id);
         if let Some(thread) = self.threads.get_mut(&id) {
             thread.has_reported_signal = false;
-            thread.untaken.retain(|signal| stop == Stop::Spawned || proc::is_pending_for_process(id, *signal));
+            thread.signalled.retain(|_| stop == Stop::Spawned);
         }
         // Load control keeps a thread stopped only if it was interrupted in a fault. One that is in a system call
         // continues.
@@ -388,8 +393,8 @@ impl Tracer {
                 if thread.leads_process {
                     let _ = id.signal_process(signal);
                 }
-                if signal != libc::SIGKILL && !thread.untaken.contains(&signal) {
-                    thread.untaken.push(signal);
+                if signal != libc::SIGKILL && !thread.signalled.contains(&signal) {
+                    thread.signalled.push(signal);
                 }
             }
         }

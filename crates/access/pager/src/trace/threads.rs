@@ -103,11 +103,11 @@ impl Tracer {
         let exists = child.exists();
         let confinement = self.thread(id).confinement.clone();
         let clone_flags = self.thread(id).clone_flags;
-        let untaken = self.thread(id).untaken.clone();
-        self.threads.insert(child, Thread { confinement, small, clone_flags, untaken, ..Thread::new(child, phase) });
+        let signalled = std::mem::take(&mut self.thread(id).signalled);
+        self.threads.insert(child, Thread { confinement, small, clone_flags, ..Thread::new(child, phase) });
         if self.thread(child).leads_process {
             self.helpers.add_process(child);
-            for signal in self.thread(child).untaken.iter().filter(|_| exists) {
+            for signal in signalled.iter().filter(|_| exists) {
                 let _ = child.signal_process(*signal);
             }
         }

@@ -89,7 +89,7 @@ impl Tracer {
     pub(super) fn close_alias(&mut self, id: Tracee, stop: Stop, alias: Alias, mut after: Registers) -> Handled {
         let fd = std::mem::replace(alias.argument.of(&mut after), alias.given);
         id.set_registers(&again(closing(fd, after)))?;
-        let shielded = Shielded { mask: id.swap_signal_mask(u64::MAX)?, after: Some(after) };
+        let shielded = Shielded { mask: id.swap_signal_mask(u64::MAX)?, for_call: None, after: Some(after) };
         self.thread(id).phase = Phase::Shielded(Box::new(shielded));
         self.thread(id).sleep = None;
         if stop == Stop::CallExit { self.resume(id, Resume::UntilCallExit) } else { self.follow_shielded(id, stop) }

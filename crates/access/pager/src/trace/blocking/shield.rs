@@ -5,24 +5,28 @@ use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
 
 use super::descriptor::wants_credentials;
 use super::remainder::is_interruption;
-use super::signals::SignalSets;
+use super::signals::{SignalSets, again};
 use crate::trace::memory::calls::has;
 use crate::trace::{Handled, Phase, Tracer};
 
 pub struct Shielded {
     /// The thread's own signal mask.
     pub mask: u64,
+    /// The mask for its call, until it has entered that. Meanwhile it blocks every signal.
+    pub for_call: Option<u64>,
     /// The registers with which it goes on, if the call is the tracer's.
     pub after: Option<Registers>,
 }
 
 impl Tracer {
-    /// Lets a thread make the call that it is entering.
+    /// Has a thread make the call that it is entering. It backs out first, which uses up any interrupt that was sent to it
+    /// while it was stopped.
     pub(super) fn shield(&mut self, id: Tracee) -> Handled {
         let ignored = SignalSets::of(id).ignored;
         let mask = id.swap_signal_mask(u64::MAX)?;
-        id.swap_signal_mask(mask | ignored)?;
-        self.thread(id).phase = Phase::Shielded(Box::new(Shielded { mask, after: None }));
+        id.set_registers(&again(id.registers()?))?;
+        self.thread(id).phase =
+            Phase::Shielded(Box::new(Shielded { mask, for_call: Some(mask | ignored), after: None }));
         self.resume(id, Resume::UntilCallExit)
     }
 
@@ -34,8 +38,13 @@ impl Tracer {
     }
 
     pub(in crate::trace) fn follow_shielded(&mut self, id: Tracee, stop: Stop) -> Handled {
+        let Phase::Shielded(shielded) = &mut self.thread(id).phase else { return Ok(()) };
         match stop {
-            Stop::CallExit if !id.is_entering_call() => {}
+            Stop::CallExit if id.is_entering_call() => {
+                shielded.for_call.take().map(|mask| id.swap_signal_mask(mask)).transpose()?;
+                return self.resume(id, Resume::UntilCallExit);
+            }
+            Stop::CallExit if shielded.for_call.is_none() => {}
             // The kernel queues a blocked signal again. The interrupt brings a stop from which to follow the call.
             Stop::Signal(signal) => return id.interrupt().map(|()| self.resume(id, Resume::Run(signal)))?,
             Stop::GroupStop(_) => return self.resume(id, Resume::Listen),

@@ -48,10 +48,9 @@ impl Confinement {
         self.verdicts(call).all(is_allowing) && (!self.is_unknown || call.orig_rax == own.orig_rax)
     }
 
-    /// The action with which the filters, as the program wrote them, kill for this call.
-    pub(super) fn kill_for(&self, call: &Registers) -> Option<u32> {
-        let kills = [libc::SECCOMP_RET_KILL_PROCESS, libc::SECCOMP_RET_KILL_THREAD];
-        kills.into_iter().find(|kill| self.verdicts(call).any(|verdict| verdict == *kill))
+    /// Whether the filters, as the program wrote them, kill the process for this call.
+    pub(super) fn kills(&self, call: &Registers) -> bool {
+        self.verdicts(call).any(|verdict| verdict == libc::SECCOMP_RET_KILL_PROCESS)
     }
 
     fn verdicts(&self, call: &Registers) -> impl Iterator<Item = u32> {

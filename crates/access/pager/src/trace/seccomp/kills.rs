@@ -1,8 +1,10 @@
 //! Gives the tracer a stop before a program's seccomp filter kills it, so that its core dump can have the remote pages.
 //!
-//! The kernel gets a copy of the filter in which each kill is a trap, unless the call carries [`MARK`]. A trap outranks
+//! The kernel gets a copy of the filter in which `SECCOMP_RET_KILL_PROCESS` is a trap, unless the call carries [`MARK`]. A trap outranks
 //! every verdict but a kill, so the call still never runs. At its SIGSYS the tracer fetches the pages, and has the thread
 //! repeat the call with that mark.
+//!
+//! A kill of one thread stays as it is, because a trap can reset the process's action for SIGSYS.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -11,7 +13,7 @@ use std::sync::Arc;
 use fatewire_sys::ptrace::{Registers, Resume, Tracee};
 use libc::{
     BPF_ABS, BPF_JA, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET, SECCOMP_RET_ACTION_FULL, SECCOMP_RET_KILL_PROCESS,
-    SECCOMP_RET_KILL_THREAD, SECCOMP_RET_TRAP,
+    SECCOMP_RET_TRAP,
 };
 use zerocopy::IntoBytes;
 
@@ -21,13 +23,12 @@ use crate::abi::area;
 use crate::memory::space::Space;
 use crate::proc;
 use crate::trace::blocking::signals::again;
-use crate::trace::{Handled, Tracer, Unhandled};
+use crate::trace::{Handled, Phase, Thread, Tracer, Unhandled};
 
 /// The upper half of the sixth argument of a call that is to be killed.
 const MARK: u32 = 0xFA7E_DEAD;
-const KILLS: [u32; 2] = [SECCOMP_RET_KILL_PROCESS, SECCOMP_RET_KILL_THREAD];
-/// The length of the code that stands in for each of [`KILLS`].
-const ENDING: usize = 6;
+/// Where `seccomp_data` has the upper half of the instruction pointer.
+const ADDRESS_HIGH: u32 = 12;
 
 /// A filter like `filter` that traps before it kills. Returns `None` if it never kills, is invalid, or is too long.
 fn with_traps(filter: &[Instruction]) -> Option<Vec<Instruction>> {
@@ -42,22 +43,21 @@ fn with_traps(filter: &[Instruction]) -> Option<Vec<Instruction>> {
         if code & 0x07 != BPF_RET && skip >= left {
             return None;
         }
-        copy.push(match KILLS.iter().position(|kill| code == BPF_RET && k & SECCOMP_RET_ACTION_FULL == *kill) {
-            Some(index) => encode(BPF_JMP | BPF_JA, u32::try_from(left + index * ENDING).ok()?, 0, 0),
-            None => *instruction,
-        });
+        let is_kill = code == BPF_RET && k & SECCOMP_RET_ACTION_FULL == SECCOMP_RET_KILL_PROCESS;
+        copy.push(if is_kill { encode(BPF_JMP | BPF_JA, u32::try_from(left).ok()?, 0, 0) } else { *instruction });
     }
     let is_changed = copy != filter;
-    copy.extend(KILLS.iter().flat_map(|kill| -> [_; ENDING] {
-        [
-            encode(BPF_LD | BPF_ABS, ARCHITECTURE, 0, 0),
-            encode(BPF_JMP | BPF_JEQ, ARCHITECTURE_X86_64, 0, 2),
-            encode(BPF_LD | BPF_ABS, argument(5) + 4, 0, 0),
-            encode(BPF_JMP | BPF_JEQ, MARK, 0, 1),
-            encode(BPF_RET, *kill, 0, 0),
-            encode(BPF_RET, SECCOMP_RET_TRAP, 0, 0),
-        ]
-    }));
+    // The tracer cannot repeat a 32-bit call, or a vsyscall, which has an address in the kernel.
+    copy.extend([
+        encode(BPF_LD | BPF_ABS, ARCHITECTURE, 0, 0),
+        encode(BPF_JMP | BPF_JEQ, ARCHITECTURE_X86_64, 0, 4),
+        encode(BPF_LD | BPF_ABS, ADDRESS_HIGH, 0, 0),
+        encode(BPF_JMP | BPF_JEQ, u32::MAX, 2, 0),
+        encode(BPF_LD | BPF_ABS, argument(5) + 4, 0, 0),
+        encode(BPF_JMP | BPF_JEQ, MARK, 0, 1),
+        encode(BPF_RET, SECCOMP_RET_KILL_PROCESS, 0, 0),
+        encode(BPF_RET, SECCOMP_RET_TRAP, 0, 0),
+    ]);
     (is_changed && copy.len() <= libc::BPF_MAXINSNS.cast_unsigned() as usize).then_some(copy)
 }
 
@@ -90,17 +90,20 @@ impl Tracer {
         if now.orig_rax.cast_signed() < 0 && now.r9 >> 32 == u64::from(MARK) {
             return Some(self.dump_core(id, 0));
         }
-        let confinement = &self.threads.get(&id)?.confinement;
-        let kill = confinement.kill_for(&now)?;
+        let thread = self.threads.get(&id)?;
+        // Another thread may have installed a filter for this one, which the tracer has yet to record.
+        let is_installing = |it: &Thread| it.image == thread.image && matches!(it.phase, Phase::Confining(Some(_)));
+        if !thread.confinement.kills(&now) {
+            return self.threads.values().any(is_installing).then_some(Err(Unhandled::Wait));
+        }
         let marked = Registers { r9: u64::from(MARK) << 32 | now.r9 & u64::from(u32::MAX), ..now };
-        if confinement.kill_for(&marked) != Some(kill) {
+        if !thread.confinement.kills(&marked) {
             return Some(id.signal_process(libc::SIGKILL).map_err(Unhandled::from));
         }
-        let is_last = kill == SECCOMP_RET_KILL_PROCESS || proc::status_field(id, "Threads").is_some_and(|it| it == "1");
         // No handler may run in between.
         Some(match id.swap_signal_mask(u64::MAX).and_then(|_| id.set_registers(&again(marked))) {
             Err(error) => Err(error.into()),
-            Ok(()) if is_last && proc::core_limit(id) > 0 => self.dump_core(id, 0),
+            Ok(()) if proc::core_limit(id) > 0 => self.dump_core(id, 0),
             Ok(()) => self.resume(id, Resume::Run(0)),
         })
     }
@@ -116,7 +119,7 @@ mod tests {
         let filter = [
             encode(BPF_LD | BPF_ABS, 0, 0, 0),
             encode(BPF_JMP | BPF_JEQ, 1, 0, 1),
-            encode(BPF_RET, SECCOMP_RET_KILL_THREAD, 0, 0),
+            encode(BPF_RET, libc::SECCOMP_RET_KILL_THREAD, 0, 0),
             encode(BPF_JMP | BPF_JEQ, 2, 0, 1),
             encode(BPF_RET, SECCOMP_RET_KILL_PROCESS, 0, 0),
             encode(BPF_RET, libc::SECCOMP_RET_ALLOW, 0, 0),
@@ -127,7 +130,7 @@ mod tests {
         {
             let mut data = [0; 16];
             (data[0], data[1], data[15]) = (number, architecture, mark);
-            let is_trapped = number < 3 && architecture == ARCHITECTURE_X86_64 && mark == 0;
+            let is_trapped = number == 2 && architecture == ARCHITECTURE_X86_64 && mark == 0;
             let expected = if is_trapped { Some(SECCOMP_RET_TRAP) } else { run(&filter, data.as_bytes()) };
             assert_eq!(run(&copy, data.as_bytes()), expected);
         }
