@@ -6,7 +6,7 @@
 
 **Fix.** There, a start reserves free slots again, one by one, which takes no room if they still have it.
 
-The tester also suspected that a start after a sparse restore allocates the file's holes until the disk is full, and so stops a controller replica on it. Another showed it. It leaves 64 MiB free.
+The tester also suspected that a start after a sparse restore allocates the file's holes until the disk is full, and so stops a controller replica on it. Another showed it. It leaves up to 64 MiB free.
 
 **Cost.** Without FIEMAP, free slots beyond the reserve give their room back only once they have been used again.
 

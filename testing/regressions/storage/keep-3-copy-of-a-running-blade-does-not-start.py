@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: a root that was replaced while the file was being copied is taken for an unreadable one
 """A blade's folder is swapped for a copy that was made while the blade ran. It should catch up from its mirror.
 
 It refuses to start, and blames a healthy disk. CONTROL=1 makes no writes during the copy.

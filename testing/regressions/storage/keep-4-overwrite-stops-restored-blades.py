@@ -1,9 +1,9 @@
 #!/usr/bin/python3
-# expected to fail: a start leaves holes unfilled if under 64 MiB would stay free, and then promises to overwrite them
+# variants: TIGHT=1
 """Both blades' files are restored sparsely, as by `cp -a`, onto disks that have room for all of them, and started.
 
 Other files fill the disks later. Overwriting pages that hold zeros then stops both blades, where the write should
-succeed or be refused. CONTROL=1 does not make the files sparse.
+succeed or be refused. CONTROL=1 does not make the files sparse. With TIGHT=1 the disks have no room for the holes.
 """
 
 from rig import *
@@ -22,6 +22,8 @@ def test(rack):
     rack.fw("down")
     for part in [] if CONTROL else DISKS:
         sh("fallocate", "--dig-holes", rack.folder(part) + "/pages")
+    for part in DISKS if os.environ.get("TIGHT") else []:
+        sh("fallocate", "-l", str(shutil.disk_usage(rack.folder(part)).free - 15 * MIB), rack.folder(part) + "/early")
     rack.again()
     rack.healthy("v")
     for part in DISKS:

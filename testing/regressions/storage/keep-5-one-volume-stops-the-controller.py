@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: storage blades take the last block of a disk that the controller's logs share
 """The cluster's folder is on one disk, as after a plain `up`. One volume is written until its writes are refused.
 
 The blades have left no room for the logs, so every controller replica exits within a few commands, and the volume can

@@ -3,7 +3,7 @@
 use crate::replica::{Fault, Replica};
 use crate::store::{Store, StoreError};
 
-use fatewire_wire::blade::{CleanShutdown, GROUP_WINDOW, ToBlade};
+use fatewire_wire::blade::{CleanShutdown, Room, ToBlade};
 use fatewire_wire::{Boot, Epoch, GroupId, LinkId, Malformed, PipelineId, SwitchEpoch, Version, decode};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
@@ -121,9 +121,9 @@ impl<S: Store> Blade<S> {
     }
 
     /// How many writes to holes each group may have in flight, so that all of them fit in the store.
-    pub(crate) fn room(&self) -> Option<usize> {
-        let share = self.store.room()? / lock(&self.slots).len().max(1) as u64;
-        Some(usize::try_from(share).map_or(GROUP_WINDOW, |share| share.min(GROUP_WINDOW)))
+    pub(crate) fn room(&self) -> Option<Room> {
+        let all = self.store.room()?;
+        Some(Room { writes: all.writes / lock(&self.slots).len().max(1), ..all }.min(Room::AMPLE))
     }
 
     pub(crate) fn reclaim(&self) -> Result<(), StoreError> {

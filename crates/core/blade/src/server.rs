@@ -4,7 +4,7 @@ use crate::Mail;
 use crate::blade::{Blade, SharedSlot, lock};
 use crate::replica::{Fault, Replica};
 use crate::store::{Content, Store, StoreError};
-use fatewire_wire::blade::{Call, Fetch, Fetched, FromBlade, GROUP_WINDOW, Inbound, Patch, SeqPoint, Tag, ToBlade};
+use fatewire_wire::blade::{Call, Fetch, Fetched, FromBlade, Inbound, Patch, Room, SeqPoint, Tag, ToBlade};
 use fatewire_wire::{
     Event, GroupId, Identity, Io, Lane, LinkId, Machine, Malformed, PipelineId, SwitchEpoch, Time, Version,
 };
@@ -37,7 +37,7 @@ pub struct Server<S: Store> {
     links: BTreeMap<LinkId, Option<SwitchEpoch>>,
     visits: BTreeMap<(LinkId, GroupId), Visit<S>>,
     /// The room that those links have been told of.
-    room: usize,
+    room: Room,
     room_due: Time,
     /// The replicas for which a flush is predicted. They are synced once the previous turn's acknowledgements have been
     /// sent.
@@ -59,7 +59,7 @@ impl<S: Store> Server<S> {
             pipeline,
             links,
             visits,
-            room: GROUP_WINDOW,
+            room: Room::AMPLE,
             room_due: Time::default(),
             ahead,
             imported,
@@ -112,7 +112,7 @@ impl<S: Store> Server<S> {
         let claimed = self.links.get_mut(&link).ok_or(Malformed)?;
         let Some(switch_epoch) = *claimed else {
             *claimed = Some(self.blade.claim(frame)?);
-            if self.room < GROUP_WINDOW {
+            if self.room != Room::AMPLE {
                 io.say(link, &FromBlade::Room(self.room));
             }
             return Ok(());

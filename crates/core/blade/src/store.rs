@@ -1,6 +1,6 @@
 //! The interface between a blade and the store that keeps its replicas, in memory or on disk.
 
-use fatewire_wire::blade::CleanShutdown;
+use fatewire_wire::blade::{CleanShutdown, Room};
 use fatewire_wire::retry_table::{RetryRecord, RetryTable};
 use fatewire_wire::{GroupId, MapId, Page, Position, TaskId};
 use std::ops::Range;
@@ -61,7 +61,7 @@ pub trait Store: Send + Sync + 'static {
     fn groups(&self) -> Vec<GroupId>;
 
     /// How many more writes to holes the store can take, wherever they fall. It is `None` if the store cannot fill up.
-    fn room(&self) -> Option<u64> {
+    fn room(&self) -> Option<Room> {
         None
     }
 

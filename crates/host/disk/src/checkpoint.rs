@@ -66,7 +66,8 @@ impl Anchor {
     }
 
     /// Loads the root and the retry tables. Returns `None` if there is no root, or the file has been cut short of it.
-    pub fn load(&self, medium: &impl Medium) -> Result<Option<(Directory, Space, Metadata)>, Error> {
+    /// The same goes if the journal was `durable` up to a later checkpoint, which may have reused the root's slots.
+    pub fn load(&self, medium: &impl Medium, durable: u64) -> Result<Option<(Directory, Space, Metadata)>, Error> {
         if self.root.is_none() {
             return Ok(None);
         }
@@ -74,7 +75,8 @@ impl Anchor {
         while let Some(slot) = next {
             let block = read_twinned::<RootBlock>(medium, slot)?;
             let Some(block) = block.filter(|block| block.start == self.start) else {
-                return if u64::from(slot) < medium.blocks()? { Err(Error::Damaged) } else { Ok(None) };
+                let is_latest = durable <= self.start + u64::from(JOURNAL_BLOCKS);
+                return if is_latest && u64::from(slot) < medium.blocks()? { Err(Error::Damaged) } else { Ok(None) };
             };
             bytes.extend(block.piece);
             slots.push(slot);

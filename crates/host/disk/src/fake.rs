@@ -14,6 +14,9 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 const SECTOR_BYTES: usize = 512;
 
+/// The room that is left for the disk's other files.
+pub const OTHERS_BLOCKS: u64 = 4096;
+
 /// Limits that are small enough for a short test to reach every one of them.
 pub const TINY: Limits = Limits {
     cached_leaves: NonZeroUsize::new(2).unwrap(),
@@ -136,6 +139,12 @@ impl FakeFile {
         inner.capacity = Some(inner.allocated.len() + blocks);
     }
 
+    /// How many blocks of a limited disk are free.
+    pub fn room(&self) -> Option<u64> {
+        let inner = self.inner();
+        Some(inner.capacity? - inner.allocated.len())
+    }
+
     /// Makes holes of the blocks that hold zeros, as `cp -a` does.
     pub fn make_sparse(&self) {
         let used = self.used_blocks();
@@ -194,7 +203,7 @@ impl Medium for FakeFile {
 
     fn available(&self) -> u64 {
         let inner = self.inner();
-        inner.capacity.map_or(u64::MAX, |capacity| capacity.saturating_sub(inner.allocated.len()))
+        inner.capacity.map_or(u64::MAX, |capacity| capacity.saturating_sub(inner.allocated.len() + OTHERS_BLOCKS))
     }
 
     fn allocated(&self) -> io::Result<Option<RoaringBitmap>> {

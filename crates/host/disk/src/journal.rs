@@ -89,7 +89,9 @@ impl Journal {
     pub fn make_room(&mut self, medium: &impl Medium) -> bool {
         let ahead = |blocks| JOURNAL_BLOCKS.min(u32::try_from(self.blocks()).unwrap_or(JOURNAL_BLOCKS) + blocks);
         let (needed, wanted) = (ahead(2 * PRIME_BLOCKS), ahead(2 * PRIME_BLOCKS + 1).next_multiple_of(PRIME_BLOCKS));
-        if self.reserved < wanted && medium.reserve(0..JOURNAL_START + wanted) {
+        // A checkpoint empties the journal, so only its first blocks may take the room of other files.
+        let may_grow = || wanted <= 4 * PRIME_BLOCKS || medium.available() > 0;
+        if self.reserved < wanted && may_grow() && medium.reserve(0..JOURNAL_START + wanted) {
             self.reserved = wanted;
         }
         self.reserved >= needed

@@ -38,6 +38,9 @@ const READ_ATTEMPTS: u32 = 4;
 /// The first blocks of the file, which show whether the disk can read at all. A store's anchors and journal begin there.
 const PROBE_BLOCKS: u32 = 3;
 
+/// The room that is left for the disk's other files, such as the controller's logs. A small disk leaves an eighth.
+const OTHERS_BYTES: u64 = 64 << 20;
+
 /// A sparse array of blocks. A power cut may drop, reorder and tear whatever was done since the last sync.
 pub trait Medium: Send + Sync + 'static {
     /// How many whole blocks there are.
@@ -74,7 +77,8 @@ pub trait Medium: Send + Sync + 'static {
     /// The blocks that have disk space, whether written or only reserved, if the file system can tell.
     fn allocated(&self) -> io::Result<Option<RoaringBitmap>>;
 
-    /// How many more blocks the file system has room for, or `u64::MAX` if it does not say.
+    /// How many more blocks the store may take, or `u64::MAX` if the file system does not say. Some room is left for other
+    /// files.
     fn available(&self) -> u64;
 
     /// Returns the disk space of blocks whose contents are no longer needed.
@@ -372,7 +376,10 @@ impl Medium for FileMedium {
 
     fn available(&self) -> u64 {
         let known = fstatvfs(&self.cached).ok().filter(|disk| disk.f_blocks > 0);
-        known.map_or(u64::MAX, |disk| disk.f_bavail.saturating_mul(disk.f_frsize) / PAGE_SIZE as u64)
+        known.map_or(u64::MAX, |disk| {
+            let [free, size] = [disk.f_bavail, disk.f_blocks].map(|blocks| blocks.saturating_mul(disk.f_frsize));
+            free.saturating_sub(OTHERS_BYTES.min(size / 8)) / PAGE_SIZE as u64
+        })
     }
 
     fn allocated(&self) -> io::Result<Option<RoaringBitmap>> {

@@ -25,7 +25,7 @@ pub fn recover(medium: &impl Medium, seal: &impl Medium, limits: &Limits) -> Res
     let sealed = read_twinned(seal, 0).inspect_err(|error| tracing::warn!("cannot read the seal: {error}"));
     let scan = journal::scan(medium, anchor.start)?;
     let durable = scan.durable.max(sealed.ok().flatten().unwrap_or(0));
-    let root = anchor.load(medium)?;
+    let root = anchor.load(medium, durable)?;
     if root.is_none() && anchor.start == 0 && durable > 0 && medium.blocks()? > FIRST_SLOT.into() {
         return Err(Error::Damaged);
     }

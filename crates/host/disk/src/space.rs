@@ -27,9 +27,6 @@ pub const OVERWRITE_FLOOR: u64 = 32;
 /// What the journal and the file system's own records may take between two looks at the disk's free room.
 const OVERHEAD_BLOCKS: u64 = 256;
 
-/// What a start leaves free for the disk's other files, such as a controller replica's log.
-const OTHERS_BLOCKS: u64 = 16_384;
-
 /// The file ends before this slot, just short of 16 TiB.
 const SLOTS_END: u32 = u32::MAX - (2 * RUN_SLOTS - 1);
 
@@ -112,19 +109,29 @@ impl Space {
         Ok(())
     }
 
-    /// Allocates disk space for the slots in use that have none, as long as [`OTHERS_BLOCKS`] stay free. Otherwise
+    /// Allocates disk space for the slots in use that have none, as far as it is available. Otherwise
     /// overwriting them would free no room.
     pub fn fill_holes(&mut self, medium: &impl Medium) {
         let holes = self.unallocated.clone();
         let mut holes = holes.iter();
         while let Some(span) = holes.next_range() {
-            let room = u32::try_from(medium.available().saturating_sub(OTHERS_BLOCKS)).unwrap_or(u32::MAX);
+            let room = u32::try_from(medium.available()).unwrap_or(u32::MAX);
             let span = *span.start()..(span.end() + 1).min(span.start().saturating_add(room));
             if span.is_empty() || !medium.reserve(span.clone()) {
                 break;
             }
             self.unallocated.remove_range(span);
         }
+    }
+
+    /// Whether every slot in use has disk space.
+    pub fn is_allocated(&self) -> bool {
+        self.unallocated.is_empty()
+    }
+
+    /// How many of the retired slots will be reserved ones after the next checkpoint.
+    fn reusable(&self) -> u64 {
+        self.retired.difference_len(&self.unallocated)
     }
 
     /// Reserves disk space for the slots from `first` to the end of its run. Returns whether the disk had the space.
@@ -139,8 +146,13 @@ impl Space {
 
     /// Reserves disk space for `slots` slots plus [`RESERVE_SLOTS`], as far as the disk allows. Returns how many
     /// reserved slots will remain after `slots` have been taken, or `None` if there are too few.
+    ///
+    /// It takes the room of other files only if a checkpoint would not free enough.
     pub fn make_room(&mut self, medium: &impl Medium, slots: u64) -> Option<u64> {
         while self.reserved.len() < slots + RESERVE_SLOTS {
+            if self.reserved.len() + self.reusable() >= slots + RESERVE_SLOTS && medium.available() == 0 {
+                break;
+            }
             let past = self.reserved.max().map_or(self.end, |last| self.end.max(last + 1));
             let next = if past < SLOTS_END { Some(past) } else { (&self.free - &self.reserved).min() };
             if !next.is_some_and(|next| self.reserve(medium, next)) {
@@ -154,11 +166,12 @@ impl Space {
     /// blocks. Those do not count once it refuses them, as at a quota.
     pub fn spare(&mut self, medium: &impl Medium, slots: u64, available: u64) -> u64 {
         let can_grow = self.make_room(medium, slots) >= Some(RESERVE_SLOTS);
-        let unused = self.free.len() + u64::from(SLOTS_END - self.end);
         let growth = if can_grow { available.saturating_sub(OVERHEAD_BLOCKS) } else { 0 };
-        let usable =
-            self.reserved.len().saturating_add(growth).min(unused) + self.retired.difference_len(&self.unallocated);
-        usable.saturating_sub(slots + GROWTH_FLOOR + u64::from(RUN_SLOTS))
+        let unused = self.free.len() + u64::from(SLOTS_END - self.end);
+        // The reserve does not count, because it would be refilled from the room of other files.
+        let kept = slots + RESERVE_SLOTS + u64::from(RUN_SLOTS);
+        ((self.reserved.len() + self.reusable()).saturating_sub(kept).saturating_add(growth))
+            .min(unused.saturating_sub(kept))
     }
 
     /// The reason why no more slots can be reserved.
@@ -172,7 +185,8 @@ impl Space {
     pub fn take(&mut self, medium: &impl Medium) -> Result<u32, Error> {
         let ahead = self.free.range(self.cursor..).next();
         let mut slot = ahead.or_else(|| self.free.min().filter(|_| self.free.len() > self.slack())).unwrap_or(self.end);
-        if !self.reserved.contains(slot) && !self.reserve(medium, slot) {
+        let may_grow = |space: &Self| space.reserved.is_empty() || medium.available() > 0;
+        if !(self.reserved.contains(slot) || may_grow(self) && self.reserve(medium, slot)) {
             slot = self.reserved.min().ok_or_else(|| self.shortage())?;
         }
         self.cursor = slot + 1;

@@ -10,7 +10,7 @@ use crate::recover::recover;
 use crate::space::{GROWTH_FLOOR, OVERWRITE_FLOOR};
 use crate::{Error, FileMedium, Medium};
 use fatewire_blade::{Content, Edit, Pages, Store, StoreError};
-use fatewire_wire::blade::CleanShutdown;
+use fatewire_wire::blade::{CleanShutdown, Room};
 use fatewire_wire::retry_table::RetryTable;
 use fatewire_wire::{GroupId, MapId, PAGE_SIZE, Page, Position, TaskId};
 use std::fs::{self, File};
@@ -315,13 +315,14 @@ impl<M: Medium> Store for DiskStore<M> {
         self.shared.checkpoint(self.shared.lock()?).map(drop)
     }
 
-    fn room(&self) -> Option<u64> {
+    fn room(&self) -> Option<Room> {
         /// A page, and both copies of a leaf.
         const SLOTS_PER_WRITE: u64 = 3;
         let available = self.shared.medium.available();
         // A store that has failed must not be taken for a full one.
         let index = &mut self.shared.lock().ok()?.index;
-        Some(index.space.spare(&self.shared.medium, index.checkpoint_slots(), available) / SLOTS_PER_WRITE)
+        let writes = index.space.spare(&self.shared.medium, index.checkpoint_slots(), available) / SLOTS_PER_WRITE;
+        Some(Room { writes: writes.try_into().unwrap_or(usize::MAX), holds_zeros: index.space.is_allocated() })
     }
 
     fn groups(&self) -> Vec<GroupId> {

@@ -1,8 +1,8 @@
 //! A store on a full disk, and one with a large root.
 
 use fatewire_blade::{Content, Edit, Pages, Store, StoreError};
-use fatewire_disk::fake::{FakeDisk, TINY};
-use fatewire_disk::{Limits, Medium};
+use fatewire_disk::Limits;
+use fatewire_disk::fake::{FakeDisk, OTHERS_BLOCKS, TINY};
 use fatewire_wire::{EXTENT_PAGES_MAX, GroupId, Position};
 use std::ops::Range;
 
@@ -116,7 +116,24 @@ fn a_sparse_copy_of_a_store_leaves_room_for_the_disk_s_other_files() {
     let disk = FakeDisk::default();
     write(&mut open(&disk, TINY, 1), 0..8000, 0).unwrap();
     disk.pages.make_sparse();
-    disk.pages.leave_room(6000);
+    disk.pages.leave_room(8000);
     check(&mut open(&disk, TINY, 1), 0..8000, 0);
-    assert!(disk.pages.available() > 4000, "{} blocks are left", disk.pages.available());
+    assert!(disk.pages.room() > Some(OTHERS_BLOCKS - 128), "{:?} blocks are left", disk.pages.room());
+    assert!(!disk.open(TINY).unwrap().room().unwrap().holds_zeros);
+}
+
+#[test]
+fn writes_that_keep_to_the_reported_room_leave_some_for_other_files_and_so_do_overwrites() {
+    let disk = FakeDisk::default();
+    disk.pages.leave_room(3 * OTHERS_BLOCKS);
+    let store = disk.open(Limits::default()).unwrap();
+    let (mut copy, mut end) = (store.open(GroupId(1), EXTENT_PAGES_MAX).unwrap(), 0);
+    while let writes @ 1.. = u32::try_from(store.room().unwrap().writes).unwrap() {
+        write(&mut copy, end..end + writes, 1).unwrap();
+        end += writes;
+    }
+    for page in (0..end).cycle().take(20_000) {
+        write(&mut copy, page..page + 1, 2).unwrap();
+    }
+    assert!(end > 5000 && disk.pages.room() > Some(OTHERS_BLOCKS - 512), "{end} pages leave {:?}", disk.pages.room());
 }

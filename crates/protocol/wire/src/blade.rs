@@ -184,6 +184,20 @@ pub struct CleanShutdown {
     pub opened: Version,
 }
 
+/// How many writes a blade's disk has room for. The least is the fullest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Room {
+    /// The writes to holes that each group may have unconfirmed.
+    pub writes: usize,
+    /// Whether every page of zeros has room of its own, so that it can be overwritten. After a sparse copy some may not.
+    pub holds_zeros: bool,
+}
+
+impl Room {
+    /// Room that limits nothing.
+    pub const AMPLE: Self = Self { writes: GROUP_WINDOW, holds_zeros: true };
+}
+
 /// Control messages to a blade.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the variants explain their fields")]
@@ -258,9 +272,8 @@ pub enum FromBlade<'a> {
     Done { call: Call },
     /// The blade has no replica to open.
     Missing { call: Call },
-    /// The blade's disk has room for this many unconfirmed writes to holes in each group, until it says otherwise. A link
-    /// begins with [`GROUP_WINDOW`].
-    Room(usize),
+    /// The room on the blade's disk, until it says otherwise. A link begins with [`Room::AMPLE`].
+    Room(Room),
 }
 
 impl FromBlade<'_> {

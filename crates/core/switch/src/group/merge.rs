@@ -13,7 +13,7 @@ use crate::Map;
 use crate::mail::Mail;
 use crate::pipeline::scheduler::Direction;
 use crate::pipeline::{Blades, Turn};
-use fatewire_wire::blade::GROUP_WINDOW;
+use fatewire_wire::blade::{GROUP_WINDOW, Room};
 use fatewire_wire::page::{Op, Request, Status};
 use fatewire_wire::{Incarnation, Io, PAGE_SIZE, Page, PortId};
 use std::collections::BTreeSet;
@@ -59,22 +59,22 @@ impl Bases {
 }
 
 impl Group {
-    /// The replica of a volume's group that has the least room, and for how many writes to holes.
-    fn fullest(&self, blades: &Blades) -> Option<(usize, Incarnation)> {
+    /// The replica of a volume's group that has the least room, and that room.
+    fn fullest(&self, blades: &Blades) -> Option<(Room, Incarnation)> {
         let disks = self.replicas.iter().filter(|_| self.durable());
         disks.map(|disk| (blades.room(disk.incarnation), disk.incarnation)).min()
     }
 
     /// The most writes that may be unconfirmed. A full disk gets only overwrites, for which it always has room.
     pub(super) fn window(&self, blades: &Blades) -> usize {
-        self.fullest(blades).map(|(room, _)| room).filter(|room| *room > 0).unwrap_or(GROUP_WINDOW)
+        self.fullest(blades).map(|(room, _)| room.writes).filter(|room| *room > 0).unwrap_or(GROUP_WINDOW)
     }
 
     /// Whether the request is a write to part of a volume's page, or to a volume with a full disk.
     pub fn needs_base(&self, blades: &Blades, request: &Request, body: &[u8]) -> bool {
         self.durable()
             && request.op == Op::Write
-            && (body.len() < PAGE_SIZE || matches!(self.fullest(blades), Some((0, _))))
+            && (body.len() < PAGE_SIZE || self.fullest(blades).is_some_and(|(room, _)| room.writes == 0))
     }
 
     /// Whether a write that [needs a base](Self::needs_base) can start. If not, this fetches the base.
@@ -99,8 +99,14 @@ impl Group {
         page: u32,
         body: &[u8],
     ) -> Result<Page, (Status, String)> {
-        let base = match (&self.stream.bases.0[&page].state, self.fullest(blades)) {
-            (State::Hole, Some((0, blade))) => {
+        let state = &self.stream.bases.0[&page].state;
+        let takes_room = |room: Room| match state {
+            State::Image(image) => !room.holds_zeros && **image == [0; PAGE_SIZE],
+            State::Hole => true,
+            State::Wanted | State::Corrupt => false,
+        };
+        let base = match (state, self.fullest(blades)) {
+            (_, Some((room, blade))) if room.writes == 0 && takes_room(room) => {
                 let blade = self.name_of(blade);
                 Err((
                     Status::NoSpace,

@@ -3,7 +3,7 @@
 use super::ROUND;
 use crate::Map;
 use crate::mail::{Holder, Mail, Report};
-use fatewire_wire::blade::{GROUP_WINDOW, ToBlade};
+use fatewire_wire::blade::{Room, ToBlade};
 use fatewire_wire::{Closure, Incarnation, Io, LinkId, PartId, SwitchEpoch, Time};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -22,8 +22,8 @@ struct Blade {
     turned_away: Option<u32>,
     /// After any group finds the blade late, all groups prefer other replicas for their reads until this time.
     avoided_until: Time,
-    /// The last [`Room`](fatewire_wire::blade::FromBlade::Room) on the current link.
-    room: Option<usize>,
+    /// The last report on the current link.
+    room: Option<Room>,
 }
 
 #[derive(Default)]
@@ -78,13 +78,12 @@ impl Blades {
         self.blades.get(&incarnation).is_some_and(|blade| now < blade.avoided_until)
     }
 
-    pub fn set_room(&mut self, incarnation: Incarnation, writes: usize) {
-        self.blades.entry(incarnation).or_default().room = Some(writes);
+    pub fn set_room(&mut self, incarnation: Incarnation, room: Room) {
+        self.blades.entry(incarnation).or_default().room = Some(room);
     }
 
-    /// How many unconfirmed writes to holes each group may have on this blade.
-    pub fn room(&self, incarnation: Incarnation) -> usize {
-        self.blades.get(&incarnation).and_then(|blade| blade.room).map_or(GROUP_WINDOW, |it| it.min(GROUP_WINDOW))
+    pub fn room(&self, incarnation: Incarnation) -> Room {
+        self.blades.get(&incarnation).and_then(|blade| blade.room).map_or(Room::AMPLE, |it| it.min(Room::AMPLE))
     }
 
     /// Forgets `link`, and returns the blade at its other end, if it led to one.
