@@ -459,16 +459,17 @@ fn a_new_volume_never_shows_one_that_the_controller_has_forgotten() {
     }
     cluster.ok(&["up", "--detach"]);
 
-    // Repeating the same steps gives the new volume the same ids as the forgotten one.
+    // A leader skips a random number of ids, so the new volume seldom gets the forgotten one's. It is refused if it does.
     cluster.ok(&["volume", "create", "new", "--size", "1MiB"]);
     let mut new = Client::open(&cluster, "new").unwrap();
     let name = new.port.task().name().to_owned();
-    let read = std::thread::spawn(move || new.read(0));
+    let read = std::thread::spawn(move || (new.read(0), new));
     let refused = |status: Status| status.volumes[0].cause.as_ref().is_some_and(|why| why.contains("lost its log"));
-    wait_until("the volume to be refused", || read.is_finished() || refused(cluster.status()));
+    wait_until("an answer or a refusal", || read.is_finished() || refused(cluster.status()));
+    let is_refused = !read.is_finished();
     cluster.ok(&["stop", &name]);
-    let read = read.join().unwrap();
-    assert!(read.is_err(), "{read:?}");
+    let (read, _) = read.join().unwrap();
+    assert_eq!(read.ok(), (!is_refused).then_some(0));
 
     cluster.ok(&["volume", "delete", "new"]);
     cluster.ok(&["volume", "create", "new", "--size", "1MiB"]);
