@@ -1,20 +1,21 @@
 #!/usr/bin/python3
-# expected to fail: a blade whose death the recovery forgot passes for current, because it has not restarted
-# variants: MODE=running
+# variants: MODE=running MODE=running,KIND=region
 """After a forced recovery, a volume goes back to the copy of a blade that was cut off, though its mirror is current.
 
 Host c, with ctl2 and a storage blade, is cut off. The volume goes on without it, and is written and flushed. Then host a, with
 the other two replicas, is lost with its disks, and the mirror's blade is restarted. The recovery goes on from ctl2.
-With MODE=running the mirror is not restarted. CONTROL=1 restarts the cut-off blade too.
+With MODE=running the mirror is not restarted, and KIND=region then tries a region. CONTROL=1 restarts the cut-off blade too.
 """
 
 from fw import *
 
 OLD, NEW = (word * 512 * 64 for word in (b"old data", b"new data"))
+KIND = os.environ.get("KIND", "volume")
+BLADE, SUFFIX = ("storage", "disk0") if KIND == "volume" else ("memory", "mem0")
 SHARES = {
     "a": 'controllers = ["ctl0", "ctl1"]',
-    "b": "racks.0 = { switches = 2, processors = 1, memory = 2, storage = 1 }",
-    "c": 'controllers = ["ctl2"]\nracks.0 = { storage = 1 }',
+    "b": "racks.0 = { switches = 2, processors = 1, memory = 1, storage = 1 }",
+    "c": f'controllers = ["ctl2"]\nracks.0 = {{ {BLADE} = 1 }}',
 }
 
 
@@ -23,8 +24,8 @@ def test():
         a, b, c = (hosts[name] for name in "abc")
         until("the rack to serve", b.serving)
         until("the replicas", lambda: b.settled(3))
-        volume = lambda: next((it for it in b.status()["volumes"]), {})
-        until("both blades", lambda: b.attempt("volume", "create", "v", "--size", "8MiB")[0] == 0)
+        volume = lambda: next((it for it in b.status()[KIND + "s"]), {})
+        until("both blades", lambda: b.attempt(KIND, "create", "v", "--size", "8MiB")[0] == 0)
         handle = connect(b.export("v", "--name", "writer"))
         if not write(handle, OLD, seconds=30, flush=True):
             raise Setup("the first write failed")
@@ -46,7 +47,7 @@ def test():
         if os.environ.get("MODE") != "running":
             b.kill("b-r0-disk0")
         if CONTROL:
-            c.kill("c-r0-disk0")
+            c.kill(f"c-r0-{SUFFIX}")
         hosts.heal()
         hosts.up("a", "b", "c")
         until("the rack to serve", b.serving)
@@ -55,7 +56,7 @@ def test():
         got = read(connect(b.export("v", "--name", "reader")), len(NEW), seconds=10)
         say("scrub:", b.attempt("scrub"))
         if got is not None and got != NEW:
-            return True, f"the volume is {volume()['state']}, and {got.count(OLD[:4096])} of 64 flushed pages are old"
+            return True, f"the {KIND} is {volume()['state']}, and {got.count(OLD[:4096])} of 64 flushed pages are old"
         return False, "the data came back" if got else "the read gave no data"
 
 

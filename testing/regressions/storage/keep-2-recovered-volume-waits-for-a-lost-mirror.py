@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: after a leap the volume waits for every dead blade, and `remove` of that blade waits for the volume
 """A rack has two storage blades. One is lost, and the volume goes on without it. Then the rack stops, and two replicas
 lose their logs. The third has every entry, and the other blade has the current copy.
 
@@ -41,6 +40,8 @@ def test(rack):
         return rack.volume("v")["state"] != "unavailable"
 
     if not rack.wait(serves, 5):
+        if LOST not in (cause := rack.volume("v")["cause"]):
+            return True, f"the cause does not name {LOST}: {cause}"
         try:
             say("remove:", rack.fw("remove", LOST, check=False, timeout=8).stderr)
         except subprocess.TimeoutExpired:

@@ -70,6 +70,8 @@ pub struct Replica<P> {
     length: u32,
     /// The changes of the writes after the last confirmed one, each with its sequence number.
     tail: VecDeque<(u64, Recent)>,
+    /// The last write that every replica is known to have.
+    pub confirmed: u64,
 
     pub flush_predictor: FlushPredictor,
     /// The earlier incarnations of this blade that shut down cleanly with the writes that this replica has, latest first.
@@ -80,7 +82,14 @@ pub struct Replica<P> {
 impl<P: Pages> Replica<P> {
     pub fn new(pages: P, length: u32) -> Result<Self, StoreError> {
         let clean_shutdowns = pages.clean_shutdowns()?;
-        Ok(Self { pages, length, tail: VecDeque::new(), flush_predictor: FlushPredictor::default(), clean_shutdowns })
+        Ok(Self {
+            pages,
+            length,
+            tail: VecDeque::new(),
+            confirmed: 0,
+            flush_predictor: FlushPredictor::default(),
+            clean_shutdowns,
+        })
     }
 
     /// Commits a record that the blade is shutting down cleanly. The caller must then sync, and write nothing more.
@@ -140,6 +149,7 @@ impl<P: Pages> Replica<P> {
             self.write(page, arg as usize, body, record, position)?;
             Recent::Wrote(page)
         };
+        self.confirmed = apply.confirmed.get();
         while self.tail.pop_front_if(|(seq, _)| *seq <= apply.confirmed.get()).is_some() {}
         self.tail.push_back((position.seq, recent));
         Ok(())
@@ -274,6 +284,7 @@ impl<P: Pages> Replica<P> {
     pub fn adopt(&mut self, patch: &Patch<'_>, position: Position, retry_table: &RetryTable) -> Result<(), Fault> {
         if position.seq < self.position().seq {
             self.tail.clear();
+            self.confirmed = 0;
         }
         let table_differs = *retry_table != self.retry_table()?;
         if position.seq != self.position().seq || table_differs {

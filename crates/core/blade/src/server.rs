@@ -166,6 +166,9 @@ impl<S: Store> Server<S> {
                 })
             }
             ToBlade::Tail { call, seq } => self.with(link, call.group, |copy| {
+                if seq < copy.confirmed {
+                    return say(FromBlade::Missing { call });
+                }
                 say(FromBlade::Patch { call, end: 0, next_end: 0, patch: copy.tail(seq)?.patch() })
             }),
             // Term zero means that this replica is a rebuild target. The confirmation triggers its first chunk, so it

@@ -159,7 +159,16 @@ impl Rack {
                 group.rebuild_target.map(|incarnation| self.state.part_name(incarnation.part).to_owned());
             let live =
                 present(&self.state, group).filter(|part| self.view().parts[part].state == PartState::Live).count();
-            if live == 0 {
+            let awaited = self.view().awaited_disks().take_while(|_| self.view().is_unproven(extent.group));
+            if let awaited @ [_, ..] = &self.names(awaited)[..] {
+                status.degrade_to(RegionHealth::Unavailable, || {
+                    format!(
+                        "after the controller's recovery its latest copy may be on any blade, so it waits for {}; start \
+                         each, or give it up with `fatewire drain NAME --no-wait`",
+                        awaited.join(" and ")
+                    )
+                });
+            } else if live == 0 {
                 let holders = || self.names(group.members.iter().map(|incarnation| incarnation.part)).join(" and ");
                 // A member is accepted again only once its disk is known to be current, so a wiped one never is.
                 let have_all_returned = group

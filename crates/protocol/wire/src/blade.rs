@@ -270,7 +270,7 @@ pub enum FromBlade<'a> {
     Digests { call: Call, end: u32, digests: Vec<Digest> },
     /// An `Adopt` or `Import` has been applied.
     Done { call: Call },
-    /// The blade has no replica to open.
+    /// The blade has no replica to open, or its tail does not reach back as far as was asked.
     Missing { call: Call },
     /// The room on the blade's disk, until it says otherwise. A link begins with [`Room::AMPLE`].
     Room(Room),

@@ -411,13 +411,24 @@ impl View {
         Update { version: newer.version, last_id: newer.last_id, changes: changes.collect() }
     }
 
+    /// Whether `group` is a volume's, and has begun no term since a [`LEAP`] that may have lost changes to its members.
+    pub fn is_unproven(&self, group: GroupId) -> bool {
+        let floor = || self.groups.get(&group)?.floor;
+        group.0 <= self.leapt_to && floor().is_some_and(|floor| floor.term / LEAP < self.version.0 / LEAP)
+    }
+
     /// Whether `group` is a volume's, and nothing rules out a move whose record the controller has lost, in a recovery or
-    /// by going back to a backup. A member that has not restarted does, since it still has a current copy or none.
+    /// by going back to a backup. Every blade restarts when a cluster goes back.
     pub fn may_have_moved(&self, group: GroupId) -> bool {
-        self.groups.get(&group).is_some_and(|row| match row.floor {
-            Some(floor) if floor == Position::default() => group.0 <= self.leapt_to,
-            floor => floor.is_some() && row.members.iter().all(|member| self.alive(*member).is_none()),
-        })
+        let has_served = |row: &&GroupRow| row.floor > Some(Position::default());
+        let have_restarted = |row: &GroupRow| row.members.iter().all(|member| self.alive(*member).is_none());
+        self.is_unproven(group) || self.groups.get(&group).filter(has_served).is_some_and(have_restarted)
+    }
+
+    /// The dead storage blades that the operator has not given up by draining them.
+    pub fn awaited_disks(&self) -> impl Iterator<Item = PartId> {
+        let is_awaited = |row: &PartRow| row.kind == PartKind::Storage && row.state == PartState::Dead && !row.drained;
+        self.parts.iter().filter(move |(_, row)| is_awaited(row)).map(|(id, _)| *id)
     }
 
     /// Whether the copies of `group` on blades of this kind may be freed, because it is gone for good. A group without a

@@ -112,9 +112,15 @@ fn a_move_that_the_controller_has_forgotten_leaves_no_empty_copy_in_the_place_of
             assert!(!it.rig.holds_data(it.b));
             it.rig.recover_controller(before);
             it.rig.run_for(5 * SECOND);
-            let reader = waiting_reader(it, 5);
-            assert!(it.rig.holds_data(it.c));
-            it.fault(Fault::Crash(it.b));
+            // A volume finds its current copies by itself.
+            let reader =
+                if durable { it.rig.start_task(TaskSpec::on(it.p1, &[it.region])) } else { waiting_reader(it, 5) };
+            if durable {
+                it.begin(reader, Read, 5);
+            } else {
+                assert!(it.rig.holds_data(it.c));
+                it.fault(Fault::Crash(it.b));
+            }
             it.answered(reader);
             assert!(it.rig.task_was_served(reader));
         });

@@ -1,7 +1,7 @@
 //! Finds a volume's latest copy on a blade that its row does not name.
 //!
 //! The controller may have lost the record of a move, in a recovery or by going back to a backup. A blade that the volume
-//! has left may still hold a copy that reaches the row's floor. So when all members have restarted, the other storage
+//! has left may still hold a copy that reaches the row's floor. So after a leap, or when all members have restarted, the other storage
 //! blades, the *outsiders*, are asked for their copies too.
 
 use super::Group;
@@ -9,13 +9,20 @@ use crate::mail::{Assignment, Holder};
 use fatewire_wire::view::LEAP;
 use fatewire_wire::{Incarnation, Position};
 
-const ABSENT: &str = "the controller may have lost the record of a move, so the volume waits until every dead storage \
-    blade has been started or removed";
+const ABSENT: &str = "the controller may have lost the record of a move, so the volume waits for every dead storage \
+    blade; start each, or give it up with `fatewire drain NAME --no-wait`";
 
 const UNCLEAR: &str = "the controller may have lost the record of a move, and the volume's latest copy has fewer \
     writes than another; restore the controller's log";
 
 impl Group {
+    /// Whether a leap may have forgotten that a member was dropped. Even one that has not restarted may then be stale,
+    /// because it was only cut off. See [`fatewire_wire::view::View::is_unproven`].
+    pub(super) fn is_unproven(&self) -> bool {
+        let Assignment { row, version, predates_leap, .. } = &self.assignment;
+        *predates_leap && row.floor.is_some_and(|floor| floor.term / LEAP < version.0 / LEAP)
+    }
+
     /// The blades that may have a later copy than the members, unless this switch has seen the members serve.
     pub(super) fn outsiders(&self) -> &[Option<Holder>] {
         if self.served.is_none() { &self.assignment.outsiders } else { &[] }
@@ -27,16 +34,16 @@ impl Group {
 
     /// Returns the outsiders that must take the members' place, if any, or else why that cannot be decided yet.
     ///
-    /// A log that has leapt is known to have lost entries, so every dead outsider is awaited. Otherwise one is awaited
+    /// A log that has leapt is known to have lost entries, so every dead blade is awaited. Otherwise one is awaited
     /// only if a member lacks its copy, and only while the group `is_patient`.
     pub(super) fn find_moved_copies(
         &self,
         answers: &[(Incarnation, Position)],
         is_patient: bool,
     ) -> Result<Option<Vec<Incarnation>>, &'static str> {
-        let Assignment { row, members, version, predates_leap, .. } = &self.assignment;
+        let Assignment { row, members, .. } = &self.assignment;
         let floor = row.floor.unwrap_or_default();
-        let has_leapt = *predates_leap && floor.term / LEAP < version.0 / LEAP;
+        let has_leapt = self.is_unproven();
         let own = || answers.iter().filter(|it| !self.is_outsider(it.0)).map(|it| it.1);
         // If no member can be trusted, the folders may only be under the wrong names, and must be put back.
         if !has_leapt && own().max().is_some_and(|best| best < floor) {
@@ -49,7 +56,7 @@ impl Group {
         if best.term == 0 || own().any(|it| it.term == best.term) {
             return Ok(None);
         }
-        if members.len() < row.members.len() {
+        if members.len() < row.members.len() && !has_leapt {
             return Err(ABSENT);
         }
         // A rebuild target may have taken a term that the members never did, before they went on without it.

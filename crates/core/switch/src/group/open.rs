@@ -60,7 +60,7 @@ struct Goal {
 pub struct Opening {
     pub call: Call,
     began: Time,
-    /// Whether the candidates have all restarted, or the volume is new, so that [`choose`] must pick among them.
+    /// Whether the candidates have all restarted, or the volume is new or unproven, so that [`choose`] must pick among them.
     from_disks: bool,
     candidates: Vec<Candidate>,
     /// The highest term that any candidate has reported.
@@ -99,10 +99,10 @@ impl Group {
         let link = turn.shared.blades.link(holder, turn.switch_epoch(), turn.io);
         let Assignment { row, version, predates_leap, .. } = &self.assignment;
         // A member may have given up its copy in a move that the controller has forgotten. An empty one must not take
-        // its place.
+        // its place, except in a choice that compares every blade's copy.
         let is_target = row.rebuild_target == Some(holder.incarnation) && self.serving();
         let has_restarted = self.assignment.members.contains(holder) && !row.members.contains(&holder.incarnation);
-        let may_create = !*predates_leap || is_target || has_restarted;
+        let may_create = !*predates_leap || is_target || has_restarted || self.is_unproven();
         turn.io.say(link, &ToBlade::Open { call, pages: row.pages, version: *version, may_create });
         link
     }
@@ -114,7 +114,8 @@ impl Group {
             self.phase = Phase::Committing;
             return;
         }
-        let from_disks = self.intact().next().is_none() || self.assignment.row.floor == Some(Position::default());
+        let is_new = self.assignment.row.floor == Some(Position::default());
+        let from_disks = self.intact().next().is_none() || is_new || self.is_unproven();
         let holders: Vec<_> = if from_disks {
             self.assignment.members.iter().chain(self.outsiders().iter().flatten()).collect()
         } else {
@@ -167,7 +168,9 @@ impl Group {
                 opening.candidates.retain(|it| it.incarnation != from);
             }
             (FromBlade::Missing { .. }, None) => (sender.lacks_copy, sender.owes) = (true, false),
-            (FromBlade::Patch { .. }, Some(goal)) if goal.source != Some(from) => {}
+            (FromBlade::Patch { .. } | FromBlade::Missing { .. }, Some(goal)) if goal.source != Some(from) => {}
+            // The shortest replica lacks a confirmed write, so the controller has forgotten that it was dropped.
+            (FromBlade::Missing { .. }, Some(_)) => opening.candidates[0].lacks_copy = true,
             // Copying a corrupt page from the tail would overwrite the other replicas' good page. No write in the tail
             // has been acknowledged, so the group drops the longest replica and continues without those writes.
             (FromBlade::Patch { patch, .. }, Some(_)) if !patch.corrupt.is_empty() => {
@@ -262,11 +265,11 @@ impl Group {
             }
             Ok(None) => {
                 opening.candidates.retain(|it| !self.is_outsider(it.incarnation));
-                // After a leap, the row may name a member that has since been dropped.
-                let Assignment { row, abandoned, predates_leap, .. } = &self.assignment;
+                // After a leap, the dead members that were not awaited have been given up.
+                let Assignment { row, abandoned, .. } = &self.assignment;
                 let is_survivor = |it: &Candidate| it.clean_shutdown.is_some() && Some(it.position()) >= row.floor;
                 row.members.len()
-                    - if !predates_leap && opening.candidates.iter().any(is_survivor) { *abandoned } else { 0 }
+                    - if self.is_unproven() || opening.candidates.iter().any(is_survivor) { *abandoned } else { 0 }
             }
             Err(reason) => {
                 if turn.now < patience_ends {

@@ -56,6 +56,7 @@ impl Groups {
         let blades = view.parts.iter().take_while(|_| view.may_have_moved(id));
         let is_outsider = |part: &PartId| row.members.iter().all(|member| member.part != *part);
         let outsiders = blades.filter(|(part, it)| it.kind == PartKind::Storage && is_outsider(part));
+        let absent = (view.may_have_moved(id) && view.awaited_disks().next().is_some()).then_some(None);
         let is_abandoned =
             |part| view.incarnation(part).is_none() && view.parts.get(&part).is_some_and(|it| it.drained);
         Assignment {
@@ -66,7 +67,7 @@ impl Groups {
             rebuild_target: row.rebuild_target.and_then(|rebuild_target| {
                 holder(rebuild_target.part).filter(|holder| holder.incarnation == rebuild_target)
             }),
-            outsiders: outsiders.map(|(part, _)| holder(*part)).collect(),
+            outsiders: outsiders.filter_map(|(part, _)| holder(*part)).map(Some).chain(absent).collect(),
             inherited: self.inherited,
             abandoned: row.members.iter().filter(|member| is_abandoned(member.part)).count(),
             wants_writers: self.unheard.contains_key(&id),
