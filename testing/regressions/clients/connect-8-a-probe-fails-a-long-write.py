@@ -3,7 +3,6 @@
 Another client merely asks for the export's size and disconnects, and the write gets EIO. CONTROL=1 does not ask.
 Needs python3-libnbd."""
 
-# expected to fail: a command that is over 30 s old fails if it meets the barrier for an instant
 
 import sys
 import threading

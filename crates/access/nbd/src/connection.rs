@@ -61,6 +61,8 @@ pub struct Connection {
     /// When a reply last went out, or the input ended if that is later.
     sent_at: Time,
     suspected_until: Option<Time>,
+    /// When the barrier first stopped a write, if it has let none through since.
+    barred_since: Option<Time>,
     /// Whether the client has given its commands up. This is known once its input has ended.
     is_abandoned: Option<bool>,
     /// The switch's word that the task has failed. The control page lacks it while the processor blade is stalled.
@@ -77,6 +79,7 @@ struct Submitter<'a> {
     standing: Option<Standing>,
     submitted: usize,
     is_barred: bool,
+    barred_since: Option<Time>,
 }
 
 impl Pages for Submitter<'_> {
@@ -88,12 +91,14 @@ impl Pages for Submitter<'_> {
             let standing = self.standing.get_or_insert_with(|| self.server.barrier.standing(self.entry));
             // After a hang-up, the next turn reads the rest of the input, which tells whether to go on.
             if !standing.may_write || standing.has_hung_up && self.is_abandoned.is_none() {
-                if self.server.deadline.is_some_and(|deadline| now().since(arrived) >= deadline) {
+                let since = arrived.max(*self.barred_since.get_or_insert_with(now));
+                if self.server.deadline.is_some_and(|deadline| now().since(since) >= deadline) {
                     return Err(Error::TimedOut("the writes of a closed or stalled connection must end first".into()));
                 }
                 self.is_barred = true;
                 return Err(Error::Full);
             }
+            self.barred_since = None;
         }
         let token = (self.index as u64) << 48 | u64::from(tag.job) << 32 | u64::from(tag.at);
         self.port.submit_queued(arrived, token, mapping, op).map(|()| self.submitted += 1)
@@ -122,6 +127,7 @@ impl Connection {
             answered_at: now,
             sent_at: now,
             suspected_until: None,
+            barred_since: None,
             is_abandoned: None,
             fence: None,
         }
@@ -181,8 +187,17 @@ impl Connection {
         if self.unanswered == 0 {
             self.answered_at = time;
         }
-        let mut pages =
-            Submitter { server, port, entry, index, is_abandoned, standing, submitted: 0, is_barred: false };
+        let mut pages = Submitter {
+            server,
+            port,
+            entry,
+            index,
+            is_abandoned,
+            standing,
+            submitted: 0,
+            is_barred: false,
+            barred_since: self.barred_since,
+        };
         loop {
             self.session.advance(server.catalog, &mut pages);
             self.unanswered += std::mem::take(&mut pages.submitted);
@@ -190,6 +205,7 @@ impl Connection {
                 break;
             }
         }
+        self.barred_since = pages.barred_since;
         let mut next = if pages.is_barred { time + BARRIER_POLL } else { Time::NEVER };
         if let Some(export) = self.session.export().filter(|_| !self.entry.has_chosen()) {
             self.entry = self.entry.choosing(server.catalog, export);
