@@ -68,6 +68,9 @@ pub enum Error {
          begin a new log, which knows no volumes"
     )]
     OnlyLog(PathBuf, DiskError),
+    /// A later release wrote the log. It is sound, so it must not be replaced.
+    #[error("a later release wrote {0:?} ({1}); run that release, or restore a backup of the whole cluster")]
+    Newer(PathBuf, DiskError),
     /// The log was written under other settings, and would replay differently under these.
     #[error("{0:?} was written under another topology: {1}; start this host from that topology, in a new folder")]
     Settings(PathBuf, charter::Difference),

@@ -61,6 +61,7 @@ impl Replica {
         let path = config.data_dir(part).join(LOG_FILE);
         let unusable = |cause| match cause {
             DiskError::Settings(difference) => Error::Settings(path.clone(), difference),
+            cause @ DiskError::Format(_) => Error::Newer(path.clone(), cause),
             cause if config.controllers().len() == 1 => Error::OnlyLog(path.clone(), cause),
             cause => Error::Log { path: path.clone(), cause, name: part.name.clone() },
         };

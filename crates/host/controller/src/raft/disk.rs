@@ -17,7 +17,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// The version of the stored records. Raise it whenever a record's layout changes, including that of a command. A
 /// snapshot has its own format number.
-const FORMAT_VERSION: u64 = 2;
+const FORMAT_VERSION: u64 = 3;
 
 /// The log is read once, at start, so the cache only has to hold the tree's upper pages.
 const CACHE_BYTES: usize = 8 << 20;
@@ -117,6 +117,8 @@ impl Disk {
             [format, _] if format > FORMAT_VERSION => return Err(DiskError::Format(format)),
             [_, stored] if stored != replicas => return Err(DiskError::Replicas(stored)),
             [1, _] => convert_format_1(&database)?,
+            // Format 3 only adds kinds of entry, which an earlier release would take for damage.
+            [2, _] => set_format(&database, FORMAT_VERSION)?,
             _ => {}
         }
         if let Some(difference) = stamp_settings(&database, charter)? {
@@ -197,6 +199,12 @@ fn stamp(database: &Database, fields: [(&str, u64); 2]) -> Result<[u64; 2], redb
     Ok(stored)
 }
 
+fn set_format(database: &Database, format: u64) -> Result<(), redb::Error> {
+    let transaction = database.begin_write()?;
+    transaction.open_table(HEADER)?.insert("format", format)?;
+    Ok(transaction.commit()?)
+}
+
 /// Stores the charter's settings unless the file has some already, and returns the first that differs.
 fn stamp_settings(database: &Database, charter: &Charter) -> Result<Option<Difference>, redb::Error> {
     let transaction = database.begin_write()?;
@@ -270,4 +278,24 @@ fn commit(database: &Database, batch: &[Write]) -> Result<(), redb::Error> {
     }
     drop(table);
     Ok(transaction.commit()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_opened_log_has_this_format_and_a_later_one_is_refused() {
+        let dir = tempfile::TempDir::new().unwrap();
+        let open = |format: u64| {
+            let path = dir.path().join(format.to_string());
+            set_format(&Database::create(&path).unwrap(), format).unwrap();
+            Disk::open(&path, &Charter::sample(3))
+        };
+        for earlier in [1, 2] {
+            let disk = open(earlier).unwrap();
+            assert_eq!(stamp(&disk.database, [("format", 0), ("replicas", 0)]).unwrap(), [3, 3]);
+        }
+        assert!(matches!(open(4), Err(DiskError::Format(4))));
+    }
 }
