@@ -130,9 +130,9 @@ impl<'g> Regions<'g> {
         if self.durable { status.volumes } else { status.regions }
     }
 
-    fn find(&mut self, racks: &[RackId], name: &str) -> anyhow::Result<Vec<RegionStatus>> {
-        let (status, tenant) = (self.session.client.status(racks, false)?, self.session.tenant());
-        Ok(self.listed(status).into_iter().filter(|found| found.name == name && found.tenant == tenant).collect())
+    fn named(&self, status: Status, name: &str) -> Vec<RegionStatus> {
+        let tenant = self.session.tenant();
+        self.listed(status).into_iter().filter(|found| found.name == name && found.tenant == tenant).collect()
     }
 
     /// The rack that a name means: the only one that has it, or else the usual one.
@@ -141,9 +141,14 @@ impl<'g> Regions<'g> {
         if let [only] = racks[..] {
             return Ok(only);
         }
-        match &self.find(&racks, name)?[..] {
-            [only] => Ok(only.rack),
-            _ => Ok(self.session.config.rack(self.global.rack)?),
+        let (usual, status) = (self.session.config.rack(self.global.rack)?, self.session.client.status(&racks, false)?);
+        let stale = status.racks.iter().find_map(|it| Some((it.rack, it.stale.clone()?)));
+        match (&self.named(status, name)[..], stale) {
+            ([only], Some((rack, why))) if only.rack != usual => {
+                bail!("cannot tell which rack's {name} is meant, as rack {rack} is stale ({why}); add --rack")
+            }
+            ([only], _) => Ok(only.rack),
+            _ => Ok(usual),
         }
     }
 
@@ -156,7 +161,7 @@ impl<'g> Regions<'g> {
         let new = NewRegion { name: self.full_name(&name), class, bytes, durable: self.durable, on, spread };
         self.session.commit(rack, Command::Create(new))?;
         // It exists now, even if the controller is gone before it can say where.
-        match self.find(&[rack], &name).ok().and_then(|mut found| found.pop()) {
+        match self.session.client.status(&[rack], false).ok().and_then(|status| self.named(status, &name).pop()) {
             Some(made) => self.global.print(&made, || {
                 let (size, blades) = (show_size(made.bytes), some_of(&made.blades, 4));
                 let note = made.cause.as_ref().map_or_else(String::new, |cause| format!("; {cause}"));
