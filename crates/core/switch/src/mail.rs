@@ -4,7 +4,7 @@ use crate::group::Served;
 use crate::pipeline::batch::Batch;
 use fatewire_wire::domain::Touch;
 use fatewire_wire::page::{Reply, Request};
-use fatewire_wire::switch::{Counters, MappingWatermark, Scrubbed};
+use fatewire_wire::switch::{Counters, MappingWatermark, Scrubbed, Stall};
 use fatewire_wire::view::GroupRow;
 use fatewire_wire::{
     Boot, Endpoint, Epoch, GroupId, Incarnation, LinkId, MapId, PartId, PipelineId, PortId, Position, Time, Version,
@@ -157,6 +157,6 @@ pub(crate) struct Report {
     pub turned_away: Vec<(Incarnation, Duration)>,
     /// When each blade last sent this pipeline anything.
     pub heard: Vec<(Incarnation, Time)>,
-    pub stalled: Vec<(GroupId, String)>,
+    pub stalled: Vec<Stall>,
     pub rebuilding: Vec<(GroupId, u32)>,
 }

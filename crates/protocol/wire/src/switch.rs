@@ -158,6 +158,17 @@ pub enum Answer {
     NotActive,
 }
 
+/// A mirror group whose requests have been waiting.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stall {
+    /// The group.
+    pub group: GroupId,
+    /// What it waits for.
+    pub reason: String,
+    /// Whether the group is open, and has waited no longer than a slow disk or link would explain.
+    pub is_brief: bool,
+}
+
 /// A switch's current state and statistics, which the controller's rows do not contain.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Health {
@@ -171,8 +182,8 @@ pub struct Health {
     pub suspects: Vec<PartId>,
     /// Tasks that are held.
     pub held: Vec<TaskId>,
-    /// The groups whose requests have been waiting, each with the reason.
-    pub stalled: Vec<(GroupId, String)>,
+    /// The groups whose requests have been waiting.
+    pub stalled: Vec<Stall>,
     /// The groups being rebuilt, each with the number of its extent's pages that are done.
     pub rebuilding: Vec<(GroupId, u32)>,
     /// The number of table entries that the switch has changed so far.

@@ -229,7 +229,7 @@ pub struct TaskStatus {
 pub enum RegionHealth {
     /// Every page has all its copies, on as many hosts as possible.
     Healthy,
-    /// A copy is missing, suspect or still being built, or copies share a host.
+    /// A copy is missing, suspect, slow or still being built, or copies share a host.
     Degraded,
     /// No copy of some page can be reached now.
     Unavailable,
@@ -386,7 +386,7 @@ impl Status {
             }
             _ => "no switch is serving".to_owned(),
         };
-        let stalled: BTreeMap<_, _> = health.stalled.iter().map(|(group, why)| (*group, why)).collect();
+        let stalled: BTreeMap<_, _> = health.stalled.iter().map(|stall| (stall.group, stall)).collect();
         let rebuilt: BTreeMap<_, _> = health.rebuilding.iter().copied().collect();
         let private = self.tasks.iter_mut().filter_map(|task| task.private.as_mut());
         for region in self.regions.iter_mut().chain(&mut self.volumes).chain(private) {
@@ -401,8 +401,9 @@ impl Status {
                     let all = quiet.len() == extent.blades.len();
                     let state = if all { RegionHealth::Unavailable } else { RegionHealth::Degraded };
                     region.degrade_to(state, || format!("{blade} is not answering"));
-                } else if let Some(why) = stalled.get(&extent.group) {
-                    region.degrade_to(RegionHealth::Unavailable, || (*why).clone());
+                } else if let Some(stall) = stalled.get(&extent.group) {
+                    let state = if stall.is_brief { RegionHealth::Degraded } else { RegionHealth::Unavailable };
+                    region.degrade_to(state, || stall.reason.clone());
                 }
             }
             region.extents = extents;

@@ -36,12 +36,16 @@ use crate::pipeline::{Parked, ROUNDS_PER_WAIT_REASON, Turn};
 use fatewire_wire::blade::{FromBlade, ToBlade};
 use fatewire_wire::page::Status;
 use fatewire_wire::retry_table::RetryTable;
+use fatewire_wire::switch::Stall;
 use fatewire_wire::{Epoch, GroupId, Incarnation, Io, LinkId, MapId, PartId, Position, TenantId, Time, Version};
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 const REOPEN_DELAY_MIN: Duration = Duration::from_millis(1);
 const REOPEN_DELAY_MAX: Duration = Duration::from_millis(250);
+
+/// An open group counts as slow, and not as unavailable, for this many rounds without progress. That is five seconds.
+const BRIEF_STALL_ROUNDS: u32 = 20;
 
 /// A retry table is swept for ended tasks once it has this many entries, and again whenever it has doubled.
 const RETRY_TABLE_SWEEP_MIN: usize = 64;
@@ -381,7 +385,8 @@ impl Group {
                     turn.answer(caller, Status::Waiting, reason.as_bytes());
                 }
             }
-            report.stalled.push((self.id, reason));
+            let is_brief = self.serving() && self.new_term.is_none() && self.stalled_rounds <= BRIEF_STALL_ROUNDS;
+            report.stalled.push(Stall { group: self.id, reason, is_brief });
         }
         self.watch_scrub(turn);
         self.sweep_bases();

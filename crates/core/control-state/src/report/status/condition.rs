@@ -33,10 +33,12 @@ impl Status {
         // The controller replicas serve every rack, but are listed only under the first one.
         let parts = || self.parts.iter().filter(|part| part.rack == rack.rack || part.kind == PartKind::Controller);
         let regions = self.regions.iter().chain(&self.volumes).filter(|region| region.rack == rack.rack);
-        let is_broken = |state: RegionHealth| state > RegionHealth::Degraded;
+        let broken = regions.clone().filter(|it| it.state > RegionHealth::Unavailable).count() as u64;
+        let unavailable = regions.filter(|it| it.state == RegionHealth::Unavailable).count() as u64;
         let counts = [
             (Severity::Degraded, "parts not live", parts().filter(|it| it.state != PartHealth::Live).count() as u64),
-            (Severity::Failing, "regions broken", regions.filter(|it| is_broken(it.state)).count() as u64),
+            (Severity::Failing, "regions broken", broken),
+            (Severity::Failing, "regions unavailable", unavailable),
             (Severity::Failing, "detached tasks not running", rack.services_down.len() as u64),
             (Severity::Failing, "mirror groups whose requests wait", rack.stalled_groups),
             (Severity::Degraded, "mirror groups short of a copy", rack.degraded_groups - rack.colocated_groups),
