@@ -4,7 +4,7 @@ use super::spare;
 use crate::cli::Global;
 use crate::tasks::stop::Timeout;
 use anyhow::ensure;
-use fatewire_cluster::stop::stop_within;
+use fatewire_cluster::{lock, stop::stop_within};
 use fatewire_config::Folder;
 
 /// Stop this host's parts and their tasks, and keep volumes
@@ -19,7 +19,7 @@ use fatewire_config::Folder;
 pub struct Args {
     #[command(flatten)]
     limit: Timeout,
-    /// Stop the parts even if tasks on other hosts need them
+    /// Stop the parts even if tasks on other hosts need them, or a `restart` is at work
     #[arg(long)]
     force: bool,
 }
@@ -27,6 +27,9 @@ pub struct Args {
 pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     ensure!(global.rack.is_none(), "`down` stops every rack's parts on this host, so it takes no --rack");
     let folder = Folder::at(&global.dir)?;
+    // A `restart` that lost its controller would leave its part drained.
+    let must_wait = !args.force && !lock::names(&folder)?.is_empty();
+    let _maintenance = must_wait.then(|| super::lock_maintenance(&folder)).transpose()?;
     let may_go_on = || if args.force { Ok(()) } else { spare::check_host(global) };
     let outcome = stop_within(&folder, args.limit.timeout, may_go_on)?;
     let stopped = outcome.parts;

@@ -107,7 +107,7 @@ fn replace_process(
     let unsynced = Vec::from_iter(is_unsynced.then(|| part.name.clone()));
     let idle = lock::holder(&config.folder, &part.name)?.is_none().then_some(part);
     let started = super::foreground::start(config, idle.as_slice(), folder_lock);
-    process::Stopped { unsynced, ..Default::default() }.check().and(started)?;
+    process::Stopped { unsynced, unfinished: stopped.unfinished, ..Default::default() }.check().and(started)?;
     match ready::wait(ready::TIMEOUT, || ready::serving(config, &[part]))? {
         None => Ok(()),
         Some(unmet) => bail!("{} was started again, but {unmet}; `fatewire status` shows why", part.name),
@@ -126,7 +126,13 @@ fn restart_gently(global: &Global, session: &mut Session, part: &Part, stops: &m
     let handed_over = if live { hand_over(global, session, part) } else { Ok(()) };
     let restarted =
         handed_over.and_then(|()| replace_process(&config, part, stops, || spare::check(global, session, part)));
-    restarted.and(if undrain { parts::undrain_part(session, name) } else { Ok(()) })?;
+    if undrain && let Err(refusal) = parts::undrain_part(session, name) {
+        bail!(
+            "{:#}; {name} may still be drained, so run `fatewire undrain {name}`",
+            restarted.err().unwrap_or(refusal)
+        );
+    }
+    restarted?;
     await_rebuilds(session, part, degraded_groups(&before)).map(drop)
 }
 

@@ -170,11 +170,16 @@ pub fn wait_if_exiting(pid: Pid) {
 /// Whether the kernel is tearing the process down, which may wait for its disk or take seconds to free its memory.
 fn is_exiting(pid: Pid) -> bool {
     const PF_EXITING: u64 = 4;
-    let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).unwrap_or_default();
-    // Fields are numbered as in proc(5). The name is field 2 and may contain spaces, so counting starts after it.
-    let field = |nth: usize| stat.rsplit_once(") ")?.1.split(' ').nth(nth - 3)?.parse::<u64>().ok();
+    let field = |nth| stat_field(pid, nth)?.parse::<u64>().ok();
     let (flags, pending) = (field(9).unwrap_or(0), field(31).unwrap_or(0));
     flags & PF_EXITING != 0 || pending >> (Signal::KILL.as_raw() - 1) & 1 == 1
+}
+
+/// A field of the process's `stat` file, numbered as in proc(5).
+fn stat_field(pid: Pid, nth: usize) -> Option<String> {
+    let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    // The name is field 2 and may contain spaces, so counting starts after it.
+    stat.rsplit_once(") ")?.1.split(' ').nth(nth - 3).map(str::to_owned)
 }
 
 /// The result of stopping some parts.
@@ -186,19 +191,25 @@ pub struct Stopped {
     pub killed: Killed,
     /// The storage blades that ended without a last sync.
     pub unsynced: Vec<String>,
+    /// The processor blades that ended or hung while they were stopping their tasks.
+    pub unfinished: Vec<String>,
 }
 
 impl Stopped {
-    /// Returns an error if a storage blade or a task did not end cleanly.
+    /// Returns an error if a blade or a task did not end cleanly.
     pub fn check(&self) -> anyhow::Result<()> {
-        if self.unsynced.is_empty() {
-            return self.killed.check();
-        }
-        let tasks = self.killed.check().err().map(|error| format!("; {error}")).unwrap_or_default();
-        bail!(
-            "{} stopped without a last sync, and may lack writes that were not flushed; the cause is in its log{tasks}",
-            self.unsynced.join(", ")
-        )
+        let blades = [
+            (
+                &self.unsynced,
+                "stopped without a last sync, and may lack writes that were not flushed; the cause is in its log",
+            ),
+            (&self.unfinished, "did not finish stopping its tasks, so what they had not flushed may be lost"),
+        ];
+        let blades = blades.iter().filter(|(names, _)| !names.is_empty());
+        let blades = blades.map(|(names, what)| format!("{} {what}", names.join(", ")));
+        let problems: Vec<_> = blades.chain(self.killed.check().err().map(|error| error.to_string())).collect();
+        anyhow::ensure!(problems.is_empty(), problems.join("; "));
+        Ok(())
     }
 }
 
@@ -215,7 +226,11 @@ pub fn stop_all<'a>(
     let mut running = found.collect::<anyhow::Result<Vec<_>>>()?;
     let names: Vec<_> = running.iter().map(|part| part.name).collect();
     let mut shutdowns = Shutdowns::begin(folder, &names, timeout, mounts);
+    // A paused blade may have been declared dead. It then exits as it resumes, and its tasks had failed already.
+    let mut paused = Vec::new();
     for part in running.iter().filter(|part| shutdowns.includes(part.name)) {
+        let state = lock::holder(folder, part.name)?.and_then(|pid| stat_field(pid, 3));
+        paused.extend((state.as_deref() == Some("T")).then_some(part.name));
         part.signal(Signal::CONT)?;
     }
     // Programs are stopped first. Only then does SIGTERM stop the exports and mounts, to which the programs may be
@@ -236,8 +251,10 @@ pub fn stop_all<'a>(
         let deadline = Instant::now() + wait;
         running.retain(|part| !part.ends_by(deadline));
     }
+    let Shutdowns { killed, mut unfinished, .. } = shutdowns;
+    unfinished.retain(|name| !paused.contains(&name.as_str()));
     match running.first() {
         Some(part) => bail!("{} outlived SIGKILL; it may be stuck on its disk", part.name),
-        None => Ok(Stopped { parts: names.len(), killed: shutdowns.killed, ..Stopped::default() }),
+        None => Ok(Stopped { parts: names.len(), killed, unfinished, ..Stopped::default() }),
     }
 }

@@ -15,6 +15,9 @@ use std::time::{Duration, Instant};
 /// After waiting this long, the command tells the user what it is waiting for.
 const EXPLAIN_AFTER: Duration = Duration::from_secs(2);
 
+/// A processor blade stops its programs, and then its other tasks.
+const STEPS: u8 = 2;
+
 /// The name of each task that had to be killed or could not flush, with the cause.
 #[derive(Default)]
 pub struct Killed(pub Vec<(String, String)>);
@@ -55,6 +58,9 @@ pub struct Shutdowns {
     processors: Vec<(String, PacketSocket)>,
     /// The tasks that the processor blades have reported as killed so far.
     pub killed: Killed,
+    /// The processor blades that began to stop their tasks, and then disconnected or overran their time.
+    pub unfinished: Vec<String>,
+    steps_done: u8,
 }
 
 impl Shutdowns {
@@ -70,7 +76,12 @@ impl Shutdowns {
             socket.send(order.as_ref()?, None).ok()?;
             Some((part.to_string(), socket))
         };
-        Self { processors: parts.iter().filter_map(ask).collect(), killed: Killed::default() }
+        Self {
+            processors: parts.iter().filter_map(ask).collect(),
+            killed: Killed::default(),
+            unfinished: Vec::new(),
+            steps_done: 0,
+        }
     }
 
     /// Whether `part` is a processor blade that received the shutdown request.
@@ -82,20 +93,23 @@ impl Shutdowns {
     /// exceeded the time that it announced.
     pub fn await_step(&mut self) {
         let (began, mut explained, mut buffer) = (Instant::now(), false, vec![0; PACKET_BYTES_MAX]);
+        if self.steps_done == STEPS {
+            return;
+        }
         self.processors.retain(|(name, socket)| {
-            let (mut deadline, mut timeout) = (began + END_WAIT, Duration::ZERO);
+            let (mut deadline, mut timeout, mut has_begun) = (began + END_WAIT, Duration::ZERO, self.steps_done > 0);
             loop {
                 match socket.receive(&mut buffer) {
                     Received::Packet(length, _) => match decode(&buffer[..length]) {
                         Ok(FromProcessor::Stopping(left)) => {
-                            timeout = left;
+                            (timeout, has_begun) = (left, true);
                             deadline = Instant::now() + left + PART_WAIT;
                         }
                         Ok(FromProcessor::Stopped(killed)) => {
                             self.killed.0.extend(killed);
                             return true;
                         }
-                        _ => return false,
+                        _ => break,
                     },
                     Received::Nothing if Instant::now() < deadline => {
                         if !explained && began.elapsed() >= EXPLAIN_AFTER && timeout > EXPLAIN_AFTER {
@@ -105,9 +119,12 @@ impl Shutdowns {
                         let pause = Timespec::try_from(EXPLAIN_AFTER / 4).ok();
                         let _ = poll(&mut [PollFd::new(socket, PollFlags::IN)], pause.as_ref());
                     }
-                    Received::Nothing | Received::End => return false,
+                    Received::Nothing | Received::End => break,
                 }
             }
+            self.unfinished.extend(has_begun.then(|| name.clone()));
+            false
         });
+        self.steps_done += 1;
     }
 }

@@ -82,13 +82,14 @@ pub fn stop_in_order(
         if now == 1
             && let Err(refusal) = may_go_on()
         {
-            let killed = all.killed.check().err().map(|error| format!("; {error}")).unwrap_or_default();
+            let killed = all.check().err().map(|error| format!("; {error}")).unwrap_or_default();
             anyhow::bail!("{refusal:#}{killed}");
         }
         let names = names.iter().map(String::as_str).filter(|name| wave(name) == now);
         let stopped = process::stop_all(folder, names, timeout, Mounts::Unmount)?;
         all.parts += stopped.parts;
         all.killed.0.extend(stopped.killed.0);
+        all.unfinished.extend(stopped.unfinished);
     }
     all.unsynced = running.into_iter().filter(|name| folder.unsynced_marker(name).exists()).cloned().collect();
     Ok(all)
