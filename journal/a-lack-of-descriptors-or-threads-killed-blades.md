@@ -1,4 +1,4 @@
-# A lack of descriptors or threads killed healthy blades (core-5, core-9, leases-1)
+# A lack of descriptors or threads killed healthy blades (core-5, core-9, leases-1, verdict-2, verdict-3, verdict-5, verdict-6)
 
 Found by a model tester, and fixed by a model.
 
@@ -10,8 +10,16 @@ Found by a model tester, and fixed by a model.
 A liveness link that gets no thread had the same fault, since its closing means a crash. It stays with the control lane.
 
 **What that fix broke (leases-1).** One starved part now stalled its regions for good, beside a healthy standby, mirror or spare. So a switch whose pipeline has not run for 4 s gives way to a standby whose pipelines have.
-A blade that turns page links away counts as stalled, and is declared dead only if all that it holds has a sound copy elsewhere. A dial that fails for the switch's own shortage counts against nobody.
+A blade that turns page links away is declared dead only if all that it holds has a sound copy elsewhere. A dial that fails for the switch's own shortage counts against nobody.
+
+**What that broke in turn.** At first such a blade also caused a takeover. Behind a firewall that rejects only new connections, the successor could make no link, and both copies died of silence (verdict-2).
+Starved blades made the switches take turns (verdict-5). So it causes none, and a promoted standby keeps the heartbeat links that it has.
+A blade without descriptors leaves a dial waiting, which counted as a stuck thread (verdict-3, an older bug). That count ends when the dial times out, after 5 s.
+
+A group's wait between dials restarted the count of how long it had been turned away (verdict-6), and such a gap is now counted.
+
+**Left.** Those 5 s still cause one takeover. Under a `silence` of less than 1 s, they can also cost an unmirrored region on that blade.
 
 **Cost.** Where no other part can step in, requests wait for as long as the shortage lasts. The switch keeps no descriptors back for its own dials.
 
-**Tests.** `a_blade_is_not_stuck_while_no_link_to_it_can_be_made` in the switch, `lane_start` in the network crate, and the scripts `core-5`, `core-9` and `leases-1`.
+**Tests.** `a_blade_is_not_stuck_while_no_link_to_it_can_be_made` in the switch, `lane_start` in the network crate, and the scripts `core-5`, `core-9`, `leases-1` and the four `verdict` ones.

@@ -1,4 +1,4 @@
-# Stalled page links killed both copies (core-6, leases-4)
+# Stalled page links killed both copies (core-6, leases-4, verdict-4)
 
 Found by a model tester, and fixed by a model.
 
@@ -13,10 +13,11 @@ Heartbeats as large as a page were rejected: they would find a wrong MTU, but no
 
 **With the standby drained (leases-4).** At first it ignored the stall, since it would have handed back at once, and so both copies still died. It now takes over, also from a switch without a majority,
 and its renewals say that it stands in. It hands back only when it is drained anew, because no probe tells the other switch that its fault is gone.
+That made `restart` wait in vain (verdict-4), so `drain` undrains such a switch first.
 A report of slowness could also hide one of a stall or a cut, and now comes after them.
 
 **Storage.** The takeover first came after 4 silences for every blade, so a 6 s stall of both disks replaced a healthy switch. It now comes one silence before the blade's own limit.
 
 **Left.** There is no takeover if the standby misses a part that the active switch hears: the two would take turns for ever. The last copy then has only its grace.
 
-**Tests.** The scenarios in `takeovers` that name a stall or a drained standby, and both scripts.
+**Tests.** The scenarios in `takeovers` that name a stall or a drained standby, and the three scripts.

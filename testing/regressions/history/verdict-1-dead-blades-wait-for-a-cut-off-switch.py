@@ -5,7 +5,6 @@ The blades reach the controller and the standby, so a takeover would bring their
 when the active switch answers them, and nobody takes over for a dead blade. CONTROL=1 heals the whole cut. Needs root.
 """
 
-# expected to fail: a dead blade waits for the active switch alone, so the standby never takes over for it
 
 from corelib import *
 

@@ -6,7 +6,6 @@ links, but closes those when it is promoted, and then declares both blades dead.
 region would wait. CONTROL=1 sets no rule. Needs root.
 """
 
-# expected to fail: the standby takes over on the evidence of links that it closes and cannot make again
 
 from corelib import *
 

@@ -6,7 +6,6 @@ the successor gets no link at all, and both blades are declared dead. The manual
 costs data. CONTROL=1 sets no limit.
 """
 
-# expected to fail: a link that a blade cannot accept counts as a stall, and the takeover gives up the links that work
 
 import resource
 

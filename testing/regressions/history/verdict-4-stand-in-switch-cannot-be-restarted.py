@@ -5,7 +5,6 @@ So does `restart --all`. The command drains the switch, which changes nothing si
 that stands in hands back only when it is undrained and drained again. CONTROL=1 makes no cut.
 """
 
-# expected to fail: a new order to drain does not end a switch's standing in
 
 from corelib import *
 

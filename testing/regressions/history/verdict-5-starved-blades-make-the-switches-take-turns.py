@@ -5,7 +5,6 @@ A successor that meets the same stall must not ask for another takeover, but doe
 stall has never ended. CONTROL=1 sets no limit. Needs root.
 """
 
-# expected to fail: a successor takes the stall that it inherited for a new one
 
 from corelib import *
 

@@ -5,7 +5,6 @@ The manual has that blade declared dead after 20 s, but the switch's count of th
 CONTROL=1 sets no limit. Needs root.
 """
 
-# expected to fail: a group's wait before it reopens ends the count of how long a blade has turned links away
 
 from corelib import *
 

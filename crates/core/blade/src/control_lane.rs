@@ -36,6 +36,8 @@ impl<S: Store> ControlLane<S> {
             return Ok(());
         };
         match decode(frame)? {
+            // A standby keeps its link when it is promoted.
+            ToBlade::Claim { .. } => *claimed = Some(self.blade.claim(frame)?),
             ToBlade::Ping => io.say(link, &FromBlade::Pong),
             ToBlade::LivenessLink => {
                 self.links.remove(&link);

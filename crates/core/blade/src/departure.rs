@@ -1,11 +1,12 @@
 //! Decides when a blade that has been declared dead restarts.
 //!
 //! The controller places replicas on each new incarnation, and an unreachable one stalls their writers until it is
-//! declared dead. So the blade first waits until it can reach the active switch.
+//! declared dead. So the blade first waits until it can reach a switch. If that is only the standby, a takeover may
+//! follow.
 
 use crate::Mail;
 use fatewire_wire::switch::{Question, ToSwitch};
-use fatewire_wire::view::View;
+use fatewire_wire::view::{PartKind, PartState, View};
 use fatewire_wire::{Event, Io, Lane, LinkId, Time};
 use std::time::Duration;
 
@@ -14,7 +15,7 @@ const UNREACHED_DELAY: Duration = Duration::from_secs(5);
 
 /// How often the blade dials. Earlier dials stay open until they fail, so a slow link needs no longer interval.
 const DIAL_INTERVAL: Duration = Duration::from_millis(250);
-const DIALS_MAX: usize = 32;
+const DIALS_MAX: usize = 64;
 
 pub struct Departure {
     dial_at: Time,
@@ -38,13 +39,16 @@ impl Departure {
     /// Returns the time at which to call again, or `None` when the blade is to restart.
     pub fn tick(&mut self, now: Time, view: &View, io: &mut impl Io<Mail>) -> Option<Time> {
         if self.dial_at <= now {
-            let (_, switch) = view.active_switch()?;
-            if self.links.len() == DIALS_MAX {
-                io.close(self.links.remove(0));
+            view.active_switch()?;
+            for switch in view.parts.values().filter(|row| row.kind == PartKind::Switch && row.state != PartState::Dead)
+            {
+                if self.links.len() == DIALS_MAX {
+                    io.close(self.links.remove(0));
+                }
+                let link = io.dial(&switch.endpoint(Lane::Control));
+                io.say(link, &ToSwitch::Ask(Question::Health));
+                self.links.push(link);
             }
-            let link = io.dial(&switch.endpoint(Lane::Control));
-            io.say(link, &ToSwitch::Ask(Question::Health));
-            self.links.push(link);
             self.dial_at = now + DIAL_INTERVAL;
         }
         (!self.is_answered).then_some(self.dial_at)

@@ -124,6 +124,16 @@ pub fn drain_part(session: &mut Session, part: &str, wait: bool) -> anyhow::Resu
         let before = if wait { session.current(rack, false).ok() } else { None };
         let holder = before.iter().flat_map(|it| &it.parts).find(|it| it.name == part && it.groups > 0);
         let epoch = holder.filter(|it| it.state != PartHealth::Dead).map(|it| it.epoch);
+        // A drained switch that stands in for the other one hands back only when it is drained anew.
+        let has_role = |role, drained| {
+            before
+                .iter()
+                .flat_map(|it| &it.parts)
+                .find(|it| it.role == Some(role) && it.drained == drained && it.state == PartHealth::Live)
+        };
+        if has_role(Role::Active, true).is_some_and(|it| it.name == part) && has_role(Role::Standby, false).is_some() {
+            session.commit(rack, Command::Undrain(part.to_owned()))?;
+        }
         session.commit(rack, Command::Drain(part.to_owned()))?;
         if wait {
             wait_on(session, rack, |status| {

@@ -7,11 +7,15 @@ use fatewire_wire::blade::{Room, ToBlade};
 use fatewire_wire::{Closure, Incarnation, Io, LinkId, PartId, SwitchEpoch, Time};
 use std::collections::{BTreeMap, BTreeSet};
 
+/// A group that has lost its link uses no blade while it waits to dial again, which takes at most this many rounds.
+const ROUNDS_BETWEEN_DIALS: u32 = 2;
+
 #[derive(Default)]
 struct Blade {
     link: Option<LinkId>,
     /// Whether a group has used the blade, or waited for it, since the last round.
     used: bool,
+    idle_rounds: u32,
     /// The number of rounds for which the blade has sent nothing since a ping. Rounds are counted in place of time, so
     /// that a stall of this thread does not count against the blade.
     unanswered: Option<u32>,
@@ -106,11 +110,15 @@ impl Blades {
             }
         }
         for (incarnation, blade) in &mut self.blades {
-            if !std::mem::take(&mut blade.used) && (blade.unanswered.is_none() || blade.link.is_none()) {
-                (blade.unanswered, blade.turned_away) = (None, None);
+            blade.idle_rounds = if std::mem::take(&mut blade.used) { 0 } else { blade.idle_rounds.saturating_add(1) };
+            let is_idle = blade.idle_rounds > blade.turned_away.map_or(0, |_| ROUNDS_BETWEEN_DIALS);
+            if is_idle && (blade.unanswered.is_none() || blade.link.is_none()) {
+                (blade.unanswered, blade.turned_away) = (None, blade.turned_away.and(Some(0)));
                 continue;
             }
-            let rounds = blade.unanswered.map_or(0, |rounds| rounds + u32::from(blade.pinged));
+            // A blade that has no descriptor leaves each dial waiting, which is no sign that its lane is stuck.
+            let waited = blade.unanswered.filter(|_| blade.turned_away.is_none());
+            let rounds = waited.map_or(0, |rounds| rounds + u32::from(blade.pinged));
             blade.pinged = blade.link.is_some();
             blade.unanswered = Some(rounds);
             report.unanswered.push((*incarnation, ROUND * rounds));

@@ -77,7 +77,7 @@ impl ActiveRole {
         tracing::info!(switch_epoch = %epoch, "promoted");
         let view = base.uplink.view();
         base.tables.begin_switch_epoch(epoch);
-        base.watch.begin_switch_epoch(epoch, io);
+        base.watch.begin_switch_epoch(view, epoch, io);
         Self {
             epoch,
             began: now,
@@ -110,6 +110,9 @@ impl ActiveRole {
         for change in &update.changes {
             match change {
                 Change::Part(_, Some(row)) if row.kind == PartKind::Processor => self.announcer.expect(now),
+                Change::Part(part, Some(row)) if base.uplink.me().is_some_and(|me| me.part == *part) => {
+                    self.lease.stands_in &= row.drained;
+                }
                 Change::Task(id, row) => {
                     let cause = row.as_ref().and_then(condemnation);
                     lost_writes |= matches!(cause, Some(Cause::LostWrites(_)));

@@ -41,7 +41,7 @@ fn describe(now: Time, base: &Base, lease: &Lease, second_opinion: &SecondOpinio
         lease.stands_in.then(|| {
             format!(
                 "{me} is drained, but serves because the other switch could not serve pages or reach the controller; \
-                 mend that, and undrain and drain {me} to hand back"
+                 mend that, and drain {me} again to hand back"
             )
         }),
         (!missed.is_empty())

@@ -48,8 +48,8 @@ impl Stalls {
                 && self.tried_until + **wait <= clock
                 && !unheard.contains(blade)
         };
-        let waits = lane_waits.unanswered.iter().chain(&lane_waits.turned_away);
-        let stalled: Parts = waits.filter(is_stalled).map(|(blade, _)| *blade).collect();
+        // A blade that turns new links away is no reason for a takeover, which would lose the links that still work.
+        let stalled: Parts = lane_waits.unanswered.iter().filter(is_stalled).map(|(blade, _)| *blade).collect();
         if stalled != self.stalled {
             let harm = |parts: &Parts| Loss::of(parts, base, processors).harm();
             let is_harmful = !stalled.is_empty() && harm(&(&stalled | unheard)) > harm(unheard);

@@ -224,15 +224,25 @@ impl Watch {
         }
     }
 
-    /// Starts afresh, because this switch has been promoted. New links to blades present `switch_epoch`. Only the
-    /// liveness links stay, which show the blades that crashed together with the last switch.
-    pub fn begin_switch_epoch(&mut self, switch_epoch: SwitchEpoch, io: &mut impl Io<Mail>) {
+    /// Starts afresh, because this switch has been promoted, and presents `switch_epoch` to the blades.
+    ///
+    /// The liveness links stay, which show the blades that crashed together with the last switch. So do the links on
+    /// which blades answer, because a blade that can accept no new link must not seem silent.
+    pub fn begin_switch_epoch(&mut self, view: &View, switch_epoch: SwitchEpoch, io: &mut impl Io<Mail>) {
         self.switch_epoch = switch_epoch;
         self.pings_processors = false;
+        let answering: Vec<_> = self.answering(view).collect();
         for (part, mut old) in std::mem::take(&mut self.peers) {
-            old.redial.close(io);
-            self.peers
-                .insert(part, Peer { liveness_link: old.liveness_link, ..self.fresh(old.incarnation, old.heartbeat) });
+            let mut peer = Peer { liveness_link: old.liveness_link, ..self.fresh(old.incarnation, old.heartbeat) };
+            let row = &view.parts[&part];
+            match old.redial.link().filter(|_| is_blade(row) && answering.contains(&old.incarnation)) {
+                Some(link) => {
+                    io.say(link, &ToBlade::Claim { boot: row.boot, switch: switch_epoch });
+                    (peer.redial, peer.unanswered) = (old.redial, old.unanswered);
+                }
+                None => old.redial.close(io),
+            }
+            self.peers.insert(part, peer);
         }
     }
 

@@ -69,7 +69,8 @@ impl Lease {
             relay_at: now,
             switch_epoch,
             inherited: standby.timing(base),
-            stands_in: matches!(standby.last_report(), Some(Condition::Stalled | Condition::NoMajority)),
+            stands_in: base.uplink.view().active_switch().is_some_and(|(_, me)| me.drained)
+                && matches!(standby.last_report(), Some(Condition::Stalled | Condition::NoMajority)),
             setting_timing: None,
             starts_at: None,
             granted: None,
@@ -182,8 +183,7 @@ impl Lease {
         stalls: &Stalls,
         io: &mut impl Io<Mail>,
     ) -> Time {
-        let (active, me) = base.uplink.view().active_switch().expect("this switch is the active one");
-        self.stands_in &= me.drained;
+        let active = base.uplink.view().active.expect("this switch is the active one");
         let length = base.timing.switch_lease();
         if self.starts_at.is_none() && base.uplink.majority_knows(self.switch_epoch) {
             let length = lease_length::longest(active, self.inherited);
