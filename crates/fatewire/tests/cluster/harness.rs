@@ -404,16 +404,25 @@ impl Cluster {
     }
 
     fn print_logs(&self) {
-        let mut logs: Vec<_> = self.dir.join("logs").read_dir().into_iter().flatten().flatten().collect();
-        logs.sort_by_key(std::fs::DirEntry::path);
-        for log in logs {
-            let text = std::fs::read_to_string(log.path()).unwrap_or_default();
-            let tail: Vec<_> = text.lines().skip(text.lines().count().saturating_sub(12)).collect();
-            eprintln!("--- {}\n{}", log.file_name().display(), tail.join("\n"));
-        }
+        print_tails(&self.dir.join("logs"));
         for report in ["events", "status"] {
             let Ok(output) = self.command(&[report]).output() else { continue };
             eprintln!("--- {report}\n{}", String::from_utf8_lossy(&[output.stdout, output.stderr].concat()));
+        }
+    }
+}
+
+/// Prints the last lines of every file in a folder and below it.
+fn print_tails(folder: &Path) {
+    let mut logs: Vec<_> = folder.read_dir().into_iter().flatten().flatten().map(|it| it.path()).collect();
+    logs.sort();
+    for log in logs {
+        if log.is_dir() {
+            print_tails(&log);
+        } else {
+            let text = String::from_utf8_lossy(&std::fs::read(&log).unwrap_or_default()).into_owned();
+            let tail: Vec<_> = text.lines().skip(text.lines().count().saturating_sub(12)).collect();
+            eprintln!("--- {}\n{}", log.display(), tail.join("\n"));
         }
     }
 }
