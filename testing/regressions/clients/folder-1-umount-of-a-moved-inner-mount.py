@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: replacing an outer mount leaves hidden copies of the inner one in other namespaces
 # variants: MODE=slave
 """Once an outer mount has been replaced, `umount` of the inner one writes nothing, and its task keeps the volume for ever.
 

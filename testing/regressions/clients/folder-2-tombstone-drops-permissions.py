@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: a tombstone's folders do not have the owners and modes of those that they replace
 """While an outer mount is dead, any user can read an inner mount that lies in a private folder of it.
 
 CONTROL=1 leaves the outer mount alive."""

@@ -4,10 +4,13 @@ use crate::mount_table::{Mount, loop_number, mount_id};
 use crate::{Error, folder, followers};
 use fatewire_sys::mount::{Cached, copy_tree, shut_down};
 use rustix::fs::{FileType, Mode, OFlags, fstat, open, openat};
-use rustix::mount::{MountPropagationFlags, MoveMountFlags, UnmountFlags, mount_change, move_mount};
+use rustix::mount::{
+    MountPropagationFlags, MoveMountFlags, OpenTreeFlags, UnmountFlags, mount_change, move_mount, open_tree,
+};
 use std::fs::File;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::fs::{MetadataExt, chown};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -93,6 +96,23 @@ impl MountPoint {
         self.holds_dead
     }
 
+    /// Makes in `mount` the folders that lead to the mounts inside this one, with the same owners and modes.
+    pub(crate) fn copy_folders(&self, mount: &OwnedFd) -> Result<(), Error> {
+        for inner in self.mounts_inside()? {
+            for path in inner.path.ancestors().skip(1).take_while(|it| it.starts_with(&self.path)) {
+                let open = |top| folder::open_entry_below(top, &self.path, path, Some(FileType::Directory));
+                let (old, new) = (open(&self.folder)?, open(mount)?);
+                let copy = || {
+                    let old = std::fs::metadata(path_of(&old))?;
+                    chown(path_of(&new), Some(old.uid()), Some(old.gid()))?;
+                    std::fs::set_permissions(path_of(&new), old.permissions())
+                };
+                copy().map_err(|error| Error::Carry(inner.path.clone(), error))?;
+            }
+        }
+        Ok(())
+    }
+
     /// Attaches a mount. It goes under a dead one, which is then unmounted, so that the folder is never uncovered.
     /// `seal` is called before that, once the places for the mounts inside have been made.
     pub(crate) fn cover(self, mount: &OwnedFd, seal: impl FnOnce() -> Result<(), Error>) -> Result<(), Error> {
@@ -119,12 +139,18 @@ impl MountPoint {
         let inside = self.mounts_inside()?.into_iter().map(|it| Inner::open(self, mount, it.path));
         let inside = inside.collect::<Result<Vec<_>, _>>()?;
         seal()?;
+        // No mount can be moved out of a shared one. So the dead one leaves its peer group, in which a copy stays.
+        let copy = OpenTreeFlags::AT_EMPTY_PATH | OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC;
+        let peer = (!inside.is_empty()).then(|| open_tree(&self.folder, "", copy).ok()).flatten();
         if !inside.is_empty() {
-            // Otherwise its unmount would take the inner mounts apart in other namespaces.
             mount_change(path_of(&self.folder), MountPropagationFlags::PRIVATE).map_err(failed)?;
         }
         move_mount(mount, "", &self.folder, "", BY_DESCRIPTORS | MoveMountFlags::MOVE_MOUNT_BENEATH).map_err(failed)?;
         inside.into_iter().try_for_each(Inner::carry_over)?;
+        // Back in the group, its unmount takes the old copies of the inner mounts out of other namespaces, where they would
+        // keep their file systems from being written after `umount`. The call fails if it was in no group.
+        let _ =
+            peer.map(|it| move_mount(it, "", &self.folder, "", BY_DESCRIPTORS | MoveMountFlags::MOVE_MOUNT_SET_GROUP));
         // If somebody has unmounted the dead one meanwhile, they expect a bare folder.
         detach(&self.folder).inspect_err(|_| _ = detach(mount)).map_err(failed)
     }

@@ -36,5 +36,7 @@ fn bury_at(path: &Path, dead: u64) -> Result<(), Error> {
         shut_down(root, Cached::Drop)?;
         image.set_len(0).and_then(|()| loop_device::reload(&device))
     };
-    MountPoint::open_dead(path, dead)?.cover(&mount, || seal().map_err(Error::ShutDown))
+    let place = MountPoint::open_dead(path, dead)?;
+    place.copy_folders(&mount)?;
+    place.cover(&mount, || seal().map_err(Error::ShutDown))
 }
