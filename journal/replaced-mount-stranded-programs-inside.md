@@ -6,10 +6,9 @@ Ids: connect-3, connect-3b and connect-4. A model tester found them, and a model
 
 **Cause.** The inner mounts were copied, and only if they were folders. Working folders stayed in the originals, whose tree the unmount took apart.
 
-**Fix.** The originals are moved, whether files or folders. A copy stands in for each until the dead file system has gone, so that its path never leads to a bare folder. The dead one is made private first, so that
-other namespaces keep their trees whole.
+**Fix.** The originals are moved, whether files or folders. A copy stands in for each until the dead file system has gone, so that its path never leads to a bare folder.
 
-**Cost.** Those namespaces keep the dead outer file system, and get I/O errors from it. Tasks with `--map` are given the new one.
+**Cost.** See `tombstones-and-nested-mounts.md` for other namespaces.
 **Left.** A folder that is opened in the instant between the move and the unmount lies in the copy.
 
 **Tests.** The three scripts.

@@ -3,7 +3,8 @@
 """A mount whose two processes are both killed, as by killing their control group, goes on answering reads and writes.
 
 The volume is mounted again elsewhere and a file is changed. MODE=processor kills the processor blade too.
-MODE=start does that, starts the blade again, and mounts nothing. CONTROL=1 kills the mount's main process alone."""
+MODE=start does that, starts the blade again, and mounts nothing until the folder refuses reads. The folder must then
+take the volume again. CONTROL=1 kills the mount's main process alone."""
 
 import os
 import signal
@@ -39,6 +40,8 @@ def body(rack):
     if mode == "start":
         rack.start("r0-proc0")
         refused = until(lambda: attempt(lambda: Path(f"{old}/value").read_text()) != "one", 10)
+        until(lambda: isinstance(attempt(lambda: os.listdir(old)), OSError), 10)
+        rack.mount("data", old, "second")
         return not refused, f"the killed mount refuses a read: {bool(refused)}"
     rack.mount("data", new, "second")
     with open(f"{new}/value", "w") as file:

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: the replacements of an outer and an inner mount race
 """When a processor blade dies with nested mounts, the outer folder can refuse every later mount.
 
 Or a dead file system stays under the new one, and outlasts `stop`. CONTROL=1 kills the mounts one after another."""

@@ -7,6 +7,7 @@ use rustix::fs::{FileType, Mode, OFlags, fstat, open, openat};
 use rustix::mount::{
     MountPropagationFlags, MoveMountFlags, OpenTreeFlags, UnmountFlags, mount_change, move_mount, open_tree,
 };
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
@@ -29,8 +30,9 @@ pub struct MountPoint {
     parent: OwnedFd,
     device: u64,
     holds_dead: bool,
-    /// A lock on the dead file system's device, so that a tombstone and a new mount take turns at replacing it.
-    _lock: Option<File>,
+    /// Locks on the loop devices of the dead file system and of the volumes inside it. They make the tombstones and new
+    /// mounts of all of these take turns.
+    _locks: BTreeMap<u32, File>,
 }
 
 impl MountPoint {
@@ -60,20 +62,30 @@ impl MountPoint {
     fn open_as_it_is(path: &Path) -> Result<Self, Error> {
         let failed = |error: io::Error| Error::Path(path.into(), error);
         let device_of = |folder: &OwnedFd| fstat(folder).map(|it| it.st_dev).map_err(|error| failed(error.into()));
-        let mut locked: Option<(u64, File)> = None;
+        let mut locks = BTreeMap::new();
         loop {
             let (real, folder, parent) = folder::open_with_parent(path)?;
             let parent = parent.ok_or_else(|| Error::Occupied(path.into()))?;
             let device = device_of(&folder)?;
             let holds_dead = device_of(&parent)? != device;
-            let lock = locked.take().filter(|(held, _)| *held == device).map(|(_, lock)| lock);
-            let Some(number) = loop_number(device).filter(|_| holds_dead && lock.is_none()) else {
-                return Ok(Self { path: real, folder, parent, device, holds_dead, _lock: lock });
+            let mounts = if holds_dead { Mount::list().map_err(failed)? } else { Vec::new() };
+            let inside = mounts.iter().filter(|it| it.path.starts_with(&real) && it.is_volume()).map(|it| it.device);
+            let mut wanted = inside.chain(holds_dead.then_some(device)).filter_map(loop_number);
+            let Some(number) = wanted.find(|it| !locks.contains_key(it)) else {
+                return Ok(Self { path: real, folder, parent, device, holds_dead, _locks: locks });
             };
-            let lock = File::open(fatewire_sys::loop_device::path(number)).map_err(failed)?;
-            drop(folder);
-            lock.lock().map_err(failed)?;
-            locked = Some((device, lock));
+            drop((folder, parent));
+            let lock = match File::open(fatewire_sys::loop_device::path(number)) {
+                // It is being released.
+                Err(error) if error.raw_os_error() == Some(libc::ENXIO) => continue,
+                other => other.map_err(failed)?,
+            };
+            if lock.try_lock().is_err() {
+                // Its holder may be waiting for one of these.
+                locks.clear();
+                lock.lock().map_err(failed)?;
+            }
+            locks.insert(number, lock);
         }
     }
 

@@ -9,7 +9,7 @@ use crate::format::make_in_memory;
 use crate::mount_point::MountPoint;
 use crate::mount_table::Mount;
 use fatewire_sys::loop_device;
-use fatewire_sys::mount::{Cached, shut_down};
+use fatewire_sys::mount::{Cached, device_number, shut_down};
 use std::io;
 use std::path::Path;
 
@@ -18,7 +18,9 @@ const BYTES: u64 = 2 << 20;
 /// Replaces each mount of `device` that a path leads to. One that cannot be replaced stays, and still refuses reads and
 /// writes.
 pub(crate) fn bury(device: u64) {
-    for mount in Mount::list().unwrap_or_default().iter().filter(|it| it.device == device && it.open().is_some()) {
+    // The path may lead to a copy, while an outer mount is being replaced.
+    let is_on_top = |it: &&Mount| it.device == device && device_number(&it.path).is_ok_and(|top| top == device);
+    for mount in Mount::list().unwrap_or_default().iter().filter(is_on_top) {
         let _ = bury_at(&mount.path, device);
     }
 }
