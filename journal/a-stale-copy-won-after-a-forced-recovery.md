@@ -15,6 +15,8 @@ The latest copy is not trusted if another has more writes. A rebuild target take
   all disks, restarted or not. A region has no terms, so a blade refuses to send a tail that no longer reaches back far enough, and the region waits for the stale blade's restart.
 - keep-2: `remove` of a lost blade waited for the volume, which waited for that blade, and `status` advised deleting the volume. Draining a dead blade gives it up, and `status` says so.
 
+The first fix also let the other blades create empty copies when they were asked, which the same tester saw by reading. Only members and rebuild targets create one.
+
 **Dropped.** Refusing to create an empty copy on a restarted member. That misses the case in which both members are stale, and leaves the operator no way on.
 
 **Cost.** A cold start asks every storage blade about every volume's group. After a leap, every volume waits until each dead storage blade has been started or drained.
@@ -23,7 +25,8 @@ The latest copy is not trusted if another has more writes. A rebuild target take
 
 - After a restore from a backup, the stale copy still wins if the blades with the current ones are down (controller-17, expected to fail). Waiting for every dead blade in every cold start would close that, and
   make one dead blade stop all volumes.
-- A region's cut-off blade still passes for current if its mirror has died too, since nothing is left to contradict it.
+- A region's cut-off blade still passes for current if its mirror has died too, since nothing is left to contradict it (keep-1b, expected to fail). Untried: the controller counts
+  such a region as lost unless a switch has opened all its copies since the leap.
 - A leap can also forget that a switch moved to another machine. Its old machine then passes the check that guards a move. That matters only if both machines run under
   that one name while the moved switch and its partner are cut off together. The only fix that we see is `declare-dead` for each switch after every leap, which was not built.
 

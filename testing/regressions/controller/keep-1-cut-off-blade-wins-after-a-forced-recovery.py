@@ -45,7 +45,7 @@ def test():
         # A host without power does not send again what it had sent into the cut.
         subprocess.run([*a.prefix, "ss", "--kill", "--tcp"], capture_output=True, check=False)
         if os.environ.get("MODE") != "running":
-            b.kill("b-r0-disk0")
+            b.kill(f"b-r0-{SUFFIX}")
         if CONTROL:
             c.kill(f"c-r0-{SUFFIX}")
         hosts.heal()
@@ -53,6 +53,8 @@ def test():
         until("the rack to serve", b.serving)
         wait(lambda: volume().get("state") == "healthy", 15)
         say("after:", volume()["state"], volume()["blades"], volume()["cause"])
+        if KIND == "region" and volume()["state"] == "lost":
+            return False, "the region is lost"
         got = read(connect(b.export("v", "--name", "reader")), len(NEW), seconds=10)
         say("scrub:", b.attempt("scrub"))
         if got is not None and got != NEW:

@@ -120,6 +120,11 @@ impl Rig {
         self.observer.before = self.view().clone();
     }
 
+    /// Whether the blade has a copy of any extent, even an empty one.
+    pub fn has_a_copy(&self, part: PartIndex) -> bool {
+        !self.parts[part].disk.groups().is_empty()
+    }
+
     /// Whether the blade has a copy of any extent that holds data.
     pub fn holds_data(&self, part: PartIndex) -> bool {
         let disk = &self.parts[part].disk;

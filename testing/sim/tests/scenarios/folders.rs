@@ -151,6 +151,18 @@ fn a_copy_that_the_controller_has_forgotten_beats_a_stale_member_however_late_it
 }
 
 #[test]
+fn a_blade_that_is_only_asked_for_its_copy_makes_none() {
+    play(|it| {
+        write_and_flush(it);
+        let away = [it.a, it.b].map(|blade| it.fault(Fault::Crash(blade)));
+        it.fail_over();
+        it.lift(&away[0]);
+        it.rig.run_for(5 * SECOND);
+        assert!(!it.rig.has_a_copy(it.c));
+    });
+}
+
+#[test]
 fn a_half_built_copy_under_a_member_s_name_does_not_pass_for_a_whole_one() {
     play(|it| {
         it.fault(Fault::Drain(it.b));

@@ -100,9 +100,9 @@ impl Group {
         let Assignment { row, version, predates_leap, .. } = &self.assignment;
         // A member may have given up its copy in a move that the controller has forgotten. An empty one must not take
         // its place, except in a choice that compares every blade's copy.
-        let is_target = row.rebuild_target == Some(holder.incarnation) && self.serving();
-        let has_restarted = self.assignment.members.contains(holder) && !row.members.contains(&holder.incarnation);
-        let may_create = !*predates_leap || is_target || has_restarted || self.is_unproven();
+        let is_target = self.serving();
+        let is_safe = !*predates_leap || !row.members.contains(&holder.incarnation) || self.is_unproven();
+        let may_create = is_target || (is_safe && !self.is_outsider(holder.incarnation));
         turn.io.say(link, &ToBlade::Open { call, pages: row.pages, version: *version, may_create });
         link
     }

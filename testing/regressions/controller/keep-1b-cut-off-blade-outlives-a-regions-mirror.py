@@ -1,0 +1,10 @@
+#!/usr/bin/python3
+# expected to fail: a region whose current copy died is served from a cut-off blade whose death the recovery forgot
+"""Runs keep-1 on a region, whose mirror is restarted. The region should be lost."""
+
+import os
+import runpy
+from pathlib import Path
+
+os.environ.update(KIND="region")
+runpy.run_path(str(Path(__file__).with_name("keep-1-cut-off-blade-wins-after-a-forced-recovery.py")))
