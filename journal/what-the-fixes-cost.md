@@ -24,3 +24,27 @@ The commands were `bench-tenants.py slowdown --percents 25 --repeats 1`, `bench 
 - Sequential writes to volumes look slower, by 4 to 28%. The cause is not known.
 - Not measured: the other programs, flushes of a volume with one copy, `scrub`, the end of a task in a group, and commits of a lone replica. The disk's fixes for
   a lone copy and the controller's expiry of commands came after b764d9c.
+
+## The second batch of fixes
+
+The same method and kind of machine. The first column is the code after the first batch.
+
+| What | 0ae829d | Fixed | At |
+| --- | --- | --- | --- |
+| Redis at 25% local, over native time | 5.66 · 5.13 · 5.44 | 5.26 · 5.45 · 5.32 | 305638e |
+| g++ at 25% local | 2.79 · 2.23 · 2.60 | 2.67 · 2.54 · 2.63 | 305638e |
+| `tar` of `/usr/include` under `run`, ms | 303 · 235 · 237 | 668 · 661 · 654 | 305638e |
+| `run -- true`, ms | 14.2 · 12.4 · 12.7 | 13.7 · 13.7 · 13.9 | 305638e |
+| Flushed writes a second, 64 clients | 20,841 · 27,444 · 26,407 | 16,122 · 14,825 · 17,811 | 305638e |
+| The same, one client | 2,366 · 2,376 · 2,191 | 1,179 · 1,153 · 1,358 | 305638e |
+| Sequential writes, MiB/s | 576 · 650 · 683 | 595 · 560 · 574 | 305638e |
+| Sequential reads, MiB/s | 1,027 · 1,164 · 941 | 880 · 961 · 1,162 | 305638e |
+| `bench fate` on the default rack, declaration to last notice, ms | 21.6 · 17.1 · 17.9 | 19.4 · 16.6 · 15.7 | 305638e |
+| `bench pages` on the default rack, M operations a second | 1.66 · 1.52 · 1.39 | 1.68 · 2.11 · 2.16 | 305638e |
+| `bench pages` with 32 processor blades | 8.14 · 8.81 · 8.10 | 8.29 · 8.51 · 8.92 | 55e8a7b |
+| The same, `--scattered` | 3.78 · 3.60 · 3.68 | 2.37 · 2.46 · 2.69 | 55e8a7b |
+| Its p99, ms | 2.7 · 4.8 · 3.4 | 16.1 · 16.0 · 14.8 | 55e8a7b |
+
+- Every flush is sealed with a second sync. Every write to a hot page goes to the blades, since absorbing lost one. Every `close` is traced.
+- One noisy run of a debug build had writes of 512 bytes at about half their rate.
+- Not measured: scattered pages on sockets, programs that close many sockets, services' output, cold starts with many volumes, and takeovers.

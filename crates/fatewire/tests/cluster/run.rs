@@ -131,7 +131,7 @@ fn status_shows_where_a_tasks_memory_is() {
     // So small a cap has no room for the overhead, which shows all the same.
     let task = cluster.wait_task("shown", |task| {
         let overhead = task.local.overhead_bytes;
-        task.remote_bytes >= 3 << 20 && overhead > 0 && task.local_bytes - overhead <= 5 << 18
+        task.remote_bytes >= 3 << 20 && (1..16 << 20).contains(&overhead) && task.local_bytes - overhead <= 5 << 18
     });
     let extents = &task.private.as_ref().unwrap().extents;
     let blades: std::collections::BTreeSet<_> = extents.iter().flat_map(|extent| &extent.blades).collect();

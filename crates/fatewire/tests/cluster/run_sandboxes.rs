@@ -112,8 +112,9 @@ fn a_bubblewrap_sandbox_is_held_to_its_cap_through_a_blades_death_and_a_failover
     let churn = build(&cluster, "churn", &[]);
     let mut run = Background::spawn(command.args(["--ro-bind", "/", "/", "--proc", "/proc", &churn, "16"]));
     wait_until("the first pass", || passes(&run) > 0 || !run.is_running());
-    let is_capped =
-        |task: &TaskStatus| task.remote_bytes >= 12 << 20 && task.local_bytes - task.local.overhead_bytes <= 5 << 20;
+    let is_capped = |task: &TaskStatus| {
+        task.remote_bytes >= 12 << 20 && task.local_bytes - task.local.overhead_bytes.min(16 << 20) <= 5 << 20
+    };
     cluster.kill(&cluster.wait_task("boxed", is_capped).blades[0]);
     await_pass(&mut run);
     cluster.kill(&cluster.with_role(Role::Active).name);
