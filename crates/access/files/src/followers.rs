@@ -50,7 +50,8 @@ pub(crate) fn show(mount: &OwnedFd, path: &Path, parent: &OwnedFd, covered: &Own
         let Ok(process) = pidfd_open(pid, PidfdFlags::empty()) else { continue };
         let Some(target) = stale_folder(pid, path, &parent, &covered, device) else { continue };
         let attach = |copy| in_namespace_of(process.as_fd(), || Ok(move_mount(copy, "", target, "", BY_DESCRIPTORS)?));
-        if copy_tree(mount).and_then(attach).is_err() {
+        // Neither a mount that has gone nor a folder that has been deleted is the follower's fault.
+        if attach(copy_tree(mount)?).is_err_and(|error| error.kind() != io::ErrorKind::NotFound) {
             let _ = pidfd_send_signal(process, Signal::KILL);
         }
     }

@@ -34,7 +34,7 @@ mod tasks;
 
 use fatewire_wire::command::{Command, Outcome, Refusal, Reply};
 use fatewire_wire::controller::RequestId;
-use fatewire_wire::view::{Change, LEAP, TableSizes, Update, View};
+use fatewire_wire::view::{Change, LEAP, PartKind, TableSizes, Update, View};
 use fatewire_wire::{Identity, RackId, Version};
 use index::Index;
 use outcome_cache::Request;
@@ -284,6 +284,13 @@ impl Rack {
         self.state.view.last_id += LEAP;
         self.record(Change::LeaptTo(self.state.view.last_id));
         self.state.history.skip(LEAP);
+        // A drained disk counts as given up once it is dead. One that was drained earlier may hold a latest copy.
+        if self.follows(migrate::RULES_OF_PROTOCOL_3) {
+            let disks = self.view().parts.iter().filter(|(_, row)| row.kind == PartKind::Storage && row.drained);
+            for id in disks.map(|(id, _)| *id).collect::<Vec<_>>() {
+                self.edit_part(id, |row| row.drained = false);
+            }
+        }
         self.end_switches("its tables may hold rows that the controller has lost");
         self.take_update()
     }
