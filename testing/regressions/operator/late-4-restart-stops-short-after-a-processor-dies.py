@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: restart returns at once when a processor blade did not finish stopping its tasks
 """A processor blade dies while `restart` of two blades stops its tasks. The second blade is never restarted.
 
 The manual says that `restart` finishes its work, and then exits with 1. CONTROL=1 does not kill the blade.

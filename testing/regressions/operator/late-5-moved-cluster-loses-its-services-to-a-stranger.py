@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: any cluster at a moved cluster's old path is taken for its original
 """A stopped cluster moves to another disk, and a new, unrelated cluster is made at its old path.
 
 The moved one then takes itself for a copy: `up` removes its services for good, and replaces its secret.

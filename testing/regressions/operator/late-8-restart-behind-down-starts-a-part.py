@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: a restart that has waited for `down` does not see that the cluster was stopped
 """`restart` begins while `down` waits for a program. Once `down` has succeeded, it starts its part in the stopped cluster.
 
 CONTROL=1 runs no `restart`.

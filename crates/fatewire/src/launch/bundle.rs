@@ -74,7 +74,7 @@ fn make_bundles(topology: &Topology, out: &Path) -> anyhow::Result<Vec<PathBuf>>
     Ok(paths)
 }
 
-fn same(one: &Authority, other: &Authority) -> bool {
+pub(super) fn same(one: &Authority, other: &Authority) -> bool {
     other.check_token(&one.operator().token()).is_some()
 }
 

@@ -7,6 +7,7 @@ use crate::operate::{Session, parts};
 use crate::tasks::stop::Timeout;
 use anyhow::{Context, bail, ensure};
 use fatewire_cluster::lock;
+use fatewire_cluster::stop;
 use fatewire_config::{Config, Part};
 use fatewire_control_state::status::{PartHealth, Status};
 use fatewire_wire::command::Refusal;
@@ -55,6 +56,8 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
             .sort_by_key(|part| (std::cmp::Reverse(part.kind), !mount_users::on_other_blades(&tasks, part).is_empty()));
     }
     let _maintenance = (!args.force).then(|| super::lock_maintenance(&config.folder)).transpose()?;
+    let is_down = stop::was_requested(&config.folder) && process::idle(&config)?.len() == config.local().count();
+    ensure!(!is_down, "`down` has stopped this host's parts; `fatewire up` starts them");
     let interrupted = Arc::new(AtomicBool::new(false));
     for signal in [SIGINT, SIGTERM] {
         signal_hook::flag::register_conditional_default(signal, interrupted.clone())?;
@@ -63,7 +66,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     // A lost terminal must not leave a part drained, so the restart carries on.
     signal_hook::flag::register(SIGHUP, Arc::default())?;
 
-    let mut stops = Stops { timeout: args.limit.timeout, killed: Killed::default() };
+    let mut stops = Stops { timeout: args.limit.timeout, killed: Killed::default(), unfinished: Vec::new() };
     for (done, part) in chosen.iter().enumerate() {
         ensure!(!interrupted.load(Ordering::Relaxed), "interrupted before {}", part.name);
         if args.force || lock::holder(&config.folder, &part.name)?.is_none() {
@@ -78,7 +81,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     let names: Vec<_> = chosen.iter().map(|part| part.name.as_str()).collect();
     let result = stops.killed.add_to(serde_json::json!({ "restarted": names }));
     global.print(&result, || format!("restarted {}", names.join(", ")))?;
-    stops.killed.check()
+    process::Stopped { killed: stops.killed, unfinished: stops.unfinished, ..Default::default() }.check()
 }
 
 /// The stop timeout for tasks on restarted processor blades, and the tasks that have been killed so far for exceeding
@@ -86,6 +89,8 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
 struct Stops {
     timeout: Option<Duration>,
     killed: Killed,
+    /// The processor blades that did not finish stopping their tasks.
+    unfinished: Vec<String>,
 }
 
 /// Stops the part if it runs, starts it, and waits until it has joined and its rack serves. `check` runs last before
@@ -103,11 +108,12 @@ fn replace_process(
     let is_slow = part.kind == PartKind::Processor && lock::holder(&config.folder, &part.name)?.is_some();
     let stopped = if is_slow { folder_lock.allow_starts(stop) } else { stop() }?;
     stops.killed.0.extend(stopped.killed.0);
+    stops.unfinished.extend(stopped.unfinished);
     let is_unsynced = stopped.parts > 0 && config.folder.unsynced_marker(&part.name).exists();
     let unsynced = Vec::from_iter(is_unsynced.then(|| part.name.clone()));
     let idle = lock::holder(&config.folder, &part.name)?.is_none().then_some(part);
     let started = super::foreground::start(config, idle.as_slice(), folder_lock);
-    process::Stopped { unsynced, unfinished: stopped.unfinished, ..Default::default() }.check().and(started)?;
+    process::Stopped { unsynced, ..Default::default() }.check().and(started)?;
     match ready::wait(ready::TIMEOUT, || ready::serving(config, &[part]))? {
         None => Ok(()),
         Some(unmet) => bail!("{} was started again, but {unmet}; `fatewire status` shows why", part.name),

@@ -1,7 +1,7 @@
 //! Separates a cluster's copy from an original that is still in its place. The copy's services would use the same
 //! folders, files and ports as the original's, and its log may name the addresses of the original's running parts.
 
-use super::{process, ready, shutdown::Mounts};
+use super::{bundle, process, ready, shutdown::Mounts};
 use crate::cli::complain;
 use anyhow::bail;
 use fatewire_config::{Config, Folder};
@@ -14,6 +14,17 @@ use std::time::Duration;
 
 /// The file in the folder of locks that exists until the services have been removed.
 const MARKER: &str = ".twin";
+
+/// Whether a copy's original is in its place, or a backup of it, which has the same secret.
+pub fn has_original(config: &Config) -> bool {
+    let secret = |folder: &Folder| Authority::load(&folder.authority()).ok();
+    let is_related =
+        |other: Folder| secret(&other).zip(secret(&config.folder)).is_some_and(|(a, b)| bundle::same(&a, &b));
+    config
+        .home
+        .as_ref()
+        .is_some_and(|home| home.find().is_some() || home.other_cluster(&config.folder).is_some_and(is_related))
+}
 
 /// Gives the copy a secret that the original's parts do not accept, and marks it for [`remove_services`].
 pub fn separate(folder: &Folder) -> anyhow::Result<()> {

@@ -137,7 +137,7 @@ pub fn bring_up(global: &Global, args: &Args, interrupted: &AtomicBool) -> anyho
     if !movable && !running {
         check_original_stopped(&config)?;
     }
-    if movable && config.is_copy() && config.home.as_ref().is_some_and(|home| home.has_other_cluster(&folder)) {
+    if movable && config.is_copy() && twin::has_original(&config) {
         twin::separate(&folder)?;
     }
     config.home = Some(Home::of(&folder)?);

@@ -29,10 +29,10 @@ impl Home {
         Self::of(folder).is_ok_and(|it| it.inode == self.inode && (it.device == self.device || it.path == self.path))
     }
 
-    /// Whether a cluster other than `folder` lies at this home's path: the original, or a backup that took its place.
-    pub fn has_other_cluster(&self, folder: &Folder) -> bool {
+    /// The cluster other than `folder` that lies at this home's path, if there is one.
+    pub fn other_cluster(&self, folder: &Folder) -> Option<Folder> {
         let there = Folder::at(&PathBuf::from(&self.path)).ok().filter(|it| it.description().exists());
-        there.and_then(|it| Self::of(&it).ok()).is_some_and(|it| !it.is(folder))
+        there.filter(|it| Self::of(it).is_ok_and(|home| !home.is(folder)))
     }
 
     /// The folder itself, if it is still in its place on this machine.
