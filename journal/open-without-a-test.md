@@ -38,15 +38,20 @@ Each fix's own entry has the smaller gaps that it leaves.
 - A killed thread's exit stop can be lost. By reading, that can miss a robust list in remote pages.
 - A POSIX lock that `run` inherits through `exec` is not its program's.
 - `Barrier::standing` trusts `epoll_wait` with no timeout from several threads, which older kernels may not honour. Twice a library read was served just after `unmap` had returned.
-- A tombstone copies owners and modes, and not ACLs. A volume that is mounted later above a task's `--map` path hides the map.
+- In one control run of copy-4 the copies were equal and the data came back, where the others refused the read. Nobody knows why.
+- `down` skips its check of other hosts if the status is stale or fails, as during an election.
+- A volume that is mounted later above a task's `--map` path hides the map.
 
 ## Suspected hang or needless failure
 
 - In the simulator, at about dbb6d37, seeds 1006610 and 1015110 failed a volume's tasks though nothing was lost: a new switch chose the shorter copy, which died at once. Later schedules miss it, and it is not fixed.
 - A checkpoint at 16 TiB writes about 290 MB under the store's lock, which may stall a slow disk past the detector. Reflinked copies count as allocated.
-- A black hole on storage page links gets its takeover only after 19 silences, and none if the standby misses any part. A firewall that resets only large packets may hang writes.
+- A black hole on storage page links gets its takeover only after 19 silences, and none if the standby misses any part.
 - A switch without a majority may block its own replacement by missing a part that joined and died. One that cannot receive a link's descriptors may have a healthy blade declared dead.
 - The switch keeps no descriptors back from ports. A processor's host that drops large packets, and a stuck pipeline thread, are not detected. An unreachable processor blade rejoins and dies over and over.
+- Resets of packets over 1,400 bytes from the active switch gave `EIO` after 30 s under `healthy`, once. A lane that gets stuck after its link closed may never be declared dead if it holds a last copy.
+- A refused `remove` of a live standby still bars it from joining. After an outer mount is replaced, a `--map` task in the inner one fails `getcwd`, and a `mount --rbind` of it loses its inner mounts.
+- `the_example_of_three_services_loses_exactly_its_domains` passed its 120 s once, in a debug build beside other builds and tests. Its last digest takes 11 s in release builds from before and after the latest fixes.
 - A blade that dies while no switch runs stays live for its class's whole `silence`, and may be given new regions.
 - While one processor blade is paused, about one `run --detach` in three fails, though another is live.
 - A service of another rack whose working folder lies in a tombstone fails at once, and does not wait. A `--map` task collects dead mounts and loop devices.
