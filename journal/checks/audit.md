@@ -3,7 +3,7 @@
 ## The problem
 
 `chaos`, the simulator and the cluster tests share one checker, and were written beside the rack. A misreading of a
-promise could sit in both. So a model that wrote none of Fatewire wrote `scripts/audit.py` from the promises and the
+promise could sit in both. So a model that wrote none of Fatewire wrote `testing/audit/audit.py` from the promises and the
 manual, without reading the rack's protocol code or `crates/check`.
 
 ## Choices
@@ -114,13 +114,13 @@ Each seed ran once on each kind of link, for 90 s, on 12 cores of a machine whos
 
 The two worst notices, 35.3 and 35.0 ms, were in the two runs of seed 206, which ran together. We did not find out why.
 
-`scripts/audit-hosts.py` ran on 654a966 in four network namespaces for 240 s, under 66 of the faults of `scripts/hosts-chaos.py`.
+`testing/audit/audit-hosts.py` ran on 654a966 in four network namespaces for 240 s, under 66 of the faults of `testing/hosts/hosts-chaos.py`.
 It kept every check, over 570,506 operations and 128 declarations. The worst of 68 timed notices took 3.3 ms. Another 61 came, and
 were not timed: the leader changed or was out of reach, or the export's own processor died too.
 
 ## On separate machines
 
-`scripts/audit-hosts.py` then ran on b773357, with one rack over five 4-core virtual machines. The audit's author was refused
+`testing/audit/audit-hosts.py` then ran on b773357, with one rack over five 4-core virtual machines. The audit's author was refused
 machines twice, so one of Fatewire's authors ran it, unchanged, and chose the faults. In 215 s there were two two-way and two
 one-way partitions, two pauses, two power cuts, a host that came back with nothing on its disk, and a wall clock that jumped an
 hour forward and back. It kept every check, over 549,669 operations and 19 declarations. The worst of 14 timed notices took

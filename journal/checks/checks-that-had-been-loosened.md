@@ -35,4 +35,4 @@ Direct reads on NFS (K7), overload (K20), needless deaths on volumes (K21), rese
 ## Still weak
 
 - The audit excuses a volume's tasks that die for a write in flight, and only counts those that end in doubt.
-- `scripts/guest` has 2 cores by default, and was not rerun with 4.
+- `testing/guest/guest` has 2 cores by default, and was not rerun with 4.

@@ -7,7 +7,7 @@ Each fix's own entry has the smaller gaps that it leaves, and the files named `l
 
 | Id | What happens | State |
 | --- | --- | --- |
-| K7 | A direct read on NFS can be lost, if a ring sends the descriptor | trace-12 shows the route through an outsider. Three others are closed. All were tested against a mock list of mounts, and a real test needs `scripts/guest`. |
+| K7 | A direct read on NFS can be lost, if a ring sends the descriptor | trace-12 shows the route through an outsider. Three others are closed. All were tested against a mock list of mounts, and a real test needs `testing/guest/guest`. |
 | K18 | `every_scene_plays_as_it_would_natively` once failed now and then | Not reproduced in 127 shuffled scenes. It may have been pager-1. |
 | K20, K31, K38 | Programs stood still for minutes on an overloaded host, and for seconds behind a silent blade | Not tried. Loads on four overloaded cores did not show it. |
 | K28 | A processor blade dies when it loses its core for its whole `silence` | The half about a healing partition is fixed, and tested in the simulator only. The rest cannot be told from a pause. |

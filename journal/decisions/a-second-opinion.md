@@ -2,7 +2,7 @@
 
 ## The problem
 
-Three scenes on separate machines had one cause: the active switch trusted its own view. `scripts/check-takeovers.py` plays them.
+Three scenes on separate machines had one cause: the active switch trusted its own view. `testing/hosts/check-takeovers.py` plays them.
 
 - With 50 ms of delay on what its host sent, every grant came after its lease had ended. The renewals still reached the standby
   evenly, so the standby saw a healthy switch, and nobody served.
@@ -62,7 +62,7 @@ took 6.8 s in that run, and we do not know why.
 
 ## The scenes
 
-These are the longest stalls in milliseconds from `scripts/check-takeovers.py`, once each, at 400 operations a second on cores that other
+These are the longest stalls in milliseconds from `testing/hosts/check-takeovers.py`, once each, at 400 operations a second on cores that other
 work oversubscribed five times. With no fault the same script gave 10 to 101.
 
 | The active switch's host | First release | Now |

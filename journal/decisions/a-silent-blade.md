@@ -35,7 +35,7 @@ A program evicts as fast as it faults, so reads alone do not help it.
 Two pairs of blades double the pairs whose death together ends the task, and change no single blade's domain. With two hosts of
 blades every pair spans both, so a silent host still stops a program that keeps writing.
 
-`scripts/bench-faults.py stalls cache --only 'blade silent'`, on 16 cores of a shared machine, in milliseconds:
+`testing/bench/bench-faults.py stalls cache --only 'blade silent'`, on 16 cores of a shared machine, in milliseconds:
 
 | Median and worst of three, with next to no other load | 6ad22e0 | Now |
 | --- | --- | --- |

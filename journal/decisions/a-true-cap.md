@@ -20,7 +20,7 @@ therefore covers paged memory alone. The smallest task takes about 4.7 MiB under
 ## What it gains
 
 This change alone, at 25% local and scale 0.5, in the first 8 s of one run each. The peak is the sum of `Pss_Anon`, the rings
-and the memory cgroup's kernel memory, sampled from outside as `scripts/bench-tenants.py memory` does.
+and the memory cgroup's kernel memory, sampled from outside as `testing/bench/bench-tenants.py memory` does.
 
 | Job, links | Cap, MiB | Allowed | Before | After |
 | --- | --- | --- | --- | --- |

@@ -30,7 +30,7 @@ that picks a part whenever a scroll begins on one, and it did nothing for links.
 Cutting that to the budget would fail on a full rack or a busy host. Asking all replicas always would triple the work. So the best
 one gets a head start of a third of the budget, then all are asked, and a replica is waited for beyond the budget only while it answers probes.
 
-`scripts/time-status.py BINARY`, on a loaded machine, worst of two runs after and one run before:
+`testing/bench/time-status.py BINARY`, on a loaded machine, worst of two runs after and one run before:
 
 | Paused | `status` before | after | Page before | after |
 | --- | --- | --- | --- | --- |

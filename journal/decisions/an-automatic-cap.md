@@ -54,7 +54,7 @@ for 35 s. So the first ten seconds make no debt.
 
 ## Real runs
 
-`scripts/bench-auto.py`, with a budget of 5%. Each cell is one run: the stalled share, and the memory over the best fixed cap's.
+`testing/bench/bench-auto.py`, with a budget of 5%. Each cell is one run: the stalled share, and the memory over the best fixed cap's.
 
 | Aim, and the most debt | Machine | `window` | `swell` | `zipf` |
 | --- | --- | --- | --- | --- |

@@ -41,7 +41,7 @@ has the form of a reply that old ports ignore.
 
 ## What it gives
 
-`scripts/bench-faults.py balance`: two tenants start on one pipeline, one of them as busy as it can be. One run, on an idle
+`testing/bench/bench-faults.py balance`: two tenants start on one pipeline, one of them as busy as it can be. One run, on an idle
 32-core machine. A run on 12 cores beside compilers gave 366,000 and 700,000 for the last two rows.
 
 | The second tenant | Placement | Both, operations a second | Its p50, µs | Its p99, µs |

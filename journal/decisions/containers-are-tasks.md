@@ -40,7 +40,7 @@ Evictors are orphans, so init adopts them, and only a tracer can make its `wait`
 At ab38199e, a foreground `run` of `true` took 3.6 times as long as with runc, and the target is 1.3. A trace of every call showed that the pager attached twice to runc's Go processes,
 started three evictors for them, and served their first touches.
 
-These are from `scripts/bench-containers.py`: 21 alternating runs on eight cores of an overloaded machine, where runc took 39 to 41 ms.
+These are from `testing/bench/bench-containers.py`: 21 alternating runs on eight cores of an overloaded machine, where runc took 39 to 41 ms.
 
 | Change | Milliseconds | Over runc |
 | --- | --- | --- |

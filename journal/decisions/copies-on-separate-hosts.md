@@ -4,7 +4,7 @@
 
 Placement preferred separate hosts, and nothing looked again. With two blades of a kind on each of two hosts, one
 host's reboot had every group rebuilt inside the other. The groups stayed there under `healthy`, and the next host loss
-destroyed them. `scripts/check-host-loss.py` shows it on 6ad22e0: the mirrored program is ended, and the volume answers `EIO`.
+destroyed them. `testing/hosts/check-host-loss.py` shows it on 6ad22e0: the mirrored program is ended, and the volume answers `EIO`.
 
 ## What to do while a host is away
 

@@ -17,7 +17,7 @@ A probe is one ping, which the thread that owns the links answers. That thread n
 taking 1.2 s there was no election. The leader has 40 ms for a promotion, and 240 ms for any other command. A follower that is
 asked for a pre-vote probes too, so a command need only reach one of them. Unless a majority's probes fail, the pre-vote does.
 
-`scripts/check-controller.py --only silent-with-leader` gave stalls of 245, 249, 250, 253 and 265 ms on eight cores of its own,
+`testing/hosts/check-controller.py --only silent-with-leader` gave stalls of 245, 249, 250, 253 and 265 ms on eight cores of its own,
 at 500 operations a second. On 16 cores with a load average near 190 it gave 319 to 459 ms. In one run with a probe of 56 ms,
 the election ended 9 ms after the probes, and the promotion 9 ms after that.
 

@@ -39,7 +39,7 @@ one machine, and uses the agent's `Host` type directly.
 
 ## Figures
 
-From `scripts/bench-fabric.py accuracy`, once, on 14 cores of a virtual machine. The latency is what one request at a time gains at the median.
+From `testing/bench/bench-fabric.py accuracy`, once, on 14 cores of a virtual machine. The latency is what one request at a time gains at the median.
 
 | Setting | Rings | Sockets |
 | --- | --- | --- |

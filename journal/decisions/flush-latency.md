@@ -1,7 +1,7 @@
 # Where a flush waits
 
 The target is twice qemu's quorum for flushed 4 KiB writes, at 1 and at 64 in flight. All figures here are from
-`scripts/bench-volumes` on an otherwise idle 32-core AMD EPYC virtual machine, three runs each, alternating with what they
+`testing/bench/bench-volumes` on an otherwise idle 32-core AMD EPYC virtual machine, three runs each, alternating with what they
 are compared to. Its host had other guests, and the second series lost more time to them than the first, so compare only
 within a table. Trials on our own busy machine were useless: one variant gave 10,516 and then 6,462.
 
@@ -44,7 +44,7 @@ The profile that we should have taken first explains it. The pipeline and both b
 and all three are pinned to one core, which caps an extent at about 380 MiB/s. That pinning is what makes a hop cheap.
 
 On a later machine that core was again over 90% busy, in writes and in reads, with the export's worker on it too. With
-`scripts/bench-volumes`:
+`testing/bench/bench-volumes`:
 
 | Storage lanes | Writes, MiB/s | Flushed writes a second, 1 in flight |
 | --- | --- | --- |

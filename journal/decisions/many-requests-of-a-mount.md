@@ -3,7 +3,7 @@
 **The problem.** A mount read as fast 32 deep as one deep. The targets, as shares of the host's file system with both copies on it, are 0.7 for those reads, 0.35 for `fsync` by 16 writers,
 and 0.45 for bulk writes. **All three are still missed.**
 
-The commit "Try ways to keep many of a mount's requests in flight" has the variants, behind environment variables. These are three runs each of `scripts/bench-mounts.py` on 32 idle cores under Linux 6.18.
+The commit "Try ways to keep many of a mount's requests in flight" has the variants, behind environment variables. These are three runs each of `testing/bench/bench-mounts.py` on 32 idle cores under Linux 6.18.
 
 | A second | Bulk writes, MiB | Reads, one deep | Reads, 32 deep | Writes, 32 deep | `fsync`, one | `fsync`, 16 |
 | --- | --- | --- | --- | --- | --- | --- |

@@ -44,11 +44,11 @@ scenario, such as values across a reset or a minority's refusals, stay with that
 ## Drivers and NBD clients
 
 One driver for both languages was considered and not built. The Python scenarios test the command line itself, and time their signals to milliseconds, so a
-Rust driver behind a pipe would add delay and hide what they test. Python has `scripts/driver.py`, which the scripts' own classes extend. A few benchmarks that only
+Rust driver behind a pipe would add delay and hide what they test. Python has `testing/harness/driver.py`, which the scripts' own classes extend. A few benchmarks that only
 run `up` and `down` still call the command directly.
 
 In Rust, `tests/cluster/harness.rs` is the driver for tests. `chaos` cannot use it, because it ships to users and must return errors where a test panics. It uses
 `fatewire-cluster`, as `inject` does.
 
-Likewise there is one NBD client in each language: `testing/nbd-client` and `scripts/auditor/nbd.py`. The server's session tests take their constants and request
+Likewise there is one NBD client in each language: `testing/nbd-client` and `testing/auditor/nbd.py`. The server's session tests take their constants and request
 headers from the first. They keep their own parser for options and structured replies, which no other client needs.

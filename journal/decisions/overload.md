@@ -24,7 +24,7 @@ had starved the ordinary ones.
 
 ## The scene again
 
-`scripts/check-overload.py` ran a quarter of it on each of several 8-core virtual machines, for 200 s: one audit (seed 801 or 802),
+`testing/audit/check-overload.py` ran a quarter of it on each of several 8-core virtual machines, for 200 s: one audit (seed 801 or 802),
 `chaos` with seeds 9403 and 9404, and 8 spinners with their rack. `--beside` added the simulator, a rack with 2,500 light tasks, and two racks
 of `gaps`. The test suite was left out. The machines' speeds differed, and the slow ones stalled. *Development* builds lack link-time optimisation.
 
@@ -80,7 +80,7 @@ filled the host's tunnel, but we did not measure the loss. Beside such a neighbo
 
 ## What a starved rack spent its share on
 
-`scripts/bench-starved.py --seconds 15` is the small scene. The rack's session gets 0.4 of 8 cores, and used all of that: 0.26 in its tasks and 0.15 in its lanes.
+`testing/bench/bench-starved.py --seconds 15` is the small scene. The rack's session gets 0.4 of 8 cores, and used all of that: 0.26 in its tasks and 0.15 in its lanes.
 Real-time threads took 0.13 besides. So its rate is its share over the cost of a request, and a request cost about 95 µs, mostly in the kernel's waking of cold threads.
 A task was scheduled nearly three times for each request. One of those was a timer: a port woke every 100 ms while it waited, and here every answer took longer.
 

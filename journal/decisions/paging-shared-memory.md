@@ -65,7 +65,7 @@ and waiting for a segment's id. The rules for huge pages on the host, for a dead
 
 ## What it costs
 
-`scripts/bench-postgres.py --scale 20`, with four clients and runs of 2 s, on 14 cores with the rack. The native server takes 337 MiB.
+`testing/bench/bench-postgres.py --scale 20`, with four clients and runs of 2 s, on 14 cores with the rack. The native server takes 337 MiB.
 Local memory is the kernel's count for the server's processes and the pager.
 
 | Local | MiB, of the cap | Reads a second | Slowdown | TPC-B a second | Slowdown |

@@ -44,7 +44,7 @@ turns to 0.6 ms. It is now a sixteenth.
 
 ## Result
 
-`scripts/bench-faults.py rebuild`, alternating on that machine, with a drain and a crash in each run. The last two rows use a size
+`testing/bench/bench-faults.py rebuild`, alternating on that machine, with a drain and a crash in each run. The last two rows use a size
 and a load that nothing was tuned to.
 
 | Version | Load | GiB/s | p99 before, ms | p99 during, ms | Ratio |
@@ -89,7 +89,7 @@ One drain for each figure, on 16 cores of a shared machine at 1 M operations a s
 | 32 | 0.2 µs for each request | 1.81, 1.30, 1.73 | 2.7, 138, 4.3 |
 
 A weak rest is fast until a tenant falls behind, and then never lets it catch up. So ordinary bursts, of up to 12, now cost no rest,
-and longer ones cost 1 µs for each further request, in pieces of 22. `scripts/bench-faults.py rebuild`, alternating:
+and longer ones cost 1 µs for each further request, in pieces of 22. `testing/bench/bench-faults.py rebuild`, alternating:
 
 | Pace | GiB/s | p99, ms |
 | --- | --- | --- |

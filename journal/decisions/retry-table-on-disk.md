@@ -21,7 +21,7 @@ and in each storage blade. A review of the code counted three mechanisms that st
 B was A (b97f6ac) with one more statement in the blade's `server.rs`: `visit.sync = true` beside `visit.applied = true`. That gives one group
 commit for each turn of a lane. It was measured and never committed. A version that syncs on another thread would do better, and was not built.
 
-`scripts/bench-volumes`, three alternating runs of each. The 32-core machine was shared, with a load average of 26 to 55, so only B's bulk
+`testing/bench/bench-volumes`, three alternating runs of each. The 32-core machine was shared, with a load average of 26 to 55, so only B's bulk
 writes differ by more than the noise. "Before" is f19d4a7.
 
 | | Before | A | B |
@@ -40,7 +40,7 @@ of 881 and 737. A lone flushed writer gave 329 to 4,033 a second before and 664 
 | Processor seconds for the same, two runs | 0.79; 0.75 | 1.01; 0.93 |
 | Write calls for each flushed write | 3.0 | 3.0 |
 
-That is 1.4% more bytes, and about 0.4 µs more for each page. On a quiet machine, in three alternating runs of `scripts/bench-volumes`, 6ad22e0 and 8caf0df
+That is 1.4% more bytes, and about 0.4 µs more for each page. On a quiet machine, in three alternating runs of `testing/bench/bench-volumes`, 6ad22e0 and 8caf0df
 did 25,810 (25,746–28,534) and 27,482 (23,455–27,494) flushed writes a second from 64 writers, and 2,302 (1,964–2,412) and 2,350 (2,149–2,366) from one.
 Bulk writes ran at 625 (561–671) and 589 (444–607) MiB/s.
 

@@ -32,7 +32,7 @@ runs in the address space while its mappings are read, registered and entered in
 We had feared that attaching would then fail where it could not before. A full table of descriptors is handled by lifting the
 limit. A process that has forbidden inspection under an ordinary user's `run` could not have started an evictor either.
 
-Each figure below is one run on eight quiet cores, over a native run of the same turn. `scripts/bench-tenants.py configure` runs the first job.
+Each figure below is one run on eight quiet cores, over a native run of the same turn. `testing/bench/bench-tenants.py configure` runs the first job.
 
 | | `./configure && make` | 2,400 tiny processes, eight at a time | `run -- true` |
 | --- | --- | --- | --- |

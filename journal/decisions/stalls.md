@@ -1,6 +1,6 @@
 # What a survivor waits for
 
-Figures are the longest request in milliseconds, from `scripts/bench-faults.py stalls --size 2GiB` at 2 M operations a second,
+Figures are the longest request in milliseconds, from `testing/bench/bench-faults.py stalls --size 2GiB` at 2 M operations a second,
 on 32-core virtual machines that ran nothing else. Their hosts differed from run to run.
 
 ## With no fault at all

@@ -1,6 +1,6 @@
 # The gate's fast paths
 
-When the gate became the default, it was slower than the tracer for anything that makes processes or mappings. `scripts/bench-calls.py` showed git at 4.8 times its native time,
+When the gate became the default, it was slower than the tracer for anything that makes processes or mappings. `testing/bench/bench-calls.py` showed git at 4.8 times its native time,
 short processes at 4.8 and a server with a thread for each connection at 5.4, with nothing remote. The tracer gave 3.2, 3.2 and 4.2. Each memory call waited twice, and each wait
 took four wake-ups: thread, porter, pager, porter, thread. A ptrace stop takes two.
 

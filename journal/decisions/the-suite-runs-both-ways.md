@@ -33,7 +33,7 @@ once, which saves 1,100. Three of them have since [gone back to both ways](../ch
 
 ## Real programs under faults
 
-`scripts/check-tenants.py storms` ran once, through the gate, with a quarter of each job's memory local. It kills and pauses a memory blade and the active switch,
+`testing/audit/check-tenants.py storms` ran once, through the gate, with a quarter of each job's memory local. It kills and pauses a memory blade and the active switch,
 pauses the processor blade, and pauses both switches for 12 s. Every answer was the native one.
 
 | Job | Local | Faults |
@@ -44,7 +44,7 @@ pauses the processor blade, and pauses both switches for 12 s. Every answer was 
 
 ## Linux 6.12
 
-`scripts/guest` ran twice, on a host with a load of over 100, and neither run was whole or clean. Both used the tracer, so the fall back is untested there.
+`testing/guest/guest` ran twice, on a host with a load of over 100, and neither run was whole or clean. Both used the tracer, so the fall back is untested there.
 
 - Of 15 chosen tests, 14 passed. `only_the_users_of_a_mount_die_with_it`, which is not among the guest's usual tests, got `EIO` when it mounted its volume again. The cause is not known.
 - Of 67, 10 had passed when the guest's kernel panicked in `__schedule`, one byte into a jump. That suggests a race in QEMU as the kernel patches its code, and is not confirmed.

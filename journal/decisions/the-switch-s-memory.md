@@ -2,7 +2,7 @@
 
 ## The problem
 
-The target is 512 MiB at full size. `scripts/scale.py rack` once took the active switch to 536 MiB on a busy machine, and
+The target is 512 MiB at full size. `testing/bench/scale.py rack` once took the active switch to 536 MiB on a busy machine, and
 to 192 MiB on a quiet one. We first suspected a cost for each task. A heap profile showed about 8 KiB of that, and that the rest was
 writes queued for blades. The 10,000 tasks start with 16 writes each, which is 1.3 GB in two copies, and the switch held
 whatever part of it the blades had yet to take. Every queue had its bound, and their sum had none that mattered.

@@ -68,5 +68,5 @@ With the rules above it finds none:
 | 1 | 4 | 2 | 8,328,014 |
 
 The model makes a call and its answer one step, and a recovery too. It has one damaged disk at a time, and no snapshots or
-forced recoveries. It does not run the library, which `scripts/check-controller.py` does: there a silent replica lost its vote
+forced recoveries. It does not run the library, which `testing/hosts/check-controller.py` does: there a silent replica lost its vote
 after 3.9 to 4.1 s, and a majority was back 0.1 to 0.4 s after each rebooted host had started.

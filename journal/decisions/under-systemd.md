@@ -1,6 +1,6 @@
 # The units under a real systemd
 
-The first release shipped two units whose commands were tested and which had never met systemd. `scripts/check-systemd` boots
+The first release shipped two units whose commands were tested and which had never met systemd. `testing/install/check-systemd` boots
 Debian 12 (systemd 252) in a container with no network, and follows the install page. The second line of that page failed.
 
 | What went wrong | How we knew | Now |

@@ -3,7 +3,7 @@
 Ten busy minutes brought no needless election, takeover or death, in either of two runs. When every rack then lost a blade together with a replica, the domains were exact.
 One notice of the first run was late, and **its likely cause has not been mended**.
 
-`scripts/check-fleet.py` ran 24 racks on 24 virtual machines of 8 cores, joined by tunnels that use the same cores. The first five machines also had the replicas.
+`testing/hosts/check-fleet.py` ran 24 racks on 24 virtual machines of 8 cores, joined by tunnels that use the same cores. The first five machines also had the replicas.
 The second build lacks link-time optimisation.
 
 | What | 124d560 | 83d3950 |

@@ -46,7 +46,7 @@ These do little but touch memory, so every system is far slower on them. Each ra
 rustc were used to find the pager's worst cases at 100%, at twice this size.
 
 ```sh
-scripts/bench-tenants.py slowdown --lanes 3 --scale 0.5 --limit 25 --other BASELINE --swap --zswap --peer-percents 50 25 \
+testing/bench/bench-tenants.py slowdown --lanes 3 --scale 0.5 --limit 25 --other BASELINE --swap --zswap --peer-percents 50 25 \
     --jobs memcached rustc java go sqlite python sort
 ```
 
@@ -82,7 +82,7 @@ second. Each cell is the p99, in milliseconds from when a request was due. Nativ
 
 ### What the pager costs
 
-`scripts/bench-tenants.py costs --seconds 12`. The faults are on pages that do not compress.
+`testing/bench/bench-tenants.py costs --seconds 12`. The faults are on pages that do not compress.
 
 | What | Under `run` | Natively |
 | --- | --- | --- |
@@ -120,12 +120,12 @@ No run had a wrong read or an error. Rows with a range are three runs, alternati
 
 With `--neighbours 32`, quiet tasks saw a p99 of 2.2 ms beside the fixed rate. Beside the scattered peak, which fell to 2.6 M, they saw 5.5 ms.
 
-`scripts/bench-faults.py balance` starts two tenants on one pipeline. When the rack parts them, a quiet one's p99 falls from
+`testing/bench/bench-faults.py balance` starts two tenants on one pipeline. When the rack parts them, a quiet one's p99 falls from
 934 to 216 µs, and two busy ones go from 335,000 to 549,000 operations a second, at the median of three.
 
 ## Through NBD
 
-`scripts/bench-nbd`: fio on 32 regions with 16 requests in flight on each; 4 KiB, 70% reads, Zipf 0.99. Contents are checked
+`testing/bench/bench-nbd`: fio on 32 regions with 16 requests in flight on each; 4 KiB, 70% reads, Zipf 0.99. Contents are checked
 after the timed run. `bench pages --nbd --size 2GiB` is a lighter client, and checks every read.
 
 | Load | Operations a second | p50 | p99 |
@@ -140,7 +140,7 @@ With fio, `baseline` is no slower: side by side at commit 97e3be6, it did 1.66 M
 
 ## Volumes
 
-`scripts/bench-volumes`: fio through NBD to mirrored volumes on eight storage blades, which share one virtual disk. The
+`testing/bench/bench-volumes`: fio through NBD to mirrored volumes on eight storage blades, which share one virtual disk. The
 peer is qemu's quorum driver over two nbdkit file servers.
 
 | Load | Fatewire | Peer | Ratio |
@@ -154,7 +154,7 @@ peer is qemu's quorum driver over two nbdkit file servers.
 
 ## Stalls, rebuilds and false deaths
 
-`scripts/bench-faults.py stalls --size 2GiB`: the longest that any request took, in milliseconds, in each of three runs at 2 M operations
+`testing/bench/bench-faults.py stalls --size 2GiB`: the longest that any request took, in milliseconds, in each of three runs at 2 M operations
 a second, and in one at the peak (`--rate 0`). The first row is the floor. The host takes a core away for up to 8 ms of it, and once for 13.
 
 | Fault | Killed | Paused for 2 s | Killed · paused at the peak |
@@ -164,10 +164,10 @@ a second, and in one at the peak (`--rate 0`). The first row is the floor. The h
 | The active switch | 39, 45, 46 | 1,036, 1,040, 1,049 | 40 · 1,040 |
 | The controller's leader | 20, 27, 31 | 17, 27, 57 | 28 · 20 |
 
-`scripts/bench-faults.py rebuild --size 8GiB` moved a blade's 1 GiB six times, at 0.60 to 0.92 GiB/s, under 2 M operations a second.
+`testing/bench/bench-faults.py rebuild --size 8GiB` moved a blade's 1 GiB six times, at 0.60 to 0.92 GiB/s, under 2 M operations a second.
 Tenants' p99 was 0.8 to 2.8 ms meanwhile, against 0.35 to 0.56 ms before.
 
-`scripts/bench-faults.py busy --seconds 1800 --rate 100000 --size 1GiB --hogs 32` had no false death, wrong read or error. The machine
+`testing/bench/bench-faults.py busy --seconds 1800 --rate 100000 --size 1GiB --hogs 32` had no false death, wrong read or error. The machine
 also ran the test suite, the simulator, `chaos`, the audit and a rack with 10,000 tasks, at a load average of up to 500. **The longest stall was
 127 s**, probably in [the spell](../decisions/overload.md) in which other racks' clients stalled too.
 
@@ -277,7 +277,7 @@ cannot tell those causes apart. [The journal](separate-machines.md#a-machine-for
 
 ## One rack at full size
 
-`scripts/scale.py rack`, once, with every core also busy. It maps 6 TB in a full rack, writes a
+`testing/bench/scale.py rack`, once, with every core also busy. It maps 6 TB in a full rack, writes a
 page in every GiB, fills 15 GiB spread from end to end, adds 10,000 working tasks with a private region each, and reads everything back.
 
 | What | Memory, over all parts of a kind |
@@ -293,7 +293,7 @@ page in every GiB, fills 15 GiB spread from end to end, adds 10,000 working task
 
 ## A fleet on one machine
 
-`scripts/scale.py fleet`: 24 racks of 32 processor, 16 memory and 8 storage blades under five controller replicas, which is
+`testing/bench/scale.py fleet`: 24 racks of 32 processor, 16 memory and 8 storage blades under five controller replicas, which is
 1,397 processes. Each rack maps 6 TB and has one page written in every GiB, and is then idle.
 
 | Part | Threads | Descriptors | Memory | Idle cores, in all |

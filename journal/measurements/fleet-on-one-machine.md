@@ -1,6 +1,6 @@
 # 24 racks on one machine: what grows faster than the job
 
-**The method.** `scripts/scale.py` starts full racks (32 processor, 16 memory and 8 storage blades, and two switches) under
+**The method.** `testing/bench/scale.py` starts full racks (32 processor, 16 memory and 8 storage blades, and two switches) under
 five controller replicas. It maps 6 TB in each, writes one page in every GiB, kills a blade in each rack and a replica,
 and reads everything back. I ran it with one rack and with 24, on 32 cores whose load average from other work was 60 to
 85. Counts and memory are sound; times are not.
@@ -37,7 +37,7 @@ a core, and the five replicas 0.8 cores for the whole fleet. Half of the idle co
 
 ## One rack at full size
 
-`scripts/scale.py rack` fills a rack and gives it 10,000 tasks. We expected to have to shrink something, and did not: a blade's overhead
+`testing/bench/scale.py rack` fills a rack and gives it 10,000 tasks. We expected to have to shrink something, and did not: a blade's overhead
 was 0.6% with 1.9 GiB of pages on each, and the switch's peak about 200 MiB. The overhead has a fixed part of some 3.5 MiB, by our guess the huge
 page in use and buffers, so with 0.18 GiB on each blade it was 2.3%; by those two points it passes 1% at about 0.6 GiB.
 

@@ -15,7 +15,7 @@ The fewest machines that show this are two for the switches, two for programs, a
 It was made once, at 2869a38c, on nine virtual machines with 8 cores and 31 GiB each. They were joined by tunnels with an MTU of 60,000, whose speed varies between runs. The topology had four pipelines and a `round_trip` of 10 ms.
 
 ```sh
-scripts/check-machines.py play --dir DIR --programs 11 --mib 2048    # on each of two machines
+testing/hosts/check-machines.py play --dir DIR --programs 11 --mib 2048    # on each of two machines
 ```
 
 So 22 programs held **44 GiB** that does not compress, a quarter of it local. 34 GiB was remote, and the blades held 69 GiB.

@@ -3,7 +3,7 @@
 **The question.** Does one rack carry 10,000 paged programs through a blade's death and a takeover, with exact domains? Our machine has 32,768 process ids, which others share, and
 a program takes four to six. So only several machines can answer it.
 
-`scripts/check-crowd.py` ran on virtual machines of 8 cores and 32 GiB, joined by tunnels in user space with a round trip of 2 ms. Each program has 4 MiB under a cap of 4 MiB, and one in ten has no mirror.
+`testing/audit/check-crowd.py` ran on virtual machines of 8 cores and 32 GiB, joined by tunnels in user space with a round trip of 2 ms. Each program has 4 MiB under a cap of 4 MiB, and one in ten has no mirror.
 In the runs with faults, 30 programs on each machine work at periods from 10 to 300 ms, and the rest sleep.
 
 | Programs | Machines | Result |

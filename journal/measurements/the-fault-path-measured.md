@@ -3,7 +3,7 @@
 The aim was to halve the slowdown at 25% local. **The five programs that the work was tuned to went from 9.57 to 4.79, which is half. Four held-out programs went from 4.71 to 3.20, which is not.**
 
 Old is commit 6ad22e0, whose default is sockets. New is 393c3d8 at 25%, and adc627f at other shares; its default is shared memory. They took
-turns on an idle 32-core machine of AMD family 25, against the same native runs: `scripts/bench-tenants.py MODE --other OLD --repeats 3`.
+turns on an idle 32-core machine of AMD family 25, against the same native runs: `testing/bench/bench-tenants.py MODE --other OLD --repeats 3`.
 Cells are medians and ranges. No answer was wrong.
 
 ## Slowdown

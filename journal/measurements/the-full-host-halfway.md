@@ -21,9 +21,9 @@ The target of 2.5 was set when 1f194d9 gave 7.3. Here it gave 4.63, and the diff
 Both were built with `cargo build --release --locked -p fatewire`. Both ran under 053a41d's script, since 1f194d9's lacks `fresh`. There was no warm-up beyond the script's native runs.
 
 ```sh
-taskset -c 0-15 scripts/bench-tenants.py crowd --jobs others --tenants 16 --percents 50 --repeats 1 --fatewire BINARY
-taskset -c 0-15 scripts/bench-tenants.py crowd --jobs fresh --tenants 16 --percents 50 --scale 0.1 --limit 60 --repeats 1 --fatewire BINARY
-scripts/bench-tenants.py slowdown --jobs others --percents 25 75 --scale 0.25 --repeats 1 --fatewire BINARY
+taskset -c 0-15 testing/bench/bench-tenants.py crowd --jobs others --tenants 16 --percents 50 --repeats 1 --fatewire BINARY
+taskset -c 0-15 testing/bench/bench-tenants.py crowd --jobs fresh --tenants 16 --percents 50 --scale 0.1 --limit 60 --repeats 1 --fatewire BINARY
+testing/bench/bench-tenants.py slowdown --jobs others --percents 25 75 --scale 0.25 --repeats 1 --fatewire BINARY
 ```
 
 `timeout` gave the first command 120 s, and the other two what was left of about five minutes. `fresh` ran at a scale of 0.1, and not the default 0.25, to fit. It was timed and never profiled.

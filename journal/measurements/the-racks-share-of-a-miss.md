@@ -7,7 +7,7 @@ A lone read took 16 µs on rings and 30 on sockets, and two to three times that 
 as many writes in batches of 128 from another port.
 
 Figures are from 16 cores of a family 26 virtual machine whose other cores were overloaded, in builds without link-time
-optimization. `scripts/bench-lanes.py` repeats them. Runs lasted 0.4 to 1 s.
+optimization. `testing/bench/bench-lanes.py` repeats them. Runs lasted 0.4 to 1 s.
 
 ## The roofline
 

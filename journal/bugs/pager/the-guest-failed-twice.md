@@ -1,6 +1,6 @@
 # The guest failed twice
 
-[Two runs](../../decisions/the-suite-runs-both-ways.md#linux-612) of `scripts/guest` on Linux 6.12 had ended badly: one with `EIO` from a second `volume mount`, and one with a kernel panic. Neither was a loss.
+[Two runs](../../decisions/the-suite-runs-both-ways.md#linux-612) of `testing/guest/guest` on Linux 6.12 had ended badly: one with `EIO` from a second `volume mount`, and one with a kernel panic. Neither was a loss.
 
 ## No volume could be mounted twice
 

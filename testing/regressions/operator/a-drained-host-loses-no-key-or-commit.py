@@ -12,9 +12,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 SOURCE = Path(__file__).resolve().parents[3]
-sys.path[:0] = [str(SOURCE / "scripts"), str(SOURCE / "testing/regressions/containers")]
+sys.path[:0] = [str(SOURCE / "testing"), str(SOURCE / "testing/regressions/containers")]
 from containerlib import FATEWIRE, Bug, eventually, expect, main
-from namespaces import Host, inside, started
+from harness.namespaces import Host, inside, started
 
 SHARE = "processors = 1, memory = 1, storage = 1"
 HOSTS = {name: Host(f"switches = {int(name < 'c')}, {SHARE}", f"ctl{index}") for index, name in enumerate("abc")}

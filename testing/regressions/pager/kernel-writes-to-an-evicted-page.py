@@ -3,7 +3,7 @@
 page from being evicted.
 
 A request is torn only on a kernel that preempts, so any eviction from the server counts too. SCENE=tls, and SCENE=inherited
-for a socket from outside the task, need a kernel with TLS, as `scripts/guest` has.
+for a socket from outside the task, need a kernel with TLS, as `testing/guest/guest` has.
 CONTROL=1 gives a cap under which nothing is evicted.
 """
 

@@ -6,16 +6,16 @@ use serde_json::{Value, json};
 #[test]
 fn a_program_and_a_volume_outlive_one_host_s_reboot_and_then_the_other_s_loss() {
     let place = Cluster::unstarted("unused");
-    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/check-host-loss.py");
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/hosts/check-host-loss.py");
     let said = output(place.program("python3").args(["-B", script, "--binary", FATEWIRE])).ok();
     assert!(said.ends_with("ok   the program ends cleanly\n"), "{said}");
 }
 
-/// Runs the scenarios of `scripts/check-controller.py` that match `pattern`. Each ends by checking the results of its
+/// Runs the scenarios of `testing/hosts/check-controller.py` that match `pattern`. Each ends by checking the results of its
 /// workload.
 fn play_controller_scenes(pattern: &str, scenes: usize) {
     let place = Cluster::unstarted("unused");
-    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/check-controller.py");
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/hosts/check-controller.py");
     let said = output(place.program("python3").args(["-B", script, "--binary", FATEWIRE, "--only", pattern])).ok();
     assert_eq!(said.matches("ok   the load had no error").count(), scenes, "{said}");
 }

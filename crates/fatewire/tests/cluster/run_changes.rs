@@ -19,7 +19,7 @@ fn no_change_to_an_address_space_gives_other_data() {
         // Direct I/O needs a real file system, which the temporary folder may not be.
         play(&cluster, &program, scene, env!("CARGO_TARGET_TMPDIR"));
     }
-    // `scripts/guest` provides a file system that does not pin its buffers.
+    // `testing/guest/guest` provides a file system that does not pin its buffers.
     if let Ok(folder) = std::env::var("FATEWIRE_TEST_NFS") {
         play(&cluster, &program, "direct_reads_land_in_the_programs_pages", &folder);
     }

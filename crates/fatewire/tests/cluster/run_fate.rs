@@ -182,7 +182,7 @@ fn it_waits_for_a_switch_and_says_so() {
 
 #[test]
 fn real_programs_give_their_native_results_through_a_blades_death_and_a_failover() {
-    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/check-tenants.py");
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/audit/check-tenants.py");
     let jobs = ["redis-bgsave", "memcached", "java", "go"];
     let mut check = std::process::Command::new(script);
     check.args(["faults", "--fatewire", env!("CARGO_BIN_EXE_fatewire"), "--scale", "0.1", "--at-once", "1", "--only"]);

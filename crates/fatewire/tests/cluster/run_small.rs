@@ -28,7 +28,7 @@ fn a_program_that_inherits_a_ring_from_outside_keeps_its_memory_local() {
     assert!(ended.status.success() && ended.stderr.contains("inherited an io_uring"), "{ended:?}");
 }
 
-/// `scripts/guest` provides a file system that does not pin its buffers. Elsewhere this shows that one that does is safe.
+/// `testing/guest/guest` provides a file system that does not pin its buffers. Elsewhere this shows that one that does is safe.
 #[test]
 fn a_direct_read_through_a_descriptor_from_outside_is_not_lost() {
     let cluster = Cluster::up_with(SMALL);
@@ -40,7 +40,7 @@ fn a_direct_read_through_a_descriptor_from_outside_is_not_lost() {
     assert_eq!(output(&mut command).ok(), "right\n");
 }
 
-/// Without the NFS mount of `scripts/guest`, all but the first of these show that eviction goes on.
+/// Without the NFS mount of `testing/guest/guest`, all but the first of these show that eviction goes on.
 #[test]
 fn nothing_is_evicted_while_a_direct_read_could_go_unseen() {
     let cluster = Cluster::up_with(SMALL);

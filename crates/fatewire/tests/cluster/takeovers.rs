@@ -5,7 +5,7 @@ use crate::harness::{Cluster, FATEWIRE, output};
 /// Plays one scene, in which service must resume and no task, blade or processor may die.
 fn rides_out(scene: &str) {
     let place = Cluster::unstarted("unused");
-    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/check-takeovers.py");
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/hosts/check-takeovers.py");
     let only = format!("^{scene}$");
     let said = output(place.program("python3").args(["-B", script, "--binary", FATEWIRE, "--only", &only])).ok();
     assert!(said.starts_with(&format!("ok   {scene} ")), "{said}");

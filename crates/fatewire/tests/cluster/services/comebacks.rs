@@ -177,7 +177,7 @@ fn a_cap_must_fit_its_processor_blade_and_its_tenants_quota() {
 /// Runs the small size of the script, which starts a rack of its own.
 fn check_comebacks(service: &str) {
     let place = Cluster::unstarted("unused");
-    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/check-comebacks.py");
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/audit/check-comebacks.py");
     output(place.program(script).args(["--fatewire", FATEWIRE, "--small", "--only", service])).ok();
 }
 
