@@ -16,4 +16,4 @@ An original that is cut off at that moment, or a whole machine that is paused, c
 
 **Cost.** The original's tenant credentials and page tokens do not work in such a copy.
 
-**Test.** `testing/regressions/operator/admin-13-*`, `admin-13b` and `recover-6`.
+**Test.** `testing/regressions/operator/a-copy-of-a-running-cluster-fences-the-original.py`, `admin-13b` and `recover-6`.

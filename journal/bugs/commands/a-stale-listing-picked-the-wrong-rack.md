@@ -9,4 +9,4 @@ the partition healed between the listing and the command. Healing after 1.2 or 2
 
 **Fix.** It leaves the usual rack only if every listing is current, and otherwise asks for `--rack`. That covers `reset`, `untaint` and `move` too.
 
-**Cost.** None with a majority. **Test.** `testing/regressions/history/services-3-*`.
+**Cost.** None with a majority. **Test.** `testing/regressions/history/a-stale-listing-picks-the-wrong-rack.py`.

@@ -9,4 +9,4 @@ A model tester saw it once. A model reproduced and fixed it.
 **Fix.** `down` waits for the maintenance lock, unless it is forced. `restart` can still lose its controller to a forced `down`, a stopped service or
 another host. Its error then says which part to undrain.
 
-**Cost.** `down` waits for the whole of a `restart --all`, and says so. **Test.** `testing/regressions/operator/services-2-*`.
+**Cost.** `down` waits for the whole of a `restart --all`, and says so. **Test.** `testing/regressions/operator/down-during-restart-leaves-a-drain.py`.

@@ -10,4 +10,4 @@ A model tester suspected it by reading. A model reproduced and fixed it.
 So is one that never answers. A paused blade is excepted only if a controller replica says that it has been declared dead: its tasks had failed before, and it exits as it resumes.
 The first fix excepted every paused blade, which hid a crash in its flush (`MODE=paused`).
 
-**Cost.** A paused blade is resumed up to 0.4 s later. **Test.** `testing/regressions/operator/services-1-*`.
+**Cost.** A paused blade is resumed up to 0.4 s later. **Test.** `testing/regressions/operator/down-ignores-a-processor-that-dies.py`.

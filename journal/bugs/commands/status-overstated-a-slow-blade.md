@@ -7,7 +7,7 @@ Found by model testers, and fixed by a model.
 **Fix.** The switch says whether a stalled group is open and has waited at most five seconds. Such a region is `degraded`, with the same note. The rack's
 line counts `regions unavailable` apart from `regions broken`. K40's other half, a wrong guess at a fault's cause, is not part of this.
 
-**Cost.** A volume whose disks hang shows as `degraded` for its first five seconds. **Test.** `testing/regressions/history/services-4-*`.
+**Cost.** A volume whose disks hang shows as `degraded` for its first five seconds. **Test.** `testing/regressions/history/status-overstates-a-slow-blade.py`.
 
 ## It showed once more
 

@@ -8,4 +8,4 @@ Found by a model tester, and fixed by a model.
 
 **Fix.** It counts from when the barrier began to stop the connection's writes, if that is later.
 
-**Cost.** None. **Test.** `testing/regressions/clients/connect-8-*`.
+**Cost.** None. **Test.** `testing/regressions/clients/a-probe-fails-a-long-write.py`.

@@ -8,6 +8,6 @@ Found by a model tester, and fixed by a model. It was a regression from [the fix
 
 **Fix.** Both ask `Untold::may_hide_taint`, which leaves out mappings newer than the promotion.
 
-**Test.** `testing/regressions/history/tenth-1-*.py`. It covers the declaration, and not `what-if`.
+**Test.** `testing/regressions/history/task-that-began-after-a-takeover-taints-without-a-write.py`. It covers the declaration, and not `what-if`.
 
 **Left.** For an older mapping, the wait is the default `last_copy_grace`, whatever the class says. See [the leads](../../checks/leads-tenth.md).

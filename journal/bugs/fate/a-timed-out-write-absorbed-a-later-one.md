@@ -15,4 +15,4 @@ seen outside before the switch hears of it, so no check in the switch is enough.
 **Cost.** Every write to a hot shared page goes to the blades, which slows `bench pages --scattered`. Private regions and volumes never absorbed.
 
 **Tests.** The scenario `a_write_that_timed_out_undoes_no_later_one`, the knock-out `a-write-is-applied-beside-an-unconfirmed-one`, and
-`testing/regressions/history/record-3-*`. The four knock-outs of absorbing's own rules went with it.
+`testing/regressions/history/timed-out-write-absorbs-a-later-one.py`. The four knock-outs of absorbing's own rules went with it.

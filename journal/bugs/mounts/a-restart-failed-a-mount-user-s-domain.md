@@ -12,4 +12,4 @@ after the service's failure had tainted a region and ended its group mate.
 
 **Cost.** One query for each such user. Some restarts that went ahead need the service stopped first, or `--force`.
 
-**Test.** `testing/regressions/operator/admin-12-*`.
+**Test.** `testing/regressions/operator/restart-fails-a-mount-users-whole-domain.py`.

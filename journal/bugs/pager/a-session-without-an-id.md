@@ -1,6 +1,6 @@
 # A session without an id
 
-`tracer/resume-8-ctrl-z-without-a-shell-stops-for-ever` failed in a full run of the suite at 7122b2b3, on another machine. It said only that the program had not finished
+`tracer/ctrl-z-without-a-shell-stops-for-ever` failed in a full run of the suite at 7122b2b3, on another machine. It said only that the program had not finished
 within 10 s. **We took it for a rare race, which was wrong.**
 
 | Attempt to show it again, on six busy cores | Failures |

@@ -8,4 +8,4 @@ page that holds the arguments, and that dropped every guard of the thread, the p
 
 **Fix.** Letting go of kept pages drops only the guards on single pages. A pause lasts until the call ends. A `clone3` waits for evictions as `clone` does.
 
-**Test.** The script `shmem-1-clone3-lost-write`.
+**Test.** The script `clone3-lost-write`.

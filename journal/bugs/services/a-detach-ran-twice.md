@@ -14,4 +14,4 @@ only a prompt refusal leads to another blade. Otherwise the command fails, and s
 
 **Cost.** One more local round trip. A detach fails if its blade dies during the milliseconds of the real call.
 
-**Test.** `testing/regressions/history/record-5-*`, in three modes.
+**Test.** `testing/regressions/history/detach-outlives-its-caller-in-a-paused-processor.py`, in three modes.

@@ -8,4 +8,4 @@ import runpy
 from pathlib import Path
 
 os.environ.update(SCENE="rotation", TRIGGER="brief")
-runpy.run_path(str(Path(__file__).with_name("rerun-1-a-childs-exit-tears-a-write-to-a-terminal.py")))
+runpy.run_path(str(Path(__file__).with_name("a-childs-exit-tears-a-write-to-a-terminal.py")))

@@ -1,0 +1,32 @@
+#!/usr/bin/python3
+# id: nest-4b
+# expected to fail: no process of the cluster is left on the host to shut the file system down
+"""A mount, its guard and every processor blade of their host are killed at once. The failed mount still reads from its cache.
+
+CONTROL=1 spares one blade."""
+
+import os
+import signal
+import sys
+from pathlib import Path
+
+sys.dont_write_bytecode = True
+from clients_common import *
+
+
+def body(rack):
+    rack.up()
+    rack.fw("volume", "create", "data", "--size", "32MiB")
+    rack.mount("data", "m", "m", "--on", "r0-proc0")
+    Path("m/file").write_text("one")
+    blades = [rack.pid("part", name) for name in ["r0-proc0", "r0-proc1"][: 1 if CONTROL else 2]]
+    victims = [*blades, rack.pid("guard", "mount"), rack.task("m")["pid"]]
+    for number in signal.SIGSTOP, signal.SIGKILL:
+        for pid in victims:
+            os.kill(pid, number)
+    until(lambda: rack.task("m")["state"] == "failed", 30, "the failure")
+    refuses = until(lambda: sh("cat", "m/file", check=False).returncode, 2)
+    return not refuses, f"the failed mount {'refuses' if refuses else 'answers'} reads"
+
+
+main(body)

@@ -1,0 +1,37 @@
+#!/usr/bin/python3
+# id: nest-7
+"""A service works in a folder on another rack's mount, which fails. Each restart then fails at once, and counts towards
+giving the service up, where it should wait for the mount. CONTROL=1 works in the mount's top folder."""
+
+import os
+import signal
+import sys
+from pathlib import Path
+
+sys.dont_write_bytecode = True
+from clients_common import *
+
+
+def body(rack):
+    rack.fw("up", "--detach", "--racks", 2, "--processors", 1, "--memory", 2, "--storage", 2, "--pipelines", 1)
+    Path("fate.toml").write_text("version = 1\n[class.service]\nrestart = true\n")
+    rack.fw("fate", "apply", "fate.toml")
+    rack.fw("volume", "create", "data", "--size", "32MiB", "--rack", 1)
+    rack.mount("data", "m", "m", "--rack", 1)
+    folder = "m" if CONTROL else "m/sub"
+    sh("sh", "-ec", f"mkdir -p {folder}; echo tick > {folder}/file; sync -f m")
+    start = "run", "--detach", "--name", "web", "--fate", "service", "--local", "16MiB", "--rack", 0, "--"
+    rack.fw(*start, "sh", "-c", "cat file; exec sleep 1000", cwd=folder)
+
+    def log():
+        return rack.fw("logs", "web", check=False).stdout
+
+    until(lambda: "tick" in log(), 30, "the service to start")
+    os.kill(rack.task("m")["pid"], signal.SIGKILL)
+    time.sleep(3)
+    until(lambda: rack.fw("volume", "mount", "data", "m", "--rack", 1, check=False).returncode == 0, 30, "the new mount")
+    until(lambda: log().count("tick") > 1, 60, "the service to start again")
+    return "cannot start" in log(), f"its log is {log()!r}"
+
+
+main(body)

@@ -1,0 +1,34 @@
+#!/usr/bin/python3
+# id: mounts-3
+"""A service whose folders this host has not recorded, as after an upgrade, starts beneath the mount of its working folder.
+
+The mount is a service of rack 0, and the program one of rack 1. CONTROL=1 keeps the record."""
+
+import os
+import sys
+from pathlib import Path
+
+sys.dont_write_bytecode = True
+from clients_common import *
+
+
+def body(rack):
+    rack.fw("up", "--detach", "--racks", 2, "--processors", 1, "--memory", 2, "--storage", 2, "--pipelines", 1)
+    Path("fate.toml").write_text("[class.service]\nrestart = true\n")
+    rack.fw("fate", "apply", "fate.toml")
+    rack.fw("volume", "create", "data", "--size", "32MiB", "--rack", 0)
+    rack.mount("data", "m", "m", "--fate", "service", "--rack", 0)
+    run = ["run", "--detach", "--local", "16MiB", "--fate", "service", "--name", "job", "--rack", 1]
+    rack.fw(*run, "--", "sh", "-c", f"stat -c %i . >> {rack.path('starts')}; exec sleep 1000", cwd="m")
+    starts = lambda: Path("starts").read_text().split() if os.path.exists("starts") else []
+    for count in range(1, 4):
+        until(lambda count=count: len(starts()) >= count, 30, "the start")
+        if count < 3:
+            rack.fw("down")
+            for lock in [] if CONTROL else Path(rack.dir).glob("logs/tasks/*/*/job/lock"):
+                lock.unlink()
+            rack.up_again()
+    return set(starts()) != {"2"}, f"the inodes of its working folder were {starts()}; that of the volume's root is 2"
+
+
+main(body)

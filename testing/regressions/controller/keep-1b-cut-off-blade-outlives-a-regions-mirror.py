@@ -1,9 +1,0 @@
-#!/usr/bin/python3
-"""Runs keep-1 on a region, whose mirror is restarted. The region must give no data."""
-
-import os
-import runpy
-from pathlib import Path
-
-os.environ.update(KIND="region")
-runpy.run_path(str(Path(__file__).with_name("keep-1-cut-off-blade-wins-after-a-forced-recovery.py")))

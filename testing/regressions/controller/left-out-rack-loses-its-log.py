@@ -1,0 +1,46 @@
+#!/usr/bin/python3
+# id: recover-8
+"""A rack is left out of the topology for a while, and meanwhile each replica is replaced in turn.
+
+Its volume must still be there when the rack is put back. CONTROL=1 replaces no replica.
+"""
+
+from fw import *
+
+DATA = b"the data" * 512
+REPLICAS = ("ctl0", "ctl1", "ctl2")
+RACK = "{ switches = 1, processors = 1, memory = 1, storage = 2 }"
+KEPT = f"controllers = {json.dumps(REPLICAS)}\nracks.0 = {RACK}"
+BOTH = f"{KEPT}\nracks.1 = {RACK}"
+
+
+def start_with(hosts, share):
+    a = hosts["a"]
+    a("down")
+    hosts.shares["a"] = share
+    hosts.write_topology()
+    say(hosts.up("a"))
+    until("the racks to serve", lambda: a.serving() and a.settled(3))
+
+
+def test():
+    with Hosts({"a": BOTH}) as hosts:
+        a = hosts["a"]
+        until("the racks to serve", a.serving)
+        a("volume", "create", "v", "--size", "1MiB", "--rack", 1)
+        handle = connect(a.export("v", "--rack", 1))
+        if not write(handle, DATA, seconds=30, flush=True):
+            raise Setup("the write failed")
+        handle.shutdown()
+        start_with(hosts, KEPT)
+        for name in () if CONTROL else REPLICAS:
+            say(a.attempt("controller", "replace", name))
+            until("the replicas", lambda: a.settled(3))
+        start_with(hosts, BOTH)
+        if not a.status()["volumes"]:
+            return True, "the rack has no volume"
+        got = read(connect(a.export("v", "--rack", 1)), len(DATA), seconds=30)
+        return got != DATA, f"the volume is there, and its read {'works' if got == DATA else 'fails'}"
+
+
+main(test)

@@ -1,9 +1,0 @@
-#!/usr/bin/python3
-"""Runs recover-7 with no election between the copy of the logs and the cut."""
-
-import os
-import runpy
-from pathlib import Path
-
-os.environ["MODE"] = "quiet"
-runpy.run_path(str(Path(__file__).with_name("recover-7-old-log-revives-a-cut-off-memory-blade.py")))

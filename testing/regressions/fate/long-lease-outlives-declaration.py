@@ -1,0 +1,78 @@
+#!/usr/bin/env python3
+# id: fate-2
+# both ways: each freezes a program by its own means
+# timing: it compares a program's last step with its declaration
+"""A program keeps running after its paused processor has been declared dead, on a lease that the new switch knows nothing of.
+
+A processor's lease is half of its `silence`, which is that of the strictest class on it. While only a task of a patient
+class (silence 60 s) runs there, the switch grants leases of 30 s. Then an ordinary task starts there, so the processor
+is watched with 1 s again, but it keeps the long lease and hands it to the new task too. The switch fails over, and the
+new one takes 0.5 s as the longest lease that can be outstanding. Then the processor is paused.
+
+With CONTROL=1 the first task has the default class too.
+"""
+
+import signal
+import time
+
+from fatelib import *
+
+
+def test():
+    with Rack('[class.patient]\nsilence = "60s"\nlast_copy_grace = "60s"\n') as rack:
+        ticker, log = build(rack, "ticker"), rack.path("ticks")
+        rack.spawn(
+            "run",
+            "--local",
+            "16MiB",
+            "--name",
+            "batch",
+            "--on",
+            "r0-proc0",
+            "--fate",
+            "mirrored" if CONTROL else "patient",
+            "--",
+            "sleep",
+            "600",
+            stderr=subprocess.DEVNULL,
+        )
+        until(lambda: (rack.task("batch") or {}).get("pid"), what="the first task")
+        time.sleep(0.5)
+        rack.spawn(
+            "run",
+            "--local",
+            "16MiB",
+            "--name",
+            "ticker",
+            "--on",
+            "r0-proc0",
+            "--",
+            ticker,
+            stdout=os.open(log, os.O_WRONLY | os.O_APPEND | os.O_CREAT),
+            stderr=subprocess.DEVNULL,
+        )
+        until(lambda: os.path.getsize(log), what="the ticker")
+        old = rack.role("active")
+        kill(old["pid"])
+        until(
+            lambda: rack.role("active")["name"] != old["name"] and rack.status()["racks"][0]["serving"],
+            what="the takeover",
+        )
+        time.sleep(1)
+        processor = rack.part("r0-proc0")["pid"]
+        kill(processor, signal.SIGSTOP)
+        paused = time.time_ns()
+        when = until(lambda: declared(rack, "ticker"), 60, "the declaration")
+        time.sleep(5)
+        late = ticks_after(log, when)
+        print(f"declared {(when - paused) / 1e9:.2f} s after the pause; status says {rack.task('ticker')['state']}")
+        kill(processor, signal.SIGCONT)
+    if late:
+        return (
+            True,
+            f"the program printed {len(late)} lines after its declaration, the last {(late[-1] - when) / 1e9:.1f} s after it",
+        )
+    return False, "the program printed nothing after its declaration"
+
+
+main(test)

@@ -1,0 +1,49 @@
+#!/usr/bin/python3
+# id: resume-5
+"""A cluster's folder is restored from a backup, in its old place. Later that backup is started beside it.
+
+The backup does not take the restored folder for its original, so it keeps the mount service, and takes over the mount
+point at the next `down` and `up`. A program reads the backup's old file, and what it syncs misses its own volume.
+CONTROL=1 does not restore the folder.
+"""
+
+from toolslib import *
+
+own_mounts()
+original, copy, data = Cluster("original"), Cluster("copy"), ROOT / "data"
+original.up("--processors", 1, "--memory", 2, "--storage", 2, "--pipelines", 2)
+(ROOT / "spec.toml").write_text("version = 1\n[class.service]\nrestart = true\n")
+original("fate", "apply", ROOT / "spec.toml")
+original("volume", "create", "data", "--size", "64MiB")
+original("volume", "mount", "data", data, "--fate", "service")
+
+
+def swap(text):
+    """Has a program of the original replace the file, and returns what it held."""
+    script = f"cat {data}/file 2>/dev/null; echo {text} > {data}/file && sync {data}/file"
+    return original("run", "--local", "16MiB", "--", "sh", "-c", script)
+
+
+def mounted(seconds=30):
+    return until(lambda: os.path.ismount(data) and os.path.exists(data / "file"), seconds)
+
+
+swap("old")
+original("down")
+sh("cp", "-a", original.dir, copy.dir)
+if not CONTROL:
+    original.dir.rename(ROOT / "before")
+    sh("cp", "-a", copy.dir, original.dir)
+original.up()
+need(mounted(), "the original did not mount its volume")
+swap("new")
+copy.up()
+original("down")
+mounted(0 if CONTROL else 10)
+original.up()
+need(mounted(), "nothing is mounted")
+seen = swap("newest")
+copy.run("down")
+need(mounted(60), "the original did not mount its volume again")
+kept = swap("last")
+verdict((seen, kept) != ("new", "newest"), f"the program read {seen!r} and synced 'newest'; the volume has {kept!r}")

@@ -1,0 +1,35 @@
+#!/usr/bin/python3
+# id: services-1
+# variants: MODE=between MODE=paused
+"""A mount's processor blade is killed while `down` waits for it, so a file that was still cached is lost. `down` must fail.
+
+The blade dies while its own program stops, or with MODE=between while `down` waits for another blade's program.
+With MODE=paused it is paused when `down` begins, for too short a time to be declared dead.
+CONTROL=1 does not kill it.
+"""
+
+from toolslib import *
+
+own_mounts()
+c, data = Cluster(), ROOT / "data"
+c.up("--processors", 2, "--memory", 2, "--storage", 2, "--pipelines", 2)
+if MODE == "paused":
+    (ROOT / "fate.toml").write_text("[class.mirrored]\nsilence = '10s'\n")
+    c("fate", "apply", ROOT / "fate.toml")
+c("volume", "create", "data", "--size", "64MiB")
+c("volume", "mount", "data", data, "--on", "r0-proc0")
+wait = f"until [ -e {ROOT}/go ]; do sleep 0.1; done"
+script = f"trap ': > {ROOT}/stopping; {wait}; exit 0' TERM; : > {ROOT}/ready; {wait}"
+c("run", "--detach", "--local", "16MiB", "--on", f"r0-proc{int(MODE == 'between')}", "--", "sh", "-c", script)
+need(until((ROOT / "ready").exists), "the program did not start")
+(data / "file").write_text("cached")
+
+if MODE == "paused":
+    c.signal("r0-proc0", signal.SIGSTOP)
+down = c.spawn("down")
+need(until((ROOT / "stopping").exists), "the program got no SIGTERM")
+time.sleep(1)
+CONTROL or c.kill("r0-proc0")
+(ROOT / "go").touch()
+said = down.communicate(timeout=100)[0].strip()
+verdict(down.returncode != (0 if CONTROL else 1), f"down exited with {down.returncode}: {said!r}")

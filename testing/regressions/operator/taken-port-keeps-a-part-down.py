@@ -1,0 +1,40 @@
+#!/usr/bin/python3
+# id: operator-K33
+# expected to fail: any local user can take a stopped part's port, and so keep it from starting
+"""While a memory blade is down, a program of another user listens on its port. The blade cannot start again.
+
+With CONTROL=1 that program listens on another port. Needs root.
+"""
+
+import re
+import socket
+
+from oplib import *
+
+NOBODY, BLADE = 65534, "a-r0-mem0"
+own_network()
+hosts = Hosts({"a": "switches = 2, processors = 1, memory = 2, storage = 2"}, {"a": "ctl0"})
+hosts.up()
+c = hosts["a"]
+
+
+def port():
+    listeners = subprocess.run(["ss", "-Hltnp"], capture_output=True, text=True, check=True).stdout
+    return re.search(rf":(\d+) .*pid={c.pids().get(BLADE)},", listeners)
+
+
+def listen():
+    os.seteuid(NOBODY)
+    try:
+        return socket.create_server(("127.0.1.1", 9000 if CONTROL else taken))
+    except OSError:
+        return None
+    finally:
+        os.seteuid(0)
+
+
+taken = int(need(until(port), "the blade's port")[1])
+c.kill(BLADE)
+listener = until(listen, 5)
+done = c.show("start", BLADE, "--wait", "15s")
+verdict(done.returncode != 0, f"`start` gave {done.returncode}: {(done.stdout + done.stderr).strip()}")

@@ -1,0 +1,26 @@
+#!/usr/bin/env python3
+# id: pager-K30
+# expected to fail: a program with thousands of shared mappings is very slow
+# timing: it compares the speeds of two runs
+"""4,000 shared mappings take many times as long as 4,000 private ones. With CONTROL=1 they are private both times."""
+
+import time
+
+from pagerlib import *
+
+
+def test():
+    with Rack() as rack:
+        program = rack.build("many-shared.c")
+
+        def timed(*arguments):
+            began = time.monotonic()
+            status, output = finish(rack.start("24MiB", program, *arguments), 15)
+            print(f"status {status}: {output}")
+            return time.monotonic() - began
+
+        private, second = timed(), timed(*[] if CONTROL else ["shared"])
+    return second > 3 * private + 1, f"private mappings took {private:.1f} s, and the second run {second:.1f} s"
+
+
+main(test)

@@ -1,0 +1,8 @@
+#!/usr/bin/env python3
+# id: shmem-7
+"""A memfd that was filled through a mapping cannot be executed: fexecve gives ETXTBSY.
+CONTROL=1 fills it with write."""
+
+from shmem_helper import scene
+
+scene("exec-memfd", "fexecve failed", may_be_ended=False)

@@ -1,0 +1,36 @@
+#!/usr/bin/env python3
+# id: shmem-2b
+"""A memfd that got huge pages (MADV_COLLAPSE) before the task inherited it is paged, and every evicted page comes back as zeros.
+CONTROL=1 leaves out the madvise."""
+
+import array
+import ctypes
+import mmap
+import os
+
+from shmem_helper import CONTROL, Rack, verdict
+
+N, MADV_COLLAPSE, codes = 64 << 20, 25, []
+contents = array.array("Q", range((1 << 40) + 1, (1 << 40) + 1 + N // 8)).tobytes()
+with Rack() as rack:
+    program = rack.build("shmem-scenes.c")
+    for _ in range(3):
+        fd = os.memfd_create("data")
+        os.ftruncate(fd, N)
+        libc = ctypes.CDLL(None, use_errno=True)
+        libc.mmap.restype = ctypes.c_void_p
+        at = ctypes.c_void_p(
+            libc.mmap(ctypes.c_void_p(0x2000_0000_0000), ctypes.c_size_t(N), 3, mmap.MAP_SHARED, fd, ctypes.c_long(0))
+        )
+        ctypes.memmove(at, contents, N)
+        if not CONTROL and libc.madvise(at, ctypes.c_size_t(N), MADV_COLLAPSE):
+            verdict(2, "MADV_COLLAPSE: " + os.strerror(ctypes.get_errno()))
+        libc.munmap(at, ctypes.c_size_t(N))
+        rack.env["MEMFD"] = str(fd)
+        run = rack.start([program, "inherited", "trigger"], pass_fds=[fd])
+        os.close(fd)
+        print(run.communicate(timeout=60)[0].strip())
+        codes.append(run.returncode)
+if 1 in codes:
+    verdict(1, f"the memfd lost its contents in {codes.count(1)} of 3 runs")
+verdict(0, "the memfd kept its contents") if set(codes) <= {0, 123} else verdict(2, f"statuses {codes}")

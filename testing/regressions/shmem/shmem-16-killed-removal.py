@@ -1,8 +1,0 @@
-#!/usr/bin/env python3
-# one way: it is long, and its shared memory has it traced either way
-"""A process that is killed during MADV_REMOVE leaves the range half removed for the others: local pages are zeros, remote ones keep their contents.
-CONTROL=1 leaves out the kill."""
-
-from shmem_helper import scene
-
-scene("killed-removal", "a removal was half applied", runs=2, timeout=90)

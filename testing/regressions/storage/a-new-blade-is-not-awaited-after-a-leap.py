@@ -1,0 +1,60 @@
+#!/usr/bin/python3
+# id: steward-9
+"""After a forced recovery, a stale copy overwrites the current ones, which lie on blades whose joins were lost.
+
+A replica hangs, and two storage blades are added. One old blade dies and the other is drained, so the volume moves to the new
+ones, where it is written and flushed. Then the rack stops, and the two other replicas lose their logs. Every blade starts
+with its folder intact, the new ones last. CONTROL=1 adds the blades before the replica hangs.
+"""
+
+from rig import *
+
+STALE, DRAINED, NEW_BLADES = "r0-disk0", "r0-disk1", ("r0-disk2", "r0-disk3")
+
+
+def has_applied_everything(rack):
+    replicas = json.loads(rack.fw("controller", "list", "--json").stdout)
+    return len({it["applied"] for replica in replicas for it in replica["racks"]}) == 1
+
+
+def write(rack, version):
+    handle = rack.open("v")
+    fill(handle, 0, 64, version)
+    handle.flush()
+    handle.shutdown()
+    rack.fw("stop", rack.task)
+
+
+def test(rack):
+    rack.up(storage=4 if CONTROL else 2)
+    rack.fw("volume", "create", "v", "--size", "1MiB", "--on", f"{STALE},{DRAINED}")
+    rack.healthy("v")
+    write(rack, 1)
+    rack.fw("drain", "ctl2")
+    if not rack.wait(lambda: has_applied_everything(rack)):
+        raise Setup("a replica lags")
+    os.kill(rack.part("ctl2")["pid"], signal.SIGSTOP)
+    rack.fw("up", "--detach", "--storage", 4)
+    rack.kill(STALE)
+    rack.fw("drain", DRAINED)
+    rack.healthy("v")
+    write(rack, 2)
+
+    rack.kill(*rack.names())
+    for name in "ctl0", "ctl1":
+        shutil.rmtree(rack.folder(name))
+    rack.force_when_asked()
+    rack.start(*(name for name in rack.names() if name not in NEW_BLADES), check=False)
+    if not rack.wait(lambda: rack.part(STALE)["epoch"] > 1 and rack.part(DRAINED)["epoch"] > 1):
+        raise Setup("the old blades did not join")
+    rack.wait(lambda: rack.volume("v")["state"] == "healthy", 5)
+    say("without the new blades:", rack.volume("v")["state"], rack.volume("v")["blades"])
+    rack.start(*NEW_BLADES)
+    if not rack.wait(lambda: rack.volume("v")["state"] != "unavailable"):
+        raise Setup(f"the volume does not serve: {rack.volume('v')}")
+    failed, wrong = check(rack.open("v"), 0, 64, 2)
+    state = rack.volume("v")["state"]
+    return bool(wrong), f"the volume is {state}; of 64 flushed pages, {len(wrong)} are old and {len(failed)} failed"
+
+
+main(test)

@@ -1,0 +1,41 @@
+#!/usr/bin/python3
+# id: keep-5
+"""The cluster's folder is on one disk, as after a plain `up`. One volume is written until its writes are refused.
+
+The blades have left no room for the logs, so every controller replica exits within a few commands, and the volume can
+no longer be deleted. CONTROL=1 stops writing before the disk is full.
+"""
+
+from rig import *
+
+
+def test(rack):
+    image, disk = rack.top + "/disk.img", rack.top + "/disk"
+    os.mkdir(disk)
+    sh("truncate", "--size", "300M", image)
+    sh("mkfs.ext4", "-q", "-m", "0", "-b", "4096", image)
+    sh("mount", "-o", "loop", image, disk)
+    rack.mounts.append(disk)
+    rack.dir = rack.env["FATEWIRE_DIR"] = disk + "/r"
+    rack.up(storage=2)
+    rack.fw("volume", "create", "scratch", "--size", "1GiB")
+    rack.healthy("scratch")
+    handle, at = rack.open("scratch"), 0
+    try:
+        while not (CONTROL and at > 2000):
+            handle.pwrite(pages(at, 64), at * PAGE)
+            at += 64
+    except nbd.Error as error:
+        say("a write was refused:", error)
+    handle.shutdown()
+    rack.fw("stop", rack.task, check=False)
+    for commands in range(200):
+        if rack.fw("region", "create", f"r{commands}", "--size", "1MiB", check=False).returncode:
+            break
+    stopped = [name for name in rack.names() if not rack.pid(name)]
+    deleted = rack.fw("volume", "delete", "scratch", check=False)
+    rack.kill(*rack.names())
+    return bool(stopped), f"after {commands} commands, {stopped} have stopped; `volume delete` says {deleted.stderr!r}"
+
+
+main(test)

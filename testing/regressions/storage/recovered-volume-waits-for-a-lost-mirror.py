@@ -1,0 +1,53 @@
+#!/usr/bin/python3
+# id: keep-2
+"""A rack has two storage blades. One is lost, and the volume goes on without it. Then the rack stops, and two replicas
+lose their logs. The third has every entry, and the other blade has the current copy.
+
+The volume must serve, or else `status` must name the lost blade, and choosing the other's copy must end the wait.
+CONTROL=1 keeps the logs.
+"""
+
+from rig import *
+
+LOST = "r0-disk1"
+
+
+def has_applied_everything(rack):
+    replicas = json.loads(rack.fw("controller", "list", "--json").stdout)
+    return len({it["applied"] for replica in replicas for it in replica["racks"]}) == 1
+
+
+def test(rack):
+    rack.up(storage=2)
+    rack.fw("volume", "create", "v", "--size", "8MiB")
+    rack.healthy("v")
+    handle = rack.open("v")
+    rack.kill(LOST)
+    fill(handle, 0, 64)
+    handle.flush()
+    handle.shutdown()
+    rack.fw("stop", rack.task)
+    if not rack.wait(lambda: has_applied_everything(rack)):
+        raise Setup("a replica lags")
+    others = [name for name in rack.names() if name != LOST]
+    rack.kill(*others)
+    for name in [] if CONTROL else ["ctl0", "ctl1"]:
+        shutil.rmtree(rack.folder(name))
+    rack.force_when_asked()
+    rack.start(*others, check=False)
+    if not rack.wait(lambda: rack.part("r0-disk0")["epoch"] > 1):
+        raise Setup("the blade did not rejoin")
+
+    def serves():
+        return rack.volume("v")["state"] != "unavailable"
+
+    if not rack.wait(serves, 5):
+        if LOST not in (cause := rack.volume("v")["cause"]):
+            return True, f"the cause does not name {LOST}: {cause}"
+        rack.fw("volume", "choose", "v", "r0-disk0", timeout=8)
+    if not rack.wait(serves, 5):
+        return True, f"the volume is unavailable: {rack.volume('v')['cause']}"
+    return check(rack.open("v"), 0, 64) != ([], []), "the volume serves"
+
+
+main(test)

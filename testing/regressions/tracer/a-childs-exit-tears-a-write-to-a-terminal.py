@@ -1,0 +1,25 @@
+#!/usr/bin/env python3
+# id: rerun-1
+# timing: each child must outlast its parent's stop, or the open bug of a-brief-childs-exit-fails-a-splice shows
+"""Two threads write records to a terminal, which takes one write at a time. A third waits for children, and at their
+exits the records get mixed. Other scripts set SCENE or TRIGGER. With CONTROL=1 there are no children."""
+
+from tracerlib import *
+
+SCENE = os.environ.get("SCENE", "terminal")
+TRIGGER = os.environ.get("TRIGGER", "children")
+TIMES = 0 if CONTROL else {"children": 200, "brief": 2000, "closes": 1000}[TRIGGER]
+
+
+def test():
+    with Rack() as rack:
+        command = rack.build("disturbed.c"), SCENE, TIMES, TRIGGER
+        if finish(rack.start(None, *command), 120)[0] != 0:
+            raise SetUpFailed("it is wrong natively")
+        status, output = finish(rack.start("256MiB", *command), 120)
+    if status not in (0, 1):
+        raise SetUpFailed(output)
+    return status == 1, f"{SCENE}: {output}"
+
+
+main(test)

@@ -1,0 +1,19 @@
+#!/usr/bin/env python3
+# id: tracer-19
+# expected to fail when traced: a thread that leaves a stop can take the ignored signal that has woken another
+# race: the signal must come just as another thread leaves a stop
+"""An ignored signal to a process ends one thread's `epoll_wait` with EINTR while other threads make traced calls. With
+CONTROL=1 there are no other threads."""
+
+from tracerlib import *
+
+
+def test():
+    with Rack() as rack:
+        status, output = finish(rack.start("64MiB", rack.build("stolen.c"), *["alone"] * CONTROL), 60)
+    if status != 0:
+        raise SetUpFailed(output)
+    return output != "0 of 1000", f"the wait saw {output} ignored signals"
+
+
+main(test)

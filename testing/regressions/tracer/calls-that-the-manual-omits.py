@@ -1,0 +1,7 @@
+#!/usr/bin/env python3
+# id: tracer-5
+"""An ignored signal ends a lingering close, shortens recvmsg with SO_PASSCRED, and shortens a filtered writev."""
+
+from tracerlib import *
+
+scenes(["linger", "credentials", "vectored"], ["child"], "an ignored signal showed")

@@ -1,0 +1,7 @@
+#!/usr/bin/env python3
+# id: tracer-2b
+"""A blocked write whose descriptor another thread has closed fails at an ignored signal. Natively it goes on to its end."""
+
+from tracerlib import *
+
+scenes(["reused_whole"], ["child"], "the first client did not get all of its bytes")

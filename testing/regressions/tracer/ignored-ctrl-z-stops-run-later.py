@@ -1,0 +1,36 @@
+#!/usr/bin/env python3
+# id: record-6
+"""A program ignores a SIGTSTP to its job. Later the program alone gets SIGSTOP and SIGCONT, and never runs again, because
+`run` has stopped itself.
+
+CONTROL=1 leaves the SIGTSTP out."""
+
+import sys
+
+from tracerlib import *
+
+PROGRAM = """
+import os, signal, time
+signal.signal(signal.SIGTSTP, signal.SIG_IGN)
+signal.signal(signal.SIGUSR1, lambda *_: os._exit(0))
+print(os.getpid(), flush=True)
+time.sleep(600)
+"""
+GROUP = "import os, sys; os.setpgid(0, 0); os.execvp(sys.argv[1], sys.argv[1:])"
+
+
+def test():
+    with Rack() as rack:
+        rack.wrapper = [sys.executable, "-c", GROUP]
+        run = rack.start("64MiB", sys.executable, "-c", PROGRAM)
+        program = int(run.stdout.readline())
+        if not CONTROL:
+            os.killpg(run.pid, signal.SIGTSTP)
+        time.sleep(1)
+        pause([program], 0.5)
+        os.kill(program, signal.SIGUSR1)
+        status, _ = finish(run, 10)
+        return status is None, "the program stayed stopped after SIGCONT" if status is None else "the program went on"
+
+
+main(test)

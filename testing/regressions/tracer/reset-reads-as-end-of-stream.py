@@ -1,0 +1,7 @@
+#!/usr/bin/env python3
+# id: tracer-1
+"""A resumed call uses up its socket's error. An aborted upload then reads as complete, and a writer dies of SIGPIPE."""
+
+from tracerlib import *
+
+scenes(["reset", "broken"], ["child", "freeze"], "the reset of a connection was lost")

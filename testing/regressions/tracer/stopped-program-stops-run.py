@@ -1,0 +1,36 @@
+#!/usr/bin/env python3
+# id: paging-2
+"""A program alone gets SIGSTOP, the lease lapses for a moment, and the program gets SIGCONT. It never runs again.
+
+With CONTROL=1 the lease does not lapse."""
+
+from tracerlib import *
+
+
+def state(pid):
+    with open(f"/proc/{pid}/stat") as file:
+        return file.read().rsplit(")", 1)[1].split()[0]
+
+
+def test():
+    with Rack() as rack:
+        run = rack.start("64MiB", "sh", "-c", "echo $$; while [ ! -e go ]; do sleep 0.1; done; echo done")
+        program = int(run.stdout.readline())
+        os.kill(program, signal.SIGSTOP)
+        time.sleep(0.5)
+        if not CONTROL:
+            pause([pid for role, pid in parts(rack).values() if role in ("active", "standby")], 1)
+        time.sleep(2)
+        os.kill(program, signal.SIGCONT)
+        open(os.path.join(rack.folder, "go"), "w").close()
+        for _ in range(200):
+            if run.poll() is not None:
+                break
+            time.sleep(0.1)
+        seen = state(run.pid) if run.poll() is None else "ended"
+        status, output = finish(run, 1)
+        print(status, output)
+    return status is None, f"20 s after the program's SIGCONT, the state of run is: {seen}"
+
+
+main(test)

@@ -1,9 +1,0 @@
-#!/usr/bin/env python3
-"""`suspend` in an interactive bash under `run` does not give the outer shell its prompt back."""
-
-import os
-import runpy
-from pathlib import Path
-
-os.environ["SCENE"] = "suspend"
-runpy.run_path(str(Path(__file__).with_name("tracer-17-terminal-keys-do-nothing.py")))

@@ -1,7 +1,0 @@
-#!/usr/bin/env python3
-"""After an ignored signal, `recvmmsg` loses its socket's error, and `sendfile` and `splice` report a reset in place of
-their count."""
-
-from tracerlib import *
-
-scenes(["refused", "broken_file", "broken_pipe"], ["child"], "a count or an error was lost")

@@ -1,6 +1,0 @@
-#!/usr/bin/env python3
-"""A resumed write looks up its descriptor's number again, and sends the rest to whatever has that number now."""
-
-from tracerlib import *
-
-scenes(["reused", "reused_send"], ["child", "freeze"], "a client got the bytes of another")

@@ -1,6 +1,0 @@
-#!/usr/bin/env python3
-"""A blocked write whose descriptor another thread has closed fails at an ignored signal. Natively it goes on to its end."""
-
-from tracerlib import *
-
-scenes(["reused_whole"], ["child"], "the first client did not get all of its bytes")

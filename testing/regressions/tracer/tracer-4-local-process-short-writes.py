@@ -1,6 +1,0 @@
-#!/usr/bin/env python3
-"""The calls of a process that stays local are not resumed: writes are short, and timeouts start again."""
-
-from tracerlib import *
-
-scenes(["sandboxed_pipe_write", "sandboxed_timed_wait"], ["child"], "an ignored signal showed")

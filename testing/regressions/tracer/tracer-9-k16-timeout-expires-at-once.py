@@ -1,6 +1,0 @@
-#!/usr/bin/env python3
-"""K16: a call is charged with the time of the sleep before it, so its timeout expires at once."""
-
-from tracerlib import *
-
-scenes(["early"], ["child"] * 4, "a send timed out early")
