@@ -18,7 +18,9 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from auditor import (
     amnesia,
+    builds,
     checker,
+    chores,
     crowds,
     disks,
     domains,
@@ -34,6 +36,7 @@ from auditor import (
     rot,
     selftest,
     sharers,
+    squeezed,
     storm,
     surface,
     tenants,
@@ -65,6 +68,9 @@ SCENARIOS: dict[str, Scenario] = {
     "packed": packed.play,
     "dozers": dozers.play,
     "mounts": mounts.play,
+    "chores": chores.play,
+    "builds": builds.play,
+    "squeezed": squeezed.play,
 }
 UPGRADES = {f"upgrade-{stop}": stop for stop in upgrade.STOPS}
 
