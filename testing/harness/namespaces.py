@@ -6,6 +6,7 @@ Needs root, iproute2 and nftables, and for slow links vde-switch and vde-wirefil
 import contextlib
 import json
 import os
+import select
 import shutil
 import signal
 import subprocess
@@ -55,6 +56,16 @@ def signal_host(host: str, number: int) -> None:
     for pid in run(["ip", "netns", "pids", namespace(host)]).split():
         with contextlib.suppress(ProcessLookupError):
             os.kill(int(pid), number)
+
+
+def kill_host(host: str) -> None:
+    """Returns once every process has exited. On a crowded core that can take a second, in which it keeps its ports."""
+    with contextlib.ExitStack() as stack:
+        for pid in run(["ip", "netns", "pids", namespace(host)]).split():
+            with contextlib.suppress(ProcessLookupError):
+                stack.callback(os.close, process := os.pidfd_open(int(pid)))
+                stack.callback(select.select, [process], [], [], PATIENCE_SECONDS)
+        signal_host(host, signal.SIGKILL)
 
 
 def both_ways(side: list[str], others: list[str]) -> list[tuple[str, str]]:
@@ -203,7 +214,7 @@ class Hosts:
         folder.
         """
         with self.dropping(both_ways([host], self.others(host))):
-            signal_host(host, signal.SIGKILL)
+            kill_host(host)
             yield
         if disk_too:
             shutil.rmtree(self.folder / host)
