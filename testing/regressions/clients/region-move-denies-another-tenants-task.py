@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: `region move --task` looks only in the default tenant
 """The operator names a task of another tenant. `resize` finds it, and `region move --task` says that there is none.
 CONTROL=1 adds `--tenant`."""
 

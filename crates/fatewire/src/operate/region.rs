@@ -228,8 +228,14 @@ impl<'g> Regions<'g> {
     }
 
     /// The region, or with `task` that task's private one.
-    fn movable(&self, status: Status, rack: RackId, name: &str, task: bool) -> anyhow::Result<RegionStatus> {
-        let tenant = self.session.tenant();
+    fn movable(
+        &self,
+        status: Status,
+        rack: RackId,
+        tenant: &str,
+        name: &str,
+        task: bool,
+    ) -> anyhow::Result<RegionStatus> {
         let (noun, all) = match task {
             true => ("task with remote memory", status.tasks.into_iter().filter_map(|task| task.private).collect()),
             false => (self.noun(), self.listed(status)),
@@ -241,9 +247,13 @@ impl<'g> Regions<'g> {
     /// Placement is the operator's, so here `--tenant` only says whose name is meant.
     fn relocate(&mut self, args: Move) -> anyhow::Result<()> {
         let Move { name, task, from, to, pipeline, extent } = args;
-        let rack = if task { self.session.config.rack(self.global.rack)? } else { self.rack_of(&name)? };
+        let (tenant, rack) = if task {
+            crate::tasks::place_of(self.global, &name)?
+        } else {
+            (self.session.tenant(), self.rack_of(&name)?)
+        };
         let status = self.session.client.status(&[rack], &*name)?;
-        let extents = self.movable(status, rack, &name, task)?.extents.into_iter().enumerate();
+        let extents = self.movable(status, rack, &tenant, &name, task)?.extents.into_iter().enumerate();
         let wanted = extents.filter(|(index, _)| extent.is_none_or(|only| only == *index));
         let wanted = wanted.filter(|(_, extent)| from.as_ref().is_none_or(|from| extent.blades.contains(from)));
         let groups: Vec<_> = wanted.map(|(_, extent)| extent.group).collect();
@@ -270,7 +280,7 @@ impl<'g> Regions<'g> {
                 let is_target = |part: &&PartStatus| matches!(&to, Destination::Blade { to, .. } if *to == part.name);
                 let target = status.parts.iter().find(is_target);
                 let full = target.filter(|it| it.state == PartHealth::Live && it.cause.is_some()).cloned();
-                match self.movable(status, rack, &name, task)?.extents.iter().find(|it| it.group == group) {
+                match self.movable(status, rack, &tenant, &name, task)?.extents.iter().find(|it| it.group == group) {
                     Some(extent) if extent.rebuilding_on.is_some() => {
                         Ok(Some(format!("{} of {} pages of an extent are copied", extent.rebuilt_pages, extent.pages)))
                     }

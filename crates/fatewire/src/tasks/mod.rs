@@ -41,6 +41,11 @@ struct Target {
     task: Option<TaskStatus>,
 }
 
+/// The tenant and the rack of the task that `name` means.
+pub fn place_of(global: &Global, name: &str) -> anyhow::Result<(String, RackId)> {
+    ClusterSnapshot::locate(global, name).map(|(_, target)| (target.tenant, target.rack))
+}
+
 impl ClusterSnapshot {
     fn take(global: &Global, listing: impl Into<Listing>) -> anyhow::Result<Self> {
         let config = global.config()?;
