@@ -6,6 +6,8 @@ use anyhow::{Context, bail};
 use fatewire_config::{Config, Folder, Part};
 use fatewire_control_state::status::PartHealth;
 use fatewire_controller::Client;
+use fatewire_sys::proc::stat_field;
+use fatewire_sys::thread::Tid;
 use fatewire_wire::stop::PART_WAIT;
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::io::Errno;
@@ -179,16 +181,9 @@ pub fn wait_if_exiting(pid: Pid) {
 /// Whether the kernel is tearing the process down, which may wait for its disk or take seconds to free its memory.
 fn is_exiting(pid: Pid) -> bool {
     const PF_EXITING: u64 = 4;
-    let field = |nth| stat_field(pid, nth)?.parse::<u64>().ok();
+    let field = |nth| stat_field::<u64>(Tid(pid.as_raw_pid()), nth);
     let (flags, pending) = (field(9).unwrap_or(0), field(31).unwrap_or(0));
     flags & PF_EXITING != 0 || pending >> (Signal::KILL.as_raw() - 1) & 1 == 1
-}
-
-/// A field of the process's `stat` file, numbered as in proc(5).
-fn stat_field(pid: Pid, nth: usize) -> Option<String> {
-    let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
-    // The name is field 2 and may contain spaces, so counting starts after it.
-    stat.rsplit_once(") ")?.1.split(' ').nth(nth - 3).map(str::to_owned)
 }
 
 /// The result of stopping some parts.
@@ -250,7 +245,7 @@ pub fn stop_all<'a>(
     let processors = || running.iter().filter(|part| shutdowns.includes(part.name));
     let is_paused = |part: &&Running| {
         let pid = lock::holder(folder, part.name).ok().flatten();
-        pid.and_then(|pid| stat_field(pid, 3)).as_deref() == Some("T")
+        pid.and_then(|pid| stat_field(Tid(pid.as_raw_pid()), 3).ok()) == Some('T')
     };
     // A paused blade may have been declared dead. It then exits as it resumes, and its tasks had failed already.
     let dead = declared_dead(folder, processors().filter(is_paused).map(|part| part.name).collect());

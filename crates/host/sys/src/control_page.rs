@@ -37,12 +37,6 @@ pub fn open_gauge(file: impl AsFd, gauge: Gauge) -> io::Result<&'static AtomicU6
     Ok(Box::leak(Box::new(page)).gauge(gauge))
 }
 
-/// Creates the watermarks of a volume that a task maps after its admission, and returns the descriptor to send to it.
-pub fn create_watermarks(extents: usize) -> io::Result<(Watermarks, OwnedFd)> {
-    let (words, file) = SharedWords::create("fatewire-watermarks", Watermarks::words(extents))?;
-    Ok((Watermarks::new(Arc::new(words), 0), file))
-}
-
 /// Maps the watermarks that a processor blade sent.
 pub fn open_watermarks(file: impl AsFd, extents: usize) -> io::Result<Watermarks> {
     Ok(Watermarks::new(Arc::new(SharedWords::open(file, Watermarks::words(extents))?), 0))

@@ -28,7 +28,7 @@ pub fn read(id: Tid, file: &str) -> io::Result<String> {
 
 /// A field of `stat`, numbered as in proc(5). Unlike `status`, reading `stat` blocks while an exec is closing its
 /// files.
-fn stat_field<T: FromStr>(id: Tid, number: usize) -> io::Result<T> {
+pub fn stat_field<T: FromStr>(id: Tid, number: usize) -> io::Result<T> {
     let stat = read(id, "stat")?;
     let field = stat.rsplit_once(')').and_then(|(_, fields)| fields.split_whitespace().nth(number - 3));
     field.and_then(|field| field.parse().ok()).ok_or_else(|| io::ErrorKind::InvalidData.into())
