@@ -4,14 +4,15 @@ use crate::spares::{self, SPARES_MAX};
 use fatewire_wire::{PAGE_SIZE, Page};
 use fiemap::Fiemap;
 use roaring::RoaringBitmap;
-use rustix::fs::{Advice, FallocateFlags, OFlags, fadvise, fallocate, fstatvfs};
+use rustix::fs::{Advice, AtFlags, CWD, FallocateFlags, OFlags, StatxFlags, fadvise, fallocate, fstatvfs, statx};
 use rustix::io::Errno;
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::num::NonZeroU64;
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::os::fd::AsFd;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -270,6 +271,12 @@ fn bytes(blocks: u32) -> u64 {
     u64::from(blocks) * PAGE_SIZE as u64
 }
 
+/// A file's device and inode. It does not ask for the file's times, because Linux would then give the next write a time of
+/// its own, and every sync would have to write the inode too.
+fn identity(base: impl AsFd, path: &Path) -> rustix::io::Result<(u32, u32, u64)> {
+    statx(base, path, AtFlags::EMPTY_PATH, StatxFlags::INO).map(|it| (it.stx_dev_major, it.stx_dev_minor, it.stx_ino))
+}
+
 /// Whether the device, or a file system's own checksum, failed the data.
 fn is_media_error(error: &io::Error) -> bool {
     matches!(
@@ -339,10 +346,11 @@ impl Medium for FileMedium {
     fn check_in_place(&self) -> io::Result<()> {
         let spares = self.spares.iter().map(|(block, file)| (spares::path_of(&self.path, *block), file));
         for (path, file) in spares.chain([(self.path.clone(), &self.cached)]) {
-            let (open, lost) = (file.metadata()?, "has been moved, deleted or replaced while the blade ran");
-            match path.metadata() {
-                Ok(named) if (named.dev(), named.ino()) == (open.dev(), open.ino()) => {}
-                Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+            let (open, lost) =
+                (identity(file, Path::new(""))?, "has been moved, deleted or replaced while the blade ran");
+            match identity(CWD, &path) {
+                Ok(named) if named == open => {}
+                Err(error) if error != Errno::NOENT => return Err(error.into()),
                 _ => return Err(io::Error::other(format!("{} {lost}", path.display()))),
             }
         }
