@@ -31,6 +31,34 @@ A flush takes two syncs in a row on each blade, of the pages and then of the sea
 An `fsync` on ext4 is two flushes, and so eight syncs of that disk, where the host's file system, which has no journal, takes one. A parity block in each batch could replace the seal's sync, but it repairs
 only one damaged page where the seal detects any number. It was not built.
 
+## A `stat` made each sync dearer
+
+A trace of the disk's requests showed seven in a row for one flush, of about 100 µs each: the pages, one or two blocks of metadata, a cache flush, the seal, its inode, and another cache flush.
+After each sync the store calls `stat`, to see that its files are still in place. Since Linux 6.13, a file whose times have been read gets a new time at its very next write, and ext4 without a journal
+then writes the inode at `fdatasync`. The store now asks `statx` for the inode's number alone.
+
+These are three alternating runs of `testing/bench/bench-volumes` on eight cores of a busy machine.
+
+| | Flushed writes a second, 64 writers | One writer | Its flush's p50, µs | Bulk writes, MiB/s |
+| --- | --- | --- | --- | --- |
+| Before | 16,949 · 18,218 · 19,214 | 1,100 · 1,195 · 1,591 | 537 · 514 · 395 | 538 · 704 · 701 |
+| **`statx` without times** | 17,690 · 23,704 · 21,830 | 1,501 · 1,516 · 1,303 | 358 · 354 · 395 | 632 · 693 · 565 |
+| And a thread writes each full run | 22,163 · 19,584 · 21,740 | 1,547 · 1,823 · 475 | 379 · 313 · 367 | 605 · 601 · 472 |
+
+The inode is still written whenever the kernel's coarse clock has moved on.
+
+## Two more that lost
+
+**Writing behind** ("Try writing a full run while the next one fills"). In a bulk write the eight cores were 70% idle, and each lane waited for the disk for half of its time. We took that for room
+to overlap. But two copies at 650 MiB/s are already the 1,300 that this disk takes, so half of the host's rate is the roofline. A mount wrote 359 and 404 MiB/s with the thread, and 437 and 428 without.
+
+**Reading from both mirrors** ("Try reading a volume from both mirrors, in stripes"), by stripes of 16 MiB. Cold reads 32 deep fell from 27.6 and 35.8 k a second to 21.9 and 23.9 k, while the host's fell
+by a sixth. We did not find out why it gained nothing.
+
 ## What is left
 
-A lane still waits for a whole batch, and makes one call for each page. Reads through io_uring, answered as they end, and from both mirrors, are the next step.
+| Row | Share of the host's | What takes the rest |
+| --- | --- | --- |
+| Reads, 32 deep | 0.26 to 0.35 | At 39 k a second, a read takes 107 µs of processor time: 34 in the pipeline and the lane, 11 in fio, and most of the rest in the loop device's workers and 32 FUSE threads. Even cached reads stop at 55 k. One thread with one deep port would avoid most of those wake-ups, and was not built. |
+| `fsync`, 16 writers | 0.17 to 0.18 | ext4's commit is two flushes, and so 10 to 14 requests to the disk in a row, where the host's takes three. |
+| Bulk writes | 0.36 to 0.38 | The roofline is about 0.5. |

@@ -38,7 +38,6 @@ mod recover;
 mod space;
 mod spares;
 mod store;
-mod write_behind;
 
 pub use medium::{FileMedium, Medium};
 pub use store::{DiskPages, DiskStore, Limits};

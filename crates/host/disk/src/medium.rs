@@ -1,7 +1,6 @@
 //! The block-device interface under the store, and its implementation on a real file.
 
 use crate::spares::{self, SPARES_MAX};
-use crate::write_behind::WriteBehind;
 use fatewire_wire::{PAGE_SIZE, Page};
 use fiemap::Fiemap;
 use roaring::RoaringBitmap;
@@ -17,7 +16,7 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Mutex, MutexGuard};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 /// Writes to consecutive blocks are gathered into one run, which is written at the latest when it has this many blocks.
@@ -102,7 +101,7 @@ pub struct FileMedium {
     path: PathBuf,
     cached: File,
     /// The same file without the page cache, if its file system allows that.
-    direct: Option<Arc<File>>,
+    direct: Option<File>,
     spares: BTreeMap<u32, File>,
     run: Mutex<Run>,
     /// The blocks that have lately been read in order.
@@ -117,7 +116,6 @@ pub struct FileMedium {
 struct Run {
     first: u32,
     images: Vec<Aligned>,
-    behind: WriteBehind,
     /// The blocks that have been handed to the kernel since the last sync began. If the next sync fails, they are
     /// tested for bad blocks.
     unsynced: RoaringBitmap,
@@ -125,13 +123,9 @@ struct Run {
 
 #[derive(Clone, Debug, FromBytes, IntoBytes, Immutable)]
 #[repr(C, align(4096))]
-pub(crate) struct Aligned(pub Page);
+struct Aligned(Page);
 
 impl Run {
-    fn blocks(&self) -> Range<u32> {
-        self.first..self.first + u32::try_from(self.images.len()).expect("a run is short")
-    }
-
     fn index(&self, block: u32) -> Option<usize> {
         block.checked_sub(self.first).map(|index| index as usize)
     }
@@ -151,10 +145,7 @@ impl FileMedium {
         Ok(Self {
             path: path.into(),
             cached,
-            direct: direct
-                .inspect_err(|error| tracing::warn!(?path, "no direct I/O, so it is slower: {error}"))
-                .ok()
-                .map(Arc::new),
+            direct: direct.inspect_err(|error| tracing::warn!(?path, "no direct I/O, so it is slower: {error}")).ok(),
             spares: spares::open(path)?,
             run: Mutex::default(),
             scan: Mutex::default(),
@@ -168,7 +159,7 @@ impl FileMedium {
     }
 
     fn uncached(&self) -> &File {
-        self.direct.as_deref().unwrap_or(&self.cached)
+        self.direct.as_ref().unwrap_or(&self.cached)
     }
 
     /// Records that `block` is about to be read, and drops from the page cache what a long sequential read has passed.
@@ -184,33 +175,13 @@ impl FileMedium {
         }
     }
 
-    fn write_blocks(&self, first: u32, images: &[Aligned]) -> io::Result<()> {
-        let file = if images.len() >= DIRECT_BLOCKS_MIN { self.uncached() } else { &self.cached };
-        let written = file.write_all_at(images.as_bytes(), bytes(first));
-        written.inspect_err(|error| self.replace_bad_blocks(error, (first..).take(images.len())))
-    }
-
-    /// Returns once the kernel has the run before this one.
-    fn settle(&self, run: &mut Run) -> io::Result<()> {
-        run.behind.settle(|first, images| self.write_blocks(first, images))
-    }
-
     fn end_run(&self, run: &mut Run) -> io::Result<()> {
-        self.settle(run)?;
-        run.unsynced.insert_range(run.blocks());
-        self.write_blocks(run.first, &run.images)?;
+        let file = if run.images.len() >= DIRECT_BLOCKS_MIN { self.uncached() } else { &self.cached };
+        let blocks = run.first..run.first + u32::try_from(run.images.len()).expect("a run is short");
+        run.unsynced.insert_range(blocks.clone());
+        let written = file.write_all_at(run.images.as_bytes(), bytes(run.first));
+        written.inspect_err(|error| self.replace_bad_blocks(error, blocks))?;
         run.images.clear();
-        Ok(())
-    }
-
-    /// Ends the run, but does not wait for the disk to take a full one, since more is likely to follow.
-    fn make_way(&self, run: &mut Run) -> io::Result<()> {
-        let Some(direct) = self.direct.as_ref().filter(|_| run.images.len() == RUN_BLOCKS_MAX) else {
-            return self.end_run(run);
-        };
-        self.settle(run)?;
-        run.unsynced.insert_range(run.blocks());
-        run.behind.begin(direct.clone(), run.first, &mut run.images);
         Ok(())
     }
 
@@ -296,12 +267,12 @@ impl FileMedium {
     }
 }
 
-pub(crate) fn bytes(blocks: u32) -> u64 {
+fn bytes(blocks: u32) -> u64 {
     u64::from(blocks) * PAGE_SIZE as u64
 }
 
 /// A file's device and inode. It does not ask for the file's times, because Linux would then give the next write a time of
-/// its own, and every sync would have to write the inode too.
+/// its own, and on a file system without a journal every sync would write the inode too.
 fn identity(base: impl AsFd, path: &Path) -> rustix::io::Result<(u32, u32, u64)> {
     statx(base, path, AtFlags::EMPTY_PATH, StatxFlags::INO).map(|it| (it.stx_dev_major, it.stx_dev_minor, it.stx_ino))
 }
@@ -336,7 +307,7 @@ impl Medium for FileMedium {
             return read_or_zeros(spare, 0, into);
         }
         let run = self.run();
-        if let Some(image) = run.index(block).and_then(|index| run.images.get(index)).or(run.behind.image(block)) {
+        if let Some(image) = run.index(block).and_then(|index| run.images.get(index)) {
             *into = image.0;
             return Ok(());
         }
@@ -402,7 +373,7 @@ impl Medium for FileMedium {
         }
         let mut run = self.run();
         if run.index(block) != Some(run.images.len()) || run.images.len() == RUN_BLOCKS_MAX {
-            self.make_way(&mut run)?;
+            self.end_run(&mut run)?;
             run.first = block;
         }
         run.images.push(Aligned(*image));

@@ -228,12 +228,7 @@ impl Group {
     /// The index of the healthiest member that is not in `corrupt`. Among equals a group always picks the same member,
     /// so that its reads go out in one batch. A hash of the group's id spreads the groups over the blades.
     pub(super) fn reader(&self, corrupt: &[Incarnation]) -> Option<usize> {
-        self.reader_of(0, corrupt)
-    }
-
-    fn reader_of(&self, page: u32, corrupt: &[Incarnation]) -> Option<usize> {
-        let stripe = if self.durable() { u64::from(page >> 12) } else { 0 };
-        let spread = (self.id.0 ^ stripe).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+        let spread = self.id.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
         let sound = self
             .replicas
             .iter()
@@ -391,7 +386,7 @@ impl Group {
         mut fetch: Fetch,
         corrupt: Vec<Incarnation>,
     ) {
-        let Some(replica) = self.reader_of(fetch.page.get(), &corrupt) else {
+        let Some(replica) = self.reader(&corrupt) else {
             let reason = no_good_copy(self.id, fetch.page.get());
             for caller in waiters.iter() {
                 turn.shared.counters.refused += 1;
