@@ -13,12 +13,12 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from harness.driver import Rack
+from harness.driver import Rack, send
 
 PATIENCE_SECONDS = 90
 
@@ -52,10 +52,35 @@ def run(argv: list[str], text: str | None = None) -> str:
     return subprocess.run(argv, input=text, check=True, stdout=subprocess.PIPE, text=True).stdout
 
 
-def signal_host(host: str, number: int) -> None:
-    for pid in run(["ip", "netns", "pids", namespace(host)]).split():
-        with contextlib.suppress(ProcessLookupError):
-            os.kill(int(pid), number)
+def signal_host(host: str, number: int) -> list[int]:
+    """Signals every process on a host, and returns them."""
+    pids = list(map(int, run(["ip", "netns", "pids", namespace(host)]).split()))
+    for pid in pids:
+        send(pid, number)
+    return pids
+
+
+@contextlib.contextmanager
+def wired(hub: str, addresses: dict[str, str], own_wires: Mapping[str, Callable[[str], None]]) -> Iterator[None]:
+    """Makes a namespace for each host, and joins them by a bridge in one more. Their processes end with the block.
+
+    A host in `own_wires` has a function that makes both ends of its link, in place of a veth pair.
+    """
+    with contextlib.ExitStack() as stack:
+        for host in [hub, *addresses]:
+            run(["ip", "netns", "add", namespace(host)])
+            stack.callback(run, ["ip", "netns", "delete", namespace(host)])
+            stack.callback(signal_host, host, signal.SIGKILL)
+        run(inside(hub, "ip", "link", "add", "hub", "up", "type", "bridge"))
+        for host, address in addresses.items():
+            if host in own_wires:
+                own_wires[host](host)
+                wire = f"link set to-{host} up master hub"
+            else:
+                wire = f"link add to-{host} up master hub type veth peer name wire netns {namespace(host)}"
+            run(inside(hub, "ip", "-batch", "-"), wire)
+            run(inside(host, "ip", "-batch", "-"), f"link set lo up\naddr add {address}/24 dev wire\nlink set wire up")
+        yield
 
 
 def kill_host(host: str) -> None:
@@ -231,15 +256,7 @@ def started(binary: str, hosts: dict[str, Host], client: str, keep: Path | None,
         folder = keep or Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="fatewire-")))
         folder.mkdir(exist_ok=True)
         rack = Hosts(binary, folder, hosts, client, pipelines)
-        for host in [rack.hub, *hosts]:
-            run(["ip", "netns", "add", namespace(host)])
-            stack.callback(run, ["ip", "netns", "delete", namespace(host)])
-            stack.callback(signal_host, host, signal.SIGKILL)
-        run(inside(rack.hub, "ip", "link", "add", "hub", "up", "type", "bridge"))
-        for host, address in rack.address.items():
-            wire = f"link add to-{host} up master hub type veth peer name wire netns {namespace(host)}"
-            run(inside(rack.hub, "ip", "-batch", "-"), wire)
-            run(inside(host, "ip", "-batch", "-"), f"link set lo up\naddr add {address}/24 dev wire\nlink set wire up")
+        stack.enter_context(wired(rack.hub, rack.address, {}))
         rack.up(*hosts)
         rack.await_health()
         yield rack

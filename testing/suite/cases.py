@@ -11,6 +11,7 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
 MARKS = "expected to fail(?: when (?:un)?traced)?|race|variants|alone|timing|(?:un)?traced only|both ways|one way"
+IMPORT = r"^\s*(?:from|import) (?:regressions\.\w+\.)?(\w+)"
 
 
 @dataclass(eq=False)
@@ -41,7 +42,7 @@ def find(build: Path, profile: str) -> tuple[str, list[Case]]:
 def scripts(folder: Path, binary: str) -> Iterator[Case]:
     """Every Python file in the folders of `folder`, but for the helpers that others import."""
     texts = {file: file.read_text() for file in sorted(folder.glob("*/**/*.py"))}
-    imported = set(re.findall(r"^\s*(?:from|import) (\w+)", "\n".join(texts.values()), re.MULTILINE))
+    imported = set(re.findall(IMPORT, "\n".join(texts.values()), re.MULTILINE))
     for file in folder.glob("*/**/*.sh"):
         raise ValueError(f"{file} would never run, since a regression script must be a Python file")
     for file, text in texts.items():
@@ -53,6 +54,7 @@ def scripts(folder: Path, binary: str) -> Iterator[Case]:
         name = str(file.relative_to(folder).with_suffix(""))
         for variant in ["", *marks.get("variants", "").split()]:
             env = {"FATEWIRE": os.environ.get("FATEWIRE", binary), "FATEWIRE_SRC": str(ROOT)}
+            env["PYTHONPATH"] = str(ROOT / "testing")
             env |= dict(setting.split("=") for setting in variant.split(",") if setting)
             yield Case(f"{name}:{variant}".rstrip(":"), "script", [sys.executable, "-B", str(file)], ROOT, env, marks)
 

@@ -16,7 +16,8 @@ def test_every_script_is_found_whatever_its_name_but_helpers_are_not(tmp_path: P
     (tmp_path / "area/below").mkdir(parents=True)
     (tmp_path / "area/helper.py").write_text("")
     (tmp_path / "area/keeps-data.py").write_text("# variants: A=1,B=2\nfrom helper import *\n")
-    (tmp_path / "area/below/plain.py").write_text("")
+    (tmp_path / "area/shared.py").write_text("")
+    (tmp_path / "area/below/plain.py").write_text("from regressions.area.shared import it\n")
     found = {case.name: case.env.get("B") for case in cases.scripts(tmp_path, "binary")}
     assert found == {"area/below/plain": None, "area/keeps-data": None, "area/keeps-data:A=1,B=2": "2"}
     (tmp_path / "area/other.sh").write_text("")

@@ -15,7 +15,8 @@ import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, FATEWIRE, sh, until, wait
+from regressions.clients.area import main_with_rack
 
 
 def body(rack):
@@ -29,31 +30,31 @@ def body(rack):
     run = ["run", "--detach", "--local", "16MiB", "--fate", "service", "--name", "job", "--rack", 1]
     rack.fw(*run, "--", "sh", "-c", f"echo start >> {log}; exec sleep 1000")
     starts = lambda: sh("cat", log, check=False).stdout.count("start")
-    until(starts, 30, "the start")
+    until("the start", starts, 30)
     if is_dead:
         rack.crash("r0-proc0")
-        until(lambda: sh("ls", "m", check=False).returncode, 30, "the mount to fail")
+        until("the mount to fail", lambda: sh("ls", "m", check=False).returncode, 30)
     else:
         rack.fw("down")
-    for lock in [] if CONTROL else Path(rack.dir).glob("logs/tasks/*/*/job/lock"):
+    for lock in [] if CONTROL else rack.dir.glob("logs/tasks/*/*/job/lock"):
         lock.unlink()
     if is_dead:
-        os.kill(until(lambda: (rack.task("job") or {}).get("pid"), 30, "the task"), signal.SIGKILL)
-        has_started = until(lambda: starts() >= 2, 60)
+        os.kill(until("the task", lambda: (rack.task("job") or {}).get("pid"), 30), signal.SIGKILL)
+        has_started = wait(lambda: starts() >= 2, 60)
         return not has_started, f"beside a dead mount, the service started {starts()} times"
     # The mount's attempt waits for its lock, and signals the holder.
     signal.signal(signal.SIGUSR1, signal.SIG_IGN)
-    with next(Path(rack.dir).glob("logs/tasks/*/*/m/lock")).open("r+") as lock:
+    with next(rack.dir.glob("logs/tasks/*/*/m/lock")).open("r+") as lock:
         fcntl.lockf(lock, fcntl.LOCK_EX)
-        up = subprocess.Popen([FW, "up", "--detach"])
-        folder = next(Path(rack.dir).glob("logs/tasks/*/*/job"))
+        up = subprocess.Popen([FATEWIRE, "up", "--detach"])
+        folder = next(rack.dir.glob("logs/tasks/*/*/job"))
         is_waiting = lambda: sh("grep", "-rqs", "waiting for a volume", folder, check=False).returncode == 0
-        until(lambda: os.listdir("m") or is_waiting(), 60, "the second attempt")
+        until("the second attempt", lambda: os.listdir("m") or is_waiting(), 60)
         if beneath := os.listdir("m"):
             return True, f"the folder beneath the mount has {beneath}"
     up.wait(120)
-    until(lambda: starts() >= 2, 60, "the second start")
+    until("the second start", lambda: starts() >= 2, 60)
     return False, "the service waited for the mount, and then started"
 
 
-main(body)
+main_with_rack(body)

@@ -13,7 +13,8 @@ import subprocess
 import sys
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, SetUpFailed, sh, until, wait
+from regressions.clients.area import main_with_rack
 
 END = os.environ.get("END", "umount")
 
@@ -28,20 +29,20 @@ def body(rack):
     argv = "unshare", "--mount", "--propagation", "slave", "sh", "-c", script
     program = subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
     if not program.stdout.readline():
-        raise Setup("the bind failed")
+        raise SetUpFailed("the bind failed")
     if CONTROL:
         pass
     elif END == "kill":
         os.kill(rack.task("m")["pid"], signal.SIGKILL)
-        until(lambda: rack.task("m")["state"] == "failed", 10, "the failure")
-        until(lambda: rack.fw("volume", "mount", "data", "m", check=False).returncode == 0, 20, "the new mount")
+        until("the failure", lambda: rack.task("m")["state"] == "failed", 10)
+        until("the new mount", lambda: rack.fw("volume", "mount", "data", "m", check=False).returncode == 0, 20)
     elif END == "stop":
         rack.fw("stop", "m")
     else:
         sh("umount", "m")
-        until(lambda: rack.task("m")["state"] != "running", 5)
+        wait(lambda: rack.task("m")["state"] != "running", 5)
     seen, is_astray = program.communicate("\n", timeout=20)[0], os.path.exists("m/file")
     return bool(seen) or is_astray, f"outside its folder, the program read {seen!r}; it wrote there: {is_astray}"
 
 
-main(body)
+main_with_rack(body)

@@ -12,7 +12,8 @@ import time
 import nbd
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, MIB, sh
+from regressions.clients.area import main_with_rack
 
 
 def body(rack):
@@ -32,7 +33,7 @@ def body(rack):
         threading.Thread(target=probe, daemon=True).start()
     began = time.time()
     try:
-        writer.zero(68 * MiB, 0, nbd.CMD_FLAG_NO_HOLE)
+        writer.zero(68 * MIB, 0, nbd.CMD_FLAG_NO_HOLE)
         return False, f"the write took {time.time() - began:.1f} s"
     except nbd.Error as error:
         return True, f"after {time.time() - began:.1f} s: {error}"
@@ -40,4 +41,4 @@ def body(rack):
         done.set()
 
 
-main(body)
+main_with_rack(body)

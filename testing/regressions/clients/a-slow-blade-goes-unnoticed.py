@@ -12,7 +12,8 @@ import time
 import nbd
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL
+from regressions.clients.area import main_with_rack
 
 
 def stutter(pid, stop):
@@ -30,7 +31,7 @@ def body(rack):
     slow, client, stop, waits = copies()[0], nbd.NBD(), threading.Event(), []
     client.connect_uri(rack.export("data")[0])
     if not CONTROL:
-        threading.Thread(target=stutter, args=(rack.pid("part", slow), stop), daemon=True).start()
+        threading.Thread(target=stutter, args=(rack.process("part", slow), stop), daemon=True).start()
     end = time.time() + 6
     while (began := time.time()) < end:
         client.pwrite(bytes(4096), 0)
@@ -41,4 +42,4 @@ def body(rack):
     return stays and not CONTROL, f"writes take {statistics.median(waits) * 1000:.1f} ms, and the copies are on {copies()}"
 
 
-main(body)
+main_with_rack(body)

@@ -7,7 +7,8 @@ import os
 import sys
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL
+from regressions.clients.area import main_with_rack
 
 
 def body(rack):
@@ -19,4 +20,4 @@ def body(rack):
     return os.path.exists("project/build/saved"), f"run gave {done.returncode}, and the host has {os.listdir('project/build')}"
 
 
-main(body)
+main_with_rack(body)

@@ -14,7 +14,8 @@ import time
 import nbd
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, own_network, sh, until
+from regressions.clients.area import main_with_rack
 
 MODE = os.environ.get("MODE")
 
@@ -49,7 +50,7 @@ def body(rack):
     time.sleep(4)
     if MODE == "stay":
         drop()
-        until(lambda: not old.aio_in_flight() or old.poll(50) < 0, 20, "the replies")
+        until("the replies", lambda: not old.aio_in_flight() or old.poll(50) < 0, 20)
         for command in commands:
             old.aio_command_completed(command)
         return not CONTROL and old.pread(5, 0) != b"stale", "a patient client's write was answered"
@@ -58,16 +59,14 @@ def body(rack):
     new.pwrite(b"newer" * 100, 0)
     drop(f"tcp sport {port} tcp flags & fin != 0")
     # Only the last segment, which has the hang-up, is still held back.
-    until(lambda: unsent(port) < 1500, 20, "the old writes")
+    until("the old writes", lambda: unsent(port) < 1500, 20)
     time.sleep(0.1)
     drop()
-    until(lambda: not unsent(port), 20, "the hang-up")
+    until("the hang-up", lambda: not unsent(port), 20)
     time.sleep(2.5)
     found = bytes(new.pread(5, 0))
     return found != b"newer", f"after the newer write was acknowledged, the page holds {found}"
 
 
-if os.environ.setdefault("FWC_NETWORK", "outside") == "outside":
-    os.environ["FWC_NETWORK"] = "inside"
-    os.execvp("unshare", ["unshare", "--net", sys.executable, "-B", *sys.argv])
-main(body)
+own_network()
+main_with_rack(body)

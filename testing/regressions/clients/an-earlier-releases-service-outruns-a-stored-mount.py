@@ -13,12 +13,13 @@ import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, FATEWIRE, sh, until
+from regressions.clients.area import main_with_rack
 
 
 def body(rack):
     earlier = os.environ.get("EARLIER")
-    before = lambda *argv: sh(earlier or FW, *argv)
+    before = lambda *argv: sh(earlier or FATEWIRE, *argv)
     before("up", "--detach", "--racks", 2, "--processors", 1, "--memory", 2, "--storage", 2, "--pipelines", 1)
     Path("fate.toml").write_text("[class.service]\nrestart = true\n")
     before("fate", "apply", "fate.toml")
@@ -26,21 +27,21 @@ def body(rack):
     before("volume", "mount", "data", "m", "--name", "m", "--fate", "service", "--rack", 0)
     run = ["run", "--detach", "--local", "16MiB", "--fate", "service", "--name", "job", "--rack", 1]
     before(*run, "--", "sh", "-c", f"echo start >> {rack.path('m/log')}; exec sleep 1000")
-    until(lambda: os.path.exists("m/log") and os.path.getsize("m/log"), 30, "the start")
+    until("the start", lambda: os.path.exists("m/log") and os.path.getsize("m/log"), 30)
     before("down")
-    for lock in [] if CONTROL or earlier else Path(rack.dir).glob("logs/tasks/*/*/job/lock"):
+    for lock in [] if CONTROL or earlier else rack.dir.glob("logs/tasks/*/*/job/lock"):
         os.truncate(lock, 16)
     # The mount's attempt waits for its lock, and signals the holder.
     signal.signal(signal.SIGUSR1, signal.SIG_IGN)
-    with next(Path(rack.dir).glob("logs/tasks/*/*/m/lock")).open("r+") as lock:
+    with next(rack.dir.glob("logs/tasks/*/*/m/lock")).open("r+") as lock:
         fcntl.lockf(lock, fcntl.LOCK_EX)
         rack.fw("up", "--detach", check=False)
         logs = lambda: rack.fw("logs", "job", "--rack", 1).stdout
-        until(lambda: os.listdir("m") or "waiting for a volume" in logs(), 30, "the second attempt")
+        until("the second attempt", lambda: os.listdir("m") or "waiting for a volume" in logs(), 30)
         if beneath := os.listdir("m"):
             return True, f"the folder beneath the mount has {beneath}"
-    until(lambda: sh("cat", "m/log", check=False).stdout == "start\n" * 2, 30, "the second start")
+    until("the second start", lambda: sh("cat", "m/log", check=False).stdout == "start\n" * 2, 30)
     return False, "the service waited for the mount, and then started"
 
 
-main(body)
+main_with_rack(body)

@@ -10,7 +10,8 @@ import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, until
+from regressions.clients.area import main_with_rack
 
 
 def body(rack):
@@ -21,14 +22,14 @@ def body(rack):
     rack.mount("data", "m", "m", "--rack", 0)
     run = ["run", "--detach", "--local", "16MiB", "--fate", "service", "--name", "job", "--rack", 1]
     rack.fw(*run, "--", "sh", "-c", f"echo start >> {rack.path('m/log')}; exec sleep 1000")
-    until(lambda: os.path.exists("m/log") and os.path.getsize("m/log"), 30, "the start")
+    until("the start", lambda: os.path.exists("m/log") and os.path.getsize("m/log"), 30)
     rack.fw("down")
-    for lock in [] if CONTROL else Path(rack.dir).glob("logs/tasks/*/*/job/lock"):
+    for lock in [] if CONTROL else rack.dir.glob("logs/tasks/*/*/job/lock"):
         lock.unlink()
     rack.up_again()
     logs = lambda: rack.fw("logs", "job", "--rack", 1).stdout
-    until(lambda: os.listdir("m") or "waiting for a volume" in logs(), 30, "the second start")
+    until("the second start", lambda: os.listdir("m") or "waiting for a volume" in logs(), 30)
     return bool(os.listdir("m")), f"the folder beneath the mount has {os.listdir('m')}"
 
 
-main(body)
+main_with_rack(body)

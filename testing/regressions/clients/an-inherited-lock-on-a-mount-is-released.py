@@ -2,7 +2,7 @@
 # id: trace-17
 """A wrapper takes a POSIX lock on a mount's file and executes `run --map`. Another process gets that lock while the program
 runs. The task must also still see a later mount, for which `run` has a lock of its own. With CONTROL=1 the file is not on a
-mount. Uses clients_common.py."""
+mount."""
 
 import fcntl
 import os
@@ -10,7 +10,8 @@ import subprocess
 import sys
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, FATEWIRE, sh
+from regressions.clients.area import main_with_rack
 
 PATH = "lock" if CONTROL else "m/lock"
 WRAPPER = "import fcntl, os, sys; fcntl.lockf(9, fcntl.LOCK_EX); os.execvp(sys.argv[1], sys.argv[1:])"
@@ -33,7 +34,7 @@ def body(rack):
     rack.fw("region", "create", "board", "--size", "1MiB")
     rack.mount("data", "m", "m")
     wrapper = "sh", "-c", f'exec "$@" 9>{PATH}', "sh", sys.executable, "-c", WRAPPER
-    run = FW, "run", "--local", "32MiB", "--map", "board:board", "--"
+    run = FATEWIRE, "run", "--local", "32MiB", "--map", "board:board", "--"
     program = "sh", "-ec", "echo; read go; echo result >n/result"
     job = subprocess.Popen([*wrapper, *run, *program], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
     job.stdout.readline()
@@ -47,4 +48,4 @@ def body(rack):
     )
 
 
-main(body)
+main_with_rack(body)

@@ -12,7 +12,8 @@ import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, FATEWIRE, SetUpFailed, until, wait
+from regressions.clients.area import main_with_rack
 
 PIDFD_GETFD = 438
 PR_SET_CHILD_SUBREAPER = 36
@@ -22,7 +23,7 @@ def borrow_connection(pid):
     number = next(int(fd.name) for fd in Path(f"/proc/{pid}/fd").iterdir() if os.readlink(fd) == "/dev/fuse")
     borrowed = ctypes.CDLL(None).syscall(PIDFD_GETFD, os.pidfd_open(pid), number, 0)
     if borrowed < 0:
-        raise Setup("cannot borrow the FUSE connection")
+        raise SetUpFailed("cannot borrow the FUSE connection")
     return borrowed
 
 
@@ -33,20 +34,20 @@ def body(rack):
     rack.mount("data", "stuck", "stuck")
     device = os.stat("stuck").st_dev
     waiting = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/inflight")
-    server, guard = rack.task("stuck")["pid"], rack.pid("guard", "mount")
+    server, guard = rack.task("stuck")["pid"], rack.process("guard", "mount")
     connection = borrow_connection(server)
     other = "--dir", rack.path("other")
     try:
         if not CONTROL:
             os.kill(guard, signal.SIGSTOP)
             threads = Path(f"/proc/{guard}/task")
-            until(lambda: all("\tT (" in it.read_text() for it in threads.glob("*/status")), 10, "the guard's pause")
+            until("the guard's pause", lambda: all("\tT (" in it.read_text() for it in threads.glob("*/status")), 10)
             os.kill(server, signal.SIGKILL)
-            until(lambda: rack.task("stuck")["state"] == "failed", 10, "the failure")
+            until("the failure", lambda: rack.task("stuck")["state"] == "failed", 10)
         rack.fw("up", "--detach", "--pipelines", 1, *other)
         rack.fw("volume", "create", "data", "--size", "32MiB", *other)
-        mount = subprocess.Popen([FW, "volume", "mount", "data", "m", *other])
-        until(lambda: mount.poll() is not None, 20)
+        mount = subprocess.Popen([FATEWIRE, "volume", "mount", "data", "m", *other])
+        wait(lambda: mount.poll() is not None, 20)
         status, reads = mount.poll(), int(waiting.read_text().split()[0])
     finally:
         os.close(connection)
@@ -55,4 +56,4 @@ def body(rack):
     return status != 0 or reads > 0, f"the second cluster's mount gave {status}; {reads} reads wait for the stuck device"
 
 
-main(body)
+main_with_rack(body)

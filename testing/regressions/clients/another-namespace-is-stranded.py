@@ -10,7 +10,8 @@ import subprocess
 import sys
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, sh, until
+from regressions.clients.area import main_with_rack
 
 
 def body(rack):
@@ -23,9 +24,9 @@ def body(rack):
     shell.stdout.readline()
     if not CONTROL:
         os.kill(rack.task("m")["pid"], signal.SIGKILL)
-        until(lambda: rack.fw("volume", "mount", "data", "m", check=False).returncode == 0, 30, "the new mount")
+        until("the new mount", lambda: rack.fw("volume", "mount", "data", "m", check=False).returncode == 0, 30)
     shell.communicate(b"go\n")
     return os.path.exists("m/in/above"), f"touch gave {shell.returncode}, and the tmpfs has {os.listdir('m/in')}"
 
 
-main(body)
+main_with_rack(body)

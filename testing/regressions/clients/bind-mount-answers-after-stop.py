@@ -10,7 +10,8 @@ import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, sh
+from regressions.clients.area import main_with_rack
 
 
 def body(rack):
@@ -36,4 +37,4 @@ def body(rack):
     return got != "two", f"a file left open across `stop` read {got!r} after 'two' was fsynced through the new mount"
 
 
-main(body)
+main_with_rack(body)

@@ -10,7 +10,8 @@ import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, sh, until
+from regressions.clients.area import disk_of, is_replaced, main_with_rack
 
 
 def body(rack):
@@ -28,8 +29,8 @@ def body(rack):
     def refusals():
         return rack.fw("logs", "m", check=False).stdout.count("is not a folder")
 
-    until(lambda: is_replaced("m", device) or refusals() >= 3, 30, "the mount to restart or be refused")
+    until("the mount to restart or be refused", lambda: is_replaced("m", device) or refusals() >= 3, 30)
     return not is_replaced("m", device), f"{refusals()} restarts were refused"
 
 
-main(body)
+main_with_rack(body)

@@ -10,20 +10,21 @@ import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, MIB, say
+from regressions.clients.area import main_with_rack
 
 
 def body(rack):
     rack.up()
     rack.fw("volume", "create", "data", "--size", "8MiB")
-    Path("old.img").write_bytes(b"old." * (2 * MiB))
+    Path("old.img").write_bytes(b"old." * (2 * MIB))
     with open("new.img", "wb") as file:
         if CONTROL:
-            file.write(bytes(8 * MiB))
+            file.write(bytes(8 * MIB))
         file.seek(0)
         file.write(b"new!" * 4096)
-        file.seek(8 * MiB - 4096)
-        file.truncate(8 * MiB) if os.environ.get("MODE") == "tail" else file.write(b"new!" * 1024)
+        file.seek(8 * MIB - 4096)
+        file.truncate(8 * MIB) if os.environ.get("MODE") == "tail" else file.write(b"new!" * 1024)
     run = lambda *argv, **more: rack.fw("run", "--local", "32MiB", "--map", "data:disk", "--", *argv, **more)
     run("sh", "-ec", "cp new.img disk; cmp new.img disk")  # Nothing is in the way on a new volume.
     run("cp", "old.img", "disk")
@@ -38,4 +39,4 @@ def body(rack):
     return False, "the copy is whole, or cp reported an error"
 
 
-main(body)
+main_with_rack(body)

@@ -7,7 +7,12 @@ new export's socket. CONTROL=1 lets the blade go on first."""
 import sys
 
 sys.dont_write_bytecode = True
-from clients_common import *
+import os
+import signal
+from pathlib import Path
+
+from harness import CONTROL, sh, until
+from regressions.clients.area import main_with_rack
 
 
 def body(rack):
@@ -15,11 +20,11 @@ def body(rack):
     rack.fw("volume", "create", "disk", "--size", "16MiB")
     rack.export("disk", "--name", "old", "--on", "r0-proc0", "--socket", "disk.sock")
     (processor,) = rack.signal(signal.SIGSTOP, "r0-proc0")
-    until(lambda: "task old failed" in rack.fw("why", "old", check=False).stdout, 20, "the declaration")
+    until("the declaration", lambda: "task old failed" in rack.fw("why", "old", check=False).stdout, 20)
 
     def resume():
         os.kill(processor, signal.SIGCONT)
-        until(lambda: not rack.pids("export", "old"), 20, "the old export to exit")
+        until("the old export to exit", lambda: not rack.processes("export", "old"), 20)
 
     if CONTROL:
         resume()
@@ -31,4 +36,4 @@ def body(rack):
     return client.returncode != 0, f"the new export is {rack.task('new')['state']}: {client.stderr or client.stdout}".strip()
 
 
-main(body)
+main_with_rack(body)

@@ -4,7 +4,7 @@
 """A failed mount that was shut down as designed still answers mapped reads, and `stat` in a folder that is open, with stale data.
 
 The mount is killed, the volume is mounted elsewhere and changed, and a program outside `run` looks at the old path.
-CONTROL=1 leaves the kill out, and makes the changes through the same mount. Uses clients_common.py."""
+CONTROL=1 leaves the kill out, and makes the changes through the same mount."""
 
 import mmap
 import os
@@ -12,7 +12,8 @@ import signal
 import sys
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, sh, until
+from regressions.clients.area import main_with_rack
 
 
 def body(rack):
@@ -26,11 +27,11 @@ def body(rack):
     if not CONTROL:
         os.kill(rack.task("m")["pid"], signal.SIGKILL)
         until(
+            "the failure",
             lambda: rack.task("m")["state"] == "failed" and sh("cat", "m/file", check=False).returncode,
             10,
-            "the failure",
         )
-        until(lambda: rack.fw("volume", "mount", "data", "m2", check=False).returncode == 0, 10, "the new mount")
+        until("the new mount", lambda: rack.fw("volume", "mount", "data", "m2", check=False).returncode == 0, 10)
     sh("sh", "-ec", "echo twotwo 1<> file; ln -sfn two current; mv gone new; sync -f .", cwd="m" if CONTROL else "m2")
     stale = []
     for name, look, latest in [
@@ -45,4 +46,4 @@ def body(rack):
     return bool(stale), "; ".join(stale) or "every answer was the latest, or an error"
 
 
-main(body)
+main_with_rack(body)

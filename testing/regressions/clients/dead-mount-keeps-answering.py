@@ -12,7 +12,8 @@ import time
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, FATEWIRE, say, sh, until
+from regressions.clients.area import main_with_rack
 
 
 def attempt(call):
@@ -32,7 +33,7 @@ def body(rack):
     sh("sync", "--file-system", old)
     assert Path(f"{old}/value").read_text() == "one"
     pids = rack.signal(signal.SIGKILL if CONTROL else signal.SIGSTOP, "r0-proc0")
-    until(lambda: rack.task("first")["state"] == "failed", 20, "the mount's task to fail")
+    until("the mount's task to fail", lambda: rack.task("first")["state"] == "failed", 20)
     declared = time.time()
     rack.mount("data", new, "second", "--on", "r0-proc1")
     with open(f"{new}/value", "w") as file:
@@ -42,7 +43,7 @@ def body(rack):
     time.sleep(1)
     read = attempt(lambda: Path(f"{old}/value").read_text())
     under_run = sh(
-        FW,
+        FATEWIRE,
         "run",
         "--local",
         "16MiB",
@@ -76,4 +77,4 @@ def body(rack):
     return False, "the failed mount gave errors"
 
 
-main(body)
+main_with_rack(body)

@@ -1,11 +1,12 @@
 #!/usr/bin/python3
 # id: access-13
-"""A service that writes to /dev/stderr, as shell scripts do, erases its whole log. CONTROL=1 writes with `>&2`. Uses clients_common.py."""
+"""A service that writes to /dev/stderr, as shell scripts do, erases its whole log. CONTROL=1 writes with `>&2`."""
 
 import sys
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, until
+from regressions.clients.area import main_with_rack
 
 
 def body(rack):
@@ -22,8 +23,8 @@ def body(rack):
         "-c",
         f"echo one; echo two {'>&2' if CONTROL else '> /dev/stderr'}; echo three",
     )
-    log = until(lambda: "three" in (text := rack.fw("logs", "job").stdout) and text, 10, "the log").split()
+    log = until("the log", lambda: "three" in (text := rack.fw("logs", "job").stdout) and text, 10).split()
     return log != ["one", "two", "three"], f"the log has {log}"
 
 
-main(body)
+main_with_rack(body)

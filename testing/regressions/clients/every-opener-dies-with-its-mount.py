@@ -9,7 +9,8 @@ import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import FATEWIRE, SetUpFailed, wait
+from regressions.clients.area import main_with_rack
 
 OPENER = """
 import ctypes, os, sys, threading, time
@@ -41,15 +42,15 @@ use()
 
 
 def start(how):
-    command = [FW, "run", "--local", "256MiB", "--name", how, "--", sys.executable, "-c", OPENER, how]
+    command = [FATEWIRE, "run", "--local", "256MiB", "--name", how, "--", sys.executable, "-c", OPENER, how]
     job = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
     if how == "debugged":
         job.strace = subprocess.Popen(["strace", "-p", job.stdout.readline().strip()], stderr=subprocess.PIPE)
         if b"attached" not in job.strace.stderr.readline():
-            raise Setup("strace did not attach")
+            raise SetUpFailed("strace did not attach")
         job.stdin.close()
     if job.stdout.readline() != "\n":
-        raise Setup(f"the {how} did not open its file")
+        raise SetUpFailed(f"the {how} did not open its file")
     return job
 
 
@@ -61,10 +62,10 @@ def body(rack):
     bystander = start("bystander")
     jobs = {how: start(how) for how in ["orphan", "survivor"] + ["debugged"] * (os.environ.get("FATEWIRE_GATE") == "on")}
     os.kill(rack.task("m")["pid"], 9)
-    until(lambda: all(job.poll() for job in jobs.values()), 30)
+    wait(lambda: all(job.poll() for job in jobs.values()), 30)
     statuses = {how: job.poll() for how, job in jobs.items()}
     is_wrong = set(statuses.values()) != {123} or bystander.poll() is not None
     return is_wrong, f"the openers have the statuses {statuses}, and the bystander {bystander.poll()}"
 
 
-main(body)
+main_with_rack(body)

@@ -10,7 +10,8 @@ import time
 
 sys.dont_write_bytecode = True
 import nbd
-from clients_common import *
+from harness import CONTROL, until
+from regressions.clients.area import main_with_rack
 
 
 def body(rack):
@@ -20,7 +21,7 @@ def body(rack):
     handle.connect_uri(rack.export("data", "--name", "nbd", "--on", "r0-proc0")[0])
     handle.pwrite(b"x" * 4096, 0)
     rack.signal(signal.SIGKILL if CONTROL else signal.SIGSTOP, "r0-proc0")
-    until(lambda: rack.task("nbd")["state"] == "failed", 20, "the export's task to fail")
+    until("the export's task to fail", lambda: rack.task("nbd")["state"] == "failed", 20)
     start = time.time()
     try:
         cookie = handle.aio_pread(nbd.Buffer(4096), 0)
@@ -36,4 +37,4 @@ def body(rack):
     return True, "a failed export answered a read with success"
 
 
-main(body)
+main_with_rack(body)

@@ -7,7 +7,10 @@ import os
 import sys
 
 sys.dont_write_bytecode = True
-from clients_common import *
+import shutil
+
+from harness import CONTROL, FATEWIRE, SetUpFailed, sh
+from regressions.clients.area import main_with_rack
 
 NOBODY = 65534
 SOURCE = os.path.join(os.path.dirname(os.path.abspath(__file__)), "rewriter.c")
@@ -17,16 +20,16 @@ def body(rack):
     rack.up()
     rack.fw("credentials", "--tenant", "alice", "--out", "key")
     os.chown("key", NOBODY, NOBODY)
-    shutil.copy(FW, "fatewire")
+    shutil.copy(FATEWIRE, "fatewire")
     sh("gcc", "-O2", "-pthread", SOURCE, "-o", "rewriter")
     user = {"user": NOBODY, "group": NOBODY, "env": os.environ | {"FATEWIRE_CREDENTIALS": rack.path("key")}}
     command = "./rewriter", str(int(CONTROL))
     if sh(*command, check=False, **user).returncode:
-        raise Setup("the program fails natively")
+        raise SetUpFailed("the program fails natively")
     done = sh("./fatewire", "run", "--local", "16MiB", "--", *command, check=False, **user)
     if done.returncode not in (0, 1, 123):
-        raise Setup(done.stderr)
+        raise SetUpFailed(done.stderr)
     return done.returncode != 0, f"status {done.returncode}: {done.stdout.strip() or 'no write was lost'} {done.stderr}"
 
 
-main(body)
+main_with_rack(body)

@@ -11,7 +11,10 @@ import os
 import sys
 
 sys.dont_write_bytecode = True
-from clients_common import *
+import shutil
+
+from harness import CONTROL, FATEWIRE, SetUpFailed, sh
+from regressions.clients.area import main_with_rack
 
 NOBODY = 65534
 BLIND = "BLIND" in os.environ and not CONTROL
@@ -43,16 +46,16 @@ def body(rack):
     rack.up()
     rack.fw("credentials", "--tenant", "alice", "--out", "key")
     os.chown("key", NOBODY, NOBODY)
-    shutil.copy(FW, "fatewire")
+    shutil.copy(FATEWIRE, "fatewire")
     user = {"user": NOBODY, "group": NOBODY, "env": os.environ | {"FATEWIRE_CREDENTIALS": rack.path("key")}}
     if sh(sys.executable, "-c", PROGRAM, **user).stdout != "0\n":
-        raise Setup("pages keep their data natively")
+        raise SetUpFailed("pages keep their data natively")
     done = sh("./fatewire", "run", "--local", "16MiB", "--", sys.executable, "-c", PROGRAM, check=False, **user)
     if done.returncode not in (0, 123):
-        raise Setup(done.stderr)
+        raise SetUpFailed(done.stderr)
     if BLIND:
         return done.stdout != "" or "a discard failed partway" not in done.stderr, f"{done.stdout} {done.stderr}"
     return done.stdout != "0\n", f"status {done.returncode}; pages that kept their data: {done.stdout.strip()} {done.stderr}"
 
 
-main(body)
+main_with_rack(body)

@@ -12,7 +12,10 @@ import os
 import sys
 
 sys.dont_write_bytecode = True
-from clients_common import *
+import shutil
+
+from harness import CONTROL, FATEWIRE, SetUpFailed, sh
+from regressions.clients.area import main_with_rack
 
 NOBODY = 65534
 WRAPS = "WRAPS" in os.environ and not CONTROL
@@ -37,14 +40,14 @@ def body(rack):
     rack.up()
     rack.fw("credentials", "--tenant", "alice", "--out", "key")
     os.chown("key", NOBODY, NOBODY)
-    shutil.copy(FW, "fatewire")
+    shutil.copy(FATEWIRE, "fatewire")
     user = {"user": NOBODY, "group": NOBODY, "env": os.environ | {"FATEWIRE_CREDENTIALS": rack.path("key")}}
     if sh(sys.executable, "-c", PROGRAM, **user).stdout != "0\n":
-        raise Setup("pages are wrong natively")
+        raise SetUpFailed("pages are wrong natively")
     done = sh("./fatewire", "run", "--local", "16MiB", "--", sys.executable, "-c", PROGRAM, check=False, **user)
     if done.returncode not in (0, 123):
-        raise Setup(done.stderr)
+        raise SetUpFailed(done.stderr)
     return done.stdout != "0\n", f"status {done.returncode}; pages that are wrong: {done.stdout.strip()} {done.stderr}"
 
 
-main(body)
+main_with_rack(body)

@@ -3,7 +3,7 @@
 """A service whose program exited with 0, and whose clean end the rack has recorded, is run again.
 
 The job appends one line and exits. Its processor blade is killed just after (about 2 ms, adjusted in each round). A round counts only if `why`
-knows of no failure. CONTROL=1 kills the blade 0.3 s after the exit. Uses clients_common.py."""
+knows of no failure. CONTROL=1 kills the blade 0.3 s after the exit."""
 
 import os
 import select
@@ -13,7 +13,8 @@ import time
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, say, until
+from regressions.clients.area import main_with_rack
 
 
 def body(rack):
@@ -42,18 +43,18 @@ def body(rack):
             f"if [ -e {name}.go ]; then echo $$ > {name}.pid; read go < {name}.go; rm {name}.go; fi; echo paid >> {name}.ledger",
         )
         pid = int(
-            until(lambda name=name: os.path.exists(name + ".pid") and Path(name + ".pid").read_text(), 5, "the job")
+            until("the job", lambda name=name: os.path.exists(name + ".pid") and Path(name + ".pid").read_text(), 5)
         )
-        blade, ended = rack.pid("part", "r0-proc0"), os.pidfd_open(pid)
+        blade, ended = rack.process("part", "r0-proc0"), os.pidfd_open(pid)
         Path(name + ".go").write_text("go\n")
         select.select([ended], [], [], 5)
         time.sleep(0.3 if CONTROL else delay)
         os.kill(blade, signal.SIGKILL)
         os.close(ended)
         until(
+            "the declaration",
             lambda: "r0-proc0" in [p["name"] for p in rack.status()["parts"] if p["state"] == "dead"],
             10,
-            "the declaration",
         )
         time.sleep(0.5)
         why = " ".join(rack.fw("why", name).stdout.split())
@@ -64,10 +65,10 @@ def body(rack):
         else:
             delay = delay * 0.7 if clean else delay * 1.5
         rack.start("r0-proc0")
-        until(lambda: ": healthy" in rack.fw("status").stdout.splitlines()[0], 10, "a healthy rack")
+        until("a healthy rack", lambda: ": healthy" in rack.fw("status").stdout.splitlines()[0], 10)
     return bool(
         again
     ), f"{again} of {rounds} ended cleanly and ran again" if again else f"none of {rounds} clean ends ran again"
 
 
-main(body)
+main_with_rack(body)

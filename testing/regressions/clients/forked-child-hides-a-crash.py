@@ -8,7 +8,10 @@ import os
 import sys
 
 sys.dont_write_bytecode = True
-from clients_common import *
+import subprocess
+
+from harness import CONTROL, SetUpFailed, wait
+from regressions.clients.area import LIBRARY_TASK, main_with_rack
 
 
 def body(rack):
@@ -23,10 +26,10 @@ def body(rack):
         text=True,
     )
     if (line := writer.stdout.readline()) != "written\n":
-        raise Setup(line)
+        raise SetUpFailed(line)
     writer.kill()
     writer.wait()
-    until(lambda: rack.task("writer")["state"] != "running", 10)
+    wait(lambda: rack.task("writer")["state"] != "running", 10)
     read = rack.fw(
         "run",
         "--fate",
@@ -46,4 +49,4 @@ def body(rack):
     return read.stdout == "half", "after its process was killed, " + text
 
 
-main(body)
+main_with_rack(body)

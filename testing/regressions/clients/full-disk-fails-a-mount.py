@@ -5,15 +5,16 @@
 import sys
 
 sys.dont_write_bytecode = True
-from clients_common import *
-from full_mount import fill
+from harness import sh, wait
+from regressions.clients.area import main_with_rack
+from regressions.clients.full_mount import fill
 
 
 def body(rack):
     fill(rack)
-    until(lambda: sh("cat", "m/early", check=False).returncode, 5)
+    wait(lambda: sh("cat", "m/early", check=False).returncode, 5)
     early = sh("cat", "m/early", check=False)
     return early.stdout != "kept\n", f"cat said {early.stdout + early.stderr!r}"
 
 
-main(body)
+main_with_rack(body)

@@ -8,7 +8,8 @@ import os
 import sys
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, sh
+from regressions.clients.area import main_with_rack
 
 
 def body(rack):
@@ -16,7 +17,7 @@ def body(rack):
     sh("truncate", "--size", "300M", "image")
     sh("mkfs.ext4", "-q", "-m", "0", "-b", "4096", "image")
     sh("mount", "-o", "loop", "image", "disk")
-    rack.dir = os.environ["FATEWIRE_DIR"] = rack.path("disk/r")
+    rack.use_folder(rack.path("disk/r"))
     rack.up()
     rack.fw("volume", "create", "data", "--size", "1GiB")
     fill = "dd", "if=/dev/urandom", "of=file", "bs=256K", f"count={4 if CONTROL else 2000}", "status=none"
@@ -25,4 +26,4 @@ def body(rack):
     return not is_right, f"dd gave {done.returncode} {done.stderr!r}"
 
 
-main(body)
+main_with_rack(body)

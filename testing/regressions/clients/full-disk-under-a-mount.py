@@ -4,8 +4,9 @@
 import sys
 
 sys.dont_write_bytecode = True
-from clients_common import *
-from full_mount import fill
+from harness import CONTROL
+from regressions.clients.area import main_with_rack
+from regressions.clients.full_mount import fill
 
 
 def body(rack):
@@ -14,4 +15,4 @@ def body(rack):
     return not is_right, f"dd said {done.stderr.splitlines()[0]!r}"
 
 
-main(body)
+main_with_rack(body)

@@ -2,7 +2,7 @@
 
 import os
 
-from clients_common import CONTROL, sh
+from harness import CONTROL, sh
 
 
 def fill(rack):
@@ -11,7 +11,7 @@ def fill(rack):
     sh("truncate", "--size", "300M", "image")
     sh("mkfs.ext4", "-q", "-m", "0", "-b", "4096", "image")
     sh("mount", "-o", "loop", "image", "disk")
-    rack.dir = os.environ["FATEWIRE_DIR"] = rack.path("disk/r")
+    rack.use_folder(rack.path("disk/r"))
     rack.up()
     rack.fw("volume", "create", "data", "--size", "1GiB")
     rack.mount("data", "m", "m")

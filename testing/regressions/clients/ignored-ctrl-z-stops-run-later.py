@@ -12,25 +12,26 @@ import time
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, FATEWIRE, SetUpFailed, until, wait
+from regressions.clients.area import main_with_rack
 
 PROGRAM = 'trap "" TSTP; echo $$ > pid; while :; do echo >> ticks; sleep 0.05; done'
 
 
 def ticks(count, seconds):
     before = os.path.getsize("ticks")
-    return until(lambda: os.path.getsize("ticks") >= before + count, seconds)
+    return wait(lambda: os.path.getsize("ticks") >= before + count, seconds)
 
 
 def body(rack):
     rack.up()
-    job = subprocess.Popen([FW, "run", "--local", "32MiB", "--", "sh", "-c", PROGRAM], process_group=0)
-    until(lambda: os.path.exists("ticks"), 30, "the program to start")
+    job = subprocess.Popen([FATEWIRE, "run", "--local", "32MiB", "--", "sh", "-c", PROGRAM], process_group=0)
+    until("the program to start", lambda: os.path.exists("ticks"), 30)
     pid = int(Path("pid").read_text())
     if not CONTROL:
         os.killpg(job.pid, signal.SIGTSTP)
     if not ticks(20, 30):
-        raise Setup("the program did not go on after SIGTSTP")
+        raise SetUpFailed("the program did not go on after SIGTSTP")
     os.kill(pid, signal.SIGSTOP)
     time.sleep(1)
     os.kill(pid, signal.SIGCONT)
@@ -39,4 +40,4 @@ def body(rack):
     return not goes_on, f"after SIGCONT the program {'ran' if goes_on else 'stood still'}, and run has state {state}"
 
 
-main(body)
+main_with_rack(body)

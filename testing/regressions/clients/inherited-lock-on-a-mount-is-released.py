@@ -10,7 +10,8 @@ import subprocess
 import sys
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, FATEWIRE, SetUpFailed
+from regressions.clients.area import main_with_rack
 
 WRAPPER = """
 import fcntl, os, sys
@@ -25,7 +26,7 @@ def is_free_under(path, *prefix):
     command = [sys.executable, "-c", WRAPPER, path, *prefix, "sh", "-c", "echo; exec cat"]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as job:
         if job.stdout.readline() != b"\n":
-            raise Setup("the program did not start")
+            raise SetUpFailed("the program did not start")
         with open(path, "a") as file:
             try:
                 fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -40,9 +41,9 @@ def body(rack):
     rack.mount("data", rack.path("data"), "mount")
     path = "lock" if CONTROL else "data/lock"
     if is_free_under(path):
-        raise Setup("the lock is free natively")
-    is_free = is_free_under(path, FW, "run", "--local", "32MiB", "--")
+        raise SetUpFailed("the lock is free natively")
+    is_free = is_free_under(path, FATEWIRE, "run", "--local", "32MiB", "--")
     return is_free, f"the lock was {'free' if is_free else 'held'} while the program ran"
 
 
-main(body)
+main_with_rack(body)

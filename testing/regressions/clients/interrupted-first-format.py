@@ -2,7 +2,7 @@
 # id: access-14
 """A processor's death during a volume's first format leaves the volume refused for good, so a `restart = true` mount never comes up.
 
-CONTROL=1 kills the processor after `volume mount` has returned. Uses clients_common.py."""
+CONTROL=1 kills the processor after `volume mount` has returned."""
 
 import os
 import signal
@@ -12,7 +12,8 @@ import time
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, FATEWIRE, sh, until, wait
+from regressions.clients.area import main_with_rack
 
 
 def is_formatting(pid):
@@ -31,19 +32,19 @@ def body(rack):
     rack.fw("fate", "apply", "fate.toml")
     rack.fw("volume", "create", "data", "--size", "256GiB")
     rack.fw("fabric", "--latency", "2ms" if CONTROL else "10ms")  # Only widens the window.
-    blade = rack.pid("part", "r0-proc0")
+    blade = rack.process("part", "r0-proc0")
     command = subprocess.Popen(
-        [FW, "volume", "mount", "data", rack.path("m"), "--name", "m", "--fate", "service", "--on", "r0-proc0"]
+        [FATEWIRE, "volume", "mount", "data", rack.path("m"), "--name", "m", "--fate", "service", "--on", "r0-proc0"]
     )
     if CONTROL:
         command.wait(40)
     else:
-        until(lambda: any(map(is_formatting, rack.pids("mkfs.ext4") + rack.pids("guard"))), 30, "the format")
+        until("the format", lambda: any(map(is_formatting, rack.processes("mkfs.ext4") + rack.processes("guard"))), 30)
     os.kill(blade, signal.SIGKILL)
     rack.fw("fabric", "--latency", "0")
     time.sleep(1)
-    back = until(lambda: os.path.ismount("m") and sh("touch", "m/x", check=False).returncode == 0, 30)
+    back = wait(lambda: os.path.ismount("m") and sh("touch", "m/x", check=False).returncode == 0, 30)
     return not back, "it came up" if back else rack.fw("logs", "m").stdout.splitlines()[-1]
 
 
-main(body)
+main_with_rack(body)

@@ -16,7 +16,10 @@ import time
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from clients_common import *
+import subprocess
+
+from harness import CONTROL, FATEWIRE, sh, until, wait
+from regressions.clients.area import main_with_rack
 
 
 def state(pid):
@@ -48,7 +51,7 @@ def body(rack):
             .split(":")[1]
             .strip()
         )
-        mount, processor = rack.task(f"m{n}")["pid"], rack.pid("part", "r0-proc0")
+        mount, processor = rack.task(f"m{n}")["pid"], rack.process("part", "r0-proc0")
         stat, end = os.open(f"/proc/{mount}/stat", os.O_RDONLY), time.time() + 0.1
         if not CONTROL:
             os.kill(processor, signal.SIGKILL)
@@ -65,12 +68,13 @@ def body(rack):
             time.sleep(0.05)
             os.kill(processor, signal.SIGKILL)
         os.close(stat)
-        if not until(lambda mount=mount: state(mount) in ("gone", "Z"), 0.7):
+        if not wait(lambda mount=mount: state(mount) in ("gone", "Z"), 0.7):
             try:
                 other = subprocess.Popen(
-                    [FW, "volume", "mount", "other", rack.path("other"), "--on", "r0-proc1"], stdout=subprocess.DEVNULL
+                    [FATEWIRE, "volume", "mount", "other", rack.path("other"), "--on", "r0-proc1"],
+                    stdout=subprocess.DEVNULL,
                 )
-                blocked = not until(lambda other=other: other.poll() is not None, 1.3)
+                blocked = not wait(lambda other=other: other.poll() is not None, 1.3)
                 stuck, where = (
                     state(mount),
                     [line.split()[1].split("+")[0] for line in Path(f"/proc/{mount}/stack").read_text().splitlines()][
@@ -90,8 +94,8 @@ def body(rack):
                 )
         sh("umount", "--lazy", path)
         rack.start("r0-proc0")
-        until(lambda n=n: rack.task(f"m{n}")["state"] != "running", 10, "the task to fail")
+        until("the task to fail", lambda n=n: rack.task(f"m{n}")["state"] != "running", 10)
     return False, "the killed mount exited in all 40 rounds"
 
 
-main(body)
+main_with_rack(body)

@@ -9,7 +9,8 @@ import subprocess
 import sys
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, FATEWIRE, SetUpFailed
+from regressions.clients.area import main_with_rack
 
 
 def body(rack):
@@ -19,9 +20,9 @@ def body(rack):
     os.makedirs("m/sub")
     run = "run", "--local", "32MiB", "--map", "board:m/sub/board", "--"
     program = "echo; read go; echo hello > m/sub/board"
-    job = subprocess.Popen([FW, *run, "sh", "-c", program], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    job = subprocess.Popen([FATEWIRE, *run, "sh", "-c", program], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
     if not job.stdout.readline():
-        raise Setup("the task did not start")
+        raise SetUpFailed("the task did not start")
     folder = "m/beside" if CONTROL else "m"
     said = rack.fw("volume", "mount", "data", folder, check=False).stderr
     job.communicate(b"go\n", 30)
@@ -32,4 +33,4 @@ def body(rack):
     return not CONTROL and "m/sub/board" not in said, f"the task saved, and the mount said {said!r}"
 
 
-main(body)
+main_with_rack(body)

@@ -13,7 +13,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, until
+from regressions.clients.area import main_with_rack
 
 PROGRAM = "exec 9> held; flock -n 9 || { echo overlap >> starts; exit 1; }; echo alone | tee -a starts; exec sleep 1000"
 
@@ -25,21 +26,21 @@ def body(rack):
     starts = Path("starts")
     starts.touch()
     rack.fw("run", "--detach", "--name", "db", "--fate", "service", "--local", "16MiB", "--", "sh", "-c", PROGRAM)
-    until(lambda: "alone" in rack.fw("logs", "db", check=False).stdout, 30, "the service to start")
+    until("the service to start", lambda: "alone" in rack.fw("logs", "db", check=False).stdout, 30)
 
     def detach(_):
         job = "run", "--detach", "--local", "16MiB", "--", "true"
-        until(lambda: rack.fw(*job, check=False).returncode == 0, 60, "a job to start")
+        until("a job to start", lambda: rack.fw(*job, check=False).returncode == 0, 60)
 
     with ThreadPoolExecutor(min(16, len(os.sched_getaffinity(0)))) as pool:
         list(pool.map(detach, range(16 if CONTROL else 2048)))
     log = rack.fw("logs", "db", check=False)
     count = len(starts.read_text().split())
     (processor,) = rack.signal(signal.SIGSTOP, rack.task("db")["processor"])
-    until(lambda: len(starts.read_text().split()) > count, 30, "the service to start again")
+    until("the service to start again", lambda: len(starts.read_text().split()) > count, 30)
     os.kill(processor, signal.SIGCONT)
     seen = starts.read_text().split()
     return "overlap" in seen or "alone" not in log.stdout, f"its starts were {seen}; logs gave {log.stdout + log.stderr!r}"
 
 
-main(body)
+main_with_rack(body)

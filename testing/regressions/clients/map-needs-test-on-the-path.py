@@ -9,7 +9,8 @@ import signal
 import sys
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL
+from regressions.clients.area import main_with_rack
 
 
 def body(rack):
@@ -25,4 +26,4 @@ def body(rack):
     return done.stdout != "ran\n", f"`run` gave {done.returncode}: {(done.stdout + done.stderr).strip()}"
 
 
-main(body)
+main_with_rack(body)

@@ -10,7 +10,8 @@ import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, until, wait
+from regressions.clients.area import disk_of, is_replaced, main_with_rack
 
 PROGRAM = "until [ -e go ]; do sleep 0.05; done; until echo saved > m/file; do sleep 0.1; done; exec sleep 1000"
 
@@ -26,11 +27,11 @@ def body(rack):
     rack.fw(*start, "--map", "board:board" if CONTROL else "board:m/board", "--", "sh", "-c", PROGRAM)
     device = disk_of("m")
     os.kill(rack.task("m")["pid"], signal.SIGKILL)
-    until(lambda: is_replaced("m", device), 30, "the mount to restart")
+    until("the mount to restart", lambda: is_replaced("m", device), 30)
     Path("go").touch()
-    has_saved = until(lambda: os.path.exists("m/file"), 10)
+    has_saved = wait(lambda: os.path.exists("m/file"), 10)
     log = rack.fw("logs", "web").stdout.splitlines()[-1:]
     return not has_saved, f"the service is {rack.task('web')['state']}, and its log ends with {log}"
 
 
-main(body)
+main_with_rack(body)

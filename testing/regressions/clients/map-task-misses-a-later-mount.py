@@ -3,14 +3,15 @@
 # variants: MODE=stop MODE=umount MODE=kill
 """Where mounts are private (a container, a host without systemd), a task with `--map` never sees a later `volume mount`, and saves beneath it.
 
-With a MODE, the mount is ended in that way and made again meanwhile. CONTROL=1 leaves `--map` out. Uses clients_common.py."""
+With a MODE, the mount is ended in that way and made again meanwhile. CONTROL=1 leaves `--map` out."""
 
 import os
 import subprocess
 import sys
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, FATEWIRE, sh, until
+from regressions.clients.area import main_with_rack
 
 
 def body(rack):
@@ -20,7 +21,7 @@ def body(rack):
     rack.fw("region", "create", "board", "--size", "1MiB")
     job = subprocess.Popen(
         [
-            FW,
+            FATEWIRE,
             "run",
             "--local",
             "32MiB",
@@ -38,7 +39,7 @@ def body(rack):
     if mode := os.environ.get("MODE"):
         pid = rack.task("m")["pid"]
         {"stop": lambda: rack.fw("stop", "m"), "umount": lambda: sh("umount", "m"), "kill": lambda: os.kill(pid, 9)}[mode]()
-        until(lambda: rack.task("m")["state"] != "running", 20, "the mount to end")
+        until("the mount to end", lambda: rack.task("m")["state"] != "running", 20)
         rack.mount("data", "m", "m")
     job.communicate(b"go\n")
     found = os.path.exists("m/result")
@@ -48,4 +49,4 @@ def body(rack):
     )
 
 
-main(body)
+main_with_rack(body)

@@ -10,7 +10,8 @@ import subprocess
 import sys
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, FATEWIRE, sh, wait
+from regressions.clients.area import main_with_rack
 
 
 def body(rack):
@@ -19,7 +20,7 @@ def body(rack):
     rack.fw("region", "create", "board", "--size", "1MiB")
     os.mkdir("m")
     user = ["unshare", "--map-user=1000", "--map-group=1000"] if os.environ.get("USERS") else []
-    run = *user, FW, "run", "--local", "32MiB", *([] if CONTROL else ["--map", "board:board"])
+    run = *user, FATEWIRE, "run", "--local", "32MiB", *([] if CONTROL else ["--map", "board:board"])
     script = "echo; while read name; do touch m/$name; echo $?; done"
     job = subprocess.Popen([*run, "--", "sh", "-c", script], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
     job.stdout.readline()
@@ -33,11 +34,11 @@ def body(rack):
             return f" {rack.path('m')} " in mounts.read()
 
     sh("mount", "-t", "tmpfs", "later", "m")
-    until(has_noticed, 3)
+    wait(has_noticed, 3)
     is_lost = saves("during") and not os.path.exists("m/during")
     sh("umount", "m")
-    recovers = until(lambda: saves("after"), 10)
+    recovers = wait(lambda: saves("after"), 10)
     return is_lost or not recovers, f"the folder beneath has {os.listdir('m')}"
 
 
-main(body)
+main_with_rack(body)

@@ -11,7 +11,8 @@ import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, FATEWIRE, sh
+from regressions.clients.area import main_with_rack
 
 SEIZE, INTERRUPT, DETACH, ANY_CHILD = 0x4206, 0x4207, 17, 0x40000000
 
@@ -25,7 +26,7 @@ def body(rack):
         os.mkdir(folder)
     own = [] if CONTROL else ["--map", "board:board"] if kind == "region" else ["--volume", f"board:{rack.path('v')}"]
     script = "echo; read go; mkdir m/folder & (cd m && echo saved > file); wait; echo"
-    run = FW, "run", "--local", "32MiB", *own, "--", "sh", "-c", script
+    run = FATEWIRE, "run", "--local", "32MiB", *own, "--", "sh", "-c", script
     job = subprocess.Popen(run, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
     job.stdout.readline()
     threads = Path(f"/proc/{job.pid}/task").iterdir()
@@ -44,4 +45,4 @@ def body(rack):
     return bool(os.listdir("m")), f"the folder beneath has {os.listdir('m')}"
 
 
-main(body)
+main_with_rack(body)

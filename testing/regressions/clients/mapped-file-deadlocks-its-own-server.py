@@ -3,7 +3,7 @@
 """Threads that copy within a mapped file, by `write` from a private `mmap` of it, hang the task for good.
 
 For 10 s, sixteen threads each write 1 MiB and a bit, unaligned, from a private mapping of the same file. CONTROL=1 uses three threads,
-one fewer than the file's server has. The task's own `mmap` is refused, so they reach the file from outside. Uses clients_common.py."""
+one fewer than the file's server has. The task's own `mmap` is refused, so they reach the file from outside."""
 
 import glob
 import subprocess
@@ -11,7 +11,8 @@ import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, FATEWIRE, SetUpFailed, say
+from regressions.clients.area import main_with_rack
 
 COPIER = r"""
 import mmap, os, sys, threading, time
@@ -33,7 +34,7 @@ def body(rack):
     rack.fw("fabric", "--latency", "1ms")  # Only makes four such writes likelier to overlap.
     task = subprocess.Popen(
         [
-            FW,
+            FATEWIRE,
             "run",
             "--name",
             "copier",
@@ -60,8 +61,8 @@ def body(rack):
         task.kill()
         return True, f"no end in 25 s; {calls.count('310')} threads of `run` are blocked in process_vm_readv"
     if copier.returncode or errors:
-        raise Setup(f"the copier gave {copier.returncode}: {errors}")
+        raise SetUpFailed(f"the copier gave {copier.returncode}: {errors}")
     return False, "the copies finished"
 
 
-main(body)
+main_with_rack(body)

@@ -10,7 +10,8 @@ import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, FATEWIRE, sh, until
+from regressions.clients.area import main_with_rack
 
 PROGRAM = "touch ready; until [ -e go ]; do sleep 0.05; done; echo hello > board && sync board"
 
@@ -18,8 +19,8 @@ PROGRAM = "touch ready; until [ -e go ]; do sleep 0.05; done; echo hello > board
 def body(rack):
     rack.up()
     rack.fw("volume", "create", "data", "--size", "1MiB")
-    task = subprocess.Popen([FW, "run", "--local", "16MiB", "--map", "data:board", "--", "sh", "-c", PROGRAM])
-    until(lambda: os.path.exists("ready"), 30, "the program to start")
+    task = subprocess.Popen([FATEWIRE, "run", "--local", "16MiB", "--map", "data:board", "--", "sh", "-c", PROGRAM])
+    until("the program to start", lambda: os.path.exists("ready"), 30)
     Path("new").touch()
     sh("mv", *([] if CONTROL else ["--backup"]), "new", "board")
     Path("go").touch()
@@ -28,4 +29,4 @@ def body(rack):
     return status == 0 and found != "hello", f"the task ended with {status}, and the volume has {found!r}"
 
 
-main(body)
+main_with_rack(body)

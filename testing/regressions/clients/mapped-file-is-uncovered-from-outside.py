@@ -4,19 +4,20 @@
 
 Case "rm": a clean-up outside the task removes the empty file. The task's next open, write and fsync succeed, into a local file,
 and it ends with 0. Case "mv": a file is renamed to PATH outside, and the task reads that in place of the volume.
-CONTROL=1 leaves the file alone. Uses clients_common.py."""
+CONTROL=1 leaves the file alone."""
 
 import subprocess
 import sys
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, FATEWIRE, SetUpFailed, say, sh
+from regressions.clients.area import main_with_rack
 
 
 def job(rack, volume, script, outside):
     task = subprocess.Popen(
         [
-            FW,
+            FATEWIRE,
             "run",
             "--local",
             "32MiB",
@@ -32,7 +33,7 @@ def job(rack, volume, script, outside):
         text=True,
     )
     if task.stdout.readline() != "ready\n":
-        raise Setup("the job did not start")
+        raise SetUpFailed("the job did not start")
     if not CONTROL:
         outside()
     said = task.communicate("go\n", timeout=20)[0]
@@ -61,4 +62,4 @@ def body(rack):
     return bool(bad), "; ".join(bad) or "the task kept its mapped file"
 
 
-main(body)
+main_with_rack(body)

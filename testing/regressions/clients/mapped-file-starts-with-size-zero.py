@@ -10,7 +10,8 @@ import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, FATEWIRE, HERE, SetUpFailed, say, sh
+from regressions.clients.area import main_with_rack
 
 
 def body(rack):
@@ -20,7 +21,7 @@ def body(rack):
     run = lambda *argv: rack.fw("run", "--local", "32MiB", "--map", "data:file", "--", *argv, check=False)
 
     def outside(*argv):
-        idle = FW, "run", "--local", "32MiB", "--map", "data:file", "--", "sh", "-c", "echo; read go"
+        idle = FATEWIRE, "run", "--local", "32MiB", "--map", "data:file", "--", "sh", "-c", "echo; read go"
         with subprocess.Popen(idle, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as task:
             task.stdout.readline()
             return sh(*argv, cwd=f"/proc/{task.pid}/cwd", check=False)
@@ -29,7 +30,7 @@ def body(rack):
     faults, first = [], ["stat"] if CONTROL else []
     for way, right in [("aio", "4096"), ("mmap", "kept"), ("append", "ENOSPC"), ("shell", "")]:
         if run("dd", "if=image", "of=file", "conv=notrunc,fsync").returncode:
-            raise Setup("cannot fill the volume")
+            raise SetUpFailed("cannot fill the volume")
         done = (
             run("sh", "-c", "test -s file; " * CONTROL + "echo appended >> file")
             if way == "shell"
@@ -46,4 +47,4 @@ def body(rack):
     return bool(faults), "; ".join(faults) or "the file had its size from the start"
 
 
-main(body)
+main_with_rack(body)

@@ -13,7 +13,8 @@ import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, sh, until, wait
+from regressions.clients.area import main_with_rack
 
 
 def attempt(call):
@@ -32,16 +33,16 @@ def body(rack):
     sh("sync", "--file-system", old)
     mode, mount = os.environ.get("MODE"), rack.task("first")["pid"]
     guard = int(Path(f"/proc/{mount}/task/{mount}/children").read_text())
-    pids = [rack.pid("part", "r0-proc0")] * bool(mode) + [guard] * (not CONTROL) + [mount]
+    pids = [rack.process("part", "r0-proc0")] * bool(mode) + [guard] * (not CONTROL) + [mount]
     for pid in pids if mode and not CONTROL else []:
         os.kill(pid, signal.SIGSTOP)
     for pid in pids:
         os.kill(pid, signal.SIGKILL)
-    until(lambda: rack.task("first")["state"] == "failed", 20, "the mount's task to fail")
+    until("the mount's task to fail", lambda: rack.task("first")["state"] == "failed", 20)
     if mode == "start":
         rack.start("r0-proc0")
-        refused = until(lambda: attempt(lambda: Path(f"{old}/value").read_text()) != "one", 10)
-        until(lambda: isinstance(attempt(lambda: os.listdir(old)), OSError), 10)
+        refused = wait(lambda: attempt(lambda: Path(f"{old}/value").read_text()) != "one", 10)
+        wait(lambda: isinstance(attempt(lambda: os.listdir(old)), OSError), 10)
         rack.mount("data", old, "second")
         return not refused, f"the killed mount refuses a read: {bool(refused)}"
     rack.mount("data", new, "second")
@@ -57,4 +58,4 @@ def body(rack):
     )
 
 
-main(body)
+main_with_rack(body)

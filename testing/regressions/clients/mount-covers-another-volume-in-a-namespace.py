@@ -13,7 +13,8 @@ import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, SetUpFailed, sh, until
+from regressions.clients.area import main_with_rack
 
 PROGRAM = "mount --bind test live; echo; read go; cat live/file; echo scribble > live/file"
 
@@ -30,15 +31,15 @@ def body(rack):
     argv = "unshare", "--mount", "--propagation", "slave", "sh", "-ec", PROGRAM
     program = subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
     if not program.stdout.readline():
-        raise Setup("the bind failed")
+        raise SetUpFailed("the bind failed")
     if not CONTROL:
         if not is_first:
             os.kill(rack.task("live")["pid"], signal.SIGKILL)
-            until(lambda: rack.task("live")["state"] == "failed", 10, "the failure")
-        until(lambda: rack.fw("volume", "mount", "live", "live", check=False).returncode == 0, 20, "the new mount")
+            until("the failure", lambda: rack.task("live")["state"] == "failed", 10)
+        until("the new mount", lambda: rack.fw("volume", "mount", "live", "live", check=False).returncode == 0, 20)
     seen = program.communicate("\n", timeout=20)[0].strip()
     kept = {name: Path(name, "file").read_text().strip() for name in ("live", "test") if Path(name, "file").exists()}
     return seen != "test" or kept["test"] != "scribble", f"the program read {seen!r}, and the volumes hold {kept}"
 
 
-main(body)
+main_with_rack(body)

@@ -13,7 +13,8 @@ import tempfile
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, FATEWIRE, sh, wait
+from regressions.clients.area import main_with_rack
 
 MODE = os.environ.get("MODE")
 WRITE = """import os, sys
@@ -32,18 +33,18 @@ def connection_of(pid):
 def write(rack, group):
     inside = "sh", "-c", f'echo $$ > {group}/cgroup.procs; exec setpriv --bounding-set -sys_resource "$@"', "sh"
     shape = "--processors", 1, "--memory", 2, "--storage", 2, "--pipelines", 1
-    sh(*(inside if MODE == "rack" else []), FW, "up", "--detach", *shape)
+    sh(*(inside if MODE == "rack" else []), FATEWIRE, "up", "--detach", *shape)
     rack.fw("volume", "create", "data", "--size", "1GiB")
-    run = [FW, "run", "--local", "64MiB", "--name", "job", "--volume", "data:m", "--"] if MODE == "declared" else []
+    run = [FATEWIRE, "run", "--local", "64MiB", "--name", "job", "--volume", "data:m", "--"] if MODE == "declared" else []
     if not run:
-        sh(*inside, FW, "volume", "mount", "data", "m", "--name", "job@data")
+        sh(*inside, FATEWIRE, "volume", "mount", "data", "m", "--name", "job@data")
     writer = subprocess.Popen([*inside, *run, sys.executable, "-c", WRITE], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
     writer.stdout.readline()
     if not (connection := connection_of(rack.task("job@data")["pid"])):
         return False, "this kernel does not name FUSE connections, so a hang could not be ended"
     sh("mount", "--mkdir", "-t", "fusectl", "none", "connections")
     writer.stdin.close()
-    if not until(lambda: writer.poll() is not None, 30):
+    if not wait(lambda: writer.poll() is not None, 30):
         Path(f"connections/{connection}/abort").write_text("1")
         return True, "the write had not ended after 30 s"
     rack.fw("down")
@@ -63,7 +64,7 @@ def body(rack):
         (group / "memory.limit_in_bytes").write_text("-1")
         for pid in (group / "cgroup.procs").read_text().split():
             sh("sh", "-c", f"echo {pid} > {group.parent}/cgroup.procs", check=False)
-        until(lambda: sh("rmdir", group, check=False).returncode == 0, 10)
+        wait(lambda: sh("rmdir", group, check=False).returncode == 0, 10)
 
 
-main(body)
+main_with_rack(body)

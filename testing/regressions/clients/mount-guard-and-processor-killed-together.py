@@ -10,7 +10,8 @@ import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, sh, until
+from regressions.clients.area import main_with_rack
 
 
 def body(rack):
@@ -20,16 +21,16 @@ def body(rack):
     Path("old/file").write_text("one")
     sh("sync", "--file-system", "old")
     Path("old/file").read_text()
-    victims = [rack.task("old")["pid"], rack.pid("part", "r0-proc0"), *([] if CONTROL else [rack.pid("guard")])]
+    victims = [rack.task("old")["pid"], rack.process("part", "r0-proc0"), *([] if CONTROL else [rack.process("guard")])]
     for number in signal.SIGSTOP, signal.SIGKILL:
         for pid in victims:
             os.kill(pid, number)
     again = "volume", "mount", "data", "new", "--on", "r0-proc1"
-    until(lambda: rack.fw(*again, check=False).returncode == 0, 30, "the volume to be free")
+    until("the volume to be free", lambda: rack.fw(*again, check=False).returncode == 0, 30)
     Path("new/file").write_text("two")
     sh("sync", "--file-system", "new")
     read = sh("cat", "old/file", check=False)
     return read.stdout == "one", f"the dead mount gave {read.stdout + read.stderr!r}"
 
 
-main(body)
+main_with_rack(body)

@@ -8,7 +8,8 @@ import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, sh, until
+from regressions.clients.area import main_with_rack
 
 
 def body(rack):
@@ -22,7 +23,7 @@ def body(rack):
         Path("m/file").write_text(turn)
         sh("umount", "m")
         if CONTROL:
-            until(lambda: rack.task("m")["state"] != "running", 10, "the old task's end")
+            until("the old task's end", lambda: rack.task("m")["state"] != "running", 10)
         if (again := rack.fw(*mount, check=False)).returncode:
             return True, f"the mount said {again.stderr.strip()!r}"
         if Path("m/file").read_text() != turn:
@@ -30,4 +31,4 @@ def body(rack):
     return False, "ten mounts succeeded"
 
 
-main(body)
+main_with_rack(body)

@@ -9,7 +9,8 @@ import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, until
+from regressions.clients.area import main_with_rack
 
 
 def body(rack):
@@ -28,8 +29,8 @@ def body(rack):
     def refusals():
         return rack.fw("logs", "m", check=False).stdout.count("cannot use")
 
-    until(lambda: os.path.ismount("m") or refusals() >= 3, 30, "the mount to start or be refused")
+    until("the mount to start or be refused", lambda: os.path.ismount("m") or refusals() >= 3, 30)
     return not os.path.ismount("m"), f"{refusals()} starts were refused"
 
 
-main(body)
+main_with_rack(body)

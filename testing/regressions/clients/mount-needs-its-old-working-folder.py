@@ -2,14 +2,15 @@
 # id: access-10
 """A `restart = true` mount at an absolute path never comes back if the folder in which `volume mount` was typed has since been removed.
 
-CONTROL=1 keeps the folder. Uses clients_common.py."""
+CONTROL=1 keeps the folder."""
 
 import os
 import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, wait
+from regressions.clients.area import main_with_rack
 
 
 def body(rack):
@@ -22,8 +23,8 @@ def body(rack):
     CONTROL or os.rmdir("deploy")
     rack.fw("down")
     rack.up_again()
-    back = until(lambda: os.path.ismount("m"), 10)
+    back = wait(lambda: os.path.ismount("m"), 10)
     return not back, "it came back" if back else rack.fw("logs", "m").stdout.splitlines()[-1]
 
 
-main(body)
+main_with_rack(body)

@@ -8,7 +8,8 @@ import os
 import sys
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, sh, wait
+from regressions.clients.area import main_with_rack
 
 
 def body(rack):
@@ -17,9 +18,9 @@ def body(rack):
     os.mkdir("tmp")
     environment = os.environ | {"TMPDIR": rack.path("tmp")}
     done = rack.fw("volume", "mount", "scratch", "other" if CONTROL else "tmp", env=environment, check=False)
-    is_broken = until(lambda: sh("mktemp", env=environment, check=False).returncode, 2)
+    is_broken = wait(lambda: sh("mktemp", env=environment, check=False).returncode, 2)
     state = "gives errors" if is_broken else "works"
     return bool(is_broken), f"the command gave {done.returncode} {done.stderr.strip()!r}, and the folder {state}"
 
 
-main(body)
+main_with_rack(body)

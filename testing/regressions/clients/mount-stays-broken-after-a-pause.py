@@ -15,7 +15,8 @@ import time
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, MIB, say, until, wait
+from regressions.clients.area import main_with_rack
 
 
 def create(path):
@@ -41,15 +42,15 @@ def body(rack):
 
     threading.Thread(target=load, daemon=True).start()
     time.sleep(1)
-    data = os.urandom(MiB)
+    data = os.urandom(MIB)
     with open(f"{path}/cached", "wb") as file:
         file.write(data)
     blades = rack.signal(signal.SIGSTOP, "r0-disk0", "r0-disk1")
     time.sleep(10 if CONTROL else 33)
     for pid in blades:
         os.kill(pid, signal.SIGCONT)
-    until(lambda: rack.status()["volumes"][0]["state"] == "healthy", 30, "the volume to be healthy")
-    until(lambda: create(path) is None, 20)
+    until("the volume to be healthy", lambda: rack.status()["volumes"][0]["state"] == "healthy", 30)
+    wait(lambda: create(path) is None, 20)
     done.set()
     error, task, summary = create(path), rack.task("mount"), rack.fw("status").stdout.splitlines()[0]
     say(
@@ -58,7 +59,7 @@ def body(rack):
     time.sleep(0.3)
     stop = rack.fw("stop", "mount", check=False)
     rack.mount("data", rack.path("again"), "again")
-    got = Path(rack.path("again/cached")).read_bytes() if os.path.exists(rack.path("again/cached")) else None
+    got = (rack.root / "again/cached").read_bytes() if os.path.exists(rack.path("again/cached")) else None
     say(
         f"stop gave {stop.returncode} and said {(stop.stdout + stop.stderr).strip()!r}; the cached file is",
         "whole" if got == data else "missing" if got is None else f"wrong, with {len(got)} bytes",
@@ -72,4 +73,4 @@ def body(rack):
     return bool(faults), "; ".join(faults) or "the mount came through the pause, or failed openly"
 
 
-main(body)
+main_with_rack(body)

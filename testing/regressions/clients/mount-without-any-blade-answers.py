@@ -11,7 +11,8 @@ import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, sh, until, wait
+from regressions.clients.area import main_with_rack
 
 
 def body(rack):
@@ -19,14 +20,14 @@ def body(rack):
     rack.fw("volume", "create", "data", "--size", "32MiB")
     rack.mount("data", "m", "m", "--on", "r0-proc0")
     Path("m/file").write_text("one")
-    blades = [rack.pid("part", name) for name in ["r0-proc0", "r0-proc1"][: 1 if CONTROL else 2]]
-    victims = [*blades, rack.pid("guard", "mount"), rack.task("m")["pid"]]
+    blades = [rack.process("part", name) for name in ["r0-proc0", "r0-proc1"][: 1 if CONTROL else 2]]
+    victims = [*blades, rack.process("guard", "mount"), rack.task("m")["pid"]]
     for number in signal.SIGSTOP, signal.SIGKILL:
         for pid in victims:
             os.kill(pid, number)
-    until(lambda: rack.task("m")["state"] == "failed", 30, "the failure")
-    refuses = until(lambda: sh("cat", "m/file", check=False).returncode, 2)
+    until("the failure", lambda: rack.task("m")["state"] == "failed", 30)
+    refuses = wait(lambda: sh("cat", "m/file", check=False).returncode, 2)
     return not refuses, f"the failed mount {'refuses' if refuses else 'answers'} reads"
 
 
-main(body)
+main_with_rack(body)

@@ -10,7 +10,8 @@ import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, sh, until
+from regressions.clients.area import main_with_rack
 
 
 def body(rack):
@@ -19,14 +20,14 @@ def body(rack):
     rack.mount("data", "m", "m", "--on", "r0-proc0")
     Path("m/file").write_text("one")
     sh("sync", "--file-system", "m")
-    victims = [rack.task("m")["pid"], rack.pid("part", "r0-proc0"), *([] if CONTROL else [rack.pid("guard", "mount")])]
+    victims = [rack.task("m")["pid"], rack.process("part", "r0-proc0"), *([] if CONTROL else [rack.process("guard", "mount")])]
     for number in signal.SIGSTOP, signal.SIGKILL:
         for pid in victims:
             os.kill(pid, number)
     erase = "run", "--on", "r0-proc1", "--local", "16MiB", "--map", "data:image", "--", "fallocate", "-pl", "32M", "image"
-    until(lambda: rack.fw(*erase, check=False).returncode == 0, 30, "the volume to be free")
+    until("the volume to be free", lambda: rack.fw(*erase, check=False).returncode == 0, 30)
     read = sh("cat", "m/file", check=False)
     return read.stdout == "one", f"after the volume was erased, the dead mount gave {read.stdout + read.stderr!r}"
 
 
-main(body)
+main_with_rack(body)

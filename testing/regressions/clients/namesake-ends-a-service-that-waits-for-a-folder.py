@@ -11,7 +11,8 @@ import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, until, wait
+from regressions.clients.area import main_with_rack
 
 
 def body(rack):
@@ -23,7 +24,7 @@ def body(rack):
     rack.fw("run", "--detach", "--name", "inner", "--fate", "service", "--local", "16MiB", "--", "sleep", 1000, cwd="m")
     rack.fw("stop", "outer")
     os.kill(rack.task("inner")["pid"], signal.SIGKILL)
-    until(lambda: "is waiting for a volume" in rack.fw("logs", "inner", check=False).stdout, 30, "the service to wait")
+    until("the service to wait", lambda: "is waiting for a volume" in rack.fw("logs", "inner", check=False).stdout, 30)
 
     job = rack.fw("run", "--name", "other" if CONTROL else "inner", "--local", "16MiB", "--", "true", check=False)
     rack.mount("outer", "m", "outer", "--rack", 1)
@@ -31,11 +32,11 @@ def body(rack):
     def pid():
         return (task := rack.task("inner"))["state"] == "running" and task["pid"]
 
-    os.kill(old := until(pid, 30, "the start that was waiting"), signal.SIGKILL)
-    is_back = until(lambda: pid() not in (old, False, None), 10)
+    os.kill(old := until("the start that was waiting", pid, 30), signal.SIGKILL)
+    is_back = wait(lambda: pid() not in (old, False, None), 10)
     health = rack.fw("status").stdout.splitlines()[0]
     is_lost = not is_back and job.returncode == 0 and ": healthy" in health
     return is_lost, f"the job gave {job.returncode}; the service is {'back' if is_back else 'gone'}; {health}"
 
 
-main(body)
+main_with_rack(body)

@@ -3,7 +3,7 @@
 """A foreground task with the name of a service that waits to restart is taken for that service, and its clean end removes the service for good.
 
 The service crashes five times, so it waits 1.6 s. Meanwhile its owner tries it by hand, with the same --name and without --detach.
-The start that was due still happens, but after its next crash nothing restarts it. CONTROL=1 uses another name. Uses clients_common.py."""
+The start that was due still happens, but after its next crash nothing restarts it. CONTROL=1 uses another name."""
 
 import os
 import sys
@@ -11,7 +11,8 @@ import time
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, say, until, wait
+from regressions.clients.area import main_with_rack
 
 
 def body(rack):
@@ -32,15 +33,15 @@ def body(rack):
         "-c",
         "[ -e fixed ] && exec sleep 1000; sleep 0.1; kill -9 $$",
     )
-    until(lambda: "in 1.6s" in rack.fw("events").stdout, 20, "the fifth failure")
+    until("the fifth failure", lambda: "in 1.6s" in rack.fw("events").stdout, 20)
     os.mknod("fixed")
     by_hand = rack.fw("run", "--local", "16MiB", "--name", "other" if CONTROL else "web", "--", "true", check=False)
-    pid = until(lambda: (task := rack.task("web"))["state"] == "running" and task["pid"], 8, "the start that was due")
+    pid = until("the start that was due", lambda: (task := rack.task("web"))["state"] == "running" and task["pid"], 8)
     time.sleep(0.5)
     os.kill(pid, 9)
-    back = until(lambda: (task := rack.task("web"))["state"] == "running" and task["pid"] not in (pid, None), 10)
+    back = wait(lambda: (task := rack.task("web"))["state"] == "running" and task["pid"] not in (pid, None), 10)
     say(f"the run by hand gave {by_hand.returncode};", rack.fw("status").stdout.splitlines()[0])
     return not back, "the service came back" if back else "the service is gone, and nothing says so"
 
 
-main(body)
+main_with_rack(body)

@@ -5,14 +5,15 @@
 for the service's, so its clean end removes the service for good.
 
 With MODE=stopped the service is stopped first, as the manual advises, and the foreground task gets SIGTERM.
-CONTROL=1 uses another name. Uses clients_common.py."""
+CONTROL=1 uses another name."""
 
 import os
 import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, until, wait
+from regressions.clients.area import main_with_rack
 
 
 def body(rack):
@@ -25,7 +26,7 @@ def body(rack):
     rack.fw(*run, "web", "--detach", "--fate", "service", "--", "sleep", "1000", cwd="m")
     rack.fw("down")
     rack.up_again()
-    until(lambda: "is waiting for a volume" in rack.fw("logs", "web", check=False).stdout, 30, "the service to wait")
+    until("the service to wait", lambda: "is waiting for a volume" in rack.fw("logs", "web", check=False).stdout, 30)
 
     stopped = os.environ.get("MODE") == "stopped"
     if stopped:
@@ -34,8 +35,8 @@ def body(rack):
     said = f"the foreground task gave {by_hand.returncode} {by_hand.stderr.strip()!r}"
     if stopped:
         return by_hand.returncode != 0, said
-    gone = until(lambda: not any(it.get("services_down") for it in rack.status()["racks"]), 2)
+    gone = wait(lambda: not any(it.get("services_down") for it in rack.status()["racks"]), 2)
     return bool(gone), f"{said}, and the service {'is gone' if gone else 'still waits'}"
 
 
-main(body)
+main_with_rack(body)

@@ -10,7 +10,8 @@ import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, FATEWIRE
+from regressions.clients.area import main_with_rack
 
 ROUNDS = 20
 
@@ -22,7 +23,7 @@ def body(rack):
     for number in range(ROUNDS):
         commands, outer, inner = [], f"m{number}", f"m{number}/inner"
         for name, path in ("outer", outer), ("inner", inner):
-            argv = [FW, "volume", "mount", name, path, "--name", name]
+            argv = [FATEWIRE, "volume", "mount", name, path, "--name", name]
             commands.append(subprocess.Popen(argv, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
             if CONTROL:
                 commands[-1].wait(60)
@@ -36,4 +37,4 @@ def body(rack):
     return False, f"no volume was hidden in {ROUNDS} rounds"
 
 
-main(body)
+main_with_rack(body)

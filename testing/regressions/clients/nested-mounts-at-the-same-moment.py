@@ -13,7 +13,8 @@ import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, FATEWIRE, until
+from regressions.clients.area import main_with_rack
 
 
 def body(rack):
@@ -22,11 +23,11 @@ def body(rack):
     for name in ("slow", "quick"):
         rack.fw("volume", "create", name, "--size", "32MiB")
     delay = ["-e", "trace=move_mount", "-e", "inject=move_mount:delay_enter=600s"]
-    late = subprocess.Popen(["strace", "-DfI1", "-o", "trace", *delay, FW, "volume", "mount", "slow", slow])
-    until(lambda: os.path.exists("trace") and "move_mount" in Path("trace").read_text(), 30, "the attachment")
+    late = subprocess.Popen(["strace", "-DfI1", "-o", "trace", *delay, FATEWIRE, "volume", "mount", "slow", slow])
+    until("the attachment", lambda: os.path.exists("trace") and "move_mount" in Path("trace").read_text(), 30)
     if not CONTROL:
         rack.mount("quick", quick, "quick")
-    os.kill(rack.pid("strace"), signal.SIGKILL)
+    os.kill(rack.process("strace"), signal.SIGKILL)
     wanted = {slow: "slow"} if late.wait(30) == 0 else {}
     if not CONTROL or rack.fw("volume", "mount", "quick", quick, check=False).returncode == 0:
         if quick in wanted:
@@ -36,4 +37,4 @@ def body(rack):
     return bool(hidden), f"mounted: {list(wanted.values())}; hidden: {hidden}"
 
 
-main(body)
+main_with_rack(body)

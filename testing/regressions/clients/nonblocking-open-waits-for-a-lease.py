@@ -12,7 +12,8 @@ import subprocess
 import sys
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, wait
+from regressions.clients.area import main_with_rack
 
 
 def body(rack):
@@ -24,10 +25,10 @@ def body(rack):
     held = os.open(path, os.O_RDWR | os.O_CREAT)
     fcntl.fcntl(held, fcntl.F_SETLEASE, fcntl.F_WRLCK)
     opener = subprocess.Popen(["dd", f"if={path}", "iflag=nonblock", "status=none"])
-    returned = until(lambda: opener.poll() is not None, 10)
+    returned = wait(lambda: opener.poll() is not None, 10)
     os.close(held)
     opener.wait(30)
     return not returned, f"the open {'returned' if returned else 'waited for 10 s, until the lease was given up'}"
 
 
-main(body)
+main_with_rack(body)

@@ -15,7 +15,8 @@ import subprocess
 import sys
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, FATEWIRE, SetUpFailed, say, sh, wait
+from regressions.clients.area import main_with_rack
 
 WRITER = r"""
 import os, sys, time
@@ -48,20 +49,20 @@ def body(rack):
         os.symlink(f"{disks}/{blade}", f"{rack.dir}/parts/{blade}")
     rack.up_again()
     rack.fw("volume", "create", "data", "--size", "1MiB")
-    run = [FW, "run", "--local", "64MiB", "--map", "data:file", "--", sys.executable, "-c"]
+    run = [FATEWIRE, "run", "--local", "64MiB", "--map", "data:file", "--", sys.executable, "-c"]
     sh(*run, "import os; fd = os.open('file', os.O_WRONLY); os.write(fd, b'old.' * 4096); os.fsync(fd)")
     sh("sync", "--file-system", disks)
     writer = subprocess.Popen(
         [*run, WRITER, "1" if CONTROL else "0"], stdout=subprocess.PIPE, stdin=subprocess.DEVNULL, text=True
     )
     if writer.stdout.readline() != "written\n":
-        raise Setup("the writer failed")
+        raise SetUpFailed("the writer failed")
     rack.signal(signal.SIGSTOP, "r0-disk0", "r0-disk1")
     root = os.open(disks, os.O_RDONLY)
     fcntl.ioctl(root, 0x8004587D, struct.pack("I", 2))
     os.close(root)
     rack.crash("r0-disk0", "r0-disk1")
-    until(lambda: sh("umount", disks, check=False).returncode == 0, 3) or sh("umount", "--lazy", disks)
+    wait(lambda: sh("umount", disks, check=False).returncode == 0, 3) or sh("umount", "--lazy", disks)
     sh("cp", "--sparse=always", image, image + ".after")
     sh("mount", "-o", "loop", image + ".after", disks)
     rack.start("r0-disk0", "r0-disk1")
@@ -76,4 +77,4 @@ def body(rack):
     ), f"the power cut undid the writes made with {lost}" if lost else "every synchronous write survived"
 
 
-main(body)
+main_with_rack(body)

@@ -3,7 +3,7 @@
 """Once `run` has forwarded a signal, a later death by that signal counts as clean, and half-written output stays healthy.
 
 A job handles one SIGTERM that was sent to `run`. Later it is halfway through its output when something else (earlyoom, say) sends SIGTERM
-straight to it. CONTROL=1 leaves the first signal out. Uses clients_common.py."""
+straight to it. CONTROL=1 leaves the first signal out."""
 
 import os
 import signal
@@ -13,7 +13,8 @@ import time
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, FATEWIRE
+from regressions.clients.area import main_with_rack
 
 JOB = r"""
 import os, signal, sys, time
@@ -33,7 +34,7 @@ def body(rack):
     rack.fw("fate", "apply", "fate.toml")
     rack.fw("region", "create", "out", "--size", "1MiB", "--fate", "output")
     job = subprocess.Popen(
-        [FW, "run", "--local", "64MiB", "--map", "out:out", "--", sys.executable, "-c", JOB],
+        [FATEWIRE, "run", "--local", "64MiB", "--map", "out:out", "--", sys.executable, "-c", JOB],
         stdin=subprocess.PIPE,
         stdout=subprocess.PIPE,
         bufsize=0,
@@ -50,4 +51,4 @@ def body(rack):
     return read.stdout == "half", f"the next job read {read.stdout!r} and gave {read.returncode}"
 
 
-main(body)
+main_with_rack(body)

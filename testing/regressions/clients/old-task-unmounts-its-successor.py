@@ -10,7 +10,8 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, say, sh, until
+from regressions.clients.area import main_with_rack
 
 
 def body(rack):
@@ -25,7 +26,7 @@ def body(rack):
         time.sleep(0.1 + n * 0.005)
         sh("umount", path)
         if CONTROL:
-            until(lambda n=n: rack.task(f"a{n}")["state"] != "running", 5, "the old task to end")
+            until("the old task to end", lambda n=n: rack.task(f"a{n}")["state"] != "running", 5)
         second = rack.fw("volume", "mount", "b", path, "--name", f"b{n}", check=False)
         time.sleep(0.4)
         if second.returncode:
@@ -54,4 +55,4 @@ def body(rack):
     )
 
 
-main(body)
+main_with_rack(body)

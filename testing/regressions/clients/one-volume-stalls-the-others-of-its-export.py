@@ -15,13 +15,14 @@ import time
 import nbd
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, MIB
+from regressions.clients.area import main_with_rack
 
 TCP = os.environ.get("MODE") == "tcp"
 
 
 def keep_writing(client):
-    data = nbd.Buffer.from_bytearray(bytearray(b"x" * 4 * MiB))
+    data = nbd.Buffer.from_bytearray(bytearray(b"x" * 4 * MIB))
     try:
         while True:
             while client.aio_in_flight() < 64:
@@ -57,4 +58,4 @@ def body(rack):
     return took > 15 or outcome != "succeeded", f"a write to the healthy region {outcome} after {took:.1f} s"
 
 
-main(body)
+main_with_rack(body)

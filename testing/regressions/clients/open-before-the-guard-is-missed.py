@@ -2,8 +2,7 @@
 # id: access-9
 """A program under `run` that opens its file just as a mount comes back does not depend on it, and outlives its next failure on stale data.
 
-The program starts while the mount is down, and tries `open` every millisecond. CONTROL=1 has it open the file once more, a second later.
-Uses clients_common.py."""
+The program starts while the mount is down, and tries `open` every millisecond. CONTROL=1 has it open the file once more, a second later."""
 
 import os
 import signal
@@ -12,7 +11,8 @@ import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, FATEWIRE, SetUpFailed, say, sh, until
+from regressions.clients.area import main_with_rack
 
 READER = r"""
 import mmap, os, sys, time
@@ -47,14 +47,14 @@ def body(rack):
         os.kill(old["pid"], signal.SIGKILL)
         is_new = lambda: rack.task("m")["id"] != old["id"]
         answers = lambda: sh("cat", "m/file", check=False).returncode == 0
-        until(lambda: not answers() or is_new(), 10, "the failure")
-        return lambda: until(lambda: is_new() and answers(), 30, "the restart")
+        until("the failure", lambda: not answers() or is_new(), 10)
+        return lambda: until("the restart", lambda: is_new() and answers(), 30)
 
     for attempt in range(3):
         write("one")
         reader = subprocess.Popen(
             [
-                FW,
+                FATEWIRE,
                 "run",
                 "--local",
                 "64MiB",
@@ -76,7 +76,7 @@ def body(rack):
         reader.stdin.write("go\n")
         back()
         if reader.stdout.readline() != "one\n":
-            raise Setup("the reader did not open its file")
+            raise SetUpFailed("the reader did not open its file")
         listed = f"reader{attempt}" in rack.fw("what-if", "--task", "m").stdout
         kill()()
         write("two")
@@ -89,4 +89,4 @@ def body(rack):
     return False, "the program failed with its mount"
 
 
-main(body)
+main_with_rack(body)

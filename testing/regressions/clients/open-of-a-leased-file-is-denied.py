@@ -2,7 +2,7 @@
 # id: access-6
 """On a mount, opening a file on which another process holds a write lease (as Samba does) fails with EPERM, even for root.
 
-Natively the open waits until the holder gives the lease up. CONTROL=1 uses a plain folder. Uses clients_common.py."""
+Natively the open waits until the holder gives the lease up. CONTROL=1 uses a plain folder."""
 
 import fcntl
 import os
@@ -10,7 +10,8 @@ import signal
 import sys
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, sh
+from regressions.clients.area import main_with_rack
 
 
 def body(rack):
@@ -30,4 +31,4 @@ def body(rack):
     return done.returncode != 0, f"cat gave {done.returncode} {done.stderr.strip()}"
 
 
-main(body)
+main_with_rack(body)

@@ -7,7 +7,8 @@ CONTROL=1 passes a range that is out of bounds to a blocking call instead."""
 import sys
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, sh
+from regressions.clients.area import LIBRARY_TASK, main_with_rack
 
 
 def body(rack):
@@ -19,4 +20,4 @@ def body(rack):
     return "TimedOut" in said or "Invalid" not in said, said.splitlines()[-2][:200]
 
 
-main(body)
+main_with_rack(body)

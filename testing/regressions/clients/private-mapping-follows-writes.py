@@ -2,12 +2,13 @@
 # id: access-7
 """A private `mmap` of a mapped file follows later writes. It must be refused with ENODEV, as docs/storage.md says.
 
-CONTROL=1 leaves the later write out. Uses clients_common.py."""
+CONTROL=1 leaves the later write out."""
 
 import sys
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL
+from regressions.clients.area import main_with_rack
 
 PROGRAM = r"""
 import errno, mmap, os, sys
@@ -34,4 +35,4 @@ def body(rack):
     return seen != ["ENODEV"] and (not CONTROL or seen != ["old", "old"]), f"the mapping gave {seen}"
 
 
-main(body)
+main_with_rack(body)

@@ -11,14 +11,15 @@ import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, FATEWIRE, wait
+from regressions.clients.area import main_with_rack
 
 
 def body(rack):
     mode = None if CONTROL else os.environ.get("MODE", "inherit")
     rack.fw("up", "--detach", "--racks", 2, "--processors", 1, "--memory", 2, "--storage", 2, "--pipelines", 1)
     rack.fw("volume", "create", "data", "--size", "32MiB", "--rack", 0)
-    run = [FW, "run", "--local", "16MiB", "--rack", "1" if mode == "rack" else "0", "--", "sh", "-c"]
+    run = [FATEWIRE, "run", "--local", "16MiB", "--rack", "1" if mode == "rack" else "0", "--", "sh", "-c"]
 
     def start():
         rack.mount("data", "m", "m", "--rack", 0)
@@ -33,9 +34,9 @@ def body(rack):
     rack.fw("stop", "m")
     job = start()
     os.kill(rack.task("m")["pid"], 9)
-    until(job.poll, 10)
+    wait(job.poll, 10)
     statuses = (job.poll(), spared.poll())
     return statuses != (123, None), f"the users of a killed mount and of a stopped one have the statuses {statuses}"
 
 
-main(body)
+main_with_rack(body)

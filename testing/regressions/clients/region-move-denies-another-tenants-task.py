@@ -5,7 +5,8 @@ CONTROL=1 adds `--tenant`."""
 import sys
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL
+from regressions.clients.area import main_with_rack
 
 
 def body(rack):
@@ -17,4 +18,4 @@ def body(rack):
     return moved.returncode != 0, moved.stderr.strip() or "it was moved"
 
 
-main(body)
+main_with_rack(body)

@@ -12,7 +12,8 @@ import time
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, say, until
+from regressions.clients.area import main_with_rack
 
 
 def body(rack):
@@ -50,7 +51,7 @@ def body(rack):
     else:
         rack.fw("restart", "--end-tasks", "r0-proc0")
     until(
-        lambda: (task := rack.task("mount"))["id"] != first and task["state"] == "running", 30, "the mount to restart"
+        "the mount to restart", lambda: (task := rack.task("mount"))["id"] != first and task["state"] == "running", 30
     )
     time.sleep(2)
     done.set()
@@ -63,4 +64,4 @@ def body(rack):
     ), f"{len(lost)} fsynced files are not on the mount" if lost else "every fsynced file is on the mount"
 
 
-main(body)
+main_with_rack(body)

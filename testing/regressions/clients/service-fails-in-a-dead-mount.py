@@ -9,7 +9,10 @@ import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from clients_common import *
+import time
+
+from harness import CONTROL, sh, until
+from regressions.clients.area import main_with_rack
 
 
 def body(rack):
@@ -26,12 +29,12 @@ def body(rack):
     def log():
         return rack.fw("logs", "web", check=False).stdout
 
-    until(lambda: "tick" in log(), 30, "the service to start")
+    until("the service to start", lambda: "tick" in log(), 30)
     os.kill(rack.task("m")["pid"], signal.SIGKILL)
     time.sleep(3)
-    until(lambda: rack.fw("volume", "mount", "data", "m", "--rack", 1, check=False).returncode == 0, 30, "the new mount")
-    until(lambda: log().count("tick") > 1, 60, "the service to start again")
+    until("the new mount", lambda: rack.fw("volume", "mount", "data", "m", "--rack", 1, check=False).returncode == 0, 30)
+    until("the service to start again", lambda: log().count("tick") > 1, 60)
     return "cannot start" in log(), f"its log is {log()!r}"
 
 
-main(body)
+main_with_rack(body)

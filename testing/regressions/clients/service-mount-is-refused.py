@@ -10,7 +10,8 @@ import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, sh, wait
+from regressions.clients.area import main_with_rack
 
 
 def body(rack):
@@ -28,8 +29,8 @@ def body(rack):
         os.rmdir("tmp")
     first = rack.task("m")
     os.kill(first["pid"], 9)
-    back = until(lambda: rack.task("m")["id"] != first["id"] and sh("sync", "m", check=False).returncode == 0, 15)
+    back = wait(lambda: rack.task("m")["id"] != first["id"] and sh("sync", "m", check=False).returncode == 0, 15)
     return not back, "it came back" if back else rack.fw("logs", "m").stdout.splitlines()[-1]
 
 
-main(body)
+main_with_rack(body)

@@ -10,7 +10,8 @@ import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, sh, until, wait
+from regressions.clients.area import disk_of, is_replaced, main_with_rack
 
 
 def body(rack):
@@ -28,13 +29,13 @@ def body(rack):
     def ticks():
         return rack.fw("logs", "web", check=False).stdout.count("tick")
 
-    until(ticks, 30, "the service to start")
+    until("the service to start", ticks, 30)
     device = disk_of("m")
     os.kill(rack.task("m")["pid"], signal.SIGKILL)
-    until(lambda: is_replaced("m", device), 30, "the mount to restart")
+    until("the mount to restart", lambda: is_replaced("m", device), 30)
     before = ticks()
-    works = until(lambda: ticks() > before, 15)
+    works = wait(lambda: ticks() > before, 15)
     return not works, f"the service is {rack.task('web')['state']}, and {'reads' if works else 'cannot read'} its file"
 
 
-main(body)
+main_with_rack(body)

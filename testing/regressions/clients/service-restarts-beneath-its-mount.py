@@ -4,14 +4,15 @@
 
 `cd MOUNT; fatewire run --detach -- redis-server`, both with `restart = true`. Redis has no file there yet. The mount's processor
 and Redis's are stopped with `down`, and come back with `up`. Redis then confirms SAVE. CONTROL=1 has Redis save once before
-`down`, so that the rack knows that it uses the mount. Uses clients_common.py."""
+`down`, so that the rack knows that it uses the mount."""
 
 import os
 import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, say, sh, until
+from regressions.clients.area import main_with_rack
 
 PAIRS = 3
 
@@ -43,22 +44,22 @@ def body(rack):
             "",
             cwd=f"m{n}",
         )
-        until(lambda n=n: ask(n, "ping") == "PONG", 10, "Redis")
+        until("Redis", lambda n=n: ask(n, "ping") == "PONG", 10)
         if CONTROL:
             ask(n, "save")
     rack.fw("down")
     rack.up_again()
     until(
+        "health",
         lambda: (
             ": healthy; tasks running: 6" in rack.fw("status").stdout
             and all(os.path.ismount(f"m{n}") for n in range(PAIRS))
         ),
         30,
-        "health",
     )
     lost = []
     for n in range(PAIRS):
-        until(lambda n=n: ask(n, "ping") == "PONG", 10, "Redis")
+        until("Redis", lambda n=n: ask(n, "ping") == "PONG", 10)
         answers = ask(n, "set", "key", "precious"), ask(n, "save")
         rack.fw("stop", f"redis{n}")
         on_volume = os.path.exists(f"m{n}/dump.rdb") and b"precious" in Path(f"m{n}/dump.rdb").read_bytes()
@@ -69,4 +70,4 @@ def body(rack):
     return bool(lost), f"{len(lost)} of {PAIRS} confirmed saves are not on the volume"
 
 
-main(body)
+main_with_rack(body)

@@ -3,7 +3,7 @@
 """A service that waits for its failed mount restarts when the volume is mounted at ANY path, and saves into the bare folder at its own.
 
 After a mount's crash the operator unmounts it, as docs/storage.md says, and mounts the volume at inspect/ to look at it first.
-CONTROL=1 mounts it at the old path. Uses clients_common.py."""
+CONTROL=1 mounts it at the old path."""
 
 import os
 import signal
@@ -12,7 +12,8 @@ import time
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, say, sh, until
+from regressions.clients.area import main_with_rack
 
 
 def body(rack):
@@ -36,15 +37,15 @@ def body(rack):
         "while :; do echo line >> m/log && sync m/log m && echo confirmed; sleep 0.1; done",
     )
     confirmed = lambda: rack.fw("logs", "writer").stdout.count("confirmed")
-    until(confirmed, 10, "the first line")
+    until("the first line", confirmed, 10)
     os.kill(rack.task("m")["pid"], signal.SIGKILL)
     until(
+        "the failure",
         lambda: rack.task("writer")["state"] == "failed" and sh("umount", "m", check=False).returncode == 0,
         10,
-        "the failure",
     )
     place = "m" if CONTROL else "inspect"
-    until(lambda: rack.fw("volume", "mount", "data", place, check=False).returncode == 0, 10, "the new mount")
+    until("the new mount", lambda: rack.fw("volume", "mount", "data", place, check=False).returncode == 0, 10)
     time.sleep(2)
     say(rack.fw("status").stdout.splitlines()[0])
     rack.fw("stop", "writer")
@@ -52,4 +53,4 @@ def body(rack):
     return kept < confirmed(), f"{confirmed()} lines were confirmed, and the volume has {kept}"
 
 
-main(body)
+main_with_rack(body)

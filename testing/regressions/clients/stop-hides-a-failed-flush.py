@@ -10,15 +10,17 @@ import os
 import signal
 import sys
 import time
-from pathlib import Path
 
 sys.dont_write_bytecode = True
-from clients_common import *
+import subprocess
+
+from harness import CONTROL, FATEWIRE, MIB, say, until, wait
+from regressions.clients.area import main_with_rack
 
 
 def body(rack):
     rack.up()
-    path, data = rack.path("mnt"), os.urandom(MiB)
+    path, data = rack.path("mnt"), os.urandom(MIB)
     rack.fw("volume", "create", "data", "--size", "64MiB")
     rack.mount("data", path, "mount")
     time.sleep(7)  # ext4 reads ahead after a first mount, and a read that times out would hide the bug.
@@ -26,14 +28,18 @@ def body(rack):
         file.write(data)
     if not CONTROL:
         rack.signal(signal.SIGTERM, "r0-disk0", "r0-disk1")
-        until(lambda: not rack.pids("part", "r0-disk0") + rack.pids("part", "r0-disk1"), 20, "the blades to exit")
+        until(
+            "the blades to exit",
+            lambda: not rack.processes("part", "r0-disk0") + rack.processes("part", "r0-disk1"),
+            20,
+        )
     argv = ["stop", "mount"]
     start, command = (
         time.time(),
-        subprocess.Popen([FW, *argv], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True),
+        subprocess.Popen([FATEWIRE, *argv], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True),
     )
     if not CONTROL:
-        until(lambda: command.poll() is not None, 33)
+        wait(lambda: command.poll() is not None, 33)
         rack.start("r0-disk0", "r0-disk1")
     said = command.communicate(timeout=150)[0].strip()
     say(
@@ -41,10 +47,10 @@ def body(rack):
         (rack.task("mount") or {}).get("exit_status"),
     )
     rack.mount("data", rack.path("again"), "again")
-    whole = os.path.exists(rack.path("again/file")) and Path(rack.path("again/file")).read_bytes() == data
+    whole = os.path.exists(rack.path("again/file")) and (rack.root / "again/file").read_bytes() == data
     if not whole and command.returncode == 0:
         return True, f"`{argv[0]}` succeeded, and the cached file was lost"
     return False, "the file is whole" if whole else "the command reported the loss"
 
 
-main(body)
+main_with_rack(body)

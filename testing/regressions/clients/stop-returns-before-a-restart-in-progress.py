@@ -2,8 +2,7 @@
 # id: access-20
 """`stop` of a service that is just restarting returns before that start has ended: its task appears afterwards, and holds the name.
 
-Each round crashes the service, calls `stop` about 100 ms later, and detaches it again at once. CONTROL=1 leaves the crash out.
-Uses clients_common.py."""
+Each round crashes the service, calls `stop` about 100 ms later, and detaches it again at once. CONTROL=1 leaves the crash out."""
 
 import os
 import random
@@ -12,7 +11,8 @@ import time
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, SetUpFailed, until
+from regressions.clients.area import main_with_rack
 
 
 def body(rack):
@@ -48,18 +48,18 @@ def body(rack):
             )
         else:
             pid = until(
-                lambda rounds=rounds: os.path.exists(f"starts{rounds}") and rack.task("web")["pid"], 5, "the program"
+                "the program", lambda rounds=rounds: os.path.exists(f"starts{rounds}") and rack.task("web")["pid"], 5
             )
             CONTROL or os.kill(pid, 9)
             time.sleep(0.09 + random.random() * 0.04)
         # On a busy machine `stop` may still find the task that crashed, and then rightly reports that.
         stopped = rack.fw("stop", "web", check=False)
         if stopped.returncode and "killed by signal 9" not in stopped.stderr:
-            raise Setup(stopped.stderr)
+            raise SetUpFailed(stopped.stderr)
     return (
         refused > 0,
         f"in {refused} of {rounds} rounds the name was taken after `stop`; the program ran in {ran}, and stayed in {stayed}",
     )
 
 
-main(body)
+main_with_rack(body)

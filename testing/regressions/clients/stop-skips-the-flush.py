@@ -20,9 +20,10 @@ import time
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, FATEWIRE, MIB, say, sh
+from regressions.clients.area import main_with_rack
 
-DATA = os.urandom(8 * MiB)
+DATA = os.urandom(8 * MIB)
 
 
 def case(rack, name):
@@ -70,10 +71,10 @@ def case(rack, name):
     if name == "rename" and not CONTROL:
         os.rename(f"{base}/a", f"{base}/b")
     if name == "down":
-        run(FW, "down")
+        run(FATEWIRE, "down")
         rack.up_again()
     elif rack.task(name)["state"] == "running":
-        run(FW, "stop", name)
+        run(FATEWIRE, "stop", name)
     status = (rack.task(name) or {}).get("exit_status")
     for file in held:
         file.close()
@@ -100,4 +101,4 @@ def body(rack):
     ), f"written data vanished with every command successful in: {lost}" if lost else "every file was whole"
 
 
-main(body)
+main_with_rack(body)

@@ -8,7 +8,8 @@ import time
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, wait
+from regressions.clients.area import main_with_rack
 
 
 def body(rack):
@@ -24,7 +25,7 @@ def body(rack):
         rack.fw("volume", "delete", "data")
     rack.fw("down")
     rack.up_again()
-    until(lambda: "is waiting for a volume" in rack.fw("logs", "web", check=False).stdout, 3)
+    wait(lambda: "is waiting for a volume" in rack.fw("logs", "web", check=False).stdout, 3)
     rack.fw("stop", "web")
     began = time.time()
     rack.fw(*start)
@@ -32,4 +33,4 @@ def body(rack):
     return took > 5 and "last start" in log, f"the new start took {took:.1f} s; its log has {log!r}"
 
 
-main(body)
+main_with_rack(body)

@@ -13,7 +13,8 @@ import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, until, wait
+from regressions.clients.area import main_with_rack
 
 
 def body(rack):
@@ -26,7 +27,7 @@ def body(rack):
     rack.fw("run", "--detach", "--name", "inner", "--fate", "service", "--local", "16MiB", "--", "sleep", 1000, cwd="m")
     rack.fw("stop", "outer")
     os.kill(rack.task("inner")["pid"], signal.SIGKILL)
-    until(lambda: "is waiting for a volume" in rack.fw("logs", "inner", check=False).stdout, 30, "the service to wait")
+    until("the service to wait", lambda: "is waiting for a volume" in rack.fw("logs", "inner", check=False).stdout, 30)
     rack.fw("stop", "inner")
 
     name = "other" if CONTROL else "inner"
@@ -34,7 +35,7 @@ def body(rack):
         done = rack.fw("run", "--name", name, "--local", "16MiB", "--", "sleep", "1", check=False)
         return done.returncode == -signal.SIGTERM, f"a program that nobody stopped ended with {done.returncode}"
     rack.mount("inner", rack.path("new"), name)
-    until(lambda: not os.path.ismount("new"), 2)
+    wait(lambda: not os.path.ismount("new"), 2)
     with open("new/file", "w") as file:
         file.write("data")
         file.flush()
@@ -45,4 +46,4 @@ def body(rack):
     return bool(beneath), f"after `volume mount` succeeded, its task was {state}; the folder beneath has {beneath}"
 
 
-main(body)
+main_with_rack(body)

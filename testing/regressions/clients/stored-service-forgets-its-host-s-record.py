@@ -9,7 +9,8 @@ import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import FATEWIRE, sh, until
+from regressions.clients.area import main_with_rack
 
 
 def number(value):
@@ -18,7 +19,7 @@ def number(value):
 
 def body(rack):
     earlier = os.environ.get("EARLIER")
-    before = lambda *argv: sh(earlier or FW, *argv)
+    before = lambda *argv: sh(earlier or FATEWIRE, *argv)
     before("up", "--detach", "--racks", 2, "--processors", 1, "--memory", 2, "--storage", 2, "--pipelines", 1)
     Path("fate.toml").write_text("[class.service]\nrestart = true\n")
     before("fate", "apply", "fate.toml")
@@ -28,9 +29,9 @@ def body(rack):
     if earlier:
         Path("save").touch()
     before("run", "--detach", "--local", "16MiB", "--fate", "service", "--name", "job", "--rack", 1, "--", "sh", "-c", script)
-    until(lambda: "started" in before("logs", "job").stdout and (not earlier or os.path.exists("m/log")), 30, "the start")
+    until("the start", lambda: "started" in before("logs", "job").stdout and (not earlier or os.path.exists("m/log")), 30)
     before("down")
-    lock = next(Path(rack.dir).glob("logs/tasks/*/*/job/lock"))
+    lock = next(rack.dir.glob("logs/tasks/*/*/job/lock"))
     if not earlier:
         service, folder = next(int(it.name) for it in lock.parent.glob("[0-9]*")), rack.path("m").encode()
         with lock.open("r+b") as file:
@@ -39,14 +40,14 @@ def body(rack):
     logs = lambda text: rack.fw("logs", "job").stdout.count(text)
     for starts in range(1, 3 if earlier else 2):
         rack.up_again()
-        until(lambda starts=starts: logs("started") > starts or logs("waiting for a volume") >= starts, 30, "the attempt")
+        until("the attempt", lambda starts=starts: logs("started") > starts or logs("waiting for a volume") >= starts, 30)
         if logs("started") > starts:
             return True, f"it started on the bare folder, which has {os.listdir('m')}"
         rack.mount("data", "m", "m")
-        until(lambda starts=starts: logs("started") > starts, 30, "the next start")
+        until("the next start", lambda starts=starts: logs("started") > starts, 30)
         rack.fw("down")
         lock.unlink()
     return False, "it waited for its mount"
 
 
-main(body)
+main_with_rack(body)

@@ -4,7 +4,7 @@
 """`syncfs` (`sync --file-system FILE`) on a volume under `run --map` succeeds without a flush, and a power cut loses the write.
 
 The power cut is that of clients-3. MODE=sync calls plain `sync`, and the modes with 32 call from a 32-bit program.
-CONTROL=1 calls `sync FILE`, which is fsync. Uses clients_common.py."""
+CONTROL=1 calls `sync FILE`, which is fsync."""
 
 import fcntl
 import os
@@ -14,7 +14,8 @@ import subprocess
 import sys
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, FATEWIRE, SetUpFailed, sh, wait
+from regressions.clients.area import main_with_rack
 
 
 def body(rack):
@@ -30,7 +31,7 @@ def body(rack):
         os.symlink(f"{disks}/{blade}", f"{rack.dir}/parts/{blade}")
     rack.up_again()
     rack.fw("volume", "create", "data", "--size", "1MiB")
-    run = [FW, "run", "--local", "64MiB", "--map", "data:file", "--", "sh", "-ec"]
+    run = [FATEWIRE, "run", "--local", "64MiB", "--map", "data:file", "--", "sh", "-ec"]
     sh(*run, "printf old > file; sync file")
     sh("sync", "--file-system", disks)
     how = "file" if CONTROL else "" if os.environ.get("MODE") == "sync" else "--file-system file"
@@ -45,13 +46,13 @@ def body(rack):
         text=True,
     )
     if writer.stdout.readline() != "written\n":
-        raise Setup("the writer failed")
+        raise SetUpFailed("the writer failed")
     rack.signal(signal.SIGSTOP, "r0-disk0", "r0-disk1")
     root = os.open(disks, os.O_RDONLY)
     fcntl.ioctl(root, 0x8004587D, struct.pack("I", 2))
     os.close(root)
     rack.crash("r0-disk0", "r0-disk1")
-    until(lambda: sh("umount", disks, check=False).returncode == 0, 3) or sh("umount", "--lazy", disks)
+    wait(lambda: sh("umount", disks, check=False).returncode == 0, 3) or sh("umount", "--lazy", disks)
     sh("cp", "--sparse=always", image, image + ".after")
     sh("mount", "-o", "loop", image + ".after", disks)
     rack.start("r0-disk0", "r0-disk1")
@@ -59,4 +60,4 @@ def body(rack):
     return got != "new", f"after the power cut the volume holds {got!r}"
 
 
-main(body)
+main_with_rack(body)

@@ -3,7 +3,7 @@
 # variants: OFFSET=60
 """`run` in a time namespace misreads its lease: with a clock 60 s behind the host's, the program runs on after it is declared dead.
 
-With a clock that is ahead (OFFSET=60) it never starts. CONTROL=1 uses a namespace with no offset. Uses clients_common.py."""
+With a clock that is ahead (OFFSET=60) it never starts. CONTROL=1 uses a namespace with no offset."""
 
 import os
 import signal
@@ -13,7 +13,8 @@ import time
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, FATEWIRE, until, wait
+from regressions.clients.area import main_with_rack
 
 
 def body(rack):
@@ -25,7 +26,7 @@ def body(rack):
             "--time",
             f"--monotonic={offset}",
             "--fork",
-            FW,
+            FATEWIRE,
             "run",
             "--local",
             "32MiB",
@@ -41,17 +42,17 @@ def body(rack):
         stdout=os.open("out", os.O_WRONLY | os.O_CREAT),
         stderr=os.open("err", os.O_WRONLY | os.O_CREAT),
     )
-    until(lambda: os.path.getsize("out") or run.poll() is not None, 10)
+    wait(lambda: os.path.getsize("out") or run.poll() is not None, 10)
     if not os.path.getsize("out"):
         said = Path("err").read_text().strip()
         refused = not CONTROL and run.poll() == 125 and "time namespace" in said
         return not refused, f"the program never started: {said}"
     rack.signal(signal.SIGSTOP, "r0-proc0")
-    until(lambda: rack.task("job")["state"] == "failed", 10, "the declaration")
+    until("the declaration", lambda: rack.task("job")["state"] == "failed", 10)
     before = os.path.getsize("out")
     time.sleep(3)
     after = os.path.getsize("out") - before
     return after > 0, f"it printed {after} lines in the 3 s after its declaration"
 
 
-main(body)
+main_with_rack(body)

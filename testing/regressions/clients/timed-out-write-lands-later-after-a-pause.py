@@ -2,8 +2,7 @@
 # id: access-19
 """On one host, with no network fault: after both switches are paused for 32 s, an NBD write that timed out lands on top of later flushed ones.
 
-CONTROL=1 makes no write in the first 31 s. An argument picks another fault (stop-disks, pause-disks, no-majority); those hold.
-Uses clients_common.py."""
+CONTROL=1 makes no write in the first 31 s. An argument picks another fault (stop-disks, pause-disks, no-majority); those hold."""
 
 import os
 import signal
@@ -14,7 +13,8 @@ from collections import Counter
 import nbd
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, SetUpFailed
+from regressions.clients.area import main_with_rack
 
 FAULT, PAGES = (sys.argv[1:] + ["pause-switches"])[0], 200
 
@@ -38,7 +38,7 @@ def body(rack):
     try:
         time.sleep(30) if CONTROL else old.pwrite(b"2" * 4096 * PAGES, 0)
         if not CONTROL:
-            raise Setup("the write did not time out")
+            raise SetUpFailed("the write did not time out")
     except nbd.Error:
         pass
     cookies = [
@@ -57,4 +57,4 @@ def body(rack):
     return list(found) != ["3"], f"{FAULT}: {found}"
 
 
-main(body)
+main_with_rack(body)

@@ -15,8 +15,11 @@ import time
 from pathlib import Path
 
 sys.dont_write_bytecode = True
+import subprocess
+
 import nbd
-from clients_common import *
+from harness import CONTROL, FATEWIRE, SetUpFailed, say, sh
+from regressions.clients.area import main_with_rack
 
 SHARES = {"a": "processors = 1", "b": "switches = 2, memory = 2, storage = 2", "c": None, "d": None}
 PAGES, USERS = 16, 5
@@ -56,14 +59,23 @@ def network(rack):
     starts = [
         subprocess.Popen(
             inside(
-                host, FW, "--dir", f"{rack.dir}/{host}", "up", "--detach", "--topology", "topology.toml", "--host", host
+                host,
+                FATEWIRE,
+                "--dir",
+                f"{rack.dir}/{host}",
+                "up",
+                "--detach",
+                "--topology",
+                "topology.toml",
+                "--host",
+                host,
             ),
             stdout=subprocess.DEVNULL,
         )
         for host in SHARES
     ]
     if any(start.wait(60) for start in starts):
-        raise Setup("a host did not come up")
+        raise SetUpFailed("a host did not come up")
 
 
 def file_user(rack, fw, name):
@@ -97,7 +109,7 @@ def disk_user(rack, fw, name):
 
 def play(rack):
     network(rack)
-    fw = lambda *argv, **more: sh(*inside("a", FW, "--dir", f"{rack.dir}/a", *argv), **more).stdout
+    fw = lambda *argv, **more: sh(*inside("a", FATEWIRE, "--dir", f"{rack.dir}/a", *argv), **more).stdout
     users = {}
     for n in range(USERS):
         for name, make in ((f"mount{n}", file_user), (f"nbd{n}", disk_user)):
@@ -151,7 +163,7 @@ def play(rack):
     if faults:
         return True, f"flushed pages went back to an older version on {sorted(faults)}"
     if len(refused) == len(users):
-        raise Setup("the processor blade did not survive the partition")
+        raise SetUpFailed("the processor blade did not survive the partition")
     return False, f"version 3 stayed on {len(users) - len(refused)} of {len(users)}, and {len(refused)} got errors"
 
 
@@ -165,4 +177,4 @@ def body(rack):
             sh("ip", "netns", "delete", ns(host), check=False)
 
 
-main(body)
+main_with_rack(body)

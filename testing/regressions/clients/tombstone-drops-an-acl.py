@@ -14,7 +14,8 @@ import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, SetUpFailed, sh, until, wait
+from regressions.clients.area import disk_of, main_with_rack
 
 OWNER, USER, GROUP, MASK, OTHER = 1, 2, 4, 16, 32
 ACL = [(OWNER, 7, -1), (USER, 5, 1234), (GROUP, 0, -1), (MASK, 5, -1), (OTHER, 0, -1)]
@@ -40,14 +41,14 @@ def body(rack):
         return sh("cat", "m/private/in/file", user=user, group=user, extra_groups=[], check=False).stdout
 
     if not is_uncached and (reads(65534) or not reads(1234)):
-        raise Setup("the ACL has no effect")
+        raise SetUpFailed("the ACL has no effect")
     if not CONTROL:
         disk = disk_of("m")
         os.kill(rack.task("outer")["pid"], signal.SIGKILL)
-        until(lambda: disk_of("m") != disk, 20, "the tombstone")
-    shut_out, admitted = until(lambda: reads(65534), 2), reads(1234)
+        until("the tombstone", lambda: disk_of("m") != disk, 20)
+    shut_out, admitted = wait(lambda: reads(65534), 2), reads(1234)
     text = f"a member of the group read {shut_out!r}, and the user whom the ACL admits read {admitted!r}"
     return bool(shut_out) or not (admitted or is_uncached), text
 
 
-main(body)
+main_with_rack(body)

@@ -10,7 +10,8 @@ import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, SetUpFailed, sh, wait
+from regressions.clients.area import main_with_rack
 
 
 def body(rack):
@@ -26,11 +27,11 @@ def body(rack):
         return sh("cat", "m/private/in/file", user=65534, group=65534, extra_groups=[], check=False).stdout
 
     if reads():
-        raise Setup("the folder is not private")
+        raise SetUpFailed("the folder is not private")
     if not CONTROL:
         os.kill(rack.task("outer")["pid"], signal.SIGKILL)
-    found = until(reads, 5)
+    found = wait(reads, 5)
     return bool(found), f"another user read {found!r}"
 
 
-main(body)
+main_with_rack(body)

@@ -8,14 +8,15 @@ CONTROL=1 uses `ftruncate`."""
 import sys
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, MIB
+from regressions.clients.area import main_with_rack
 
 PROGRAM = f"""
 import os
 fd = os.open("file", os.O_RDWR)
 os.write(fd, b"old")
 try:
-    for size in 0, {MiB}:
+    for size in 0, {MIB}:
         os.truncate({"fd" if CONTROL else "'file'"}, size)
 except OSError:
     print("refused")
@@ -26,9 +27,9 @@ else:
 
 def body(rack):
     rack.up()
-    rack.fw("volume", "create", "data", "--size", MiB)
+    rack.fw("volume", "create", "data", "--size", MIB)
     outcome = rack.fw("run", "--local", "32MiB", "--map", "data:file", "--", sys.executable, "-c", PROGRAM).stdout
     return outcome == "old data\n", f"the outcome of emptying the file: {outcome.strip()}"
 
 
-main(body)
+main_with_rack(body)

@@ -9,7 +9,8 @@ import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from clients_common import *
+from harness import CONTROL, until
+from regressions.clients.area import main_with_rack
 
 
 def body(rack):
@@ -22,13 +23,13 @@ def body(rack):
     rack.fw(*run, "--", "sh", "-c", f"stat -c %i . >> {rack.path('starts')}; exec sleep 1000", cwd="m")
     starts = lambda: Path("starts").read_text().split() if os.path.exists("starts") else []
     for count in range(1, 4):
-        until(lambda count=count: len(starts()) >= count, 30, "the start")
+        until("the start", lambda count=count: len(starts()) >= count, 30)
         if count < 3:
             rack.fw("down")
-            for lock in [] if CONTROL else Path(rack.dir).glob("logs/tasks/*/*/job/lock"):
+            for lock in [] if CONTROL else rack.dir.glob("logs/tasks/*/*/job/lock"):
                 lock.unlink()
             rack.up_again()
     return set(starts()) != {"2"}, f"the inodes of its working folder were {starts()}; that of the volume's root is 2"
 
 
-main(body)
+main_with_rack(body)

@@ -1,7 +1,11 @@
 #!/usr/bin/env python3
 """The error names the cause, on stderr and in runc's log, and no container or task is made."""
 
-from containerlib import *
+import json
+import os
+
+from harness import expect
+from regressions.containers.area import play
 
 MISTAKES = [
     ({"local": "plenty"}, "fatewire.local"),

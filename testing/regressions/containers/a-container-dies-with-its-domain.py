@@ -1,10 +1,12 @@
 #!/usr/bin/env python3
 """A container's crash is a failure, fate ends even a paused container, and nothing that is left blocks a restart."""
 
+import os
 import signal
+import subprocess
 
-from containerlib import *
-from tracerlib import parts
+from harness import eventually, expect
+from regressions.containers.area import play
 
 FILLER = "filler", "64", "100000"
 
@@ -15,7 +17,7 @@ def scene(yard, _):
         yard.await_end(name, "failed")
         yard.runc("delete", name)
 
-    victim, *others = [name for name in parts(yard.rack) if "mem" in name]
+    victim, *others = [name for name in yard.rack.parts() if "mem" in name]
     yard.start("mirrored", *FILLER, memory_on=f"{victim},{others[0]}")
     yard.start("elsewhere", *FILLER, fate="unmirrored", memory_on=others[1])
     yard.start("mate", *FILLER, group="pair")
@@ -26,7 +28,7 @@ def scene(yard, _):
     await_stop("mate")
 
     yard.start("bare", *FILLER, fate="unmirrored", memory_on=victim)
-    os.kill(parts(yard.rack)[victim][1], signal.SIGKILL)
+    os.kill(yard.rack.parts()[victim][1], signal.SIGKILL)
     await_stop("bare")
 
     bundle = yard.bundle("orphan", *FILLER)

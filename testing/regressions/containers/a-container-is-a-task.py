@@ -1,11 +1,14 @@
 #!/usr/bin/env python3
 """runc's commands work through `fatewire-runc`, and a container's end is its task's."""
 
+import contextlib
 import ctypes
+import os
 import pty
 import signal
 
-from containerlib import *
+from harness import eventually, expect
+from regressions.containers.area import play
 
 PR_SET_CHILD_SUBREAPER = 36
 SLEEPER = "sh", "-c", "trap 'exit 3' USR1; echo ready; while :; do sleep 0.05; done"

@@ -2,7 +2,11 @@
 """runc's own processes are not paged, and runc runs without the task's seccomp filter. A container's program must get neither
 favour, even with the arguments of runc's child."""
 
-from containerlib import *
+import json
+from pathlib import Path
+
+from harness import eventually, expect
+from regressions.containers.area import play
 
 SCRIPT = "mkdir /dev/shm/made; held=$(seq 2000000); echo ready; sleep 600; :"
 

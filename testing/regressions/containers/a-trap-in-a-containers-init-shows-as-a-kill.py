@@ -3,7 +3,8 @@
 
 import signal
 
-from containerlib import *
+from harness import expect
+from regressions.containers.area import play
 
 
 def scene(yard, _):

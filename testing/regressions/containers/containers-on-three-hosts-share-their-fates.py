@@ -4,26 +4,26 @@ keys are written. Both must have every key right. Of two unmirrored containers, 
 
 CONTROL=1 kills nothing."""
 
-import sys
-from pathlib import Path
-
-sys.path.insert(0, str(Path(__file__).parents[1] / "operator"))
+import contextlib
 import hashlib
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
-from containerlib import *
-from machines import CONTROL, ROOT, three_machines, verdict
+from harness import CONTROL, PagingRack, eventually, expect, verdict
+from regressions.containers.area import FILL, REDIS, Podman, Yard
+from regressions.operator.area import ROOT
+from regressions.operator.machines import three_machines
 
 BATCHES = 10
 
 
-class Site(Rack):
+class Site(PagingRack):
     """One host's view of the rack."""
 
     def __init__(self, machine):
-        self.folder, self.wrapper = ROOT / f"{ROOT.name}-{machine.link}", machine.prefix
-        self.env, self.fw = {"FATEWIRE_DIR": machine.dir}, machine.run
-        self.folder.mkdir()
+        self.root, self.wrapper = ROOT / f"{ROOT.name}-{machine.link}", machine.prefix
+        self.env, self.fw = {"FATEWIRE_DIR": machine.dir}, machine.fw
+        self.root.mkdir()
         machine.sh("mount -t tmpfs run /run; mount -t tmpfs shm /dev/shm")
 
 
@@ -77,9 +77,6 @@ def scene(machines, afterwards):
     expect("the other unmirrored container runs", first.is_running("spared"), True)
 
 
-try:
-    with contextlib.ExitStack() as afterwards:
-        scene(list(three_machines()), afterwards)
-except Bug as bug:
-    verdict(True, str(bug))
+with contextlib.ExitStack() as afterwards:
+    scene(list(three_machines()), afterwards)
 verdict(False, "every key is right, and only the blade's domain died")

@@ -3,10 +3,14 @@
 An unmirrored container dies with that blade, and its manager sees that."""
 # variants: MANAGER=containerd
 
+import os
+import re
 import signal
+import subprocess
+from pathlib import Path
 
-from containerlib import *
-from tracerlib import parts
+from harness import eventually, expect
+from regressions.containers.area import FILL, REDIS, Podman, play
 
 
 class Containerd:
@@ -59,7 +63,7 @@ def scene(yard, afterwards):
     expect(
         "a status", manager.run("brief", ["--rm", *yard.options()], ["sh", "-c", "echo brief; exit 7"]), (7, "brief")
     )
-    victim = next(name for name in parts(yard.rack) if "mem" in name)
+    victim = next(name for name in yard.rack.parts() if "mem" in name)
     start("master", *REDIS, local="16MiB", memory_on=victim)
     start("replica", *REDIS, "--dir", "/dev/shm", "--port", "6380", "--replicaof", "127.0.0.1", "6379", local="16MiB")
     start("bare", "filler", "64", "100000", fate="unmirrored", memory_on=victim)
@@ -78,7 +82,7 @@ def scene(yard, afterwards):
     for verb in "pause", "resume":
         manager.do(verb, "replica")
 
-    os.kill(parts(yard.rack)[victim][1], signal.SIGKILL)
+    os.kill(yard.rack.parts()[victim][1], signal.SIGKILL)
     eventually("the unmirrored container runs", lambda: manager.is_running("bare"), False)
     yard.await_end(manager.id("bare"), "failed")
     expect("the digests", [ask(port, "debug", "digest") for port in (6379, 6380)], [digest, digest])

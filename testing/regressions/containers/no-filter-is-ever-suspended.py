@@ -2,7 +2,13 @@
 """Neither the seccomp filter of whoever calls `exec`, nor that of a container that has the host's root, may be out of force.
 A program in such a container must also be paged, even with the arguments of runc's child."""
 
-from containerlib import *
+import json
+import os
+import sys
+from pathlib import Path
+
+from harness import eventually, expect
+from regressions.containers.area import play
 
 # Runs its arguments with `setns` forbidden.
 CONFINED = """

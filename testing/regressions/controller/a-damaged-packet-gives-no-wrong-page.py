@@ -5,9 +5,12 @@ The switch passes reads on unopened, so damage before it is first noticed by the
 turn under checked load, and the copies are compared at the end. CONTROL=1 damages nothing.
 """
 
+import json
 import re
+import subprocess
 
-from fw import *
+from harness import CONTROL, SetUpFailed, main
+from regressions.controller.area import Hosts, until
 
 SHARES = {
     "a": "racks.0 = { processors = 1 }",
@@ -34,19 +37,19 @@ def test():
         argv = a.argv("bench", "pages", "--json", "--seconds=1h", "--size=8MiB", "--clients=2", "--depth=16")
         load = subprocess.Popen(argv, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
         if "measuring" not in (line := load.stderr.readline()):
-            raise Setup(line)
+            raise SetUpFailed(line)
         for host in "" if CONTROL else "abc":
             hosts.nft(host, RULES)
             until("damaged packets", lambda host=host: damaged(host) >= DAMAGED_PACKETS, 120, 0.02)
             hosts.heal()
-        code, said, _ = a.attempt("scrub")
+        ended = a.attempt("scrub")
         load.terminate()
         report = json.loads(load.communicate(timeout=60)[0])
         noticed = hosts["c"].log("c-r0-mem0").count("was altered")
-        is_wrong = report["wrong"] + report["errors"] + code > 0
+        is_wrong = report["wrong"] + report["errors"] + ended.returncode > 0
         if not (is_wrong or noticed or CONTROL):
-            raise Setup("the damage did not get past TCP")
-        return is_wrong, f"{report['wrong']} wrong, {report['errors']} errors; a blade noticed {noticed}; {said.strip()}"
+            raise SetUpFailed("the damage did not get past TCP")
+        return is_wrong, f"{report['wrong']} wrong, {report['errors']} errors; a blade noticed {noticed}; {ended.stdout.strip()}"
 
 
 main(test)

@@ -7,7 +7,12 @@ having its writes acknowledged. CONTROL=1 turns the spare machine off before the
 
 # expected to fail: the restored log looks just like one whose other switch has lost power
 
-from fw import *
+import json
+import time
+
+from harness import CONTROL, SetUpFailed, main
+from harness.disks import connect, write
+from regressions.controller.area import Host, Hosts, until
 
 OLD, LATE = (word * 512 for word in (b"old-old-", b"zombie!!"))
 REPLICAS = ("ctl0", "ctl1", "ctl2")
@@ -28,9 +33,9 @@ def test():
         is_whole = lambda: c.serving() and all(part["state"] == "live" for part in c.status()["parts"])
         until("the rack to serve", is_whole)
         c("region", "create", "single", "--size", "1MiB", "--fate", "unmirrored", "--on", "a-r0-mem0")
-        single = connect(a.export("single", "--name", "left"))
+        single = connect(a.export("single", "--name", "left")[0])
         if not write(single, OLD):
-            raise Setup("the first write failed")
+            raise SetUpFailed("the first write failed")
         until("the replicas", lambda: c.settled(3) and len({it["applied"] for it in c.replicas().values()}) == 1)
         c.kill(*REPLICAS)
         logs = {name: c.log_file(name).read_bytes() for name in REPLICAS}

@@ -7,10 +7,17 @@ The snapshot has the original's secret, and its log names the addresses of the o
 does what `up` asks. The original must go on serving. CONTROL=1 does not start the snapshot.
 """
 
-from fw import *
+import json
+import os
+import subprocess
+import time
+
+from harness import CONTROL, SetUpFailed, main, say
+from harness.disks import connect, read, write
+from regressions.controller.area import Hosts, until
 
 DATA = b"the data" * 512
-SWITCHES = int(os.environ.get("SWITCHES", 2))
+SWITCHES = int(os.environ.get("SWITCHES", "2"))
 SHARE = f'controllers = ["ctl0"]\nracks.0 = {{ switches = {SWITCHES}, processors = 1, memory = 2, storage = 2 }}'
 
 
@@ -24,14 +31,14 @@ def test():
         description = json.loads((spare.dir / "cluster.json").read_text())
         description["home"]["path"] += "-elsewhere"
         (spare.dir / "cluster.json").write_text(json.dumps(description))
-        handle = connect(a.export("v", "--name", "bystander"))
+        handle = connect(a.export("v", "--name", "bystander")[0])
         if not write(handle, DATA, seconds=30, flush=True):
-            raise Setup("the first write failed")
+            raise SetUpFailed("the first write failed")
 
         hosts.write_topology(a="spare")
         up = ("up", "--detach", "--wait", "5s", "--topology", hosts.root / "topology.toml", "--host", "a")
-        code, _, said = (0, "", "") if CONTROL else spare.attempt(*up)
-        say("up:", code, said)
+        said = "" if CONTROL else spare.attempt(*up).stderr
+        say("up:", said)
         if "declare-dead" in said:
             for number in range(SWITCHES):
                 spare.attempt("declare-dead", f"a-r0-switch{number}")

@@ -6,7 +6,8 @@ though the abandoned replica is nearer.
 CONTROL=1 stops the abandoned replica.
 """
 
-from fw import *
+from harness import CONTROL, main
+from regressions.controller.area import Hosts, until
 
 SHARES = {host: f'controllers = ["ctl{n}"]' for n, host in enumerate("abc")}
 
@@ -14,8 +15,8 @@ SHARES = {host: f'controllers = ["ctl{n}"]' for n, host in enumerate("abc")}
 def test():
     with Hosts({**SHARES, "r": "racks.0 = { switches = 2, processors = 1, memory = 2 }"}, slow="c") as hosts:
         b, c, r = (hosts[name] for name in "bcr")
-        regions = lambda: [it["name"] for it in r.json("region", "list") or []]
-        create = lambda name: r.attempt("region", "create", name, "--size", "1MiB")[0] == 0 or name in regions()
+        regions = lambda: [it["name"] for it in r.report("region", "list") or []]
+        create = lambda name: r.attempt("region", "create", name, "--size", "1MiB").returncode == 0 or name in regions()
         until("the rack", lambda: r.serving() and r.settled(3))
         c.kill("ctl2")
         until("the first region", lambda: create("abandoned"))

@@ -7,9 +7,16 @@ With MODE=cut the original's host is cut off instead, until the snapshot runs.
 The original must go on serving afterwards. CONTROL=1 does not start the snapshot.
 """
 
+import json
+import os
 import shlex
+import signal
+import subprocess
+import time
 
-from fw import *
+from harness import CONTROL, SetUpFailed, main
+from harness.disks import connect, read, write
+from regressions.controller.area import Hosts, until
 
 DATA = b"the data" * 512
 SWITCHES = 2
@@ -26,9 +33,9 @@ def test():
         description = json.loads((spare.dir / "cluster.json").read_text())
         description["home"]["path"] += "-elsewhere"
         (spare.dir / "cluster.json").write_text(json.dumps(description))
-        handle = connect(a.export("v", "--name", "bystander"))
+        handle = connect(a.export("v", "--name", "bystander")[0])
         if not write(handle, DATA, seconds=30, flush=True):
-            raise Setup("the first write failed")
+            raise SetUpFailed("the first write failed")
 
         hosts.write_topology(a="spare")
         up = ("up", "--detach", "--wait", "5s", "--topology", hosts.root / "topology.toml", "--host", "a")

@@ -7,7 +7,12 @@ Then host a is lost with the other two replicas' logs. The region is `healthy`, 
 the mirror's crash then brings the old pages back. CONTROL=1 moves nothing.
 """
 
-from fw import *
+import subprocess
+import time
+
+from harness import CONTROL, SetUpFailed, main, say
+from harness.disks import connect, read, write
+from regressions.controller.area import Hosts, until
 
 OLD, NEW = (word * 512 * 64 for word in (b"old data", b"new data"))
 STALE, MIRROR = "c-r0-mem0", "b-r0-mem0"
@@ -25,15 +30,15 @@ def test():
         until("the replicas", lambda: b.settled(3))
         region = lambda: b.status()["regions"][0]
         create = ("region", "create", "v", "--size", "8MiB", "--on", f"{STALE},{MIRROR}")
-        until("both blades", lambda: b.attempt(*create)[0] == 0)
-        handle = connect(b.export("v", "--name", "writer"))
+        until("both blades", lambda: b.attempt(*create).returncode == 0)
+        handle = connect(b.export("v", "--name", "writer")[0])
         if not write(handle, OLD, seconds=30):
-            raise Setup("the first write failed")
+            raise SetUpFailed("the first write failed")
         until("ctl2 to catch up", lambda: len({it["applied"] for it in b.replicas().values()}) == 1)
 
         hosts.cut("c", "ab")
         if not all(write(handle, data, seconds=30) for data in (OLD[:4096], NEW)):
-            raise Setup("a write during the cut failed")
+            raise SetUpFailed("a write during the cut failed")
         handle.shutdown()
         b("stop", "writer")
         until("the rebuild", lambda: len(region()["blades"]) == 2 and STALE not in region()["blades"])
@@ -52,7 +57,7 @@ def test():
         hosts.heal()
         hosts.up("a", "b", "c")
         until("the rack to serve", b.serving)
-        handle = connect(b.export("v", "--name", "reader"))
+        handle = connect(b.export("v", "--name", "reader")[0])
         got = read(handle, len(NEW), seconds=8)
         if got == NEW:
             say("after:", region()["state"], region()["blades"], "scrub:", b.attempt("scrub"))

@@ -8,7 +8,12 @@ the other two replicas, is lost with its disks, and the mirror's blade is restar
 With MODE=running the mirror is not restarted, and KIND=region then tries a region. CONTROL=1 restarts the cut-off blade too.
 """
 
-from fw import *
+import os
+import subprocess
+
+from harness import CONTROL, SetUpFailed, main, say
+from harness.disks import connect, read, write
+from regressions.controller.area import Hosts, until, wait
 
 OLD, NEW = (word * 512 * 64 for word in (b"old data", b"new data"))
 KIND = os.environ.get("KIND", "volume")
@@ -26,16 +31,16 @@ def test():
         until("the rack to serve", b.serving)
         until("the replicas", lambda: b.settled(3))
         volume = lambda: next((it for it in b.status()[KIND + "s"]), {})
-        until("both blades", lambda: b.attempt(KIND, "create", "v", "--size", "8MiB")[0] == 0)
-        handle = connect(b.export("v", "--name", "writer"))
+        until("both blades", lambda: b.attempt(KIND, "create", "v", "--size", "8MiB").returncode == 0)
+        handle = connect(b.export("v", "--name", "writer")[0])
         if not write(handle, OLD, seconds=30, flush=True):
-            raise Setup("the first write failed")
+            raise SetUpFailed("the first write failed")
         until("ctl2 to catch up", lambda: len({it["applied"] for it in b.replicas().values()}) == 1)
 
         hosts.cut("c", "ab")
         # The first of these reaches the cut-off blade once the cut has healed. The second is never sent to it.
         if not all(write(handle, data, seconds=30, flush=True) for data in (OLD[:4096], NEW)):
-            raise Setup("a write during the cut failed")
+            raise SetUpFailed("a write during the cut failed")
         handle.shutdown()
         b("stop", "writer")
         say("during the cut:", volume()["state"], volume()["blades"])
@@ -57,7 +62,7 @@ def test():
         say("after:", volume()["state"], volume()["blades"], volume()["cause"])
         if KIND == "region" and volume()["state"] == "lost":
             return False, "the region is lost"
-        got = read(connect(b.export("v", "--name", "reader")), len(NEW), seconds=10)
+        got = read(connect(b.export("v", "--name", "reader")[0]), len(NEW), seconds=10)
         say("scrub:", b.attempt("scrub"))
         if got is not None and got != NEW:
             return True, f"the {KIND} is {volume()['state']}, and {got.count(OLD[:4096])} of 64 flushed pages are old"

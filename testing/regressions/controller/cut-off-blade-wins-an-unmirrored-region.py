@@ -7,7 +7,14 @@ the other two replicas, is lost with its disks. The move's target runs throughou
 CONTROL=1 lets the old blade free its copy before the cut.
 """
 
-from fw import *
+import os
+import signal
+import subprocess
+import time
+
+from harness import CONTROL, SetUpFailed, main
+from harness.disks import connect, read, write
+from regressions.controller.area import Hosts, until, wait
 
 OLD, NEW = (word * 512 * 512 for word in (b"old data", b"new data"))
 SHARES = {
@@ -25,13 +32,13 @@ def test():
         (hosts.root / "fate.toml").write_text('[class.single]\nreplicas = 1\nrebuild_rate = "1MiB"\n')
         b("fate", "apply", hosts.root / "fate.toml")
         create = ("region", "create", "r", "--size", "2MiB", "--fate", "single", "--on", "c-r0-mem0")
-        until("the region", lambda: b.attempt(*create)[0] == 0)
+        until("the region", lambda: b.attempt(*create).returncode == 0)
         region = lambda: next(iter(b.status()["regions"]), {})
 
         def store(data, task):
-            handle = connect(b.export("r", "--name", task))
+            handle = connect(b.export("r", "--name", task)[0])
             if not write(handle, data, seconds=30):
-                raise Setup("a write failed")
+                raise SetUpFailed("a write failed")
             handle.shutdown()
             b("stop", task)
 
@@ -68,7 +75,7 @@ def test():
         after = f"the region is {region()['state']} on {region()['blades']}"
         if region()["state"] in ("lost", "tainted"):
             return False, after
-        got = read(connect(b.export("r", "--name", "reader")), len(NEW), seconds=5)
+        got = read(connect(b.export("r", "--name", "reader")[0]), len(NEW), seconds=5)
         if got is not None and got != NEW:
             return True, f"{after}, and {got.count(OLD[:4096])} of 512 pages are old"
         return False, f"{after}, and " + ("the data came back" if got else "the read gave no data")

@@ -5,17 +5,18 @@ mounted, and meet the third. The volume must not vanish unless the operator says
 CONTROL=1 keeps the folders.
 """
 
-from fw import *
+from harness import CONTROL, main
+from regressions.controller.area import OneHost, until
 
 EMPTIED = ("ctl0", "ctl1")
 
 
 def test():
-    with Cluster("--processors", 1, "--memory", 1, "--storage", 2) as c:
+    with OneHost("--processors", 1, "--memory", 1, "--storage", 2) as c:
         volumes = lambda: [it["name"] for it in c.status()["volumes"]]
         until("the replicas", lambda: c.settled(3))
         c.kill("ctl2")
-        until("the volume", lambda: c.attempt("volume", "create", "v", "--size", "1MiB")[0] == 0 or volumes())
+        until("the volume", lambda: c.attempt("volume", "create", "v", "--size", "1MiB").returncode == 0 or volumes())
         c.kill(*EMPTIED)
         for name in () if CONTROL else EMPTIED:
             c.log_file(name).rename(c.root / name)

@@ -6,7 +6,12 @@ ctl2 is paused until it has lost its vote. ctl1's host is then lost for good, an
 manual says, so the operator forces ctl1 from host a. With CONTROL=1 ctl2 is restarted where it would be resumed.
 """
 
-from fw import *
+import os
+import signal
+import time
+
+from harness import CONTROL, main, say
+from regressions.controller.area import Hosts, until, wait
 
 SHARES = {
     "a": 'controllers = ["ctl0"]',
@@ -28,17 +33,17 @@ def test():
         hosts.cut_power("b")
         if CONTROL:
             c.kill("ctl2")
-            c.start("ctl2")
+            c.begin_start("ctl2")
         else:
             os.kill(c.pids()["ctl2"], signal.SIGCONT)
         time.sleep(3)
-        code, out, err = a.attempt("controller", "replace", "ctl1", "--force")
-        say("replace exits", code, "|", err, "|", out.strip())
-        if code:
+        ended = a.attempt("controller", "replace", "ctl1", "--force")
+        say("replace exits", ended.returncode, "|", ended.stderr, "|", ended.stdout.strip())
+        if ended.returncode:
             return True, "the command could not help"
-        if wait(lambda: a.attempt("tenant", "set", "t", "--tasks", 1)[0] == 0, 30):
+        if wait(lambda: a.attempt("tenant", "set", "t", "--tasks", 1).returncode == 0, 30):
             return False, "the two that are left went on"
-        say(a.attempt("controller", "list")[1])
+        say(a.attempt("controller", "list").stdout)
         return True, "30 s after a successful forced replace there is still no majority"
 
 

@@ -5,7 +5,14 @@
 It must go on with right answers, or be ended. CONTROL=1 frees the memory before ctl2 goes down.
 """
 
-from fw import *
+import os
+import select
+import subprocess
+import sys
+import time
+
+from harness import CONTROL, main
+from regressions.controller.area import OneHost, until, wait
 
 PROGRAM = r"""
 import mmap, sys
@@ -22,7 +29,7 @@ for line in sys.stdin:
 
 
 def test():
-    with Cluster("--processors", 1, "--memory", 2, "--storage", 2) as c:
+    with OneHost("--processors", 1, "--memory", 2, "--storage", 2) as c:
         argv = c.argv("run", "--local", "32MiB", "--", sys.executable, "-c", PROGRAM)
         child = subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         placed = lambda: sum(part["placed_bytes"] for part in c.status()["parts"] if part["kind"] == "memory")
@@ -51,7 +58,7 @@ def test():
             if wrong not in ("0", ""):
                 return True, "the program hangs" if wrong is None else f"{wrong} wrong pages"
             stalled = not wait(lambda: not c.status()["racks"][0]["stalled_groups"], 5)
-            return stalled, c.attempt("status")[1].splitlines()[0]
+            return stalled, c.attempt("status").stdout.splitlines()[0]
         finally:
             child.kill()
 

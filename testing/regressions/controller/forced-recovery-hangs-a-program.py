@@ -6,7 +6,14 @@ ctl2 is down while the program grows. Then ctl0 and ctl1 are lost with their dis
 With CONTROL=1 the program grows before ctl2 goes down.
 """
 
-from fw import *
+import os
+import select
+import subprocess
+import sys
+import time
+
+from harness import CONTROL, main
+from regressions.controller.area import OneHost, until
 
 PROGRAM = r"""
 import hashlib, mmap, sys
@@ -21,7 +28,7 @@ for line in sys.stdin:
 
 
 def test():
-    with Cluster("--processors", 1, "--memory", 4, "--storage", 2) as c:
+    with OneHost("--processors", 1, "--memory", 4, "--storage", 2) as c:
         child = subprocess.Popen(
             c.argv("run", "--local", "32MiB", "--", sys.executable, "-c", PROGRAM),
             stdin=subprocess.PIPE,

@@ -7,7 +7,12 @@ ctl2 is down. Both blades of an exported region are drained, so its copies move.
 disks, and the operator forces each, as the manual says. With CONTROL=1 nothing is drained. KIND=volume tries a volume.
 """
 
-from fw import *
+import os
+import time
+
+from harness import CONTROL, SetUpFailed, main, say
+from harness.disks import connect, read, write
+from regressions.controller.area import OneHost, until
 
 KIND = os.environ.get("KIND", "region")
 BLADES = {"region": ["r0-mem0", "r0-mem1"], "volume": ["r0-disk0", "r0-disk1"]}[KIND]
@@ -15,11 +20,11 @@ DATA = b"precious" * 512 * 16
 
 
 def test():
-    with Cluster("--processors", 1, "--memory", 4, "--storage", 4) as c:
+    with OneHost("--processors", 1, "--memory", 4, "--storage", 4) as c:
         c(KIND, "create", "data", "--size", "16MiB", "--on", ",".join(BLADES))
-        handle = connect(c.export("data", "--name", "user"))
+        handle = connect(c.export("data", "--name", "user")[0])
         if not write(handle, DATA, flush=True):
-            raise Setup("the write failed")
+            raise SetUpFailed("the write failed")
         time.sleep(0.5)
         c.kill("ctl2")
         for blade in [] if CONTROL else BLADES:
@@ -30,7 +35,7 @@ def test():
         c.kill("ctl0", "ctl1")
         for name in "ctl0", "ctl1":
             c.log_file(name).unlink()
-        c.start("ctl2")
+        c.begin_start("ctl2")
         until("ctl2 to wait", lambda: "ctl2" in c.replicas())
         for name in "ctl0", "ctl1":
             c("controller", "replace", name, "--force")
@@ -42,7 +47,7 @@ def test():
             row(),
             [(t["name"], t["state"]) for t in c.status()["tasks"]],
             "scrub exits",
-            c.attempt("scrub")[0],
+            c.attempt("scrub").returncode,
         )
         if got is not None and got != DATA:
             return (

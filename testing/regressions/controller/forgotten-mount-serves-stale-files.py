@@ -7,7 +7,12 @@ The first mount goes on returning the old contents, and the program runs on wher
 CONTROL=1 keeps the third replica running until the others are lost, so the recovery forgets nothing.
 """
 
-from fw import *
+import os
+import subprocess
+import time
+
+from harness import CONTROL, SetUpFailed, main
+from regressions.controller.area import OneHost, until, wait
 
 PATIENCE = float(os.environ.get("PATIENCE", "5"))
 REPLICAS = {"ctl0", "ctl1", "ctl2"}
@@ -21,7 +26,7 @@ def store(path, text):
 
 
 def test():
-    with Cluster("--processors", 1, "--memory", 2, "--storage", 2) as cluster:
+    with OneHost("--processors", 1, "--memory", 2, "--storage", 2) as cluster:
         first, second = cluster.root / "first", cluster.root / "second"
         first.mkdir()
         second.mkdir()
@@ -32,7 +37,7 @@ def test():
         away = min(REPLICAS - {until("a leader", cluster.leader)})
         if not CONTROL:
             cluster.kill(away)
-            until("a leader", lambda: cluster.attempt("region", "create", f"r{time.time_ns()}", "--size", "1MiB")[0] == 0)
+            until("a leader", lambda: cluster.attempt("region", "create", f"r{time.time_ns()}", "--size", "1MiB").returncode == 0)
         program = None
         try:
             cluster("volume", "mount", "v", first, "--name", "first")
@@ -40,7 +45,7 @@ def test():
             argv = cluster.argv("run", "--local", "64MiB", "--name", "idle", "--", "sh", "-c", "echo; read _")
             program = subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
             if not program.stdout.readline():
-                raise Setup("the program did not start")
+                raise SetUpFailed("the program did not start")
             # The mount must be idle, since any request to the switch would show that it is fenced.
             subprocess.run(["sync", "--file-system", first], check=True)
             if CONTROL:
@@ -51,7 +56,7 @@ def test():
             cluster.force_when_asked()
             cluster.attempt("up", "--detach")
             until("the rack to serve", cluster.serving, 60)
-            mount = lambda: cluster.attempt("volume", "mount", "v", second, "--name", "second")[0] == 0
+            mount = lambda: cluster.attempt("volume", "mount", "v", second, "--name", "second").returncode == 0
             if not wait(mount, 3 if CONTROL else 20):
                 return False, "the volume cannot be mounted a second time"
             try:

@@ -6,21 +6,26 @@ Its processor blade lives, and yet the region is `healthy`, and serves the half-
 CONTROL=1 keeps the surviving replica up to date, so nothing is forgotten.
 """
 
-from fw import *
+import os
+import signal
+
+from harness import CONTROL, SetUpFailed, has_exited, main
+from harness.disks import connect, read, write
+from regressions.controller.area import OneHost, until, wait
 
 REPLICAS = {"ctl0", "ctl1", "ctl2"}
 DATA = b"half" * 1024
 
 
 def test():
-    with Cluster("--processors", 1, "--memory", 2, "--storage", 0) as cluster:
+    with OneHost("--processors", 1, "--memory", 2, "--storage", 0) as cluster:
         listed = lambda kind, name: next((it for it in cluster.status()[kind] if it["name"] == name), {})
-        succeeds = lambda *argv: until(argv[0], lambda: cluster.attempt(*argv)[0] == 0, 60)
+        succeeds = lambda *argv: until(argv[0], lambda: cluster.attempt(*argv).returncode == 0, 60)
         in_step = lambda: len({it["applied"] for it in cluster.replicas().values()}) == 1 and cluster.settled(3)
 
         def export(name):
             argv = ("export", "r", "--name", name, "--socket", cluster.root / name)
-            return connect(until("an export", lambda: cluster.json(*argv), 60)["uris"][0])
+            return connect(until("an export", lambda: cluster.report(*argv), 60)["uris"][0])
 
         (cluster.root / "fate.toml").write_text("[class.output]\ntaintable = true\n")
         succeeds("fate", "apply", cluster.root / "fate.toml")
@@ -30,13 +35,13 @@ def test():
         if not CONTROL:
             cluster.kill(away)
         if not write(export("writer"), DATA, seconds=30):
-            raise Setup("the write failed")
+            raise SetUpFailed("the write failed")
         pid = until("a pid", lambda: listed("tasks", "writer").get("pid"))
         if CONTROL:
             until("the replicas", in_step, 60)
         cluster.kill(*REPLICAS)
         os.kill(pid, signal.SIGKILL)
-        until("the writer to go", lambda: not alive(pid))
+        until("the writer to go", lambda: has_exited(pid))
         for name in REPLICAS - {away}:
             cluster.log_file(name).unlink()
         cluster.force_when_asked()
@@ -47,7 +52,7 @@ def test():
             return False, f"the region is {state()}"
         try:
             is_served = read(export("reader"), len(DATA), seconds=30) == DATA
-        except Setup:
+        except SetUpFailed:
             is_served = False
         return is_served, f"the region is {state()}, and the crashed writer's page is {'' if is_served else 'not '}served"
 

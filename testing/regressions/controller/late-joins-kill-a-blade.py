@@ -7,7 +7,10 @@ killed. Its successor joins through the followers and takes an unmirrored region
 dead process's joins. With CONTROL=1 the first process is killed before the cut.
 """
 
-from fw import *
+import time
+
+from harness import CONTROL, main, say
+from regressions.controller.area import Hosts, until, wait
 
 SHARES = {
     "a": 'controllers = ["ctl0"]',
@@ -27,7 +30,7 @@ def test():
         d("drain", "ctl2")
         d.kill(*SWITCHES)
         m.kill(BLADE)
-        m.start(BLADE)
+        m.begin_start(BLADE)
         time.sleep(1)
         if CONTROL:
             m.kill(BLADE)

@@ -10,18 +10,25 @@ its partner ctl0, while ctl2 sees two empty disks and leaps.
 SLOW is the time of one fdatasync on the replica that leaps. With CONTROL=1 no disk is slow.
 """
 
-from fw import *
+import json
+import os
+import signal
+import time
 
-MODE, SLOW, DATA = os.environ.get("MODE", "forced"), float(os.environ.get("SLOW", 3)), b"precious" * 512
+from harness import CONTROL, main, say, slow_disk
+from harness.disks import connect, read, write
+from regressions.controller.area import OneHost, until, wait
+
+MODE, SLOW, DATA = os.environ.get("MODE", "forced"), float(os.environ.get("SLOW", "3")), b"precious" * 512
 
 
 def forced(c):
     c.kill("ctl0", "ctl1", "ctl2")
-    c.start("ctl0")
+    c.begin_start("ctl0")
     until("ctl0 to wait", lambda: "ctl0" in c.replicas())
     say(c("controller", "replace", "ctl1", "--force").strip()[:90])
     tracers = [] if CONTROL else [slow_disk(c.pids()["ctl0"], SLOW)]
-    c.start("ctl2")
+    c.begin_start("ctl2")
     return tracers
 
 
@@ -33,7 +40,7 @@ def wiped(c):
     os.kill(c.pids()["ctl0"], signal.SIGSTOP)  # only so that the slow disks are in place before the two meet ctl0
     for name in "ctl1", "ctl2":
         c.log_file(name).unlink()
-        c.start(name)
+        c.begin_start(name)
     time.sleep(0.5)
     tracers = [] if CONTROL else [slow_disk(c.pids()["ctl1"], 0.05), slow_disk(c.pids()["ctl2"], SLOW)]
     os.kill(c.pids()["ctl0"], signal.SIGCONT)
@@ -41,20 +48,20 @@ def wiped(c):
 
 
 def attempt():
-    with Cluster("--processors", 1, "--memory", 2, "--storage", 2) as c:
+    with OneHost("--processors", 1, "--memory", 2, "--storage", 2) as c:
         c("volume", "create", "before", "--size", "16MiB")
         tracers = {"forced": forced, "wiped": wiped}[MODE](c)
         try:
             until(
                 "a command to be confirmed",
-                lambda: c.attempt("volume", "create", "after", "--size", "16MiB")[0] == 0,
+                lambda: c.attempt("volume", "create", "after", "--size", "16MiB").returncode == 0,
                 30,
                 0.01,
             )
             say("volume `after` was confirmed;", {n: (r["term"], r["applied"]) for n, r in c.replicas().items()})
-            code, out, _ = c.attempt("export", "after", "--json", timeout=15)
+            ended = c.attempt("export", "after", "--json", timeout=15)
             try:
-                flushed = code == 0 and bool(write(connect(json.loads(out)["uris"][0]), DATA, flush=True))
+                flushed = ended.returncode == 0 and bool(write(connect(json.loads(ended.stdout)["uris"][0]), DATA, flush=True))
             except Exception:  # noqa: BLE001 (any error means that nothing was confirmed)
                 flushed = False
             say("written and flushed:", flushed)
@@ -70,12 +77,12 @@ def attempt():
             "serving:",
             bool(c.serving()),
         )
-        names = [it["name"] for it in c.json("volume", "list") or []]
+        names = [it["name"] for it in c.report("volume", "list") or []]
         if names and "after" not in names:
             return True, f"a confirmed volume{' with flushed data' * flushed} is gone; the list is {names}"
         if not wait(c.serving, 20):
             return True, "the rack does not serve again"
-        if flushed and read(connect(c.export("after")), 4096) != DATA:
+        if flushed and read(connect(c.export("after")[0]), 4096) != DATA:
             return True, "the flushed data is gone"
         return False, "the confirmed volume and its data are there"
 

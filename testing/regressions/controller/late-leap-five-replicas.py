@@ -6,15 +6,22 @@ All five stop, and ctl4 is lost. The four others each leap in turn, and the firs
 SLOW is the time of one fdatasync on ctl3 (2 s; it also shows with 0, less often). With CONTROL=1 ctl4 is started with its disk, so none leaps.
 """
 
-from fw import *
+import json
+import os
+import subprocess
+import time
 
-NAMES, RACKS, SLOW = [f"ctl{n}" for n in range(5)], 8, float(os.environ.get("SLOW", 2))
+from harness import CONTROL, main, say, slow_disk
+from regressions.controller.area import OneHost, until, wait
+
+BEGAN = time.monotonic()
+NAMES, RACKS, SLOW = [f"ctl{n}" for n in range(5)], 8, float(os.environ.get("SLOW", "2"))
 
 
 def attempt():
-    with Cluster("--controllers", 5, "--racks", RACKS, "--processors", 1, "--memory", 2, "--storage", 1) as c:
+    with OneHost("--controllers", 5, "--racks", RACKS, "--processors", 1, "--memory", 2, "--storage", 1) as c:
         c.kill(*NAMES)
-        c.start(*NAMES[:4])
+        c.begin_start(*NAMES[:4])
         until("four replicas to wait", lambda: len(c.replicas()) == 4)
         tracer = slow_disk(c.pids()["ctl3"], SLOW) if SLOW else None
         argv = ("start", "ctl4") if CONTROL else ("controller", "replace", "ctl4", "--force")
@@ -22,7 +29,7 @@ def attempt():
         confirmed = {
             rack
             for rack in range(RACKS)
-            if c.attempt("region", "create", "x", "--size", "1MiB", "--rack", rack)[0] == 0
+            if c.attempt("region", "create", "x", "--size", "1MiB", "--rack", rack).returncode == 0
         }
         time.sleep(SLOW)
         tracer and (tracer.terminate(), tracer.wait())
@@ -49,7 +56,7 @@ def attempt():
 def test():
     while True:
         showed, line = attempt()
-        if showed or time.monotonic() - T0 > 80:
+        if showed or time.monotonic() - BEGAN > 80:
             return showed, line
 
 

@@ -5,7 +5,11 @@
 The rack's volume must still be there when the rack is put back. CONTROL=1 restarts no replica.
 """
 
-from fw import *
+import json
+
+from harness import CONTROL, SetUpFailed, main, say
+from harness.disks import connect, read, write
+from regressions.controller.area import Hosts, until
 
 DATA = b"the data" * 512
 REPLICAS = ("ctl0", "ctl1", "ctl2")
@@ -28,9 +32,9 @@ def test():
         a = hosts["a"]
         until("the racks to serve", a.serving)
         a("volume", "create", "v", "--size", "1MiB", "--rack", 1)
-        handle = connect(a.export("v", "--rack", 1))
+        handle = connect(a.export("v", "--rack", 1)[0])
         if not write(handle, DATA, seconds=30, flush=True):
-            raise Setup("the write failed")
+            raise SetUpFailed("the write failed")
         handle.shutdown()
         start_with(hosts, KEPT)
         for name in () if CONTROL else REPLICAS:
@@ -41,7 +45,7 @@ def test():
         start_with(hosts, BOTH)
         if not a.status()["volumes"]:
             return True, "the rack has no volume"
-        got = read(connect(a.export("v", "--rack", 1)), len(DATA), seconds=30)
+        got = read(connect(a.export("v", "--rack", 1)[0]), len(DATA), seconds=30)
         return got != DATA, f"the volume is there, and its read {'works' if got == DATA else 'fails'}"
 
 

@@ -5,25 +5,28 @@
 A region is confirmed, the replica is killed, and one bit of that record is flipped. With CONTROL=1 no bit is flipped.
 """
 
-from fw import *
+import time
+
+from harness import CONTROL, SetUpFailed, main, say
+from regressions.controller.area import OneHost
 
 NAME = b"the-last-region"
 
 
 def test():
-    with Cluster("--controllers", 1, "--processors", 1, "--memory", 2, "--storage", 2) as c:
+    with OneHost("--controllers", 1, "--processors", 1, "--memory", 2, "--storage", 2) as c:
         time.sleep(0.5)
         c("region", "create", NAME.decode(), "--size", "1MiB")
         c.kill("ctl0")
         data = bytearray(c.log_file("ctl0").read_bytes())
         if data.count(NAME) != 1:
-            raise Setup(f"the record is in the file {data.count(NAME)} times")
+            raise SetUpFailed(f"the record is in the file {data.count(NAME)} times")
         data[data.index(NAME)] ^= 0 if CONTROL else 1
         c.log_file("ctl0").write_bytes(data)
-        code, out, err = c.attempt("start", "ctl0")
-        say("start exits", code, out.strip(), err)
+        ended = c.attempt("start", "ctl0")
+        say("start exits", ended.returncode, ended.stdout.strip(), ended.stderr)
         if "ctl0" not in c.pids():
-            if "controller replace" in err + c.log("ctl0"):
+            if "controller replace" in ended.stderr + c.log("ctl0"):
                 return True, "the replica advises `controller replace`, which needs another replica"
             return False, "the replica refuses to start"
         time.sleep(1)

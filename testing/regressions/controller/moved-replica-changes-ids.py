@@ -7,9 +7,12 @@ at a time so that they learn its address. Hosts are sorted by name, so every id 
 leader's id, and leads too, in the same term. With CONTROL=1 the new host is called a2, which sorts where a did.
 """
 
+import json
 import threading
+import time
 
-from fw import *
+from harness import CONTROL, main, say
+from regressions.controller.area import Hosts, until
 
 NEW = "a2" if CONTROL else "z"
 SHARES = {
@@ -37,9 +40,9 @@ def test():
             for n in range(first, 1 << 30, 4):
                 if done.wait(0.01):
                     return
-                code, out, _ = d.attempt("volume", "create", f"v{n}", "--size", "1MiB", "--json")
-                if code == 0:
-                    confirmed[f"v{n}"] = [it["group"] for it in json.loads(out).get("extents", [])]
+                ended = d.attempt("volume", "create", f"v{n}", "--size", "1MiB", "--json")
+                if ended.returncode == 0:
+                    confirmed[f"v{n}"] = [it["group"] for it in json.loads(ended.stdout).get("extents", [])]
                 d.attempt("run", "--", "true", timeout=5)
 
         threads = [threading.Thread(target=create, args=[first], daemon=True) for first in range(4)]
@@ -47,10 +50,10 @@ def test():
         leaders = 0
         for host, name in ("c", "ctl2"), ("b", "ctl1"):
             hosts[host].kill(name)
-            hosts[host].start(name)
+            hosts[host].begin_start(name)
             time.sleep(8)
             leaders = max(leaders, sum(it["leads"] for it in d.replicas().values()))
-            say(f"restarted {name}; {len(confirmed)} volumes confirmed\n" + d.attempt("controller", "list")[1])
+            say(f"restarted {name}; {len(confirmed)} volumes confirmed\n" + d.attempt("controller", "list").stdout)
         done.set()
         [thread.join() for thread in threads]
         missing, changed = set(), set()

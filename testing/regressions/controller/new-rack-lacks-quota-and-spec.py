@@ -5,20 +5,23 @@
 With CONTROL=1 the second rack is there from the start.
 """
 
-from fw import *
+import json
+
+from harness import CONTROL, main, say
+from regressions.controller.area import OneHost
 
 
 def test():
-    with Cluster("--racks", 2 if CONTROL else 1, "--processors", 1, "--memory", 3, "--storage", 3) as c:
+    with OneHost("--racks", 2 if CONTROL else 1, "--processors", 1, "--memory", 3, "--storage", 3) as c:
         (c.root / "fate.toml").write_text("version = 1\n[class.mirrored]\nreplicas = 3\n")
         c("fate", "apply", c.root / "fate.toml")
         c("tenant", "set", "alice", "--storage", "16MiB")
-        code, out, err = c.attempt("up", "--detach", "--racks", 2)
-        say("up:", code, out.splitlines()[:1], err)
-        if code:
+        ended = c.attempt("up", "--detach", "--racks", 2)
+        say("up:", ended.returncode, ended.stdout.splitlines()[:1], ended.stderr)
+        if ended.returncode:
             return False, "the rack was refused"
         over = [
-            c.attempt("volume", "create", "big", "--size", "1GiB", "--tenant", "alice", "--rack", rack)[0] == 0
+            c.attempt("volume", "create", "big", "--size", "1GiB", "--tenant", "alice", "--rack", rack).returncode == 0
             for rack in (0, 1)
         ]
         copies = [

@@ -8,7 +8,13 @@ cut and once after it. With MODE=quiet no election comes between the copy of the
 CONTROL=1 keeps the current logs.
 """
 
-from fw import *
+import json
+import os
+import subprocess
+
+from harness import CONTROL, SetUpFailed, main
+from harness.disks import connect, read, write
+from regressions.controller.area import Hosts, until, wait
 
 OLD, NEW = (word * 512 * 64 for word in (b"old data", b"new data"))
 REPLICAS, FORCED = ("ctl0", "ctl1", "ctl2"), "FORCED" in os.environ
@@ -20,9 +26,9 @@ SHARES = {
 
 
 def store(host, data, task):
-    handle = connect(host.export("r", "--name", task))
+    handle = connect(host.export("r", "--name", task)[0])
     if not write(handle, data, seconds=30):
-        raise Setup("a write failed")
+        raise SetUpFailed("a write failed")
     handle.shutdown()
     host("stop", task)
 
@@ -42,7 +48,7 @@ def test():
         a = hosts["a"]
         until("the rack to serve", a.serving)
         create = ("region", "create", "r", "--size", "1MiB", "--on", "c-r0-mem0,a-r0-mem0")
-        until("both blades", lambda: a.attempt(*create)[0] == 0)
+        until("both blades", lambda: a.attempt(*create).returncode == 0)
         store(a, OLD, "first")
         until("the replicas", lambda: a.settled(3) and len({it["applied"] for it in a.replicas().values()}) == 1)
         if not QUIET:
@@ -67,7 +73,7 @@ def test():
         state = lambda: a.status()["regions"][0]["state"]
         if wait(lambda: state() in ("lost", "tainted"), 3):
             return False, f"the region is {state()}"
-        got = read(connect(a.export("r", "--name", "reader")), len(NEW), seconds=5)
+        got = read(connect(a.export("r", "--name", "reader")[0]), len(NEW), seconds=5)
         old = got.count(OLD[:4096]) if got else 0
         return old > 0, f"the region is {state()}, and {old} of 64 pages are old"
 

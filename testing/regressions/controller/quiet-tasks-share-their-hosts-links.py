@@ -7,8 +7,15 @@ standby takes over. Two deep clients run beside them, so their reads also take t
 each switch's host, so pages also pass between sealed and plain links.
 """
 
+import json
+import os
+import signal
+import subprocess
+
 import nbd
-from fw import *
+from harness import CONTROL, SetUpFailed, main
+from harness.disks import connect, read, write
+from regressions.controller.area import Hosts, until
 
 SHARES = {
     "a": "racks.0 = { processors = 1 }",
@@ -28,7 +35,7 @@ def test():
             argv = a.argv("bench", "pages", "--json", "--seconds=1h", "--size=8MiB", *words)
             child = subprocess.Popen(argv, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
             if "measuring" not in (line := child.stderr.readline()):
-                raise Setup(line)
+                raise SetUpFailed(line)
             return child
 
         def connections(host):
@@ -40,7 +47,7 @@ def test():
 
         loads = [load(f"--clients={TASKS}", "--depth=1", "--rate=2000"), load("--clients=2", "--depth=64")]
         a("region", "create", "r", "--size", "16MiB")
-        paused, probe = (connect(a.export("r", "--name", name)) for name in ("paused", "probe"))
+        paused, probe = (connect(a.export("r", "--name", name)[0]) for name in ("paused", "probe"))
         count = connections(active()["host"])
         if count > CONNECTIONS_MAX and not CONTROL:
             return True, f"{TASKS} quiet tasks have {count} connections to the switch"

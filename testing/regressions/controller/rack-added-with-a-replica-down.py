@@ -6,9 +6,13 @@
 REPLICAS may be 3 or 5. With CONTROL=1 no replica is down.
 """
 
-from fw import *
+import os
+import time
 
-HOSTS = "abcde"[: int(os.environ.get("REPLICAS", 3))]
+from harness import CONTROL, main, say
+from regressions.controller.area import Hosts, until, wait
+
+HOSTS = "abcde"[: int(os.environ.get("REPLICAS", "3"))]
 RACK = "{ switches = 2, processors = 1, memory = 2, storage = 2 }"
 
 
@@ -24,10 +28,10 @@ def test():
         hosts.write_topology()
         hosts.up(*(HOSTS if CONTROL else HOSTS[:-1]), "r")
         create = lambda rack: r.attempt("region", "create", "x", "--size", "1MiB", "--rack", rack)
-        say("rack 0:", create(0)[0])
-        if wait(lambda: create(1)[0] == 0, 20):
+        say("rack 0:", create(0).returncode)
+        if wait(lambda: create(1).returncode == 0, 20):
             return False, "the new rack serves"
-        return True, f"the new rack does not serve: {create(1)[2]}"
+        return True, f"the new rack does not serve: {create(1).stderr.strip()}"
 
 
 main(test)

@@ -6,7 +6,12 @@ are reset twice.
 Running tasks must go on, but the volume waits for the majority. CONTROL=1 leaves out the restart.
 """
 
-from fw import *
+import subprocess
+import time
+
+from harness import CONTROL, SetUpFailed, main
+from harness.disks import connect, write
+from regressions.controller.area import Hosts, until
 
 DATA = b"the data" * 512
 SHARES = {
@@ -20,15 +25,15 @@ def test():
         a, b = hosts["a"], hosts["b"]
         until("the rack to serve", a.serving)
         create = ("volume", "create", "v", "--size", "1MiB", "--on", "a-r0-disk0,b-r0-disk0")
-        until("the volume", lambda: a.attempt(*create)[0] == 0)
-        handle = connect(a.export("v"))
+        until("the volume", lambda: a.attempt(*create).returncode == 0)
+        handle = connect(a.export("v")[0])
         if not write(handle, DATA, seconds=30, flush=True):
-            raise Setup("the first write failed")
+            raise SetUpFailed("the first write failed")
         if not CONTROL:
             b("restart", "b-r0-disk0")
         until("both copies", lambda: [it["state"] for it in a.status()["volumes"]] == ["healthy"])
         if not write(handle, DATA, seconds=30, flush=True):
-            raise Setup("the second write failed")
+            raise SetUpFailed("the second write failed")
 
         a.kill("ctl0", "ctl1")
         for resets in 1, 2, 3:

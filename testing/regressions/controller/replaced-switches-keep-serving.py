@@ -9,7 +9,12 @@ If the new switch is refused, the operator turns host b off and declares its swi
 With CONTROL=1 the two old switches are cut off from each other too.
 """
 
-from fw import *
+import json
+import time
+
+from harness import CONTROL, SetUpFailed, main, say
+from harness.disks import connect, read, write
+from regressions.controller.area import Hosts, until, wait
 
 OLD, NEW, LATE = (word * 512 for word in (b"old-old-", b"new-new-", b"zombie!!"))
 BLADES = "processors = 1, memory = 1, storage = 1"
@@ -30,9 +35,9 @@ def test():
         c("region", "create", "single", "--size", "1MiB", "--fate", "unmirrored", "--on", "a-r0-mem0")
         uris = json.loads(a("export", "shared", "single", "--name", "left", "--json"))["uris"]
         left, single = map(connect, uris)
-        right = connect(c.export("shared", "--name", "right"))
+        right = connect(c.export("shared", "--name", "right")[0])
         if not (write(left, OLD * 64) and write(single, OLD)):
-            raise Setup("the first writes failed")
+            raise SetUpFailed("the first writes failed")
         time.sleep(1)
         hosts.cut("ab", "cde")
         if CONTROL:
@@ -41,17 +46,17 @@ def test():
         hosts.cut("ab", "n")
         hosts.write_topology(b="n")
         up = lambda: hosts["n"].attempt("up", "--detach", "--topology", hosts.root / "topology.toml", "--host", "b")
-        code, _, said = up()
-        if code and "fatewire declare-dead b-r0-switch0" in said and not c.serving():
+        ended = up()
+        if ended.returncode and "fatewire declare-dead b-r0-switch0" in ended.stderr and not c.serving():
             say("the new switch was refused, because the old one may still be running")
             hosts.cut_power("b")
             c("declare-dead", "b-r0-switch0")
             up()
         failed = lambda: any(t["name"] == "left" and t["state"] == "failed" for t in c.status()["tasks"])
         if not wait(failed, 40):
-            raise Setup("the new switch did not take over")
+            raise SetUpFailed("the new switch did not take over")
         if not write(right, NEW * 64, seconds=20):
-            raise Setup("the new switch does not serve")
+            raise SetUpFailed("the new switch does not serve")
         say(
             "declared dead:",
             [p["name"] for p in c.status()["parts"] if p["state"] == "dead"],

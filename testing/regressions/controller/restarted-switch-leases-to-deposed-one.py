@@ -7,8 +7,14 @@ dead, and the region is overwritten. The link between a and b heals first, and b
 majority is DELAY seconds (0.02) further from b than ctl0 is. With CONTROL=1 ctl0 is not running by then, so no replica lags.
 """
 
+import json
+import os
+import time
+
 import nbd
-from fw import *
+from harness import CONTROL, SetUpFailed, main, say
+from harness.disks import answer, connect, read, write
+from regressions.controller.area import Hosts, until
 
 OLD, NEW, LATE = (word * 512 for word in (b"old-old-", b"new-new-", b"zombie!!"))
 BLADES = "processors = 1, memory = 1, storage = 1"
@@ -32,16 +38,16 @@ def test():
         e("region", "create", "shared", "--size", "1MiB")
         e("region", "create", "single", "--size", "1MiB", "--fate", "unmirrored", "--on", "a-r0-mem0")
         left, single = map(connect, json.loads(a("export", "shared", "single", "--name", "left", "--json"))["uris"])
-        right = connect(e.export("shared", "--name", "right"))
+        right = connect(e.export("shared", "--name", "right")[0])
         if not (write(left, OLD * 64) and write(single, OLD)) or roles()["a-r0-switch0"] != "active":
-            raise Setup("the first writes failed, or the switches swapped")
+            raise SetUpFailed("the first writes failed, or the switches swapped")
         hosts.cut("bcde", "a")  # a stops hearing first, so it cannot learn of the takeover
         until(
             "task left to be declared dead",
             lambda: any(t["name"] == "left" and t["state"] == "failed" for t in e.status()["tasks"]),
         )
         if not write(right, NEW * 64, seconds=20):
-            raise Setup("the standby does not serve")
+            raise SetUpFailed("the standby does not serve")
         say("task left was declared dead, and task right has overwritten the region")
         if CONTROL:
             a.kill("ctl0")
@@ -51,21 +57,21 @@ def test():
         hosts.nft("b", "flush ruleset")
         time.sleep(3)
         if read(left, 4096, seconds=1):
-            raise Setup("the old switch serves before the trigger")
+            raise SetUpFailed("the old switch serves before the trigger")
 
         buffers = [nbd.Buffer(4096) for _ in range(8)]
         cookies = [left.aio_pread(buffer, 4096 * page) for page, buffer in enumerate(buffers)]
         late = nbd.Buffer.from_bytearray(bytearray(LATE))
         late_cookie = single.aio_pwrite(late, 0)
-        hosts.delay.value = float(os.environ.get("DELAY", 0.02))
-        for _ in range(int(os.environ.get("RESTARTS", 1))):
+        hosts.delay.value = float(os.environ.get("DELAY", "0.02"))
+        for _ in range(int(os.environ.get("RESTARTS", "1"))):
             b.kill("b-r0-switch0")
-            b.start("b-r0-switch0")
+            b.begin_start("b-r0-switch0")
             time.sleep(0.5)
         time.sleep(4)
-        acknowledged = timed(single, lambda: late_cookie, 0.5)
+        acknowledged = answer(single, lambda: late_cookie, 0.5)
         reads = [
-            bytes(buffer.to_bytearray()) if timed(left, lambda cookie=cookie: cookie, 0.2) else None
+            bytes(buffer.to_bytearray()) if answer(left, lambda cookie=cookie: cookie, 0.2) else None
             for cookie, buffer in zip(cookies, buffers)
         ]
         say("the dead task's write:", acknowledged, " its reads:", [it and it[:8] for it in reads])

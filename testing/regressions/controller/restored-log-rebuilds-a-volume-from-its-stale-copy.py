@@ -8,7 +8,14 @@ With MODE=late a firewall holds back the current blade's dials, so the new switc
 CONTROL=1 keeps the current logs.
 """
 
-from fw import *
+import json
+import os
+import subprocess
+import time
+
+from harness import CONTROL, SetUpFailed, main
+from harness.disks import connect, read, write
+from regressions.controller.area import Hosts, until, wait
 
 OLD, NEW = (word * 512 * 64 for word in (b"old data", b"new data"))
 REPLICAS = ("ctl0", "ctl1", "ctl2")
@@ -25,7 +32,7 @@ def access(host, act, seconds):
 
     def once():
         task = f"x{time.monotonic_ns()}"
-        if not (export := host.json("export", "v", "--name", task)):
+        if not (export := host.report("export", "v", "--name", task)):
             return None
         try:
             return act(connect(export["uris"][0]))
@@ -39,7 +46,7 @@ def access(host, act, seconds):
 
 def store(host, data):
     if not access(host, lambda handle: write(handle, data, seconds=30, flush=True), 90):
-        raise Setup("a write failed")
+        raise SetUpFailed("a write failed")
 
 
 def test():
@@ -48,7 +55,7 @@ def test():
         state = lambda: next((it["state"] for it in a.status()["volumes"]), None)
         disks = lambda: sum(it["kind"] == "storage" and it["state"] == "live" for it in a.status()["parts"])
         until("both blades", lambda: a.serving() and disks() == 2, 60)
-        until("the volume", lambda: a.attempt("volume", "create", "v", "--size", "8MiB")[0] == 0 or state(), 60)
+        until("the volume", lambda: a.attempt("volume", "create", "v", "--size", "8MiB").returncode == 0 or state(), 60)
         store(a, OLD)
         until("the replicas", lambda: a.settled(3) and len({it["applied"] for it in a.replicas().values()}) == 1, 60)
         a.kill(*REPLICAS)

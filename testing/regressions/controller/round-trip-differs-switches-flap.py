@@ -6,7 +6,11 @@ Each switch takes its lease and silence from its own host's folder, and nothing 
 have the new value.
 """
 
-from fw import *
+import time
+
+from harness import CONTROL, main
+from harness.disks import connect, write
+from regressions.controller.area import Hosts, until
 
 SHARES = {
     "a": "racks.0 = { switches = 1 }",
@@ -20,7 +24,7 @@ def test():
         c = hosts["c"]
         until("the rack to serve", c.serving)
         c("region", "create", "shared", "--size", "1MiB")
-        handle = connect(c.export("shared"))
+        handle = connect(c.export("shared")[0])
         hosts.head += '\nround_trip = "100ms"'
         hosts.write_topology()
         for host in "ab" if CONTROL else "a":

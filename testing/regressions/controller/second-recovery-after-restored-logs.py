@@ -7,7 +7,12 @@ are then lost, and the mirror's blade is restarted. The volume is `healthy` with
 CONTROL=1 leaves out the first recovery, and restores the logs all the same.
 """
 
-from fw import *
+import json
+import subprocess
+
+from harness import CONTROL, SetUpFailed, main
+from harness.disks import connect, read, write
+from regressions.controller.area import Hosts, until, wait
 
 OLD, NEW = (word * 512 * 64 for word in (b"old data", b"new data"))
 SHARES = {
@@ -23,8 +28,8 @@ def test():
         logs = [a.log_file("ctl0"), a.log_file("ctl1"), c.log_file("ctl2")]
 
         def volume():
-            code, out, _ = b.attempt("volume", "list", "--json")
-            return next(iter(json.loads(out)), {}) if code == 0 else {}
+            ended = b.attempt("volume", "list", "--json")
+            return next(iter(json.loads(ended.stdout)), {}) if ended.returncode == 0 else {}
 
         def await_rack():
             until("the rack to serve", b.serving)
@@ -32,10 +37,10 @@ def test():
 
         def fill(*contents, meanwhile=lambda: None):
             until("a healthy volume", lambda: volume().get("state") == "healthy")
-            handle = connect(b.export("v", "--name", "writer"))
+            handle = connect(b.export("v", "--name", "writer")[0])
             for nth, data in enumerate(contents):
                 if not write(handle, data, seconds=30, flush=True):
-                    raise Setup("a write failed")
+                    raise SetUpFailed("a write failed")
                 if nth == 0:
                     meanwhile()
             handle.shutdown()
@@ -55,7 +60,7 @@ def test():
         await_rack()
         until(
             "both blades",
-            lambda: b.attempt("volume", "create", "v", "--size", "8MiB")[0] == 0 or volume(),
+            lambda: b.attempt("volume", "create", "v", "--size", "8MiB").returncode == 0 or volume(),
         )
         fill(OLD), down()
         backup = [log.read_bytes() for log in logs]
@@ -76,7 +81,7 @@ def test():
         hosts.heal()
         hosts.up("a", "b", "c"), await_rack()
         wait(lambda: volume().get("state") == "healthy", 15)
-        got = read(connect(b.export("v", "--name", "reader")), len(NEW), seconds=10)
+        got = read(connect(b.export("v", "--name", "reader")[0]), len(NEW), seconds=10)
         if got is not None and got != NEW:
             return (
                 True,

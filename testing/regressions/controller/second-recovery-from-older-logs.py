@@ -5,8 +5,12 @@
 Between the two, the switches take over from each other. CONTROL=1 makes the second recovery from the current log.
 """
 
+import json
+
 import nbd
-from fw import *
+from harness import CONTROL, SetUpFailed, main
+from harness.disks import connect, read, write
+from regressions.controller.area import OneHost, until, wait
 
 DATA = b"the data" * 512
 
@@ -26,10 +30,10 @@ def has_applied_everything(c):
 
 
 def test():
-    with Cluster("--processors", 1, "--memory", 2, "--storage", 2) as c:
+    with OneHost("--processors", 1, "--memory", 2, "--storage", 2) as c:
         c("volume", "create", "v", "--size", "1MiB")
-        if not write(connect(c.export("v")), DATA, seconds=30, flush=True):
-            raise Setup("the write failed")
+        if not write(connect(c.export("v")[0]), DATA, seconds=30, flush=True):
+            raise SetUpFailed("the write failed")
         until("the replicas", lambda: has_applied_everything(c))
         c.kill("ctl0", "ctl1", "ctl2")
         old = c.log_file("ctl2").read_bytes()
@@ -41,16 +45,16 @@ def test():
         recover(c, None if CONTROL else old)
 
         def reads():
-            code, out, _ = c.attempt("export", "v", "--json", timeout=5)
+            ended = c.attempt("export", "v", "--json", timeout=5)
             try:
-                return code == 0 and read(connect(json.loads(out)["uris"][0]), len(DATA), seconds=3)
+                return ended.returncode == 0 and read(connect(json.loads(ended.stdout)["uris"][0]), len(DATA), seconds=3)
             except nbd.Error:  # The export ends if its processor blade has yet to start afresh.
                 return None
 
         got = wait(reads, 15, 1)
         if got and got != DATA:
-            raise Setup("the read is wrong, which is another bug")
-        return not got, "the volume serves" if got else f"no read after 15 s: {c.attempt('status')[1][:200]}"
+            raise SetUpFailed("the read is wrong, which is another bug")
+        return not got, "the volume serves" if got else f"no read after 15 s: {c.attempt('status').stdout[:200]}"
 
 
 main(test)

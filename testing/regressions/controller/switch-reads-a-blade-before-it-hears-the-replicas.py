@@ -6,7 +6,13 @@ The switch reads its old pages, and rebuilds the mirror from them. A firewall ho
 otherwise lose that race only at times. CONTROL=1 keeps the current logs.
 """
 
-from fw import *
+import json
+import subprocess
+import time
+
+from harness import CONTROL, SetUpFailed, main
+from harness.disks import connect, read, write
+from regressions.controller.area import Hosts, until, wait
 
 OLD, NEW = (word * 512 * 64 for word in (b"old data", b"new data"))
 REPLICAS, BLADE = ("ctl0", "ctl1", "ctl2"), "c-r0-mem0"
@@ -17,9 +23,9 @@ SHARES = {
 
 
 def store(host, data, task):
-    handle = connect(host.export("r", "--name", task))
+    handle = connect(host.export("r", "--name", task)[0])
     if not write(handle, data, seconds=30):
-        raise Setup("a write failed")
+        raise SetUpFailed("a write failed")
     handle.shutdown()
     host("stop", task)
 
@@ -29,7 +35,7 @@ def test():
         a, c = hosts["a"], hosts["c"]
         until("the rack to serve", a.serving)
         create = ("region", "create", "r", "--size", "1MiB", "--on", f"{BLADE},a-r0-mem0")
-        until("both blades", lambda: a.attempt(*create)[0] == 0)
+        until("both blades", lambda: a.attempt(*create).returncode == 0)
         store(a, OLD, "first")
         until("the replicas", lambda: a.settled(3) and len({it["applied"] for it in a.replicas().values()}) == 1)
         a.kill(*REPLICAS)
@@ -54,7 +60,7 @@ def test():
         until("the blade to hear of it", lambda: c.log(BLADE).count("has had a cold start") > 1)
         if wait(lambda: state() in ("lost", "tainted"), 3):
             return False, f"the region is {state()}"
-        got = read(connect(a.export("r", "--name", "reader")), len(NEW), seconds=5)
+        got = read(connect(a.export("r", "--name", "reader")[0]), len(NEW), seconds=5)
         old = got.count(OLD[:4096]) if got else 0
         return old > 0, f"the region is {state()}, and {old} of 64 pages are old"
 

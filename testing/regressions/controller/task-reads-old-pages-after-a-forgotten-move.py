@@ -7,7 +7,15 @@ with the other two replicas and the move's target, is lost with its disks. The w
 CONTROL=1 restarts the blade that was cut off.
 """
 
-from fw import *
+import os
+import shutil
+import signal
+import subprocess
+import time
+
+from harness import CONTROL, SetUpFailed, main
+from harness.disks import connect, read, write
+from regressions.controller.area import Hosts, until, wait
 
 OLD, NEW = (word * 512 * 512 for word in (b"old data", b"new data"))
 SHARES = {
@@ -25,11 +33,11 @@ def test():
         (hosts.root / "fate.toml").write_text('[class.single]\nreplicas = 1\nrebuild_rate = "1MiB"\n')
         b("fate", "apply", hosts.root / "fate.toml")
         create = ("volume", "create", "v", "--size", "2MiB", "--fate", "single", "--on", "c-r0-disk0")
-        until("the volume", lambda: b.attempt(*create)[0] == 0)
+        until("the volume", lambda: b.attempt(*create).returncode == 0)
         volume = lambda: next(iter(b.status()["volumes"]), {})
-        handle = connect(b.export("v", "--name", "writer"))
+        handle = connect(b.export("v", "--name", "writer")[0])
         if not write(handle, OLD, seconds=30, flush=True):
-            raise Setup("the first write failed")
+            raise SetUpFailed("the first write failed")
         until("ctl2 to catch up", lambda: len({it["applied"] for it in b.replicas().values()}) == 1)
         c.kill("ctl2")
         until("a leader", lambda: b.leader() and b.serving())
@@ -44,7 +52,7 @@ def test():
         os.kill(replica, signal.SIGCONT)
         move.wait(60)
         if not write(handle, NEW, seconds=30, flush=True):
-            raise Setup("the write after the move failed")
+            raise SetUpFailed("the write after the move failed")
 
         hosts.cut_power("a")
         for name in "ctl0", "ctl1", "a-r0-disk0":
@@ -59,7 +67,7 @@ def test():
         until("the rack to serve", b.serving)
         wait(lambda: volume().get("state") == "healthy", 10)
         got = read(handle, len(NEW), seconds=5)
-        why = " ".join(b.attempt("why", "writer")[1].split())
+        why = " ".join(b.attempt("why", "writer").stdout.split())
         if got is not None and got != NEW:
             return True, f"the writer reads {got.count(OLD[:4096])} of its 512 flushed pages as old: {why}"
         return False, f"the volume is {volume()['state']}, and the writer read no old page: {why}"

@@ -6,20 +6,26 @@ the region, and another write it. The standby takes over, and the writer crashes
 CONTROL=1 leaves out the first taint and the untaint.
 """
 
-from fw import *
+import os
+import signal
+import time
+
+from harness import CONTROL, SetUpFailed, main
+from harness.disks import connect, read, write
+from regressions.controller.area import OneHost, until, wait
 
 REPLICAS = {"ctl0", "ctl1", "ctl2"}
 DATA = b"half" * 1024
 
 
 def test():
-    with Cluster("--processors", 1, "--memory", 2, "--storage", 0) as cluster:
+    with OneHost("--processors", 1, "--memory", 2, "--storage", 0) as cluster:
         listed = lambda kind, name: next((it for it in cluster.status()[kind] if name in (it["name"], it.get("role"))), {})
-        export = lambda name: connect(cluster.export("r", "--name", name, "--socket", cluster.root / name))
+        export = lambda name: connect(cluster.export("r", "--name", name, "--socket", cluster.root / name)[0])
 
         def write_and_crash(name, before_crash=lambda: None):
             if not write(export(name), DATA, seconds=30):
-                raise Setup(f"the write of {name} failed")
+                raise SetUpFailed(f"the write of {name} failed")
             pid = until("a pid", lambda: listed("tasks", name).get("pid"))
             before_crash()
             os.kill(pid, signal.SIGKILL)
@@ -27,7 +33,7 @@ def test():
 
         def read_and_take_over():
             if read(reader, 4096, seconds=30) != DATA:
-                raise Setup("the reader did not see the write")
+                raise SetUpFailed("the reader did not see the write")
             old = until("the active switch", lambda: listed("parts", "active").get("name"))
             cluster.kill(old)
             until("a takeover", lambda: listed("parts", "active").get("name", old) != old and cluster.serving())
@@ -50,7 +56,7 @@ def test():
         cluster.attempt("up", "--detach")
         # After an election in the lost log, the blades would start afresh.
         is_broken = lambda: listed("regions", "r").get("state") in ("tainted", "lost")
-        is_whole = lambda: "rack 0: healthy" in cluster.attempt("status")[1] and listed("parts", "standby")
+        is_whole = lambda: "rack 0: healthy" in cluster.attempt("status").stdout and listed("parts", "standby")
         until("the rack", lambda: is_broken() or is_whole(), 60)
         if is_broken() or listed("tasks", "reader").get("state") == "failed":
             return False, "the recovery broke the region or failed the reader"

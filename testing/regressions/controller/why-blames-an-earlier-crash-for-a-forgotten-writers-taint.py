@@ -6,21 +6,26 @@ again. `status` names that writer, but `why` blames the earlier crash.
 CONTROL=1 leaves out the earlier crash.
 """
 
-from fw import *
+import os
+import signal
+
+from harness import CONTROL, SetUpFailed, main
+from harness.disks import connect, write
+from regressions.controller.area import OneHost, until, wait
 
 REPLICAS = {"ctl0", "ctl1", "ctl2"}
 
 
 def test():
-    with Cluster("--processors", 1, "--memory", 2, "--storage", 0) as cluster:
+    with OneHost("--processors", 1, "--memory", 2, "--storage", 0) as cluster:
         listed = lambda kind, name: next((it for it in cluster.status()[kind] if it["name"] == name), {})
         state = lambda: listed("regions", "r").get("state")
-        succeeds = lambda *argv: until(argv[0], lambda: cluster.attempt(*argv)[0] == 0, 60)
+        succeeds = lambda *argv: until(argv[0], lambda: cluster.attempt(*argv).returncode == 0, 60)
 
         def write_as(name):
             argv = ("export", "r", "--name", name, "--socket", cluster.root / name)
-            if not write(connect(until("an export", lambda: cluster.json(*argv), 60)["uris"][0]), bytes(4096), seconds=30):
-                raise Setup(f"the write of {name} failed")
+            if not write(connect(until("an export", lambda: cluster.report(*argv), 60)["uris"][0]), bytes(4096), seconds=30):
+                raise SetUpFailed(f"the write of {name} failed")
 
         (cluster.root / "fate.toml").write_text("[class.output]\ntaintable = true\n")
         succeeds("fate", "apply", cluster.root / "fate.toml")
@@ -42,7 +47,7 @@ def test():
         until("the rack", cluster.serving, 60)
         if not wait(lambda: state() == "tainted", 10):
             return False, f"the region is {state()}, so there is nothing to explain"
-        why = until("an answer", lambda: cluster.attempt("why", "r")[1].strip())
+        why = until("an answer", lambda: cluster.attempt("why", "r").stdout.strip())
         return "task earlier" in why, f"`why` says: {why!r}"
 
 

@@ -8,11 +8,12 @@ new rack, and a job that crashes there leaves its half-written output healthy.
 With CONTROL=1 both racks exist before the operator does that.
 """
 
-from fatelib import *
+from harness import CONTROL, main
+from regressions.fate.area import FateRack
 
 
 def test():
-    with Rack(
+    with FateRack(
         'default = "careful"\n[class.careful]\ntaintable = true\nfails_on = "error"\n', extra=["--racks", 2] * CONTROL
     ) as rack:
         rack.fw("tenant", "set", "bob", "--memory", "8MiB")

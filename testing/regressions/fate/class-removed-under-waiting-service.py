@@ -5,18 +5,19 @@
 With CONTROL=1 the service is running, and the file is refused.
 """
 
-from fatelib import *
+from harness import CONTROL, main
+from regressions.fate.area import FateRack, declared, kill, until, wait
 
 
 def test():
-    with Rack("[class.service]\nrestart = true\n", processors=1) as rack:
+    with FateRack("[class.service]\nrestart = true\n", processors=1) as rack:
         rack.fw("run", "--local", "8MiB", "--detach", "--fate", "service", "--name", "web", "--", "sleep", "600")
         if not CONTROL:
             kill(rack.part("r0-proc0")["pid"])
-            until(lambda: declared(rack, "web"), what="the declaration")
-        applied = rack.apply("version = 1\n", check=False)
+            until("the declaration", lambda: declared(rack, "web"))
+        applied = rack.spec("version = 1\n", check=False)
         rack.heal()
-        runs = until(lambda: rack.task("web")["state"] == "running", 8, None)
+        runs = wait(lambda: rack.task("web")["state"] == "running", 8)
         print("`fate apply` said:", (applied.stdout + applied.stderr).strip())
         print("its log ends with:", rack.fw("logs", "web").stdout.splitlines()[-1:])
     return not runs, f"the service {'runs' if runs else 'cannot start'}"

@@ -11,9 +11,12 @@ HOW=error  exit 2, under fails_on = "error"
 With CONTROL=1 there is no helper.
 """
 
+import os
+import subprocess
 import time
 
-from fatelib import *
+from harness import CONTROL, main
+from regressions.fate.area import FateRack, alive, until
 
 
 def once(rack, how):
@@ -40,7 +43,7 @@ def once(rack, how):
         stderr=subprocess.DEVNULL,
     )
     first = int(job.stdout.readline())
-    until(lambda: not alive(first), what="the first process's death")
+    until("the first process's death", lambda: not alive(first))
     time.sleep(3)
     before = rack.region(out)["state"]
     stop = rack.fw("stop", how, check=False)
@@ -55,7 +58,7 @@ def once(rack, how):
 
 
 def test():
-    with Rack() as rack:
+    with FateRack() as rack:
         bad = [how for how in ([os.environ["HOW"]] if "HOW" in os.environ else ["crash", "error"]) if once(rack, how)]
     return bool(bad), f"half-written output stayed healthy for good after: {bad}"
 

@@ -11,13 +11,16 @@ HOW=cut cuts the processor off with `fatewire inject`, and does not pause it.
 With CONTROL=1 the processor is killed, so that the mount hears of it.
 """
 
+import os
 import signal
+import subprocess
 import time
 from pathlib import Path
 
-from fatelib import *
+from harness import CONTROL, main
+from regressions.fate.area import FateRack, declared, kill, until
 
-WATCH = float(os.environ.get("WATCH", 10))
+WATCH = float(os.environ.get("WATCH", "10"))
 
 
 def put(path, text):
@@ -28,9 +31,8 @@ def put(path, text):
 
 
 def test():
-    with Rack() as rack:
+    with FateRack() as rack:
         old, new = rack.path("old"), rack.path("new")
-        rack.mounts += [old, new]
         rack.fw("volume", "create", "data", "--size", "64MiB")
         rack.fw("volume", "mount", "data", old, "--name", "first", "--on", "r0-proc0")
         rack.strays.append(rack.task("first")["pid"])
@@ -38,14 +40,14 @@ def test():
         time.sleep(0.05)
         Path(old + "/balance").read_text()
         subprocess.run(["sync", "-f", old], check=True)
-        time.sleep(float(os.environ.get("IDLE", 1)))
+        time.sleep(float(os.environ.get("IDLE", "1")))
         processor = rack.part("r0-proc0")["pid"]
         if os.environ.get("HOW") == "cut" and not CONTROL:
-            Path(rack.path("plan")).write_text(f"0s cut r0-proc0 for {int(WATCH) + 5}s\n")
+            (rack.root / "plan").write_text(f"0s cut r0-proc0 for {int(WATCH) + 5}s\n")
             rack.spawn("inject", rack.path("plan"), stdout=subprocess.DEVNULL)
         else:
             kill(processor, signal.SIGKILL if CONTROL else signal.SIGSTOP)
-        when = until(lambda: declared(rack, "first"), what="the declaration")
+        when = until("the declaration", lambda: declared(rack, "first"))
         rack.fw("volume", "mount", "data", new, "--name", "second", "--on", "r0-proc1")
         put(new + "/balance", "250")
         stale, last, got = 0, None, None

@@ -11,10 +11,11 @@ HOW=blade loses the region by killing its only blade, with a task in the foregro
 With CONTROL=1 the region is reset before the task maps it.
 """
 
+import os
 import sys
-from pathlib import Path
 
-from fatelib import *
+from harness import CONTROL, main
+from regressions.fate.area import FateRack, kill, until
 
 PROGRAM = r"""
 import ctypes, os, sys, time
@@ -33,7 +34,7 @@ time.sleep(600)
 
 
 def test():
-    with Rack("[class.service]\nrestart = true\n") as rack:
+    with FateRack("[class.service]\nrestart = true\n") as rack:
         by_blade = os.environ.get("HOW") == "blade"
         rack.fw("region", "create", "board", "--size", "1MiB", *["--fate", "unmirrored"] * by_blade)
         start = lambda: rack.fw(
@@ -58,20 +59,20 @@ def test():
         else:
             if not CONTROL:
                 start()
-                until(lambda: "started" in log(), what="the first start")
+                until("the first start", lambda: "started" in log())
             rack.fw("down")
             rack.fw("up", "--detach")
-        until(lambda: rack.region("board")["state"] == "lost", what="the loss")
+        until("the loss", lambda: rack.region("board")["state"] == "lost")
         if CONTROL:
             rack.fw("region", "reset", "board")
         if CONTROL or by_blade:
             start()
-        until(lambda: log().count("started") == (1 if CONTROL or by_blade else 2), 30, "the service")
+        until("the service", lambda: log().count("started") == (1 if CONTROL or by_blade else 2), 30)
         if not CONTROL:
             rack.fw("region", "reset", "board")
-        Path(rack.path("go")).touch()
+        (rack.root / "go").touch()
         line = until(
-            lambda: next((line for line in log().splitlines() if line.startswith("result:")), None), what="the result"
+            "the result", lambda: next((line for line in log().splitlines() if line.startswith("result:")), None)
         )
         print("board is", rack.region("board")["state"])
     return "stale" in line, f"after a punched hole was acknowledged, {line}"

@@ -5,16 +5,19 @@
 The child never uses the task. It only has a copy of the socket. With CONTROL=1 the program does not fork.
 """
 
+import os
+import subprocess
 import time
 
-from fatelib import *
+from harness import CONTROL, FATEWIRE, main
+from regressions.fate.area import FateRack
 
 
 def test():
-    with Rack() as rack:
+    with FateRack() as rack:
         rack.fw("region", "create", "output", "--size", "1MiB", "--fate", "tainted")
         job = subprocess.Popen(
-            [os.path.join(os.path.dirname(FW), "library-task"), "plain" if CONTROL else "fork"],
+            [os.path.join(os.path.dirname(FATEWIRE), "library-task"), "plain" if CONTROL else "fork"],
             env=rack.env,
             stdout=subprocess.PIPE,
         )

@@ -20,7 +20,8 @@ import subprocess
 import time
 from pathlib import Path
 
-from fatelib import *
+from harness import CONTROL, SetUpFailed, main
+from regressions.fate.area import FateRack, kill, until
 
 ROUNDS = int(os.environ.get("ROUNDS", "1" if CONTROL else "5"))
 
@@ -62,10 +63,10 @@ def once(rack, how, n):
     )
     producer.stdout.close()
     if consumer.stdout.readline() != b"ready\n":
-        raise SetupError(consumer.stderr.read())
+        raise SetUpFailed(consumer.stderr.read())
     predicted = rack.json("what-if", "--task", f"producer-{how}-{n}")
     if out not in predicted["regions"] or f"consumer-{how}-{n}" not in predicted["tasks"]:
-        raise SetupError(f"what-if says {predicted}")
+        raise SetUpFailed(f"what-if says {predicted}")
     if how == "kill-run":
         producer.kill()
     elif how == "processor":
@@ -74,7 +75,7 @@ def once(rack, how, n):
         Path(go).write_text("\n")
     status = consumer.wait(30)
     producer.wait(30)
-    until(lambda: rack.task(f"producer-{how}-{n}")["state"] == "failed", what="the producer's declaration")
+    until("the producer's declaration", lambda: rack.task(f"producer-{how}-{n}")["state"] == "failed")
     time.sleep(0.2)
     state = rack.region(out)["state"]
     text = rack.fw(
@@ -87,7 +88,7 @@ def once(rack, how, n):
 
 
 def test():
-    with Rack() as rack:
+    with FateRack() as rack:
         hows = [os.environ["HOW"]] if "HOW" in os.environ else ["crash", "error", "kill-run", "processor"]
         bad = {how: sum(once(rack, how, n) for n in range(ROUNDS)) for how in hows}
     return any(

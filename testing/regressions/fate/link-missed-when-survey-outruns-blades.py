@@ -11,14 +11,16 @@ With CONTROL=1 the blades are not paused during the failover.
 """
 
 import signal
+import subprocess
 import time
 
-from fatelib import *
+from harness import CONTROL, SetUpFailed, main
+from regressions.fate.area import FateRack, kill, until
 
 
 def test():
-    with Rack(memory=4) as rack:
-        agent = build(rack, "agent")
+    with FateRack(memory=4) as rack:
+        agent = rack.build("agent.c", "-O1")
         rack.fw("region", "create", "objects", "--size", "1MiB", "--fate", "tainted", "--on", "r0-mem0,r0-mem1")
         rack.fw("region", "create", "release", "--size", "1MiB", "--fate", "tainted", "--on", "r0-mem2,r0-mem3")
 
@@ -57,7 +59,7 @@ def test():
         time.sleep(0.05)
         kill(blades[0], signal.SIGCONT)
         if ask(packager, b"r 0 0") != b"42" or ask(packager, b"w 1 0 42") != b"42":
-            raise SetupError("the packager did not see the write")
+            raise SetUpFailed("the packager did not see the write")
         for pid in blades * (not CONTROL):
             kill(pid, signal.SIGSTOP)
         kill(old["pid"])
@@ -69,7 +71,7 @@ def test():
         status, acknowledged = packager.wait(20), writer.stdout.readline().strip()
         links = rack.region("release")["derived_from"]
         writer.kill()
-        until(lambda: rack.region("objects")["state"] == "tainted", what="the taint")
+        until("the taint", lambda: rack.region("objects")["state"] == "tainted")
         state = rack.region("release")["state"]
         print(
             f"the packager gave {status}; the write was answered with {acknowledged}; release was derived from {links}"

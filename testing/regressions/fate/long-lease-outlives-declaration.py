@@ -12,15 +12,18 @@ new one takes 0.5 s as the longest lease that can be outstanding. Then the proce
 With CONTROL=1 the first task has the default class too.
 """
 
+import os
 import signal
+import subprocess
 import time
 
-from fatelib import *
+from harness import CONTROL, main
+from regressions.fate.area import FateRack, declared, kill, ticks_after, until
 
 
 def test():
-    with Rack('[class.patient]\nsilence = "60s"\nlast_copy_grace = "60s"\n') as rack:
-        ticker, log = build(rack, "ticker"), rack.path("ticks")
+    with FateRack('[class.patient]\nsilence = "60s"\nlast_copy_grace = "60s"\n') as rack:
+        ticker, log = rack.build("ticker.c", "-O1"), rack.path("ticks")
         rack.spawn(
             "run",
             "--local",
@@ -36,7 +39,7 @@ def test():
             "600",
             stderr=subprocess.DEVNULL,
         )
-        until(lambda: (rack.task("batch") or {}).get("pid"), what="the first task")
+        until("the first task", lambda: (rack.task("batch") or {}).get("pid"))
         time.sleep(0.5)
         rack.spawn(
             "run",
@@ -51,18 +54,18 @@ def test():
             stdout=os.open(log, os.O_WRONLY | os.O_APPEND | os.O_CREAT),
             stderr=subprocess.DEVNULL,
         )
-        until(lambda: os.path.getsize(log), what="the ticker")
+        until("the ticker", lambda: os.path.getsize(log))
         old = rack.role("active")
         kill(old["pid"])
         until(
+            "the takeover",
             lambda: rack.role("active")["name"] != old["name"] and rack.status()["racks"][0]["serving"],
-            what="the takeover",
         )
         time.sleep(1)
         processor = rack.part("r0-proc0")["pid"]
         kill(processor, signal.SIGSTOP)
         paused = time.time_ns()
-        when = until(lambda: declared(rack, "ticker"), 60, "the declaration")
+        when = until("the declaration", lambda: declared(rack, "ticker"), 60)
         time.sleep(5)
         late = ticks_after(log, when)
         print(f"declared {(when - paused) / 1e9:.2f} s after the pause; status says {rack.task('ticker')['state']}")

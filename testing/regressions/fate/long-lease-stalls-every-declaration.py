@@ -9,13 +9,15 @@ pending declaration, so the blade's waits for that lease too, and with it anothe
 With CONTROL=1 the first task has the default class too.
 """
 
+import subprocess
 import time
 
-from fatelib import *
+from harness import CONTROL, main
+from regressions.fate.area import FateRack, declared, kill, until
 
 
 def test():
-    with Rack('[class.patient]\nsilence = "60s"\nlast_copy_grace = "60s"\n') as rack:
+    with FateRack('[class.patient]\nsilence = "60s"\nlast_copy_grace = "60s"\n') as rack:
         for name, cls in [("batch", "mirrored" if CONTROL else "patient"), ("plain", "mirrored")]:
             rack.spawn(
                 "run",
@@ -32,7 +34,7 @@ def test():
                 "600",
                 stderr=subprocess.DEVNULL,
             )
-            until(lambda name=name: (rack.task(name) or {}).get("pid"), what=name)
+            until(name, lambda name=name: (rack.task(name) or {}).get("pid"))
             time.sleep(0.5)
         rack.fw("region", "create", "other", "--size", "1MiB", "--tenant", "bob", "--on", "r0-mem0,r0-mem1")
         bob = rack.spawn(
@@ -64,7 +66,7 @@ def test():
         bob.stdin.write(b"\n")
         bob.wait(60)
         stalled = time.time() - began
-        took = until(lambda: declared(rack, "plain"), 60, "the declaration") / 1e9 - killed
+        took = until("the declaration", lambda: declared(rack, "plain"), 60) / 1e9 - killed
     return max(
         took, stalled
     ) > 5, f"the processor was declared after {took:.1f} s, and the other tenant's write took {stalled:.1f} s"

@@ -9,17 +9,20 @@ the script's temporary folder. Needs root.
 With CONTROL=1 bob makes no link.
 """
 
+import os
+import subprocess
+import time
 from pathlib import Path
 
-from fatelib import *
+from harness import CONTROL, main
+from regressions.fate.area import FateRack, wait
 
 BOB = 61732
 
 
 def test():
-    with Rack("[class.service]\nrestart = true\n") as rack:
+    with FateRack("[class.service]\nrestart = true\n") as rack:
         home, guarded = rack.path("home"), rack.path("root-only")
-        rack.mounts += [guarded, home + "/work/data", home + "/moved/data"]
         os.mkdir(guarded, 0o755), os.mkdir(home), os.chown(home, BOB, BOB)
         Path(guarded + "/settings").write_text("root's")
         bob = lambda script: subprocess.run(
@@ -47,7 +50,7 @@ def test():
             bob(f"mv work moved; mkdir work; ln -s {guarded} work/data")
         first = rack.task("mount")["id"]
         rack.fw("declare-dead", "r0-proc0")
-        until(lambda: rack.task("mount")["id"] != first, 10, None)
+        wait(lambda: rack.task("mount")["id"] != first, 10)
         time.sleep(2)
         text = Path(guarded + "/settings").read_text()
         rack.fw("stop", "mount", "--tenant", "bob", check=False)

@@ -12,10 +12,13 @@ STATUS=1 makes the program exit with 1, under fails_on = "crash" (known bug K25)
 With CONTROL=1 the program lingers for 2 s after the failed read.
 """
 
+import os
+import subprocess
 import time
 from pathlib import Path
 
-from fatelib import *
+from harness import CONTROL, SetUpFailed, main
+from regressions.fate.area import FateRack, kill, until
 
 ROUNDS, STATUS = int(os.environ.get("ROUNDS", "1" if CONTROL else "5")), os.environ.get("STATUS", "0")
 SOURCE = r"""
@@ -37,7 +40,6 @@ int main(int argc, char **argv) {
 def once(rack, how, n):
     name = f"{how}-{n}"
     place, out = rack.path("mnt-" + name), "out-" + name
-    rack.mounts.append(place)
     rack.fw("volume", "create", "vol-" + name, "--size", "32MiB")
     rack.fw("region", "create", out, "--size", "1MiB", "--fate", "tainted")
     rack.fw("volume", "mount", "vol-" + name, place, "--name", "mount-" + name, "--on", "r0-proc0")
@@ -62,13 +64,13 @@ def once(rack, how, n):
         stderr=subprocess.PIPE,
     )
     if job.stdout.readline() != b"ready\n":
-        raise SetupError(job.stderr.read())
+        raise SetUpFailed(job.stderr.read())
     said = rack.json("what-if", "--task", "mount-" + name)
     if out not in said["regions"]:
-        raise SetupError(f"what-if says {said}")
+        raise SetUpFailed(f"what-if says {said}")
     kill(rack.part("r0-proc0")["pid"] if how == "processor" else rack.task("mount-" + name)["pid"])
     status = job.wait(30)
-    until(lambda: rack.task("mount-" + name)["state"] == "failed", what="the mount's declaration")
+    until("the mount's declaration", lambda: rack.task("mount-" + name)["state"] == "failed")
     time.sleep(0.2)
     state = rack.region(out)["state"]
     print(f"{how}: the mount failed; the job gave {status}; its output is {state}", flush=True)
@@ -77,7 +79,7 @@ def once(rack, how, n):
 
 
 def test():
-    with Rack() as rack:
+    with FateRack() as rack:
         subprocess.run(["cc", "-O1", "-xc", "-o", rack.path("copy"), "-"], input=SOURCE, text=True, check=True)
         hows = [os.environ["HOW"]] if "HOW" in os.environ else ["processor", "mount"]
         bad = {how: sum(once(rack, how, n) for n in range(ROUNDS)) for how in hows}

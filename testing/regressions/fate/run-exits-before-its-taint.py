@@ -10,12 +10,16 @@ HOW=quota      the job passes its tenant's quota
 The default tries all three. With CONTROL=1 the job dies of SIGSEGV, for which `run` does wait.
 """
 
+import json
+import os
+import subprocess
 import sys
 from pathlib import Path
 
-from fatelib import *
+from harness import CONTROL, SetUpFailed, main
+from regressions.fate.area import FateRack, kill, until
 
-ROUNDS = int(os.environ.get("ROUNDS", 3))
+ROUNDS = int(os.environ.get("ROUNDS", "3"))
 JOB = r"""
 import os, sys
 os.pwrite(os.open(sys.argv[1], os.O_RDWR), b"first half\n", 0)
@@ -64,7 +68,7 @@ def once(rack, how, n):
         bufsize=0,
     )
     if job.stdout.readline() != b"ready\n":
-        raise SetupError(job.stderr.read())
+        raise SetUpFailed(job.stderr.read())
     if how == "processor":
         kill(rack.part("r0-proc0")["pid"])
     elif how == "evictor":
@@ -90,7 +94,7 @@ def once(rack, how, n):
         check=False,
     )
     state = json.load(listing.stdout)["state"]
-    until(lambda: rack.region(out)["state"] == "tainted", what="the taint")
+    until("the taint", lambda: rack.region(out)["state"] == "tainted")
     print(
         f"{how}: the job gave {status}; next, `why` says {state}, and a reader gave {reader.returncode} with {reader.stdout!r}",
         flush=True,
@@ -100,7 +104,7 @@ def once(rack, how, n):
 
 
 def test():
-    with Rack() as rack:
+    with FateRack() as rack:
         rack.fw("tenant", "set", "default", "--memory", "160MiB")
         hows = (
             ["crash"] if CONTROL else [os.environ["HOW"]] if "HOW" in os.environ else ["processor", "evictor", "quota"]

@@ -11,7 +11,8 @@ signal within 30 ms of the declaration, and another only after 55 ms. CONTROL=1 
 import subprocess
 import time
 
-from fatelib import *
+from harness import CONTROL, main
+from regressions.fate.area import FateRack, declared
 
 SOURCE = r"""
 #include <signal.h>
@@ -34,7 +35,7 @@ int main(int count, char **_) {
 
 def test():
     late, rounds, deadline = [], 0, time.monotonic() + 35
-    with Rack('[class.polite]\nsignal = "SIGTERM"\ngrace = "200ms"\n') as rack:
+    with FateRack('[class.polite]\nsignal = "SIGTERM"\ngrace = "200ms"\n') as rack:
         subprocess.run(["cc", "-xc", "-o", rack.path("note"), "-"], input=SOURCE, text=True, check=True)
         program = [rack.path("note")] + ([] if CONTROL else ["fork"])
         while len(late) < 2 and time.monotonic() < deadline:

@@ -10,15 +10,18 @@ Only `run` checks the lease, and only the processor blade wakes a stopped `run`.
 HOW=kill (default) or HOW=pause is what happens to the processor blade. With CONTROL=1 `run` is not stopped.
 """
 
+import os
 import signal
+import subprocess
 import time
 
-from fatelib import *
+from harness import CONTROL, main
+from regressions.fate.area import FateRack, declared, kill, ticks_after, until
 
 
 def test():
-    with Rack() as rack:
-        ticker, log = build(rack, "ticker"), rack.path("ticks")
+    with FateRack() as rack:
+        ticker, log = rack.build("ticker.c", "-O1"), rack.path("ticks")
         run = rack.spawn(
             "run",
             "--local",
@@ -32,13 +35,13 @@ def test():
             stdout=os.open(log, os.O_WRONLY | os.O_APPEND | os.O_CREAT),
             stderr=subprocess.DEVNULL,
         )
-        until(lambda: os.path.getsize(log), what="the ticker")
+        until("the ticker", lambda: os.path.getsize(log))
         processor = rack.part("r0-proc0")["pid"]
         if not CONTROL:
             run.send_signal(signal.SIGSTOP)
         time.sleep(0.2)
         kill(processor, signal.SIGSTOP if os.environ.get("HOW") == "pause" else signal.SIGKILL)
-        when = until(lambda: declared(rack, "ticker"), 30, "the declaration")
+        when = until("the declaration", lambda: declared(rack, "ticker"), 30)
         kill(processor, signal.SIGCONT) if os.environ.get("RETURN") else None
         time.sleep(5)
         late = ticks_after(log, when)

@@ -13,9 +13,11 @@ HOW=apply    the operator applies a file that makes the calm class quick.
 The default tries all three. With CONTROL=1 the calm class has a heartbeat of 50 ms, and the same silence.
 """
 
+import os
 import time
 
-from fatelib import *
+from harness import CONTROL, SetUpFailed, main
+from regressions.fate.area import FateRack
 
 QUICK = 'heartbeat = "10ms"\nsilence = "200ms"\nlast_copy_grace = "1s"\n'
 CALM = f'heartbeat = "{"50ms" if CONTROL else os.environ.get("HEARTBEAT", "5s")}"\nsilence = "30s"\nlast_copy_grace = "60s"\n'
@@ -23,7 +25,7 @@ spec = lambda calm: f'[class.quick]\n{QUICK}[class.calm]\n{calm}[class.calm-sing
 
 
 def once(how):
-    with Rack(spec(CALM), memory=2) as rack:
+    with FateRack(spec(CALM), memory=2) as rack:
         rack.fw(
             "region",
             "create",
@@ -52,10 +54,10 @@ def once(how):
             check=False,
         )
         if alice("echo precious > notes").returncode:
-            raise SetupError("cannot write")
-        time.sleep(float(os.environ.get("WAIT", 2)))
+            raise SetUpFailed("cannot write")
+        time.sleep(float(os.environ.get("WAIT", "2")))
         if how == "apply":
-            rack.apply(spec(QUICK))
+            rack.spec(spec(QUICK))
         else:
             rack.fw(
                 "run",

@@ -10,16 +10,19 @@ killed, and alice writes to her mirrored region.
 With CONTROL=1 bob's region has one extent.
 """
 
+import os
+import subprocess
 import threading
 import time
 
-from fatelib import *
+from harness import CONTROL, main
+from regressions.fate.area import FateRack, kill, until
 
-SECONDS, THREADS = float(os.environ.get("SECONDS", 10)), int(os.environ.get("THREADS", 3))
+SECONDS, THREADS = float(os.environ.get("SECONDS", "10")), int(os.environ.get("THREADS", "3"))
 
 
 def test():
-    with Rack(memory=16) as rack:
+    with FateRack(memory=16) as rack:
         rack.fw("region", "create", "notes", "--size", "1MiB", "--tenant", "alice", "--on", "r0-mem0,r0-mem1")
         alice = rack.spawn(
             "run",
@@ -65,9 +68,9 @@ def test():
         alice.wait(100)
         stalled = time.time() - began
         event = until(
+            "the declaration",
             lambda: next((it for it in rack.events() if it["event"] == "declared" and it["part"] == "r0-mem0"), None),
             10,
-            "the declaration",
         )
         took = event["unix_ns"] / 1e9 - began
     return (

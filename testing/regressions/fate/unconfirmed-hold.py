@@ -9,17 +9,20 @@ With CONTROL=1 `run` is left alone.
 """
 
 import ctypes
+import os
+import subprocess
 import time
 
-from fatelib import *
+from harness import CONTROL, SetUpFailed, main
+from regressions.fate.area import FateRack, declared, kill, ticks_after, until
 
 SEIZE, INTERRUPT, DETACH = 0x4206, 0x4207, 17
 
 
 def test():
     ptrace = ctypes.CDLL(None).ptrace
-    with Rack() as rack:
-        ticker, log = build(rack, "ticker"), rack.path("ticks")
+    with FateRack() as rack:
+        ticker, log = rack.build("ticker.c", "-O1"), rack.path("ticks")
         run = rack.spawn(
             "run",
             "--local",
@@ -35,15 +38,15 @@ def test():
             stdout=os.open(log, os.O_WRONLY | os.O_APPEND | os.O_CREAT),
             stderr=subprocess.DEVNULL,
         )
-        until(lambda: os.path.getsize(log), what="the ticker")
+        until("the ticker", lambda: os.path.getsize(log))
         blade = rack.part("r0-mem0")["pid"]
         held = [] if CONTROL else [int(thread) for thread in os.listdir(f"/proc/{run.pid}/task")]
         if any(ptrace(SEIZE, thread, None, None) or ptrace(INTERRUPT, thread, None, None) for thread in held):
-            raise SetupError("cannot stop `run`")
+            raise SetUpFailed("cannot stop `run`")
         time.sleep(0.1)
         killed = time.time_ns()
         kill(blade)
-        when = until(lambda: declared(rack, "ticker"), what="the declaration")
+        when = until("the declaration", lambda: declared(rack, "ticker"))
         time.sleep(5)
         late = ticks_after(log, when)
         for thread in held:

@@ -9,12 +9,15 @@ new switch takes that for "nobody wrote it".
 With CONTROL=1 the switch lives.
 """
 
-from fatelib import *
+import subprocess
+
+from harness import CONTROL, SetUpFailed, main
+from regressions.fate.area import FateRack, declared, kill, until
 
 
 def test():
-    with Rack("[class.solo]\ntaintable = true\nreplicas = 1\n", memory=4) as rack:
-        agent = build(rack, "agent")
+    with FateRack("[class.solo]\ntaintable = true\nreplicas = 1\n", memory=4) as rack:
+        agent = rack.build("agent.c", "-O1")
         rack.fw("region", "create", "objects", "--size", "1MiB", "--fate", "solo", "--on", "r0-mem0")
         rack.fw("region", "create", "release", "--size", "1MiB", "--fate", "tainted", "--on", "r0-mem2,r0-mem3")
 
@@ -46,13 +49,13 @@ def test():
         start("writer", "independent", ["objects"], b"w 0 0 42\n")
         start("packager", "mirrored", ["objects", "release"], b"r 0 0\n", b"w 1 0 42\n", b"x 0\n").wait(20)
         kill(rack.part("r0-mem0")["pid"])
-        until(lambda: rack.region("objects")["state"] == "lost", what="the loss")
+        until("the loss", lambda: rack.region("objects")["state"] == "lost")
         rack.heal()
         if rack.json("what-if", "r0-proc0")["regions"] != ["release"]:
-            raise SetupError("what-if does not list release")
+            raise SetUpFailed("what-if does not list release")
         for pid in [rack.part("r0-proc0")["pid"]] + [rack.role("active")["pid"]] * (not CONTROL):
             kill(pid)
-        until(lambda: declared(rack, "writer"), what="the declaration")
+        until("the declaration", lambda: declared(rack, "writer"))
         state = rack.region("release")["state"]
         print(rack.fw("why", "release").stdout.strip())
     return state != "tainted", f"the writer has failed, and release is {state}"

@@ -2,18 +2,24 @@
 """In `producer | consumer`, both of one group, a signal kills the producer while its pager is held up. The consumer sees the
 end of its input and exits with 0. It must fail with its group all the same."""
 
-from gatelib import *
+import os
+import signal
+import time
+from pathlib import Path
+
+from harness import SetUpFailed, finish, hold, main, read_proc
+from regressions.gate.area import GateRack, wait_for
 
 
 def test():
-    with Rack() as rack:
-        os.mkfifo(Path(rack.folder, "pipe"))
+    with GateRack() as rack:
+        os.mkfifo(Path(rack.root, "pipe"))
         producer, consumer = (
-            rack.start("16MiB", "sh", "-c", command, options=["--group", "both"])
+            rack.run("16MiB", "sh", "-c", command, options=["--group", "both"])
             for command in ("exec 3> pipe; echo $$; exec sleep 600", "cat pipe; echo over")
         )
         pid = int(producer.stdout.readline())
-        wait_for("its sleep", lambda: read(pid, "syscall").startswith("230 "))
+        wait_for("its sleep", lambda: read_proc(pid, "syscall").startswith("230 "))
         release = hold(producer.pid)
         try:
             os.kill(pid, signal.SIGKILL)

@@ -4,16 +4,19 @@
 """Under strace, an untraced program's large `mmap` with MAP_POPULATE fails. With SCENE=grows, a program that strace
 starts passes its cap. CONTROL=1 leaves out strace."""
 
-from gatelib import *
+import os
+
+from harness import CONTROL, finish, main
+from regressions.gate.area import GateRack
 
 
 def test():
     strace = [] if CONTROL else ["strace", "-f", "-o", "/dev/null"]
-    with Rack() as rack:
+    with GateRack() as rack:
         if os.environ.get("SCENE") == "grows":
-            status, output = finish(rack.start("8MiB", *strace, build(rack, "leaky.c"), "clean"), 60)
+            status, output = finish(rack.run("8MiB", *strace, rack.build("leaky.c"), "clean"), 60)
             return status != 0 or "past the cap" in output, output
-        status, output = finish(rack.start("64MiB", *strace, build(rack, "rare.c"), "large_populate"), 60)
+        status, output = finish(rack.run("64MiB", *strace, rack.build("rare.c"), "large_populate"), 60)
     return status != 0, f"status {status}: {output}"
 
 

@@ -4,23 +4,28 @@
 """The lease of an untraced program lapses while its threads compute or block. None may run until it is back, no call may
 return, and no thread may sleep in the gate for long at a time. HELD names a process that a debugger holds meanwhile."""
 
-from gatelib import *
+import os
+import signal
+import time
+
+from harness import finish, hold, main, pause, read_proc
+from regressions.gate.area import GateRack, new_board, porter_of_only_task, wait_for
 
 HELD = os.environ.get("HELD")
 
 
 def switches_of(pid):
-    return int(read(pid, "status").split("\nvoluntary_ctxt_switches:")[1].split()[0])
+    return int(read_proc(pid, "status").split("\nvoluntary_ctxt_switches:")[1].split()[0])
 
 
 def test():
-    with Rack() as rack:
+    with GateRack() as rack:
         board = new_board(rack)
-        run = rack.start("256MiB", build(rack, "blocked.c"))
+        run = rack.run("256MiB", rack.build("blocked.c"))
         wait_for("both processes", lambda: board[0] and board[1])
         threads = os.listdir(f"/proc/{board[3]}/task")
-        wait_for("the calls", lambda: sum("State:\tS" in read(thread, "status") for thread in threads) == 8)
-        found = parts(rack)
+        wait_for("the calls", lambda: sum("State:\tS" in read_proc(thread, "status") for thread in threads) == 8)
+        found = rack.parts()
         held = {"pager": run.pid, "porter": porter_of_only_task(found["r0-proc0"][1])[0]}.get(HELD)
         faults = []
 

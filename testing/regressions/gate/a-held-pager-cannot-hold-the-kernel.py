@@ -4,8 +4,11 @@ call's entry for 20 s, none may return unseen, and each must be right afterwards
 
 import json
 import re
+import time
+from pathlib import Path
 
-from gatelib import *
+from harness import SetUpFailed, children, finish, hold, main, pause, read_proc
+from regressions.gate.area import GateRack, new_board, wait_for
 
 KINDS = ["map", "discard", "move", "fork", "thread", "vfork", "exec", "futex", "mem", "protect", "exit"]
 READY, BEGUN, DONE, GO = range(4)
@@ -14,7 +17,7 @@ ENTRY_WAIT_BOUND = 20
 
 def start(rack, program, kinds):
     board, callers = new_board(rack), len(kinds) + sum(kind[0] == "2" for kind in kinds)
-    run = rack.start("8MiB", program, *kinds)
+    run = rack.run("8MiB", program, *kinds)
     wait_for(f"the start of {kinds}", lambda: board[READY] == callers, 120)
     return run, board
 
@@ -22,14 +25,14 @@ def start(rack, program, kinds):
 def names(run):
     """The names of the processes that make the calls."""
     [first] = children(run.pid, "overdue")
-    return [read(pid, "comm").strip() for pid in children(first)]
+    return [read_proc(pid, "comm").strip() for pid in children(first)]
 
 
 def at_entry(runs):
     """The threads that wait at the entry to a call."""
     callers = [pid for run in runs for first in children(run.pid, "overdue") for pid in children(first)]
     threads = [path.name for pid in callers for path in Path(f"/proc/{pid}/task").glob("*")]
-    return {thread for thread in threads if re.search("(?s)bpf_trace_run.*_enter", read(thread, "stack"))}
+    return {thread for thread in threads if re.search("(?s)bpf_trace_run.*_enter", read_proc(thread, "stack"))}
 
 
 def longest_wait(runs):
@@ -48,14 +51,14 @@ def longest_wait(runs):
 
 
 def test():
-    with Rack() as rack, Rack() as stalled:
-        program = build(rack, "overdue.c", "-Wl,-z,now")
+    with GateRack() as rack, GateRack() as stalled:
+        program = rack.build("overdue.c", "-Wl,-z,now")
         busy = [f"b:{kind}" for kind in ("move", "fork", "discard")]
         held = [start(rack, program, kinds) for kinds in (["exec"], KINDS, busy, ["2:move"])]
         waiting = [start(stalled, program, kinds) for kinds in (["futex", "mem"], busy)]
         releases = [hold(run.pid) for run, _ in held]
         # With no controller to declare the memory blades dead, the programs keep their lease.
-        status = json.loads(stalled.fw("status", "--json").stdout)
+        status = json.loads(stalled.fw("status", "--json", check=False).stdout)
         silent = [part["pid"] for part in status["parts"] if part["kind"] in ("memory", "controller")]
         waits = []
 

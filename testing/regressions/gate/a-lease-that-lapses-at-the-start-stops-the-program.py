@@ -3,16 +3,20 @@
 
 The window is under a millisecond, so the script makes the lease flicker, in the control page."""
 
+import ctypes
+import mmap
 import select
+import time
 
-from gatelib import *
+from harness import CONTROL, finish, main, read_proc
+from regressions.gate.area import GateRack
 
 LEASE, NUDGES = 2, 10
 FUTEX, WAKE = 202, 1
 
 
 def flicker(run):
-    find = lambda: [line for line in read(run.pid, "maps").splitlines() if "control-page" in line]
+    find = lambda: [line for line in read_proc(run.pid, "maps").splitlines() if "control-page" in line]
     while not (lines := find()) and run.poll() is None:
         pass
     try:
@@ -29,9 +33,9 @@ def flicker(run):
 
 
 def test():
-    with Rack() as rack:
+    with GateRack() as rack:
         for attempt in range(60):
-            run = rack.start("8MiB", "echo", "began")
+            run = rack.run("8MiB", "echo", "began")
             if not CONTROL:
                 flicker(run)
             status, output = finish(run, 30)

@@ -2,23 +2,27 @@
 # expected to fail: a thread that is killed at the gate makes its call, and nothing reports the result
 """A child of vfork is killed as it enters madvise. Its parent should go on."""
 
-from gatelib import *
+import os
+import signal
+
+from harness import CONTROL, SetUpFailed, finish, hold, main, read_proc
+from regressions.gate.area import GateRack, new_board, wait_for
 
 READY, GO = range(2)
 MADVISE = "28 "
 
 
 def test():
-    with Rack() as rack:
+    with GateRack() as rack:
         board = new_board(rack)
-        run = rack.start("8MiB", build(rack, "leftovers.c", "-Wl,-z,now"), "guest")
+        run = rack.run("8MiB", rack.build("leftovers.c", "-Wl,-z,now"), "guest")
         child = wait_for("the child", lambda: board[READY], 120)
         let_go = hold(run.pid)
         board[GO] = 1
-        wait_for("its call", lambda: read(child, "syscall").startswith(MADVISE))
+        wait_for("its call", lambda: read_proc(child, "syscall").startswith(MADVISE))
         if not CONTROL:
             os.kill(child, signal.SIGKILL)
-            wait_for("its end", lambda: "zombie" in read(child, "status"))
+            wait_for("its end", lambda: "zombie" in read_proc(child, "status"))
         let_go()
         status, output = finish(run, 120)
     if (status, output) != (0, "right") and status != 123:

@@ -2,24 +2,28 @@
 """AddressSanitizer passes a correct paged program and finds a leak, and strace and gdb attach to one.
 `fatewire debug` then reads one of its remote pages."""
 
-from gatelib import *
+import subprocess
+from pathlib import Path
+
+from harness import finish, main, tracer_of
+from regressions.gate.area import GateRack
 
 
 def test():
-    with Rack() as rack:
-        checked = build(rack, "leaky.c", "-O0", "-fsanitize=address")
-        clean, leaky = (finish(rack.start("16MiB", checked, scene), 120) for scene in ("clean", "leak"))
-        run = rack.start("8MiB", build(rack, "leaky.c", "-O0", "-g"), "wait")
+    with GateRack() as rack:
+        checked = rack.build("leaky.c", "-O0", "-fsanitize=address")
+        clean, leaky = (finish(rack.run("16MiB", checked, scene), 120) for scene in ("clean", "leak"))
+        run = rack.run("8MiB", rack.build("leaky.c", "-O0", "-g"), "wait")
         pid = run.stdout.readline().strip()
         strace = subprocess.Popen(["strace", "-e", "mmap", "-p", pid], stderr=subprocess.PIPE, text=True)
         traced = "".join(strace.stderr.readline() for _ in range(5))
         strace.terminate()
         strace.communicate()
         commands = ["-ex", "break checking", "-ex", "continue", "-ex", "backtrace"]
-        debugged = finish(rack.start(None, "gdb", "-batch", "-p", pid, *commands), 120)[1]
+        debugged = finish(rack.run(None, "gdb", "-batch", "-p", pid, *commands), 120)[1]
         was_untraced = tracer_of(pid) == 0
-        helped = rack.fw("debug", pid, "--", "-batch", *commands, "-ex", "print (int)data[4096]").stdout
-        Path(rack.folder, "go").touch()
+        helped = rack.fw("debug", pid, "--", "-batch", *commands, "-ex", "print (int)data[4096]", check=False).stdout
+        Path(rack.root, "go").touch()
         ended = finish(run, 60)
     outcomes = [
         (clean[0] == 0 and clean[1].endswith("right"), clean),

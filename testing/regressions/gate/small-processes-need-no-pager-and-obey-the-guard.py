@@ -2,21 +2,25 @@
 """While a debugger holds the pager, a shell starts processes that start others. They must run, though the pager has never heard of
 them, and the guard must stop them when the lease runs out."""
 
-from gatelib import *
+import time
+from pathlib import Path
+
+from harness import SetUpFailed, finish, hold, main, pause
+from regressions.gate.area import GateRack, wait_for
 
 SCRIPT = """echo ready; until [ -e go ]; do :; done
 sh -c 'until [ -e end ]; do /bin/echo >> log; done' & sh -c 'until [ -e end ]; do echo >> log; done' & wait; echo right"""
 
 
 def test():
-    with Rack() as rack:
-        log, sizes = Path(rack.folder, "log"), []
+    with GateRack() as rack:
+        log, sizes = Path(rack.root, "log"), []
         log.touch()
-        run = rack.start("1GiB", "sh", "-c", SCRIPT)
+        run = rack.run("1GiB", "sh", "-c", SCRIPT)
         run.stdout.readline()
-        switches = [pid for role, pid in parts(rack).values() if role in ("active", "standby")]
+        switches = [pid for role, pid in rack.parts().values() if role in ("active", "standby")]
         let_go = hold(run.pid)
-        Path(rack.folder, "go").touch()
+        Path(rack.root, "go").touch()
 
         def is_still():
             sizes.append(log.stat().st_size)
@@ -30,7 +34,7 @@ def test():
             return True, str(missing)
         finally:
             let_go()
-        Path(rack.folder, "end").touch()
+        Path(rack.root, "end").touch()
         status, output = finish(run, 60)
     return status != 0 or "right" not in output.split(), f"status {status}: {output}"
 

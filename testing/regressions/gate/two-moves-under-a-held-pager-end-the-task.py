@@ -3,15 +3,18 @@
 # race: on a busy machine a thread may reach its call too late
 """Two threads call mremap while a debugger holds their pager for longer than a call may wait to begin. The task should go on."""
 
-from gatelib import *
+import time
+
+from harness import finish, hold, main
+from regressions.gate.area import GateRack, new_board, wait_for
 
 READY, GO = 0, 3
 
 
 def test():
-    with Rack() as rack:
+    with GateRack() as rack:
         board = new_board(rack)
-        run = rack.start("8MiB", build(rack, "overdue.c", "-Wl,-z,now"), "2:move")
+        run = rack.run("8MiB", rack.build("overdue.c", "-Wl,-z,now"), "2:move")
         wait_for("both threads", lambda: board[READY] == 2, 120)
         let_go = hold(run.pid)
         board[GO] = 1

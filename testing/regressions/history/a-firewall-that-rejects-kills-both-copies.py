@@ -5,7 +5,11 @@
 The standby reaches everybody. CONTROL=1 drops those packets instead: the standby takes over, and nothing is lost. Needs root.
 """
 
-from corelib import *
+import time
+
+from harness import CONTROL, main, until
+from harness.disks import connect, timed
+from regressions.history.area import Hosts, told
 
 
 def scene():
@@ -15,7 +19,7 @@ def scene():
         "c": "processors = 1, memory = 1, storage = 1",
         "d": "memory = 1",
     }
-    with CoreHosts(shares, {"b": ["ctl0"], "c": ["ctl1"], "d": ["ctl2"]}, "c") as rack:
+    with Hosts(shares, {"b": ["ctl0"], "c": ["ctl1"], "d": ["ctl2"]}, "c") as rack:
         if rack.part("active")["host"] != "a":
             rack("drain", "b-r0-switch0"), rack("undrain", "b-r0-switch0")
         until(

@@ -6,11 +6,16 @@ The mirror must have answered lately to count as a copy (audit-2), so the switch
 CONTROL=1 gives that class the usual `heartbeat`.
 """
 
-from corelib import *
+import os
+import signal
+import time
+
+from harness import CONTROL, main
+from regressions.history.area import FaultyRack
 
 
 def scene():
-    with Rack("--processors", 1, "--memory", 3, "--storage", 1, "--pipelines", 1) as rack:
+    with FaultyRack("--processors", 1, "--memory", 3, "--storage", 1, "--pipelines", 1) as rack:
         heartbeat = "100ms" if CONTROL else "10s"
         rack.spec(f'[class.patient]\nheartbeat = "{heartbeat}"\nsilence = "60s"\nlast_copy_grace = "2m"\n')
         rack("region", "create", "kept", "--size", "1MiB", "--fate", "patient", "--on", "r0-mem0,r0-mem1")

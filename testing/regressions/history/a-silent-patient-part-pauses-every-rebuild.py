@@ -6,11 +6,17 @@ r0-proc1 runs only a task with a `silence` of 2 min, and hangs. A blade of a reg
 stays paused for those two minutes. CONTROL=1 leaves out the hang.
 """
 
-from corelib import *
+import os
+import signal
+import time
+
+from harness import CONTROL, main, until
+from harness.disks import connect
+from regressions.history.area import FaultyRack
 
 
 def scene():
-    with Rack("--processors", 2, "--memory", 3, "--storage", 1, "--pipelines", 1) as rack:
+    with FaultyRack("--processors", 2, "--memory", 3, "--storage", 1, "--pipelines", 1) as rack:
         rack.spec('[class.patient]\nsilence = "2m"\nlast_copy_grace = "2m"\n')
         rack("run", "--local", "16MiB", "--detach", "--fate", "patient", "--on", "r0-proc1", "--", "sleep", 300)
         rack("region", "create", "r", "--size", "1MiB", "--on", "r0-mem0,r0-mem1")

@@ -5,10 +5,13 @@ runs `volume delete v`, and the partition heals while the command runs. It delet
 
 CONTROL=1 heals the partition first."""
 
-from corelib import *
+import time
+
+from harness import CONTROL, FATEWIRE, inside, main, until
+from regressions.history.area import Hosts
 
 
-class TwoRacks(CoreHosts):
+class TwoRacks(Hosts):
     def write_topology(self):
         super().write_topology()
         file, share = self.root / "topology.toml", "{ switches = 1, storage = 2 }"
@@ -21,7 +24,7 @@ def scene():
 
         def create(number):
             argv = "volume", "create", "v", "--size", "1MiB", "--rack", number
-            until("a volume", lambda: (done := rack.run(*argv)).returncode == 0 or "exists" in done.stderr)
+            until("a volume", lambda: (done := rack.attempt(*argv)).returncode == 0 or "exists" in done.stderr)
 
         create(1)
         time.sleep(1)
@@ -32,8 +35,8 @@ def scene():
         if CONTROL:
             rack.heal()
             time.sleep(5)
-        delete = [*rack.inside("c"), BINARY, "--dir", rack.root / "c", "volume", "delete", "v"]
-        command = rack.start(*delete)
+        delete = [*inside("c"), FATEWIRE, "--dir", rack.root / "c", "volume", "delete", "v"]
+        command = rack.launch(*delete)
         time.sleep(3)
         rack.heal()
         code = command.wait(60)

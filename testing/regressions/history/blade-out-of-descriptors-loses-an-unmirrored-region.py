@@ -7,12 +7,15 @@ that a lack of descriptors never costs data. CONTROL=1 sets no limit.
 """
 
 import resource
+import time
 
-from corelib import *
+from harness import CONTROL, main
+from harness.disks import connect, timed
+from regressions.history.area import FaultyRack, told
 
 
 def scene():
-    with Rack("--memory", 2, "--pipelines", 3) as rack:
+    with FaultyRack("--memory", 2, "--pipelines", 3) as rack:
         rack.spec('[floor]\nsilence = "500ms"\n[class.brief]\nreplicas = 1\nsilence = "500ms"\n')
         rack("region", "create", "old", "--size", "1MiB", "--fate", "brief", "--on", "r0-mem0")
         old = connect(rack.export("old", "--name", "old", "--socket", rack.root / "old")[0])

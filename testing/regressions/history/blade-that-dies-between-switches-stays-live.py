@@ -6,11 +6,16 @@
 CONTROL=1 kills it once the switches are back.
 """
 
-from corelib import *
+import os
+import signal
+import time
+
+from harness import CONTROL, main, until
+from regressions.history.area import FaultyRack
 
 
 def scene():
-    with Rack("--processors", 1, "--memory", 2, "--storage", 1, "--pipelines", 1) as rack:
+    with FaultyRack("--processors", 1, "--memory", 2, "--storage", 1, "--pipelines", 1) as rack:
         rack.spec('[floor]\nsilence = "10s"\nlast_copy_grace = "20s"\n[class.patient]\nsilence = "10s"\n')
         rack("region", "create", "r", "--size", "1MiB", "--fate", "patient")
         switches, blade = [rack.part("standby"), rack.part("active")], rack.part("r0-mem0")["pid"]

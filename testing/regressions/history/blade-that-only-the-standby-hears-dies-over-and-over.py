@@ -6,7 +6,11 @@
 CONTROL=1 cuts that blade off from the standby too. Needs root.
 """
 
-from corelib import *
+import time
+
+from harness import CONTROL, main
+from harness.disks import connect, timed
+from regressions.history.area import Hosts, told
 
 
 def scene():
@@ -16,7 +20,7 @@ def scene():
         "c": "processors = 1, memory = 1, storage = 1",
         "d": "memory = 1",
     }
-    with CoreHosts(shares, {"a": ["ctl0"], "b": ["ctl1"], "d": ["ctl2"]}, "c") as rack:
+    with Hosts(shares, {"a": ["ctl0"], "b": ["ctl1"], "d": ["ctl2"]}, "c") as rack:
         rack("region", "create", "r", "--size", "1MiB")
         client = connect(rack.export("r", "--name", "e", "--socket", rack.root / "s")[0])
         client.pwrite(b"kept" * 1024, 0)

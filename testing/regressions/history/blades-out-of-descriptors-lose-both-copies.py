@@ -8,13 +8,17 @@ costs data. CONTROL=1 sets no limit.
 """
 
 
+import os
 import resource
+import time
 
-from corelib import *
+from harness import CONTROL, main
+from harness.disks import connect, timed
+from regressions.history.area import FaultyRack, told
 
 
 def scene():
-    with Rack("--memory", 2, "--pipelines", 3) as rack:
+    with FaultyRack("--memory", 2, "--pipelines", 3) as rack:
         rack("region", "create", "old", "--size", "1MiB")
         old = connect(rack.export("old", "--name", "old", "--socket", rack.root / "old")[0])
         old.pwrite(b"kept" * 1024, 0)

@@ -6,14 +6,16 @@ stops, though the other copy is sound. Needs root.
 CONTROL=1 leaves out the fault.
 """
 
-from corelib import *
+from harness import CONTROL, main
+from harness.disks import connect, timed
+from regressions.history.area import Hosts
 
 RESET = "meta l4proto tcp meta length gt 1400 reject with tcp reset"
 
 
 def scene():
     shares = {"a": "switches = 2", "c": "processors = 1, storage = 1", "d": "memory = 1", "e": "memory = 1"}
-    with CoreHosts(shares, {"c": ["ctl0", "ctl1", "ctl2"]}, "c") as rack:
+    with Hosts(shares, {"c": ["ctl0", "ctl1", "ctl2"]}, "c") as rack:
         rack("region", "create", "r", "--size", "1MiB")
         client = connect(rack.export("r", "--name", "e", "--socket", rack.root / "s")[0])
         client.pwrite(b"kept" * 1024, 0)

@@ -8,7 +8,15 @@ data, and `what-if` says that the writer's crash would taint the region and fail
 CONTROL=1 leaves out the takeover. With PAUSE=0.5 the blades answer in time.
 """
 
-from corelib import *
+import json
+import os
+import signal
+import time
+
+import nbd
+from harness import CONTROL, SetUpFailed, main, until
+from harness.disks import connect, timed
+from regressions.history.area import FaultyRack
 
 PAUSE = float(os.environ.get("PAUSE", "2"))
 DATA = b"half" * 1024
@@ -16,13 +24,13 @@ DATA = b"half" * 1024
 
 def listed(rack, kind, name):
     """What `status` says of a task or a region, or nothing if it has no answer just now."""
-    done = rack.run("status", "--json")
+    done = rack.attempt("status", "--json")
     rows = json.loads(done.stdout)[kind] if done.returncode == 0 else []
     return next((row for row in rows if row["name"] == name), {})
 
 
 def scene():
-    with Rack("--processors", 1, "--memory", 2, "--storage", 0, "--pipelines", 1) as rack:
+    with FaultyRack("--processors", 1, "--memory", 2, "--storage", 0, "--pipelines", 1) as rack:
         rack.spec("[class.output]\ntaintable = true\n")
         rack("region", "create", "r", "--size", "1MiB", "--fate", "output")
         export = lambda name: connect(rack.export("r", "--name", name, "--socket", rack.root / name)[0])
@@ -37,7 +45,7 @@ def scene():
                 os.kill(blade, number)
 
         def would_taint():
-            done = rack.run("what-if", "--task", "writer", "--json")
+            done = rack.attempt("what-if", "--task", "writer", "--json")
             return done.returncode == 0 and json.loads(done.stdout)["regions"] == ["r"]
 
         try:
@@ -48,7 +56,7 @@ def scene():
             time.sleep(0.2)
             signal_blades(signal.SIGCONT)
             if reader.pread(4096, 0) != DATA:
-                raise Setup("the reader did not see the write")
+                raise SetUpFailed("the reader did not see the write")
             signal_blades(signal.SIGSTOP)
             if not CONTROL:
                 os.kill(switch, signal.SIGKILL)

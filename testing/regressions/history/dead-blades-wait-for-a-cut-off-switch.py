@@ -7,7 +7,11 @@ when the active switch answers them, and nobody takes over for a dead blade. CON
 """
 
 
-from corelib import *
+import subprocess
+
+from harness import CONTROL, inside, main, until
+from harness.disks import connect, timed
+from regressions.history.area import Hosts
 
 
 def scene():
@@ -17,7 +21,7 @@ def scene():
         "c": "processors = 1, memory = 2",
         "d": "storage = 2",
     }
-    with CoreHosts(shares, {"a": ["ctl0"], "b": ["ctl1"], "c": ["ctl2"]}, "c") as rack:
+    with Hosts(shares, {"a": ["ctl0"], "b": ["ctl1"], "c": ["ctl2"]}, "c") as rack:
         rack("volume", "create", "v", "--size", "16MiB")
         client = connect(rack.export("v", "--name", "e", "--socket", rack.root / "s")[0])
         client.pwrite(b"kept" * 1024, 0)
@@ -34,7 +38,7 @@ def scene():
             rack.heal()
         else:
             for host in set("abc") - {active["host"]}:
-                subprocess.run([*rack.inside("d"), "nft", f"flush chain ip cut from_{host}"], check=True)
+                subprocess.run([*inside("d"), "nft", f"flush chain ip cut from_{host}"], check=True)
         seconds, error = timed(lambda: client.pread(4096, 0))
         return error is not None, (
             f"the read took {seconds:.1f} s, with error {error}; the blades are {disks()}; "

@@ -5,18 +5,23 @@ must say that the task may have started, or a retry runs it twice.
 
 The blade and then the command are paused, to fix the order. CONTROL=1 leaves out the kill."""
 
-from corelib import *
+import os
+import signal
+import subprocess
+
+from harness import CONTROL, FATEWIRE, main, until
+from regressions.history.area import FaultyRack
 
 
 def scene():
-    with Rack("--processors", 2, "--memory", 2, "--storage", 0, "--pipelines", 1) as rack:
+    with FaultyRack("--processors", 2, "--memory", 2, "--storage", 0, "--pipelines", 1) as rack:
         rack.spec('[class.mirrored]\nsilence = "5m"\nlast_copy_grace = "5m"\n')
         blade, ran = rack.part("r0-proc1")["pid"], rack.root / "ran"
-        detach = BINARY, "run", "--detach", "--name", "job", "--local", "16MiB", "--on", "r0-proc1", "--"
+        detach = FATEWIRE, "run", "--detach", "--name", "job", "--local", "16MiB", "--on", "r0-proc1", "--"
         os.kill(blade, signal.SIGSTOP)
         try:
             # One of the two is refused for the name, which shows that the other's service has been placed.
-            twins = [rack.start(*detach, "touch", ran, stderr=subprocess.PIPE, text=True) for _ in range(2)]
+            twins = [rack.launch(*detach, "touch", ran, stderr=subprocess.PIPE, text=True) for _ in range(2)]
             refused = until("a refusal", lambda: [it for it in twins if it.poll() is not None], 60)[0]
             command = next(it for it in twins if it is not refused)
             command.send_signal(signal.SIGSTOP)

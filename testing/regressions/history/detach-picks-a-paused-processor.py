@@ -5,17 +5,22 @@
 The live blade has a task, so the controller picks the paused one. CONTROL=1 leaves out the pause.
 """
 
-from corelib import *
+import os
+import signal
+import time
+
+from harness import CONTROL, main
+from regressions.history.area import FaultyRack
 
 
 def scene():
-    with Rack("--processors", 2, "--memory", 2, "--storage", 1, "--pipelines", 1) as rack:
+    with FaultyRack("--processors", 2, "--memory", 2, "--storage", 1, "--pipelines", 1) as rack:
         rack("run", "--detach", "--local", "16MiB", "--on", "r0-proc0", "--", "sleep", 60)
         paused, ran = rack.part("r0-proc1")["pid"], rack.root / "ran"
         if not CONTROL:
             os.kill(paused, signal.SIGSTOP)
         try:
-            done = rack.run("run", "--detach", "--local", "16MiB", "--", "sh", "-c", f"echo once >> {ran}")
+            done = rack.attempt("run", "--detach", "--local", "16MiB", "--", "sh", "-c", f"echo once >> {ran}")
         finally:
             os.kill(paused, signal.SIGCONT)
         time.sleep(2)

@@ -7,7 +7,11 @@ A program under `run --map` starts, the operator resets the region, and the prog
 fallocate returns 0, and the data is still there. CONTROL=1 resets the region before the program starts.
 """
 
-from common import *
+import subprocess
+import sys
+
+from harness import CONTROL, FATEWIRE, main, until
+from regressions.history.area import FaultyRack
 
 PROGRAM = """
 import ctypes, os, sys
@@ -21,15 +25,15 @@ print(result, os.pread(fd, 65536, 0).count(b"x"))
 
 
 def scene():
-    with Rack("--processors", 1, "--memory", 2, "--storage", 1, "--pipelines", 2) as rack:
+    with FaultyRack("--processors", 1, "--memory", 2, "--storage", 1, "--pipelines", 2) as rack:
         rack("region", "create", "r", "--size", "1MiB")
         rack("down"), rack("up", "--detach")
         until("the region to be lost", lambda: rack.region("r")["state"] == "lost")
         if CONTROL:
             rack("region", "reset", "r")
         path = rack.root / "file"
-        program = rack.start(
-            BINARY,
+        program = rack.launch(
+            FATEWIRE,
             "run",
             "--local",
             "32MiB",

@@ -3,16 +3,22 @@
 """A discard of a wide range waits for the whole of a rebuild, and fails after 30 s.
 
 One memory blade of a mirrored region is killed, and the other is 20 ms away (`fabric --part`). Reads and writes go on during the rebuild. A discard must not overlap the chunk that is being copied, and the next chunk is locked
-before waiting requests are tried. CONTROL=1 kills nothing. Imports corelib.py, and through it history/common.py.
+before waiting requests are tried. CONTROL=1 kills nothing.
 """
 
-from corelib import *
+import os
+import signal
+import time
 
-MIB = int(os.environ.get("MIB", 512))
+from harness import CONTROL, main
+from harness.disks import connect, timed
+from regressions.history.area import FaultyRack
+
+MIB = int(os.environ.get("MIB", "512"))
 
 
 def scene():
-    with Rack("--processors", 1, "--memory", 3, "--storage", 1, "--pipelines", 2) as rack:
+    with FaultyRack("--processors", 1, "--memory", 3, "--storage", 1, "--pipelines", 2) as rack:
         rack("region", "create", "r", "--size", f"{MIB}MiB", "--on", "r0-mem0,r0-mem1")
         client = connect(rack.export("r", "--name", "e", "--socket", rack.root / "a")[0])
         for n in range(MIB):

@@ -4,14 +4,17 @@
 
 The standby is cut off from a processor blade and from two of four memory blades. Nothing notices, and `status` says `healthy`. `fatewire drain` of the active switch succeeds, and
 the new switch declares those parts dead, since a drained switch gives no second opinion. CONTROL=1 leaves the command out.
-Imports corelib.py, and through it history/common.py.
 """
 
-from corelib import *
+import time
+
+from harness import CONTROL, main
+from harness.disks import connect
+from regressions.history.area import FaultyRack
 
 
 def scene():
-    with Rack("--processors", 2, "--memory", 4, "--storage", 1, "--pipelines", 2) as rack:
+    with FaultyRack("--processors", 2, "--memory", 4, "--storage", 1, "--pipelines", 2) as rack:
         rack("region", "create", "r", "--size", "1MiB", "--on", "r0-mem0,r0-mem1")
         rack("region", "create", "other", "--size", "1MiB", "--on", "r0-mem2,r0-mem3")
         client = connect(rack.export("r", "--name", "user", "--on", "r0-proc0", "--socket", rack.root / "a")[0])
@@ -22,9 +25,9 @@ def scene():
         time.sleep(3)
         headline = rack("status").splitlines()[0]
         if CONTROL:
-            done = rack.run("status")
+            done = rack.attempt("status")
         else:
-            done = rack.run("drain", active["name"])
+            done = rack.attempt("drain", active["name"])
         deadline = time.monotonic() + 24
         while time.monotonic() < deadline and rack.region("r")["state"] != "lost":
             time.sleep(0.5)

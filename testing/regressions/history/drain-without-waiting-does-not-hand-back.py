@@ -5,11 +5,14 @@
 CONTROL=1 leaves out `--no-wait`.
 """
 
-from corelib import *
+import time
+
+from harness import CONTROL, main, until
+from regressions.history.area import FaultyRack
 
 
 def scene():
-    with Rack() as rack:
+    with FaultyRack() as rack:
         drained, other = rack.part("standby")["name"], rack.part("active")["name"]
         rack("drain", drained)
         cut = rack.inject(f"0s cut {other} and ctl0,ctl1,ctl2 for 4s\n")

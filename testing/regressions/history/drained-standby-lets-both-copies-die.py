@@ -6,7 +6,11 @@ The active switch reports the stall and asks to be replaced, but the drained sta
 that report, so both healthy blades are declared dead. CONTROL=1 undrains at once: the rack hands back. Needs root.
 """
 
-from corelib import *
+import time
+
+from harness import CONTROL, main, until
+from harness.disks import connect, timed
+from regressions.history.area import Hosts, told
 
 
 def scene():
@@ -17,7 +21,7 @@ def scene():
         "d": "memory = 1",
         "e": "memory = 1",
     }
-    with CoreHosts(shares, {"c": ["ctl0"], "d": ["ctl1"], "e": ["ctl2"]}, "c") as rack:
+    with Hosts(shares, {"c": ["ctl0"], "d": ["ctl1"], "e": ["ctl2"]}, "c") as rack:
         rack("region", "create", "r", "--size", "1MiB", "--on", "d-r0-mem0,e-r0-mem0")
         client = connect(rack.export("r", "--name", "e", "--socket", rack.root / "s")[0])
         client.pwrite(b"kept" * 1024, 0)

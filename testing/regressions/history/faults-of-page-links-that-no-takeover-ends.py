@@ -9,8 +9,14 @@ and with MODE=thread its pipelines' threads are stopped. CONTROL=1 leaves out th
 """
 
 import ctypes
+import os
+import time
+from pathlib import Path
 
-from corelib import *
+import nbd
+from harness import CONTROL, SetUpFailed, main
+from harness.disks import connect
+from regressions.history.area import Hosts, told
 
 MODE = os.environ.get("MODE", "missed")
 PTRACE_SEIZE, PTRACE_INTERRUPT = 0x4206, 0x4207
@@ -19,14 +25,14 @@ PTRACE_SEIZE, PTRACE_INTERRUPT = 0x4206, 0x4207
 def stop_pipelines(pid):
     threads = [it for it in Path(f"/proc/{pid}/task").iterdir() if (it / "comm").read_text().startswith("lane")]
     if not threads or any(ctypes.CDLL(None).ptrace(PTRACE_SEIZE, int(it.name), 0, 0) for it in threads):
-        raise Setup("cannot stop the pipelines")
+        raise SetUpFailed("cannot stop the pipelines")
     for thread in threads:
         ctypes.CDLL(None).ptrace(PTRACE_INTERRUPT, int(thread.name), 0, 0)
 
 
 def scene():
     shares = {"a": "switches = 1", "b": "switches = 1", "c": "processors = 1", "d": "memory = 2", "e": "storage = 1"}
-    with CoreHosts(shares, {"c": ["ctl0", "ctl1", "ctl2"]}, "c") as rack:
+    with Hosts(shares, {"c": ["ctl0", "ctl1", "ctl2"]}, "c") as rack:
         rack("region", "create", "r", "--size", "1MiB")
         client = connect(rack.export("r", "--name", "e", "--socket", rack.root / "s")[0])
         client.pwrite(b"kept" * 1024, 0)

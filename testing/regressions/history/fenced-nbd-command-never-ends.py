@@ -5,12 +5,17 @@
 The manual promises EIO after 30 s without an answer. CONTROL=1 also pauses both switches, so that no refusal comes and the deadline runs out.
 """
 
+import os
+import signal
+import time
+
 import nbd
-from common import *
+from harness import CONTROL, main, until
+from regressions.history.area import FaultyRack
 
 
 def scene():
-    with Rack("--processors", 2, "--memory", 2, "--storage", 1, "--pipelines", 2) as rack:
+    with FaultyRack("--processors", 2, "--memory", 2, "--storage", 1, "--pipelines", 2) as rack:
         rack("region", "create", "r", "--size", "1MiB")
         client = nbd.NBD()
         client.connect_uri(rack.export("r", "--name", "e", "--on", "r0-proc0", "--socket", rack.root / "a")[0])

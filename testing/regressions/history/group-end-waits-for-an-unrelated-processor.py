@@ -7,11 +7,16 @@ r0-proc1, whose only group mate is on r0-proc1 too, then exits with 0. Its `run`
 CONTROL=1 kills only the processor.
 """
 
-from corelib import *
+import os
+import signal
+import time
+
+from harness import CONTROL, FATEWIRE, main
+from regressions.history.area import FaultyRack
 
 
 def scene():
-    with Rack("--processors", 2, "--memory", 2, "--storage", 1, "--pipelines", 1) as rack:
+    with FaultyRack("--processors", 2, "--memory", 2, "--storage", 1, "--pipelines", 1) as rack:
         rack.spec('[class.patient]\nsilence = "60s"\nlast_copy_grace = "60s"\n')
         run = ["run", "--local", "16MiB"]
         rack(*run, "--detach", "--name", "other", "--fate", "patient", "--on", "r0-proc0", "--", "sleep", 300)
@@ -26,7 +31,7 @@ def scene():
         time.sleep(2)
         began, output = time.monotonic(), rack.root / "output"
         with output.open("w") as file:
-            job = rack.start(BINARY, *run, "--name", "job", "--", "echo", "ran", stdout=file, stderr=file)
+            job = rack.launch(FATEWIRE, *run, "--name", "job", "--", "echo", "ran", stdout=file, stderr=file)
         while job.poll() is None and time.monotonic() - began < float(os.environ.get("WAIT", "20")):
             time.sleep(0.1)
         took, said = time.monotonic() - began, output.read_text()

@@ -6,9 +6,15 @@ the others' requests wait until they fail. A takeover shares the links out anew,
 The limit is lowered so that a few tasks reach it. CONTROL=1 leaves it alone.
 """
 
+import os
 import resource
+import signal
+import time
 
-from corelib import *
+import nbd
+from harness import CONTROL, main, until
+from harness.disks import connect
+from regressions.history.area import FaultyRack
 
 SPARE = 24
 PATIENCE = 25
@@ -30,7 +36,7 @@ def unanswered(clients):
 
 
 def scene():
-    with Rack("--processors", 2, "--memory", 2, "--storage", 1, "--pipelines", 1) as rack:
+    with FaultyRack("--processors", 2, "--memory", 2, "--storage", 1, "--pipelines", 1) as rack:
         rack("region", "create", "r", "--size", "1MiB")
         uris = [rack.export("r", "--name", f"t{n}", "--socket", rack.root / f"t{n}")[0] for n in range(SPARE + 6)]
         clients = [connect(uri) for uri in uris]

@@ -3,10 +3,16 @@
 """After a minute in which the whole network is down, the rack declares its healthy blades dead, and mirrored memory is lost.
 
 Four hosts lose each other for OUTAGE seconds (default 65), as when a network switch reboots. No process fails, and the standby's host is back LAG seconds (4) after the others. The active switch's own TCP timeouts close its links, which it takes for crashes. It proposes those deaths
-with no majority in reach, cannot withdraw them, and they commit when the network is back. CONTROL=1 ends the outage after 25 s. Takes 80 s. Needs root. Imports corelib.py, and through it history/common.py.
+with no majority in reach, cannot withdraw them, and they commit when the network is back. CONTROL=1 ends the outage after 25 s. Takes 80 s. Needs root.
 """
 
-from corelib import *
+import os
+import subprocess
+import time
+
+from harness import CONTROL, main, namespace
+from harness.disks import connect
+from regressions.history.area import Hosts, told
 
 
 def scene():
@@ -16,20 +22,22 @@ def scene():
         "c": "processors = 1, memory = 1, storage = 1",
         "d": "memory = 1",
     }
-    with CoreHosts(shares, {"a": ["ctl0"], "b": ["ctl1"], "c": ["ctl2"]}, "c") as rack:
+    with Hosts(shares, {"a": ["ctl0"], "b": ["ctl1"], "c": ["ctl2"]}, "c") as rack:
         rack("region", "create", "r", "--size", "1MiB")
         client = connect(rack.export("r", "--name", "e", "--socket", rack.root / "s")[0])
         client.pwrite(b"kept" * 1024, 0)
         time.sleep(1)
         standby = rack.part("standby")["host"]
         ports = lambda state, hosts: [
-            subprocess.run(["ip", "-n", rack.ns("hub"), "link", "set", "dev", f"to-{host}", *state.split()], check=True)
+            subprocess.run(
+                ["ip", "-n", namespace("hub"), "link", "set", "dev", f"to-{host}", *state.split()], check=True
+            )
             for host in hosts
         ]
         ports("nomaster", shares)
         time.sleep(float(os.environ.get("OUTAGE", "25" if CONTROL else "65")))
         ports("master hub", [host for host in shares if host != standby])
-        time.sleep(float(os.environ.get("LAG", 4)))
+        time.sleep(float(os.environ.get("LAG", "4")))
         ports("master hub", [standby])
         time.sleep(6)
         deaths = [cause for cause in told(rack, "declared") if "blade" in cause]

@@ -8,7 +8,12 @@ A new region needs a new page link. The healthy blade is declared dead, which fa
 fails after 30 s. CONTROL=1 sets no rule. Needs root.
 """
 
-from corelib import *
+import os
+import time
+
+from harness import CONTROL, main
+from harness.disks import connect, timed
+from regressions.history.area import Hosts, told
 
 
 def scene():
@@ -19,7 +24,7 @@ def scene():
         "d": "memory = 1",
         "e": "memory = 1",
     }
-    with CoreHosts(shares, {"a": ["ctl0"], "b": ["ctl1"], "c": ["ctl2"]}, "c") as rack:
+    with Hosts(shares, {"a": ["ctl0"], "b": ["ctl1"], "c": ["ctl2"]}, "c") as rack:
         rack("region", "create", "old", "--size", "1MiB")
         old = connect(rack.export("old", "--name", "old", "--fate", "process", "--socket", rack.root / "old")[0])
         old.pwrite(b"kept" * 1024, 0)

@@ -3,10 +3,16 @@
 """While the rack's user is at its limit on processes for a moment, creating a region makes both of its blades exit, and older mirrored data is lost.
 
 The rack runs as a user of its own with `ulimit -u` of 300. Other processes of that user fill the limit, as a `make -j` can. A blade starts a data lane's thread when a pipeline first dials it, and exits if it cannot.
-CONTROL=1 starts no other processes. Needs root. Imports corelib.py, and through it history/common.py.
+CONTROL=1 starts no other processes. Needs root.
 """
 
-from corelib import *
+import os
+import subprocess
+import time
+
+from harness import CONTROL, main
+from harness.disks import connect
+from regressions.history.area import LimitedRack, told
 
 UID = 40000 + os.getpid() % 20000
 AS_USER = ["prlimit", "--nproc=300", "setpriv", f"--reuid={UID}", f"--regid={UID}", "--clear-groups"]
@@ -24,25 +30,16 @@ for child in filter(None, children):
 """
 
 
-class Limited(Rack):
-    def run(self, *argv, **more):
-        if argv[0] != "up":
-            return super().run(*argv, **more)
-        os.chown(self.root, UID, UID)
-        return subprocess.run(
-            [*AS_USER, BINARY, *map(str, argv)], capture_output=True, text=True, env=self.env, cwd="/", check=False
-        )
-
-
 def scene():
-    with Limited("--processors", 1, "--memory", 4, "--storage", 1, "--pipelines", 2) as rack:
+    shape = "--processors", 1, "--memory", 4, "--storage", 1, "--pipelines", 2
+    with LimitedRack(*shape, wrapper=AS_USER, owner=UID) as rack:
         rack("region", "create", "r", "--size", "1MiB", "--on", "r0-mem0,r0-mem1")
         rack("region", "create", "q", "--size", "1MiB", "--on", "r0-mem2,r0-mem3")
         rack("region", "create", "p", "--size", "1MiB", "--on", "r0-mem2,r0-mem3")
         client = connect(rack.export("r", "--name", "e", "--socket", rack.root / "a")[0])
         client.pwrite(b"kept" * 1024, 0)
         time.sleep(1)
-        hog = None if CONTROL else rack.start(*AS_USER, "/usr/bin/python3", "-c", HOG, stdout=subprocess.PIPE, cwd="/")
+        hog = None if CONTROL else rack.launch(*AS_USER, "/usr/bin/python3", "-c", HOG, stdout=subprocess.PIPE, cwd="/")
         hog and hog.stdout.readline()
         rack("region", "create", "new", "--size", "1MiB", "--on", "r0-mem0,r0-mem1")
         hog.wait() if hog else time.sleep(4)

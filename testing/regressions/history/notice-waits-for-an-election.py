@@ -10,12 +10,15 @@ time runs from the line in the leader's log to the closing of the export's conne
 """
 
 import select
+import time
 
-from corelib import *
+from harness import CONTROL, SetUpFailed, main
+from harness.disks import connect
+from regressions.history.area import FaultyRack
 
 
 def scene():
-    with Rack("--processors", 1, "--memory", 2, "--storage", 1, "--pipelines", 1) as rack:
+    with FaultyRack("--processors", 1, "--memory", 2, "--storage", 1, "--pipelines", 1) as rack:
         rack("region", "create", "u", "--size", "1MiB", "--fate", "unmirrored", "--on", "r0-mem0")
         client = connect(rack.export("u", "--name", "victim", "--socket", rack.root / "v")[0])
         client.pwrite(b"kept" * 1024, 0)
@@ -31,7 +34,7 @@ def scene():
             said += log.read()
             ruled = ruled or ("ruled on a declaration" in said and time.monotonic())
             if time.monotonic() > deadline:
-                raise Setup("the export had no notice")
+                raise SetUpFailed("the export had no notice")
         late = time.monotonic() - ruled if ruled else 0
         return late > 0.05, f"the notice came {late * 1000:.0f} ms after {leader} ruled"
 

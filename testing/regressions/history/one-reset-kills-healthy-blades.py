@@ -6,7 +6,12 @@ The rack takes that for a crash, and declares healthy blades dead.
 The standby reaches everybody throughout. CONTROL=1 resets the standby's connections instead. Needs root.
 """
 
-from corelib import *
+import subprocess
+import time
+
+from harness import CONTROL, inside, main, until
+from harness.disks import connect, timed
+from regressions.history.area import Hosts, told
 
 
 def scene():
@@ -16,15 +21,15 @@ def scene():
         "c": "processors = 1, storage = 1",
         "d": "memory = 2",
     }
-    with CoreHosts(shares, {"c": ["ctl0", "ctl1", "ctl2"]}, "c") as rack:
-        until("a healthy rack", lambda: "healthy" in rack.run("status").stdout.partition("\n")[0], 60)
+    with Hosts(shares, {"c": ["ctl0", "ctl1", "ctl2"]}, "c") as rack:
+        until("a healthy rack", lambda: "healthy" in rack.attempt("status").stdout.partition("\n")[0], 60)
         rack("region", "create", "r", "--size", "1MiB")
         client = connect(rack.export("r", "--name", "e", "--socket", rack.root / "s")[0])
         client.pwrite(b"kept" * 1024, 0)
         time.sleep(1)
         before = len(told(rack, "declared"))
         switch = until("a switch", lambda: host_of(rack, "standby" if CONTROL else "active"))
-        subprocess.run([*rack.inside("d"), "ss", "--tcp", "--kill", "dst", rack.address[switch]], check=False)
+        subprocess.run([*inside("d"), "ss", "--tcp", "--kill", "dst", rack.address[switch]], check=False)
         time.sleep(3)
         deaths = told(rack, "declared")[before:]
         _, error = timed(lambda: print(client.pread(8, 0)))

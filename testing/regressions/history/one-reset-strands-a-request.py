@@ -6,14 +6,20 @@ The switch's end of a port's link closes, and the task's end stays open. The req
 again, though the rack serves. The latency only widens the moment. CONTROL=1 drops the packets instead.
 """
 
-from corelib import *
+import os
+import time
+
+import nbd
+from harness import CONTROL, main
+from harness.disks import connect, timed
+from regressions.history.area import Hosts, told
 
 PATIENCE = float(os.environ.get("PATIENCE", "12"))
 
 
 def scene():
     shares = {"a": "switches = 2, memory = 2, storage = 2", "b": "processors = 1"}
-    with CoreHosts(shares, {"a": ["ctl0", "ctl1", "ctl2"]}, "b") as rack:
+    with Hosts(shares, {"a": ["ctl0", "ctl1", "ctl2"]}, "b") as rack:
         rack("region", "create", "r", "--size", "1MiB")
         uri = rack.export("r", "--name", "reader", "--socket", rack.root / "nbd")[0]
         client = connect(uri)

@@ -3,10 +3,14 @@
 """The active switch's host drops its large packets, as with a wrong MTU. The rack declares the healthy blades dead in place of that switch, and loses a mirrored region.
 
 Only host a, which runs nothing but the active switch, is at fault. Heartbeats and leases are small and pass; pages do not. A blade whose page link is stuck is declared dead with no second opinion.
-CONTROL=1 drops all of that host's packets: the standby takes over, and nothing is lost. Needs root. Imports corelib.py, and through it history/common.py.
+CONTROL=1 drops all of that host's packets: the standby takes over, and nothing is lost. Needs root.
 """
 
-from corelib import *
+import time
+
+from harness import CONTROL, main, until
+from harness.disks import connect, timed
+from regressions.history.area import Hosts, told
 
 
 def scene():
@@ -16,7 +20,7 @@ def scene():
         "c": "processors = 1, memory = 1, storage = 1",
         "d": "memory = 1",
     }
-    with CoreHosts(shares, {"b": ["ctl0"], "c": ["ctl1"], "d": ["ctl2"]}, "c") as rack:
+    with Hosts(shares, {"b": ["ctl0"], "c": ["ctl1"], "d": ["ctl2"]}, "c") as rack:
         if rack.part("active")["host"] != "a":
             rack("drain", "b-r0-switch0"), rack("undrain", "b-r0-switch0")
         until(

@@ -7,11 +7,19 @@ The manual says that no class changes how soon it takes over, but it waits those
 CONTROL=1 leaves the default class as it is.
 """
 
-from corelib import *
+import os
+import signal
+import subprocess
+import time
+
+import nbd
+from harness import CONTROL, FATEWIRE, main, until
+from harness.disks import connect
+from regressions.history.area import FaultyRack
 
 
 def scene():
-    with Rack("--processors", 1, "--memory", 2, "--storage", 1, "--pipelines", 1) as rack:
+    with FaultyRack("--processors", 1, "--memory", 2, "--storage", 1, "--pipelines", 1) as rack:
         if not CONTROL:
             rack.spec('[class.mirrored]\nsilence = "2m"\nlast_copy_grace = "2m"\n')
         rack("region", "create", "r", "--size", "1MiB")
@@ -22,7 +30,7 @@ def scene():
             for switch in (standby, active):
                 os.kill(switch["pid"], number)
         time.sleep(0.5)
-        rack.start(BINARY, "start", standby["name"], stdout=subprocess.DEVNULL)
+        rack.launch(FATEWIRE, "start", standby["name"], stdout=subprocess.DEVNULL)
         until("the standby to rejoin", lambda: rack.part(standby["name"])["epoch"] > standby["epoch"])
         began, outcome = time.monotonic(), None
         cookie = client.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(b"new" * 1000)), 0)

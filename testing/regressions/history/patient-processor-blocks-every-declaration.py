@@ -9,11 +9,18 @@ With MODE=maps that task maps the region, and fails with the blade if it has tou
 class.
 """
 
-from corelib import *
+import os
+import signal
+import time
+
+import nbd
+from harness import CONTROL, main
+from harness.disks import connect
+from regressions.history.area import FaultyRack
 
 
 def scene():
-    with Rack("--processors", 2, "--memory", 3, "--storage", 1, "--pipelines", 1) as rack:
+    with FaultyRack("--processors", 2, "--memory", 3, "--storage", 1, "--pipelines", 1) as rack:
         maps = os.environ.get("MODE") == "maps"
         rules = 'dies_on = "any_copy"\ndepends_on = "touched"\n' if maps else ""
         rack.spec('[class.patient]\nsilence = "2m"\nlast_copy_grace = "2m"\n' + rules)

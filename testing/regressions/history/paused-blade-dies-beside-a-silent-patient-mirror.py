@@ -9,11 +9,17 @@ last copy, and so should get `last_copy_grace`. It is declared dead after 1 s an
 CONTROL=1 puts the second region on r0-mem1 too, and lets both blades go silent together, so that no rebuild can help.
 """
 
-from corelib import *
+import os
+import signal
+import time
+
+from harness import CONTROL, main, until
+from harness.disks import connect, timed
+from regressions.history.area import FaultyRack, told
 
 
 def scene():
-    with Rack("--processors", 1, "--memory", 3, "--storage", 1, "--pipelines", 1) as rack:
+    with FaultyRack("--processors", 1, "--memory", 3, "--storage", 1, "--pipelines", 1) as rack:
         heartbeat = os.environ.get("HEARTBEAT", "100ms")
         rack.spec(f'[class.patient]\nheartbeat = "{heartbeat}"\nsilence = "60s"\nlast_copy_grace = "2m"\n')
         rack("region", "create", "kept", "--size", "1MiB", "--fate", "patient", "--on", "r0-mem0,r0-mem1")

@@ -5,15 +5,20 @@
 The limit is lowered so that a few tasks reach it. CONTROL=1 sets the same limit, and starts none of those tasks.
 """
 
+import os
 import resource
+import time
 
-from corelib import *
+import nbd
+from harness import CONTROL, main
+from harness.disks import connect
+from regressions.history.area import FaultyRack, told
 
 SPARE = 24
 
 
 def scene():
-    with Rack("--processors", 2, "--memory", 2, "--storage", 1, "--pipelines", 1) as rack:
+    with FaultyRack("--processors", 2, "--memory", 2, "--storage", 1, "--pipelines", 1) as rack:
         rack("region", "create", "r", "--size", "1MiB")
         connect(rack.export("r", "--socket", rack.root / "r")[0]).pwrite(b"kept" * 1024, 0)
         time.sleep(1)  # for the standby's links
@@ -26,7 +31,7 @@ def scene():
             clients.append(connect(rack.export("r", "--name", f"t{number}", "--socket", rack.root / f"t{number}")[0]))
             clients[-1].aio_pread(nbd.Buffer(4096), 0)
         time.sleep(3)
-        status = rack.run("status").stdout.partition("\n")[0]
+        status = rack.attempt("status").stdout.partition("\n")[0]
         return "healthy" not in status, f"{status}; declared: {told(rack, 'declared')}"
 
 

@@ -6,11 +6,17 @@ The active switch hears from the controller late, so that the pause comes before
 CONTROL=1 kills the standby in place of the `remove`.
 """
 
-from corelib import *
+import os
+import signal
+import subprocess
+import time
+
+from harness import CONTROL, FATEWIRE, main
+from regressions.history.area import FaultyRack
 
 
 def scene():
-    with Rack("--processors", 1, "--memory", 2, "--storage", 1, "--pipelines", 1) as rack:
+    with FaultyRack("--processors", 1, "--memory", 2, "--storage", 1, "--pipelines", 1) as rack:
         standby, active = rack.part("standby"), rack.part("active")
         name = standby["name"]
         log = next((rack.root / "rack").rglob(f"{name}.log")).open()
@@ -20,7 +26,7 @@ def scene():
             time.sleep(1)
         else:
             delay = rack.inject(f"0s delay ctl0,ctl1,ctl2 to {active['name']} by 200ms for 3s\n")
-            remove = rack.start(BINARY, "remove", name, stdout=subprocess.DEVNULL)
+            remove = rack.launch(FATEWIRE, "remove", name, stdout=subprocess.DEVNULL)
             while remove.poll() is None and not log.read():
                 time.sleep(0.001)
             os.kill(active["pid"], signal.SIGSTOP)
@@ -31,7 +37,7 @@ def scene():
             delay.wait(30)
             if status == 0:
                 return False, "the removal succeeded"
-        start = rack.run("start", name)
+        start = rack.attempt("start", name)
         part = rack.part(name)
         return part["state"] != "live" or part["drained"], (
             f"{name} is {part['state']}; drained: {part['drained']}; `start` says: {start.stderr.strip()}"

@@ -6,17 +6,22 @@
 Host c, with a follower replica, is cut off by nftables. `region reset` on c is refused for want of a majority. The operator repeats it on host a, where it succeeds, and a task
 fills the region. When the partition heals, c's kernel delivers the command that the follower had relayed on a link which it closed long before.
 KIND=volume does the same with `volume delete`, and a new volume of the same name. CONTROL=1 leaves out the refused command.
-Needs root. Imports corelib.py, and through it history/common.py.
+Needs root.
 """
 
-from corelib import *
+import os
+import time
+
+from harness import CONTROL, SetUpFailed, main
+from harness.disks import connect
+from regressions.history.area import Hosts, told
 
 VOLUME = os.environ.get("KIND") == "volume"
 
 
 def scene():
     blades = "switches = 1, processors = 1, memory = 1, storage = 1"
-    with CoreHosts(
+    with Hosts(
         {"a": blades, "b": blades, "c": "processors = 1"}, {"a": ["ctl0"], "b": ["ctl1"], "c": ["ctl2"]}, "a"
     ) as rack:
         create, command = (
@@ -26,15 +31,15 @@ def scene():
         )
         rack(*create, "r", "--size", "1MiB")
         rack("drain", "ctl2")  # Only so that the leader is on the majority's side.
-        time.sleep(float(os.environ.get("SETTLE", 3)))
+        time.sleep(float(os.environ.get("SETTLE", "3")))
         for other in "ab":
             rack.drop("c", other), rack.drop(other, "c")
         began = time.monotonic()
-        time.sleep(float(os.environ.get("AFTER", 0)))
+        time.sleep(float(os.environ.get("AFTER", "0")))
         if not CONTROL:
-            refused = rack.run(*command, host="c")
+            refused = rack["c"].attempt(*command)
             if refused.returncode == 0:
-                raise Setup("the command was not refused")
+                raise SetUpFailed("the command was not refused")
             print("on c:", refused.stderr.strip())
         rack(*command)
         if VOLUME:
@@ -43,7 +48,7 @@ def scene():
         client.pwrite(b"kept" * 1024, 0), client.flush()
         if VOLUME:
             client.shutdown(), rack("stop", "e")
-        time.sleep(max(0, began + float(os.environ.get("CUT", 12)) - time.monotonic()))
+        time.sleep(max(0, began + float(os.environ.get("CUT", "12")) - time.monotonic()))
         rack.heal()
         intact = (
             (lambda: any(v["name"] == "r" for v in rack.status().get("volumes", []) + rack.status()["regions"]))

@@ -7,7 +7,15 @@ The network heals, the closed link delivers the first sending, and the acknowled
 CONTROL=1 leaves out the taint, so the resend is applied, and the first sending is known as a duplicate.
 """
 
-from corelib import *
+import os
+import signal
+import subprocess
+import time
+
+import nbd
+from harness import CONTROL, SetUpFailed, inside, main, until
+from harness.disks import connect, timed
+from regressions.history.area import Hosts
 
 OLD, REFUSED, LATER = (word * 512 for word in (b"old data", b"refused!", b"later ok"))
 
@@ -23,7 +31,7 @@ def finish(client, cookie):
 
 def scene():
     shares = {"a": "switches = 2, memory = 2, storage = 2", "b": "processors = 1"}
-    with CoreHosts(shares, {"a": ["ctl0", "ctl1", "ctl2"]}, "b") as rack:
+    with Hosts(shares, {"a": ["ctl0", "ctl1", "ctl2"]}, "b") as rack:
         rack.spec('[class.mirrored]\nsilence = "20s"\n[class.output]\ntaintable = true\n[class.reader]\ndepends_on = "nothing"\n')
         rack("region", "create", "r", "--size", "1MiB", "--fate", "output")
         export = lambda name: connect(rack.export("r", "--name", name, "--fate", "reader", "--socket", rack.root / name)[0])
@@ -33,22 +41,22 @@ def scene():
         pid = lambda name: next(task["pid"] for task in rack.status()["tasks"] if task["name"] == name)
 
         def links():
-            listing = subprocess.run([*rack.inside("b"), "ss", "-Htnp"], capture_output=True, text=True, check=True)
+            listing = subprocess.run([*inside("b"), "ss", "-Htnp"], capture_output=True, text=True, check=True)
             return [line.split() for line in listing.stdout.splitlines()]
 
         owner = f"pid={pid('first')},"
         ports = [it[3].split(":")[1] for it in links() if owner in it[-1] and it[4].startswith(rack.address["a"])]
         if not ports:
-            raise Setup("the export has no link to the switch")
+            raise SetUpFailed("the export has no link to the switch")
         rack.drop("b", "a", f"tcp sport {{ {', '.join(ports)} }} drop")
         began, timing_out = time.monotonic(), begin(first, OLD, 4096)
         if not CONTROL:
             os.kill(pid("crasher"), signal.SIGKILL)
-            until("the taint", lambda: "is tainted" in rack.run("why", "r").stdout, 20)
+            until("the taint", lambda: "is tainted" in rack.attempt("why", "r").stdout, 20)
         time.sleep(max(0, began + 25 - time.monotonic()))
         resent = begin(first, REFUSED, 0)
         if not timed(lambda: finish(first, timing_out))[1]:
-            raise Setup("the first write did not time out")
+            raise SetUpFailed("the first write did not time out")
         _, error = timed(lambda: finish(first, resent))
         if not CONTROL:
             rack("region", "untaint", "r")

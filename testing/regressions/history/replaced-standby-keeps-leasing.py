@@ -9,8 +9,13 @@ If `up` refuses, the operator does as it says: turns the old host off, declares 
 CONTROL=1 also kills the old host b, as if it had really died. Needs root, for network namespaces.
 """
 
+import json
+import signal
+import time
+
 import nbd
-from common import *
+from harness import CONTROL, main, signal_host, until
+from regressions.history.area import Hosts
 
 
 def scene():
@@ -31,7 +36,7 @@ def scene():
         for client, name, host in ((doomed, "doomed", "a"), (survivor, "survivor", "c")):
             client.connect_uri(
                 json.loads(
-                    rack(
+                    rack[host](
                         "export",
                         "r",
                         "--json",
@@ -41,7 +46,6 @@ def scene():
                         f"{host}-r0-proc0",
                         "--socket",
                         rack.root / name,
-                        host=host,
                     )
                 )["uris"][0]
             )
@@ -52,14 +56,16 @@ def scene():
             for other in ("c", "spare"):
                 rack.drop(host, other), rack.drop(other, host)
         if CONTROL:
-            rack.signal("b", signal.SIGKILL)
+            signal_host("b", signal.SIGKILL)
         time.sleep(2)
         rack.address["b"] = rack.address["spare"]
         rack.write_topology()
-        up = lambda: rack.run("up", "--detach", "--topology", rack.root / "topology.toml", "--host", "b", host="spare")
+        up = lambda: rack["spare"].attempt(
+            "up", "--detach", "--topology", rack.root / "topology.toml", "--host", "b"
+        )
         said = up()
         if "fatewire declare-dead b-r0-switch0" in said.stderr:
-            rack.signal("b", signal.SIGKILL)
+            signal_host("b", signal.SIGKILL)
             rack("declare-dead", "b-r0-switch0")
             up()
         deaths = lambda: [e for e in rack.events() if e["event"] == "declared" and "doomed" in e["tasks"]]

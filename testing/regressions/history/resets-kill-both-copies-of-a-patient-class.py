@@ -6,7 +6,11 @@ The switch gives up a blade's liveness link 0.4 s after a missed heartbeat, but 
 missed heartbeats. In between, a refused dial is a certain death. CONTROL=1 keeps the default heartbeat. Needs root.
 """
 
-from corelib import *
+import time
+
+from harness import CONTROL, main, until
+from harness.disks import connect, timed
+from regressions.history.area import Hosts, told
 
 
 def scene():
@@ -17,7 +21,7 @@ def scene():
         "d": "memory = 1",
         "e": "memory = 1",
     }
-    with CoreHosts(shares, {"b": ["ctl0"], "c": ["ctl1"], "d": ["ctl2"]}, "c") as rack:
+    with Hosts(shares, {"b": ["ctl0"], "c": ["ctl1"], "d": ["ctl2"]}, "c") as rack:
         if rack.part("active")["host"] != "a":
             rack("drain", "b-r0-switch0"), rack("undrain", "b-r0-switch0")
         until(

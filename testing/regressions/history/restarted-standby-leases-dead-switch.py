@@ -11,14 +11,20 @@ A read that the dead task began long after its declaration is then answered, wit
 CONTROL=1 leaves out the restart. DELAY_MS sets how much slower the majority's path is.
 """
 
-import nbd
-from common import *
+import os
+import time
 
-DELAY = int(os.environ.get("DELAY_MS", 150))
+import nbd
+from harness import CONTROL, SetUpFailed, main, until
+from regressions.history.area import FaultyRack
+
+DELAY = int(os.environ.get("DELAY_MS", "150"))
 
 
 def scene():
-    with Rack(share="switches = 2, processors = 2, memory = 3, storage = 1") as rack:
+    rack = FaultyRack()
+    rack.use_topology("a", "switches = 2, processors = 2, memory = 3, storage = 1", ports=40)
+    with rack:
         rack("region", "create", "r", "--size", "1MiB", "--on", "a-r0-mem0,a-r0-mem1")
         doomed, survivor = nbd.NBD(), nbd.NBD()
         doomed.connect_uri(rack.export("r", "--name", "doomed", "--on", "a-r0-proc0", "--socket", rack.root / "a")[0])
@@ -49,7 +55,7 @@ def scene():
         survivor.pwrite(b"NEW!" * 1024, 0)
         assert survivor.pread(4, 0) == b"NEW!"
         if time.monotonic() - began > 5.8:
-            raise Setup("the takeover took too long")
+            raise SetUpFailed("the takeover took too long")
         buffer, sent = nbd.Buffer(4), time.time_ns()
         cookie, answer = doomed.aio_pread(buffer, 0), None
         try:

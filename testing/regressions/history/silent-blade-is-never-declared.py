@@ -4,14 +4,17 @@
 
 `inject` cuts the active switch off from the two followers. It still hears the leader and the standby, its rows are current, its commands commit, and `status` says `healthy`.
 One memory blade is then paused, as when its host loses power. A write to a mirrored region fails after 30 s. CONTROL=1 cuts the switch off from one follower only.
-Imports corelib.py, and through it history/common.py.
 """
 
-from corelib import *
+import time
+
+from harness import CONTROL, main
+from harness.disks import connect, timed
+from regressions.history.area import FaultyRack, told
 
 
 def scene():
-    with Rack("--processors", 1, "--memory", 3, "--storage", 1, "--pipelines", 2) as rack:
+    with FaultyRack("--processors", 1, "--memory", 3, "--storage", 1, "--pipelines", 2) as rack:
         rack("region", "create", "r", "--size", "1MiB", "--on", "r0-mem0,r0-mem1")
         client = connect(rack.export("r", "--name", "e", "--socket", rack.root / "a")[0])
         followers = [p["name"] for p in rack.status()["parts"] if p["role"] == "follower"]

@@ -8,16 +8,19 @@ a write every 4 ms meanwhile. Both blades are declared dead after `last_copy_gra
 CONTROL=1 sends the same writes one after another. ONE=1 slows a single blade, with 8 writes: that one is declared dead after 5 s.
 """
 
+import os
 import threading
+import time
 
 import nbd
-from common import *
+from harness import CONTROL, main
+from regressions.history.area import FaultyRack
 
 SLOW, WRITES = (["r0-mem0"], 8) if os.environ.get("ONE") else (["r0-mem0", "r0-mem1"], 28)
 
 
 def scene():
-    with Rack("--processors", 1, "--memory", 3, "--storage", 1, "--pipelines", WRITES // 4) as rack:
+    with FaultyRack("--processors", 1, "--memory", 3, "--storage", 1, "--pipelines", WRITES // 4) as rack:
         rack("region", "create", "r", "--size", 2 * WRITES << 20, "--spread", "--on", "r0-mem0,r0-mem1")
         uri, clients, errors = (
             rack.export("r", "--name", "e", "--socket", rack.root / "a")[0],

@@ -7,11 +7,18 @@ default class then dies. That region gets its second copy only when a move ends,
 CONTROL=1 moves only three.
 """
 
-from corelib import *
+import os
+import signal
+import subprocess
+import time
+
+from harness import CONTROL, FATEWIRE, main, until
+from harness.disks import connect
+from regressions.history.area import FaultyRack
 
 
 def scene():
-    with Rack("--processors", 1, "--memory", 5, "--storage", 1, "--pipelines", 1) as rack:
+    with FaultyRack("--processors", 1, "--memory", 5, "--storage", 1, "--pipelines", 1) as rack:
         rack.spec('[class.slow]\nrebuild_rate = "1MiB"\n')
         names = [f"slow{n}" for n in range(3 if CONTROL else 4)]
         for name in names:
@@ -22,7 +29,7 @@ def scene():
         blade = rack.part("r0-mem3")["pid"]
         for name in names:
             move = ["region", "move", name, "--from", "r0-mem0", "--to", "r0-mem2"]
-            rack.start(BINARY, *move, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+            rack.launch(FATEWIRE, *move, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
         until("the moves to begin", lambda: rack.status()["racks"][0]["rebuilding_groups"] == len(names))
         os.kill(blade, signal.SIGKILL)
         until("the blade's death", lambda: rack.part("r0-mem3")["state"] == "dead")

@@ -7,11 +7,12 @@ that stands in hands back only when it is undrained and drained again. CONTROL=1
 """
 
 
-from corelib import *
+from harness import CONTROL, main, until
+from regressions.history.area import FaultyRack
 
 
 def scene():
-    with Rack() as rack:
+    with FaultyRack() as rack:
         drained, other = rack.part("standby")["name"], rack.part("active")["name"]
         rack("drain", drained)
         if not CONTROL:
@@ -19,7 +20,7 @@ def scene():
             until("the takeover", lambda: rack.part(drained)["role"] == "active")
             cut.wait()
             until("the other switch", lambda: rack.part(other)["role"] == "standby")
-        done = rack.run("restart", drained, timeout=25)
+        done = rack.attempt("restart", drained, timeout=25)
         return done.returncode != 0, f"`restart` gave {done.returncode}; {rack('status').splitlines()[0]}"
 
 

@@ -7,11 +7,17 @@ switch is cut off from a blade. The standby's next ping of r0-proc0 is not due f
 that processor as unheard, and seems to be the worse switch. CONTROL=1 leaves out the pause.
 """
 
-from corelib import *
+import os
+import signal
+import time
+
+from harness import CONTROL, main
+from harness.disks import connect
+from regressions.history.area import FaultyRack, told
 
 
 def scene():
-    with Rack("--processors", 2, "--memory", 3, "--storage", 1, "--pipelines", 1) as rack:
+    with FaultyRack("--processors", 2, "--memory", 3, "--storage", 1, "--pipelines", 1) as rack:
         rack.spec('[class.patient]\nheartbeat = "10s"\nsilence = "30s"\nlast_copy_grace = "30s"\n')
         rack("region", "create", "p", "--size", "1MiB", "--on", "r0-mem1,r0-mem2")
         rack("region", "create", "u", "--size", "1MiB", "--fate", "unmirrored", "--on", "r0-mem0")

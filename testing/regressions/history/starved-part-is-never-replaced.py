@@ -9,25 +9,23 @@ dead. With MODE=rebuild it is the target of a rebuild, which never ends and neve
 CONTROL=1 sets no limit. Needs root.
 """
 
-from corelib import *
+import os
+import signal
+import subprocess
+import time
+
+from harness import CONTROL, main
+from harness.disks import connect, timed
+from regressions.history.area import LimitedRack, told
 
 MODE = os.environ.get("MODE", "switch")
 UID = 40000 + os.getpid() % 20000
 AS_USER = ["setpriv", f"--reuid={UID}", f"--regid={UID}", "--clear-groups"]
 
 
-class Unprivileged(Rack):
-    def run(self, *argv, **more):
-        if argv[0] != "up":
-            return super().run(*argv, **more)
-        os.chown(self.root, UID, UID)
-        return subprocess.run(
-            [*AS_USER, BINARY, *map(str, argv)], capture_output=True, text=True, env=self.env, cwd="/", check=False
-        )
-
-
 def scene():
-    with Unprivileged("--processors", 1, "--memory", 4, "--storage", 1, "--pipelines", 1) as rack:
+    shape = "--processors", 1, "--memory", 4, "--storage", 1, "--pipelines", 1
+    with LimitedRack(*shape, wrapper=AS_USER, owner=UID) as rack:
         time.sleep(1)
         if not CONTROL:
             pid = rack.part({"switch": "active", "blade": "r0-mem1", "rebuild": "r0-mem2"}[MODE])["pid"]

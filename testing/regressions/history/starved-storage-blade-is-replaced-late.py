@@ -7,24 +7,21 @@ CONTROL=1 sets no limit. Needs root.
 """
 
 
-from corelib import *
+import os
+import subprocess
+import time
+
+from harness import CONTROL, main
+from harness.disks import connect, timed
+from regressions.history.area import LimitedRack, told
 
 UID = 40000 + os.getpid() % 20000
 AS_USER = ["setpriv", f"--reuid={UID}", f"--regid={UID}", "--clear-groups"]
 
 
-class Unprivileged(Rack):
-    def run(self, *argv, **more):
-        if argv[0] != "up":
-            return super().run(*argv, **more)
-        os.chown(self.root, UID, UID)
-        return subprocess.run(
-            [*AS_USER, BINARY, *map(str, argv)], capture_output=True, text=True, env=self.env, cwd="/", check=False
-        )
-
-
 def scene():
-    with Unprivileged("--processors", 1, "--memory", 2, "--storage", 3, "--pipelines", 1) as rack:
+    shape = "--processors", 1, "--memory", 2, "--storage", 3, "--pipelines", 1
+    with LimitedRack(*shape, wrapper=AS_USER, owner=UID) as rack:
         time.sleep(1)  # for the liveness links, which need threads
         if not CONTROL:
             subprocess.run([*AS_USER, "prlimit", f"--pid={rack.part('r0-disk0')['pid']}", "--nproc=1:"], check=True)

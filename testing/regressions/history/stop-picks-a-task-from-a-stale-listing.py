@@ -7,12 +7,16 @@ in rack 0. The operator runs `stop web` on c, and the partition heals while the 
 It removes the older service for good, and exits with 0. CONTROL=1 heals the partition first, and `stop` asks which is meant.
 """
 
-from corelib import *
+import os
+import time
+
+from harness import CONTROL, FATEWIRE, inside, main, until
+from regressions.history.area import Hosts
 
 older = ("--tenant", "other") if os.environ.get("MODE") == "tenant" else ("--rack", 1)
 
 
-class TwoRacks(CoreHosts):
+class TwoRacks(Hosts):
     def write_topology(self):
         super().write_topology()
         file, share = self.root / "topology.toml", "{ switches = 1, memory = 2, processors = 1 }"
@@ -28,7 +32,7 @@ def scene():
 
         def detach(*where):
             argv, count = ("run", "--detach", "--name", "web", "--local", "16MiB", *where), len(running())
-            until("a service", lambda: rack.run(*argv, "--", "sleep", 1000) and len(running()) > count)
+            until("a service", lambda: rack.attempt(*argv, "--", "sleep", 1000) and len(running()) > count)
 
         detach(*older)
         (first,) = running()
@@ -40,7 +44,7 @@ def scene():
         if CONTROL:
             rack.heal()
             time.sleep(5)
-        command = rack.start(*rack.inside("c"), BINARY, "--dir", rack.root / "c", "stop", "web")
+        command = rack.launch(*inside("c"), FATEWIRE, "--dir", rack.root / "c", "stop", "web")
         time.sleep(3)
         rack.heal()
         code = command.wait(60)

@@ -5,16 +5,20 @@
 `fatewire inject` cuts the active switch off from the three replicas. The standby, the replicas and every blade still hear each other. The standby goes on
 granting the lease, so nothing asks for a takeover. A task that is admitted then gets no page, and after the crash of one memory blade a mirrored region takes no write.
 Both fail with EIO after 30 s. CONTROL=1 also cuts the active switch off from the standby: the worse fault is got around at once.
-Imports corelib.py, and through it history/common.py.
 """
 
+import os
+import signal
 import threading
+import time
 
-from corelib import *
+from harness import CONTROL, main
+from harness.disks import connect, timed
+from regressions.history.area import FaultyRack, told
 
 
 def scene():
-    with Rack("--processors", 1, "--memory", 3, "--storage", 1, "--pipelines", 2) as rack:
+    with FaultyRack("--processors", 1, "--memory", 3, "--storage", 1, "--pipelines", 2) as rack:
         rack("region", "create", "old", "--size", "1MiB", "--on", "r0-mem0,r0-mem1")
         rack("region", "create", "new", "--size", "1MiB", "--on", "r0-mem1,r0-mem2")
         old = connect(rack.export("old", "--name", "old", "--socket", rack.root / "a")[0])

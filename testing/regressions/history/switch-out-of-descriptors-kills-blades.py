@@ -4,38 +4,31 @@
 
 The rack starts with a hard limit of LIMIT open files (2,048 to be quick; `doctor` asks for 16,384, for which use LIMIT=16384 TASKS=7000). Ordinary library tasks (`bench pages`), far fewer than the rack admits, use up the switch's descriptors with their links.
 Someone then creates regions that need new links from pipelines to two blades. The dial fails with EMFILE, and the switch counts that against the blades.
-CONTROL=1 runs a tenth of the tasks. Imports corelib.py, and through it history/common.py.
+CONTROL=1 runs a tenth of the tasks.
 """
 
+import os
 import resource
+import subprocess
+import time
 
-from corelib import *
+from harness import CONTROL, FATEWIRE, main, until
+from harness.disks import connect, timed
+from regressions.history.area import LimitedRack, told
 
-LIMIT, TASKS = int(os.environ.get("LIMIT", 2048)), int(os.environ.get("TASKS", 1000))
-
-
-class Limited(Rack):
-    def run(self, *argv, **more):
-        if argv[0] != "up":
-            return super().run(*argv, **more)
-        return subprocess.run(
-            ["prlimit", f"--nofile={LIMIT}", BINARY, *map(str, argv)],
-            capture_output=True,
-            text=True,
-            env=self.env,
-            check=False,
-        )
+LIMIT, TASKS = int(os.environ.get("LIMIT", "2048")), int(os.environ.get("TASKS", "1000"))
 
 
 def scene():
-    with Limited("--processors", 4, "--memory", 6, "--storage", 1, "--pipelines", 3) as rack:
+    shape = "--processors", 4, "--memory", 6, "--storage", 1, "--pipelines", 3
+    with LimitedRack(*shape, wrapper=["prlimit", f"--nofile={LIMIT}"]) as rack:
         rack("region", "create", "r", "--size", "1MiB", "--on", "r0-mem0,r0-mem1")
         client = connect(rack.export("r", "--name", "e", "--socket", rack.root / "a")[0])
         client.pwrite(b"kept" * 1024, 0)
         switch = rack.part("active")["pid"]
         for _ in range(TASKS // 1000):
-            rack.start(
-                BINARY,
+            rack.launch(
+                FATEWIRE,
                 "bench",
                 "pages",
                 "--clients",

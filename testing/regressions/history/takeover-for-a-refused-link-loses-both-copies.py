@@ -8,7 +8,11 @@ region would wait. CONTROL=1 sets no rule. Needs root.
 """
 
 
-from corelib import *
+import time
+
+from harness import CONTROL, main
+from harness.disks import connect, timed
+from regressions.history.area import Hosts, told
 
 
 def scene():
@@ -19,7 +23,7 @@ def scene():
         "d": "memory = 1",
         "e": "memory = 1",
     }
-    with CoreHosts(shares, {"a": ["ctl0"], "b": ["ctl1"], "c": ["ctl2"]}, "c") as rack:
+    with Hosts(shares, {"a": ["ctl0"], "b": ["ctl1"], "c": ["ctl2"]}, "c") as rack:
         rack("region", "create", "old", "--size", "1MiB")
         old = connect(rack.export("old", "--name", "old", "--socket", rack.root / "old")[0])
         old.pwrite(b"kept" * 1024, 0)

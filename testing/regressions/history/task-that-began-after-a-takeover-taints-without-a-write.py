@@ -6,32 +6,42 @@ and crashes. Its declaration waits until 20 s after the takeover, taints the reg
 CONTROL=1 leaves out the takeover.
 """
 
-from corelib import *
+import json
+import os
+import signal
+import time
+
+from harness import CONTROL, main, until
+from regressions.history.area import FaultyRack
 
 
 def listed(rack, kind, **wanted):
     """What `status` says of a part, a task or a region, or nothing if it has no answer just now."""
-    done = rack.run("status", "--json")
+    done = rack.attempt("status", "--json")
     rows = json.loads(done.stdout)[kind] if done.returncode == 0 else []
     return next((row for row in rows if wanted.items() <= row.items()), {})
 
 
 def scene():
-    with Rack("--processors", 1, "--memory", 2, "--storage", 0, "--pipelines", 1) as rack:
+    with FaultyRack("--processors", 1, "--memory", 2, "--storage", 0, "--pipelines", 1) as rack:
         find = lambda kind, key, **wanted: until(wanted, lambda: listed(rack, kind, **wanted).get(key), 60)
-        attempt = lambda *argv: until(argv, lambda: rack.run(*argv).returncode == 0, 60)
+        attempt = lambda *argv: until(argv, lambda: rack.attempt(*argv).returncode == 0, 60)
 
         def export(name):
             """A refused export leaves no task, and one that started all the same is listed."""
             argv = ("export", "r", "--name", name, "--socket", rack.root / name)
-            until(name, lambda: listed(rack, "tasks", name=name, state="running") or not rack.run(*argv).returncode, 60)
+            until(
+                name,
+                lambda: listed(rack, "tasks", name=name, state="running") or not rack.attempt(*argv).returncode,
+                60,
+            )
             return find("tasks", "pid", name=name, state="running")
 
         spec = rack.root / "spec.toml"
         spec.write_text('version = 1\n[class.output]\ntaintable = true\nsilence = "60s"\nlast_copy_grace = "60s"\n')
         attempt("fate", "apply", spec)
         create = ("region", "create", "r", "--size", "1MiB", "--fate", "output")
-        until("the region", lambda: listed(rack, "regions", name="r") or not rack.run(*create).returncode, 60)
+        until("the region", lambda: listed(rack, "regions", name="r") or not rack.attempt(*create).returncode, 60)
         export("user")
         find("parts", "pid", role="standby", state="live")
         switch = find("parts", "pid", role="active")

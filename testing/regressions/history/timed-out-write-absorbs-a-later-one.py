@@ -6,16 +6,21 @@ export then writes the same pages. That write is acknowledged when the blades re
 
 With BLADES=1 only one blade is paused, which makes it a race. With CONTROL=1 one export makes both writes."""
 
+import os
+import signal
 import threading
+import time
 
-from corelib import *
+from harness import CONTROL, SetUpFailed, main
+from harness.disks import connect, timed
+from regressions.history.area import FaultyRack
 
 PAGES = 200
 BYTES = PAGES * 4096
 
 
 def scene():
-    with Rack("--processors", 1, "--memory", 2, "--storage", 0, "--pipelines", 1) as rack:
+    with FaultyRack("--processors", 1, "--memory", 2, "--storage", 0, "--pipelines", 1) as rack:
         rack.spec('[class.mirrored]\nsilence = "5m"\nlast_copy_grace = "5m"\n')
         rack("region", "create", "board", "--size", "8MiB")
         first = connect(rack.export("board")[0])
@@ -29,7 +34,7 @@ def scene():
                 os.kill(pid, signal.SIGSTOP)
             waited, error = timed(lambda: first.pwrite(b"A" * BYTES, 0))
             if not error:
-                raise Setup("the first write did not time out")
+                raise SetUpFailed("the first write did not time out")
             later.start()
             time.sleep(1)
         finally:
@@ -37,7 +42,7 @@ def scene():
                 os.kill(pid, signal.SIGCONT)
         later.join()
         if outcome[1]:
-            raise Setup(f"the second write failed: {outcome[1]}")
+            raise SetUpFailed(f"the second write failed: {outcome[1]}")
         wrong = PAGES - second.pread(BYTES, 0).count(b"B") // 4096
         return wrong > 0, f"A failed after {waited:.0f} s; B then succeeded, and {wrong} of {PAGES} pages lack it"
 

@@ -5,13 +5,16 @@
 CONTROL=1 cuts it off from the controller too. Needs root.
 """
 
-from corelib import *
+import time
+
+from harness import CONTROL, main, until
+from regressions.history.area import Hosts, told
 
 
 def scene():
     shares = {"a": "switches = 2", "c": "processors = 1, memory = 2, storage = 1", "d": "memory = 1"}
-    with CoreHosts(shares, {"c": ["ctl0", "ctl1", "ctl2"]}, "c") as rack:
-        until("a healthy rack", lambda: "healthy" in rack.run("status").stdout.partition("\n")[0], 60)
+    with Hosts(shares, {"c": ["ctl0", "ctl1", "ctl2"]}, "c") as rack:
+        until("a healthy rack", lambda: "healthy" in rack.attempt("status").stdout.partition("\n")[0], 60)
         deaths = lambda: [cause for cause in told(rack, "declared") if "d-r0-mem0" in cause]
         before = len(deaths())
         for host in "ca" if CONTROL else "a":

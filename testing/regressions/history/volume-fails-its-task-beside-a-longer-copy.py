@@ -6,11 +6,18 @@ one crashes before any request. The first comes back with all that was acknowled
 CONTROL=1 leaves out that write.
 """
 
-from corelib import *
+import os
+import signal
+import time
+
+import nbd
+from harness import CONTROL, main, until
+from harness.disks import connect, timed
+from regressions.history.area import FaultyRack
 
 
 def scene():
-    with Rack("--processors", 1, "--memory", 2, "--storage", 2, "--pipelines", 1) as rack:
+    with FaultyRack("--processors", 1, "--memory", 2, "--storage", 2, "--pipelines", 1) as rack:
         rack("volume", "create", "v", "--size", "16MiB")
         client = connect(rack.export("v", "--name", "e", "--socket", rack.root / "s")[0])
         client.pwrite(b"kept" * 1024, 0)

@@ -8,11 +8,16 @@ says that its current copy may be gone, and advises deleting it.
 CONTROL=1 gives the other volume the default timeouts.
 """
 
-from corelib import *
+import os
+import time
+
+from harness import CONTROL, main, until
+from harness.disks import connect
+from regressions.history.area import FaultyRack
 
 
 def scene():
-    with Rack("--processors", 1, "--memory", 2, "--storage", 3, "--pipelines", 1) as rack:
+    with FaultyRack("--processors", 1, "--memory", 2, "--storage", 3, "--pipelines", 1) as rack:
         rack.spec('[class.patient]\nsilence = "2m"\nlast_copy_grace = "2m"\nreplicas = 1\n')
         rack("volume", "create", "v", "--size", "1MiB", "--on", "r0-disk0,r0-disk1")
         fate = "unmirrored" if CONTROL else "patient"

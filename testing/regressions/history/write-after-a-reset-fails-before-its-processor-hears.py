@@ -6,11 +6,18 @@
 A takeover is promised to show only as delay. CONTROL=1 leaves out the reset.
 """
 
-from corelib import *
+import os
+import signal
+import time
+
+import nbd
+from harness import CONTROL, SetUpFailed, main
+from harness.disks import connect, timed
+from regressions.history.area import FaultyRack, told
 
 
 def scene():
-    with Rack("--processors", 1, "--memory", 2, "--storage", 1, "--pipelines", 2) as rack:
+    with FaultyRack("--processors", 1, "--memory", 2, "--storage", 1, "--pipelines", 2) as rack:
         rack.spec('[class.patient]\nsilence = "10s"\n')
         rack("region", "create", "r", "--size", "1MiB")
         client = connect(rack.export("r", "--fate", "patient", "--socket", rack.root / "a")[0])
@@ -31,7 +38,7 @@ def scene():
         _, error = timed(finish)
         os.kill(switch, signal.SIGCONT)
         if deaths := [cause for cause in told(rack, "declared") if "r0-proc0" in cause]:
-            raise Setup(f"the processor blade died: {deaths}")
+            raise SetUpFailed(f"the processor blade died: {deaths}")
         return error is not None, f"the write's error: {error}"
 
 

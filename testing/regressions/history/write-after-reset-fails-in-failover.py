@@ -5,12 +5,15 @@
 The task made no request since the reset. A failover is promised to show only as delay. CONTROL=1 leaves out the reset.
 """
 
+import time
+
 import nbd
-from common import *
+from harness import CONTROL, main
+from regressions.history.area import FaultyRack
 
 
 def scene():
-    with Rack("--processors", 1, "--memory", 2, "--storage", 1, "--pipelines", 2) as rack:
+    with FaultyRack("--processors", 1, "--memory", 2, "--storage", 1, "--pipelines", 2) as rack:
         rack("region", "create", "r", "--size", "1MiB")
         client = nbd.NBD()
         client.connect_uri(rack.export("r", "--socket", rack.root / "a")[0])

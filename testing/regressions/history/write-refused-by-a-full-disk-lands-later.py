@@ -6,23 +6,30 @@ They are deleted, and another task writes and flushes the page. The closed link 
 CONTROL=1 leaves the disks their room.
 """
 
-from corelib import *
+import os
+import subprocess
+import time
+
+import nbd
+from harness import CONTROL, SetUpFailed, inside, main, until
+from harness.disks import connect, timed
+from regressions.history.area import Hosts
 
 OLD, REFUSED, LATER = (word * 512 for word in (b"old data", b"refused!", b"later ok"))
 HOLE = 8 << 20
 
 
-class SmallDisks(CoreHosts):
+class SmallDisks(Hosts):
     disks = ()
 
     def shrink_disks(self):
-        self("down", host="a")
+        self["a"]("down")
         for number in range(2):
             folder = self.root / "a" / "parts" / f"a-r0-disk{number}"
             subprocess.run(["mount", "-t", "tmpfs", "-o", "size=256m,mode=700", "none", folder], check=True)
             self.disks += (folder,)
         self.up("a")
-        until("every part", lambda: "rack 0: healthy" in self.run("status").stdout, 60)
+        until("every part", lambda: "rack 0: healthy" in self.attempt("status").stdout, 60)
 
     def __exit__(self, *more):
         for folder in self.disks:
@@ -56,22 +63,22 @@ def scene():
             if CONTROL or timed(lambda at=offset: second.pwrite(OLD * 16, at))[1]:
                 break
         else:
-            raise Setup("the disks did not fill")
+            raise SetUpFailed("the disks did not fill")
 
         def links():
-            listing = subprocess.run([*rack.inside("b"), "ss", "-Htnp"], capture_output=True, text=True, check=True)
+            listing = subprocess.run([*inside("b"), "ss", "-Htnp"], capture_output=True, text=True, check=True)
             return [line.split() for line in listing.stdout.splitlines()]
 
         owner = "pid={},".format(next(task["pid"] for task in rack.status()["tasks"] if task["name"] == "first"))
         ports = [it[3].split(":")[1] for it in links() if owner in it[-1] and it[4].startswith(rack.address["a"])]
         if not ports:
-            raise Setup("the export has no link to the switch")
+            raise SetUpFailed("the export has no link to the switch")
         rack.drop("b", "a", f"tcp sport {{ {', '.join(ports)} }} drop")
         timing_out = begin(first, OLD, 0)
         time.sleep(20)
         resent = begin(first, REFUSED, HOLE)
         if not timed(lambda: finish(first, timing_out))[1]:
-            raise Setup("the first write did not time out")
+            raise SetUpFailed("the first write did not time out")
         _, error = timed(lambda: finish(first, resent))
         for folder in rack.disks:
             (folder / "other").unlink(missing_ok=True)

@@ -7,7 +7,10 @@ history then beats writes that were flushed since.
 That copy is one blade's folder from a later backup. With MODE=host it is on a host that was added after the backup, and
 that is started again only at the next `up`. CONTROL=1 leaves out the forced recovery."""
 
-from toolslib import *
+import shutil
+
+from harness import CONTROL, MODE, need, own_network, verdict
+from regressions.operator.area import ROOT, Cluster, Hosts, sh
 
 own_network()
 shares = {"a": "switches = 2, processors = 1, memory = 1, storage = 1", "b": "storage = 1", "c": "", "d": ""}

@@ -9,7 +9,11 @@ EARLIER names an earlier release's binary. Without one, the script drops `home` 
 CONTROL=1 takes the backup after the upgrade.
 """
 
-from toolslib import *
+import json
+import os
+
+from harness import CONTROL, FATEWIRE, MODE, need, own_mounts, verdict
+from regressions.operator.area import ROOT, Cluster, sh, wait
 
 own_mounts()
 earlier = os.environ.get("EARLIER")
@@ -25,7 +29,7 @@ def swap(text):
 
 
 def mounted(seconds=30):
-    return until(lambda: os.path.ismount(data) and os.path.exists(data / "file"), seconds)
+    return wait(lambda: os.path.ismount(data) and os.path.exists(data / "file"), seconds)
 
 
 if MODE == "mount":
@@ -38,7 +42,7 @@ if not earlier:
     description = json.loads((live.dir / "cluster.json").read_text())
     del description["home"]
     (live.dir / "cluster.json").write_text(json.dumps(description))
-live.binary = NEW
+live.binary = FATEWIRE
 if CONTROL:
     live.up(), live("down")
 sh("cp", "-a", live.dir, backup.dir)
@@ -58,7 +62,7 @@ mounted(0 if CONTROL else 10)
 live.up()
 need(mounted(), "nothing is mounted")
 seen = swap("newest")
-backup.run("down")
+backup.attempt("down")
 need(mounted(60), "the live cluster did not mount its volume again")
 kept = swap("last")
 verdict((seen, kept) != ("new", "newest"), f"the program read {seen!r} and synced 'newest'; the volume has {kept!r}")

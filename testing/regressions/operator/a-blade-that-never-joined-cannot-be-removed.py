@@ -6,7 +6,8 @@ and is never healthy again.
 
 With MODE=recovery, a volume also goes on waiting for it after a forced recovery. CONTROL=1 lets the blade join once."""
 
-from toolslib import *
+from harness import CONTROL, MODE, need, own_network, verdict
+from regressions.operator.area import Hosts, wait
 
 own_network()
 shares = {"a": "switches = 2, processors = 1, memory = 2, storage = 2", "b": "", "c": "", "d": "storage = 1"}
@@ -18,18 +19,18 @@ a("volume", "create", "data", "--size", "8MiB")
 a.fill("data", "kept")
 if MODE == "recovery":
     hosts["b"].kill("ctl1"), hosts["c"].kill("ctl2")
-    a.run("controller", "replace", "ctl1", "--force")
+    a.attempt("controller", "replace", "ctl1", "--force")
     hosts["c"]("controller", "replace", "ctl2", "--force")
     hosts["b"]("controller", "replace", "ctl1", "--force")
 else:
     for host in "abc":
         hosts[host]("down")
     hosts.up(*"abc")
-need(until(lambda: a.named("volumes", "data")["state"] in ("healthy", "degraded")), "the volume does not serve")
+need(wait(lambda: a.named("volumes", "data")["state"] in ("healthy", "degraded")), "the volume does not serve")
 if not CONTROL:
     state, volume = a.named("parts", blade)["state"], a.named("volumes", "data")
     verdict(state == "dead" or blade in str(volume["cause"]), f"the blade is {state}, and the volume {volume['state']}")
-need(until(lambda: a.named("parts", blade)["state"] == "dead"), "the blade is not listed as dead")
+need(wait(lambda: a.named("parts", blade)["state"] == "dead"), "the blade is not listed as dead")
 a("remove", blade)
 row = a.named("parts", blade)
 verdict(row is not None, f"`remove` succeeded, and `status` says: {a('status').splitlines()[0]}")

@@ -6,7 +6,11 @@ The blade starts afresh, misses its SIGTERM, and mounts its service's volume aga
 with 0, and a file that was written meanwhile is lost. CONTROL=1 resumes the blade before `down`.
 """
 
-from toolslib import *
+import os
+import signal
+
+from harness import CONTROL, need, own_mounts, verdict
+from regressions.operator.area import ROOT, Cluster, wait
 
 own_mounts()
 rack, data = Cluster(), ROOT / "data"
@@ -25,17 +29,17 @@ def is_back():
 
 
 for attempt in range(3):
-    rack.signal("r0-proc0", signal.SIGSTOP)
-    need(until(lambda: rack.named("parts", "r0-proc0")["state"] == "dead"), "the blade was not declared dead")
+    rack.signal(signal.SIGSTOP, "r0-proc0")
+    need(wait(lambda: rack.named("parts", "r0-proc0")["state"] == "dead"), "the blade was not declared dead")
     if CONTROL:
-        rack.signal("r0-proc0", signal.SIGCONT)
-        need(until(is_back), "the volume was not mounted again")
+        rack.signal(signal.SIGCONT, "r0-proc0")
+        need(wait(is_back), "the volume was not mounted again")
     down, file = rack.spawn("down"), data / f"file{attempt}"
-    has_ended = until(lambda down=down: down.poll() is not None, 5)
+    has_ended = wait(lambda down=down: down.poll() is not None, 5)
     is_written = not has_ended and is_back() and file.write_text("cached")
     said = down.communicate(timeout=60)[0].strip()
     rack.up()
-    need(until(is_back), "the volume was not mounted after `up`")
+    need(wait(is_back), "the volume was not mounted after `up`")
     if is_written and down.returncode == 0 and not (file.exists() and file.read_text()):
         verdict(True, f"the file is lost, and `down` exited with 0 and said {said!r}")
 verdict(False, "`down` lost nothing in three tries")

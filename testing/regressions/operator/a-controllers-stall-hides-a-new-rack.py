@@ -7,7 +7,12 @@
 leaves the rack out. CONTROL=1 runs `up` on that host too.
 """
 
-from toolslib import *
+import json
+import signal
+import time
+
+from harness import CONTROL, MODE, need, own_network, verdict
+from regressions.operator.area import Cluster, Hosts, wait
 
 own_network()
 hosts = Hosts({"a": "switches = 2, memory = 2", "b": "processors = 1"}, {"a": "ctl0"})
@@ -35,10 +40,10 @@ if MODE == "drain":
 
 def through_a_stall(*argv):
     """The command's output, or nothing if it fails."""
-    a.signal("ctl0", signal.SIGSTOP)
+    a.signal(signal.SIGSTOP, "ctl0")
     command = b.spawn(*argv)
     time.sleep(2.5)
-    a.signal("ctl0", signal.SIGCONT)
+    a.signal(signal.SIGCONT, "ctl0")
     said = command.communicate(timeout=60)[0]
     print(argv, command.returncode, said)
     need(a.healthy(), "the racks did not recover")
@@ -46,7 +51,7 @@ def through_a_stall(*argv):
 
 
 wrong = []
-need(until(lambda: c.run("region", "create", "r", "--size", "1MiB").returncode == 0), "no region")
+need(wait(lambda: c.attempt("region", "create", "r", "--size", "1MiB").returncode == 0), "no region")
 if through_a_stall("tenant", "set", "al", "--memory", "10MiB"):
     racks = [it["rack"] for it in json.loads(a("tenant", "list", "--json")) if it["name"] == "al"]
     wrong += [f"only the racks {racks} have the quota"] * (racks != [0, 1])

@@ -7,7 +7,12 @@ The copy keeps that replica's port, so its blades join the live cluster and get 
 CONTROL=1 leaves the replica running. MODE=command never starts the copy, and gives it a `volume delete`.
 """
 
-from oplib import *
+import os
+import subprocess
+import time
+
+from harness import CONTROL, need, verdict
+from regressions.operator.area import Cluster, page, wait
 
 live, copy = Cluster("live"), Cluster("copy")
 live.up("--processors", 1, "--memory", 2, "--storage", 2, "--pipelines", 2)
@@ -26,13 +31,13 @@ if os.environ.get("MODE") == "command":
         f"the delete in the copy's folder exited with {done.returncode}; the live volume reads {got}",
     )
 live("region", "create", "r", "--size", "16MiB")
-handle, task = live.export("r")
+handle, task = live.open("r")
 handle.pwrite(page("kept", 0), 0)
 if not CONTROL:
     live.kill(next(p["name"] for p in live.status()["parts"] if p["role"] == "follower"))
     time.sleep(1)
-print("up in the copy:", copy.run("up", "--detach", "--wait", "6s").returncode)
-until(lambda: live.named("regions", "r")["state"] == "lost", 8)
+print("up in the copy:", copy.attempt("up", "--detach", "--wait", "6s").returncode)
+wait(lambda: live.named("regions", "r")["state"] == "lost", 8)
 theirs = set(copy.pids().values())
 status = live.status()
 print("the copy's processes in the live cluster's status:", [p["name"] for p in status["parts"] if p["pid"] in theirs])

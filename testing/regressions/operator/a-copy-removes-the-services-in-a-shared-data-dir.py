@@ -6,7 +6,8 @@ The copy separates itself from its original by removing its services, but does s
 original has lost them for good. CONTROL=1 gives the host another name.
 """
 
-from toolslib import *
+from harness import CONTROL, own_network, verdict
+from regressions.operator.area import ROOT, Cluster, sh, wait
 
 own_network()
 host, file = "a" if CONTROL else "localhost", ROOT / "topology.toml"
@@ -28,5 +29,5 @@ sh("cp", "-a", original.dir, copy.dir)
 copy.show("up", "--detach")
 copy("down")
 original.up("--topology", file, "--host", host)
-runs = until(lambda: any(it["name"] == "web" and it["state"] == "running" for it in original.status()["tasks"]), 10)
+runs = wait(lambda: any(it["name"] == "web" and it["state"] == "running" for it in original.status()["tasks"]), 10)
 verdict(not runs, f"the original's service {'runs' if runs else 'is gone'}")

@@ -6,7 +6,10 @@ separate cluster, and what is written there overwrites the original's volume.
 
 With MODE=blade only the storage blades' folders are links. CONTROL=1 makes no link."""
 
-from toolslib import *
+import shutil
+
+from harness import CONTROL, MODE, verdict
+from regressions.operator.area import ROOT, Cluster, sh
 
 original, copy = Cluster("original"), Cluster("copy")
 original.up("--processors", 1, "--memory", 1, "--storage", 2, "--pipelines", 1)

@@ -7,7 +7,10 @@ then reads the backup's old file, and what it syncs there never reaches the orig
 CONTROL=1 does not start the copy.
 """
 
-from toolslib import *
+import os
+
+from harness import CONTROL, need, own_mounts, verdict
+from regressions.operator.area import ROOT, Cluster, sh, wait
 
 own_mounts()
 original, copy, data = Cluster("original"), Cluster("copy"), ROOT / "data"
@@ -25,7 +28,7 @@ def swap(text):
 
 
 def mounted(seconds=30):
-    return until(lambda: os.path.ismount(data) and os.path.exists(data / "file"), seconds)
+    return wait(lambda: os.path.ismount(data) and os.path.exists(data / "file"), seconds)
 
 
 swap("old")
@@ -41,7 +44,7 @@ mounted(0 if CONTROL else 10)
 original.up()
 need(mounted(), "nothing is mounted")
 seen = swap("newest")
-copy.run("down")
+copy.attempt("down")
 need(mounted(60), "the original did not mount its volume again")
 kept = swap("last")
 verdict((seen, kept) != ("new", "newest"), f"the program read {seen!r} and synced 'newest'; the volume has {kept!r}")

@@ -6,7 +6,8 @@
 cannot be read. CONTROL=1 moves the original's folder away first.
 """
 
-from toolslib import *
+from harness import CONTROL, verdict
+from regressions.operator.area import ROOT, Cluster, sh
 
 original, copy = Cluster("original"), Cluster("copy")
 original.up("--processors", 1, "--memory", 2, "--storage", 2, "--pipelines", 2)
@@ -19,7 +20,7 @@ with open(copy.dir / "parts/ctl1/raft.redb", "r+b") as log:
 if CONTROL:
     original.dir.rename(ROOT / "away")
 
-print("up:", copy.run("up", "--detach", "--wait", "5s").stderr.strip().splitlines()[-1:])
+print("up:", copy.attempt("up", "--detach", "--wait", "5s").stderr.strip().splitlines()[-1:])
 replaced = copy.show("controller", "replace", "ctl1", "--force")
 if replaced.returncode and not copy.pids():
     verdict(True, "the command that `up` names refuses, and nothing runs")

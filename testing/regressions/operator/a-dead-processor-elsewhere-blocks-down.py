@@ -5,12 +5,11 @@
 It says that the tasks on c need b's parts. CONTROL=1 kills no blade.
 """
 
-from toolslib import *
+
+from harness import CONTROL, need, own_mounts, own_network, verdict
+from regressions.operator.area import Hosts, wait
 
 own_mounts()
-if os.environ.get("FWOP_INSIDE") == "1":
-    shutil.rmtree(ROOT)
-    os.execvpe("unshare", ["unshare", "--net", sys.executable, *sys.argv], {**os.environ, "FWOP_INSIDE": "2"})
 own_network()
 share = "processors = 1, memory = 1, storage = 1"
 hosts = Hosts(
@@ -22,6 +21,6 @@ need(c.healthy(), "the rack is not healthy")
 c("run", "--detach", "--local", "16MiB", "--on", "c-r0-proc0", "--", "sleep", 1000)
 if not CONTROL:
     hosts["a"].kill("a-r0-proc0")
-    need(until(lambda: c.named("parts", "a-r0-proc0")["state"] == "dead"), "the blade was not declared dead")
-down = hosts["b"].run("down")
+    need(wait(lambda: c.named("parts", "a-r0-proc0")["state"] == "dead"), "the blade was not declared dead")
+down = hosts["b"].attempt("down")
 verdict(down.returncode != 0, f"down exited with {down.returncode}: {(down.stdout + down.stderr).strip()!r}")

@@ -6,14 +6,12 @@ import itertools
 import os
 import shutil
 import subprocess
-import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 SOURCE = Path(__file__).resolve().parents[3]
-sys.path[:0] = [str(SOURCE / "testing"), str(SOURCE / "testing/regressions/containers")]
-from containerlib import FATEWIRE, Bug, eventually, expect, main
+from harness import FATEWIRE, eventually, expect, main
 from harness.namespaces import Host, inside, started
 
 SHARE = "processors = 1, memory = 1, storage = 1"
@@ -85,10 +83,7 @@ def scene(rack):
 def test():
     os.umask(0o022)
     with started(shutil.which(FATEWIRE), HOSTS, "a", None) as rack:
-        try:
-            scene(rack)
-        except Bug as bug:
-            return True, str(bug)
+        scene(rack)
     return False, "nothing was lost"
 
 

@@ -9,19 +9,27 @@ the service is then dropped for good. Each is one side of a race with the end of
 CONTROL=1 keeps the surviving replica up to date, so nothing is forgotten.
 """
 
-from toolslib import *
+import json
+import os
+import shutil
+import signal
+import time
+from pathlib import Path
+
+from harness import CONTROL, MODE, need, verdict
+from regressions.operator.area import ROOT, Cluster, wait
 
 c, starts, go, spec = Cluster(), ROOT / "starts", ROOT / "go", ROOT / "spec.toml"
 
 
 def has_applied_everything():
-    replicas = json.loads(c.run("controller", "list", "--json").stdout or "[]")
+    replicas = json.loads(c.attempt("controller", "list", "--json").stdout or "[]")
     applied = [rack["applied"] for replica in replicas for rack in replica["racks"]]
     return len(applied) == 3 and len(set(applied)) == 1
 
 
 def is_in(state):
-    tasks = json.loads(c.run("status", "--json").stdout or "{}").get("tasks", [])
+    tasks = json.loads(c.attempt("status", "--json").stdout or "{}").get("tasks", [])
     return any(it["state"] == state and (state != "running" or it["pid"]) for it in tasks)
 
 
@@ -34,18 +42,18 @@ spec.write_text(f"version = 1\n[class.own]\nrestart = {str(MODE == 'service').lo
 c("fate", "apply", spec)
 script = f"echo $$ >> {starts}; until [ -e {go} ]; do sleep 0.1; done"
 c("run", "--detach", "--name", "job", "--fate", "own", "--local", "16MiB", "--", "sh", "-c", script)
-need(until(pids), "the program did not start")
-need(until(has_applied_everything), "a replica lags")
+need(wait(pids), "the program did not start")
+need(wait(has_applied_everything), "a replica lags")
 if not CONTROL:
     c.kill("ctl2")
 if MODE == "service":
     os.kill(int(pids()[0]), signal.SIGKILL)
-    need(until(lambda: len(pids()) > 1 and is_in("running")), "the service did not start again")
+    need(wait(lambda: len(pids()) > 1 and is_in("running")), "the service did not start again")
 else:
     go.touch()
-    need(until(lambda: is_in("exited")), "the job did not end")
+    need(wait(lambda: is_in("exited")), "the job did not end")
 time.sleep(1)  # The processor blade forgets the first attempt.
-need(not CONTROL or until(has_applied_everything), "a replica lags")
+need(not CONTROL or wait(has_applied_everything), "a replica lags")
 
 c.kill("ctl0", "ctl1", "ctl2")
 for name in ("ctl0", "ctl1"):
@@ -54,8 +62,8 @@ c.force_when_asked()
 c.up()
 if MODE == "service":
     time.sleep(3)
-    is_back = until(lambda: is_in("running") and Path(f"/proc/{pids()[-1]}").exists(), 10)
-    print(c.run("status").stdout.split("\nPART")[0], c.run("logs", "job").stdout)
+    is_back = wait(lambda: is_in("running") and Path(f"/proc/{pids()[-1]}").exists(), 10)
+    print(c.attempt("status").stdout.split("\nPART")[0], c.attempt("logs", "job").stdout)
     verdict(not is_back, "the service runs" if is_back else "the service is down for good")
-until(lambda: len(pids()) > 1, 6)
+wait(lambda: len(pids()) > 1, 6)
 verdict(len(pids()) > 1, f"runs of the job: {len(pids())}")

@@ -8,7 +8,10 @@ Both clusters run the mount service, and the other one takes over the mount poin
 reads the other cluster's file, and what it syncs misses its own volume. CONTROL=1 does not start the other cluster.
 """
 
-from toolslib import *
+import os
+
+from harness import CONTROL, MODE, need, own_mounts, verdict
+from regressions.operator.area import ROOT, Cluster, sh, wait
 
 own_mounts()
 live, aside, backup, data = Cluster("live"), Cluster("aside"), Cluster("backup"), ROOT / "data"
@@ -26,7 +29,7 @@ def swap(text):
 
 
 def mounted(seconds=30):
-    return until(lambda: os.path.ismount(data) and os.path.exists(data / "file"), seconds)
+    return wait(lambda: os.path.ismount(data) and os.path.exists(data / "file"), seconds)
 
 
 swap("old")
@@ -42,13 +45,13 @@ live.up()
 need(mounted(), "the live cluster did not mount its volume")
 swap("new")
 if not CONTROL:
-    other.run("up", "--detach")
+    other.attempt("up", "--detach")
 live("down")
 mounted(0 if CONTROL else 10)
 live.up()
 need(mounted(), "nothing is mounted")
 seen = swap("newest")
-other.run("down")
+other.attempt("down")
 need(mounted(60), "the live cluster did not mount its volume again")
 kept = swap("last")
 verdict((seen, kept) != ("new", "newest"), f"the program read {seen!r} and synced 'newest'; the volume has {kept!r}")

@@ -4,7 +4,11 @@
 The first must keep its lock, or fail. CONTROL=1 keeps the surviving replica up to date, so nothing is forgotten.
 """
 
-from toolslib import *
+import json
+import shutil
+
+from harness import CONTROL, need, on_exit, own_mounts, verdict
+from regressions.operator.area import ROOT, Cluster, wait
 
 own_mounts()
 c, file, go, ticks = Cluster(), ROOT / "board", ROOT / "go", ROOT / "ticks"
@@ -12,7 +16,7 @@ RUN = "run", "--local", "16MiB", "--map", f"board:{file}"
 
 
 def has_applied_everything():
-    replicas = json.loads(c.run("controller", "list", "--json").stdout or "[]")
+    replicas = json.loads(c.attempt("controller", "list", "--json").stdout or "[]")
     applied = [rack["applied"] for replica in replicas for rack in replica["racks"]]
     return len(applied) == 3 and len(set(applied)) == 1
 
@@ -23,14 +27,14 @@ script = f"""exec 9<> {file}; touch {ticks}; until [ -e {go} ]; do sleep 0.05; d
 flock 9; while echo 1<> {file}; do echo >> {ticks}; sleep 0.1; done"""
 holder = c.spawn(*RUN, "--", "bash", "-c", script)
 on_exit(holder.kill)
-need(until(ticks.exists), "the program did not start")
-need(until(has_applied_everything), "a replica lags")
+need(wait(ticks.exists), "the program did not start")
+need(wait(has_applied_everything), "a replica lags")
 if not CONTROL:
     c.kill("ctl2")
-    need(until(lambda: c.run("tenant", "set", "any", "--tasks", 1).returncode == 0), "no replica leads")
+    need(wait(lambda: c.attempt("tenant", "set", "any", "--tasks", 1).returncode == 0), "no replica leads")
 go.touch()
-need(until(ticks.read_text), "the program did not get its lock")
-need(not CONTROL or until(has_applied_everything), "a replica lags")
+need(wait(ticks.read_text), "the program did not get its lock")
+need(not CONTROL or wait(has_applied_everything), "a replica lags")
 
 c.kill("ctl0", "ctl1", "ctl2")
 for name in ("ctl0", "ctl1"):
@@ -40,5 +44,5 @@ c.up()
 need(c.healthy(), "the rack did not come back")
 # The second task succeeds only if the first writes while the second has the lock.
 script = f'before=$(wc -l < {ticks}); sleep 1; [ "$(wc -l < {ticks})" -gt $((before + 1)) ]'
-both = c.run(*RUN, "--", "flock", "--nonblock", file, "sh", "-c", script).returncode == 0
+both = c.attempt(*RUN, "--", "flock", "--nonblock", file, "sh", "-c", script).returncode == 0
 verdict(both, "two tasks have the exclusive lock" if both else "only one task has the lock")

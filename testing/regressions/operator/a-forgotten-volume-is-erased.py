@@ -7,7 +7,12 @@ By default a forced recovery forgets it. With MODE=log the controller's logs are
 use up the volume's ids again. STARTS says how often the cluster starts on those logs. CONTROL=1 forgets nothing.
 """
 
-from oplib import *
+import os
+import shutil
+import time
+
+from harness import CONTROL, need, verdict
+from regressions.operator.area import ROOT, Cluster, wait
 
 c, REPLICAS = Cluster(), ["ctl0", "ctl1", "ctl2"]
 parts, forces = c.dir / "parts", os.environ.get("MODE") != "log"
@@ -40,11 +45,11 @@ elif forces:
 else:
     copy_logs(ROOT / "earlier", parts, REPLICAS)
     for _ in range(int(os.environ.get("STARTS", "1"))):
-        c.run("down"), c.up(), need(c.healthy(), "a healthy rack")
+        c.attempt("down"), c.up(), need(c.healthy(), "a healthy rack")
         for _ in range(4):
             c.reads("old")
         time.sleep(4)
-c.run("down"), copy_logs(ROOT / "whole", parts, whole)
-c.up(), until(lambda: c.named("volumes", "new")["state"] == "healthy", 15)
+c.attempt("down"), copy_logs(ROOT / "whole", parts, whole)
+c.up(), wait(lambda: c.named("volumes", "new")["state"] == "healthy", 15)
 got = c.reads("new") if c.named("volumes", "new")["state"] != "unavailable" else "unavailable"
 verdict(got != {"new": 256}, f"with the whole log back, the flushed volume is {got}")

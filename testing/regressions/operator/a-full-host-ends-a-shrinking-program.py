@@ -5,7 +5,11 @@ cgroup around one blade stands for a host that has no room.
 Some moves fill holes, are refused, and end the program. CONTROL=1 sets no limit.
 """
 
-from toolslib import *
+import subprocess
+import sys
+
+from harness import CONTROL, need, on_exit, verdict
+from regressions.operator.area import Cluster, memory_cgroup, wait
 
 PROGRAM = """import os, zlib
 kept = [os.urandom(1 << 20) for _ in range(80)]
@@ -26,9 +30,9 @@ on_exit(run.kill)
 need(run.stdout.readline() == "full\n", "the program did not start")
 if not CONTROL:
     (host / "cgroup.procs").write_text(str(c.pids()["r0-mem1"]))
-    need(until(lambda: c.status()["racks"][0]["short_blades"]), "the blade is not short")
+    need(wait(lambda: c.status()["racks"][0]["short_blades"]), "the blade is not short")
 
 print(file=run.stdin, flush=True)
-until(run.poll, 3)  # The pager tries to shrink after a second, and nothing shows that it has given up.
+wait(run.poll, 3)  # The pager tries to shrink after a second, and nothing shows that it has given up.
 out, said = run.communicate("\n", timeout=60)
 verdict(out != "freed\nTrue\n", f"the program ended with {run.returncode}: {said.strip()}")

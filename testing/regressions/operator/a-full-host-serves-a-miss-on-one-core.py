@@ -3,7 +3,13 @@
 program must keep both. Without that, each step of a miss waits for a turn on another core. CONTROL=1 checks only the program.
 """
 
-from toolslib import *
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+from harness import CONTROL, need, on_exit, verdict
+from regressions.operator.area import Cluster, wait
 
 PROGRAM = """import os, select, sys, zlib
 cores, kept = os.sched_getaffinity(0), [os.urandom(1 << 20) for _ in range(24)]
@@ -36,6 +42,6 @@ def is_home():
     return len(found.get("server", ())) == 1 and found["server"] == found.get("reclaimer")
 
 
-came = CONTROL or until(is_home, 60)
+came = CONTROL or wait(is_home, 60)
 said = run.communicate("\n", timeout=200)[0].strip()
 verdict(not came or said != "2", f"the pager {'came' if came else 'never came'} to one core, and the program has {said}")

@@ -3,10 +3,11 @@
 """A rack is added as docs/cluster.md says: `up` on the hosts that changed and on those with replicas.
 
 On every other host `tenant set`, `fate apply`, `scrub` and `status` then leave that rack out, and succeed.
-Uses operator/oplib.py. CONTROL=1 runs `up` on that host too.
+CONTROL=1 runs `up` on that host too.
 """
 
-from toolslib import *
+from harness import CONTROL, need, own_network, verdict
+from regressions.operator.area import ROOT, Cluster, Hosts, wait
 
 own_network()
 hosts = Hosts({"a": "switches = 2, memory = 2, storage = 2", "b": "processors = 1"}, {"a": "ctl0"})
@@ -33,7 +34,7 @@ if (
     wrong.append("rack 1 lacks the specification")
 c("volume", "create", "v", "--size", "1MiB"), c.fill("v", "x")
 c.kill("c-r1-disk0", "c-r1-disk1")
-need(until(lambda: c.named("volumes", "v")["state"] == "unavailable", 10), "the volume is still available")
+need(wait(lambda: c.named("volumes", "v")["state"] == "unavailable", 10), "the volume is still available")
 if b.show("scrub").returncode == 0:
     wrong.append("scrub exits with 0 though a volume cannot be read")
 if "rack 1" not in b("status"):

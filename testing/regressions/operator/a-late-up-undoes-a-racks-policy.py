@@ -6,7 +6,10 @@ Later, a host that has no share in the rack runs `up` with the present topology,
 quota are back, so the tenant may run code as that user again. CONTROL=1 runs that `up` before the change.
 """
 
-from oplib import *
+import json
+
+from harness import CONTROL, own_network, verdict
+from regressions.operator.area import Cluster, Hosts
 
 own_network()
 hosts = Hosts({"a": "switches = 2, memory = 2", "b": "processors = 1"}, {"a": "ctl0"})

@@ -5,12 +5,14 @@
 
 Default: host b runs the usual `volume delete scratch; volume create scratch`, and host a's volume is gone.
 MODE=unit: the commands of packaging/systemd/fatewire-export@.service. b's export ends, and its ExecStop stops a's.
-Uses operator/oplib.py. CONTROL=1 gives host a's volume another name.
+CONTROL=1 gives host a's volume another name.
 """
 
+import os
 from pathlib import Path
 
-from toolslib import *
+from harness import CONTROL, MODE, need, own_network, verdict
+from regressions.operator.area import Cluster, Hosts
 
 own_network()
 hosts = Hosts({"a": "switches = 2, processors = 1, storage = 2"}, {"a": "ctl0"})

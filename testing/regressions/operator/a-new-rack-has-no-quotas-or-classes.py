@@ -5,7 +5,8 @@
 CONTROL=1 adds the rack before they are set.
 """
 
-from oplib import *
+from harness import CONTROL, verdict
+from regressions.operator.area import ROOT, Cluster
 
 c = Cluster()
 c.up("--processors", 1, "--memory", 3, "--storage", 3, "--pipelines", 2, "--racks", 2 if CONTROL else 1)

@@ -6,7 +6,8 @@ The rack still has one switch, and no command gives it a second. A rack that is 
 `healthy`. CONTROL=1 only drains the switch.
 """
 
-from oplib import *
+from harness import CONTROL, need, verdict
+from regressions.operator.area import Cluster
 
 c = Cluster()
 c.up("--processors", 1, "--memory", 2, "--storage", 0, "--pipelines", 2)

@@ -2,7 +2,8 @@
 # id: ops-11
 """A second `controller replace` overwrites the log that the first one set aside. CONTROL=1 replaces only once."""
 
-from toolslib import *
+from harness import CONTROL, verdict
+from regressions.operator.area import Cluster
 
 rack = Cluster()
 rack.up("--processors", 1, "--memory", 2, "--storage", 2, "--pipelines", 1)

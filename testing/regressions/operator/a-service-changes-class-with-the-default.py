@@ -5,7 +5,11 @@
 After a crash it comes back with one copy of its memory. CONTROL=1 leaves the default as it is.
 """
 
-from toolslib import *
+import os
+import signal
+
+from harness import CONTROL, need, verdict
+from regressions.operator.area import ROOT, Cluster, wait
 
 c = Cluster()
 c.up("--processors", 1, "--memory", 2, "--storage", 0, "--pipelines", 1)
@@ -23,8 +27,8 @@ def running(other_than=None):
 
 set_default("service")
 c("run", "--detach", "--name", "web", "--local", "16MiB", "--", "sleep", 1000)
-first = need(until(running), "the service did not start")
+first = need(wait(running), "the service did not start")
 CONTROL or set_default("unmirrored")
 os.kill(first["pid"], signal.SIGKILL)
-second = need(until(lambda: running(first["pid"])), "the service did not start again")
+second = need(wait(lambda: running(first["pid"])), "the service did not start again")
 verdict(second["class"] != "service", f"its class was {first['class']}, and is {second['class']}")

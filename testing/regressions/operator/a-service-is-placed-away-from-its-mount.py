@@ -7,7 +7,10 @@ the bare folder of that name. What it syncs there never reaches the volume.
 With MODE=rack the volume is another rack's. The service then starts beside it, and leaves at a `restart` of its processor
 blade. With MODE=on the command names the other host, and must fail. CONTROL=1 gives the tenant no user."""
 
-from toolslib import *
+import os
+
+from harness import CONTROL, MODE, need, own_network, verdict
+from regressions.operator.area import ROOT, Hosts, wait
 
 own_network()
 hosts = Hosts({"a": "switches = 2, processors = 1, memory = 2, storage = 2", "b": "processors = 1"}, {"a": "ctl0"})
@@ -32,19 +35,19 @@ if MODE == "on":
     verdict(done.returncode == 0 or starts.exists(), f"`run` exited with {done.returncode}: {done.stderr}")
 on = ["--on", "a-r0-proc0"] if rack else []
 a("run", "--detach", "--local", "16MiB", "--fate", "service", "--name", "db", *on, "--", "sh", "-c", script, cwd=data)
-need(until(lambda: starts.exists() and starts.read_text()), "the service did not start")
+need(wait(lambda: starts.exists() and starts.read_text()), "the service did not start")
 if rack:
     a("restart", "--end-tasks", "a-r0-proc0")
-    need(until(lambda: starts.read_text() != "\n"), "the service did not start again")
+    need(wait(lambda: starts.read_text() != "\n"), "the service did not start again")
 go.touch()
-need(until(lambda: not go.exists()), "the service saved nothing")
+need(wait(lambda: not go.exists()), "the service saved nothing")
 
 
 def running(name):
     return next((it for it in a.status()["tasks"] if it["name"] == name and it["state"] == "running"), None)
 
 
-need(until(lambda: running("mount") and os.path.exists(data / "lost+found")), "the volume is not mounted")
+need(wait(lambda: running("mount") and os.path.exists(data / "lost+found")), "the volume is not mounted")
 files = os.listdir(data)
 text = f"the service runs on {running('db')['processor']}, and the volume has {files}; {a('status').splitlines()[0]}"
 verdict("record" not in files, text)

@@ -6,19 +6,23 @@ start once more. The blade stops the forgotten one and never makes the new one, 
 The program takes a while to obey SIGTERM. CONTROL=1 keeps the surviving replica up to date, so nothing is forgotten.
 """
 
-from oplib import *
+import json
+import shutil
+
+from harness import CONTROL, need, verdict
+from regressions.operator.area import ROOT, Cluster, wait
 
 c, starts, spec = Cluster(), ROOT / "starts", ROOT / "spec.toml"
 
 
 def has_applied_everything():
-    replicas = json.loads(c.run("controller", "list", "--json").stdout or "[]")
+    replicas = json.loads(c.attempt("controller", "list", "--json").stdout or "[]")
     applied = [rack["applied"] for replica in replicas for rack in replica["racks"]]
     return len(applied) == 3 and len(set(applied)) == 1
 
 
 def is_running_on(*blades):
-    tasks = json.loads(c.run("status", "--json").stdout or "{}").get("tasks", [])
+    tasks = json.loads(c.attempt("status", "--json").stdout or "{}").get("tasks", [])
     return any(it["state"] == "running" and it["processor"] in blades and it["pid"] for it in tasks)
 
 
@@ -42,27 +46,27 @@ c(
     "-c",
     script,
 )
-need(until(starts.exists), "the service did not start")
-need(until(has_applied_everything), "a replica lags")
+need(wait(starts.exists), "the service did not start")
+need(wait(has_applied_everything), "a replica lags")
 if not CONTROL:
     c.kill("ctl2")
 c.kill("r0-proc0")
 need(
-    until(lambda: is_running_on("r0-proc1") and len(starts.read_text()) > 1),
+    wait(lambda: is_running_on("r0-proc1") and len(starts.read_text()) > 1),
     "the service did not start again",
 )
-need(not CONTROL or until(has_applied_everything), "a replica lags")
+need(not CONTROL or wait(has_applied_everything), "a replica lags")
 
 c.kill("ctl0", "ctl1", "ctl2")
 for name in ("ctl0", "ctl1"):
     shutil.rmtree(c.dir / "parts" / name)
 c.force_when_asked()
 c.up()
-is_back = until(
+is_back = wait(
     lambda: (CONTROL or len(starts.read_text()) > 2) and is_running_on("r0-proc0", "r0-proc1"),
     15,
 )
-print(c.run("status").stdout.split("\nPART")[0])
+print(c.attempt("status").stdout.split("\nPART")[0])
 verdict(
     not is_back,
     "the service runs" if is_back else "the service is down, with two live processor blades",

@@ -5,7 +5,8 @@
 The refusal should mention their disks. CONTROL=1 stalls nothing.
 """
 
-from toolslib import *
+from harness import CONTROL, need, own_mounts, verdict
+from regressions.operator.area import ROOT, Cluster, sh
 
 own_mounts()
 disk = ROOT / "disk"
@@ -20,8 +21,8 @@ c.up()
 need(c.healthy(), "the rack is not healthy")
 CONTROL or sh("fsfreeze", "--freeze", disk)
 try:
-    made = c.run("region", "create", "notes", "--size", "1MiB", timeout=20)
-    print(c.run("status", timeout=20).stdout, c.run("run", "--local", "16MiB", "--", "true").stderr)
+    made = c.attempt("region", "create", "notes", "--size", "1MiB", timeout=20)
+    print(c.attempt("status", timeout=20).stdout, c.attempt("run", "--local", "16MiB", "--", "true").stderr)
 finally:
     CONTROL or sh("fsfreeze", "--unfreeze", disk)
 need(CONTROL or made.returncode == 1, f"the command exited with {made.returncode}")

@@ -6,7 +6,8 @@ That file system gives the new folder the number of the inode that was just free
 original: `up` removes its services for good, and replaces its secret. CONTROL=1 makes no new cluster.
 """
 
-from toolslib import *
+from harness import CONTROL, need, own_mounts, verdict
+from regressions.operator.area import ROOT, Cluster, sh, wait
 
 own_mounts()
 # On a file system of its own, nothing else can take the inode first.
@@ -26,7 +27,7 @@ sh("mv", first.dir, moved.dir)
 if not CONTROL:
     first.up(*shape), first("down")
     print("the folder's inode was", inode, "and is", first.dir.stat().st_ino)
-said = moved.run("up", "--detach")
+said = moved.attempt("up", "--detach")
 need(said.returncode == 0, f"up failed: {said.stderr}")
-runs = until(lambda: any(it["name"] == "web" and it["state"] == "running" for it in moved.status()["tasks"]), 10)
+runs = wait(lambda: any(it["name"] == "web" and it["state"] == "running" for it in moved.status()["tasks"]), 10)
 verdict(not runs, f"the service {'runs' if runs else 'is gone'}; up said {said.stderr.strip()!r}")

@@ -5,7 +5,8 @@
 It is not refused, and deletes the restored cluster's volume. CONTROL=1 does not restore the folder.
 """
 
-from toolslib import *
+from harness import CONTROL, own_network, verdict
+from regressions.operator.area import ROOT, Cluster, Solo, sh
 
 own_network()
 live, backup = Solo(), Cluster("backup")

@@ -5,7 +5,10 @@ host's abandoned copy replaces the restored ones. The volume is then half from t
 
 CONTROL=1 also wipes the added host's folder, which the manual does not ask for."""
 
-from toolslib import *
+import shutil
+
+from harness import CONTROL, PAGE, need, own_network, verdict
+from regressions.operator.area import Cluster, Hosts, sh, wait
 
 PAGES = 1024
 own_network()
@@ -37,7 +40,7 @@ for name in "ab":
 hosts.up("a", "c")
 hosts.up("b")
 volume = lambda: a.named("volumes", "data")
-need(until(lambda: volume()["state"] == "healthy" or "different ways" in volume()["cause"]), "it neither serves nor asks")
+need(wait(lambda: volume()["state"] == "healthy" or "different ways" in volume()["cause"]), "it neither serves nor asks")
 if volume()["state"] != "healthy":
     a("volume", "choose", "data", "b-r0-disk0")
 seen = a.reads("data", PAGES)

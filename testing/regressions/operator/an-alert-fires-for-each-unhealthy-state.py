@@ -6,12 +6,10 @@ import os
 import re
 import signal
 import subprocess
-import sys
 import urllib.request
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).parents[1] / "containers"))
-from containerlib import Bug, Rack, eventually, expect, main
+from harness import PagingRack, eventually, expect, main
 
 RULES = Path(__file__).resolve().parents[3] / "packaging/alerts.yml"
 
@@ -29,7 +27,7 @@ def scrape(url):
 
 def scene(rack):
     def must(*words):
-        done = rack.fw(*words)
+        done = rack.fw(*words, check=False)
         expect(f"{words} ({done.stderr})", done.returncode, 0)
         return done.stdout
 
@@ -42,7 +40,7 @@ def scene(rack):
             "eval_time": "10m",
             "exp_samples": firing,
         }
-        plan = Path(rack.folder, "plan.yml")
+        plan = Path(rack.root, "plan.yml")
         plan.write_text(
             json.dumps(
                 {
@@ -98,11 +96,8 @@ def scene(rack):
 
 
 def test():
-    with Rack() as rack:
-        try:
-            scene(rack)
-        except Bug as bug:
-            return True, str(bug)
+    with PagingRack() as rack:
+        scene(rack)
     return False, "each state had its alerts"
 
 

@@ -7,7 +7,13 @@ replica of three while it is down, and MODE=running does that while the other tw
 CONTROL=1 leaves out the going back, so that Tuesday's folder is an ordinary earlier one.
 """
 
-from oplib import *
+import os
+import shutil
+import subprocess
+import time
+
+from harness import CONTROL, need, verdict
+from regressions.operator.area import ROOT, Cluster
 
 c, mode = Cluster(), os.environ.get("MODE", "disk")
 
@@ -35,18 +41,18 @@ c("volume", "create", "w", "--size", "16MiB"), c.fill("w", "wednesday")
 part = "r0-disk1" if mode == "disk" else next(p["name"] for p in c.status()["parts"] if p["role"] == "follower")
 c.kill(part) if mode == "running" else c("down")
 copy(ROOT / "tuesday/parts" / part, c.dir / "parts" / part)
-print("up:", c.run("up", "--detach", "--wait", "15s").returncode)
+print("up:", c.attempt("up", "--detach", "--wait", "15s").returncode)
 time.sleep(4)
-print(c.run("status").stdout.split("\n")[0], *c.panics(), sep="\n")
+print(c.attempt("status").stdout.split("\n")[0], *c.panics(), sep="\n")
 if mode == "running":
-    c.show("controller", "list"), c.run("down"), c.run("up", "--detach", "--wait", "15s")
+    c.show("controller", "list"), c.attempt("down"), c.attempt("up", "--detach", "--wait", "15s")
 c.show("volume", "list")
 states = {it["name"]: it["state"] for it in c.status()["volumes"]}
 got = {
     name: c.reads(name) if states.get(name) in ("healthy", "degraded") else states.get(name, "forgotten")
     for name in "vw"
 }
-scrub = c.run("scrub", timeout=15)
+scrub = c.attempt("scrub", timeout=15)
 # A disk that cannot be told from the current one may make its volume unavailable. Two current replicas of three must win.
 wrong = any(it != {"wednesday": 256} and (mode != "disk" or isinstance(it, dict)) for it in got.values())
 verdict(wrong, f"both volumes were last flushed with wednesday, and read {got}; scrub exits with {scrub.returncode}")

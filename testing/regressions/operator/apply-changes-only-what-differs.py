@@ -3,11 +3,9 @@
 A mistake is shown at its line, and changes nothing."""
 
 import json
-import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).parents[1] / "containers"))
-from containerlib import Bug, Rack, expect, main
+from harness import PagingRack, expect, main
 
 SERVICE = """
 [service.{name}]
@@ -25,12 +23,12 @@ def text_of(size="64MiB", **versions):
 
 
 def scene(rack):
-    file, starts = Path(rack.folder, "web.toml"), Path(rack.folder, "starts")
+    file, starts = Path(rack.root, "web.toml"), Path(rack.root, "starts")
 
     def apply(text, *options, encoding="utf-8"):
         file.write_text(text, encoding=encoding)
         starts.write_text("")
-        done = rack.fw("apply", "--json", str(file), *options)
+        done = rack.fw("apply", "--json", str(file), *options, check=False)
         print(done.stderr, end="")
         said = json.loads(done.stdout)
         lines = [text.splitlines()[problem["line"] - 1] for problem in said.get("problems", [])]
@@ -38,7 +36,7 @@ def scene(rack):
         return done.returncode, lines + changes, starts.read_text().split()
 
     def running():
-        tasks = json.loads(rack.fw("status", "--json").stdout)["tasks"]
+        tasks = json.loads(rack.fw("status", "--json", check=False).stdout)["tasks"]
         return {it["name"]: (it["id"], it["local_limit_bytes"] >> 20) for it in tasks if it["state"] == "running"}
 
     first, changes = text_of(z=1, m=1, a=1), ["create data", "start z", "start m", "start a"]
@@ -47,7 +45,9 @@ def scene(rack):
     for encoding in "utf-8-sig", "utf-16":
         expect(f"as Windows saves {encoding}", apply(first.replace("\n", "\r\n"), encoding=encoding), (0, [], []))
 
-    rack.fw("run", "--tenant", "web", "--detach", "--name", "mine", "--local", "8MiB", "--", "sleep", "1000")
+    rack.fw(
+        "run", "--tenant", "web", "--detach", "--name", "mine", "--local", "8MiB", "--", "sleep", "1000", check=False
+    )
     before, second = running(), text_of(z=2, m=1, a=1)
     for mistake in (
         'fate = "unheard"',
@@ -74,11 +74,8 @@ def scene(rack):
 
 
 def test():
-    with Rack() as rack:
-        try:
-            scene(rack)
-        except Bug as bug:
-            return True, str(bug)
+    with PagingRack() as rack:
+        scene(rack)
     return False, "the rack matched each file"
 
 

@@ -7,7 +7,8 @@ the unmirrored region too, but nothing moves, and the mirrored region would not 
 With CONTROL=1 host b has room. Needs root.
 """
 
-from oplib import *
+from harness import CONTROL, need, own_network, verdict
+from regressions.operator.area import Hosts, wait
 
 own_network()
 shares = {"a": "switches = 2, processors = 1, memory = 3, storage = 2", "b": "memory = 1"}
@@ -18,5 +19,5 @@ need(c.healthy(60), "a healthy rack")
 c("region", "create", "filler", "--size", "16MiB" if CONTROL else "64MiB", "--fate", "unmirrored", "--on", "b-r0-mem0")
 c("region", "create", "mirrored", "--size", "16MiB")
 c.fill("mirrored", "kept")
-apart = until(lambda: not c.status()["racks"][0]["colocated_groups"], 10, 0.5)
+apart = wait(lambda: not c.status()["racks"][0]["colocated_groups"], 10, 0.5)
 verdict(not apart, "the copies are on two hosts" if apart else f"after 10 s: {c.named('regions', 'mirrored')['cause']}")

@@ -6,7 +6,8 @@ On b, `volume create scratch` succeeds, since it goes to rack 0. `volume delete 
 CONTROL=1 gives b a processor blade, so that the first command is refused.
 """
 
-from oplib import *
+from harness import CONTROL, own_network, verdict
+from regressions.operator.area import Cluster, Hosts
 
 own_network()
 hosts = Hosts({"a": "switches = 2, processors = 1, storage = 2"}, {"a": "ctl0"})

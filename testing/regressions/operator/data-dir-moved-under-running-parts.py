@@ -7,7 +7,8 @@ They go on writing to the unlinked files, so every later flush is lost at the ne
 CONTROL=1 runs `down` before the move. MODE=copy copies the folders in place of moving them.
 """
 
-from toolslib import *
+from harness import CONTROL, MODE, need, own_network, verdict
+from regressions.operator.area import ROOT, Solo, sh, tmpfs
 
 own_network()
 old, new = ROOT / "old-disk", tmpfs("new-disk")

@@ -5,9 +5,14 @@
 It must answer on another host within 5 s, with every row whose commit a client had heard of. CONTROL=1 kills nothing."""
 
 import glob
+import os
+import subprocess
 import threading
+import time
 
-from machines import *
+from harness import CONTROL, need, on_exit, verdict
+from regressions.operator.area import ROOT, wait
+from regressions.operator.machines import three_machines
 
 a, b, c = three_machines()
 a("tenant", "user", "default", "root")
@@ -34,7 +39,7 @@ a("run", "--local", "256MiB", *volume, "--", "sh", "-ec", setup)
 server = f"exec {POSTGRES} {TOOLS}/postgres -D db/pg -B 128MB -h '*' -k ''"
 service = "--detach", "--name", "db", "--fate", "database", "--on", "a-r0-proc0"
 a("run", *service, "--local", "32MiB", *volume, "--", "sh", "-c", server)
-need(until(lambda: ask("192.0.2.1", "select 1")), "the database did not start")
+need(wait(lambda: ask("192.0.2.1", "select 1")), "the database did not start")
 ask("192.0.2.1", "create table rows (id int primary key, body text)")
 # This table fills the buffers, so that most of them are remote.
 ask("192.0.2.1", "create table bulk (id int, body text); insert into bulk select n, repeat(md5(n::text), 30) from generate_series(1, 110000) n")
@@ -56,12 +61,12 @@ def write():
 
 
 threading.Thread(target=write, daemon=True).start()
-need(until(lambda: len(committed) > 300), "no rows were committed")
+need(wait(lambda: len(committed) > 300), "no rows were committed")
 began = time.monotonic()
 if not CONTROL:
     a.die()
 survivors = ["192.0.2.1"] if CONTROL else ["192.0.2.2", "192.0.2.3"]
-address = until(lambda: next((it for it in survivors if ask(it, "select 1")), None), 60, 0.05)
+address = wait(lambda: next((it for it in survivors if ask(it, "select 1")), None), 60, 0.05)
 seconds, promised = time.monotonic() - began, set(committed)
 if not address:
     verdict(True, f"the database did not come back: {b('status')} {b('logs', 'db')}")

@@ -7,7 +7,12 @@
 exit. With MODE=restart, `restart` stops it. CONTROL=1 lets it join first.
 """
 
-from toolslib import *
+import subprocess
+import sys
+from pathlib import Path
+
+from harness import CONTROL, MODE, need, on_exit, verdict
+from regressions.operator.area import Cluster, wait
 
 EXITING = """import ctypes, threading, time
 threading.Thread(target=time.sleep, args=[120]).start()
@@ -19,10 +24,10 @@ rack.kill("r0-disk0")
 if not CONTROL:
     slow = subprocess.Popen([sys.executable, "-c", EXITING])
     on_exit(slow.kill)
-    need(until(lambda: ") Z " in Path(f"/proc/{slow.pid}/stat").read_text()), "the first thread did not exit")
+    need(wait(lambda: ") Z " in Path(f"/proc/{slow.pid}/stat").read_text()), "the first thread did not exit")
     (rack.dir / "locks" / "r0-disk0").write_text(str(slow.pid))
 rack("start", "r0-disk0", *(["--wait", "30s"] if CONTROL else ["--no-wait"]))
-need(until(lambda: "r0-disk0" in rack.pids()), "the blade did not start")
+need(wait(lambda: "r0-disk0" in rack.pids()), "the blade did not start")
 done = rack.show(*(["restart", "--force", "r0-disk0"] if MODE == "restart" else ["down"]))
 is_blamed = "without a last sync" in done.stderr
 need(is_blamed or done.returncode == 0, "the command failed for another reason")

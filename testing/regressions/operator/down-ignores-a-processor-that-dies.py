@@ -8,7 +8,11 @@ With MODE=paused it is paused when `down` begins, for too short a time to be dec
 CONTROL=1 does not kill it.
 """
 
-from toolslib import *
+import signal
+import time
+
+from harness import CONTROL, MODE, need, own_mounts, verdict
+from regressions.operator.area import ROOT, Cluster, wait
 
 own_mounts()
 c, data = Cluster(), ROOT / "data"
@@ -18,16 +22,16 @@ if MODE == "paused":
     c("fate", "apply", ROOT / "fate.toml")
 c("volume", "create", "data", "--size", "64MiB")
 c("volume", "mount", "data", data, "--on", "r0-proc0")
-wait = f"until [ -e {ROOT}/go ]; do sleep 0.1; done"
-script = f"trap ': > {ROOT}/stopping; {wait}; exit 0' TERM; : > {ROOT}/ready; {wait}"
+await_go = f"until [ -e {ROOT}/go ]; do sleep 0.1; done"
+script = f"trap ': > {ROOT}/stopping; {await_go}; exit 0' TERM; : > {ROOT}/ready; {await_go}"
 c("run", "--detach", "--local", "16MiB", "--on", f"r0-proc{int(MODE == 'between')}", "--", "sh", "-c", script)
-need(until((ROOT / "ready").exists), "the program did not start")
+need(wait((ROOT / "ready").exists), "the program did not start")
 (data / "file").write_text("cached")
 
 if MODE == "paused":
-    c.signal("r0-proc0", signal.SIGSTOP)
+    c.signal(signal.SIGSTOP, "r0-proc0")
 down = c.spawn("down")
-need(until((ROOT / "stopping").exists), "the program got no SIGTERM")
+need(wait((ROOT / "stopping").exists), "the program got no SIGTERM")
 time.sleep(1)
 CONTROL or c.kill("r0-proc0")
 (ROOT / "go").touch()

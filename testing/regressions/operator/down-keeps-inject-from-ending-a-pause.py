@@ -6,7 +6,10 @@ Its mount must flush, and so waits for the pause to end. `inject` waits for `dow
 ends the pause. `down` kills the mount at its timeout, and what that had cached is lost. CONTROL=1 kills no blade.
 """
 
-from toolslib import *
+from pathlib import Path
+
+from harness import CONTROL, need, on_exit, own_mounts, verdict
+from regressions.operator.area import ROOT, Cluster, wait
 
 own_mounts()
 rack, data = Cluster(), ROOT / "data"
@@ -18,7 +21,7 @@ steps = ["0s pause r0-disk0,r0-disk1 for 4s"] + ["0s kill r0-mem2 for 2s"] * (no
 stat = Path(f"/proc/{rack.pids()['r0-disk1']}/stat")
 inject = rack.spawn("inject", ROOT / "faults.txt")
 on_exit(inject.kill)
-need(until(lambda: stat.read_text().split()[2] == "T", 10, 0.01), "inject paused nothing")
+need(wait(lambda: stat.read_text().split()[2] == "T", 10, 0.01), "inject paused nothing")
 down = rack.show("down", "--timeout", "15s")
 print(inject.communicate(timeout=30)[0])
 rack.up()

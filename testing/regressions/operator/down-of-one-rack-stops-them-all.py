@@ -6,7 +6,8 @@
 It holds if the command is refused, or leaves rack 0 alone. CONTROL=1 runs `restart --all --rack 1` instead.
 """
 
-from oplib import *
+from harness import CONTROL, verdict
+from regressions.operator.area import Cluster
 
 c = Cluster()
 c.up("--racks", 2, "--processors", 1, "--memory", 2, "--storage", 0, "--pipelines", 2)

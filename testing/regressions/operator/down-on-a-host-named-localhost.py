@@ -3,17 +3,16 @@
 """As admin-5, with a host that is named `localhost`. Its `down` skips the check of other hosts' tasks, succeeds, and takes
 the last switch from a mount that has cached writes. CONTROL=1 gives that host another name."""
 
-from toolslib import *
+
+from harness import CONTROL, SetUpFailed, need, own_mounts, own_network, verdict
+from regressions.operator.area import ROOT, Hosts
 
 own_mounts()
-if os.environ.get("FWOP_INSIDE") == "1":
-    shutil.rmtree(ROOT)
-    os.execvpe("unshare", ["unshare", "--net", sys.executable, *sys.argv], {**os.environ, "FWOP_INSIDE": "2"})
 own_network()
 name, data = "main" if CONTROL else "localhost", ROOT / "data"
 try:
     hosts = Hosts({name: "switches = 2, memory = 2, storage = 2", "worker": "processors = 1"}, {name: "ctl0"})
-except SetUp as error:
+except SetUpFailed as error:
     need("localhost" in str(error), error)
     verdict(False, "the name is refused")
 hosts.up()

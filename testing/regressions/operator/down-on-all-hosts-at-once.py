@@ -7,12 +7,11 @@ two seconds to save, then has no switch. A `down` that fails is repeated, and af
 CONTROL=1 runs the same commands one after another.
 """
 
-from toolslib import *
+
+from harness import CONTROL, need, own_mounts, own_network, verdict
+from regressions.operator.area import ROOT, Hosts, wait
 
 own_mounts()
-if os.environ.get("FWOP_INSIDE") == "1":
-    shutil.rmtree(ROOT)
-    os.execvpe("unshare", ["unshare", "--net", sys.executable, *sys.argv], {**os.environ, "FWOP_INSIDE": "2"})
 own_network()
 share = "processors = 1, memory = 1, storage = 1"
 hosts = Hosts(
@@ -25,7 +24,7 @@ c("volume", "create", "data", "--size", "64MiB"), c("volume", "mount", "data", d
 save = f"sleep 2; echo saved > {data}/saved && sync {data}/saved; exit"
 script = f"trap '{save}' TERM; : > {data}/ready; sleep 1000 & wait"
 c("run", "--detach", "--local", "16MiB", "--on", "c-r0-proc0", "--", "sh", "-c", script)
-need(until((data / "ready").exists), "the program did not start")
+need(wait((data / "ready").exists), "the program did not start")
 (data / "cached").write_text("written before the first down")
 
 downs = {}

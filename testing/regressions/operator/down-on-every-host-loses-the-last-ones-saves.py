@@ -7,12 +7,11 @@ A `down` that fails is repeated at the end, and after `up` the volume must have 
 CONTROL=1 begins with the host that has the tasks.
 """
 
-from toolslib import *
+
+from harness import CONTROL, need, own_mounts, own_network, verdict
+from regressions.operator.area import ROOT, Hosts, wait
 
 own_mounts()
-if os.environ.get("FWOP_INSIDE") == "1":
-    shutil.rmtree(ROOT)
-    os.execvpe("unshare", ["unshare", "--net", sys.executable, *sys.argv], {**os.environ, "FWOP_INSIDE": "2"})
 own_network()
 share = "processors = 1, memory = 1, storage = 1"
 hosts = Hosts(
@@ -24,7 +23,7 @@ need(c.healthy(), "the rack is not healthy")
 c("volume", "create", "data", "--size", "64MiB"), c("volume", "mount", "data", data)
 script = f"trap 'echo saved > {data}/saved && sync {data}/saved; exit' TERM; : > {data}/ready; sleep 1000 & wait"
 c("run", "--detach", "--local", "16MiB", "--on", "c-r0-proc0", "--", "sh", "-c", script)
-need(until((data / "ready").exists), "the program did not start")
+need(wait((data / "ready").exists), "the program did not start")
 (data / "cached").write_text("written before the first down")
 
 refused = [h for h in ("cab" if CONTROL else "abc") if hosts[h].show("down", "--timeout", "20s").returncode != 0]

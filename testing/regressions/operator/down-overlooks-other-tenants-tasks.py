@@ -4,7 +4,10 @@
 
 CONTROL=1 leaves the variable out."""
 
-from toolslib import *
+import os
+
+from harness import CONTROL, own_network, verdict
+from regressions.operator.area import ROOT, Hosts
 
 own_network()
 hosts = Hosts({"a": "switches = 2, processors = 1, memory = 2", "b": "processors = 1"}, {"a": "ctl0"})

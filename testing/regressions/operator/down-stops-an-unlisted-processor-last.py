@@ -2,10 +2,11 @@
 # id: tools-11
 """A count of processors is lowered in the topology. `up` accepts that and leaves the part running. `down` then stops it after the switches.
 
-A program on it that saves to a volume at SIGTERM cannot, and is killed. Uses operator/oplib.py. CONTROL=1 keeps the count.
+A program on it that saves to a volume at SIGTERM cannot, and is killed. CONTROL=1 keeps the count.
 """
 
-from toolslib import *
+from harness import CONTROL, own_network, verdict
+from regressions.operator.area import ROOT, Solo, page
 
 own_network()
 c, share = Solo(), "switches = 2, memory = 2, storage = 2, processors = "

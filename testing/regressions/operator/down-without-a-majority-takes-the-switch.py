@@ -7,12 +7,12 @@ What the mount had cached is then lost. `down` must refuse until it has run on c
 With MODE=none every replica has crashed. CONTROL=1 kills none.
 """
 
-from toolslib import *
+import os
+
+from harness import CONTROL, MODE, need, own_mounts, own_network, verdict
+from regressions.operator.area import ROOT, Hosts
 
 own_mounts()
-if os.environ.get("FWOP_INSIDE") == "1":
-    shutil.rmtree(ROOT)
-    os.execvpe("unshare", ["unshare", "--net", sys.executable, *sys.argv], {**os.environ, "FWOP_INSIDE": "2"})
 own_network()
 share = "memory = 1, storage = 1"
 hosts = Hosts(

@@ -7,7 +7,11 @@ topology is restored from a backup, and then a blade dies.
 The command keeps running, and shows nothing of what follows. CONTROL=1 starts it after the restart or the restore.
 """
 
-from toolslib import *
+import shutil
+import subprocess
+
+from harness import CONTROL, MODE, need, on_exit, own_network, verdict
+from regressions.operator.area import ROOT, Solo, sh, wait
 
 own_network()
 rack, shown = Solo(), ROOT / "shown"
@@ -19,7 +23,7 @@ def follow(*argv):
     with open(shown, "w") as out:
         child = subprocess.Popen(rack.argv(*argv, "--follow"), stdout=out, stderr=subprocess.STDOUT)
     on_exit(child.kill)
-    need(until(shown.read_text), "it shows nothing")
+    need(wait(shown.read_text), "it shows nothing")
     return child
 
 
@@ -41,6 +45,6 @@ else:
     rack("restart", "--end-tasks", "a-r0-proc0")
     child, wanted = child or follow("logs", "web"), "afterwards"
     (ROOT / "word").write_text("afterwards\n")
-    need(until(lambda: wanted in rack.run("logs", "web").stdout), "the service did not start again")
-is_fine = until(lambda: wanted in shown.read_text() or child.poll() is not None, 10)
+    need(wait(lambda: wanted in rack.attempt("logs", "web").stdout), "the service did not start again")
+is_fine = wait(lambda: wanted in shown.read_text() or child.poll() is not None, 10)
 verdict(not is_fine, f"the last that it showed is {shown.read_text().splitlines()[-1]!r}")

@@ -9,7 +9,14 @@ of a program under `run`. With MODE=wiped both lost replicas start with empty fo
 CONTROL=1 leaves the drain out. It holds if the pages are right, or there are errors, or the program is ended with a cause.
 """
 
-from oplib import *
+import os
+import shutil
+import subprocess
+import time
+
+import nbd
+from harness import CONTROL, PAGE, need, verdict
+from regressions.operator.area import ROOT, Cluster, tag_of, wait
 
 c, mode = Cluster(), os.environ.get("MODE", "volume")
 c.up("--processors", 1, "--memory", 4, "--storage", 4, "--pipelines", 2)
@@ -43,13 +50,13 @@ int main(int argc, char **argv) {
         ROOT / "hold",
         ROOT / "go",
     )
-    need(until(lambda: "filled" in c("logs", "p")), "the program to fill its memory")
+    need(wait(lambda: "filled" in c("logs", "p")), "the program to fill its memory")
 else:
     (
         c("region" if mode == "region" else "volume", "create", "a", "--size", "16MiB", "--on", ",".join(blades)),
         c.fill("a", "flushed"),
     )
-    handle, task = c.export("a")
+    handle, task = c.open("a")
 time.sleep(2)
 c.kill("ctl2"), time.sleep(1)
 for blade in [] if CONTROL else blades:
@@ -68,7 +75,7 @@ print(c("status").split("\n")[0])
 scrub = c.show("scrub")
 if mode == "program":
     (ROOT / "go").touch()
-    until(lambda: c.named("tasks", "p")["state"] != "running", 40)
+    wait(lambda: c.named("tasks", "p")["state"] != "running", 40)
     task, said = c.named("tasks", "p"), c("logs", "p").split("\n")[-1]
     crashed = "killed by signal" in (task["cause"] or "")
     verdict(

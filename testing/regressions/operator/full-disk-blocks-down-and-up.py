@@ -4,10 +4,13 @@
 """The cluster's folder is on a full XFS, and `data_dir` is on another disk with room. `down` fails and stops nothing.
 
 MODE=service: SIGTERM to `up --respawn`, as from `systemctl stop`, ends it and leaves every part to systemd's SIGKILL.
-MODE=up: `up` starts nothing. Uses operator/oplib.py. CONTROL=1 leaves room.
+MODE=up: `up` starts nothing. CONTROL=1 leaves room.
 """
 
-from toolslib import *
+import os
+
+from harness import CONTROL, MODE, need, on_exit, own_network, verdict
+from regressions.operator.area import ROOT, Solo, sh, wait
 
 own_network()
 sh("truncate", "-s", "300M", ROOT / "image"), sh("mkfs.xfs", "-q", ROOT / "image"), (ROOT / "var").mkdir()
@@ -17,7 +20,7 @@ c.describe(ROOT / "data")
 if MODE == "service":
     service = c.spawn("up", "--respawn", *c.up_argv[2:])
     on_exit(service.kill)
-    need(until(lambda: (c.dir / "locks/.service").exists()), "the service did not start")
+    need(wait(lambda: (c.dir / "locks/.service").exists()), "the service did not start")
 else:
     c(*c.up_argv)
 c("volume", "create", "v", "--size", "1MiB"), c.fill("v", "mine")

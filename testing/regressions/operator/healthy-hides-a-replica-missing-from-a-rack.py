@@ -3,10 +3,15 @@
 """One host's folder is restored from a backup made before rack 1 was added. Its replica is then not in rack 1's group.
 
 `status` says `healthy` for both racks, and `what-if` of another host shows no outage. That host's loss then stops rack 1.
-Uses operator/oplib.py. CONTROL=1 restores a backup made after the rack was added.
+CONTROL=1 restores a backup made after the rack was added.
 """
 
-from toolslib import *
+import json
+import shutil
+import time
+
+from harness import CONTROL, own_network, verdict
+from regressions.operator.area import ROOT, Hosts, sh
 
 own_network()
 hosts = Hosts(

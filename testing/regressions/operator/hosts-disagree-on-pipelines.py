@@ -7,8 +7,10 @@ them, and reads fail. CONTROL=1 gives every host the same file. It holds if that
 """
 
 import threading
+import time
 
-from oplib import *
+from harness import CONTROL, need, own_network, verdict
+from regressions.operator.area import Hosts, wait
 
 own_network()
 hosts = Hosts(
@@ -44,7 +46,7 @@ a.show("volume", "list")
 after = where()
 got = dict.fromkeys(names, "no answer in 40 s")
 readers = [threading.Thread(target=lambda name=name: got.update({name: a.reads(name)}), daemon=True) for name in names]
-[it.start() for it in readers], until(lambda: not any(it.is_alive() for it in readers), 40)
+[it.start() for it in readers], wait(lambda: not any(it.is_alive() for it in readers), 40)
 got = dict(got)
 changed = {name: after.get(name) for name in names if after.get(name) != before[name]}
 verdict(

@@ -4,8 +4,12 @@
 stopped. The script holds the folder's lock until the `start` waits for it, and pauses that. CONTROL=1 does not pause it."""
 
 import fcntl
+import os
+import signal
+from pathlib import Path
 
-from toolslib import *
+from harness import CONTROL, need, on_exit, verdict
+from regressions.operator.area import ROOT, Cluster, wait
 
 c, blade = Cluster(), "r0-mem1"
 
@@ -26,10 +30,10 @@ with open(c.dir / "locks/.launcher", "w") as lock:
     fcntl.flock(lock, fcntl.LOCK_EX)
     inject = c.spawn("inject", ROOT / "faults.txt")
     on_exit(inject.kill)
-    pid = need(until(starter), "`inject` did not try to start the blade")
+    pid = need(wait(starter), "`inject` did not try to start the blade")
     if not CONTROL:
         os.kill(pid, signal.SIGSTOP)
-        need(until(lambda: "\nState:\tT" in Path(f"/proc/{pid}/status").read_text()), "`start` did not pause")
+        need(wait(lambda: "\nState:\tT" in Path(f"/proc/{pid}/status").read_text()), "`start` did not pause")
 if CONTROL:
     inject.wait(60)
 c("down")

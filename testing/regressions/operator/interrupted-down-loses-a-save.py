@@ -5,7 +5,12 @@
 The program's synced file lands in the folder beneath, and a second `down` reports success. CONTROL=1 leaves Ctrl-C out.
 """
 
-from oplib import *
+import os
+import signal
+import time
+
+from harness import CONTROL, need, verdict
+from regressions.operator.area import ROOT, Cluster, wait
 
 c, place = Cluster(), ROOT / "mnt"
 c.up("--processors", 2, "--memory", 2, "--storage", 2, "--pipelines", 2)
@@ -26,7 +31,7 @@ c(
     "-c",
     f"trap '{save}' TERM; ls {place}; while :; do sleep 0.1; done",
 )
-need(until(lambda: "lost+found" in c("logs", "db")), "the program to start")
+need(wait(lambda: "lost+found" in c("logs", "db")), "the program to start")
 first = c.spawn("down")
 time.sleep(1)
 if not CONTROL:

@@ -6,7 +6,10 @@ The new rack has no quotas and the built-in specification, and neither command s
 A replica is paused for a moment, so that the first `up` is still waiting. CONTROL=1 sends no Ctrl-C.
 """
 
-from toolslib import *
+import signal
+
+from harness import CONTROL, need, verdict
+from regressions.operator.area import ROOT, Cluster, wait
 
 c = Cluster()
 c.up("--processors", 1, "--memory", 2, "--storage", 2, "--pipelines", 2)
@@ -14,13 +17,13 @@ c.up("--processors", 1, "--memory", 2, "--storage", 2, "--pipelines", 2)
 c("fate", "apply", ROOT / "spec.toml")
 c("tenant", "set", "al", "--storage", "10MiB")
 
-c.signal("ctl2", signal.SIGSTOP)
+c.signal(signal.SIGSTOP, "ctl2")
 first = c.spawn("up", "--detach", "--racks", 2)
-need(until(lambda: "r1-proc0" in c.pids(), 30, 0.01), "the new rack did not start")
+need(wait(lambda: "r1-proc0" in c.pids(), 30, 0.01), "the new rack did not start")
 if not CONTROL:
     first.send_signal(signal.SIGINT)
     first.wait(30)
-c.signal("ctl2", signal.SIGCONT)
+c.signal(signal.SIGCONT, "ctl2")
 said = first.communicate(timeout=100)[0]
 second = c.show("up", "--detach", "--racks", 2)
 need(second.returncode == 0, "the second up failed")

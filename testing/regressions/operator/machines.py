@@ -5,7 +5,8 @@ import signal
 import subprocess
 from pathlib import Path
 
-from toolslib import *
+from harness import CONTROL, need, on_exit, own_network
+from regressions.operator.area import ROOT, Cluster, sh, wait
 
 SPEC = '[class.database]\nrestart = true\nfails_on = "error"\n'
 
@@ -18,8 +19,8 @@ class Machine(Cluster):
         # The shell reaps the host's orphans.
         self.holder = subprocess.Popen(["unshare", *namespaces, "sh", "-c", "sleep 600; :"])
         children = Path(f"/proc/{self.holder.pid}/task/{self.holder.pid}/children")
-        self.init = int(need(until(children.read_text, step=0.01), "the host's first process"))
-        need(until(lambda: Path(f"/proc/{self.init}/comm").read_text() == "sh\n", step=0.01), "the host's shell")
+        self.init = int(need(wait(children.read_text, step=0.01), "the host's first process"))
+        need(wait(lambda: Path(f"/proc/{self.init}/comm").read_text() == "sh\n", step=0.01), "the host's shell")
         self.prefix = ["nsenter", "-t", str(self.init), "--net", "--mount", "--pid", f"--wdns={ROOT}"]
         sh("ip", "link", "add", self.link, "type", "veth", "peer", "name", "eth0", "netns", self.init)
         sh("ip", "link", "set", self.link, "master", "br0", "up")
@@ -27,7 +28,7 @@ class Machine(Cluster):
         on_exit(self.die)
 
     def sh(self, script):
-        return sh(*self.prefix, "sh", "-ec", script)
+        return sh(*self.prefix, "sh", "-ec", script).stdout
 
     def die(self):
         """The host falls silent first, so that no peer hears a connection end."""

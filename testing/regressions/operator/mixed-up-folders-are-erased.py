@@ -9,7 +9,12 @@ for one start. Putting the newer logs back does not help. MODE=force shows it wi
 replica that missed the move; the logs that it set aside are then put back.
 """
 
-from oplib import *
+import os
+import shutil
+import time
+
+from harness import CONTROL, need, verdict
+from regressions.operator.area import ROOT, Cluster, wait
 
 c = Cluster()
 c.up("--processors", 1, "--memory", 2, "--storage", 4, "--pipelines", 2)
@@ -33,7 +38,7 @@ if os.environ.get("MODE") == "force":
     c("down"), shutil.rmtree(parts / "ctl2")
     for name in ("ctl0", "ctl1"):
         shutil.rmtree(parts / name), (ROOT / name).rename(parts / name)
-    c.up(), until(lambda: c.named("volumes", "a")["state"] == "healthy", 15), c.show("volume", "list")
+    c.up(), wait(lambda: c.named("volumes", "a")["state"] == "healthy", 15), c.show("volume", "list")
     got = c.reads("a") if c.named("volumes", "a")["state"] != "unavailable" else "unavailable"
     verdict(got != {"A": 256}, f"with the whole log back, the volume that was flushed before any of this is {got}")
 c("down")
@@ -59,7 +64,7 @@ if not CONTROL:
     c("down")
 swap()
 c.up()
-until(lambda: all(v["state"] == "healthy" for v in c.status()["volumes"]), 15)
+wait(lambda: all(v["state"] == "healthy" for v in c.status()["volumes"]), 15)
 c.show("volume", "list")
 got = [c.reads(name) if c.named("volumes", name)["state"] != "unavailable" else "unavailable" for name in "ab"]
 verdict(

@@ -2,10 +2,13 @@
 # id: tools-21
 """A mount with `restart = true` and an absolute path is made from a temporary folder, as by an installer. After `down` and `up` it cannot start.
 
-Uses operator/oplib.py. CONTROL=1 keeps the folder.
+CONTROL=1 keeps the folder.
 """
 
-from toolslib import *
+import os
+
+from harness import CONTROL, own_mounts, verdict
+from regressions.operator.area import ROOT, Cluster, wait
 
 own_mounts()
 c = Cluster()
@@ -15,5 +18,5 @@ c("fate", "apply", ROOT / "spec.toml"), c("volume", "create", "v", "--size", "64
 c("volume", "mount", "v", ROOT / "data", "--fate", "service", "--name", "m", cwd=ROOT / "setup")
 CONTROL or (ROOT / "setup").rmdir()
 c("down"), c.up()
-back = until(lambda: os.path.ismount(ROOT / "data"), 8)
+back = wait(lambda: os.path.ismount(ROOT / "data"), 8)
 verdict(not back, "the mount is back" if back else c("logs", "m").splitlines()[-1])

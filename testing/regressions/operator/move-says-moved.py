@@ -7,7 +7,11 @@ The volume has one copy. MODE=mirrored gives it two, and both blades crash. MODE
 region of one copy. CONTROL=1 leaves the crash out.
 """
 
-from oplib import *
+import os
+import time
+
+from harness import CONTROL, need, verdict
+from regressions.operator.area import ROOT, Cluster, wait
 
 c, mirrored = Cluster(), os.environ.get("MODE") == "mirrored"
 c.up("--processors", 1, "--memory", 2, "--storage", 3, "--pipelines", 2)
@@ -28,7 +32,7 @@ holders = ["r0-disk0", "r0-disk1"][: 2 if mirrored else 1]
 c("volume", "create", "v", "--size", "16MiB", "--fate", "slow", "--on", ",".join(holders))
 c.fill("v", "flushed", 4096)
 move = c.spawn("volume", "move", "v", "--from", "r0-disk0", "--to", "r0-disk2")
-need(until(lambda: c.named("volumes", "v")["extents"][0]["rebuilding_on"], 5), "the move to begin")
+need(wait(lambda: c.named("volumes", "v")["extents"][0]["rebuilding_on"], 5), "the move to begin")
 if not CONTROL:
     c.kill(*holders)
 said = move.communicate(timeout=100)[0].strip()

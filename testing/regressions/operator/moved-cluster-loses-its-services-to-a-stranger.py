@@ -6,7 +6,10 @@ The moved one then takes itself for a copy: `up` removes its services for good, 
 CONTROL=1 makes no new cluster.
 """
 
-from toolslib import *
+import shutil
+
+from harness import CONTROL, need, verdict
+from regressions.operator.area import ROOT, Cluster, sh, wait
 
 shape = ("--processors", 1, "--memory", 2, "--storage", 0, "--pipelines", 1)
 first, moved = Cluster("first"), Cluster("moved")
@@ -20,7 +23,7 @@ sh("cp", "-a", first.dir, moved.dir)
 shutil.rmtree(first.dir)
 if not CONTROL:
     first.up(*shape), first("down")
-said = moved.run("up", "--detach")
+said = moved.attempt("up", "--detach")
 need(said.returncode == 0, f"up failed: {said.stderr}")
-runs = until(lambda: any(it["name"] == "web" and it["state"] == "running" for it in moved.status()["tasks"]), 10)
+runs = wait(lambda: any(it["name"] == "web" and it["state"] == "running" for it in moved.status()["tasks"]), 10)
 verdict(not runs, f"the service {'runs' if runs else 'is gone'}; up said {said.stderr.strip()!r}")

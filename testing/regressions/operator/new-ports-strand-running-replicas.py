@@ -5,7 +5,8 @@
 CONTROL=1 runs `down` first.
 """
 
-from toolslib import *
+from harness import CONTROL, need, own_network, verdict
+from regressions.operator.area import Solo
 
 own_network()
 c = Solo()

@@ -2,10 +2,11 @@
 # id: tools-10
 """A replica's host gets a new address. After `up` on every host, its restarted replica never rejoins, and the others refuse to restart.
 
-Uses operator/oplib.py. CONTROL=1 keeps the address.
+CONTROL=1 keeps the address.
 """
 
-from toolslib import *
+from harness import CONTROL, own_network, verdict
+from regressions.operator.area import Hosts
 
 own_network()
 hosts = Hosts(

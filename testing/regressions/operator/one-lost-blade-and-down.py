@@ -3,10 +3,13 @@
 """One of two storage blades is lost for good and declared dead. An idle volume is only `degraded`, until a plain `down` and `up`.
 
 Then it is unavailable, though that copy was shut down cleanly, so choosing it must bring it back.
-A volume that was used after the death is spared. Uses operator/oplib.py. CONTROL=1 leaves `down` and `up` out.
+A volume that was used after the death is spared. CONTROL=1 leaves `down` and `up` out.
 """
 
-from toolslib import *
+import time
+
+from harness import CONTROL, need, own_network, verdict
+from regressions.operator.area import Hosts, wait
 
 own_network()
 hosts = Hosts({"a": "switches = 2, processors = 1, storage = 1", "b": "storage = 1"}, {"a": "ctl0"})
@@ -18,7 +21,7 @@ time.sleep(7)
 need(a.named("volumes", "v")["state"] == "degraded", "the volume is not degraded")
 if not CONTROL:
     a("down"), hosts.up("a")
-    if not until(lambda: a.named("volumes", "v")["state"] != "unavailable", 8):
+    if not wait(lambda: a.named("volumes", "v")["state"] != "unavailable", 8):
         a.show("volume", "choose", "v", "a-r0-disk0", timeout=8)
 volume = a.named("volumes", "v")
 verdict(

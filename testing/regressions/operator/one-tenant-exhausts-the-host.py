@@ -11,7 +11,13 @@ or in written pages of a private file mapping. The bystander's regions are then 
 blade first.
 """
 
-from toolslib import *
+import os
+import subprocess
+import sys
+
+import nbd
+from harness import CONTROL, MODE, need, on_exit, verdict
+from regressions.operator.area import ROOT, Cluster, memory_cgroup, wait
 
 GROW = "import os\nkept = []\nwhile len(kept) < 4096: kept.append(os.urandom(1 << 20))"
 LOCAL = MODE in ("local", "locked", "file")
@@ -54,19 +60,19 @@ need(steady.stdout.readline() == "ready\n", "the bystander did not start")
 problems = []
 if LOCAL:
     c("region", "create", "large", "--size", "1GiB", *quiet)
-    handle, chunk = c.export("large", *quiet)[0], os.urandom(4 << 20)
+    handle, chunk = c.open("large", *quiet)[0], os.urandom(4 << 20)
     for n in range(128):
         handle.pwrite(chunk, n * len(chunk))
 if MODE == "region" and not CONTROL:
     c("region", "create", "vast", "--size", "1TB")
-    handle, chunk = c.export("vast")[0], os.urandom(4 << 20)
+    handle, chunk = c.open("vast")[0], os.urandom(4 << 20)
     try:
         for n in range(1024):
             handle.pwrite(chunk, n * len(chunk))
         problems.append("the grower was never refused")
     except nbd.Error as error:
         problems += [f"the grower got {error}"] if error.errno != "ENOSPC" else []
-    if not until(lambda: "short of memory" in c.run("status").stdout.partition("\n")[0], 5):
+    if not wait(lambda: "short of memory" in c.attempt("status").stdout.partition("\n")[0], 5):
         problems.append("`status` does not say that memory is short")
 elif not CONTROL:
     run = ("run", "--local", "4GiB" if MODE == "local" else "32MiB", "--tenant", "greedy")
@@ -79,7 +85,7 @@ if steady.communicate("check\ncheck\n", timeout=100)[0] != "right\nright\n":
 if c.pids().items() >= pids.items():
     problems += [f"region {it} has {seen}" for it in "ab" if (seen := c.reads(it, 4096, *quiet)) != {it: 4096}]
     c.fill("a", "more", 4096 + 256, True, *quiet)
-    problems += ["the copies differ"] if c.run("scrub").returncode else []
+    problems += ["the copies differ"] if c.attempt("scrub").returncode else []
 else:
     problems.append(f"{sorted(pids.keys() - c.pids().keys())} were killed")
 verdict(problems, "; ".join(problems) or "only the growers were refused")

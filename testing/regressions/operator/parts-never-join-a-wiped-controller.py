@@ -7,14 +7,19 @@ since the disks may only be unmounted. `status` must say so, and both of its rem
 CONTROL=1 keeps the logs.
 """
 
-from oplib import *
+import json
+import os
+import shutil
+
+from harness import CONTROL, need, verdict
+from regressions.operator.area import ROOT, Cluster, wait
 
 c, REPLICAS = Cluster(), ["ctl0", "ctl1", "ctl2"]
 
 
 def absent():
     """The cause for each part that is not live, or None if `status` has no answer."""
-    done = c.run("status", "--json", timeout=10)
+    done = c.attempt("status", "--json", timeout=10)
     if done.stdout:
         return {part["name"]: part["cause"] or "" for part in json.loads(done.stdout)["parts"] if part["state"] != "live"}
 
@@ -26,10 +31,10 @@ for name in [] if CONTROL else REPLICAS:
     (c.dir / "parts" / name).rename(ROOT / name)
 c("start", *REPLICAS, "--no-wait")
 is_explained = lambda causes: causes is not None and all("put the replicas' folders back" in it for it in causes.values())
-if not until(lambda: is_explained(absent()), 15):
+if not wait(lambda: is_explained(absent()), 15):
     verdict(True, f"15 s after the controller started: {absent()}")
 if os.environ.get("MODE") != "back":
-    c.run("down"), c.up()
+    c.attempt("down"), c.up()
     verdict(absent() != {}, f"after `down` and `up`, the parts that are not live are {absent()}")
 c.kill(*REPLICAS)
 for name in [] if CONTROL else REPLICAS:

@@ -5,12 +5,15 @@ that replica is back, or the next command may find no controller at all.
 
 The replicas are slow to start: a preloaded library delays `listen` by half a second.
 A race: it tries until a command has refused in that way, or 15 times.
-Uses operator/oplib.py. CONTROL=1 goes host by host.
+CONTROL=1 goes host by host.
 """
 
+import json
+import os
 from concurrent.futures import ThreadPoolExecutor
 
-from toolslib import *
+from harness import CONTROL, need, own_network, verdict
+from regressions.operator.area import ROOT, Hosts, sh
 
 own_network()
 share = "switches = 1, storage = 1"
@@ -28,9 +31,9 @@ slow = {**os.environ, "LD_PRELOAD": str(ROOT / "slow.so")}
 def replace(host):
     """Returns None unless the command refused after the stop. Then it returns why the replica does not answer, or ""."""
     name = hosts.replicas[host]
-    if "keeps its log" not in hosts[host].run("controller", "replace", name, env=slow).stderr:
+    if "keeps its log" not in hosts[host].attempt("controller", "replace", name, env=slow).stderr:
         return None
-    status = hosts[host].run("status", "--json")
+    status = hosts[host].attempt("status", "--json")
     if status.returncode:
         return status.stderr.strip()
     state = next(it["state"] for it in json.loads(status.stdout)["parts"] if it["name"] == name)

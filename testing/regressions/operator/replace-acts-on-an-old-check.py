@@ -6,7 +6,10 @@ A `restart` of a processor holds that lock while a slow task stops. Meanwhile ea
 without --force. CONTROL=1 leaves the slow restart out.
 """
 
-from oplib import *
+import time
+
+from harness import CONTROL, verdict
+from regressions.operator.area import Cluster
 
 c = Cluster()
 c.up("--processors", 2, "--memory", 2, "--storage", 2, "--pipelines", 2)

@@ -2,13 +2,16 @@
 # id: tools-13
 """Four controller replicas, of which one is dead. `controller replace` of the leader is not refused, and the majority never comes back.
 
-Uses operator/oplib.py. CONTROL=1 has five replicas.
+CONTROL=1 has five replicas.
 """
 
-from toolslib import *
+import time
+
+from harness import CONTROL, verdict
+from regressions.operator.area import Cluster
 
 c = Cluster()
-if c.run(
+if c.attempt(
     "up",
     "--detach",
     "--processors",

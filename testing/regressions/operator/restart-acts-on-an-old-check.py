@@ -7,13 +7,17 @@ A `restart` of a processor holds that lock while a slow task stops. Meanwhile `r
 `restart r0-mem1` (MODE=two, the default) or r0-mem1 crashes (MODE=crash). CONTROL=1 leaves the slow restart out.
 """
 
-from oplib import *
+import os
+import time
+
+from harness import CONTROL, PAGE, need, verdict
+from regressions.operator.area import Cluster, page, tag_of
 
 crash = os.environ.get("MODE") == "crash"
 c = Cluster()
 c.up("--processors", 2, "--memory", 2, "--storage", 0, "--pipelines", 2)
 c("region", "create", "r", "--size", "64MiB")
-handle, task = c.export("r", "--on", "r0-proc1")
+handle, task = c.open("r", "--on", "r0-proc1")
 handle.pwrite(b"".join(page("kept", n) for n in range(4096)), 0)
 c(
     "run",

@@ -3,7 +3,8 @@
 """As upkeep-8, but with `--all`. It must restart the user's processor blade before the mount's. It takes them by name, and
 so refuses the mount's after it has restarted every other kind of part. CONTROL=1 makes the task the mount's tenant's."""
 
-from toolslib import *
+from harness import CONTROL, need, verdict
+from regressions.operator.area import ROOT, Cluster
 
 c, data = Cluster(), ROOT / "data"
 c.up("--processors", 2, "--memory", 2, "--storage", 2, "--pipelines", 1)

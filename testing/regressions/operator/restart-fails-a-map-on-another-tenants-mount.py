@@ -6,7 +6,10 @@ refuse, and `what-if` does not list the task.
 
 The task is another tenant's, or with MODE=independent has that class. CONTROL=1 leaves out both."""
 
-from toolslib import *
+import json
+
+from harness import CONTROL, MODE, verdict
+from regressions.operator.area import ROOT, Cluster, wait
 
 c, data = Cluster(), ROOT / "data"
 c.up("--processors", 2, "--memory", 2, "--storage", 2, "--pipelines", 1)
@@ -21,5 +24,5 @@ c("run", "--detach", *task, "--", "sleep", 999)
 listed = json.loads(c("what-if", "r0-proc0", "--json"))["tasks"]
 if c.show("restart", "--end-tasks", "r0-proc0").returncode:
     verdict(False, "`restart` refused")
-failed = until(lambda: c.named("tasks", "user")["state"] != "running", 5)
+failed = wait(lambda: c.named("tasks", "user")["state"] != "running", 5)
 verdict(failed, f"`what-if` listed {listed}, and the task's cause is: {c.named('tasks', 'user')['cause']}")

@@ -7,7 +7,10 @@ processor too and does not start again. `restart` exits with 0.
 It holds if the restart is refused, or costs neither. CONTROL=1 puts the service on r0-proc0, where it ends cleanly.
 """
 
-from toolslib import *
+import json
+
+from harness import CONTROL, need, own_mounts, verdict
+from regressions.operator.area import ROOT, Cluster, wait
 
 own_mounts()
 c, data, board = Cluster(), ROOT / "data", ROOT / "board"
@@ -22,11 +25,11 @@ c(*run, "--name", "job", "--on", "r0-proc1", "--", "sleep", 1000)
 where = ["--on", "r0-proc0" if CONTROL else "r0-proc1", "--map", f"board:{board}"]
 script = f"echo x > {board}; : > {data}/ready; exec sleep 1000"
 c(*run, "--name", "db", "--fate", "service", *where, "--", "sh", "-c", script)
-need(until((data / "ready").exists), "the service did not start")
-need(until(lambda: "db" in json.loads(c("what-if", "r0-proc0", "--json"))["tasks"]), "the service uses no mount")
+need(wait((data / "ready").exists), "the service did not start")
+need(wait(lambda: "db" in json.loads(c("what-if", "r0-proc0", "--json"))["tasks"]), "the service uses no mount")
 
 done = c.show("restart", "--end-tasks", "r0-proc0")
-until(lambda: c.named("tasks", "job")["state"] != "running", 2)
+wait(lambda: c.named("tasks", "job")["state"] != "running", 2)
 job, region = c.named("tasks", "job"), c.named("regions", "board")
 verdict(
     (job["state"], region["state"]) != ("running", "healthy"),

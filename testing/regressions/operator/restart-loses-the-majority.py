@@ -5,7 +5,11 @@
 The cut is a second old, so that replica still has its vote. CONTROL=1 leaves the restart out.
 """
 
-from oplib import *
+import subprocess
+import time
+
+from harness import CONTROL, need, on_exit, verdict
+from regressions.operator.area import Cluster, wait
 
 c = Cluster()
 c.up("--processors", 1, "--memory", 2, "--storage", 0, "--pipelines", 2)
@@ -14,7 +18,7 @@ cut, other = [p["name"] for p in c.status()["parts"] if p["role"] == "follower"]
 inject = subprocess.Popen(c.argv("inject", "-"), stdin=subprocess.PIPE, stdout=subprocess.DEVNULL)
 inject.stdin.write(f"0s cut {cut} for 40s\n".encode()), inject.stdin.close()
 on_exit(inject.terminate)
-print(need(until(lambda: c.named("parts", cut)["cause"], 3), "status to show the cut"))
+print(need(wait(lambda: c.named("parts", cut)["cause"], 3), "status to show the cut"))
 restart = None if CONTROL else c.spawn("restart", other)
 time.sleep(10)
 done = c.show("region", "create", "r", "--size", "1MiB")

@@ -7,7 +7,11 @@ CONTROL=1 leaves the restart out. MODE=scrub flips a different page on each blad
 nothing more, and then kills both blades and starts them: the repairs were never stored, and a page is lost.
 """
 
-from oplib import *
+import os
+import time
+
+from harness import CONTROL, need, verdict
+from regressions.operator.area import Cluster, page
 
 c, scrub = Cluster(), os.environ.get("MODE") == "scrub"
 c.up("--processors", 1, "--memory", 2, "--storage", 2, "--pipelines", 2)

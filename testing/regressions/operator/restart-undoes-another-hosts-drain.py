@@ -3,7 +3,8 @@
 # expected to fail: the controller cannot tell another host's drain from the one that `restart` has given
 """As ops-13, but `drain` runs on another host than `restart`. CONTROL=1 drains afterwards."""
 
-from toolslib import *
+from harness import CONTROL, need, own_network, verdict
+from regressions.operator.area import ROOT, Hosts, wait
 
 own_network()
 hosts = Hosts({"a": "switches = 2, processors = 2, memory = 2", "b": "memory = 1"}, {"a": "ctl0"})
@@ -13,9 +14,9 @@ started, stopping, go = ROOT / "started", ROOT / "stopping", ROOT / "go"
 need(a.healthy(), "the rack did not serve")
 program = f"trap 'touch {stopping}' TERM; touch {started}; until [ -e {go} ]; do sleep 0.1; done"
 a("run", "--detach", "--local", "16MiB", "--on", part, "--", "sh", "-c", program)
-need(until(started.exists), "the task did not start")
+need(wait(started.exists), "the task did not start")
 restart = a.spawn("restart", "--end-tasks", part, "--timeout", "1m")
-need(until(stopping.exists), "the task was not told to stop")
+need(wait(stopping.exists), "the task was not told to stop")
 if not CONTROL:
     b("drain", part)
 go.touch()

@@ -8,7 +8,12 @@ CONTROL=1 restarts a third processor. MODE=service makes the mount a service: th
 does not refuse.
 """
 
-from oplib import *
+import os
+import sys
+import time
+
+from harness import CONTROL, need, verdict
+from regressions.operator.area import ROOT, Cluster, wait
 
 c, place = Cluster(), ROOT / "mnt"
 c.up("--processors", 3, "--memory", 2, "--storage", 2, "--pipelines", 2)
@@ -37,13 +42,13 @@ for n in itertools.count():
     print('synced f%d' % n), time.sleep(0.1)
 """,
 )
-need(until(lambda: "synced f5" in c("logs", "writer")), "the writer to start")
+need(wait(lambda: "synced f5" in c("logs", "writer")), "the writer to start")
 c.show("what-if", "r0-proc0")
 done = c.show("restart", "--end-tasks", "r0-proc2" if CONTROL else "r0-proc0")
 time.sleep(2)
 writer = c.named("tasks", "writer")
 print("writer:", writer["state"], writer["exit_status"], writer["cause"])
-c.run("stop", "writer"), c.run("stop", "mount")
+c.attempt("stop", "writer"), c.attempt("stop", "mount")
 synced = {line.split()[1] for line in c("logs", "writer").splitlines() if line.startswith("synced")}
 c("volume", "mount", "v", place, "--name", "again")
 missing = synced - set(os.listdir(place))

@@ -3,11 +3,14 @@
 # variants: MODE=one
 """The replicas' folders are missing for two starts, so an empty cluster forms. Then two of the three real logs are put back.
 
-The empty cluster's log wins and overwrites both. Uses operator/oplib.py. CONTROL=1 also removes the third replica's new log.
+The empty cluster's log wins and overwrites both. CONTROL=1 also removes the third replica's new log.
 MODE=one puts only one log back ("restoring a log brings them back", docs/controller.md).
 """
 
-from toolslib import *
+import shutil
+
+from harness import CONTROL, MODE, verdict
+from regressions.operator.area import ROOT, Cluster
 
 c = Cluster()
 c.up("--processors", 1, "--memory", 2, "--storage", 2, "--pipelines", 2)
@@ -16,7 +19,7 @@ folders = [c.dir / "parts" / f"ctl{n}" for n in range(3)]
 for folder in folders:
     folder.rename(ROOT / folder.name)
 for _ in range(2):
-    c.run("up", "--detach", "--wait", "10s"), c("down")
+    c.attempt("up", "--detach", "--wait", "10s"), c("down")
 back = folders[: 1 if MODE == "one" else 2]
 for folder in folders if CONTROL else back:
     shutil.rmtree(folder, ignore_errors=True)

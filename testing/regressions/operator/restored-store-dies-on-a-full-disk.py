@@ -2,12 +2,15 @@
 # id: tools-19
 """A storage blade's files are restored from a `cp -a` copy, which makes holes of pages that hold zeros, as a database's new log does.
 
-Later other files fill its disk. Overwriting pages that hold data must still work, but the blade exits. Uses operator/oplib.py. CONTROL=1 keeps the original files.
+Later other files fill its disk. Overwriting pages that hold data must still work, but the blade exits. CONTROL=1 keeps the original files.
 """
 
+import subprocess
 import threading
+import time
 
-from toolslib import *
+from harness import CONTROL, PAGE, need, own_mounts, verdict
+from regressions.operator.area import ROOT, Cluster, page, sh, wait
 
 own_mounts()
 c = Cluster()
@@ -20,7 +23,7 @@ disk = c.dir / "parts/r0-disk0"
 )
 c.up()
 c("volume", "create", "v", "--size", "16MiB", "--fate", "unmirrored"), c.fill("v", "a", 4096)
-handle = c.export("v")[0]
+handle = c.open("v")[0]
 handle.pwrite(bytes(4096 * PAGE), 0), handle.flush(), c("down")
 if not CONTROL:
     (
@@ -36,7 +39,7 @@ subprocess.run(
     capture_output=True,
     check=False,
 )
-handle, done = c.export("v")[0], []
+handle, done = c.open("v")[0], []
 
 
 def overwrite():
@@ -47,6 +50,6 @@ def overwrite():
 threading.excepthook = lambda _: None
 thread = threading.Thread(target=overwrite, daemon=True)
 thread.start()
-until(lambda: not thread.is_alive() or "r0-disk0" not in c.pids(), 50)
+wait(lambda: not thread.is_alive() or "r0-disk0" not in c.pids(), 50)
 time.sleep(0.5)
 verdict("r0-disk0" not in c.pids(), f"after {len(done)} overwrites: {c('events').splitlines()[-1]}")

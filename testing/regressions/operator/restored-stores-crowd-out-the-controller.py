@@ -6,13 +6,16 @@ At `up` the storage blades allocate those holes until the disk is full. The cont
 exit, so the volume cannot even be read. CONTROL=1 restores it on a larger disk.
 """
 
-from toolslib import *
+import shutil
+
+from harness import CONTROL, need, own_mounts, verdict
+from regressions.operator.area import ROOT, Cluster, sh
 
 own_mounts()
 original = Cluster("original")
 original.up("--processors", 1, "--memory", 2, "--storage", 2, "--pipelines", 2)
 original("volume", "create", "v", "--size", "128MiB")
-handle, task = original.export("v")
+handle, task = original.open("v")
 for n in range(128):
     handle.pwrite(bytes(1 << 20), n << 20)
 handle.shutdown()
@@ -30,7 +33,9 @@ if not CONTROL:
     sh("fallocate", "-l", shutil.disk_usage(disk).free - (60 << 20), disk / "other")
 
 started = restored.show("up", "--detach", "--wait", "15s").returncode == 0
-made = started and all(restored.run("region", "create", f"r{n}", "--size", "1MiB").returncode == 0 for n in range(100))
+made = started and all(
+    restored.attempt("region", "create", f"r{n}", "--size", "1MiB").returncode == 0 for n in range(100)
+)
 stopped = sorted({"ctl0", "ctl1", "ctl2"} - set(restored.pids()))
 free = shutil.disk_usage(disk).free >> 10
 need(made or stopped, "the cluster fails for another reason")

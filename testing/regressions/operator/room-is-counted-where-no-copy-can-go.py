@@ -7,7 +7,8 @@ never ends, under `healthy`. So `restart` and `remove` of that blade fail after 
 The rack has one smaller blade, or with MODE=three equal ones and a volume with three copies. With MODE=death the blade
 dies, and the room that was to be kept for its rebuild is not there. CONTROL=1 makes the first volume smaller."""
 
-from toolslib import *
+from harness import CONTROL, MODE, need, verdict
+from regressions.operator.area import ROOT, Cluster, wait
 
 c = Cluster()
 c.up("--processors", 1, "--memory", 0, "--storage", 4 if MODE == "three" else 2, "--blade-size", "1GiB")
@@ -24,9 +25,9 @@ for n, (mib, fate, blades) in enumerate(volumes):
         verdict(False, "the rack refused a volume")
 if MODE == "death":
     c.kill("r0-disk0")
-    need(until(lambda: c.named("parts", "r0-disk0")["state"] == "dead"), "the blade is not dead")
+    need(wait(lambda: c.named("parts", "r0-disk0")["state"] == "dead"), "the blade is not dead")
     # A volume waits five seconds for its blade to return.
-    need(until(lambda: " rebuilding " in c("events")), "no rebuild began")
+    need(wait(lambda: " rebuilding " in c("events")), "no rebuild began")
 elif c.show("drain", "r0-disk0", "--no-wait").returncode:
     verdict(False, "the drain was refused")
 
@@ -39,5 +40,5 @@ def held():
     return c.named("parts", "r0-disk0")["placed_bytes"] >> 20
 
 
-need(until(lambda: not held() or (is_idle() and not until(lambda: not is_idle(), 3)), 60), "the rebuilds do not end")
+need(wait(lambda: not held() or (is_idle() and not wait(lambda: not is_idle(), 3)), 60), "the rebuilds do not end")
 verdict(held() > 0, f"{held()} MiB stay on the blade; {c('status').splitlines()[0]}")

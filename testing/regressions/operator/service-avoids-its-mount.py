@@ -3,7 +3,11 @@
 
 CONTROL=1 gives the tenant no user on those."""
 
-from machines import *
+import os
+
+from harness import need, verdict
+from regressions.operator.area import ROOT, wait
+from regressions.operator.machines import three_machines
 
 a, b, c = three_machines()
 a("volume", "create", "data", "--size", "64MiB")
@@ -11,5 +15,5 @@ a("volume", "mount", "data", ROOT / "mnt", "--name", "mount", "--fate", "databas
 a("run", "--detach", "--on", "a-r0-proc1", "--local", "8MiB", "--", "sleep", 100)
 script = f"echo > {ROOT}/mnt/saved; echo > {ROOT}/started; exec sleep 100"
 a("run", "--detach", "--name", "db", "--fate", "database", "--local", "8MiB", "--", "sh", "-c", script)
-need(until((ROOT / "started").exists), "the service did not start")
+need(wait((ROOT / "started").exists), "the service did not start")
 verdict(os.listdir(ROOT / "mnt"), f"it runs on {a.running('db')['processor']}, and the bare folder has {os.listdir(ROOT / 'mnt')}")

@@ -3,10 +3,14 @@
 """Two racks on one host. A volume of rack 1 is mounted, and a service of rack 0 keeps its files there. Both have `restart = true`.
 
 After `down` and `up` the service does not wait for the mount, and writes to the folder beneath, which the mount then hides.
-Uses operator/oplib.py. CONTROL=1 runs the service in rack 1.
+CONTROL=1 runs the service in rack 1.
 """
 
-from toolslib import *
+import os
+import time
+
+from harness import CONTROL, need, own_mounts, verdict
+from regressions.operator.area import ROOT, Cluster, wait
 
 own_mounts()
 c = Cluster()
@@ -22,7 +26,7 @@ c("run", "--detach", "--local", "16MiB", "--fate", "service", "--rack", 1 if CON
 lines = lambda path: len(path.read_text().splitlines()) if path.exists() else 0
 for cycle in range(1, 9):
     need(
-        until(lambda cycle=cycle: lines(ROOT / "confirmed") >= cycle and os.path.ismount(data)) and c.healthy(),
+        wait(lambda cycle=cycle: lines(ROOT / "confirmed") >= cycle and os.path.ismount(data)) and c.healthy(),
         "the service did not start",
     )
     if lines(data / "log") < cycle:

@@ -4,16 +4,20 @@
 
 The service starts on the bare folder: it finds none of its data, and its synced writes never reach the volume.
 MODE=upgrade: the service comes from 6ad22e0, and starts at `up`.
-Uses operator/oplib.py. CONTROL=1 mounts the volume on its usual folder.
+CONTROL=1 mounts the volume on its usual folder.
 """
 
-from toolslib import *
+import os
+import time
+
+from harness import CONTROL, FATEWIRE, MODE, need, own_mounts, verdict
+from regressions.operator.area import ROOT, Cluster, wait
 
 own_mounts()
 c = Cluster(
     binary=need(os.environ.get("FATEWIRE_6AD22E0"), "FATEWIRE_6AD22E0 is not set")
     if MODE == "upgrade" and not CONTROL
-    else NEW
+    else FATEWIRE
 )
 c.up("--processors", 1, "--memory", 2, "--storage", 2, "--pipelines", 2)
 (ROOT / "spec.toml").write_text("version = 1\n[class.service]\nrestart = true\n")
@@ -34,10 +38,10 @@ c(
     "-c",
     f"echo start >> {data}/log; sync {data}/log; exec sleep 1000",
 )
-need(until(lambda: (data / "log").exists()), "the service did not start")
+need(wait(lambda: (data / "log").exists()), "the service did not start")
 time.sleep(0.5)
 c("down")
-c.binary = NEW
+c.binary = FATEWIRE
 c.up()
 time.sleep(1)
 print(

@@ -5,9 +5,14 @@
 STATUS sets the program's exit status after an error (default 0; with 1 it held). CONTROL=1 kills the program and not the mount.
 """
 
-from oplib import *
+import os
+import signal
+import sys
 
-c, place, status = Cluster(), ROOT / "mnt", int(os.environ.get("STATUS", 0))
+from harness import CONTROL, need, verdict
+from regressions.operator.area import ROOT, Cluster, wait
+
+c, place, status = Cluster(), ROOT / "mnt", int(os.environ.get("STATUS", "0"))
 c.up("--processors", 2, "--memory", 2, "--storage", 2, "--pipelines", 2)
 (ROOT / "spec.toml").write_text("version = 1\n[class.service]\nrestart = true\n")
 c("fate", "apply", ROOT / "spec.toml"), c("volume", "create", "v", "--size", "64MiB")
@@ -38,9 +43,9 @@ for attempt in range(20):
         "-c",
         program,
     )
-    need(until(lambda name=name: "open" in c("logs", name)), "the program to start")
+    need(wait(lambda name=name: "open" in c("logs", name)), "the program to start")
     os.kill(c.named("tasks", name if CONTROL else "mount")["pid"], signal.SIGKILL)
-    if not until(lambda name=name: c("logs", name).count("open") > 1, 10):
+    if not wait(lambda name=name: c("logs", name).count("open") > 1, 10):
         task = c.named("tasks", name)
         verdict(
             True,

@@ -3,7 +3,11 @@
 new link, so thousands of programs feed the overload, and use up the machine's threads. CONTROL=1 adds no delay.
 """
 
-from toolslib import *
+import os
+import time
+
+from harness import CONTROL, need, verdict
+from regressions.operator.area import Cluster, sh, wait
 
 c = Cluster()
 c.up("--processors", 1, "--memory", 4, "--storage", 0, "--pipelines", 1)
@@ -11,8 +15,8 @@ CONTROL or c("fabric", "--latency", "300ms")
 program = ["dd", "if=/dev/urandom", "of=/dev/null", "bs=48M", "count=1", "iflag=fullblock"]
 run = c.spawn("run", "--local", "8MiB", "--", *program)
 count = lambda: [len(os.listdir(f"/proc/{run.pid}/{kind}")) for kind in ("task", "fd")]
-evicts = lambda: "reclaimer" in sh("sh", "-c", f"cat /proc/{run.pid}/task/*/comm; true")
-need(CONTROL or until(evicts, step=0.001), "the program evicts nothing")
+evicts = lambda: "reclaimer" in sh("sh", "-c", f"cat /proc/{run.pid}/task/*/comm; true").stdout
+need(CONTROL or wait(evicts, step=0.001), "the program evicts nothing")
 first = most = count()
 for _ in range(100):
     most = list(map(max, most, count()))

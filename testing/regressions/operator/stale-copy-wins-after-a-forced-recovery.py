@@ -10,7 +10,13 @@ With LATE=1 the blades with the current copies start later than the others.
 CONTROL=1 leaves that replica running, so the recovery forgets nothing.
 """
 
-from oplib import *
+import json
+import os
+import shutil
+import time
+
+from harness import CONTROL, need, verdict
+from regressions.operator.area import Cluster, wait
 
 c = Cluster()
 c.up("--processors", 1, "--memory", 2, "--storage", 4, "--pipelines", 2)
@@ -28,11 +34,11 @@ def has_applied_everything():
     return len({rack["applied"] for replica in replicas for rack in replica["racks"]}) == 1
 
 
-need(until(has_applied_everything), "a replica lags")
+need(wait(has_applied_everything), "a replica lags")
 if not CONTROL:
     c.kill("ctl2")
 c.kill("r0-disk0")
-need(until(lambda: is_whole_without("r0-disk0")), "the volume was not rebuilt")
+need(wait(lambda: is_whole_without("r0-disk0")), "the volume was not rebuilt")
 c.fill("v", "new")
 c("drain", "r0-disk1")
 time.sleep(3)  # The drained blade frees its copy.

@@ -6,16 +6,19 @@ running. The blade then exits, and stays down.
 CONTROL=1 waits for the blade to exit first.
 """
 
-from oplib import *
+import signal
+
+from harness import CONTROL, need, on_exit, verdict
+from regressions.operator.area import ROOT, Cluster, wait
 
 c, ready = Cluster(), ROOT / "ready"
 c.up("--processors", 1, "--memory", 2, "--storage", 2, "--pipelines", 2)
 program = f"trap 'sleep 8; exit 0' TERM; touch {ready}; while :; do sleep 0.1; done"
 task = c.spawn("run", "--local", "16MiB", "--", "sh", "-c", program)
 on_exit(task.kill)
-need(until(ready.exists, 60), "a running program")
-c.signal("r0-proc0", signal.SIGTERM)
+need(wait(ready.exists, 60), "a running program")
+c.signal(signal.SIGTERM, "r0-proc0")
 if CONTROL:
-    until(lambda: "r0-proc0" not in c.pids())
+    wait(lambda: "r0-proc0" not in c.pids())
 done = c.show("start", "r0-proc0")
 verdict("already running" in done.stderr, f"`start` gave {done.returncode}: {(done.stdout + done.stderr).strip()}")

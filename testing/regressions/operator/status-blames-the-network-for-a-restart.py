@@ -5,7 +5,10 @@
 CONTROL=1 kills nothing.
 """
 
-from toolslib import *
+import time
+
+from harness import CONTROL, need, verdict
+from regressions.operator.area import Cluster, wait
 
 c = Cluster()
 c.up("--processors", 1, "--memory", 0, "--storage", 0, "--pipelines", 1)
@@ -16,7 +19,7 @@ for _ in range(5):
         c.kill(name)
         time.sleep(1)
         c("start", "--no-wait", name)
-    cause = until(lambda name=name: "so the network" in (it := c.named("parts", name)["cause"] or "") and it, 1, 0.01)
+    cause = wait(lambda name=name: "so the network" in (it := c.named("parts", name)["cause"] or "") and it, 1, 0.01)
     if cause:
         verdict(True, f"{name}: {cause}")
 verdict(False, "the network was never blamed")

@@ -6,8 +6,10 @@ The command that it names must bring the volume back. CONTROL=1 leaves `down` an
 """
 
 import re
+import time
 
-from toolslib import *
+from harness import CONTROL, need, own_network, verdict
+from regressions.operator.area import Hosts, wait
 
 own_network()
 hosts = Hosts({"a": "switches = 2, processors = 1, storage = 1", "b": "storage = 1"}, {"a": "ctl0"})
@@ -16,11 +18,11 @@ a = hosts["a"]
 a("volume", "create", "v", "--size", "1MiB"), a.fill("v", "mine")
 time.sleep(1)
 hosts["b"].kill_all()
-need(until(lambda: a.named("parts", "b-r0-disk0")["state"] == "dead"), "the blade was not declared dead")
+need(wait(lambda: a.named("parts", "b-r0-disk0")["state"] == "dead"), "the blade was not declared dead")
 if not CONTROL:
     a("down"), hosts.up("a")
     need(a.named("volumes", "v")["state"] == "unavailable", "the volume does not wait")
-    advice = until(lambda: re.search("`fatewire (volume choose v) BLADE`", a("status")), 5)
+    advice = wait(lambda: re.search("`fatewire (volume choose v) BLADE`", a("status")), 5)
     if not advice:
         verdict(True, f"status says only: {a.named('volumes', 'v')['cause']}")
     a(*advice[1].split(), "a-r0-disk0")

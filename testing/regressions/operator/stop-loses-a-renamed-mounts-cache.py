@@ -6,9 +6,11 @@
 CONTROL=1 leaves the rename out. MODE=down uses `down` in place of `stop`.
 """
 
+import os
 from pathlib import Path
 
-from oplib import *
+from harness import CONTROL, verdict
+from regressions.operator.area import ROOT, Cluster
 
 c, top = Cluster(), ROOT / "app"
 c.up("--processors", 1, "--memory", 2, "--storage", 2, "--pipelines", 2)

@@ -7,7 +7,11 @@ It exits with 0, the other tenant's service is stopped for good, and the caller'
 that has already ended in its place. CONTROL=1 gives the other task another name.
 """
 
-from oplib import *
+import os
+import time
+
+from harness import CONTROL, need, verdict
+from regressions.operator.area import ROOT, Cluster, wait
 
 c, ended = Cluster(), os.environ.get("MODE") == "ended"
 c.up("--processors", 1, "--memory", 2, "--storage", 0, "--pipelines", 2)
@@ -27,7 +31,7 @@ c(
     "-c",
     "sleep 0.1; kill -9 $$",
 )
-need(until(lambda: "in 3.2s" in c("events")), "the service to back off")
+need(wait(lambda: "in 3.2s" in c("events")), "the service to back off")
 other = ["--local", "16MiB", "--name", "other" if CONTROL else "web", "--fate", "service", "--tenant", "alice"]
 c("run", *other, "--", "true") if ended else c("run", "--detach", *other, "--", "sleep", "1000")
 done = c.show("stop", "web")

@@ -6,18 +6,21 @@
 With MODE=respawn, `up` is also the one to start that blade. CONTROL=1 sends the signal after the restart.
 """
 
-from toolslib import *
+import time
+
+from harness import CONTROL, MODE, need, verdict
+from regressions.operator.area import ROOT, Cluster, wait
 
 c = Cluster()
 up = c.spawn("up", "--processors", 1, "--memory", 2, "--storage", 0, "--pipelines", 2, *["--respawn"] * bool(MODE))
 need(c.healthy(), "the rack did not start")
-wait = f"until [ -e {ROOT}/go ]; do sleep 0.1; done"
-script = f"trap ': > {ROOT}/stopping; {wait}; exit 0' TERM; : > {ROOT}/ready; {wait}"
+await_go = f"until [ -e {ROOT}/go ]; do sleep 0.1; done"
+script = f"trap ': > {ROOT}/stopping; {await_go}; exit 0' TERM; : > {ROOT}/ready; {await_go}"
 c("run", "--detach", "--local", "16MiB", "--", "sh", "-c", script)
-need(until((ROOT / "ready").exists), "the program did not start")
+need(wait((ROOT / "ready").exists), "the program did not start")
 
 restart = c.spawn("restart", "--end-tasks", "r0-proc0")
-need(until((ROOT / "stopping").exists), "the program got no SIGTERM")
+need(wait((ROOT / "stopping").exists), "the program got no SIGTERM")
 CONTROL or up.terminate()
 time.sleep(1)
 (ROOT / "go").touch()

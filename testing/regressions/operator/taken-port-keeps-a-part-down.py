@@ -6,10 +6,13 @@
 With CONTROL=1 that program listens on another port. Needs root.
 """
 
+import os
 import re
 import socket
+import subprocess
 
-from oplib import *
+from harness import CONTROL, need, own_network, verdict
+from regressions.operator.area import Hosts, wait
 
 NOBODY, BLADE = 65534, "a-r0-mem0"
 own_network()
@@ -33,8 +36,8 @@ def listen():
         os.seteuid(0)
 
 
-taken = int(need(until(port), "the blade's port")[1])
+taken = int(need(wait(port), "the blade's port")[1])
 c.kill(BLADE)
-listener = until(listen, 5)
+listener = wait(listen, 5)
 done = c.show("start", BLADE, "--wait", "15s")
 verdict(done.returncode != 0, f"`start` gave {done.returncode}: {(done.stdout + done.stderr).strip()}")

@@ -7,7 +7,12 @@ The replicas must wait, and the current log must survive. Then the right folders
 wrong ones are set aside. CONTROL=1 leaves out the going back, so that Tuesday's folders are ordinary earlier ones.
 """
 
-from oplib import *
+import os
+import shutil
+import subprocess
+
+from harness import CONTROL, need, verdict
+from regressions.operator.area import ROOT, Cluster, wait
 
 c, WRONG = Cluster(), ["ctl0", "ctl1"]
 
@@ -31,15 +36,15 @@ CONTROL or copy(ROOT / "monday", c.dir)
 c.up(), need(c.healthy(), "a healthy rack")
 c("volume", "create", "w", "--size", "16MiB"), c.fill("w", "wednesday")
 c("down"), copy(c.dir, ROOT / "wednesday"), restore("tuesday")
-c.run("start", "ctl0", "ctl1", "ctl2", "--no-wait")
-said = lambda: c.run("controller", "list").stdout
-need(until(lambda: " leader " in said() or "gone different ways" in said(), 20), "a leader or a refusal")
+c.attempt("start", "ctl0", "ctl1", "ctl2", "--no-wait")
+said = lambda: c.attempt("controller", "list").stdout
+need(wait(lambda: " leader " in said() or "gone different ways" in said(), 20), "a leader or a refusal")
 if " leader " not in said():
     if os.environ.get("THEN") == "replace":
         for name in WRONG:
             c.show("controller", "replace", name, "--force")
     else:
         c("down"), restore("wednesday")
-c.run("up", "--detach", "--wait", "15s")
+c.attempt("up", "--detach", "--wait", "15s")
 got = c.reads("w") if any(it["name"] == "w" for it in c.status()["volumes"]) else "forgotten"
 verdict(got != {"wednesday": 256}, f"the flushed volume is {got}")

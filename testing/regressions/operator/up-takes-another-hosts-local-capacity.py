@@ -4,7 +4,8 @@
 
 CONTROL=1 gives `up` the topology again."""
 
-from toolslib import *
+from harness import CONTROL, need, own_network, verdict
+from regressions.operator.area import ROOT, Hosts, wait
 
 own_network()
 share = "switches = 1, processors = 1, memory = 1"
@@ -18,7 +19,7 @@ b, starts = hosts["b"], ROOT / "starts"
 (ROOT / "spec.toml").write_text("version = 1\n[class.service]\nrestart = true\n")
 b("fate", "apply", ROOT / "spec.toml")
 b("run", "--detach", "--local", "256MiB", "--fate", "service", "--", "sh", "-c", f"echo >> {starts}; exec sleep 999")
-need(until(lambda: starts.exists() and starts.read_text()), "the service did not start")
+need(wait(lambda: starts.exists() and starts.read_text()), "the service did not start")
 
 
 def capacity():
@@ -32,5 +33,5 @@ if CONTROL:
 else:
     b.up()
 after = capacity()
-is_back = until(lambda: starts.read_text() != "\n", 30 if after == before else 2)
+is_back = wait(lambda: starts.read_text() != "\n", 30 if after == before else 2)
 verdict(after != before or not is_back, f"the capacity went from {before} to {after}; the service is back: {is_back}")

@@ -6,9 +6,14 @@ with another copy of the binary, while a client writes.
 The masters come back empty before Redis can fail over, and their replicas copy them. CONTROL=1 leaves the restarts out.
 """
 
+import os
+import random
+import shutil
+import subprocess
 import threading
 
-from toolslib import *
+from harness import CONTROL, FATEWIRE, need, on_exit, own_network, verdict
+from regressions.operator.area import ROOT, Cluster, sh, wait
 
 KEYS, HOSTS = 24_000, "abc"
 own_network()
@@ -54,20 +59,20 @@ for address, port in masters + replicas:
     place = ("--name", folder.name, "--fate", "service", "--on", f"{host}-r0-proc0", "--local", "8MiB")
     options = ("--port", port, "--dir", folder, "--save", "", "--protected-mode", "no", "--cluster-enabled", "yes")
     hosts[host]("run", "--detach", *place, "--", "redis-server", *options)
-    need(until(lambda node=(address, port): "PONG" in redis(node, "ping")), "a server did not start")
+    need(wait(lambda node=(address, port): "PONG" in redis(node, "ping")), "a server did not start")
 sh("redis-cli", "--cluster", "create", *(f"{address}:{port}" for address, port in masters), "--cluster-yes")
 for master, replica in zip(masters, replicas):
     redis(replica, "cluster", "meet", *master)
     follow = ("cluster", "replicate", redis(master, "cluster", "myid").strip())
-    need(until(lambda node=replica, follow=follow: "OK" in redis(node, *follow)), "a replica has no master")
-need(until(lambda: all("link_status:up" in redis(it, "info", "replication") for it in replicas), 60), "no replication")
+    need(wait(lambda node=replica, follow=follow: "OK" in redis(node, *follow)), "a replica has no master")
+need(wait(lambda: all("link_status:up" in redis(it, "info", "replication") for it in replicas), 60), "no replication")
 need(
-    until(lambda: all("cluster_state:ok" in redis(it, "cluster", "info") for it in masters)), "the cache does not serve"
+    wait(lambda: all("cluster_state:ok" in redis(it, "cluster", "info") for it in masters)), "the cache does not serve"
 )
 # A tag keeps neighbouring keys on one server, which saves redirections.
 key = "{{{}}}{}".format
 redis(masters[0], commands="".join(f"set {key(n // 100, n)} {value(n)}\n" for n in range(KEYS)))
-need(until(lambda: sum(int(redis(it, "dbsize")) for it in replicas) == KEYS, 60), "the replicas lack keys")
+need(wait(lambda: sum(int(redis(it, "dbsize")) for it in replicas) == KEYS, 60), "the replicas lack keys")
 before = a.status()["tasks"]
 print("local shares:", [round(it["local_bytes"] / (it["local_bytes"] + it["remote_bytes"]), 2) for it in before])
 need(all(it["remote_bytes"] >= 2 * it["local_bytes"] for it in before), "too little is remote")
@@ -83,7 +88,7 @@ def keep_writing():
 
 writer = threading.Thread(target=keep_writing, daemon=True)
 writer.start()
-release, problems = shutil.copy(shutil.which(NEW), ROOT / "next"), []
+release, problems = shutil.copy(shutil.which(FATEWIRE), ROOT / "next"), []
 for host, it in hosts.items():
     it.binary = str(release)
     if not CONTROL and it.show("restart", "--all", timeout=200).returncode == 0:

@@ -4,7 +4,10 @@
 
 With MODE=tenant it is another tenant's, and its `--map` file lies on the mount. CONTROL=1 has one rack and one tenant."""
 
-from toolslib import *
+import json
+
+from harness import CONTROL, MODE, need, own_mounts, verdict
+from regressions.operator.area import ROOT, Cluster, wait
 
 own_mounts()
 c, data = Cluster(), ROOT / "data"
@@ -17,7 +20,7 @@ c("region", "create", "board", "--size", "1MiB", *where)
 task = "run", "--detach", "--local", "16MiB", "--on", processor, "--group", "pair", *where
 c(*task, "--name", "mate", "--", "sleep", 999)
 c(*task, "--name", "user", *(["--map", f"board:{data}/board"] if MODE else []), "--", "sh", "-c", f"echo > {data}/file; exec sleep 999")
-need(until((data / "file").exists), "the program did not start")
+need(wait((data / "file").exists), "the program did not start")
 listed = json.loads(c("what-if", "r0-proc0", "--json"))["tasks"]
 restart = c.show("restart", "--end-tasks", "r0-proc0")
 verdict(not {"user", "mate"} <= set(listed) or restart.returncode == 0, f"`what-if` listed {listed}, and `restart` gave {restart.returncode}")

@@ -7,7 +7,10 @@ has all its copies there. `volume list` and `fabric` leave the rack out too, whi
 CONTROL=1 runs `up` on that host too.
 """
 
-from toolslib import *
+import json
+
+from harness import CONTROL, need, own_network, verdict
+from regressions.operator.area import Cluster, Hosts, wait
 
 own_network()
 hosts = Hosts({"a": "switches = 2, memory = 2", "b": "processors = 1"}, {"a": "ctl0"})
@@ -19,17 +22,17 @@ with open(hosts.file, "a") as file:
     file.write("racks.1 = { switches = 2, processors = 1, memory = 2, storage = 2 }\n")
 a("credentials", "--topology", hosts.file)
 hosts.up("a", "c", *(["b"] if CONTROL else []))
-need(until(lambda: c.run("region", "create", "r", "--size", "1MiB", "--rack", 1).returncode == 0), "no region")
+need(wait(lambda: c.attempt("region", "create", "r", "--size", "1MiB", "--rack", 1).returncode == 0), "no region")
 c("volume", "create", "v", "--size", "1MiB", "--rack", 1)
-need(until(lambda: '"r"' in a.run("what-if", "c", "--json").stdout), "host a does not see the cost")
+need(wait(lambda: '"r"' in a.attempt("what-if", "c", "--json").stdout), "host a does not see the cost")
 
 wrong = []
-forecast = b.run("what-if", "c", "--json")
+forecast = b.attempt("what-if", "c", "--json")
 if forecast.returncode == 0 and "r" not in json.loads(forecast.stdout)["regions"]:
     wrong.append("what-if says that no region would break")
-listing = b.run("volume", "list", "--json")
+listing = b.attempt("volume", "list", "--json")
 if listing.returncode == 0 and not json.loads(listing.stdout):
     wrong.append("volume list is empty")
-if b.run("fabric", "--latency", "1ms").returncode == 0 and "rack 1: latency 1ms" not in a("fabric"):
+if b.attempt("fabric", "--latency", "1ms").returncode == 0 and "rack 1: latency 1ms" not in a("fabric"):
     wrong.append("fabric skipped rack 1")
 verdict(wrong, "; ".join(wrong) or "host b's commands cover the new rack")

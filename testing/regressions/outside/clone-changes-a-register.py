@@ -3,8 +3,11 @@
 # both ways: it tests the pager
 """`clone` with CLONE_UNTRACED returns with a changed rdi. With CONTROL=1 the flag is left out."""
 
-from trial import *
+from harness import CONTROL, verdict
+from regressions.outside.area import started_rack
 
-fw("up", "--detach")
-ended = fw("run", "--local", "8MiB", "--", build("clone-register.c"), *["plain"] * CONTROL, check=False)
+rack = started_rack()
+ended = rack.fw(
+    "run", "--local", "8MiB", "--", rack.build("clone-register.c", "-O1", "-w"), *["plain"] * CONTROL, check=False
+)
 verdict(ended.returncode, f"status {ended.returncode}")

@@ -8,12 +8,25 @@
 With CONTROL=1 they get none. With UNMAP=1 another thread unmaps memory meanwhile.
 """
 
-from trial import *
+import subprocess
 
-fw("up", "--detach")
+from harness import CONTROL, FATEWIRE, verdict
+from regressions.outside.area import started_rack
+
+rack = started_rack()
 try:
     ended = subprocess.run(
-        [FW, "run", "--local", "8MiB", "--", build("signalled-reads.c"), "16", *["quiet"] * CONTROL],
+        [
+            FATEWIRE,
+            "run",
+            "--local",
+            "8MiB",
+            "--",
+            rack.build("signalled-reads.c", "-O1", "-w"),
+            "16",
+            *["quiet"] * CONTROL,
+        ],
+        env=rack.env,
         timeout=20,
         check=False,
     )

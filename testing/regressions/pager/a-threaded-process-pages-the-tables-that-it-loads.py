@@ -1,13 +1,13 @@
 #!/usr/bin/env python3
 """A process with busy threads loads a library. Its relocated table must go remote, and come back right."""
 
-from pagerlib import *
+from harness import PagingRack, finish, main
 
 
 def test():
-    with Rack() as rack:
+    with PagingRack() as rack:
         library = rack.build("bigtable.c", "-shared", "-fPIC", "-Wl,-z,relro,-z,now", name="libbig.so")
-        status, output = finish(rack.start("16MiB", rack.build("threadload.c"), library), 180)
+        status, output = finish(rack.run("16MiB", rack.build("threadload.c"), library), 180)
     return (status, output) != (0, "right"), f"status {status}: {output}"
 
 

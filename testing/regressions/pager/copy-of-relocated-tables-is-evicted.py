@@ -6,7 +6,9 @@ It frees a block while an order to evict pages of that block is waiting, and all
 those addresses, and the old order takes pages of the copy. The evictor shares its core with a busy loop; no fault is
 injected. With CONTROL=1 the block is not freed. It needs two cores."""
 
-from pagerlib import *
+import os
+
+from harness import CONTROL, PagingRack, SetUpFailed, finish, main
 
 
 def test():
@@ -15,13 +17,13 @@ def test():
         raise SetUpFailed("it needs two cores")
     os.sched_setaffinity(0, cores[:-1])
     wrong = 0
-    with Rack() as rack:
+    with PagingRack() as rack:
         program = rack.build("reloc.c")
         library = rack.build("bigtable.c", "-shared", "-fPIC", "-Wl,-z,relro,-z,now", name="libbig.so")
-        rack.start(None, "taskset", "-c", cores[-1], "sh", "-c", "while :; do :; done")
+        rack.run(None, "taskset", "-c", cores[-1], "sh", "-c", "while :; do :; done")
         for _ in range(4):
             tasks = [
-                rack.start(cap, program, 25, library, 0 if CONTROL else 1, cores[-1])
+                rack.run(cap, program, 25, library, 0 if CONTROL else 1, cores[-1])
                 for cap in ("1MiB", "1200KiB", "1500KiB")
             ]
             for status, output in [finish(task, 90) for task in tasks]:

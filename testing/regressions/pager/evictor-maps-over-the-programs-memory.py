@@ -7,12 +7,12 @@ thread's `mmap` gets the hole, and the evictor then maps its scratch area over i
 import sys
 
 sys.dont_write_bytecode = True
-from pagerlib import *
+from harness import CONTROL, PagingRack, SetUpFailed, finish, main
 
 
 def test():
-    with Rack() as rack:
-        status, output = finish(rack.start("8MiB", rack.build("flipper.c"), 15, 3 if CONTROL else 1), 120)
+    with PagingRack() as rack:
+        status, output = finish(rack.run("8MiB", rack.build("flipper.c"), 15, 3 if CONTROL else 1), 120)
         if status in (2, 125):
             raise SetUpFailed(output)
         return status != 0, f"status {status}: {output}"

@@ -5,16 +5,16 @@ makes it read-only), and later finds that the relocated tables have gone back to
 
 No fault is injected. With CONTROL=1 a mutex keeps the munmap out of the fork."""
 
-from pagerlib import *
+from harness import CONTROL, PagingRack, SetUpFailed, finish, main
 
 
 def test():
-    with Rack() as rack:
+    with PagingRack() as rack:
         program = rack.build("forkload.c")
         library = rack.build("table.c", "-shared", "-fPIC", "-Wl,-z,relro,-z,now", name="libtable.so")
         frees = 0 if CONTROL else 1
-        tasks = [rack.start("16MiB", program, 60, frees, *more) for more in ([], [library])]
-        tasks.append(rack.start(None, program, 5, frees, library))
+        tasks = [rack.run("16MiB", program, 60, frees, *more) for more in ([], [library])]
+        tasks.append(rack.run(None, program, 5, frees, library))
         results = [finish(task, 100) for task in tasks]
         for name, (status, output) in zip(("mmap", "dlopen", "native"), results):
             print(f"{name}: status {status}\n{output}")

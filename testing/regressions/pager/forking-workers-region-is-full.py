@@ -5,16 +5,16 @@
 Workers fill the same buffer with their own data and each forks a helper. Then the first process needs room. No fault is
 injected. With CONTROL=1 nobody forks a helper."""
 
-from pagerlib import *
+from harness import CONTROL, PagingRack, SetUpFailed, finish, main
 
 
 def test():
     ended = 0
-    with Rack() as rack:
+    with PagingRack() as rack:
         program = rack.build("family.c")
         shapes = [(32, 2), (16, 4), (8, 8)]
         for workers, mib in shapes:
-            status, output = finish(rack.start("128MiB", program, workers, mib, 0 if CONTROL else 1), 60)
+            status, output = finish(rack.run("128MiB", program, workers, mib, 0 if CONTROL else 1), 60)
             print(f"{workers} workers of {mib} MiB: status {status}: {output}")
             if status not in (0, 99, 123, None):
                 raise SetUpFailed(f"status {status}")

@@ -3,10 +3,13 @@
 """Root moves a job of an ordinary user's task into a cgroup, as systemd does for a container, and later freezes that. The
 job's evictor is frozen too, and the rest of the task waits for it. CONTROL=1 freezes nothing."""
 
+import os
+import shutil
+import subprocess
+import sys
 from pathlib import Path
 
-from cgroups import cgroup
-from pagerlib import *
+from harness import CONTROL, FATEWIRE, PagingRack, SetUpFailed, cgroup, main
 
 NOBODY = 65534
 JOB = "import os, time; print(os.getpid(), flush=True); input(); data = bytearray([1]) * 60_000_000; print(flush=True); time.sleep(99)"
@@ -20,10 +23,10 @@ kill -KILL $!
 
 
 def test():
-    with Rack() as rack, cgroup() as group:
-        os.chdir(rack.folder)
+    with PagingRack() as rack, cgroup() as group:
+        os.chdir(rack.root)
         os.chmod(".", 0o755)
-        rack.fw("credentials", "--tenant", "alice", "--out", "key")
+        rack.fw("credentials", "--tenant", "alice", "--out", "key", check=False)
         os.chown("key", NOBODY, NOBODY)
         shutil.copy(FATEWIRE, "fatewire")
         process = subprocess.Popen(

@@ -3,8 +3,11 @@
 """A shell freezes one idle job's cgroup, as `runc pause` does, and then sorts a list. The job's evictor is frozen too, and
 the sort waits for it. HIERARCHY=freezer uses the first version's, if it is mounted. CONTROL=1 freezes nothing."""
 
-from cgroups import cgroup
-from pagerlib import *
+import os
+import subprocess
+import sys
+
+from harness import CONTROL, PagingRack, SetUpFailed, cgroup, main
 
 JOB = "import time; data = bytearray([1]) * 60_000_000; open('ready', 'w'); time.sleep(99)"
 SHELL = f"""
@@ -18,8 +21,8 @@ kill -KILL $!
 
 
 def test():
-    with Rack() as rack, cgroup(os.environ.get("HIERARCHY")) as group:
-        process = rack.start("48MiB", "sh", "-c", SHELL, group)
+    with PagingRack() as rack, cgroup(os.environ.get("HIERARCHY")) as group:
+        process = rack.run("48MiB", "sh", "-c", SHELL, group)
         try:
             output = process.communicate(timeout=60)[0]
         except subprocess.TimeoutExpired:

@@ -7,16 +7,18 @@ for a socket from outside the task, need a kernel with TLS, as `testing/guest/gu
 CONTROL=1 gives a cap under which nothing is evicted.
 """
 
-from pagerlib import *
+import os
+
+from harness import CONTROL, PagingRack, SetUpFailed, finish, main
 
 
 def test():
-    with Rack() as rack:
-        os.mkdir(rack.folder + "/mount")
+    with PagingRack() as rack:
+        os.mkdir(rack.path("mount"))
         program, scene = rack.build("holders.c"), os.environ.get("SCENE", "fuse")
         rack.wrapper = [program, "tls"] if scene == "inherited" else []
-        words = ["mount", os.environ.get("SECONDS_OF_LOAD", 2)] if scene == "fuse" else []
-        status, output = finish(rack.start("256MiB" if CONTROL else "2MiB", program, scene, *words), 300)
+        words = ["mount", os.environ.get("SECONDS_OF_LOAD", "2")] if scene == "fuse" else []
+        status, output = finish(rack.run("256MiB" if CONTROL else "2MiB", program, scene, *words), 300)
     if status not in (0, 1):
         raise SetUpFailed(f"status {status}: {output}")
     return status == 1, output

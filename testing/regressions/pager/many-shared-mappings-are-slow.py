@@ -6,16 +6,16 @@
 
 import time
 
-from pagerlib import *
+from harness import CONTROL, PagingRack, finish, main
 
 
 def test():
-    with Rack() as rack:
+    with PagingRack() as rack:
         program = rack.build("many-shared.c")
 
         def timed(*arguments):
             began = time.monotonic()
-            status, output = finish(rack.start("24MiB", program, *arguments), 15)
+            status, output = finish(rack.run("24MiB", program, *arguments), 15)
             print(f"status {status}: {output}")
             return time.monotonic() - began
 

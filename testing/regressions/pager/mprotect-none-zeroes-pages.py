@@ -7,19 +7,17 @@ where pages are evicted in batches."""
 
 import os
 
-from pagerlib import *
+from harness import CONTROL, PagingRack, SetUpFailed, finish, main
 
 
 def test():
     wrong = runs = 0
-    with Rack() as rack:
+    with PagingRack() as rack:
         program = rack.build("protect.c")
         # The race needs the caller to wait for a core, so there are more threads than cores.
         os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:4])
         for _ in range(5):
-            tasks = [
-                rack.start("4MiB", program, 15, "keep" if CONTROL else "none", threads) for threads in (2, 4, 8, 8)
-            ]
+            tasks = [rack.run("4MiB", program, 15, "keep" if CONTROL else "none", threads) for threads in (2, 4, 8, 8)]
             for status, output in [finish(task, 90) for task in tasks]:
                 print(status, output)
                 runs += 1

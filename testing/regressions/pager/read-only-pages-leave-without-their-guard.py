@@ -2,9 +2,10 @@
 """Only `RLIMIT_DATA` keeps the eviction of read-only pages from taking a writable mapping that has just replaced them. Such
 pages are still evicted on a kernel with `ignore_rlimit_data`. That setting is a mock, which CONTROL=1 leaves out."""
 
+import sys
 from pathlib import Path
 
-from pagerlib import *
+from harness import CONTROL, PagingRack, SetUpFailed, finish, main
 
 SETTING = "/sys/module/kernel/parameters/ignore_rlimit_data"
 PROGRAM = """
@@ -22,11 +23,11 @@ print(present.raw.count(0))
 
 
 def test():
-    with Rack() as rack:
+    with PagingRack() as rack:
         def evicted(setting):
-            Path(rack.folder, "setting").write_text(setting)
+            Path(rack.root, "setting").write_text(setting)
             rack.wrapper = ["unshare", "-m", "sh", "-c", f'mount --bind setting {SETTING} && exec "$@"', "sh"]
-            status, output = finish(rack.start("16MiB", sys.executable, "-c", PROGRAM), 60)
+            status, output = finish(rack.run("16MiB", sys.executable, "-c", PROGRAM), 60)
             if status != 0:
                 raise SetUpFailed(output)
             return int(output)

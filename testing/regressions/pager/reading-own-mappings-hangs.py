@@ -4,12 +4,12 @@
 
 With CONTROL=1 the cap is so large that the process stays small, and has no evictor."""
 
-from pagerlib import *
+from harness import CONTROL, PagingRack, SetUpFailed, finish, main
 
 
 def test():
-    with Rack() as rack:
-        status, output = finish(rack.start("1GiB" if CONTROL else "8MiB", rack.build("selfscan.c")), 30)
+    with PagingRack() as rack:
+        status, output = finish(rack.run("1GiB" if CONTROL else "8MiB", rack.build("selfscan.c")), 30)
         print(output)
         if status not in (0, 123, None):
             raise SetUpFailed(f"status {status}")

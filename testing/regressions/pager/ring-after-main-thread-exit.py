@@ -3,15 +3,15 @@
 """Once the main thread has left by pthread_exit, io_uring_setup succeeds but gives a ring on which every io_uring_enter
 fails with EBADFD. With CONTROL=1 the main thread stays."""
 
-from pagerlib import *
+from harness import CONTROL, PagingRack, SetUpFailed, finish, main
 
 
 def test():
-    with Rack() as rack:
+    with PagingRack() as rack:
         command = [rack.build("leader.c", "-luring"), *(["stay"] if CONTROL else [])]
-        if finish(rack.start(None, *command), 20)[0] != 0:
+        if finish(rack.run(None, *command), 20)[0] != 0:
             raise SetUpFailed("it fails natively")
-        status, output = finish(rack.start("8MiB", *command), 30)
+        status, output = finish(rack.run("8MiB", *command), 30)
     return status != 0, f"status {status}: {output}"
 
 

@@ -5,15 +5,19 @@ CONTROL=1 does nothing."""
 import json
 import re
 
-from pagerlib import *
+from harness import PagingRack, SetUpFailed, main
 
 GROWS = "import os, time; data = bytearray(b'1') * (48 << 20); time.sleep(0.3); print(os.environ['GOMEMLIMIT'])"
 
 
 def test():
-    with Rack() as rack:
-        flags = rack.fw("run", "--local", "64MiB", "--memory", "1GiB", "java", "-XX:+PrintFlagsFinal", "-version")
-        auto = rack.fw("run", "--local", "auto", "--memory", "10MiB", "--summary", "--json", "python3", "-c", GROWS)
+    with PagingRack() as rack:
+        flags = rack.fw(
+            "run", "--local", "64MiB", "--memory", "1GiB", "java", "-XX:+PrintFlagsFinal", "-version", check=False
+        )
+        auto = rack.fw(
+            "run", "--local", "auto", "--memory", "10MiB", "--summary", "--json", "python3", "-c", GROWS, check=False
+        )
     if flags.returncode or auto.returncode:
         raise SetUpFailed(flags.stderr + auto.stderr)
     heap = int(re.search(r" MaxHeapSize += (\d+)", flags.stdout)[1]) >> 20

@@ -3,15 +3,15 @@
 """shmat(SHM_REMAP) over used private memory is not followed. A private file mapping that later takes those addresses, and
 is written and made read-only, goes back to the file's bytes. With CONTROL=1 the block is unmapped before shmat."""
 
-from pagerlib import *
+from harness import CONTROL, PagingRack, SetUpFailed, finish, main
 
 
 def test():
-    with Rack() as rack:
+    with PagingRack() as rack:
         command = [rack.build("segment.c"), *(["unmapped"] if CONTROL else [])]
-        if finish(rack.start(None, *command), 20)[0] != 0:
+        if finish(rack.run(None, *command), 20)[0] != 0:
             raise SetUpFailed("it fails natively")
-        results = [finish(rack.start("4MiB", *command), 30) for _ in range(3)]
+        results = [finish(rack.run("4MiB", *command), 30) for _ in range(3)]
         print(*results, sep="\n")
         if any(status not in (0, 99, 123) for status, _ in results):
             raise SetUpFailed("a program did not run")

@@ -6,14 +6,15 @@
 With STUCK=pin it is the evictor that waits, for a read-only page that a call has pinned. With CONTROL=1 nothing is held up. Needs root.
 """
 
+import os
 import re
 
-from pagerlib import *
+from harness import CONTROL, PagingRack, SetUpFailed, finish, main
 
 
 def test():
-    with Rack() as rack:
-        status, output = finish(rack.start("16MiB", rack.build("stuck-fork.c"), *[] if CONTROL else [os.environ.get("STUCK", "hold")]), 25)
+    with PagingRack() as rack:
+        status, output = finish(rack.run("16MiB", rack.build("stuck-fork.c"), *[] if CONTROL else [os.environ.get("STUCK", "hold")]), 25)
     if status == 2:
         raise SetUpFailed(output)
     resident = re.search(r"resident (\d+)", output)

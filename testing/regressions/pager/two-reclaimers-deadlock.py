@@ -8,11 +8,13 @@ With CONTROL=1 the cap is under 24 MiB, which allows one reclaimer. It needs fou
 Usage: two-reclaimers-deadlock.py [SECONDS]"""
 
 import glob
+import os
 import select
+import sys
 import time
 from pathlib import Path
 
-from pagerlib import *
+from harness import CONTROL, PagingRack, SetUpFailed, main
 
 SECONDS = int((sys.argv[1:] or [60])[0])
 
@@ -38,12 +40,12 @@ def test():
     if len(cores) < 4:
         raise SetUpFailed("it needs four cores")
     os.sched_setaffinity(0, cores)
-    with Rack() as rack:
+    with PagingRack() as rack:
         program, began, rounds = rack.build("workers.c"), time.time(), 0
-        rack.start(None, "taskset", "-c", cores[3], "sh", "-c", "while :; do :; done")
+        rack.run(None, "taskset", "-c", cores[3], "sh", "-c", "while :; do :; done")
         script = f'taskset -c {",".join(map(str, cores[:3]))} "$0" hog {SECONDS} & taskset -c {cores[3]} chrt -b 0 "$0" pool {SECONDS} $1'
         tasks = {
-            rack.start("22MiB" if CONTROL else "26MiB", "sh", "-c", script, program, count): began
+            rack.run("22MiB" if CONTROL else "26MiB", "sh", "-c", script, program, count): began
             for count in (20, 50, 100)
         }
         while tasks:

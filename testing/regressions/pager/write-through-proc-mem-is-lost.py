@@ -4,7 +4,9 @@
 
 The evictor shares its core with a busy loop. With CONTROL=1 the file is mapped elsewhere. It needs two cores."""
 
-from pagerlib import *
+import os
+
+from harness import CONTROL, PagingRack, SetUpFailed, finish, main
 
 
 def test():
@@ -13,11 +15,11 @@ def test():
         raise SetUpFailed("it needs two cores")
     os.sched_setaffinity(0, cores)
     wrong = 0
-    with Rack() as rack:
+    with PagingRack() as rack:
         command = ["taskset", "-c", busy, "chrt", "-b", 0, rack.build("patch.c"), 25, 0 if CONTROL else 1, *cores]
-        rack.start(None, "taskset", "-c", busy, "sh", "-c", "while :; do :; done")
+        rack.run(None, "taskset", "-c", busy, "sh", "-c", "while :; do :; done")
         for _ in range(4):
-            for status, output in [finish(task, 90) for task in [rack.start("1MiB", *command) for _ in range(3)]]:
+            for status, output in [finish(task, 90) for task in [rack.run("1MiB", *command) for _ in range(3)]]:
                 print(f"status {status}: {output}")
                 if status not in (0, 99, 123):
                     raise SetUpFailed(f"status {status}")

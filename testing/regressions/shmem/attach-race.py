@@ -4,6 +4,6 @@
 """K3: a thread that touches an emulated shmat before it is registered gets zeros.
 CONTROL=1 attaches once, before the thread starts."""
 
-from shmem_helper import scene
+from regressions.shmem.area import scene
 
 scene("attach-race", "a thread read zeros", runs=8)

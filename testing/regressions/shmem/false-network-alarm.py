@@ -5,14 +5,15 @@ it then never evicts again. The temporary folder must be on ext4, xfs, btrfs or 
 
 import re
 
-from shmem_helper import CONTROL, Rack, verdict
+from harness import CONTROL, SetUpFailed, finish, verdict
+from regressions.shmem.area import SharingRack
 
-with Rack() as rack:
-    code, out = rack.run(
-        [rack.build("shmem-scenes.c"), "false-alarm", "control" if CONTROL else "trigger"], timeout=100
+with SharingRack() as rack:
+    code, out = finish(
+        rack.run("16MiB", rack.build("shmem-scenes.c"), "false-alarm", "control" if CONTROL else "trigger"), 100
     )
 print(out)
 local = re.search(r"^(\d+) MiB local", out, re.MULTILINE)
 if code or not local:
-    verdict(2, f"status {code}")
-verdict(int(int(local[1]) > 64), f"{local[1]} MiB were local under a cap of 16 MiB")
+    raise SetUpFailed(f"status {code}")
+verdict(int(local[1]) > 64, f"{local[1]} MiB were local under a cap of 16 MiB")

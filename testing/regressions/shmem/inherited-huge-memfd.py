@@ -8,11 +8,12 @@ import ctypes
 import mmap
 import os
 
-from shmem_helper import CONTROL, Rack, verdict
+from harness import CONTROL, SetUpFailed, need, verdict
+from regressions.shmem.area import SharingRack
 
 N, MADV_COLLAPSE, codes = 64 << 20, 25, []
 contents = array.array("Q", range((1 << 40) + 1, (1 << 40) + 1 + N // 8)).tobytes()
-with Rack() as rack:
+with SharingRack() as rack:
     program = rack.build("shmem-scenes.c")
     for _ in range(3):
         fd = os.memfd_create("data")
@@ -24,13 +25,14 @@ with Rack() as rack:
         )
         ctypes.memmove(at, contents, N)
         if not CONTROL and libc.madvise(at, ctypes.c_size_t(N), MADV_COLLAPSE):
-            verdict(2, "MADV_COLLAPSE: " + os.strerror(ctypes.get_errno()))
+            raise SetUpFailed("MADV_COLLAPSE: " + os.strerror(ctypes.get_errno()))
         libc.munmap(at, ctypes.c_size_t(N))
         rack.env["MEMFD"] = str(fd)
-        run = rack.start([program, "inherited", "trigger"], pass_fds=[fd])
+        run = rack.run("16MiB", program, "inherited", "trigger", pass_fds=[fd])
         os.close(fd)
         print(run.communicate(timeout=60)[0].strip())
         codes.append(run.returncode)
 if 1 in codes:
-    verdict(1, f"the memfd lost its contents in {codes.count(1)} of 3 runs")
-verdict(0, "the memfd kept its contents") if set(codes) <= {0, 123} else verdict(2, f"statuses {codes}")
+    verdict(True, f"the memfd lost its contents in {codes.count(1)} of 3 runs")
+need(set(codes) <= {0, 123}, f"statuses {codes}")
+verdict(False, "the memfd kept its contents")

@@ -4,6 +4,6 @@
 """A process that is killed during MADV_REMOVE leaves the range half removed for the others: local pages are zeros, remote ones keep their contents.
 CONTROL=1 leaves out the kill."""
 
-from shmem_helper import scene
+from regressions.shmem.area import scene
 
 scene("killed-removal", "a removal was half applied", runs=2, timeout=90)

@@ -4,11 +4,12 @@
 
 With CONTROL=1 the process stays dumpable."""
 
-from shmem_helper import CONTROL, NOBODY, Rack, verdict
+from harness import CONTROL, NOBODY, finish, verdict
+from regressions.shmem.area import SharingRack
 
-with Rack() as rack:
+with SharingRack() as rack:
     command = [rack.build("undumpable.c"), "control" if CONTROL else "trigger"]
-    results = [rack.run(command, timeout=15, local="64MiB", user=NOBODY) for _ in range(3)]
+    results = [finish(rack.run("64MiB", *command, user=NOBODY), 15) for _ in range(3)]
 print(*results, sep="\n")
 wrong = sum(status != 0 for status, _ in results)
-verdict(int(wrong > 0), f"{wrong} of 3 reads of an open pipe failed")
+verdict(wrong > 0, f"{wrong} of 3 reads of an open pipe failed")

@@ -9,7 +9,8 @@ import signal
 import threading
 import time
 
-from shmem_helper import CONTROL, Rack, verdict
+from harness import CONTROL, SetUpFailed, verdict
+from regressions.shmem.area import SharingRack
 
 
 def read_all(path, found):
@@ -21,17 +22,17 @@ def read_all(path, found):
 
 
 zeros = 0
-with Rack() as rack:
+with SharingRack() as rack:
     program = rack.build("shmem-scenes.c")
     for case in ["continued"] if CONTROL else ["killed", "stopped", "held"]:
-        run = rack.start([program, "wait-for-reader", "trigger"], stdin=-1)
+        run = rack.run("16MiB", program, "wait-for-reader", "trigger", stdin=-1)
         path, found = run.stdout.readline().strip(), []
         if not path.startswith("/proc/"):
-            verdict(2, path)
+            raise SetUpFailed(path)
         if case in ("killed", "held"):
             seize, interrupt, ptrace = 0x4206, 0x4207, ctypes.CDLL(None).ptrace
             if ptrace(seize, run.pid, None, None) or ptrace(interrupt, run.pid, None, None):
-                verdict(2, "cannot hold `run`")
+                raise SetUpFailed("cannot hold `run`")
             os.waitpid(run.pid, 0)
         else:
             run.send_signal(signal.SIGSTOP)
@@ -45,4 +46,4 @@ with Rack() as rack:
         zeros += sum(found)
         run.send_signal(signal.SIGKILL if case == "held" else signal.SIGCONT)
         print(run.communicate("\n", timeout=30)[0].strip(), "status", run.returncode)
-verdict(int(zeros > 0), f"{zeros} pages were read as zeros")
+verdict(zeros > 0, f"{zeros} pages were read as zeros")

@@ -5,14 +5,22 @@ CONTROL=1 sizes it with ftruncate."""
 
 import re
 
-from shmem_helper import CONTROL, Rack, verdict
+from harness import CONTROL, SetUpFailed, finish, verdict
+from regressions.shmem.area import SharingRack
 
-with Rack() as rack:
-    code, out = rack.run(
-        [rack.build("shmem-scenes.c"), "preallocated", "control" if CONTROL else "trigger"], options=["--summary"]
+with SharingRack() as rack:
+    code, out = finish(
+        rack.run(
+            "16MiB",
+            rack.build("shmem-scenes.c"),
+            "preallocated",
+            "control" if CONTROL else "trigger",
+            options=["--summary"],
+        ),
+        60,
     )
 print(out)
 local = re.search(r"^(\d+) MiB local", out, re.MULTILINE)
 if code or not local:
-    verdict(2, f"status {code}")
-verdict(int(int(local[1]) > 64 and "stays local" not in out), f"{local[1]} MiB were local under a cap of 16 MiB")
+    raise SetUpFailed(f"status {code}")
+verdict(int(local[1]) > 64 and "stays local" not in out, f"{local[1]} MiB were local under a cap of 16 MiB")

@@ -9,7 +9,8 @@ import select
 import time
 from pathlib import Path
 
-from shmem_helper import CONTROL, Rack, verdict
+from harness import CONTROL, need, verdict
+from regressions.shmem.area import SharingRack
 
 
 def read(path):
@@ -19,11 +20,9 @@ def read(path):
         return ""
 
 
-with Rack() as rack:
+with SharingRack() as rack:
     program, began, hung, workers = rack.build("shmem-forks.c"), time.time(), None, 0
-    runs = [
-        rack.start([program, "2048", "2048", "16", "4", "100"], local="23MiB" if CONTROL else "24MiB") for _ in range(4)
-    ]
+    runs = [rack.run("23MiB" if CONTROL else "24MiB", program, "2048", "2048", "16", "4", "100") for _ in range(4)]
     heard = {run: began for run in runs}
     while heard and not hung:
         ready = select.select([run.stdout for run in heard], [], [], 1)[0]
@@ -40,9 +39,10 @@ with Rack() as rack:
             "its reclaimers wait in",
             [read(it + "/wchan") for it in glob.glob(f"/proc/{hung.pid}/task/*") if read(it + "/comm") == "reclaimer"],
         )
-        print(rack.fw("status").stdout.splitlines()[0])
+        print(rack.fw("status", check=False).stdout.splitlines()[0])
         [run.kill() for run in runs]
     codes = [run.wait() for run in runs]
 if hung:
-    verdict(1, f"a task made no progress for 15 s, from {heard[hung] - began:.0f} s on; {workers} workers had ended")
-verdict(0, f"{workers} workers ended") if not any(codes) else verdict(2, f"statuses {codes}")
+    verdict(True, f"a task made no progress for 15 s, from {heard[hung] - began:.0f} s on; {workers} workers had ended")
+need(not any(codes), f"statuses {codes}")
+verdict(False, f"{workers} workers ended")

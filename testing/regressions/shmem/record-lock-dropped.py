@@ -3,6 +3,6 @@
 """Mapping a memfd a second time silently releases the caller's fcntl locks on it, so updates under those locks are lost.
 CONTROL=1 uses the first mapping throughout."""
 
-from shmem_helper import scene
+from regressions.shmem.area import scene
 
 scene("record-lock", "updates under a lock were lost")

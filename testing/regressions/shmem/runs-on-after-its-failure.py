@@ -6,22 +6,26 @@ CONTROL=1 leaves out the second IPC_RMID."""
 
 import time
 
-from shmem_helper import CONTROL, Rack, verdict
+from harness import CONTROL, SetUpFailed, verdict
+from regressions.shmem.area import SharingRack
 
-with Rack("--processors", "1", "--memory", "2") as rack:
-    run = rack.start(
-        [rack.build("shmem-scenes.c"), "ticking", "control" if CONTROL else "trigger"],
+with SharingRack("--processors", "1", "--memory", "2") as rack:
+    run = rack.run(
+        "16MiB",
+        rack.build("shmem-scenes.c"),
+        "ticking",
+        "control" if CONTROL else "trigger",
         options=["--fate", "complete", "--name", "ticking"],
     )
     run.stdout.readline(), time.sleep(1)
-    if (declared := rack.fw("declare-dead", "r0-mem0")).returncode:
-        verdict(2, declared.stderr)
+    if (declared := rack.fw("declare-dead", "r0-mem0", check=False)).returncode:
+        raise SetUpFailed(declared.stderr)
     at = time.monotonic()
-    print(rack.fw("why", "ticking").stdout)
+    print(rack.fw("why", "ticking", check=False).stdout)
     lines = run.communicate(timeout=100)[0].splitlines()
 late = [float(line) - at for line in lines if line[0].isdigit() and float(line) > at + 0.05]
 print(*[line for line in lines if not line[0].isdigit()], "status", run.returncode)
 verdict(
-    int(bool(late) or run.returncode != 123),
+    bool(late) or run.returncode != 123,
     f"status {run.returncode}; {len(late)} lines were printed over 50 ms after the declaration, the last after {max(late, default=0):.2f} s",
 )

@@ -5,12 +5,13 @@ The script enters a fresh IPC namespace, as in a container, so that both ids are
 
 import ctypes
 
-from shmem_helper import scene, verdict
+from harness import SetUpFailed
+from regressions.shmem.area import scene
 
 
 def fresh_namespace():
     if ctypes.CDLL(None).unshare(0x08000000):
-        verdict(2, "unshare(CLONE_NEWIPC) failed")
+        raise SetUpFailed("unshare(CLONE_NEWIPC) failed")
 
 
 fresh_namespace()

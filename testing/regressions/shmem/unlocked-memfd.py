@@ -3,6 +3,6 @@
 """K4: after flock(LOCK_UN), a memfd whose descriptor waits in a socket is paged, and read gives zeros.
 CONTROL=1 leaves out the flock calls."""
 
-from shmem_helper import scene
+from regressions.shmem.area import scene
 
 scene("unlocked", "read gave zeros")

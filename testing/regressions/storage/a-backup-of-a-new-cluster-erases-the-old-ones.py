@@ -4,11 +4,15 @@
 saved into the first one's folder. The only copy of the volume must outlive that.
 """
 
-from backups import *
+import os
+import shutil
+
+from regressions.storage.area import main_with_rack
+from regressions.storage.backups import reads, write
 
 
 def test(rack):
-    folder, is_by_rack = rack.top + "/backup", os.environ.get("HOW") == "rack"
+    folder, is_by_rack = rack.path("backup"), os.environ.get("HOW") == "rack"
     rack.up("--racks", 1 + is_by_rack)
     rack.fw("volume", "create", "v", "--size", "16MiB", "--rack", 0)
     write(rack, 1)
@@ -25,4 +29,4 @@ def test(rack):
     return "volumes 1," not in said or not reads(rack, 1), said
 
 
-main(test)
+main_with_rack(test)

@@ -3,7 +3,13 @@
 quotas, volumes, snapshots and services, with their environments and with what a mount had only cached.
 """
 
-from rig import *
+import json
+import shutil
+from pathlib import Path
+
+from harness import PAGE
+from harness.disks import connect
+from regressions.storage.area import check, fill, main_with_rack
 
 
 def write(rack, first, count, version):
@@ -13,7 +19,7 @@ def write(rack, first, count, version):
 
 
 def test(rack):
-    folder, files, answer = rack.top + "/backup", rack.top + "/files", Path(rack.top + "/answer")
+    folder, files, answer = rack.path("backup"), rack.path("files"), rack.root / "answer"
     rack.up()
     rack.spec("[class.kept]\nreplicas = 2\nrestart = true\n")
     rack.fw("volume", "create", "v", "--size", "1GiB", "--tenant", "ann", "--fate", "kept")
@@ -35,7 +41,7 @@ def test(rack):
     assert b"hunter2" not in Path(folder + "/manifest").read_bytes()
     assert len(rack.status()["volumes"]) == 3
     assert "operator" in rack.fw("backup", folder, "--tenant", "ann", check=False).stderr
-    assert "is not a backup" in rack.fw("backup", rack.top, check=False).stderr
+    assert "is not a backup" in rack.fw("backup", rack.root, check=False).stderr
     assert "is in use" in rack.fw("restore", folder, check=False).stderr
     rack.fw("down")
     shutil.rmtree(rack.dir)
@@ -52,4 +58,4 @@ def test(rack):
     return any(map(any, bad)) or log != "hunter2\n" * 2, f"{bad=}, {log=}"
 
 
-main(test)
+main_with_rack(test)

@@ -6,7 +6,11 @@ That must be refused, or leave the volume as the later copy was. No file system 
 CONTROL=1 gives the later copy writes in both extents.
 """
 
-from backups import *
+import os
+
+from harness import CONTROL, SetUpFailed
+from regressions.storage.area import check, fill, main_with_rack
+from regressions.storage.backups import PAGES, REPLICAS, back_up, put_back
 
 OLD, NEW = "r0-disk0", "r0-disk1"
 FIRST, SECOND = 0, 16384
@@ -18,7 +22,7 @@ def store(rack, version, *extents):
         fill(handle, extent, PAGES, version)
     handle.flush()
     handle.shutdown()
-    rack.fw("stop", rack.task)
+    rack.fw("stop", rack.last_export)
 
 
 def test(rack):
@@ -28,21 +32,21 @@ def test(rack):
     store(rack, 1, FIRST, SECOND)
     rack.fw("down")
     back_up(rack, "old", [*REPLICAS, OLD])
-    rack.again()
+    rack.up_again()
     rack.healthy("v")
     rack.fw("volume", "move", "v", "--from", OLD, "--to", NEW)
     store(rack, 2, FIRST, *[SECOND] * CONTROL)
     rack.fw("down")
     put_back(rack, "old", [*REPLICAS, OLD])
-    rack.again()
+    rack.up_again()
     if not rack.wait(lambda: rack.has_forked("v"), 10):
-        raise Setup("there is no fork to settle")
+        raise SetUpFailed("there is no fork to settle")
 
     rack.fw("volume", "choose", "v", OLD)
     store(rack, 3, SECOND)
     chosen = rack.fw("volume", "choose", "v", NEW, *["--mix"] * ("INSIST" in os.environ), check=False)
     if chosen.returncode and "--mix" not in chosen.stderr:
-        raise Setup(chosen.stderr)
+        raise SetUpFailed(chosen.stderr)
     expected = [(FIRST, 1), (SECOND, 3)] if chosen.returncode else [(FIRST, 2), (SECOND, 1 + CONTROL)]
     rack.healthy("v")
     handle = rack.open("v")
@@ -50,4 +54,4 @@ def test(rack):
     return any(bad), f"the extents have {bad} pages of the wrong side; {(chosen.stdout + chosen.stderr).strip()}"
 
 
-main(test)
+main_with_rack(test)

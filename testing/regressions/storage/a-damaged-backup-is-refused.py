@@ -3,11 +3,12 @@
 backup must mend it. A restore must then keep the volume that it replaces.
 """
 
-from backups import *
+from regressions.storage.area import check, main_with_rack
+from regressions.storage.backups import PAGES, write
 
 
 def test(rack):
-    folder = Path(rack.top + "/backup")
+    folder = rack.root / "backup"
     rack.up()
     rack.fw("volume", "create", "v", "--size", "16MiB")
     rack.fw("run", "--detach", "--name", "service", "--local", "16MiB", "--", "sleep", "600")
@@ -31,4 +32,4 @@ def test(rack):
     return any(map(any, bad)) or "v@replaced-1" not in said, f"{bad=}: {said}"
 
 
-main(test)
+main_with_rack(test)

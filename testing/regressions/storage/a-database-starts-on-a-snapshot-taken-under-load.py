@@ -3,7 +3,12 @@
 from before the snapshot, and its sums must agree.
 """
 
-from rig import *
+import os
+import subprocess
+from pathlib import Path
+
+from harness import SetUpFailed
+from regressions.storage.area import main_with_rack, sh
 
 os.environ["PGDATABASE"] = "postgres"
 BIN = max(Path("/usr/lib/postgresql").glob("*/bin"))
@@ -15,7 +20,7 @@ SUMS = """select (select count(*) from pgbench_history), (select sum(delta) from
 
 def serve(rack, volume):
     """Starts a server on the volume, and returns the arguments with which a client reaches it."""
-    folder, sockets = f"{rack.top}/{volume}", f"{rack.top}/{volume}-sockets"
+    folder, sockets = f"{rack.root}/{volume}", f"{rack.root}/{volume}-sockets"
     program = f"""cd /; mkdir {sockets}; chown postgres {folder} {sockets}; rm -f {folder}/db/postmaster.pid
         [ -d {folder}/db ] || {AS_POSTGRES} {BIN}/initdb --no-sync -A trust {folder}/db
         exec {AS_POSTGRES} {BIN}/postgres -D {folder}/db -k {sockets} -h '' -B 16MB"""
@@ -27,15 +32,15 @@ def serve(rack, volume):
 
 
 def sums(client):
-    return sh(BIN / "psql", *client, "-Atc", SUMS).strip().split("|")
+    return sh(BIN / "psql", *client, "-Atc", SUMS).stdout.strip().split("|")
 
 
 def test(rack):
-    os.chmod(rack.top, 0o755)
+    os.chmod(rack.root, 0o755)
     rack.up(pipelines=4)
     rack.fw("volume", "create", "data", "--size", "512MiB", "--spread")
     if not (client := serve(rack, "data")):
-        raise Setup(rack.fw("logs", "data").stdout)
+        raise SetUpFailed(rack.fw("logs", "data").stdout)
     sh(BIN / "pgbench", *client, "-i")
     load = subprocess.Popen([BIN / "pgbench", *client, "-c", "4", "-T", "600"], stderr=subprocess.DEVNULL)
     rack.helpers.append(load)
@@ -51,4 +56,4 @@ def test(rack):
     return int(commits) < before or len(set(found)) > 1, f"{commits} commits of at least {before}, with sums {found}"
 
 
-main(test, 500)
+main_with_rack(test, 500)

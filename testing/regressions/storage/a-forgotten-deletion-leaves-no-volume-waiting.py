@@ -4,7 +4,11 @@
 The volume has no copy left. It must say so and be deletable, and not wait for ever. CONTROL=1 keeps the logs.
 """
 
-from backups import *
+import time
+
+from harness import CONTROL
+from regressions.storage.area import main_with_rack
+from regressions.storage.backups import REPLICAS, back_up, put_back, write
 
 
 def test(rack):
@@ -13,12 +17,12 @@ def test(rack):
     write(rack, 1)
     rack.fw("down")
     back_up(rack, "old", REPLICAS)
-    rack.again()
+    rack.up_again()
     rack.fw("volume", "delete", "v")
     time.sleep(1)  # Nothing shows when the blades have freed it.
     rack.fw("down")
     put_back(rack, "old", [] if CONTROL else REPLICAS)
-    rack.again()
+    rack.up_again()
     listed = lambda: [(it["state"], it["cause"]) for it in rack.status()["volumes"]]
     if not rack.wait(lambda: all(state == "lost" and "was deleted" in cause for state, cause in listed()), 10):
         return True, f"the volume is {listed()}"
@@ -26,4 +30,4 @@ def test(rack):
     return bool(listed()), "the volume is gone"
 
 
-main(test)
+main_with_rack(test)

@@ -5,7 +5,11 @@ Its copies must stay until the operator erases them, which must give their room 
 CONTROL=1 keeps the logs, and deletes the volume.
 """
 
-from backups import *
+import json
+
+from harness import CONTROL, MIB
+from regressions.storage.area import main_with_rack
+from regressions.storage.backups import REPLICAS, back_up, put_back, reads, room, write
 
 BLADES, SIZE = ("r0-disk0", "r0-disk1"), 96 * MIB
 
@@ -16,7 +20,7 @@ def test(rack):
     write(rack, 1)
     rack.fw("down")
     back_up(rack, "old", REPLICAS)
-    rack.again()
+    rack.up_again()
     rack.fw("volume", "create", "later", "--size", 4 * SIZE)
     handle = rack.open("later")
     for at in range(0, 4 * SIZE, MIB):
@@ -24,7 +28,7 @@ def test(rack):
     handle.shutdown()
     rack.fw("down")
     put_back(rack, "old", [] if CONTROL else REPLICAS)
-    rack.again()
+    rack.up_again()
     before = [room(rack, blade) for blade in BLADES]
 
     def listed():
@@ -40,4 +44,4 @@ def test(rack):
     return not (is_freed and listed() == [] and reads(rack, 1)), f"the room is back: {is_freed}"
 
 
-main(test)
+main_with_rack(test)

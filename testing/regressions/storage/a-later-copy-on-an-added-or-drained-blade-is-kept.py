@@ -6,7 +6,11 @@ backup has as drained.
 The volume must stop for a choice. Whichever copy loses must stay until it is deleted. CONTROL=1 restores nothing.
 """
 
-from backups import *
+import os
+
+from harness import CONTROL, say
+from regressions.storage.area import main_with_rack
+from regressions.storage.backups import REPLICAS, back_up, put_back, reads, write
 
 OLD, NEW = "r0-disk0", "r0-disk1"
 WAS_DRAINED = os.environ.get("BLADE") == "drained"
@@ -29,10 +33,10 @@ def test(rack):
     write(rack, 2)
     rack.fw("down")
     if CONTROL:
-        rack.again()
+        rack.up_again()
         return not reads(rack, 2), "the volume has its later pages"
     put_back(rack, "old", [*REPLICAS, OLD])
-    rack.again()
+    rack.up_again()
     if not rack.wait(lambda: rack.has_forked("v"), 10):
         return True, f"the volume is {rack.volume('v')['state']}, and nobody was asked about the later copy"
     say(rack.volume("v")["cause"])
@@ -41,7 +45,7 @@ def test(rack):
     seen = [reads(rack, 1)]
     write(rack, 3)
     rack.fw("down")
-    rack.again()
+    rack.up_again()
     rack.healthy("v")
     seen.append("set aside" in rack.fw("remove", NEW, check=False).stderr)
     for blade, version in (NEW, 2), (OLD, 3):
@@ -54,4 +58,4 @@ def test(rack):
     return not all(seen), f"the steps after the choice gave {seen}"
 
 
-main(test)
+main_with_rack(test)

@@ -3,7 +3,12 @@
 backup in its place. The region must then have its pages, or say that it has lost them.
 """
 
-from backups import *
+import os
+import signal
+import time
+
+from regressions.storage.area import check, main_with_rack
+from regressions.storage.backups import PAGES, REPLICAS, back_up, put_back, write
 
 RESTARTED = [*REPLICAS, "r0-switch0", "r0-switch1", "r0-proc0"]
 
@@ -40,4 +45,4 @@ def test(rack):
     return bool(wrong), f"the region is {state}, and {len(wrong)} of its {PAGES} pages are wrong"
 
 
-main(test)
+main_with_rack(test)

@@ -6,7 +6,10 @@ crashing and being started again, as under `up --respawn`.
 The volume may wait 2 s for them, and must then serve. CONTROL=1 leaves the second blade running.
 """
 
-from rig import *
+import time
+
+from harness import CONTROL, SetUpFailed
+from regressions.storage.area import fill, main_with_rack
 
 DEAD, CRASHING, SECONDS = "r0-disk3", "r0-disk2", 12
 
@@ -22,7 +25,7 @@ def test(rack):
     rack.fw("down")
     rack.start(*(name for name in rack.names() if "disk" not in name))
     if not rack.wait(lambda: rack.part(DEAD)["state"] == "dead"):
-        raise Setup(f"{DEAD} was not declared dead")
+        raise SetUpFailed(f"{DEAD} was not declared dead")
     rack.start("r0-disk0", "r0-disk1")
 
     end = time.time() + SECONDS
@@ -35,4 +38,4 @@ def test(rack):
     return True, f"the volume has not served for {SECONDS} s, although both of its blades run"
 
 
-main(test)
+main_with_rack(test)

@@ -5,26 +5,30 @@ moves to it. The log and the old blade then go back to the backup, which still h
 The deletion was for another copy, so the later one must be kept. CONTROL=1 takes the backup once the deletion is done.
 """
 
-from backups import *
+import time
+
+from harness import CONTROL, SetUpFailed
+from regressions.storage.area import main_with_rack
+from regressions.storage.backups import REPLICAS, back_up, put_back, reads, write
 
 OLD, NEW = "r0-disk0", "r0-disk1"
 
 
 def move(rack):
     if not rack.wait(lambda: rack.fw("volume", "move", "v", "--from", OLD, "--to", NEW), 20):
-        raise Setup("the volume did not move")
+        raise SetUpFailed("the volume did not move")
 
 
 def restore(rack, label):
     rack.fw("down")
     put_back(rack, label, [*REPLICAS, OLD])
-    rack.again()
+    rack.up_again()
 
 
 def save(rack, label):
     rack.fw("down")
     back_up(rack, label, [*REPLICAS, OLD])
-    rack.again()
+    rack.up_again()
     rack.healthy("v")
 
 
@@ -38,7 +42,7 @@ def test(rack):
     write(rack, 2)
     restore(rack, "first")
     if not rack.wait(lambda: rack.has_forked("v"), 10):
-        raise Setup("there is no fork to settle")
+        raise SetUpFailed("there is no fork to settle")
     rack.fw("volume", "choose", "v", OLD)
 
     if not CONTROL:
@@ -57,4 +61,4 @@ def test(rack):
     return not is_kept, f"the volume is {before}, and choosing {NEW} says: {(chosen.stdout + chosen.stderr).strip()}"
 
 
-main(test)
+main_with_rack(test)

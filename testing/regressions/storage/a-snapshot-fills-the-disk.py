@@ -3,7 +3,9 @@
 deleting the snapshot must make room again.
 """
 
-from rig import *
+import nbd
+from harness import PAGE
+from regressions.storage.area import check, fill, main_with_rack
 
 PAGES = 30000
 
@@ -25,7 +27,7 @@ def test(rack):
     errors = [overwrite(handle, 2) for _ in range(2)]
     refusal = rack.fw("volume", "snapshot", "v@two", check=False).stderr
     bad = check(rack.open("v@one"), 0, 2000, 1)
-    rack.fw("stop", rack.task)
+    rack.fw("stop", rack.last_export)
     rack.fw("volume", "delete", "v@one")
     rack.fw("volume", "delete", "v@two", check=False)
     has_room = rack.wait(lambda: overwrite(handle, 3) is None)
@@ -33,4 +35,4 @@ def test(rack):
     return errors != ["ENOSPC"] * 2 or any(bad) or not (has_room and lives), f"{errors=}, {refusal=}, {has_room=}, {lives=}"
 
 
-main(test)
+main_with_rack(test)

@@ -5,7 +5,10 @@ is through a clone's writes, the deletion of its volume, a rebuild, and the cras
 
 import threading
 
-from rig import *
+import nbd
+from harness import PAGE
+from harness.disks import connect
+from regressions.storage.area import fill, main_with_rack
 
 STRIDE, EXTENTS = 16384, 4
 
@@ -16,14 +19,14 @@ def versions(handle):
 
 def read(rack, names):
     found = [versions(connect(uri)) for uri in rack.export(*names)]
-    rack.fw("stop", rack.task)
+    rack.fw("stop", rack.last_export)
     return found
 
 
 def test(rack):
     rack.up("--blade-size", "8GiB", storage=3, pipelines=EXTENTS)
     rack.fw("volume", "create", "v", "--size", STRIDE * EXTENTS * PAGE, "--spread")
-    handle, writer_task, rounds, is_over = rack.open("v"), rack.task, [], threading.Event()
+    handle, writer_task, rounds, is_over = rack.open("v"), rack.last_export, [], threading.Event()
 
     def write():
         while not is_over.is_set():
@@ -53,10 +56,10 @@ def test(rack):
         return True, "an export wrote to a snapshot"
     except nbd.Error as error:
         assert snapshot.is_read_only() and error.errno == "EPERM", error
-    rack.fw("stop", rack.task)
-    program = f"head -c 4 {rack.top}/file && ! echo x | dd of={rack.top}/file conv=notrunc"
-    assert rack.fw("run", "--local", "16MiB", "--map", f"v@0:{rack.top}/file", "--", "sh", "-c", program).stdout == "PAGE"
-    assert "mount a clone" in rack.fw("volume", "mount", "v@0", rack.top + "/folder", check=False).stderr
+    rack.fw("stop", rack.last_export)
+    program = f"head -c 4 {rack.root}/file && ! echo x | dd of={rack.root}/file conv=notrunc"
+    assert rack.fw("run", "--local", "16MiB", "--map", f"v@0:{rack.root}/file", "--", "sh", "-c", program).stdout == "PAGE"
+    assert "mount a clone" in rack.fw("volume", "mount", "v@0", rack.path("folder"), check=False).stderr
     assert "already exists" in rack.fw("volume", "snapshot", "v@0", check=False).stderr
     assert "NAME@SNAP" in rack.fw("volume", "snapshot", "v", check=False).stderr
 
@@ -64,14 +67,14 @@ def test(rack):
     rack.fw("tenant", "set", "default", "--storage", 12 * STRIDE * EXTENTS * PAGE)
     assert "quota" in rack.fw("volume", "snapshot", "v@more", check=False).stderr
     fill(rack.open("clone"), 0, 1, 0)
-    rack.fw("stop", rack.task)
+    rack.fw("stop", rack.last_export)
     rack.fw("stop", writer_task)
     rack.fw("volume", "delete", "v")
     rack.fw("drain", "r0-disk0")
     rack.kill(*rack.names())
-    rack.again()
+    rack.up_again()
     later = read(rack, [*names, "clone"])
     return later != [*moments, [0, *moments[0][1:]]] or rack.scrub()[0], f"they had {moments}, and have {later}"
 
 
-main(test)
+main_with_rack(test)

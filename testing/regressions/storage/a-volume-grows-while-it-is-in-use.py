@@ -3,16 +3,21 @@
 deleting a volume must free its later extents too.
 """
 
-from rig import *
+import json
+import shutil
+from pathlib import Path
+
+from harness import MIB
+from harness.disks import connect
+from regressions.storage.area import check, fill, main_with_rack
 
 
 def test(rack):
     rack.up()
     for name in "v", "files":
         rack.fw("volume", "create", name, "--size", "32MiB")
-    (uri,), export, folder = rack.export("v"), rack.task, rack.top + "/folder"
+    (uri,), export, folder = rack.export("v"), rack.last_export, rack.path("folder")
     early = connect(uri)
-    rack.mounts.append(folder)
     rack.fw("volume", "mount", "files", folder, "--name", "mount")
     Path(folder + "/file").write_text("kept")
 
@@ -27,17 +32,17 @@ def test(rack):
     late.flush()
     rack.fw("stop", export)
     rack.fw("down")
-    rack.again()
-    bad = [check(rack.open("v"), first, 8) + (rack.fw("stop", rack.task).returncode,) for first in (0, 16376)]
+    rack.up_again()
+    bad = [check(rack.open("v"), first, 8) + (rack.fw("stop", rack.last_export).returncode,) for first in (0, 16376)]
 
     rack.fw("volume", "mount", "files", folder)
     room, text = shutil.disk_usage(folder).free // MIB, Path(folder + "/file").read_text()
     rack.fw("volume", "delete", "v")
     rack.fw("down")
-    rack.again()
+    rack.up_again()
     rack.healthy("files")
     forgotten = json.loads(rack.fw("volume", "prune", "--json").stdout)["forgotten"]
     return any(map(any, bad)) or room < 800 or text != "kept" or forgotten, f"{bad=}, {room=} MiB, {text=}, {forgotten=}"
 
 
-main(test)
+main_with_rack(test)

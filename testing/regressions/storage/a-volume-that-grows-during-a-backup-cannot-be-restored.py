@@ -3,13 +3,19 @@
 place holds the command meanwhile. If it succeeds, its backup must restore.
 """
 
-from backups import *
+import hashlib
+import os
+import subprocess
+
+from harness import FATEWIRE
+from regressions.storage.area import fill, main_with_rack, pages
+from regressions.storage.backups import PAGES, write
 
 FAR = 8192
 
 
 def test(rack):
-    folder = Path(rack.top + "/backup")
+    folder = rack.root / "backup"
     content = (b"\xff" * (PAGES // 8)).ljust(128, b"\0") + pages(0, PAGES, 1)
     chunk = folder / "fatewire-chunks" / hashlib.sha256(content).hexdigest()
     rack.up("--racks", 2)
@@ -18,7 +24,7 @@ def test(rack):
     rack.fw("backup", folder)
     write(rack, 1, "first")
     os.mkfifo(chunk)
-    rack.helpers.append(backup := subprocess.Popen([FW, "backup", folder], env=rack.env))
+    rack.helpers.append(backup := subprocess.Popen([FATEWIRE, "backup", folder], env=rack.env))
     with open(chunk, "wb") as pipe:
         if not os.environ.get("CONTROL"):
             rack.fw("volume", "resize", "v", "--size", "64MiB", "--rack", 1)
@@ -26,7 +32,7 @@ def test(rack):
             fill(handle, FAR, PAGES, 2)
             handle.flush()
             handle.shutdown()
-            rack.fw("stop", rack.task, "--rack", 1)
+            rack.fw("stop", rack.last_export, "--rack", 1)
         pipe.write(content)
     assert backup.wait(60) == 0
     chunk.unlink()
@@ -35,4 +41,4 @@ def test(rack):
     return done.returncode != 0, (done.stdout + done.stderr).strip()
 
 
-main(test)
+main_with_rack(test)

@@ -5,7 +5,9 @@ its folder from that abandoned history.
 The abandoned copy must not overwrite the flushed writes on its mirror. CONTROL=1 leaves that folder alone.
 """
 
-from backups import *
+from harness import CONTROL, SetUpFailed
+from regressions.storage.area import main_with_rack, sh
+from regressions.storage.backups import REPLICAS, back_up, put_back, reads, write
 
 ABANDONED, CURRENT = "r0-disk0", "r0-disk1"
 AHEAD = """
@@ -23,8 +25,8 @@ int clock_gettime(clockid_t clock, struct timespec *now) {
 
 
 def test(rack):
-    Path(rack.top + "/ahead.c").write_text(AHEAD)
-    sh("gcc", "-shared", "-fPIC", "-o", rack.top + "/ahead.so", rack.top + "/ahead.c")
+    (rack.root / "ahead.c").write_text(AHEAD)
+    sh("gcc", "-shared", "-fPIC", "-o", rack.path("ahead.so"), rack.path("ahead.c"))
     rack.up(storage=2)
     rack.fw("volume", "create", "v", "--size", "1MiB")
     write(rack, 1)
@@ -32,25 +34,25 @@ def test(rack):
     everything = [*REPLICAS, ABANDONED, CURRENT]
     back_up(rack, "first", everything)
 
-    rack.env["LD_PRELOAD"] = rack.top + "/ahead.so"
-    rack.again()
+    rack.env["LD_PRELOAD"] = rack.path("ahead.so")
+    rack.up_again()
     write(rack, 2)
     rack.fw("down")
     del rack.env["LD_PRELOAD"]
     back_up(rack, "ahead", [ABANDONED])
 
     put_back(rack, "first", everything)
-    rack.again()
+    rack.up_again()
     write(rack, 3)
     rack.fw("down")
     put_back(rack, "ahead", [] if CONTROL else [ABANDONED])
-    rack.again()
+    rack.up_again()
     if not rack.wait(lambda: rack.volume("v")["state"] == "healthy" or rack.has_forked("v")):
-        raise Setup(f"the volume neither serves nor asks: {rack.volume('v')}")
+        raise SetUpFailed(f"the volume neither serves nor asks: {rack.volume('v')}")
     if rack.has_forked("v"):
         rack.fw("volume", "choose", "v", CURRENT)
     is_current = reads(rack, 3)
     return not is_current, f"the volume has its last flushed pages: {is_current}"
 
 
-main(test)
+main_with_rack(test)

@@ -8,7 +8,14 @@ writes and flushes. The target comes back only with the next cold start. The lat
 the moment. CONTROL=1 lets the cut begin before the move's last step.
 """
 
-from rig import *
+import os
+import signal
+import subprocess
+import time
+
+import nbd
+from harness import CONTROL, FATEWIRE, PAGE, SetUpFailed, say
+from regressions.storage.area import check, fill, main_with_rack, pages
 
 MEMBERS, TARGET = "r0-disk0,r0-disk1", "r0-disk2"
 
@@ -16,11 +23,13 @@ MEMBERS, TARGET = "r0-disk0,r0-disk1", "r0-disk2"
 def interrupt_a_move(rack, active, doomed):
     rack.fw("fabric", "--part", TARGET, "--latency", "500ms")
     quiet = {"env": rack.env, "stdout": subprocess.PIPE, "stderr": subprocess.DEVNULL}
-    rack.helpers.append(subprocess.Popen([FW, "volume", "move", "v", "--from", "r0-disk0", "--to", TARGET], **quiet))
+    rack.helpers.append(
+        subprocess.Popen([FATEWIRE, "volume", "move", "v", "--from", "r0-disk0", "--to", TARGET], **quiet)
+    )
     sign = "rebuilding_on" if CONTROL else "rebuilt_pages"
     if not rack.wait(lambda: rack.volume("v")["extents"][0][sign], 10, 0.005):
-        raise Setup("the move made no progress")
-    cut = subprocess.Popen([FW, "inject", "-", "--json"], stdin=subprocess.PIPE, **quiet)
+        raise SetUpFailed("the move made no progress")
+    cut = subprocess.Popen([FATEWIRE, "inject", "-", "--json"], stdin=subprocess.PIPE, **quiet)
     rack.helpers.append(cut)
     cut.stdin.write(f"0s cut {active} to {MEMBERS} for 30s\n".encode())
     cut.stdin.close()
@@ -36,7 +45,7 @@ def test(rack):
     rack.fw("volume", "create", "v", "--size", "128KiB", "--on", MEMBERS)
     rack.healthy("v")
     doomed = rack.open("v", more=("--on", "r0-proc0"))
-    writer = next(task["pid"] for task in rack.status()["tasks"] if task["name"] == rack.task)
+    writer = next(task["pid"] for task in rack.status()["tasks"] if task["name"] == rack.last_export)
     fill(doomed, 0, 32, 1)
     doomed.flush()
     active = rack.active_switch()
@@ -53,12 +62,12 @@ def test(rack):
         rack.fw("volume", "move", "v", "--from", TARGET, "--to", "r0-disk0")
         fill(doomed, 0, 32, 1)
     else:
-        raise Setup("every move ended before its cut")
+        raise SetUpFailed("every move ended before its cut")
     os.kill(writer, signal.SIGSTOP)
     rack.kill(active, TARGET)
     os.kill(writer, signal.SIGKILL)
     if not rack.wait(lambda: rack.part(TARGET)["state"] == "dead" and rack.volume("v")["state"] == "healthy"):
-        raise Setup(f"the rack did not go on: {rack.volume('v')}")
+        raise SetUpFailed(f"the rack did not go on: {rack.volume('v')}")
     cut.terminate()
     cut.wait()
     rack.fw("fabric", "--clear")
@@ -84,4 +93,4 @@ def test(rack):
     )
 
 
-main(test)
+main_with_rack(test)

@@ -6,7 +6,10 @@ A bit has flipped in the copy that does not serve reads. The client then writes 
 at a time, flushes, and reads it back. After that the only fault is the other blade's death, and the flushed page is gone.
 CONTROL=1 writes the page in one command."""
 
-from rig import *
+import time
+
+from harness import CONTROL, PAGE, SetUpFailed, say
+from regressions.storage.area import check, fill, main_with_rack, page
 
 
 def test(rack):
@@ -27,7 +30,7 @@ def test(rack):
         disk.pwrite(page(77, 1)[at : at + size], 77 * PAGE + at)
     disk.flush()
     if check(disk, 77, 1, 1) != ([], []):
-        raise Setup("the page does not read back")
+        raise SetUpFailed("the page does not read back")
     time.sleep(2)
     say("written and flushed; the volume is", rack.volume("v")["state"])
     rack.kill(reader)
@@ -37,4 +40,4 @@ def test(rack):
     ), f"after one blade's death, flushed pages that cannot be read: {failed}; wrong: {wrong}"
 
 
-main(test)
+main_with_rack(test)

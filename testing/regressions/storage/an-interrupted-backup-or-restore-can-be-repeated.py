@@ -3,11 +3,17 @@
 place holds each at that point. The earlier backup must stay whole, and repeating each command must finish it and leave nothing.
 """
 
-from backups import *
+import hashlib
+import os
+import subprocess
+
+from harness import FATEWIRE
+from regressions.storage.area import check, main_with_rack, pages
+from regressions.storage.backups import PAGES, write
 
 
 def test(rack):
-    folder = Path(rack.top + "/backup")
+    folder = rack.root / "backup"
 
     def chunk(version):
         content = (b"\xff" * (PAGES // 8)).ljust(128, b"\0") + pages(0, PAGES, version)
@@ -17,7 +23,7 @@ def test(rack):
         return sorted(it["name"] for it in rack.status()["volumes"])
 
     def interrupt(command, is_there):
-        rack.helpers.append(process := subprocess.Popen([FW, command, folder], env=rack.env))
+        rack.helpers.append(process := subprocess.Popen([FATEWIRE, command, folder], env=rack.env))
         assert rack.wait(is_there)
         process.kill()
         process.wait()
@@ -51,4 +57,4 @@ def test(rack):
     return any(map(any, bad)) or names() != ["a", "a@replaced-1", "b", "b@replaced-1"], f"{bad=}, {names()}"
 
 
-main(test)
+main_with_rack(test)

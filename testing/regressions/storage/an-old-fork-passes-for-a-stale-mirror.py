@@ -5,6 +5,7 @@
 `old_forks.py` says what the folder holds. CONTROL=1 asks for the side that was serving.
 """
 
-from old_forks import *
+from regressions.storage.area import main_with_rack
+from regressions.storage.old_forks import loses_a_side
 
-main(lambda rack: loses_a_side(rack, "forked-crashed"))
+main_with_rack(lambda rack: loses_a_side(rack, "forked-crashed"))

@@ -5,6 +5,9 @@
 That side must be kept. `old_forks.py` says what the folders hold. CONTROL=1 asks for the side that was serving.
 """
 
-from old_forks import *
+import os
 
-main(lambda rack: loses_a_side(rack, os.environ.get("FOLDER", "forked")))
+from regressions.storage.area import main_with_rack
+from regressions.storage.old_forks import loses_a_side
+
+main_with_rack(lambda rack: loses_a_side(rack, os.environ.get("FOLDER", "forked")))

@@ -1,6 +1,9 @@
 """Helpers for the scripts that put folders back."""
 
-from rig import *
+import os
+import shutil
+
+from regressions.storage.area import check, fill, sh
 
 REPLICAS, PAGES = ["ctl0", "ctl1", "ctl2"], 64
 
@@ -10,7 +13,7 @@ def write(rack, version, name="v"):
     fill(handle, 0, PAGES, version)
     handle.flush()
     handle.shutdown()
-    rack.fw("stop", rack.task)
+    rack.fw("stop", rack.last_export)
 
 
 def reads(rack, version):
@@ -18,20 +21,20 @@ def reads(rack, version):
     handle = rack.open("v")
     found = check(handle, 0, PAGES, version)
     handle.shutdown()
-    rack.fw("stop", rack.task)
+    rack.fw("stop", rack.last_export)
     return found == ([], [])
 
 
 def back_up(rack, label, names):
     for name in names:
-        sh("cp", "-a", rack.folder(name), f"{rack.top}/{label}-{name}")
+        sh("cp", "-a", rack.folder(name), f"{rack.root}/{label}-{name}")
 
 
 def put_back(rack, label, names):
     for name in names:
         shutil.rmtree(rack.folder(name))
-        sh("cp", "-a", f"{rack.top}/{label}-{name}", rack.folder(name))
+        sh("cp", "-a", f"{rack.root}/{label}-{name}", rack.folder(name))
 
 
 def room(rack, part):
-    return os.stat(rack.folder(part) + "/pages").st_blocks * 512
+    return os.stat(rack.folder(part) / "pages").st_blocks * 512

@@ -9,7 +9,14 @@ COPIES=1 there is no mirror. The move's target runs throughout, and has every wr
 CONTROL=1 lets the old blade free its copy first.
 """
 
-from rig import *
+import json
+import os
+import shutil
+import signal
+import time
+
+from harness import CONTROL, SetUpFailed
+from regressions.storage.area import check, fill, main_with_rack
 
 OLD, MIRROR, NEW = "r0-disk0", "r0-disk1", "r0-disk2"
 COPIES = int(os.environ.get("COPIES", "2"))
@@ -25,7 +32,7 @@ def write(rack, version):
     fill(handle, 0, 64, version)
     handle.flush()
     handle.shutdown()
-    rack.fw("stop", rack.task)
+    rack.fw("stop", rack.last_export)
 
 
 def test(rack):
@@ -35,7 +42,7 @@ def test(rack):
     rack.healthy("v")
     write(rack, 1)
     if not rack.wait(lambda: has_applied_everything(rack)):
-        raise Setup("a replica lags")
+        raise SetUpFailed("a replica lags")
     rack.kill("ctl2")
     rack.fw("volume", "move", "v", "--from", OLD, "--to", NEW)
     time.sleep(5 if CONTROL else 0)
@@ -54,4 +61,4 @@ def test(rack):
     return bool(wrong), f"healthy on {blades}; of 64 flushed pages, {len(wrong)} are old and {len(failed)} failed"
 
 
-main(test)
+main_with_rack(test)

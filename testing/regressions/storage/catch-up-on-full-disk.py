@@ -5,7 +5,12 @@
 Twelve pipelines each serve one volume. Other files fill r0-disk1's disk. Overwrites by clients work, as promised. The
 blade is killed, the pages are overwritten again, and it is started. CONTROL=1 has the same volumes on one pipeline."""
 
-from rig import *
+import subprocess
+import time
+
+from harness import CONTROL
+from harness.disks import connect
+from regressions.storage.area import fill, main_with_rack
 
 
 def test(rack):
@@ -45,4 +50,4 @@ def test(rack):
     return False, "r0-disk1 caught up three times on its full disk"
 
 
-main(test)
+main_with_rack(test)

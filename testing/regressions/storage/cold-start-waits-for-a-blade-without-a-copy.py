@@ -7,7 +7,11 @@ open again, and its members are then a term ahead of the row. One member's disk 
 CONTROL=1 starts the switches after all of those blades.
 """
 
-from rig import *
+import signal
+import time
+
+from harness import CONTROL, SetUpFailed
+from regressions.storage.area import check, fill, main_with_rack
 
 MEMBERS, LATE, DEAD = ["r0-disk0", "r0-disk1"], [f"r0-disk{number}" for number in range(2, 7)], "r0-disk7"
 SWITCHES = ["r0-switch0", "r0-switch1"]
@@ -21,10 +25,10 @@ def test(rack):
     fill(handle, 0, 16, 1)
     handle.flush()
     handle.shutdown()
-    rack.fw("stop", rack.task)
+    rack.fw("stop", rack.last_export)
     rack.kill(DEAD)
     if not rack.wait(lambda: rack.part(DEAD)["state"] == "dead"):
-        raise Setup("the spare blade was not declared dead")
+        raise SetUpFailed("the spare blade was not declared dead")
 
     rack.kill(*SWITCHES)
     rack.kill(*MEMBERS, *LATE, sig=signal.SIGTERM)
@@ -42,4 +46,4 @@ def test(rack):
     return bool(failed or wrong), f"the volume is healthy; {len(failed)} reads failed and {len(wrong)} were wrong"
 
 
-main(test)
+main_with_rack(test)

@@ -5,7 +5,11 @@
 It refuses to start, and blames a healthy disk. CONTROL=1 makes no writes during the copy.
 """
 
-from rig import *
+import signal
+from pathlib import Path
+
+from harness import CONTROL, MIB
+from regressions.storage.area import check, main_with_rack, pages
 
 PART = "r0-disk0"
 
@@ -17,14 +21,14 @@ def test(rack):
     handle, data = rack.open("v"), pages(0, 256)
     handle.pwrite(data, 0)
     handle.flush()
-    with open(rack.folder(PART) + "/pages", "rb", buffering=0) as file:
+    with open(rack.folder(PART) / "pages", "rb", buffering=0) as file:
         copy = file.read(MIB)
         for _ in range(0 if CONTROL else 400):
             handle.pwrite(data, 0)
         handle.flush()
         copy += file.read()
     rack.kill(PART, sig=signal.SIGTERM)
-    Path(rack.folder(PART) + "/pages").write_bytes(copy)
+    Path(rack.folder(PART) / "pages").write_bytes(copy)
     done = rack.start(PART, check=False)
     if done.returncode:
         return True, done.stderr.strip()
@@ -32,4 +36,4 @@ def test(rack):
     return check(handle, 0, 256) != ([], []), "the blade caught up"
 
 
-main(test)
+main_with_rack(test)

@@ -7,7 +7,11 @@ The blades free every extent in one event, with a checkpoint (three syncs) for e
 in 512 extents, and a sync takes 0 to 40 ms, as on a spinning disk (REAL=1 uses the machine's own disk instead). Another
 volume is read meanwhile. CONTROL=1 deletes a volume of 16 GiB."""
 
-from rig import *
+import os
+import time
+
+from harness import CONTROL, say
+from regressions.storage.area import check, fill, main_with_rack
 
 DISKS, REAL = ["r0-disk0", "r0-disk1"], os.environ.get("REAL") == "1"
 
@@ -19,7 +23,7 @@ def test(rack):
     disk, big = rack.open("small"), rack.open("big")
     fill(disk, 0, 16)
     disk.flush(), big.flush(), big.shutdown()
-    rack.fw("stop", rack.task)
+    rack.fw("stop", rack.last_export)
     rack.healthy("big")
     for part in [] if REAL else DISKS:
         rack.tell(part, "delay 40000")
@@ -43,4 +47,4 @@ def test(rack):
     ), f"blades declared dead: {died}; the other volume's longest read took {longest:.1f} s; {errors} failed"
 
 
-main(test)
+main_with_rack(test)

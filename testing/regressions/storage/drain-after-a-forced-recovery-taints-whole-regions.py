@@ -7,7 +7,12 @@ The operator drains a memory blade, or moves a region, before the switches are b
 they agree, yet it is tainted and its task fails. CONTROL=1 does so after the switches are back.
 """
 
-from rig import *
+import json
+import os
+import shutil
+
+from harness import CONTROL, SetUpFailed
+from regressions.storage.area import check, fill, main_with_rack
 
 SWITCHES = ["r0-switch0", "r0-switch1"]
 CHANGE = {"drain": ("drain", "r0-mem0", "--no-wait"), "move": ("region", "move", "r", "--pipeline", 1)}
@@ -30,7 +35,7 @@ def test(rack):
     handle = rack.open("r")
     fill(handle, 0, 16, 1)
     if not rack.wait(lambda: has_applied_everything(rack)):
-        raise Setup("a replica lags")
+        raise SetUpFailed("a replica lags")
 
     rack.kill("ctl0", "ctl1", *SWITCHES)
     for replica in ("ctl0", "ctl1"):
@@ -47,4 +52,4 @@ def test(rack):
     return state == "tainted" or bool(failed or wrong), f"the region is {state}, and {len(failed)} of 16 reads failed"
 
 
-main(test)
+main_with_rack(test)

@@ -12,7 +12,13 @@ Which member is the source is the rack's choice, so there are two volumes, with 
 With FAULTFS_CACHED=1 the kernel's cache often answers the second export, so fewer pages are lost, and not in every run.
 CONTROL=1 has no failing disk."""
 
-from rig import *
+import os
+import subprocess
+import time
+
+from harness import CONTROL, FATEWIRE, SetUpFailed, say
+from harness.disks import connect
+from regressions.storage.area import check, fill, main_with_rack
 
 BAD = os.environ.get("DRAIN") == "bad"
 
@@ -29,11 +35,11 @@ def test(rack):
     if not CONTROL:
         rack.tell("r0-disk0", "reads 0")
     if any(any(check(disk, 0, 4096)) for disk in disks):
-        raise Setup("pages are lost before the drain")
+        raise SetUpFailed("pages are lost before the drain")
     time.sleep(2)
-    with open(rack.folder("r0-disk0") + "/pages", "rb") as file:  # the pages are cold
+    with open(rack.folder("r0-disk0") / "pages", "rb") as file:  # the pages are cold
         os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-    drain = subprocess.Popen([FW, "drain", "r0-disk0" if BAD else "r0-disk1"], env=rack.env)
+    drain = subprocess.Popen([FATEWIRE, "drain", "r0-disk0" if BAD else "r0-disk1"], env=rack.env)
     while drain.poll() is None:  # the volumes stay in use
         for disk in disks:
             fill(disk, 4095, 1)
@@ -50,4 +56,4 @@ def test(rack):
     ), f"flushed pages that cannot be read: {[len(it[0]) for it in results]}; wrong: {[len(it[1]) for it in results]}"
 
 
-main(test)
+main_with_rack(test)

@@ -7,7 +7,11 @@ written and flushed. Then the rack stops, and two replicas lose their logs. Ever
 the drained one last. CONTROL=1 drains nothing.
 """
 
-from rig import *
+import json
+import shutil
+
+from harness import CONTROL, SetUpFailed, say
+from regressions.storage.area import check, fill, main_with_rack
 
 STALE, CURRENT = "r0-disk0", "r0-disk1"
 
@@ -22,7 +26,7 @@ def write(rack, count, version):
     fill(handle, 0, count, version)
     handle.flush()
     handle.shutdown()
-    rack.fw("stop", rack.task)
+    rack.fw("stop", rack.last_export)
 
 
 def test(rack):
@@ -34,7 +38,7 @@ def test(rack):
     if not CONTROL:
         rack.fw("drain", CURRENT, "--no-wait")
     if not rack.wait(lambda: has_applied_everything(rack)):
-        raise Setup("a replica lags")
+        raise SetUpFailed("a replica lags")
     rack.kill("ctl2", STALE)
     write(rack, 64, 2)
 
@@ -44,15 +48,15 @@ def test(rack):
     rack.force_when_asked()
     rack.start(*(name for name in rack.names() if name != CURRENT), check=False)
     if not rack.wait(lambda: rack.part(STALE)["epoch"] > 1 and rack.part(CURRENT)["state"] == "dead"):
-        raise Setup("the rack did not notice which blades are back")
+        raise SetUpFailed("the rack did not notice which blades are back")
     rack.wait(lambda: rack.volume("v")["state"] != "unavailable", 5)
     say("without that blade:", rack.volume("v")["state"], rack.volume("v")["blades"])
     rack.start(CURRENT)
     if not rack.wait(lambda: rack.volume("v")["state"] != "unavailable"):
-        raise Setup(f"the volume does not serve: {rack.volume('v')}")
+        raise SetUpFailed(f"the volume does not serve: {rack.volume('v')}")
     failed, wrong = check(rack.open("v"), 0, 64, 2)
     state = rack.volume("v")["state"]
     return bool(wrong), f"the volume is {state}; of 64 flushed pages, {len(wrong)} are old and {len(failed)} failed"
 
 
-main(test)
+main_with_rack(test)

@@ -10,9 +10,13 @@
 The backup has the same term and a higher sequence number, so it wins, and is then copied over the mirror.
 CONTROL=1 has no writes in flight in step 1."""
 
-from pathlib import Path
+import os
+import shutil
+import signal
+import time
 
-from rig import *
+from harness import CONTROL, PAGE, SetUpFailed, say
+from regressions.storage.area import check, fill, main_with_rack, pages
 
 
 def applied(disk, version):
@@ -21,7 +25,10 @@ def applied(disk, version):
 
 def lose_a_host(rack, disk, version):
     """Step 1, and the restart. Returns a new handle, and how many more writes the backup has than the volume."""
-    switch, writer = rack.active_switch(), next(it["pid"] for it in rack.status()["tasks"] if it["name"] == rack.task)
+    switch, writer = (
+        rack.active_switch(),
+        next(it["pid"] for it in rack.status()["tasks"] if it["name"] == rack.last_export),
+    )
     data = pages(256, 2048, version)
     rack.send(signal.SIGSTOP, "r0-disk1")
     if not CONTROL:
@@ -34,15 +41,15 @@ def lose_a_host(rack, disk, version):
     rack.kill("r0-disk0", sig=signal.SIGTERM)
     time.sleep(0.1)
     rack.send(signal.SIGCONT, "r0-disk1")
-    shutil.rmtree(rack.top + "/backup", ignore_errors=True)
-    shutil.copytree(rack.folder("r0-disk0"), rack.top + "/backup")
+    shutil.rmtree(rack.path("backup"), ignore_errors=True)
+    shutil.copytree(rack.folder("r0-disk0"), rack.path("backup"))
 
     time.sleep(1)
     rack.start(switch, "r0-disk0")
     time.sleep(1)
     rack.healthy("v")
     disk = rack.open("v")
-    return disk, Path(rack.top + "/backup/pages").read_bytes().count(b"V%010d" % version) - applied(disk, version)
+    return disk, (rack.root / "backup/pages").read_bytes().count(b"V%010d" % version) - applied(disk, version)
 
 
 def test(rack):
@@ -58,7 +65,7 @@ def test(rack):
         if ahead > 8 or CONTROL:
             break
     else:
-        raise Setup("r0-disk0 did not get ahead of r0-disk1")
+        raise SetUpFailed("r0-disk0 did not get ahead of r0-disk1")
     before = applied(disk, version)
     fill(disk, 0, 8, 2)
     disk.flush()
@@ -66,8 +73,8 @@ def test(rack):
 
     rack.fw("down")
     shutil.rmtree(rack.folder("r0-disk0"))
-    shutil.copytree(rack.top + "/backup", rack.folder("r0-disk0"))
-    rack.again()
+    shutil.copytree(rack.path("backup"), rack.folder("r0-disk0"))
+    rack.up_again()
     rack.healthy("v")
     disk = rack.open("v")
     (failed, lost), appeared = check(disk, 0, 8, 2), applied(disk, version) - before
@@ -78,4 +85,4 @@ def test(rack):
     )
 
 
-main(test)
+main_with_rack(test)

@@ -6,7 +6,11 @@ r0-disk1's disk has a large area that cannot be written. The blade exits there, 
 starts it again. Each return makes it the rebuild's target again, and each death starts the 5 s wait again. The healthy,
 empty r0-disk2 is never used. CONTROL=1 has no `--respawn`."""
 
-from rig import *
+import subprocess
+import time
+
+from harness import CONTROL, FATEWIRE
+from regressions.storage.area import FIRST_SLOT, fill, main_with_rack
 
 
 def test(rack):
@@ -15,7 +19,7 @@ def test(rack):
         rack.fw("down")
         rack.helpers.append(
             subprocess.Popen(
-                [FW, "up", "--respawn"], env=rack.env, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
+                [FATEWIRE, "up", "--respawn"], env=rack.env, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
             )
         )
         rack.wait(lambda: all(part["state"] == "live" for part in rack.status()["parts"]))
@@ -33,4 +37,4 @@ def test(rack):
     )
 
 
-main(test)
+main_with_rack(test)

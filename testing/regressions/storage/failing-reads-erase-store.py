@@ -4,7 +4,10 @@
 Each blade takes its store for empty and writes a checkpoint of that. When the disk reads again, the volume is gone.
 CONTROL=1 fails the first two reads too, so the blades refuse to start and nothing is lost."""
 
-from rig import *
+import time
+
+from harness import CONTROL
+from regressions.storage.area import check, fill, main_with_rack
 
 DISKS = ["r0-disk0", "r0-disk1"]
 
@@ -19,7 +22,7 @@ def test(rack):
         rack.fw("down")
         for part in DISKS:
             rack.tell(part, f"reads {reads}")
-        rack.again(check=False)
+        rack.up_again(check=False)
         time.sleep(1)
     if not rack.wait(lambda: rack.volume("v")["state"] == "healthy", 15):
         return True, f"the disks work again, and the volume is {rack.volume('v')['state']} for good"
@@ -27,4 +30,4 @@ def test(rack):
     return bool(failed or wrong), f"unreadable: {len(failed)}; wrong: {len(wrong)}"
 
 
-main(test)
+main_with_rack(test)

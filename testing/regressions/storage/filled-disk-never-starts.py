@@ -6,7 +6,11 @@ Each blade has its own 100 MiB ext4 disk, which holds nothing else. One volume i
 manual says "make room". The only thing to delete is that volume, but its room is freed by a running blade, and a start
 needs room for a checkpoint. CONTROL=1 stops writing before the disks are full, and kills the blades instead."""
 
-from rig import *
+import time
+
+import nbd
+from harness import CONTROL, PAGE, say
+from regressions.storage.area import check, fill, main_with_rack, pages
 
 DISKS = ["r0-disk0", "r0-disk1"]
 
@@ -18,7 +22,7 @@ def test(rack):
     disk = rack.open("precious")
     fill(disk, 0, 1024)
     disk.flush()
-    rack.fw("stop", rack.task)
+    rack.fw("stop", rack.last_export)
     scratch, at = rack.open("scratch"), 0
     try:
         while all(map(rack.pid, DISKS)) and not (CONTROL and at > 15_000):
@@ -42,4 +46,4 @@ def test(rack):
     return bool(failed or wrong), f"unreadable: {len(failed)}; wrong: {len(wrong)}"
 
 
-main(test)
+main_with_rack(test)

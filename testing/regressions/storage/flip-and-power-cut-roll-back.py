@@ -4,7 +4,8 @@
 flush is then undone with no error. The mirror is down and has been dropped, so this is the only copy.
 CONTROL=1 lets the seal survive: the flipped page then gives an error, and the others are right."""
 
-from rig import *
+from harness import CONTROL
+from regressions.storage.area import check, fill, main_with_rack
 
 
 def test(rack):
@@ -18,10 +19,10 @@ def test(rack):
     rack.kill(*rack.names())
     rack.tell("r0-disk0", f"cut {100 if CONTROL else 0} 1")
     rack.flip_page("r0-disk0", 7, 1)
-    rack.again()
+    rack.up_again()
     rack.wait(lambda: rack.volume("v")["state"] == "healthy", 15)
     failed, wrong = check(rack.open("v"), 0, 16, 1)
     return bool(wrong), f"of 16 flushed pages, {len(wrong)} have old contents and {len(failed)} give an error"
 
 
-main(test)
+main_with_rack(test)

@@ -6,7 +6,11 @@ A task on that processor had a volume mapped. Every storage blade keeps running,
 recovery, the volume's task on another processor fails too. CONTROL=1 restarts the replicas with their logs.
 """
 
-from rig import *
+import json
+import shutil
+
+from harness import CONTROL, SetUpFailed
+from regressions.storage.area import check, fill, main_with_rack
 
 
 def has_applied_everything(rack):
@@ -19,11 +23,11 @@ def test(rack):
     rack.fw("volume", "create", "v", "--size", "1MiB")
     rack.healthy("v")
     rack.export("v", more=("--on", "r0-proc0"))
-    survivor, name = rack.open("v", more=("--on", "r0-proc1")), rack.task
+    survivor, name = rack.open("v", more=("--on", "r0-proc1")), rack.last_export
     fill(survivor, 0, 16, 1)
     survivor.flush()
     if not rack.wait(lambda: has_applied_everything(rack)):
-        raise Setup("a replica lags")
+        raise SetUpFailed("a replica lags")
 
     rack.kill("ctl0", "ctl1", "r0-proc0")
     for replica in () if CONTROL else ("ctl0", "ctl1"):
@@ -31,11 +35,11 @@ def test(rack):
     rack.force_when_asked()
     rack.start("ctl0", "ctl1")
     if not rack.wait(lambda: rack.part("r0-proc0")["state"] == "dead"):
-        raise Setup("the processor was not declared dead")
+        raise SetUpFailed("the processor was not declared dead")
     rack.healthy("v")
     failed, wrong = check(survivor, 0, 16, 1)
     why = " ".join(rack.fw("why", name, check=False).stdout.split())
     return bool(failed or wrong), f"the survivor had {len(failed)} errors and {len(wrong)} wrong pages: {why}"
 
 
-main(test)
+main_with_rack(test)

@@ -5,7 +5,11 @@
 CONTROL=1 restarts the replicas with their logs.
 """
 
-from rig import *
+import json
+import shutil
+
+from harness import CONTROL, SetUpFailed
+from regressions.storage.area import main_with_rack
 
 FAILING = "r0-disk0"
 
@@ -19,13 +23,13 @@ def test(rack):
     rack.up(storage=3)
     rack.fw("drain", FAILING)
     if not rack.wait(lambda: has_applied_everything(rack)):
-        raise Setup("a replica lags")
+        raise SetUpFailed("a replica lags")
     rack.kill("ctl0", "ctl1")
     for name in () if CONTROL else ("ctl0", "ctl1"):
         shutil.rmtree(rack.folder(name))
     rack.force_when_asked()
     rack.start("ctl0", "ctl1")
-    rack.again()
+    rack.up_again()
     for number in range(4):
         rack.fw("volume", "create", f"v{number}", "--size", "10GiB")
     placed = [volume["name"] for volume in rack.status()["volumes"] if FAILING in volume["blades"]]
@@ -34,4 +38,4 @@ def test(rack):
     return not drained, f"drained: {drained}; volumes on it: {placed}; events about that: {said}"
 
 
-main(test)
+main_with_rack(test)

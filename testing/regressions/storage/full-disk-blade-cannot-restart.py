@@ -7,7 +7,12 @@ Overwrites still work, as promised. After a plain `down` and `up` they must too.
 
 CONTROL=1 leaves out the trim."""
 
-from rig import *
+import shutil
+import subprocess
+
+import nbd
+from harness import CONTROL, PAGE, SetUpFailed, say
+from regressions.storage.area import check, fill, main_with_rack
 
 DISKS = ["r0-disk0", "r0-disk1"]
 KEPT = 80_000  # the pages from here on stay
@@ -41,16 +46,16 @@ def test(rack):
     disk.flush()
     say("overwrites work on the full disks")
     rack.fw("down")
-    say(rack.again(check=False).stderr.strip())
+    say(rack.up_again(check=False).stderr.strip())
     try:
         disk = rack.open("v")
         disk.pread(PAGE, KEPT * PAGE)
         failed, wrong = check(disk, KEPT, 4096, 1)
         fill(disk, KEPT, 4096, 2)
         disk.flush()
-    except (nbd.Error, Setup) as error:
+    except (nbd.Error, SetUpFailed) as error:
         return True, f"blades: {[rack.part(p)['state'] for p in DISKS]}; volume: {rack.volume('v')['state']}; {error}"
     return bool(failed or wrong), f"overwrites work after the restart; unreadable: {len(failed)}; wrong: {len(wrong)}"
 
 
-main(test)
+main_with_rack(test)

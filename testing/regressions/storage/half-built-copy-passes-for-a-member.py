@@ -9,9 +9,16 @@ opens both under one row, so the mirrored region is healthy too, and reads as ze
 CONTROL=1 lets the move back end.
 """
 
-from rig import *
+import json
+import os
+import shutil
+import subprocess
+import time
 
-COPIES, TAKEOVER, PAGES = int(os.environ.get("COPIES", 1)), os.environ.get("TAKEOVER") == "1", 1024
+from harness import CONTROL, FATEWIRE, PAGE, SetUpFailed
+from regressions.storage.area import check, fill, main_with_rack
+
+COPIES, TAKEOVER, PAGES = int(os.environ.get("COPIES", "1")), os.environ.get("TAKEOVER") == "1", 1024
 
 
 def has_applied_everything(rack):
@@ -32,17 +39,17 @@ def test(rack):
     handle = rack.open("r")
     fill(handle, 0, PAGES, 1)
     if not rack.wait(lambda: has_applied_everything(rack)):
-        raise Setup("a replica lags")
+        raise SetUpFailed("a replica lags")
 
     rack.kill("ctl2")
     rack.fw("region", "move", "r", "--from", "r0-mem0", "--to", "r0-mem2")
     time.sleep(3)  # r0-mem0 frees its copy.
-    back = subprocess.Popen([FW, "region", "move", "r", "--from", "r0-mem2", "--to", "r0-mem0"], env=rack.env)
+    back = subprocess.Popen([FATEWIRE, "region", "move", "r", "--from", "r0-mem2", "--to", "r0-mem0"], env=rack.env)
     rack.helpers.append(back)
     if CONTROL:
         back.wait(60)
     elif not rack.wait(lambda: back.poll() is not None or region(rack)["extents"][0]["rebuilt_pages"]):
-        raise Setup("the move did not begin")
+        raise SetUpFailed("the move did not begin")
     if TAKEOVER:
         rack.kill(rack.active_switch())
         check(handle, 0, 1, 1)
@@ -66,4 +73,4 @@ def test(rack):
     return bool(wrong), f"the region was {state}; of {PAGES} reads, {len(failed)} failed and {len(wrong)} were wrong"
 
 
-main(test)
+main_with_rack(test)

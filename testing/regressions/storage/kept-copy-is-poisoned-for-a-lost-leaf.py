@@ -8,8 +8,10 @@ pages, but it returns as a former member. Its copy then counts as old, and they 
 CONTROL=1 lets r0-disk1 return at once."""
 
 import struct
+from pathlib import Path
 
-from rig import *
+from harness import CONTROL, PAGE, SetUpFailed
+from regressions.storage.area import check, fill, main_with_rack, page
 
 
 def test(rack):
@@ -20,21 +22,21 @@ def test(rack):
     disk.flush()
     disk.shutdown()
     rack.fw("down")
-    rack.again()  # a start stores the index
+    rack.up_again()  # a start stores the index
     rack.healthy("v")
     rack.fw("down")
     first, second = (struct.pack("<I", rack.find("r0-disk0", page(n))[0] // PAGE) for n in (0, 1))
-    data = Path(rack.folder("r0-disk0") + "/pages").read_bytes()
+    data = Path(rack.folder("r0-disk0") / "pages").read_bytes()
     leaves = [at for at in rack.find("r0-disk0", first) if data[at + 8 : at + 12] == second]
     if not leaves:
-        raise Setup("the leaf was not found")
+        raise SetUpFailed("the leaf was not found")
     for at in leaves:
         rack.flip("r0-disk0", at + 1000)
-    rack.again()
+    rack.up_again()
     rack.healthy("v")
     rack.kill("r0-disk1")
     if not CONTROL and not rack.wait(lambda: sorted(rack.volume("v")["blades"]) == ["r0-disk0", "r0-disk2"]):
-        raise Setup("the copy was not rebuilt")
+        raise SetUpFailed("the copy was not rebuilt")
     rack.start("r0-disk1")
     rack.wait(lambda: "r0-disk1" in rack.volume("v")["blades"], 10)
     rack.healthy("v")
@@ -42,4 +44,4 @@ def test(rack):
     return bool(failed or wrong), f"{len(failed)} of 1024 flushed pages cannot be read, and {len(wrong)} are wrong"
 
 
-main(test)
+main_with_rack(test)

@@ -9,7 +9,14 @@ its disk intact. During the rebuild r0-disk0 loses its disk. The copy that was k
 HOW=quick: r0-disk1 returns at once, so it is the rebuild's target itself.
 CONTROL=1 lets r0-disk0 come back with its disk."""
 
-from rig import *
+import os
+import shutil
+import signal
+import time
+
+import nbd
+from harness import CONTROL, PAGE, SetUpFailed, say
+from regressions.storage.area import check, fill, main_with_rack
 
 QUICK = os.environ.get("HOW") == "quick"
 
@@ -28,7 +35,7 @@ def test(rack):
         rack.send(signal.SIGSTOP, "r0-disk0")
     else:
         if not rack.wait(lambda: rack.volume("v")["extents"][0]["rebuilt_pages"] > 0):
-            raise Setup("no rebuild started")
+            raise SetUpFailed("no rebuild started")
         rack.start("r0-disk1")
         time.sleep(1)
     say("before the second fault:", rack.volume("v")["extents"])
@@ -49,4 +56,4 @@ def test(rack):
     return bool(failed or wrong), f"unreadable: {len(failed)}, wrong: {len(wrong)}"
 
 
-main(test)
+main_with_rack(test)

@@ -7,7 +7,12 @@ No fault is injected. To fit on a test machine, the script writes one page in ea
 dense data would, and the blades' disks are faultfs.c, which stores blocks of zeros compactly (about 1 GiB of memory).
 It takes a few minutes. CONTROL=1 stops at 1.5 million leaves."""
 
-from rig import *
+import subprocess
+
+import nbd
+from harness import CONTROL, MIB, PAGE, SetUpFailed, say
+from harness.disks import connect
+from regressions.storage.area import check, fill, main_with_rack
 
 LEAVES, STEP = 1_500_000 if CONTROL else 2_000_000, 100_000
 DISKS = ["r0-disk0", "r0-disk1"]
@@ -47,11 +52,11 @@ def test(rack):
     say(rack.fw("events").stdout[-900:])
     rack.fw("down", "--timeout", "2s", check=False)
     rack.kill(*rack.names())
-    rack.again(check=False)
+    rack.up_again(check=False)
     try:
         disk = rack.open("small")
         disk.pread(PAGE, 0)
-    except (nbd.Error, Setup) as error:
+    except (nbd.Error, SetUpFailed) as error:
         say(rack.fw("events").stdout[-900:])
         return True, f"after `down` and `up`, even the small volume is {rack.volume('small')['state']}: {error}"
     failed, wrong = check(disk, 0, 256)
@@ -60,4 +65,4 @@ def test(rack):
     ), f"fio's status: {done.returncode}; unreadable: {len(failed)}; wrong: {len(wrong)}"
 
 
-main(test, 900)
+main_with_rack(test, 900)

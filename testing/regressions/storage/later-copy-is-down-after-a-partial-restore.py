@@ -4,7 +4,10 @@
 volume serves the backup. It must stop when that blade returns, and must keep the later copy.
 CONTROL=1 starts that blade first."""
 
-from rig import *
+import shutil
+
+from harness import CONTROL
+from regressions.storage.area import check, fill, main_with_rack, sh
 
 OLD, NEW, PAGES = "r0-disk0", "r0-disk1", 64
 RESTORED = ["ctl0", "ctl1", "ctl2", OLD]
@@ -15,7 +18,7 @@ def write(rack, version):
     fill(handle, 0, PAGES, version)
     handle.flush()
     handle.shutdown()
-    rack.fw("stop", rack.task)
+    rack.fw("stop", rack.last_export)
 
 
 def test(rack):
@@ -26,23 +29,23 @@ def test(rack):
     write(rack, 1)
     rack.fw("down")
     for name in RESTORED:
-        sh("cp", "-a", rack.folder(name), f"{rack.top}/{name}")
+        sh("cp", "-a", rack.folder(name), f"{rack.root}/{name}")
 
-    rack.again()
+    rack.up_again()
     rack.healthy("v")
     rack.fw("volume", "move", "v", "--from", OLD, "--to", NEW)
     write(rack, 2)
     rack.fw("down")
     for name in RESTORED:
         shutil.rmtree(rack.folder(name))
-        sh("cp", "-a", f"{rack.top}/{name}", rack.folder(name))
+        sh("cp", "-a", f"{rack.root}/{name}", rack.folder(name))
 
     rack.start("ctl0", "ctl1", "ctl2")
     if not CONTROL:
         rack.start(*(name for name in rack.names() if name != NEW and not name.startswith("ctl")))
         rack.wait(lambda: rack.volume("v")["state"] == "healthy", 15)
     rack.start(NEW)
-    rack.again()
+    rack.up_again()
     if rack.wait(lambda: rack.has_forked("v"), 10):
         rack.fw("volume", "choose", "v", NEW)
     rack.healthy("v")
@@ -50,4 +53,4 @@ def test(rack):
     return bool(failed or wrong), f"of {PAGES} flushed pages, {len(wrong)} are old and {len(failed)} failed"
 
 
-main(test)
+main_with_rack(test)

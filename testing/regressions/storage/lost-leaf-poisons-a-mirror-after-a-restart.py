@@ -5,8 +5,10 @@
 The mirror has the only good images of the leaf's 512 pages, and must keep them. CONTROL=1 does not restart the rack."""
 
 import struct
+from pathlib import Path
 
-from rig import *
+from harness import CONTROL, PAGE, SetUpFailed
+from regressions.storage.area import check, fill, main_with_rack, page
 
 
 def test(rack):
@@ -17,17 +19,17 @@ def test(rack):
     disk.flush()
     disk.shutdown()
     rack.fw("down")
-    rack.again()  # a start stores the index
+    rack.up_again()  # a start stores the index
     rack.healthy("v")
     rack.fw("down")
     first, second = (struct.pack("<I", rack.find("r0-disk0", page(n))[0] // PAGE) for n in (0, 1))
-    data = Path(rack.folder("r0-disk0") + "/pages").read_bytes()
+    data = Path(rack.folder("r0-disk0") / "pages").read_bytes()
     leaves = [at for at in rack.find("r0-disk0", first) if data[at + 8 : at + 12] == second]
     if not leaves:
-        raise Setup("the leaf was not found")
+        raise SetUpFailed("the leaf was not found")
     for at in leaves:
         rack.flip("r0-disk0", at + 1000)
-    rack.again()
+    rack.up_again()
     rack.healthy("v")
     rack.kill("r0-disk1")
     disk = rack.open("v")
@@ -41,8 +43,8 @@ def test(rack):
     rack.healthy("v")
     failed, wrong = check(rack.open("v"), 0, 1024)
     if wrong:
-        raise Setup(f"{len(wrong)} pages are wrong, which is another bug")
+        raise SetUpFailed(f"{len(wrong)} pages are wrong, which is another bug")
     return bool(failed), f"{len(failed)} of 1024 flushed pages cannot be read"
 
 
-main(test)
+main_with_rack(test)

@@ -6,11 +6,14 @@
 The mirror has the only good images of the leaf's 512 pages, and must keep them, but not that of a page which was written.
 CONTROL=1 writes nothing while the mirror is away."""
 
+import os
 import struct
+from pathlib import Path
 
-from rig import *
+from harness import CONTROL, PAGE, SetUpFailed
+from regressions.storage.area import check, fill, main_with_rack, page
 
-WRITTEN = int(os.environ.get("WRITTEN", 1000))
+WRITTEN = int(os.environ.get("WRITTEN", "1000"))
 
 
 def test(rack):
@@ -21,17 +24,17 @@ def test(rack):
     disk.flush()
     disk.shutdown()
     rack.fw("down")
-    rack.again()  # a start stores the index
+    rack.up_again()  # a start stores the index
     rack.healthy("v")
     rack.fw("down")
     first, second = (struct.pack("<I", rack.find("r0-disk0", page(n))[0] // PAGE) for n in (0, 1))
-    data = Path(rack.folder("r0-disk0") + "/pages").read_bytes()
+    data = Path(rack.folder("r0-disk0") / "pages").read_bytes()
     leaves = [at for at in rack.find("r0-disk0", first) if data[at + 8 : at + 12] == second]
     if not leaves:
-        raise Setup("the leaf was not found")
+        raise SetUpFailed("the leaf was not found")
     for at in leaves:
         rack.flip("r0-disk0", at + 1000)
-    rack.again()
+    rack.up_again()
     rack.healthy("v")
     rack.kill("r0-disk1")
     if not CONTROL:
@@ -47,4 +50,4 @@ def test(rack):
     return bool(failed or is_wrong), f"{len(failed)} of 1024 flushed pages cannot be read; any wrong: {bool(is_wrong)}"
 
 
-main(test)
+main_with_rack(test)

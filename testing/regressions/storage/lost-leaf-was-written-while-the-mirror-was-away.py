@@ -5,8 +5,10 @@ The mirror has the only good images of the other 511 pages, and must supply them
 stale, and must not be served. CONTROL=1 damages nothing."""
 
 import struct
+from pathlib import Path
 
-from rig import *
+from harness import CONTROL, PAGE, SetUpFailed
+from regressions.storage.area import check, fill, main_with_rack, page
 
 WRITTEN = 5
 
@@ -25,13 +27,13 @@ def test(rack):
     rack.start(*(name for name in rack.names() if name != "r0-disk1"))  # a start stores the index
     rack.fw("down")
     first, second = (struct.pack("<I", rack.find("r0-disk0", page(n))[0] // PAGE) for n in (0, 1))
-    data = Path(rack.folder("r0-disk0") + "/pages").read_bytes()
+    data = Path(rack.folder("r0-disk0") / "pages").read_bytes()
     leaves = [at for at in rack.find("r0-disk0", first) if data[at + 8 : at + 12] == second]
     if not leaves:
-        raise Setup("the leaf was not found")
+        raise SetUpFailed("the leaf was not found")
     for at in [] if CONTROL else leaves:
         rack.flip("r0-disk0", at + 1000)
-    rack.again()
+    rack.up_again()
     rack.wait(lambda: "r0-disk1" in rack.volume("v")["blades"])
     rack.healthy("v")
     disk = rack.open("v")
@@ -40,4 +42,4 @@ def test(rack):
     return bool(failed or is_wrong), f"{len(failed)} of the mirror's good pages cannot be read; any wrong: {is_wrong}"
 
 
-main(test)
+main_with_rack(test)

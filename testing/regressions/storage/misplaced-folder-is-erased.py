@@ -5,7 +5,11 @@
 After `down`, the four disks are mounted in the reverse order. `up` succeeds, and `status` advises putting the folders
 back. By then every copy has been erased, so putting them back does not help. CONTROL=1 leaves the order alone."""
 
-from rig import *
+import os
+import time
+
+from harness import CONTROL, say
+from regressions.storage.area import check, fill, main_with_rack
 
 
 def test(rack):
@@ -18,10 +22,10 @@ def test(rack):
     def reverse():
         rack.fw("down")
         for one, other in [] if CONTROL else [("r0-disk0", "r0-disk3"), ("r0-disk1", "r0-disk2")]:
-            os.rename(rack.folder(one), rack.top + "/aside")
+            os.rename(rack.folder(one), rack.path("aside"))
             os.rename(rack.folder(other), rack.folder(one))
-            os.rename(rack.top + "/aside", rack.folder(other))
-        rack.again(check=False)
+            os.rename(rack.path("aside"), rack.folder(other))
+        rack.up_again(check=False)
         time.sleep(3)
         say(rack.volume("v")["state"], rack.volume("v")["cause"])
 
@@ -33,4 +37,4 @@ def test(rack):
     return bool(failed or wrong), f"unreadable: {len(failed)}; wrong: {len(wrong)}"
 
 
-main(test)
+main_with_rack(test)

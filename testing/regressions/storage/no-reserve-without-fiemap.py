@@ -7,7 +7,11 @@ fill the disks. Overwrites must still work, but the first one stops both blades.
 
 CONTROL=1 leaves out the trim."""
 
-from rig import *
+import subprocess
+
+import nbd
+from harness import CONTROL, PAGE
+from regressions.storage.area import check, fill, main_with_rack, sh
 
 DISKS = ["r0-disk0", "r0-disk1"]
 KEPT, TRIMMED = 4096, 50_000
@@ -16,7 +20,6 @@ KEPT, TRIMMED = 4096, 50_000
 def test(rack):
     def own_tmpfs(part):
         sh("mount", "-t", "tmpfs", "-o", "size=300m", "tmpfs", rack.folder(part))
-        rack.mounts.append(rack.folder(part))
 
     rack.up(storage=2, disks=own_tmpfs)
     rack.fw("volume", "create", "v", "--size", "400MiB")
@@ -30,13 +33,13 @@ def test(rack):
     fill(disk, 0, 1)
     disk.flush()
     rack.fw("down")
-    rack.again()
+    rack.up_again()
     rack.healthy("v")
     disk = rack.open("v")
     fill(disk, 0, 1)
     disk.flush()
     for part in DISKS:
-        other = rack.folder(part) + "/other"
+        other = rack.folder(part) / "other"
         subprocess.run(["dd", "if=/dev/zero", f"of={other}", "bs=4k"], capture_output=True, check=False)
     try:
         fill(disk, 0, KEPT, 1)
@@ -47,4 +50,4 @@ def test(rack):
     return bool(failed or wrong), f"overwrites work on the full disks; unreadable: {len(failed)}; wrong: {len(wrong)}"
 
 
-main(test)
+main_with_rack(test)

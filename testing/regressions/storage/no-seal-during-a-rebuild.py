@@ -5,7 +5,8 @@ power cut and one flipped bit, the whole flush is undone with no error.
 
 CONTROL=1 has no blade to rebuild on. The flipped page then gives an error, and the others are right."""
 
-from rig import *
+from harness import CONTROL, SetUpFailed
+from regressions.storage.area import check, fill, main_with_rack
 
 
 def test(rack):
@@ -17,16 +18,16 @@ def test(rack):
     disk.flush()
     rack.kill("r0-disk1")
     if not CONTROL and not rack.wait(lambda: rack.volume("v")["extents"][0]["rebuilt_pages"] > 0):
-        raise Setup("no rebuild started")
+        raise SetUpFailed("no rebuild started")
     for version in (1, 2):
         fill(disk, 0, 16, version)
         disk.flush()
     rack.kill(*rack.names())
     rack.tell("r0-disk0", "cut 0 1")
     rack.flip_page("r0-disk0", 7, 2)
-    rack.again()
+    rack.up_again()
     failed, wrong = check(rack.open("v"), 0, 16, 2)
     return bool(wrong), f"of 16 flushed pages, {len(wrong)} have old contents and {len(failed)} give an error"
 
 
-main(test)
+main_with_rack(test)

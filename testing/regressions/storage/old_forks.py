@@ -7,17 +7,19 @@ In `forked-degraded`, r0-disk1 is a mirror that was killed before version 1, and
 In `forked-crashed`, it is also killed after version 2.
 """
 
-from backups import *
+from harness import CONTROL, HERE, SetUpFailed
+from regressions.storage.area import sh
+from regressions.storage.backups import reads
 
 
 def loses_a_side(rack, folder):
-    sh("tar", "--extract", "--directory", rack.top, "--file", f"{HERE}/{folder}-at-1f194d9.tar.xz")
-    rack.again()
+    sh("tar", "--extract", "--directory", rack.root, "--file", f"{HERE}/{folder}-at-1f194d9.tar.xz")
+    rack.up_again()
     rack.wait(lambda: "set aside" in rack.fw("volume", "list").stdout, 5)
     for blade, version in [("r0-disk1", 2), ("r0-disk0", 3)][CONTROL:]:
         chosen = rack.fw("volume", "choose", "v", blade, check=False)
         if not rack.wait(lambda: rack.volume("v")["state"] in ("healthy", "degraded"), 60):
-            raise Setup(f"it does not serve: {rack.volume('v')}")
+            raise SetUpFailed(f"it does not serve: {rack.volume('v')}")
         if folder == "forked":
             rack.healthy("v")
         if not reads(rack, version):

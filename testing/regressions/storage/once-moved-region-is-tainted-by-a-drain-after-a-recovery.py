@@ -6,7 +6,11 @@ No command is lost, no blade fails and the copies agree, yet the region is taint
 CONTROL=1 leaves out the move.
 """
 
-from rig import *
+import json
+import shutil
+
+from harness import CONTROL, SetUpFailed
+from regressions.storage.area import check, fill, main_with_rack
 
 SWITCHES = ["r0-switch0", "r0-switch1"]
 
@@ -27,7 +31,7 @@ def test(rack):
     rack.kill(rack.active_switch())
     fill(handle, 0, 16, 2)
     if not rack.wait(lambda: has_applied_everything(rack)):
-        raise Setup("a replica lags")
+        raise SetUpFailed("a replica lags")
 
     rack.kill("ctl0", "ctl1", *SWITCHES)
     for replica in ("ctl0", "ctl1"):
@@ -41,4 +45,4 @@ def test(rack):
     return state == "tainted" or bool(failed or wrong), f"the region is {state}, and {len(failed)} of 16 reads failed"
 
 
-main(test)
+main_with_rack(test)

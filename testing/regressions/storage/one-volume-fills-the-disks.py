@@ -4,7 +4,11 @@
 
 CONTROL=1 stops writing before the disks are full."""
 
-from rig import *
+import time
+
+import nbd
+from harness import CONTROL, PAGE, say
+from regressions.storage.area import main_with_rack, pages
 
 DISKS = ["r0-disk0", "r0-disk1"]
 
@@ -26,4 +30,4 @@ def test(rack):
     return bool(stopped), f"after {at} pages, the blades that have stopped are {stopped}"
 
 
-main(test)
+main_with_rack(test)

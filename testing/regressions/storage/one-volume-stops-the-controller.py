@@ -6,17 +6,20 @@ The blades have left no room for the logs, so every controller replica exits wit
 no longer be deleted. CONTROL=1 stops writing before the disk is full.
 """
 
-from rig import *
+import os
+
+import nbd
+from harness import CONTROL, PAGE, say
+from regressions.storage.area import main_with_rack, pages, sh
 
 
 def test(rack):
-    image, disk = rack.top + "/disk.img", rack.top + "/disk"
+    image, disk = rack.path("disk.img"), rack.path("disk")
     os.mkdir(disk)
     sh("truncate", "--size", "300M", image)
     sh("mkfs.ext4", "-q", "-m", "0", "-b", "4096", image)
     sh("mount", "-o", "loop", image, disk)
-    rack.mounts.append(disk)
-    rack.dir = rack.env["FATEWIRE_DIR"] = disk + "/r"
+    rack.use_folder(disk + "/r")
     rack.up(storage=2)
     rack.fw("volume", "create", "scratch", "--size", "1GiB")
     rack.healthy("scratch")
@@ -28,7 +31,7 @@ def test(rack):
     except nbd.Error as error:
         say("a write was refused:", error)
     handle.shutdown()
-    rack.fw("stop", rack.task, check=False)
+    rack.fw("stop", rack.last_export, check=False)
     for commands in range(200):
         if rack.fw("region", "create", f"r{commands}", "--size", "1MiB", check=False).returncode:
             break
@@ -38,4 +41,4 @@ def test(rack):
     return bool(stopped), f"after {commands} commands, {stopped} have stopped; `volume delete` says {deleted.stderr!r}"
 
 
-main(test)
+main_with_rack(test)

@@ -7,7 +7,14 @@ Other files fill the disks later. Overwriting pages that hold zeros then stops b
 succeed or be refused. CONTROL=1 does not make the files sparse. With TIGHT=1 the disks have no room for the holes.
 """
 
-from rig import *
+import os
+import shutil
+import subprocess
+import time
+
+import nbd
+from harness import CONTROL, MIB, PAGE, say
+from regressions.storage.area import main_with_rack, pages, sh
 
 DISKS, COUNT = ["r0-disk0", "r0-disk1"], 30 * 256
 
@@ -22,10 +29,10 @@ def test(rack):
     handle.shutdown()
     rack.fw("down")
     for part in [] if CONTROL else DISKS:
-        sh("fallocate", "--dig-holes", rack.folder(part) + "/pages")
+        sh("fallocate", "--dig-holes", rack.folder(part) / "pages")
     for part in DISKS if os.environ.get("TIGHT") else []:
-        sh("fallocate", "-l", str(shutil.disk_usage(rack.folder(part)).free - 15 * MIB), rack.folder(part) + "/early")
-    rack.again()
+        sh("fallocate", "-l", str(shutil.disk_usage(rack.folder(part)).free - 15 * MIB), rack.folder(part) / "early")
+    rack.up_again()
     rack.healthy("v")
     for part in DISKS:
         argv = ["dd", "if=/dev/zero", f"of={rack.folder(part)}/other", "bs=64k"]
@@ -45,4 +52,4 @@ def test(rack):
     return bool(stopped), f"after {at} of {COUNT} overwrites, the blades that have stopped are {stopped}"
 
 
-main(test)
+main_with_rack(test)

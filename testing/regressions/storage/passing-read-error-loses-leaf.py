@@ -6,7 +6,10 @@ The blades' disk (on one host they share one) fails reads for a moment. One page
 acknowledged. Each blade could not read that page's index leaf, replaced it with one whose pages are all lost, and stores that.
 CONTROL=1 writes the page just after that moment."""
 
-from rig import *
+import time
+
+from harness import CONTROL, MIB
+from regressions.storage.area import check, fill, main_with_rack, page
 
 DISKS = ["r0-disk0", "r0-disk1"]
 
@@ -19,7 +22,7 @@ def test(rack):
     disk.flush()
     for _ in range(2):  # so that the leaves are on disk and not in memory
         rack.fw("down")
-        rack.again()
+        rack.up_again()
         rack.healthy("v")
     disk = rack.open("v")
     check(disk, 1000, 1)
@@ -38,7 +41,7 @@ def test(rack):
         disk.pwrite(bytes(4 * MIB), 8 * MIB)
     disk.flush()
     rack.fw("down")
-    rack.again()
+    rack.up_again()
     rack.healthy("v")
     failed, wrong = check(rack.open("v"), 0, 1024)
     return bool(
@@ -46,4 +49,4 @@ def test(rack):
     ), f"the disks work again; {len(failed)} flushed pages cannot be read, and {len(wrong)} are wrong"
 
 
-main(test)
+main_with_rack(test)

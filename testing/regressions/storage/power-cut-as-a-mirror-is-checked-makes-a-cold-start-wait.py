@@ -6,7 +6,10 @@ Both members are back, no log is lost and nothing has moved, yet the cold start 
 CONTROL=1 leaves out the read.
 """
 
-from rig import *
+import time
+
+from harness import CONTROL, SetUpFailed
+from regressions.storage.area import check, fill, main_with_rack
 
 MEMBERS, SPARE, SWITCHES = ["r0-disk0", "r0-disk1"], "r0-disk2", ["r0-switch0", "r0-switch1"]
 WRITTEN = range(0, 8192, 2)
@@ -23,13 +26,13 @@ def test(rack):
     rack.kill(SPARE)
     rack.kill(rack.active_switch(), MEMBERS[1])
     if not rack.wait(lambda: {rack.part(name)["state"] for name in (SPARE, MEMBERS[1])} == {"dead"}):
-        raise Setup("the blades were not declared dead")
+        raise SetUpFailed("the blades were not declared dead")
     if not CONTROL and check(handle, 0, 1, 1) != ([], []):
-        raise Setup("a read failed")
+        raise SetUpFailed("a read failed")
     rack.start(MEMBERS[1])
     # If the check ends first, the bug does not show.
     if not rack.wait(lambda: (it := rack.volume("v"))["state"] == "healthy" or it["extents"][0]["rebuilt_pages"]):
-        raise Setup("the mirror was not checked")
+        raise SetUpFailed("the mirror was not checked")
 
     rack.kill(*SWITCHES, *MEMBERS)
     rack.start(*MEMBERS)
@@ -41,4 +44,4 @@ def test(rack):
     return bool(failed or wrong), f"the volume serves; {len(failed)} reads failed and {len(wrong)} were wrong"
 
 
-main(test)
+main_with_rack(test)

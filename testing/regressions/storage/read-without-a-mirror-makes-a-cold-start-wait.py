@@ -5,7 +5,10 @@
 Both members are back, no log is lost and nothing has moved. CONTROL=1 leaves out the read.
 """
 
-from rig import *
+import time
+
+from harness import CONTROL, SetUpFailed
+from regressions.storage.area import check, fill, main_with_rack
 
 MEMBERS, SPARE, SWITCHES = ["r0-disk0", "r0-disk1"], "r0-disk2", ["r0-switch0", "r0-switch1"]
 
@@ -19,9 +22,9 @@ def test(rack):
     rack.kill(SPARE)
     rack.kill(rack.active_switch(), MEMBERS[1])
     if not rack.wait(lambda: {rack.part(name)["state"] for name in (SPARE, MEMBERS[1])} == {"dead"}):
-        raise Setup("the blades were not declared dead")
+        raise SetUpFailed("the blades were not declared dead")
     if not CONTROL and check(handle, 0, 16, 1) != ([], []):
-        raise Setup("a read failed")
+        raise SetUpFailed("a read failed")
 
     rack.kill(*SWITCHES, MEMBERS[0])
     rack.start(*MEMBERS)
@@ -34,4 +37,4 @@ def test(rack):
     return bool(failed or wrong), f"the volume is healthy; {len(failed)} reads failed and {len(wrong)} were wrong"
 
 
-main(test)
+main_with_rack(test)

@@ -8,7 +8,12 @@ HOW=kill (default): kill -9 and `start`.  HOW=restart: `fatewire restart`.  HOW=
 FAULT=reads: in place of the flip, r0-disk0's disk fails all reads.
 CONTROL=1 leaves out the restart, and the page is then answered from the mirror."""
 
-from rig import *
+import os
+import signal
+import time
+
+from harness import CONTROL, SetUpFailed, say
+from regressions.storage.area import check, fill, main_with_rack
 
 HOW, READS = os.environ.get("HOW", "kill"), os.environ.get("FAULT") == "reads"
 
@@ -36,11 +41,11 @@ def test(rack):
             time.sleep(2)
             rack.send(signal.SIGCONT, "r0-disk1")
         if not rack.wait(lambda: rack.part("r0-disk1")["epoch"] > epoch):
-            raise Setup("r0-disk1 did not rejoin")
+            raise SetUpFailed("r0-disk1 did not rejoin")
         rack.wait(lambda: rack.volume("v")["state"] == "healthy")
     say("the volume is", rack.volume("v")["state"])
     failed, wrong = check(disk, 0, 1024)
     return bool(failed or wrong), f"{len(failed)} of 1024 flushed pages cannot be read {failed[:5]}; wrong: {wrong}"
 
 
-main(test)
+main_with_rack(test)

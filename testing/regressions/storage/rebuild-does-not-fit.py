@@ -8,7 +8,12 @@ With MODE=catch-up there is no such blade, and the small one returns to a volume
 and catch up once it has room. CONTROL=1 gives it a large disk.
 """
 
-from rig import *
+import os
+import shutil
+
+from harness import CONTROL, MIB, SetUpFailed
+from harness.disks import connect
+from regressions.storage.area import check, fill, main_with_rack, sh
 
 SMALL, PAGES = "r0-disk1", 24_000
 
@@ -18,7 +23,7 @@ def test(rack):
         if part == SMALL:
             rack.own_disk(part, 400)
 
-    is_catch_up, ballast = os.environ.get("MODE") == "catch-up", Path(rack.folder(SMALL)) / "ballast"
+    is_catch_up, ballast = os.environ.get("MODE") == "catch-up", rack.folder(SMALL) / "ballast"
     rack.up(storage=2 if is_catch_up else 4, disks=disk)
     if not CONTROL:
         free = shutil.disk_usage(rack.folder(SMALL)).free
@@ -51,7 +56,7 @@ def test(rack):
     if not rack.pid(SMALL):
         return True, f"{SMALL} has exited: {rack.log(SMALL).splitlines()[-1]}"
     if not CONTROL and "did not fit" not in (rack.part(SMALL)["cause"] or ""):
-        raise Setup(f"the rebuild did not meet a full disk: {rack.part(SMALL)}")
+        raise SetUpFailed(f"the rebuild did not meet a full disk: {rack.part(SMALL)}")
     # The copy that was given up must not keep the volume from growing, nor the blade from serving.
     fill(large, PAGES, 256), large.flush()
     rack.healthy("small")
@@ -68,4 +73,4 @@ def test(rack):
     return wrong != [([], [])] * 2, f"without the first copies, the failed and wrong pages are {str(wrong)[:200]}"
 
 
-main(test)
+main_with_rack(test)

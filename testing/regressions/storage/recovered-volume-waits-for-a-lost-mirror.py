@@ -7,7 +7,11 @@ The volume must serve, or else `status` must name the lost blade, and choosing t
 CONTROL=1 keeps the logs.
 """
 
-from rig import *
+import json
+import shutil
+
+from harness import CONTROL, SetUpFailed
+from regressions.storage.area import check, fill, main_with_rack
 
 LOST = "r0-disk1"
 
@@ -26,9 +30,9 @@ def test(rack):
     fill(handle, 0, 64)
     handle.flush()
     handle.shutdown()
-    rack.fw("stop", rack.task)
+    rack.fw("stop", rack.last_export)
     if not rack.wait(lambda: has_applied_everything(rack)):
-        raise Setup("a replica lags")
+        raise SetUpFailed("a replica lags")
     others = [name for name in rack.names() if name != LOST]
     rack.kill(*others)
     for name in [] if CONTROL else ["ctl0", "ctl1"]:
@@ -36,7 +40,7 @@ def test(rack):
     rack.force_when_asked()
     rack.start(*others, check=False)
     if not rack.wait(lambda: rack.part("r0-disk0")["epoch"] > 1):
-        raise Setup("the blade did not rejoin")
+        raise SetUpFailed("the blade did not rejoin")
 
     def serves():
         return rack.volume("v")["state"] != "unavailable"
@@ -50,4 +54,4 @@ def test(rack):
     return check(rack.open("v"), 0, 64) != ([], []), "the volume serves"
 
 
-main(test)
+main_with_rack(test)

@@ -7,7 +7,9 @@ has erased the page's checksum, so the catch-up replaces the good image on r0-di
 
 CONTROL=1 leaves out that write, and writes to another page."""
 
-from rig import *
+import nbd
+from harness import CONTROL, PAGE, say
+from regressions.storage.area import check, fill, main_with_rack, page
 
 
 def test(rack):
@@ -29,4 +31,4 @@ def test(rack):
     return bool(failed or wrong), f"flushed pages that cannot be read: {failed}; wrong: {wrong}"
 
 
-main(test)
+main_with_rack(test)

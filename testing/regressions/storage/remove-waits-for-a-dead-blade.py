@@ -7,7 +7,10 @@ The dead blade stays a former member, which `remove` counts as data that has yet
 
 CONTROL=1 leaves out the flipped bit."""
 
-from rig import *
+import subprocess
+
+from harness import CONTROL, SetUpFailed, say
+from regressions.storage.area import fill, main_with_rack
 
 
 def test(rack):
@@ -20,7 +23,7 @@ def test(rack):
     if not CONTROL:
         rack.flip_page("r0-disk0", 77)
     if not rack.wait(lambda: sorted(rack.volume("v")["blades"]) == ["r0-disk0", "r0-disk2"]):
-        raise Setup("the copy was not rebuilt")
+        raise SetUpFailed("the copy was not rebuilt")
     rack.healthy("v")
     fill(disk, 0, 256, 1)
     disk.flush()
@@ -32,4 +35,4 @@ def test(rack):
     return bool(done.returncode), f"`remove` exits {done.returncode}: {(done.stdout + done.stderr).strip()[-250:]}"
 
 
-main(test)
+main_with_rack(test)

@@ -6,7 +6,10 @@ nothing, restarts the switches, and then restarts the blade that has the later c
 The volume must go on waiting, or at least keep the later copy. CONTROL=1 restarts only the switches.
 """
 
-from rig import *
+import shutil
+
+from harness import CONTROL, SetUpFailed, say
+from regressions.storage.area import check, fill, main_with_rack, sh
 
 OLD, NEW, PAGES = "r0-disk0", "r0-disk1", 64
 RESTORED = ["ctl0", "ctl1", "ctl2", OLD]
@@ -17,7 +20,7 @@ def write(rack, version):
     fill(handle, 0, PAGES, version)
     handle.flush()
     handle.shutdown()
-    rack.fw("stop", rack.task)
+    rack.fw("stop", rack.last_export)
 
 
 def test(rack):
@@ -28,23 +31,23 @@ def test(rack):
     write(rack, 1)
     rack.fw("down")
     for name in RESTORED:
-        sh("cp", "-a", rack.folder(name), f"{rack.top}/{name}")
+        sh("cp", "-a", rack.folder(name), f"{rack.root}/{name}")
 
-    rack.again()
+    rack.up_again()
     rack.healthy("v")
     rack.fw("volume", "move", "v", "--from", OLD, "--to", NEW)
     write(rack, 2)
     rack.fw("down")
     for name in RESTORED:
         shutil.rmtree(rack.folder(name))
-        sh("cp", "-a", f"{rack.top}/{name}", rack.folder(name))
+        sh("cp", "-a", f"{rack.root}/{name}", rack.folder(name))
 
     # The blade with the later copy joins before any switch opens the volume.
     rack.start("ctl0", "ctl1", "ctl2")
     rack.start(NEW)
-    rack.again()
+    rack.up_again()
     if not rack.wait(lambda: rack.volume("v")["state"] == "healthy" or rack.has_forked("v")):
-        raise Setup(f"the volume neither serves nor asks: {rack.volume('v')}")
+        raise SetUpFailed(f"the volume neither serves nor asks: {rack.volume('v')}")
     rack.fw("restart", "r0-switch0", "r0-switch1", check=False)
     if not CONTROL:
         say(rack.fw("restart", NEW, check=False).stderr.strip() or f"{NEW} was restarted")
@@ -55,4 +58,4 @@ def test(rack):
     return bool(failed or wrong), f"of {PAGES} flushed pages, {len(wrong)} are old and {len(failed)} failed"
 
 
-main(test)
+main_with_rack(test)

@@ -7,7 +7,8 @@ is written. When r0-disk1 returns, its copy is freed as a stray.
 
 CONTROL=1 leaves out the restart, and the page is recovered."""
 
-from rig import *
+from harness import CONTROL, SetUpFailed
+from regressions.storage.area import check, fill, main_with_rack
 
 
 def test(rack):
@@ -19,7 +20,7 @@ def test(rack):
     rack.kill("r0-disk1")
     rack.flip_page("r0-disk0", 77)
     if not rack.wait(lambda: sorted(rack.volume("v")["blades"]) == ["r0-disk0", "r0-disk2"]):
-        raise Setup("the copy was not rebuilt")
+        raise SetUpFailed("the copy was not rebuilt")
     rack.healthy("v")
     if not CONTROL:
         rack.fw("restart", "r0-disk2")
@@ -32,4 +33,4 @@ def test(rack):
     )
 
 
-main(test)
+main_with_rack(test)

@@ -8,9 +8,13 @@ Their copies have every flushed write, so the volume must not go back to the bac
 side that the operator chooses. CONTROL=1 restores nothing.
 """
 
-from rig import *
+import os
+import shutil
 
-COPIES, PAGES = int(os.environ.get("COPIES", 1)), 64
+from harness import CONTROL, SetUpFailed, say
+from regressions.storage.area import check, fill, main_with_rack, sh
+
+COPIES, PAGES = int(os.environ.get("COPIES", "1")), 64
 OLD, NEW = ([f"r0-disk{first + n}" for n in range(COPIES)] for first in (0, COPIES))
 KEEPS_BACKUP = os.environ.get("KEEP_SIDE") == "backup" and not CONTROL
 RESTORED = [] if CONTROL else ["ctl0", "ctl1", "ctl2", *OLD]
@@ -21,7 +25,7 @@ def write(rack, version):
     fill(handle, 0, PAGES, version)
     handle.flush()
     handle.shutdown()
-    rack.fw("stop", rack.task)
+    rack.fw("stop", rack.last_export)
 
 
 def has_decided(volume):
@@ -36,9 +40,9 @@ def test(rack):
     write(rack, 1)
     rack.fw("down")
     for name in RESTORED:
-        sh("cp", "-a", rack.folder(name), f"{rack.top}/{name}")
+        sh("cp", "-a", rack.folder(name), f"{rack.root}/{name}")
 
-    rack.again()
+    rack.up_again()
     rack.healthy("v")
     for old, new in zip(OLD, NEW):
         rack.fw("volume", "move", "v", "--from", old, "--to", new)
@@ -46,14 +50,14 @@ def test(rack):
     rack.fw("down")
     for name in RESTORED:
         shutil.rmtree(rack.folder(name))
-        sh("cp", "-a", f"{rack.top}/{name}", rack.folder(name))
+        sh("cp", "-a", f"{rack.root}/{name}", rack.folder(name))
 
     # The blades with the latest copies join before any switch opens the volume.
     rack.start("ctl0", "ctl1", "ctl2")
     rack.start(*NEW)
-    rack.again()
+    rack.up_again()
     if not rack.wait(lambda: has_decided(rack.volume("v")), 60):
-        raise Setup(f"the volume neither serves nor asks: {rack.volume('v')}")
+        raise SetUpFailed(f"the volume neither serves nor asks: {rack.volume('v')}")
     if asked := rack.volume("v")["state"] == "unavailable":
         say(rack.volume("v")["cause"])
         rack.fw("volume", "choose", "v", (OLD if KEEPS_BACKUP else NEW)[0])
@@ -63,4 +67,4 @@ def test(rack):
     return bool(failed or wrong), f"healthy on {blades}; of {PAGES} pages, {len(wrong)} are wrong and {len(failed)} failed"
 
 
-main(test)
+main_with_rack(test)

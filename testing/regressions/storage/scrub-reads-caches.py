@@ -9,9 +9,11 @@ and `up` the volume is `healthy`. Then r0-disk1 dies, and flushed pages cannot b
 WHERE=leaf (default): the flip is in an index leaf, which the blade caches. WHERE=page: in a page, which the kernel caches.
 CONTROL=1 runs the scrub after `down` and `up`, when the caches are empty."""
 
+import os
 import struct
 
-from rig import *
+from harness import CONTROL, PAGE, say
+from regressions.storage.area import check, fill, main_with_rack, page
 
 LEAF = os.environ.get("WHERE", "leaf") == "leaf"
 
@@ -25,29 +27,29 @@ def test(rack):
     disk.flush()
     for _ in range(2):  # so that the index has been stored, and no journal record refers to the pages
         rack.fw("down")
-        rack.again()
+        rack.up_again()
         rack.healthy("v")
     say("first scrub:", rack.scrub())
     needle = page(77)
     if LEAF:
         slot = rack.find("r0-disk0", page(0))[0] // PAGE
         at = rack.find("r0-disk0", struct.pack("<I", slot))[0]
-        with open(rack.folder("r0-disk0") + "/pages", "rb") as file:
+        with open(rack.folder("r0-disk0") / "pages", "rb") as file:
             needle = os.pread(file.fileno(), PAGE, at)
     with open(images["r0-disk0"], "r+b", buffering=0) as image:
         at = image.read().index(needle) + 1000
         os.pwrite(image.fileno(), bytes([needle[1000] ^ 1]), at)
     if LEAF:  # leave only the blade's own cache
-        with open(rack.folder("r0-disk0") + "/pages", "rb") as file:
+        with open(rack.folder("r0-disk0") / "pages", "rb") as file:
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
     if CONTROL:
         rack.fw("down")
-        rack.again()
+        rack.up_again()
         rack.healthy("v")
     status, result = rack.scrub()
     say("scrub after the flip:", status, result)
     rack.fw("down")
-    rack.again()
+    rack.up_again()
     rack.healthy("v")
     disk = rack.open("v")
     rack.kill("r0-disk1")
@@ -58,4 +60,4 @@ def test(rack):
     )
 
 
-main(test)
+main_with_rack(test)

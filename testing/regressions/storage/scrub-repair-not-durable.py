@@ -8,7 +8,11 @@ only fault at that time. The page is unreadable, because the crash undid the rep
 
 CONTROL=1 writes one unrelated page before the flush, which happens to sync the repair."""
 
-from rig import *
+import os
+import time
+
+from harness import CONTROL, PAGE, SetUpFailed, say
+from regressions.storage.area import check, fill, main_with_rack
 
 
 def test(rack):
@@ -21,13 +25,13 @@ def test(rack):
     first, second = rack.scrub(), rack.scrub()
     say("scrub:", first, "\n         again:", second)
     if first[1]["repaired"] != 1 or second[1]["repaired"] != 0:
-        raise Setup("scrub did not repair the page")
+        raise SetUpFailed("scrub did not repair the page")
     if CONTROL:
         fill(disk, 2000, 1)
     disk.flush()
-    time.sleep(float(os.environ.get("WAIT", 5)))
+    time.sleep(float(os.environ.get("WAIT", "5")))
     rack.kill(*rack.names())
-    rack.again()
+    rack.up_again()
     rack.healthy("v")
     disk = rack.open("v")
     disk.pread(PAGE, 0)
@@ -39,4 +43,4 @@ def test(rack):
     ), f"after one blade's death, flushed pages that cannot be read: {failed}; wrong: {wrong}"
 
 
-main(test)
+main_with_rack(test)

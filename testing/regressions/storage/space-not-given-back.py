@@ -7,7 +7,12 @@ HOW=delete (default): two volumes are written at the same time, 63 pages to one 
 larger is deleted. HOW=gradual: one volume is trimmed from its start to its end, 8 MiB at a time, until it is empty.
 CONTROL=1 writes the volumes one after the other, or trims in one command."""
 
-from rig import *
+import os
+import time
+
+from harness import CONTROL, MIB, PAGE
+from harness.disks import connect
+from regressions.storage.area import fill, main_with_rack
 
 GRADUAL = os.environ.get("HOW") == "gradual"
 RUNS = 4096  # of 64 pages: 1 GiB
@@ -30,13 +35,13 @@ def test(rack):
         step = 1024 * MIB if CONTROL else 8 * MIB
         for at in range(0, 1024 * MIB, step):
             big.trim(step, at)
-    rack.fw("stop", rack.task)
+    rack.fw("stop", rack.last_export)
     rack.fw("volume", "delete", "big")
     time.sleep(2)
     rack.fw("down")  # each start takes a checkpoint
-    rack.again()
+    rack.up_again()
     rack.healthy("small")
-    used = lambda: os.stat(rack.folder("r0-disk0") + "/pages").st_blocks * 512 / MIB
+    used = lambda: os.stat(rack.folder("r0-disk0") / "pages").st_blocks * 512 / MIB
     bound = 1.5 * RUNS * PAGE / MIB + 200
     rack.wait(lambda: used() <= bound, 10)
     return (
@@ -45,4 +50,4 @@ def test(rack):
     )
 
 
-main(test)
+main_with_rack(test)

@@ -7,18 +7,22 @@ flipped in an index leaf of r0-disk0. That blade has begun a term alone, so it w
 
 CONTROL=1 leaves r0-disk1 running until `down`. The pages are then answered from the mirror."""
 
+import signal
 import struct
+import time
+from pathlib import Path
 
-from rig import *
+from harness import CONTROL, PAGE, SetUpFailed
+from regressions.storage.area import check, fill, main_with_rack, page
 
 
 def flip_leaf(rack, part):
     """Flips a bit in each block that lists the slots of pages 0 and 1 as a leaf does."""
     first, second = (struct.pack("<I", rack.find(part, page(n))[0] // PAGE) for n in (0, 1))
-    data = Path(rack.folder(part) + "/pages").read_bytes()
+    data = Path(rack.folder(part) / "pages").read_bytes()
     leaves = [at for at in rack.find(part, first) if data[at + 8 : at + 12] == second]
     if not leaves:
-        raise Setup("the leaf was not found")
+        raise SetUpFailed("the leaf was not found")
     for at in leaves:
         rack.flip(part, at + 1000)
 
@@ -31,14 +35,14 @@ def test(rack):
     disk.flush()
     disk.shutdown()
     rack.fw("down")
-    rack.again()  # a start stores the index
+    rack.up_again()  # a start stores the index
     rack.healthy("v")
     if not CONTROL:
         rack.kill("r0-disk1", sig=signal.SIGTERM)
     time.sleep(7)
     rack.fw("down")
     flip_leaf(rack, "r0-disk0")
-    rack.again()
+    rack.up_again()
     rack.healthy("v")
     failed, wrong = check(rack.open("v"), 0, 1024)
     return bool(failed or wrong), (
@@ -47,4 +51,4 @@ def test(rack):
     )
 
 
-main(test)
+main_with_rack(test)

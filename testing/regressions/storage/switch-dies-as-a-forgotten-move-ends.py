@@ -5,7 +5,12 @@
 The latency and the patient class only widen the moment. CONTROL=1 lets that term begin first.
 """
 
-from rig import *
+import json
+import shutil
+import time
+
+from harness import CONTROL, SetUpFailed
+from regressions.storage.area import check, fill, main_with_rack
 
 OLD, NEW = "r0-disk0", "r0-disk1"
 
@@ -20,7 +25,7 @@ def write(rack, version):
     fill(handle, 0, 64, version)
     handle.flush()
     handle.shutdown()
-    rack.fw("stop", rack.task)
+    rack.fw("stop", rack.last_export)
 
 
 def test(rack):
@@ -30,7 +35,7 @@ def test(rack):
     rack.healthy("v")
     write(rack, 1)
     if not rack.wait(lambda: has_applied_everything(rack)):
-        raise Setup("a replica lags")
+        raise SetUpFailed("a replica lags")
     rack.kill("ctl2")
     active = rack.active_switch()
     rack.fw("fabric", "--part", NEW, "--latency", "500ms")
@@ -52,4 +57,4 @@ def test(rack):
     return bool(wrong), f"healthy on {blades}; of 64 flushed pages, {len(wrong)} are old and {len(failed)} failed"
 
 
-main(test)
+main_with_rack(test)

@@ -6,7 +6,13 @@ It stays unavailable, and `status` blames a forgotten move. Stopping the switche
 CONTROL=1 creates the region while they run.
 """
 
-from rig import *
+import json
+import shutil
+import time
+
+import nbd
+from harness import CONTROL, PAGE, SetUpFailed
+from regressions.storage.area import main_with_rack
 
 SWITCHES = "r0-switch0", "r0-switch1"
 
@@ -23,7 +29,7 @@ def test(rack):
     rack.fw("region", "create", "r", "--size", "1MiB")
     time.sleep(1)
     if not rack.wait(lambda: has_applied_everything(rack)):
-        raise Setup("a replica lags")
+        raise SetUpFailed("a replica lags")
     rack.kill("ctl0", "ctl1", *SWITCHES)
     for name in "ctl0", "ctl1":
         shutil.rmtree(rack.folder(name))
@@ -36,4 +42,4 @@ def test(rack):
     return not served, f"a read was {'' if served else 'not '}answered; it is {region['state']}: {region['cause']}"
 
 
-main(test)
+main_with_rack(test)

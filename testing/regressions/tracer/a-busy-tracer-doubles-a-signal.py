@@ -7,16 +7,19 @@ but often does so twice. The two can always cross, so only one round in ten or m
 import sys
 
 sys.dont_write_bytecode = True
+import os
 import select
+import signal
+import time
 
-from tracerlib import *
+from harness import CONTROL, PagingRack, SetUpFailed, main
 
 ROUNDS = 80
 
 
 def test():
-    with Rack() as rack:
-        run = rack.start("256MiB", rack.build("counter.c"), 0 if CONTROL else 64)
+    with PagingRack() as rack:
+        run = rack.run("256MiB", rack.build("counter.c"), 0 if CONTROL else 64)
         while not (line := run.stdout.readline()).strip().isdigit():
             if not line:
                 raise SetUpFailed("the program did not start")

@@ -4,7 +4,9 @@
 """Two threads write records to a terminal, which takes one write at a time. A third waits for children, and at their
 exits the records get mixed. Other scripts set SCENE or TRIGGER. With CONTROL=1 there are no children."""
 
-from tracerlib import *
+import os
+
+from harness import CONTROL, PagingRack, SetUpFailed, finish, main
 
 SCENE = os.environ.get("SCENE", "terminal")
 TRIGGER = os.environ.get("TRIGGER", "children")
@@ -12,11 +14,11 @@ TIMES = 0 if CONTROL else {"children": 200, "brief": 2000, "closes": 1000}[TRIGG
 
 
 def test():
-    with Rack() as rack:
+    with PagingRack() as rack:
         command = rack.build("disturbed.c"), SCENE, TIMES, TRIGGER
-        if finish(rack.start(None, *command), 120)[0] != 0:
+        if finish(rack.run(None, *command), 120)[0] != 0:
             raise SetUpFailed("it is wrong natively")
-        status, output = finish(rack.start("256MiB", *command), 120)
+        status, output = finish(rack.run("256MiB", *command), 120)
     if status not in (0, 1):
         raise SetUpFailed(output)
     return status == 1, f"{SCENE}: {output}"

@@ -6,11 +6,12 @@ A `recvmsg` with `MSG_WAITALL` and `SO_PASSCRED` returns too few bytes and no cr
 with `SO_LINGER` returns before the peer has the data. CONTROL=1 leaves out the thread that closes pipes.
 """
 
-from tracerlib import *
+from harness import CONTROL, PagingRack, SetUpFailed, main
+from regressions.tracer.area import play
 
 
 def test():
-    with Rack() as rack:
+    with PagingRack() as rack:
         program, names = rack.build("bystander.c"), ["linger", "credentials"]
         if any(play(rack, program, name, "closes", None) for name in names):
             raise SetUpFailed("a scene is wrong natively")

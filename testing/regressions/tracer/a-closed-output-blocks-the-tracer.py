@@ -7,13 +7,13 @@ CONTROL=1 makes the mappings too small to be paged."""
 import sys
 
 sys.dont_write_bytecode = True
-from tracerlib import *
+from harness import CONTROL, PagingRack, SetUpFailed, finish, main
 
 
 def test():
-    with Rack() as rack:
+    with PagingRack() as rack:
         program = rack.build("logger.c")
-        status, output = finish(rack.start("64MiB", program, 64 if CONTROL else 1024, 1_000_000), 15)
+        status, output = finish(rack.run("64MiB", program, 64 if CONTROL else 1024, 1_000_000), 15)
         if status in (2, 125):
             raise SetUpFailed(f"status {status}: {output}")
         return status != 0, "a program of 4 s " + ("hung" if status is None else f"ended with {status}")

@@ -2,7 +2,9 @@
 # id: trace-13
 """`run` starts under `ulimit -f`. Its program must page, and have that limit. With CONTROL=1 the limit is large."""
 
-from tracerlib import *
+import sys
+
+from harness import CONTROL, PagingRack, finish, main
 
 LIMIT = 1 << 30 if CONTROL else 50 << 10
 PROGRAM = (
@@ -11,9 +13,9 @@ PROGRAM = (
 
 
 def test():
-    with Rack() as rack:
+    with PagingRack() as rack:
         rack.wrapper = ["prlimit", f"--fsize={LIMIT}", "--core=0"]
-        status, output = finish(rack.start("24MiB", sys.executable, "-B", "-c", PROGRAM), 60)
+        status, output = finish(rack.run("24MiB", sys.executable, "-B", "-c", PROGRAM), 60)
     return status != 0 or f"{64 << 20} {LIMIT} {LIMIT}" not in output, f"status {status}: {output}"
 
 

@@ -6,7 +6,11 @@ The command starts a second after the signal, and is killed by it all the same. 
 a clean end. CONTROL=1 sends SIGTERM to the program with `kill`.
 """
 
-from tracerlib import *
+import os
+import signal
+import sys
+
+from harness import CONTROL, PagingRack, SetUpFailed, finish, main
 
 PROGRAM = """
 import os, signal, time
@@ -21,17 +25,17 @@ print("the command's status:", os.waitpid(child, 0)[1])
 
 
 def test():
-    with Rack() as rack:
-        run = rack.start("64MiB", sys.executable, "-c", PROGRAM, options=["--name", "saver"])
+    with PagingRack() as rack:
+        run = rack.run("64MiB", sys.executable, "-c", PROGRAM, options=["--name", "saver"])
         pid = run.stdout.readline().strip()
         if not pid.isdigit():
             raise SetUpFailed(pid)
         if CONTROL:
             os.kill(int(pid), signal.SIGTERM)
         else:
-            print("stop exited with", rack.fw("stop", "saver").returncode)
+            print("stop exited with", rack.fw("stop", "saver", check=False).returncode)
         status, output = finish(run, 30)
-        is_lost = not os.path.exists(os.path.join(rack.folder, "saved"))
+        is_lost = not os.path.exists(os.path.join(rack.root, "saved"))
         return is_lost, f"status {status}; {output}; the file is {'missing' if is_lost else 'there'}"
 
 

@@ -3,12 +3,12 @@
 """Threads exit with a robust list that loops, as those of `stress-ng --pthread` do. The tracer must not walk round and
 round it, since every other thread waits meanwhile. With CONTROL=1 no list loops."""
 
-from tracerlib import *
+from harness import CONTROL, PagingRack, SetUpFailed, finish, main
 
 
 def test():
-    with Rack() as rack:
-        status, output = finish(rack.start("64MiB", rack.build("looped.c"), int(not CONTROL)), 120)
+    with PagingRack() as rack:
+        status, output = finish(rack.run("64MiB", rack.build("looped.c"), int(not CONTROL)), 120)
     if status != 0:
         raise SetUpFailed(output)
     empty, looped = map(int, output.split())

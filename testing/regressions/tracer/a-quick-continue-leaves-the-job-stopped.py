@@ -5,9 +5,14 @@
 `run` keeps running, so a shell would not see the job stop. CONTROL=1 sends only the SIGCONT.
 """
 
+import os
+import signal
+import subprocess
+import sys
+import time
 from pathlib import Path
 
-from tracerlib import *
+from harness import CONTROL, FATEWIRE, PagingRack, SetUpFailed, main
 
 PROGRAM = """
 import os, time
@@ -28,9 +33,9 @@ def goes_on(ticks, seconds):
 
 
 def stuck_in_round(rack, prefix, seconds):
-    ticks = Path(rack.folder, "ticks")
+    ticks = Path(rack.root, "ticks")
     ticks.write_text("")
-    job = subprocess.Popen([*prefix, sys.executable, "-c", PROGRAM], env=rack.env, cwd=rack.folder, process_group=0)
+    job = subprocess.Popen([*prefix, sys.executable, "-c", PROGRAM], env=rack.env, cwd=rack.root, process_group=0)
     try:
         if not goes_on(ticks, 30):
             raise SetUpFailed("the program did not start")
@@ -52,7 +57,7 @@ def stuck_in_round(rack, prefix, seconds):
 
 
 def test():
-    with Rack() as rack:
+    with PagingRack() as rack:
         if stuck_in_round(rack, [], 2):
             raise SetUpFailed("the program stayed stopped natively")
         stuck = stuck_in_round(rack, [FATEWIRE, "run", "--local", "64MiB", "--"], 12)

@@ -3,7 +3,9 @@
 """Threads peek for eight bytes, of which four have come. An ignored signal makes the tracer resume their calls. It then
 interrupts them for a debugger, and they return the four. With CONTROL=1 there is no debugger."""
 
-from tracerlib import *
+import sys
+
+from harness import CONTROL, PagingRack, SetUpFailed, finish, main
 
 PROGRAM = """
 import os, signal, socket, threading, time
@@ -31,12 +33,12 @@ print(*{result.decode() for result in results})
 
 
 def test():
-    with Rack("--processors", "1", "--memory", "2", "--storage", "0") as rack:
-        run = rack.start("64MiB", sys.executable, "-c", PROGRAM)
+    with PagingRack("--processors", "1", "--memory", "2", "--storage", "0") as rack:
+        run = rack.run("64MiB", sys.executable, "-c", PROGRAM)
         pid = run.stdout.readline().strip()
-        if not CONTROL and (debugged := rack.fw("debug", pid, "--", "-batch")).returncode:
+        if not CONTROL and (debugged := rack.fw("debug", pid, "--", "-batch", check=False)).returncode:
             raise SetUpFailed(debugged.stderr)
-        open(rack.folder + "/go", "w").close()
+        open(rack.path("go"), "w").close()
         status, output = finish(run, 60)
     if status != 0:
         raise SetUpFailed(output)

@@ -6,12 +6,14 @@ it is sent. Under `run` it is queued for the main thread, and kills the program.
 import sys
 
 sys.dont_write_bytecode = True
-from tracerlib import *
+import signal
+
+from harness import CONTROL, PagingRack, SetUpFailed, finish, main
 
 
 def test():
-    with Rack() as rack:
-        status, output = finish(rack.start(None if CONTROL else "64MiB", rack.build("ignorer.c"), 200), 60)
+    with PagingRack() as rack:
+        status, output = finish(rack.run(None if CONTROL else "64MiB", rack.build("ignorer.c"), 200), 60)
         if status not in (0, -signal.SIGTERM):
             raise SetUpFailed(f"status {status}: {output}")
         return status != 0, f"status {status}"

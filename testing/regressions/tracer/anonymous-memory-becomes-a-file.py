@@ -7,12 +7,12 @@ too small to be paged."""
 import sys
 
 sys.dont_write_bytecode = True
-from tracerlib import *
+from harness import CONTROL, PagingRack, SetUpFailed, finish, main
 
 
 def test():
-    with Rack() as rack:
-        status, output = finish(rack.start("64MiB", rack.build("redirector.c"), 64 if CONTROL else 1024), 60)
+    with PagingRack() as rack:
+        status, output = finish(rack.run("64MiB", rack.build("redirector.c"), 64 if CONTROL else 1024), 60)
         if status in (2, 125):
             raise SetUpFailed(f"status {status}: {output}")
         return status != 0, f"status {status}: {output or 'the file was unchanged'}"

@@ -4,10 +4,13 @@
 not. After `fg` neither shell takes a command. CONTROL=1 leaves out `bg`."""
 
 import contextlib
+import os
 import pty
 import select
+import signal
+import time
 
-from tracerlib import *
+from harness import CONTROL, FATEWIRE, PagingRack, main
 
 
 def answers(rack, prefix):
@@ -38,7 +41,7 @@ def answers(rack, prefix):
 
 
 def test():
-    with Rack() as rack:
+    with PagingRack() as rack:
         if not answers(rack, ""):
             return False, "nothing was shown, since the scene went wrong natively"
         is_stuck = not answers(rack, f"{FATEWIRE} run --local 64MiB --")

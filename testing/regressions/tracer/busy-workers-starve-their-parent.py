@@ -6,13 +6,13 @@
 import sys
 
 sys.dont_write_bytecode = True
-from tracerlib import *
+from harness import CONTROL, PagingRack, SetUpFailed, finish, main
 
 
 def test():
-    with Rack() as rack:
+    with PagingRack() as rack:
         command = f"{rack.build('crowd.c')} 32 {'idle' * CONTROL}; exit $?"
-        status, output = finish(rack.start("256MiB", "sh", "-c", command), 12)
+        status, output = finish(rack.run("256MiB", "sh", "-c", command), 12)
         if status in (2, 125):
             raise SetUpFailed(f"status {status}: {output}")
         return status != 0, "a program of 0.3 s " + ("hung" if status is None else f"ended with {status}")

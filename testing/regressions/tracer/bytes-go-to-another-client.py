@@ -2,6 +2,6 @@
 # id: tracer-2
 """A resumed write looks up its descriptor's number again, and sends the rest to whatever has that number now."""
 
-from tracerlib import *
+from regressions.tracer.area import scenes
 
 scenes(["reused", "reused_send"], ["child", "freeze"], "a client got the bytes of another")

@@ -3,15 +3,15 @@
 """Each kind of blocked call keeps its file through each way of closing its descriptor, even if that comes at once. With
 CONTROL=1 there are no ignored signals."""
 
-from tracerlib import *
+from harness import CONTROL, PagingRack, SetUpFailed, finish, main
 
 
 def test():
-    with Rack() as rack:
+    with PagingRack() as rack:
         command = [rack.build("closes.c"), *(["quiet"] if CONTROL else [])]
-        if finish(rack.start(None, *command), 60)[0] != 0:
+        if finish(rack.run(None, *command), 60)[0] != 0:
             raise SetUpFailed("it is wrong natively")
-        status, output = finish(rack.start("64MiB", *command), 60)
+        status, output = finish(rack.run("64MiB", *command), 60)
     return status != 0, f"status {status}: {output}"
 
 

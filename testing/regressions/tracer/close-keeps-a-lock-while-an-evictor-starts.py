@@ -7,14 +7,14 @@ mapped enough to need an evictor, whose launcher has a copy of every descriptor.
 import sys
 
 sys.dont_write_bytecode = True
-from tracerlib import *
+from harness import CONTROL, PagingRack, SetUpFailed, finish, main
 
 
 def test():
-    with Rack() as rack:
+    with PagingRack() as rack:
         program = rack.build("unlocker.c")
         for number in range(1, 61):
-            status, output = finish(rack.start("256MiB", program, "lock", 1 if CONTROL else 100), 60)
+            status, output = finish(rack.run("256MiB", program, "lock", 1 if CONTROL else 100), 60)
             if status not in (0, 1):
                 raise SetUpFailed(f"status {status}: {output}")
             if status:

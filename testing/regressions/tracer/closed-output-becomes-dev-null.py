@@ -3,14 +3,14 @@
 """`run` starts with its standard output closed. The program's write to it succeeds and goes nowhere, where natively it
 fails. With CONTROL=1 the output is `/dev/full`."""
 
-from tracerlib import *
+from harness import CONTROL, FATEWIRE, PagingRack, SetUpFailed, finish, main
 
 
 def test():
     redirect = "sh", "-c", f'exec "$@" >{"/dev/full" if CONTROL else "&-"}', "sh"
-    with Rack() as rack:
+    with PagingRack() as rack:
         native, paged = (
-            finish(rack.start(None, *redirect, *prefix, "sh", "-c", "echo result"), 60)[0]
+            finish(rack.run(None, *redirect, *prefix, "sh", "-c", "echo result"), 60)[0]
             for prefix in ([], [FATEWIRE, "run", "--local", "32MiB", "--"])
         )
     if native != 1 or paged not in (0, 1):

@@ -6,22 +6,36 @@ is below the remote size. SCENE=filter is tracer-6b, and SCENE=thread is trace-1
 With SCENE=computed the filter computes its kill. With SCENE=ignoring no stop is possible, and `run` must say so."""
 
 import glob
+import os
 import struct
 from pathlib import Path
 
-from tracerlib import *
+from harness import CONTROL, PagingRack, SetUpFailed, finish, main
 
 MARK = struct.pack("<Q", 0x214547415045484D + 0x700000000000000)
 
 
 def dump(rack, program, cap, scene, limit):
     """How many of the 8,192 marked pages are in the dump, and how many read as zeros in it."""
-    process = rack.start(cap, program, scene, limit)
+    process = rack.run(cap, program, scene, limit)
     if scene == "debug":
         pid = process.stdout.readline().strip()
-        rack.fw("debug", pid, "--", "-batch", "-ex", "set var go = 1", "-ex", "continue", "-ex", "continue", timeout=60)
+        rack.fw(
+            "debug",
+            pid,
+            "--",
+            "-batch",
+            "-ex",
+            "set var go = 1",
+            "-ex",
+            "continue",
+            "-ex",
+            "continue",
+            timeout=60,
+            check=False,
+        )
     _, output = finish(process, 60)
-    cores = glob.glob(rack.folder + "/core") + glob.glob(rack.folder + "/core.*")
+    cores = glob.glob(rack.path("core")) + glob.glob(rack.path("core.*"))
     if not cores and not cap:
         raise SetUpFailed("no core was dumped in the working folder")
     if not cores:
@@ -44,7 +58,7 @@ def dump(rack, program, cap, scene, limit):
 
 
 def test():
-    with Rack() as rack:
+    with PagingRack() as rack:
         program = rack.build("cores.c", "-g")
         chosen = os.environ.get("SCENE", "debug")
         cases = [(chosen, 16 if chosen == "abort" else 1024)]

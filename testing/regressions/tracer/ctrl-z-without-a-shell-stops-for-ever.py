@@ -6,10 +6,15 @@ No shell could continue the job, so natively the kernel ignores the key. Under `
 CONTROL=1 presses no key.
 """
 
+import os
 import pty
 import select
+import signal
+import subprocess
+import tempfile
+import time
 
-from tracerlib import *
+from harness import CONTROL, FATEWIRE, PagingRack, SetUpFailed, main
 
 COMMAND = ["timeout", "600", "sh", "-c", "echo ready; until [ -e go ]; do sleep 0.05; done; echo finished"]
 
@@ -27,7 +32,7 @@ def shows(terminal, word, seconds):
 
 
 def finishes(rack, prefix):
-    folder = tempfile.mkdtemp(dir=rack.folder)
+    folder = tempfile.mkdtemp(dir=rack.root)
     pid, terminal = pty.fork()
     if not pid:
         os.chdir(folder)
@@ -41,7 +46,7 @@ def finishes(rack, prefix):
         if shows(terminal, b"finished", 10):
             return True
         subprocess.run(["ps", "-Ls", str(pid), "-o", "tid,ppid,pgid,stat,wchan:24,pending,comm"], check=False)
-        print(rack.fw("events").stdout)
+        print(rack.fw("events", check=False).stdout)
         return False
     finally:
         os.kill(pid, signal.SIGKILL)
@@ -50,7 +55,7 @@ def finishes(rack, prefix):
 
 
 def test():
-    with Rack() as rack:
+    with PagingRack() as rack:
         if not finishes(rack, []):
             raise SetUpFailed("the program did not finish natively")
         has_finished = finishes(rack, [FATEWIRE, "run", "--local", "64MiB", "--"])

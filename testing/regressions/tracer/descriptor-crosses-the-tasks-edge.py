@@ -5,9 +5,10 @@
 cannot see. No NFS is needed: `run` gets a mock of its list of mounts, or of the kernel's file systems. With CONTROL=1
 the descriptor arrives from a mount that it sees. SCENE=loses is trace-12."""
 
+import os
 from pathlib import Path
 
-from tracerlib import *
+from harness import CONTROL, FATEWIRE, PagingRack, SetUpFailed, finish, main
 
 # The outer process mounts a file system that `run` does not see.
 HIDDEN = 'mount -t tmpfs none hidden && echo > hidden/file && exec "$@"'
@@ -15,8 +16,8 @@ MOCKED = 'umount hidden && mount --bind "$0" "$(echo "$1" | sed s/self/$$/)" && 
 
 
 def test():
-    with Rack() as rack:
-        program, folder = rack.build("handover.c"), Path(rack.folder)
+    with PagingRack() as rack:
+        program, folder = rack.build("handover.c"), rack.root
         (folder / "hidden").mkdir()
         device = folder.stat().st_dev
         nfs = f"9999 1 {os.major(device)}:{os.minor(device)} / /nfs rw - nfs4 server:/ rw\n"
@@ -30,7 +31,7 @@ def test():
         for scene, file, mock in [("takes", "hidden/file", mounts)] if CONTROL else cases:
             run = ["unshare", "-m", "sh", "-c", MOCKED, *mock, FATEWIRE, "run", "--local", "8MiB", "--"]
             outer = ["unshare", "-m", "sh", "-c", HIDDEN, "sh", program, scene, file]
-            status, output = finish(rack.start(None, *outer, *run, program, scene, file), 60)
+            status, output = finish(rack.run(None, *outer, *run, program, scene, file), 60)
             print(scene, status, output.splitlines()[-1:])
             if status not in (0, 1):
                 raise SetUpFailed(output)

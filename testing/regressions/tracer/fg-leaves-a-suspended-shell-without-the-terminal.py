@@ -4,10 +4,13 @@
 on, so neither shell takes a command. Bash takes the terminal back by itself. With CONTROL=1 dash does not suspend itself."""
 
 import contextlib
+import os
 import pty
 import select
+import signal
+import time
 
-from tracerlib import *
+from harness import CONTROL, FATEWIRE, PagingRack, SetUpFailed, main
 
 
 def answers(rack, prefix):
@@ -37,7 +40,7 @@ def answers(rack, prefix):
 
 
 def test():
-    with Rack() as rack:
+    with PagingRack() as rack:
         if not answers(rack, ""):
             raise SetUpFailed("it is wrong natively")
         is_stuck = not answers(rack, f"{FATEWIRE} run --local 64MiB --")

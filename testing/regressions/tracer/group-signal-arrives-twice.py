@@ -3,7 +3,12 @@
 """One SIGTERM to the job's process group, as from `kill %1`, reaches the program twice unless its first thread takes
 it in a handler. With CONTROL=1 the signal goes to `run` alone."""
 
-from tracerlib import *
+import os
+import signal
+import subprocess
+import time
+
+from harness import CONTROL, FATEWIRE, PagingRack, SetUpFailed, main
 
 ROUNDS = 30
 
@@ -35,7 +40,7 @@ def doubles(rack, program, way, prefix):
 
 
 def test():
-    with Rack() as rack:
+    with PagingRack() as rack:
         program = rack.build("group.c")
         if doubles(rack, program, "signalfd", []):
             raise SetUpFailed("it is wrong natively")

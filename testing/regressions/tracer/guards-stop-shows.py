@@ -7,8 +7,10 @@ The other has blocked a pending SIGCONT, and loses it. CONTROL=1 does not pause 
 """
 
 import ctypes
+import os
+import sys
 
-from tracerlib import *
+from harness import CONTROL, PagingRack, SetUpFailed, finish, main, pause
 
 SEIZE, INTERRUPT, DETACH, ALL_CHILDREN = 0x4206, 0x4207, 17, 0x40000000
 WAIT = "print('ready', flush=True)\nwhile not os.path.exists('go'): time.sleep(0.05)\n"
@@ -21,10 +23,10 @@ PROGRAMS = {
 
 def test():
     ptrace = ctypes.CDLL(None).ptrace
-    with Rack() as rack:
+    with PagingRack() as rack:
         head = "import os, resource, signal, time\n"
-        runs = {name: rack.start("64MiB", sys.executable, "-c", head + text) for name, text in PROGRAMS.items()}
-        switches = [pid for role, pid in parts(rack).values() if role in ("active", "standby")]
+        runs = {name: rack.run("64MiB", sys.executable, "-c", head + text) for name, text in PROGRAMS.items()}
+        switches = [pid for role, pid in rack.parts().values() if role in ("active", "standby")]
         for run in runs.values():
             while run.stdout.readline() not in ("ready\n", ""):
                 pass
@@ -34,7 +36,7 @@ def test():
         pause([] if CONTROL else switches, 1)
         for run in runs.values():
             ptrace(DETACH, run.pid, None, None)
-        open(os.path.join(rack.folder, "go"), "w").close()
+        open(os.path.join(rack.root, "go"), "w").close()
         ends = {name: finish(run, 10) for name, run in runs.items()}
         if any(status in (123, 125) for status, _ in ends.values()):
             raise SetUpFailed(str(ends))

@@ -5,9 +5,12 @@
 
 CONTROL=1 leaves the SIGTSTP out."""
 
+import os
+import signal
 import sys
+import time
 
-from tracerlib import *
+from harness import CONTROL, PagingRack, finish, main, pause
 
 PROGRAM = """
 import os, signal, time
@@ -20,9 +23,9 @@ GROUP = "import os, sys; os.setpgid(0, 0); os.execvp(sys.argv[1], sys.argv[1:])"
 
 
 def test():
-    with Rack() as rack:
+    with PagingRack() as rack:
         rack.wrapper = [sys.executable, "-c", GROUP]
-        run = rack.start("64MiB", sys.executable, "-c", PROGRAM)
+        run = rack.run("64MiB", sys.executable, "-c", PROGRAM)
         program = int(run.stdout.readline())
         if not CONTROL:
             os.killpg(run.pid, signal.SIGTSTP)

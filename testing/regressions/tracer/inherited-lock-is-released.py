@@ -4,8 +4,10 @@
 runs. SCENE=unlock is trace-5. With CONTROL=1 the lock belongs to the open file, and not to the process."""
 
 import fcntl
+import os
+import sys
 
-from tracerlib import *
+from harness import CONTROL, FATEWIRE, PagingRack, SetUpFailed, finish, main
 
 LOCK = "import fcntl, os, struct, sys; lock = lambda kind: fcntl.fcntl(9, {}, struct.pack('h30x', kind)); ".format(
     "fcntl.F_OFD_SETLK" if CONTROL else "fcntl.F_SETLK"
@@ -17,7 +19,7 @@ PROGRAM = LOCK + "lock(fcntl.F_UNLCK); " * UNLOCKS + "print(flush=True); import 
 
 
 def is_free(rack):
-    with open(rack.folder + "/lock", "w") as file:
+    with open(rack.path("lock"), "w") as file:
         try:
             fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
@@ -27,7 +29,7 @@ def is_free(rack):
 
 def is_right(rack, *prefix):
     wrapper = "sh", "-c", 'exec "$@" 9>lock 8<lock', "sh", sys.executable, "-c", WRAPPER
-    job = rack.start(None, *wrapper, *prefix, sys.executable, "-c", PROGRAM)
+    job = rack.run(None, *wrapper, *prefix, sys.executable, "-c", PROGRAM)
     if job.stdout.readline() != "\n":
         raise SetUpFailed("the program did not start")
     was_free = is_free(rack)
@@ -36,7 +38,7 @@ def is_right(rack, *prefix):
 
 
 def test():
-    with Rack() as rack:
+    with PagingRack() as rack:
         if not is_right(rack):
             raise SetUpFailed("it is wrong natively")
         is_wrong = not is_right(rack, FATEWIRE, "run", "--local", "64MiB", "--")

@@ -3,7 +3,13 @@
 """A supervisor starts a job in a session of its own, and sends it SIGTSTP. The program tidies up and stops itself with
 SIGSTOP, but the supervisor never sees the job stop. With CONTROL=1 the job only has a process group of its own."""
 
-from tracerlib import *
+import os
+import signal
+import subprocess
+import sys
+import time
+
+from harness import CONTROL, FATEWIRE, PagingRack, SetUpFailed, main
 
 PROGRAM = """
 import os, signal, time
@@ -29,7 +35,7 @@ def stops(rack, *prefix):
 
 
 def test():
-    with Rack() as rack:
+    with PagingRack() as rack:
         if not stops(rack):
             raise SetUpFailed("it is wrong natively")
         has_stopped = stops(rack, FATEWIRE, "run", "--local", "64MiB", "--")

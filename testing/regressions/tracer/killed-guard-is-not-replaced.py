@@ -7,9 +7,14 @@ With CONTROL=1 the guard is left alone.
 """
 
 import ctypes
+import os
+import signal
+import sys
+import time
 from pathlib import Path
 
-from tracerlib import *
+from harness import CONTROL, PagingRack, SetUpFailed, finish, main
+from regressions.tracer.area import late_lines, outlast_declaration
 
 SEIZE, INTERRUPT, DETACH, ALL_CHILDREN = 0x4206, 0x4207, 17, 0x40000000
 PROGRAM = """
@@ -29,8 +34,8 @@ def guards(pid):
 
 def test():
     ptrace = ctypes.CDLL(None).ptrace
-    with Rack() as rack:
-        run = rack.start("24MiB", sys.executable, "-c", PROGRAM, options=["--name", "ticker"])
+    with PagingRack() as rack:
+        run = rack.run("24MiB", sys.executable, "-c", PROGRAM, options=["--name", "ticker"])
         if run.stdout.readline() != "ready\n" or len(guards(run.pid)) != 1:
             raise SetUpFailed("the program or its guard did not start")
         if not CONTROL:

@@ -4,9 +4,13 @@
 suspended, and go on at SIGCONT. With CONTROL=1 the blade does not stall."""
 
 import ctypes
+import os
+import signal
+import sys
+import time
 from pathlib import Path
 
-from tracerlib import *
+from harness import CONTROL, PagingRack, SetUpFailed, main, pause
 
 SEIZE, INTERRUPT, DETACH = 0x4206, 0x4207, 17
 GROUP = "import os, sys; os.setpgid(0, 0); os.execvp(sys.argv[1], sys.argv[1:])"
@@ -26,16 +30,16 @@ def wait(is_so, what):
 
 def test():
     ptrace = ctypes.CDLL(None).ptrace
-    with Rack() as rack:
-        rack.wrapper, ticks = [sys.executable, "-c", GROUP], Path(rack.folder, "ticks")
+    with PagingRack() as rack:
+        rack.wrapper, ticks = [sys.executable, "-c", GROUP], Path(rack.root, "ticks")
         options = "--fate", "process", "--memory-on", "r0-mem0"
-        job = rack.start("16MiB", "sh", "-c", "echo; while echo >> ticks; do :; done", options=options)
-        slow = rack.start("16MiB", "sh", "-c", "echo; exec sleep 100", options=options)
+        job = rack.run("16MiB", "sh", "-c", "echo; while echo >> ticks; do :; done", options=options)
+        slow = rack.run("16MiB", "sh", "-c", "echo; exec sleep 100", options=options)
         job.stdout.readline(), slow.stdout.readline()
         wait(ticks.exists, "the first tick")
         os.killpg(job.pid, signal.SIGTSTP)
         wait(lambda: status(job.pid, "State") == "T", "the job to stop")
-        blade, size = parts(rack)["r0-mem0"][1], ticks.stat().st_size
+        blade, size = rack.parts()["r0-mem0"][1], ticks.stat().st_size
         switches = status(job.pid, "voluntary_ctxt_switches")
         # Neither the other `run` nor its guard can confirm the hold.
         children = " ".join(it.read_text() for it in Path(f"/proc/{slow.pid}/task").glob("*/children")).split()

@@ -5,7 +5,11 @@
 processor time, and the program with it. With CONTROL=1 the limit is 100 s. With PRIVILEGED=1 `run` keeps any
 CAP_SYS_RESOURCE that the script has, and the bug must not show."""
 
-from tracerlib import *
+import os
+import signal
+import sys
+
+from harness import CONTROL, PagingRack, SetUpFailed, finish, main
 
 # Brief children keep the pager busy until it has used twice the limit.
 PROGRAM = """
@@ -22,10 +26,10 @@ while pager_seconds() < 2:
 
 
 def test():
-    with Rack() as rack:
+    with PagingRack() as rack:
         rack.wrapper = ["prlimit", f"--cpu={100 if CONTROL else 1}"]
         rack.wrapper += [] if "PRIVILEGED" in os.environ else ["setpriv", "--bounding-set=-sys_resource"]
-        status, output = finish(rack.start("32MiB", sys.executable, "-c", PROGRAM), 60)
+        status, output = finish(rack.run("32MiB", sys.executable, "-c", PROGRAM), 60)
     if status not in (0, -signal.SIGKILL):
         raise SetUpFailed(f"status {status}: {output}")
     return status != 0, f"the job ended with the status {status}"

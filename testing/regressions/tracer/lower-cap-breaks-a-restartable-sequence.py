@@ -8,11 +8,14 @@ which the kernel would have restarted, and the other threads' additions are lost
 import sys
 
 sys.dont_write_bytecode = True
-from tracerlib import *
+import subprocess
+import time
+
+from harness import CONTROL, FATEWIRE, PagingRack, SetUpFailed, finish, main
 
 
 def test():
-    with Rack() as rack:
+    with PagingRack() as rack:
         program = rack.build("sequences.c")
         for number in range(5):
             name, pipes = f"job{number}", {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
@@ -22,7 +25,7 @@ def test():
                 raise SetUpFailed("the C library has not registered rseq")
             time.sleep(0.2)
             if not CONTROL:
-                rack.fw("resize", name, "--local", "16MiB")
+                rack.fw("resize", name, "--local", "16MiB", check=False)
             time.sleep(1)
             status, output = finish(job, 60)
             if status not in (0, 1):

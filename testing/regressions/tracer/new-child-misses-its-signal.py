@@ -6,9 +6,11 @@ signal, and runs on after the declaration until its grace is over.
 
 With MODE=stop it misses the SIGTERM of `fatewire stop`. With CONTROL=1 the program forks only once."""
 
+import os
+import time
 from pathlib import Path
 
-from tracerlib import *
+from harness import CONTROL, PagingRack, SetUpFailed, finish, main
 
 SOURCE = r"""
 #include <signal.h>
@@ -35,25 +37,25 @@ int main(int count, char **words) {
 
 
 def test():
-    with Rack() as rack:
-        source, spec = Path(rack.folder, "workers.c"), Path(rack.folder, "fate.toml")
+    with PagingRack() as rack:
+        source, spec = Path(rack.root, "workers.c"), Path(rack.root, "fate.toml")
         source.write_text(SOURCE)
         program = rack.build(str(source))
         spec.write_text('[class.polite]\nsignal = "SIGTERM"\ngrace = "2s"\n')
-        if rack.fw("fate", "apply", str(spec)).returncode:
+        if rack.fw("fate", "apply", str(spec), check=False).returncode:
             raise SetUpFailed("the class was refused")
         end, rounds = time.time() + 10, 0
         while time.time() < end:
             rounds += 1
             name = f"job{rounds}"
             options = "--name", name, "--group", name, "--fate", "polite"
-            run = rack.start("64MiB", program, *["once"] * CONTROL, options=options)
+            run = rack.run("64MiB", program, *["once"] * CONTROL, options=options)
             if run.stdout.readline() != "ready\n":
                 raise SetUpFailed("the program did not start")
             if os.environ.get("MODE") == "stop":
-                said = rack.fw("stop", name, "--timeout", "2s").stderr.strip()
+                said = rack.fw("stop", name, "--timeout", "2s", check=False).stderr.strip()
             else:
-                rack.fw("run", "--local", "16MiB", "--group", name, "--", "sh", "-c", "kill -9 $$")
+                rack.fw("run", "--local", "16MiB", "--group", name, "--", "sh", "-c", "kill -9 $$", check=False)
                 said = "its task had failed"
             if "ran on" in finish(run, 30)[1]:
                 return True, f"in round {rounds}, a worker ran for 0.5 s after its parent had died of SIGTERM; {said}"

@@ -4,15 +4,15 @@
 
 With CONTROL=1 there is no signal."""
 
-from tracerlib import *
+from harness import CONTROL, PagingRack, SetUpFailed, finish, main
 
 
 def test():
-    with Rack() as rack:
+    with PagingRack() as rack:
         command = [rack.build("in-turn.c"), "control" if CONTROL else "trigger"]
-        if finish(rack.start(None, *command), 25)[0] != 0:
+        if finish(rack.run(None, *command), 25)[0] != 0:
             raise SetUpFailed("the scene is wrong natively")
-        status, output = finish(rack.start("256MiB", *command), 25)
+        status, output = finish(rack.run("256MiB", *command), 25)
         print(status, output)
     return status != 0, f"{output.count('WRONG')} of 30 replies were cut short"
 

@@ -2,15 +2,17 @@
 """Two processes thrash under one cap. The younger must stand still while the older runs, and finish once that has ended."""
 
 import mmap
+import tempfile
+import time
 
-from tracerlib import *
+from harness import PagingRack, finish, main
 
 
 def test():
-    with Rack() as rack, tempfile.NamedTemporaryFile(dir=rack.folder) as file:
+    with PagingRack() as rack, tempfile.NamedTemporaryFile(dir=rack.root) as file:
         file.truncate(4096)
         board = memoryview(mmap.mmap(file.fileno(), 4096)).cast("q")
-        process = rack.start("24MiB", "sh", "-c", '"$0" "$1" 1 & "$0" "$1" 2; wait', rack.build("thrash.c"), file.name)
+        process = rack.run("24MiB", "sh", "-c", '"$0" "$1" 1 & "$0" "$1" 2; wait', rack.build("thrash.c"), file.name)
         deadline, since, took_turns = time.monotonic() + 40, [0, 0], False
         while not took_turns and time.monotonic() < deadline:
             time.sleep(0.01)

@@ -3,7 +3,9 @@
 """A wrapper takes a POSIX lock and executes `run`. The program locks the same file, which natively succeeds at once, and
 waits for ever. With CONTROL=1 the wrapper takes no lock."""
 
-from tracerlib import *
+import sys
+
+from harness import CONTROL, FATEWIRE, PagingRack, SetUpFailed, finish, main
 
 LOCK = "import fcntl, os, sys; fcntl.lockf(9, fcntl.LOCK_EX); "
 WRAPPER = ("import os, sys; " if CONTROL else LOCK) + "os.execvp(sys.argv[1], sys.argv[1:])"
@@ -11,11 +13,11 @@ WRAPPER = ("import os, sys; " if CONTROL else LOCK) + "os.execvp(sys.argv[1], sy
 
 def play(rack, *prefix):
     wrapper = "sh", "-c", 'exec "$@" 9>lock', "sh", sys.executable, "-c", WRAPPER
-    return finish(rack.start(None, *wrapper, *prefix, sys.executable, "-c", LOCK), 15)
+    return finish(rack.run(None, *wrapper, *prefix, sys.executable, "-c", LOCK), 15)
 
 
 def test():
-    with Rack() as rack:
+    with PagingRack() as rack:
         if play(rack)[0] != 0:
             raise SetUpFailed("it is wrong natively")
         status, output = play(rack, FATEWIRE, "run", "--local", "64MiB", "--")

@@ -7,11 +7,12 @@ If a thread makes the call while another installs the filter with TSYNC, the han
 CONTROL=1 blocks no signal, and installs the filter before the threads start.
 """
 
-from tracerlib import *
+from harness import CONTROL, PagingRack, SetUpFailed, main
+from regressions.tracer.area import play
 
 
 def test():
-    with Rack() as rack:
+    with PagingRack() as rack:
         program, names = rack.build("sandboxed.c"), ["blocked", "synchronised"]
         if any(play(rack, program, name, "kill", None) for name in names):
             raise SetUpFailed("a scene is wrong natively")

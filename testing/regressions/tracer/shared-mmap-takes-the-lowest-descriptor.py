@@ -7,13 +7,15 @@ makes the mappings too small to be paged."""
 import sys
 
 sys.dont_write_bytecode = True
-from tracerlib import *
+import os
+
+from harness import CONTROL, PagingRack, SetUpFailed, finish, main
 
 
 def test():
-    with Rack() as rack:
+    with PagingRack() as rack:
         command = rack.build("lowest.c"), 64 if CONTROL else 1024, os.environ.get("NUMBER", "0")
-        status, output = finish(rack.start("64MiB", *command), 120)
+        status, output = finish(rack.run("64MiB", *command), 120)
         if status not in (0, 1):
             raise SetUpFailed(f"status {status}: {output}")
         return status != 0, output or "`open` always gave that number"

@@ -6,7 +6,10 @@ all that lies beyond the hole stays mapped. With CONTROL=1 there is no hole.
 
 With MODE=filled the first page is unmapped too, and the program has mapped a page of its own in the hole, which must stay."""
 
-from tracerlib import *
+import os
+import sys
+
+from harness import CONTROL, PagingRack, SetUpFailed, finish, main
 
 IS_FILLED = os.environ.get("MODE") == "filled" and not CONTROL
 PROGRAM = f"""
@@ -29,8 +32,8 @@ print("mapped" if detached != 0 or "/SYSV" in open("/proc/self/maps").read() els
 
 
 def test():
-    with Rack() as rack:
-        native, paged = (finish(rack.start(cap, sys.executable, "-c", PROGRAM), 60) for cap in (None, "32MiB"))
+    with PagingRack() as rack:
+        native, paged = (finish(rack.run(cap, sys.executable, "-c", PROGRAM), 60) for cap in (None, "32MiB"))
     if native != (0, "gone") or paged[0] != 0:
         raise SetUpFailed(f"natively {native}, and under run {paged}")
     return "mapped" in paged[1], f"after shmdt, the segment is {paged[1]}"

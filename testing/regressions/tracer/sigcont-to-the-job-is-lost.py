@@ -5,10 +5,13 @@
 
 With CONTROL=1 the SIGCONT comes well before the timer."""
 
+import os
 import random
+import signal
 import sys
+import time
 
-from tracerlib import *
+from harness import CONTROL, PagingRack, main
 
 
 def state(pid):
@@ -25,11 +28,11 @@ def wait_for(condition, seconds):
 
 
 def test():
-    with Rack() as rack:
+    with PagingRack() as rack:
         # A job with a session of its own is orphaned, and job control cannot stop it.
         group = [sys.executable, "-c", "import os, sys; os.setpgid(0, 0); os.execvp(sys.argv[1], sys.argv[1:])"]
         rack.wrapper = ["setsid"] if os.environ.get("JOB") == "session" else group
-        run = rack.start("64MiB", "sh", "-c", "echo; for i in $(seq 100); do sleep 999 & done; echo; wait")
+        run = rack.run("64MiB", "sh", "-c", "echo; for i in $(seq 100); do sleep 999 & done; echo; wait")
         run.stdout.readline(), run.stdout.readline()
         end, rounds = time.time() + 35, 0
         while time.time() < end:

@@ -7,7 +7,10 @@
 import sys
 
 sys.dont_write_bytecode = True
-from tracerlib import *
+import os
+import time
+
+from harness import CONTROL, PagingRack, SetUpFailed, finish, main
 
 ROUNDS = 60
 
@@ -23,8 +26,8 @@ def await_stop(pid):
 
 
 def test():
-    with Rack() as rack:
-        run = rack.start("256MiB", rack.build("tally.c"), 0 if CONTROL else 256)
+    with PagingRack() as rack:
+        run = rack.run("256MiB", rack.build("tally.c"), 0 if CONTROL else 256)
         line = run.stdout.readline()
         if not line.strip().isdigit():
             raise SetUpFailed(line)

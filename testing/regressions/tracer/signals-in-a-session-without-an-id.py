@@ -6,8 +6,11 @@ CONTROL=1 makes a session inside.
 """
 
 import glob
+import os
+import subprocess
+import sys
 
-from tracerlib import *
+from harness import CONTROL, HERE, PagingRack, SetUpFailed, finish, main
 
 
 def test():
@@ -15,8 +18,8 @@ def test():
         os.setsid()
     elif os.getsid(0) or os.getpgrp():
         raise SetUpFailed("the session has an id")
-    with Rack() as rack:
-        job = rack.start("64MiB", "sh", "-c", "trap 'exit 7' TERM; echo ready; while sleep 0.05; do :; done")
+    with PagingRack() as rack:
+        job = rack.run("64MiB", "sh", "-c", "trap 'exit 7' TERM; echo ready; while sleep 0.05; do :; done")
         while job.stdout.readline() not in ("ready\n", ""):
             pass
         job.terminate()

@@ -5,20 +5,23 @@ stopped job runs again.
 
 With CONTROL=1 the job gets only SIGSTOP."""
 
+import os
 import random
+import signal
 import sys
+import time
 
-from tracerlib import *
+from harness import CONTROL, PagingRack, SetUpFailed, main
 
 TICKER = "import os, sys, time\nfile = open(sys.argv[1], 'wb', 0)\nprint(flush=True)\nwhile file.write(b'.'): time.sleep(0.01)"
 GROUP = "import os, sys; os.setpgid(0, 0); os.execvp(sys.argv[1], sys.argv[1:])"
 
 
 def test():
-    with Rack() as rack:
+    with PagingRack() as rack:
         rack.wrapper = [sys.executable, "-c", GROUP]
-        files = [os.path.join(rack.folder, f"ticks{number}") for number in range(12)]
-        runs = [rack.start("64MiB", sys.executable, "-c", TICKER, file) for file in files]
+        files = [os.path.join(rack.root, f"ticks{number}") for number in range(12)]
+        runs = [rack.run("64MiB", sys.executable, "-c", TICKER, file) for file in files]
         if any(run.stdout.readline() != "\n" for run in runs):
             raise SetUpFailed("a program did not start")
         for rounds in range(1, 7):

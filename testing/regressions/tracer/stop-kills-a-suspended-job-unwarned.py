@@ -6,15 +6,20 @@
 The manual says that it gets SIGTERM, but nothing wakes `run` to send that. CONTROL=1 leaves the job running.
 """
 
-from tracerlib import *
+import os
+import signal
+import subprocess
+import time
+
+from harness import CONTROL, FATEWIRE, PagingRack, SetUpFailed, main
 
 PROGRAM = "trap 'echo state > saved; exit' TERM; echo; while :; do sleep 0.05; done"
 
 
 def test():
-    with Rack() as rack:
+    with PagingRack() as rack:
         command = [FATEWIRE, "run", "--local", "64MiB", "--name", "job", "--", "sh", "-c", PROGRAM]
-        job = subprocess.Popen(command, env=rack.env, cwd=rack.folder, stdout=subprocess.PIPE, process_group=0)
+        job = subprocess.Popen(command, env=rack.env, cwd=rack.root, stdout=subprocess.PIPE, process_group=0)
         rack.started.append(job)
         if not job.stdout.readline():
             raise SetUpFailed("the program did not start")
@@ -24,8 +29,8 @@ def test():
             while not os.waitpid(job.pid, os.WUNTRACED | os.WNOHANG)[0] and time.monotonic() < deadline:
                 time.sleep(0.02)
         ending = ["down"] if os.environ.get("COMMAND") == "down" else ["stop", "job"]
-        done = rack.fw(*ending, "--timeout", "10s")
-        is_saved = os.path.exists(os.path.join(rack.folder, "saved"))
+        done = rack.fw(*ending, "--timeout", "10s", check=False)
+        is_saved = os.path.exists(os.path.join(rack.root, "saved"))
         return not is_saved, f"`{ending[0]}` gave {done.returncode} ({done.stderr.strip()}); saved: {is_saved}"
 
 

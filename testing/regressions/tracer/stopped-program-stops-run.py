@@ -4,7 +4,11 @@
 
 With CONTROL=1 the lease does not lapse."""
 
-from tracerlib import *
+import os
+import signal
+import time
+
+from harness import CONTROL, PagingRack, finish, main, pause
 
 
 def state(pid):
@@ -13,16 +17,16 @@ def state(pid):
 
 
 def test():
-    with Rack() as rack:
-        run = rack.start("64MiB", "sh", "-c", "echo $$; while [ ! -e go ]; do sleep 0.1; done; echo done")
+    with PagingRack() as rack:
+        run = rack.run("64MiB", "sh", "-c", "echo $$; while [ ! -e go ]; do sleep 0.1; done; echo done")
         program = int(run.stdout.readline())
         os.kill(program, signal.SIGSTOP)
         time.sleep(0.5)
         if not CONTROL:
-            pause([pid for role, pid in parts(rack).values() if role in ("active", "standby")], 1)
+            pause([pid for role, pid in rack.parts().values() if role in ("active", "standby")], 1)
         time.sleep(2)
         os.kill(program, signal.SIGCONT)
-        open(os.path.join(rack.folder, "go"), "w").close()
+        open(os.path.join(rack.root, "go"), "w").close()
         for _ in range(200):
             if run.poll() is not None:
                 break

@@ -4,12 +4,12 @@
 
 With CONTROL=1 it is no subreaper."""
 
-from tracerlib import *
+from harness import CONTROL, PagingRack, finish, main
 
 
 def test():
-    with Rack() as rack:
-        run = rack.start("64MiB", rack.build("reaping.c"), "control" if CONTROL else "trigger")
+    with PagingRack() as rack:
+        run = rack.run("64MiB", rack.build("reaping.c"), "control" if CONTROL else "trigger")
         status, output = finish(run, 45)
     return status != 0 or float(output.splitlines()[-1].split()[0]) > 4.5, f"status {status}: {output}"
 

@@ -4,9 +4,12 @@
 group. A program that suspends itself, as those in raw mode do on Ctrl-Z, does not give the shell its prompt back.
 SCENE=suspend is trace-8, and SCENE=setsid is trace-9. With CONTROL=1 the program is plain `sleep`, which is sent Ctrl-C and Ctrl-Z."""
 
+import os
 import pty
+import signal
+import time
 
-from tracerlib import *
+from harness import CONTROL, FATEWIRE, PagingRack, SetUpFailed, main
 
 
 def job(rack, command, key):
@@ -47,7 +50,7 @@ def test():
     }.get(os.environ.get("SCENE"), cases)
     if CONTROL:
         cases = [(["sleep", "8"], b"\x03"), (["sleep", "8"], b"\x1a")]
-    with Rack() as rack:
+    with PagingRack() as rack:
         if not all(job(rack, *case) for case in cases):
             raise SetUpFailed("it is wrong natively")
         stuck = sum(not job(rack, [FATEWIRE, "run", "--local", "64MiB", "--", *command], key) for command, key in cases)

@@ -1,4 +1,4 @@
-"""Shared by the scripts that run containers: a rack, a root file system, and runc's command line on it."""
+"""Containers: a root file system, and the command lines of runc and Podman on it."""
 
 import contextlib
 import json
@@ -7,42 +7,24 @@ import re
 import shutil
 import subprocess
 import sys
-import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).parents[1] / "tracer"))
-from tracerlib import FATEWIRE, Rack, main
+from harness import FATEWIRE, PagingRack, eventually, expect, main
 
 REDIS = "redis-server", "--save", "", "--enable-debug-command", "yes", "--repl-diskless-sync-delay", "0"
 FILL = "for i = 1, 2000 do redis.call('set', ARGV[1] .. ':' .. i, string.rep(redis.sha1hex(ARGV[1] .. i), 50)) end"
 
 
-class Bug(Exception):
-    pass
-
-
-def expect(what, found, wanted):
-    if found != wanted:
-        raise Bug(f"{what}: {found!r}, and not {wanted!r}")
-
-
-def eventually(what, find, wanted=True):
-    deadline = time.monotonic() + 60
-    while (found := find()) != wanted and time.monotonic() < deadline:
-        time.sleep(0.02)
-    expect(what, found, wanted)
-
-
 class Yard:
     def __init__(self, rack):
-        self.rack, self.folder = rack, Path(rack.folder)
+        self.rack, self.folder = rack, rack.root
         self.root, self.runtime = self.folder / "root", self.folder / "fatewire-runc"
         self.runtime.symlink_to(Path(shutil.which(FATEWIRE)).resolve())
         self.count = 0
         for program in ("busybox", "redis-server", "redis-cli"):
             self.add(program)
         subprocess.run(["chroot", self.root, "/bin/busybox", "--install", "-s", "/bin"], check=True)
-        rack.build(str(Path(__file__).with_name("filler.c")), "-static", name="root/bin/filler")
+        rack.build("filler.c", "-static", name="root/bin/filler")
 
     def add(self, program):
         path = shutil.which(program)
@@ -106,8 +88,7 @@ class Yard:
         return init
 
     def task(self, name):
-        tasks = [task for task in json.loads(self.rack.fw("status", "--json").stdout)["tasks"] if task["name"] == name]
-        return max(tasks, key=lambda task: task["id"], default={})
+        return self.rack.task(name) or {}
 
     def await_end(self, name, state):
         eventually(f"{name} has ended", lambda: self.task(name)["state"] != "running")
@@ -158,12 +139,9 @@ def play(scene):
         )
 
     def test():
-        with Rack() as rack, contextlib.ExitStack() as afterwards:
+        with PagingRack() as rack, contextlib.ExitStack() as afterwards:
             afterwards.callback(remove_containers)
-            try:
-                scene(Yard(rack), afterwards)
-            except Bug as bug:
-                return True, str(bug)
+            scene(Yard(rack), afterwards)
         return False, "all was as with runc"
 
     main(test)
