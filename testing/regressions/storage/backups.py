@@ -38,3 +38,21 @@ def put_back(rack, label, names):
 
 def room(rack, part):
     return os.stat(rack.folder(part) / "pages").st_blocks * 512
+
+
+def restore_before_a_move(rack, old, new):
+    """Leaves the rack down. The logs and `old` are back at version 1 of the volume `v`, and `new` has version 2."""
+    rack.up(storage=2)
+    rack.spec("[class.kept]\nreplicas = 1\n")
+    rack.fw("volume", "create", "v", "--size", "1MiB", "--fate", "kept", "--on", old)
+    rack.healthy("v")
+    write(rack, 1)
+    rack.fw("down")
+    back_up(rack, "early", [*REPLICAS, old])
+
+    rack.up_again()
+    rack.healthy("v")
+    rack.fw("volume", "move", "v", "--from", old, "--to", new)
+    write(rack, 2)
+    rack.fw("down")
+    put_back(rack, "early", [*REPLICAS, old])

@@ -6,7 +6,6 @@ It refuses to start, and blames a healthy disk. CONTROL=1 makes no writes during
 """
 
 import signal
-from pathlib import Path
 
 from harness import CONTROL, MIB
 from regressions.storage.area import check, main_with_rack, pages
@@ -28,7 +27,7 @@ def test(rack):
         handle.flush()
         copy += file.read()
     rack.kill(PART, sig=signal.SIGTERM)
-    Path(rack.folder(PART) / "pages").write_bytes(copy)
+    (rack.folder(PART) / "pages").write_bytes(copy)
     done = rack.start(PART, check=False)
     if done.returncode:
         return True, done.stderr.strip()

@@ -7,35 +7,17 @@ The mirror has the only good images of the leaf's 512 pages, and must keep them,
 CONTROL=1 writes nothing while the mirror is away."""
 
 import os
-import struct
-from pathlib import Path
 
-from harness import CONTROL, PAGE, SetUpFailed
-from regressions.storage.area import check, fill, main_with_rack, page
+from harness import CONTROL
+from regressions.storage.area import check, fill, main_with_rack
+from regressions.storage.leaves import lose_a_leaf
 
 WRITTEN = int(os.environ.get("WRITTEN", "1000"))
 
 
 def test(rack):
     rack.up(storage=3)
-    rack.fw("volume", "create", "v", "--size", "16MiB", "--on", "r0-disk0,r0-disk1")
-    disk = rack.open("v")
-    fill(disk, 0, 1024)
-    disk.flush()
-    disk.shutdown()
-    rack.fw("down")
-    rack.up_again()  # a start stores the index
-    rack.healthy("v")
-    rack.fw("down")
-    first, second = (struct.pack("<I", rack.find("r0-disk0", page(n))[0] // PAGE) for n in (0, 1))
-    data = Path(rack.folder("r0-disk0") / "pages").read_bytes()
-    leaves = [at for at in rack.find("r0-disk0", first) if data[at + 8 : at + 12] == second]
-    if not leaves:
-        raise SetUpFailed("the leaf was not found")
-    for at in leaves:
-        rack.flip("r0-disk0", at + 1000)
-    rack.up_again()
-    rack.healthy("v")
+    lose_a_leaf(rack)
     rack.kill("r0-disk1")
     if not CONTROL:
         disk = rack.open("v")

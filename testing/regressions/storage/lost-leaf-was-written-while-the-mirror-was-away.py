@@ -5,7 +5,6 @@ The mirror has the only good images of the other 511 pages, and must supply them
 stale, and must not be served. CONTROL=1 damages nothing."""
 
 import struct
-from pathlib import Path
 
 from harness import CONTROL, PAGE, SetUpFailed
 from regressions.storage.area import check, fill, main_with_rack, page
@@ -27,7 +26,7 @@ def test(rack):
     rack.start(*(name for name in rack.names() if name != "r0-disk1"))  # a start stores the index
     rack.fw("down")
     first, second = (struct.pack("<I", rack.find("r0-disk0", page(n))[0] // PAGE) for n in (0, 1))
-    data = Path(rack.folder("r0-disk0") / "pages").read_bytes()
+    data = (rack.folder("r0-disk0") / "pages").read_bytes()
     leaves = [at for at in rack.find("r0-disk0", first) if data[at + 8 : at + 12] == second]
     if not leaves:
         raise SetUpFailed("the leaf was not found")

@@ -3,7 +3,6 @@
 """The block that holds a lone copy's root cannot be read during one start, while the rest of the disk can. The blade
 takes the store for lost and replaces it. CONTROL=1 has no bad block."""
 
-from pathlib import Path
 
 from harness import CONTROL, PAGE
 from regressions.storage.area import check, fill, main_with_rack
@@ -20,7 +19,7 @@ def test(rack):
     rack.healthy("v")
     rack.fw("down")
     # A start writes the root last, and a twinned block has two equal halves.
-    data = Path(rack.folder("r0-disk0") / "pages").read_bytes()
+    data = (rack.folder("r0-disk0") / "pages").read_bytes()
     blocks = (data[at : at + PAGE] for at in range(0, len(data), PAGE))
     root = max(n for n, block in enumerate(blocks) if any(block) and block[: PAGE // 2] == block[PAGE // 2 :])
     for bad in (-1 if CONTROL else root, -1):

@@ -6,41 +6,16 @@ nothing, restarts the switches, and then restarts the blade that has the later c
 The volume must go on waiting, or at least keep the later copy. CONTROL=1 restarts only the switches.
 """
 
-import shutil
 
 from harness import CONTROL, SetUpFailed, say
-from regressions.storage.area import check, fill, main_with_rack, sh
+from regressions.storage.area import check, main_with_rack
+from regressions.storage.backups import PAGES, restore_before_a_move
 
-OLD, NEW, PAGES = "r0-disk0", "r0-disk1", 64
-RESTORED = ["ctl0", "ctl1", "ctl2", OLD]
-
-
-def write(rack, version):
-    handle = rack.open("v")
-    fill(handle, 0, PAGES, version)
-    handle.flush()
-    handle.shutdown()
-    rack.fw("stop", rack.last_export)
+OLD, NEW = "r0-disk0", "r0-disk1"
 
 
 def test(rack):
-    rack.up(storage=2)
-    rack.spec("[class.kept]\nreplicas = 1\n")
-    rack.fw("volume", "create", "v", "--size", "1MiB", "--fate", "kept", "--on", OLD)
-    rack.healthy("v")
-    write(rack, 1)
-    rack.fw("down")
-    for name in RESTORED:
-        sh("cp", "-a", rack.folder(name), f"{rack.root}/{name}")
-
-    rack.up_again()
-    rack.healthy("v")
-    rack.fw("volume", "move", "v", "--from", OLD, "--to", NEW)
-    write(rack, 2)
-    rack.fw("down")
-    for name in RESTORED:
-        shutil.rmtree(rack.folder(name))
-        sh("cp", "-a", f"{rack.root}/{name}", rack.folder(name))
+    restore_before_a_move(rack, OLD, NEW)
 
     # The blade with the later copy joins before any switch opens the volume.
     rack.start("ctl0", "ctl1", "ctl2")

@@ -10,7 +10,6 @@ CONTROL=1 leaves r0-disk1 running until `down`. The pages are then answered from
 import signal
 import struct
 import time
-from pathlib import Path
 
 from harness import CONTROL, PAGE, SetUpFailed
 from regressions.storage.area import check, fill, main_with_rack, page
@@ -19,7 +18,7 @@ from regressions.storage.area import check, fill, main_with_rack, page
 def flip_leaf(rack, part):
     """Flips a bit in each block that lists the slots of pages 0 and 1 as a leaf does."""
     first, second = (struct.pack("<I", rack.find(part, page(n))[0] // PAGE) for n in (0, 1))
-    data = Path(rack.folder(part) / "pages").read_bytes()
+    data = (rack.folder(part) / "pages").read_bytes()
     leaves = [at for at in rack.find(part, first) if data[at + 8 : at + 12] == second]
     if not leaves:
         raise SetUpFailed("the leaf was not found")
