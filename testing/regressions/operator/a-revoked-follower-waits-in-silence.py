@@ -4,7 +4,11 @@
 
 CONTROL=1 starts them after the revocation."""
 
-from oplib import *
+import os
+import subprocess
+
+from harness import CONTROL, need, on_exit, verdict
+from regressions.operator.area import ROOT, Cluster, wait
 
 rack, key = Cluster(), ROOT / "key"
 rack.up()
@@ -19,6 +23,6 @@ for follower in followers.values():
     on_exit(follower.kill)
     need(follower.stdout.readline() or CONTROL, "a first line")
 rack(*revoke)
-until(lambda: all(it.poll() is not None for it in followers.values()), 20)
+wait(lambda: all(it.poll() is not None for it in followers.values()), 20)
 waiting = [name for name, it in followers.items() if it.poll() != 1 or b"revoked" not in it.stderr.read()]
 verdict(waiting, f"these did not fail with the reason: {waiting}")
