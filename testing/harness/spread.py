@@ -44,6 +44,7 @@ class SpreadRack(Rack):
         self.shares, self.head, self.slow, self.delay = dict(shares), head, slow, multiprocessing.Value("d", 0)
         self.address = {host: f"192.0.2.{number}" for number, host in enumerate([*shares, *later], 1)}
         self.network = contextlib.ExitStack()
+        self.carriers: list[multiprocessing.Process] = []
 
     def __enter__(self) -> Self:
         self.network.enter_context(wired("hub", self.address, dict.fromkeys(self.slow, self._lay_slow_wire)))
@@ -98,6 +99,8 @@ class SpreadRack(Rack):
                 process.send_signal(self.last_signal)
             for host in self.address:
                 self.cut_power(host)
+            for carrier in self.carriers:
+                carrier.kill()
 
     def _filter(self, host: str, chain: str, sources: Sequence[str], how: str) -> None:
         rules = " ".join(f"ip saddr {self.address[source]} {how};" for source in sources)
@@ -107,7 +110,7 @@ class SpreadRack(Rack):
         ends = _tap(host, "wire"), _tap("hub", f"to-{host}")
         carrier = multiprocessing.Process(target=_carry, args=(*ends, self.delay), daemon=True)
         carrier.start()
-        self.network.callback(carrier.kill)
+        self.carriers.append(carrier)
 
 
 def _tap(host: str, name: str) -> int:
