@@ -5,7 +5,10 @@ and has ten seconds.
 
 CONTROL=1 lets the older process sleep."""
 
-from oplib import *
+import sys
+
+from harness import CONTROL, need, verdict
+from regressions.operator.area import Cluster
 
 SERVER = f"""
 import os, random, time
@@ -27,5 +30,5 @@ print(status)
 
 rack = Cluster()
 rack.up()
-status = rack.run("run", "--local", "64MiB", "--", sys.executable, "-c", BOTH).stdout.strip()
+status = rack.attempt("run", "--local", "64MiB", "--", sys.executable, "-c", BOTH).stdout.strip()
 verdict(need(status, "the helper's status") != "0", f"the helper ended with {status}")

@@ -6,7 +6,12 @@ The program starts nothing itself, so it must go on.
 
 CONTROL=1 sets no limit."""
 
-from oplib import *
+import subprocess
+import sys
+from pathlib import Path
+
+from harness import CONTROL, need, on_exit, verdict
+from regressions.operator.area import ROOT, Cluster, wait
 
 PROGRAM = """
 import os, zlib
@@ -19,7 +24,7 @@ print(zlib.crc32(data) == whole)
 
 own = next(line for line in Path("/proc/self/cgroup").read_text().split() if ":pids:" in line).split(":")[2]
 (group := Path(f"/sys/fs/cgroup/pids/{own}/{ROOT.name}")).mkdir()
-on_exit(lambda: until(lambda: not (group / "cgroup.procs").read_text(), 10) and group.rmdir())
+on_exit(lambda: wait(lambda: not (group / "cgroup.procs").read_text(), 10) and group.rmdir())
 rack = Cluster()
 rack.up()
 enter = "sh", "-c", f'echo $$ > {group}/cgroup.procs; exec "$@"', "sh"
@@ -36,12 +41,12 @@ def rests():
         return False
 
 
-until(rests, 30)
+wait(rests, 30)
 if not CONTROL:
     (group / "pids.max").write_text("1")
 print(file=run.stdin, flush=True)
-until(lambda: run.poll() is not None or (group / "pids.events").read_text() != "max 0\n", 30)
-until(lambda: run.poll() is not None, 3)
+wait(lambda: run.poll() is not None or (group / "pids.events").read_text() != "max 0\n", 30)
+wait(lambda: run.poll() is not None, 3)
 (group / "pids.max").write_text("max")
 output, errors = run.communicate(timeout=200)
 verdict((run.returncode, output) != (0, "True\n"), f"it ended with {run.returncode}: {output}{errors}")

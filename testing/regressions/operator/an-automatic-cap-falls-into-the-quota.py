@@ -4,7 +4,10 @@
 
 CONTROL=1 sets no quota."""
 
-from oplib import *
+import sys
+
+from harness import CONTROL, verdict
+from regressions.operator.area import Cluster
 
 PROGRAM = """
 import os, sys, time
@@ -21,5 +24,5 @@ rack = Cluster()
 rack.up()
 if not CONTROL:
     rack("tenant", "set", "default", "--memory", "32MiB")
-done = rack.run("run", "--local", "auto", "--", sys.executable, "-c", PROGRAM)
+done = rack.attempt("run", "--local", "auto", "--", sys.executable, "-c", PROGRAM)
 verdict(done.returncode, f"it ended with {done.returncode}: {done.stdout}{done.stderr}")
