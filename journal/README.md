@@ -91,6 +91,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [Notices when every rack fails at once](decisions/notices-in-a-fleet.md)
 - [Numbered fields for what the controller stores](decisions/numbered-stored-formats.md)
 - [One checker, and one rack driver in each language](decisions/one-checker.md)
+- [One harness, and a place for each tool](decisions/one-harness.md)
 - [One rule for which copy is current](decisions/one-rule-for-which-copy-is-current.md)
 - [A call that is overdue at the gate](decisions/overdue-calls.md)
 - [Failures on an overloaded host](decisions/overload.md)
