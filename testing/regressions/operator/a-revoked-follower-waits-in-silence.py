@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: `events --follow` ignores every error, as if it were an outage that will end
 """A tenant follows `events` and a service's `logs` when its credentials are revoked. Both must fail and say why.
 
 CONTROL=1 starts them after the revocation."""

@@ -37,7 +37,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
         if !args.follow {
             return Ok(());
         }
-        events = session.client.next_events(&mut seen);
+        events = session.client.next_events(&mut seen)?;
     }
 }
 

@@ -5,6 +5,7 @@ use crate::cli::{self, Global};
 use anyhow::{bail, ensure};
 use fatewire_control_state::query::Listing;
 use fatewire_control_state::status::{PartHealth, PartStatus};
+use fatewire_wire::pass::REVOKED;
 use fatewire_wire::processor::{Answer, LogRange, Question};
 use fatewire_wire::view::PartKind;
 use fatewire_wire::{RackId, ServiceId};
@@ -64,7 +65,10 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
         // A processor blade that starts again may listen on another port.
         if looked.elapsed() >= LOOK_INTERVAL && logs.iter().any(|(_, log)| !log.has_source()) {
             let now = ClusterSnapshot::take(&Global { rack: Some(target.rack), ..global.clone() }, Listing::PARTS);
-            let mut processors = now.map(|now| processors_by_host(&now, target.rack)).unwrap_or_default();
+            let mut processors = match now {
+                Err(error) if format!("{error:#}").contains(REVOKED) => return Err(error),
+                now => now.map(|now| processors_by_host(&now, target.rack)).unwrap_or_default(),
+            };
             for (host, log) in logs.iter_mut().filter(|(_, log)| !log.has_source()) {
                 log.untried = processors.remove(host).unwrap_or_default();
             }

@@ -179,13 +179,18 @@ impl Client {
     }
 
     /// Waits for new events and returns them. `seen` holds the last event of each rack to follow, and is advanced.
-    pub fn next_events(&mut self, seen: &mut BTreeMap<RackId, Option<RackEvent>>) -> Vec<RackEvent> {
+    pub fn next_events(&mut self, seen: &mut BTreeMap<RackId, Option<RackEvent>>) -> Result<Vec<RackEvent>, Refusal> {
         loop {
-            // An error is ignored. The racks keep their recent events, so a later query gets them once the outage is over.
-            let racks = seen.iter_mut().filter_map(|(rack, last)| self.events_since(*rack, last));
-            let fresh: Vec<_> = racks.flatten().collect();
+            let mut fresh = Vec::new();
+            for (rack, last) in seen.iter_mut() {
+                match self.events_since(*rack, last) {
+                    // The racks keep their recent events, so a later query gets them once the outage is over.
+                    Err(Refusal::NoMajority(_)) => {}
+                    events => fresh.extend(events?),
+                }
+            }
             if !fresh.is_empty() {
-                return fresh;
+                return Ok(fresh);
             }
             std::thread::sleep(FOLLOW_INTERVAL);
         }
@@ -193,20 +198,20 @@ impl Client {
 
     /// The rack's events since `last`, which is advanced. If the rack no longer has that one, as after it has gone back to
     /// a backup, its numbers may repeat, so the times decide.
-    fn events_since(&mut self, rack: RackId, last: &mut Option<RackEvent>) -> Option<Vec<RackEvent>> {
-        let mut ask = |after| match self.query(rack, Query::Events { after }) {
-            Ok(Reading { answer: Answer::Events(events), stale }) => Some((events, stale.is_some())),
-            _ => None,
+    fn events_since(&mut self, rack: RackId, last: &mut Option<RackEvent>) -> Result<Vec<RackEvent>, Refusal> {
+        let mut ask = |after| match self.query(rack, Query::Events { after })? {
+            Reading { answer: Answer::Events(events), stale } => Ok((events, stale)),
+            _ => Err(Refusal::Invalid("the controller gave an unexpected answer".into())),
         };
         let (seq, unix_ns) = last.as_ref().map_or((0, 0), |it| (it.seq, it.unix_ns));
-        let (mut events, is_stale) = ask(seq.saturating_sub(1))?;
+        let (mut events, stale) = ask(seq.saturating_sub(1))?;
         let is_continued = seq == 0 || events.first().is_some_and(|it| (it.seq, it.unix_ns) == (seq, unix_ns));
         if !is_continued {
-            events = (!is_stale).then(|| ask(0))??.0;
+            events = stale.map_or_else(|| ask(0), |why| Err(Refusal::NoMajority(why)))?.0;
         }
         *last = events.last().cloned();
         events.retain(|it| if is_continued { it.seq > seq } else { it.unix_ns > unix_ns });
-        Some(events)
+        Ok(events)
     }
 
     /// Each replica's report, by name. This waits for slow replicas.
