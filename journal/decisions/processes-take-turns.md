@@ -33,7 +33,10 @@ Alone at 25%, what ships gives 3.3 for clang and 3.4 for rustc, against a target
 | Stop its threads | Not built. A traced thread's blocking calls would be interrupted. |
 | **Leave its faults unanswered** | Built. The program cannot tell it from a slow rack, and a process that needs no page runs on. |
 
-A fault that eviction or the tracer may be waiting for is always served. The first sketch, 37cdfcda, rotated every 4 s, which would have stopped a server's workers for ever in turns.
+A fault that eviction or the tracer may be waiting for is always served. The first sketch rotated every 4 s, which would have stopped a server's workers for ever in turns.
 So a process with a socket is never held, and none is after its first 20 s. A build whose units take longer thrashes as before.
+
+**A server's helpers waited for it.** An outside check found that beside a busy process that outgrows the cap, each helper of 12 MiB was held for its whole 20 s. A hold pays only if those ahead will end, and if the
+held one would add much to their faults. So nobody now waits for an old process, and small ones pass up to a quarter of the largest runner's size.
 
 **Wrong guess:** that the classic aim of half the time stalled would do. A thread that spins for a page counts as running too, so the fourth row hardly held anything.

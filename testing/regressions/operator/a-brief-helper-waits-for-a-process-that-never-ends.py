@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: a young process is held for 20 s while an older one is busy, although that one will never make room
 """A task has a busy process that outgrows the cap, as a server may. Beside it, a helper with 12 MiB needs a moment's work,
 and has ten seconds.
 

@@ -33,6 +33,8 @@ const STALL_IF_SPARE: f64 = 0.15;
 const DOUBLING: Duration = Duration::from_millis(350);
 /// A young process counts for this much of [`Turns::usual_pages`]. So it is held before it has pages to lose.
 const EXPECTED_SHARE: f64 = 0.75;
+/// Processes that together have this share of the largest one that runs add little to its faults, and so are not held.
+const SLIGHT_SHARE: f64 = 0.25;
 /// A held process gives up its pages first until it has only this many, since some cannot go.
 const PAGES_KEPT: i64 = 1024;
 
@@ -83,6 +85,7 @@ struct Demand {
     activity: f64,
     /// The pages that it uses, local or not.
     pages: f64,
+    is_old: bool,
     may_wait: bool,
     is_held: bool,
 }
@@ -186,7 +189,8 @@ impl Player {
         }
         // Processes that share memory wait for each other.
         let is_alone = space.family.get().is_none() && space.shared_uffd.get().is_none();
-        demand.may_wait &= is_alone && space.began.elapsed() < YOUTH;
+        demand.is_old = space.began.elapsed() >= YOUTH;
+        demand.may_wait &= is_alone && !demand.is_old;
         Some((active, stalled))
     }
 
@@ -216,15 +220,20 @@ fn is_runnable(process: Tid) -> bool {
 /// Holds the busy processes that do not fit in `room` pages beside those before them.
 fn choose(demands: &mut [Demand], mut room: f64) {
     let busiest = demands.iter().map(|it| it.activity).fold(0.0, f64::max).min(1.0);
-    let (mut running, mut is_full) = (0.0, false);
+    let (mut running, mut largest, mut beyond, mut is_full) = (0.0, 0.0, 0.0, false);
     for demand in demands {
         let is_busy = demand.activity > busiest / 4.0;
         // Nobody waits for processes that are themselves mostly waiting, as a build's driver is.
-        is_full |= is_busy && demand.pages > room && running > busiest * 0.6;
+        if is_busy && demand.pages > room && running > busiest * 0.6 {
+            beyond += demand.pages;
+            is_full |= beyond > largest * SLIGHT_SHARE;
+        }
         demand.is_held = is_full && is_busy && demand.may_wait;
         if is_busy && !demand.is_held {
             room -= demand.pages;
-            running += demand.activity;
+            largest = demand.pages.max(largest);
+            // Nor does anybody wait for an old process, which may never end.
+            running += if demand.is_old { 0.0 } else { demand.activity };
         }
     }
 }
@@ -235,8 +244,13 @@ mod tests {
 
     /// Which of the processes with these activities and pages are held, with room for 100. The third may not wait if `is_bound`.
     fn held(processes: &[(f64, f64)], is_bound: bool) -> Vec<usize> {
-        let demand =
-            |(index, &(activity, pages))| Demand { activity, pages, may_wait: !is_bound || index != 2, is_held: true };
+        let demand = |(index, &(activity, pages))| Demand {
+            activity,
+            pages,
+            is_old: false,
+            may_wait: !is_bound || index != 2,
+            is_held: true,
+        };
         let mut demands: Vec<_> = processes.iter().enumerate().map(demand).collect();
         choose(&mut demands, 100.0);
         (0..demands.len()).filter(|index| demands[*index].is_held).collect()
@@ -253,6 +267,19 @@ mod tests {
         for share in [4.0, 1.0, 0.05] {
             assert_eq!(held(&[(0.1 * share, 90.0), (share, 500.0), (share, 500.0), (0.0, 500.0)], false), [2]);
         }
-        assert_eq!(held(&[(0.5, 90.0), (1.0, 500.0), (1.0, 1.0)], false), [2]);
+        assert_eq!(held(&[(0.5, 90.0), (1.0, 500.0), (1.0, 126.0)], false), [2]);
+    }
+
+    #[test]
+    fn a_few_small_processes_run_beside_one_that_outgrows_the_cap() {
+        assert_eq!(held(&[(1.0, 200.0), (1.0, 20.0), (1.0, 20.0), (1.0, 20.0)], false), [3]);
+    }
+
+    #[test]
+    fn young_processes_wait_only_for_each_other() {
+        let demand = |is_old: bool| Demand { activity: 1.0, pages: 90.0, is_old, may_wait: !is_old, is_held: false };
+        let mut demands = [true, false, false].map(demand);
+        choose(&mut demands, 100.0);
+        assert_eq!(demands.map(|it| it.is_held), [false, false, true]);
     }
 }
