@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: `--local auto` goes on lowering the cap although the private region may not grow
 """A program under `--local auto` fits in its host's memory, and its tenant may have little remote memory. Then it sleeps.
 
 CONTROL=1 sets no quota."""

@@ -83,6 +83,8 @@ pub struct Sample {
     pub used: f64,
     /// By how many bytes the program's memory has grown, local or not.
     pub growth: f64,
+    /// How many more bytes the rack is known to take. A step evicts at most half of that, since a task that runs out is ended.
+    pub remote_room: f64,
 }
 
 /// The state after a sample, for a task that may be stalled for the share `budget` of its time.
@@ -101,7 +103,10 @@ pub fn step(State { cap, debt, age, lead, below_peak, hold }: State, budget: f64
     } else {
         0.0
     };
-    let base = (cap - lead).max(0.0) * (1.0 + rate * sample.seconds) + sample.growth;
+    let fall_max =
+        (sample.remote_room / 2.0 - (sample.used - cap).max(0.0)).max(cap * BINDS_FROM - sample.used).max(0.0);
+    let base = (cap - lead).max(0.0);
+    let base = base + (base * rate * sample.seconds).max(-fall_max) + sample.growth;
     let base = base.min(sample.used * HEADROOM_FACTOR + HEADROOM_BYTES).max(CAP_MIN);
     let lead = (lead * (1.0 - sample.seconds)).max(sample.growth / sample.seconds * LEAD_SECONDS).clamp(0.0, base);
     let below_peak = (below_peak - sample.growth).max(0.0);
@@ -143,7 +148,11 @@ mod tests {
                 (hot, used) = (hot.min(used - evicted), used - evicted);
                 let remote_stall = all_in / PAGE * MISS_SECONDS / seconds;
                 if fixed.is_none() {
-                    state = step(state, BUDGET, Sample { seconds, remote_stall, fresh_stall: 0.0, used, growth: 0.0 });
+                    state = step(
+                        state,
+                        BUDGET,
+                        Sample { seconds, remote_stall, fresh_stall: 0.0, used, growth: 0.0, remote_room: f64::MAX },
+                    );
                 }
                 samples.push((used, remote_stall));
             }
@@ -166,8 +175,14 @@ mod tests {
     /// The cap in MiB after `steps` steps from a cap of `mib`, for a task that has these stalls and would use `wanted`
     /// MiB.
     fn after(steps: usize, mib: f64, wanted: f64, remote_stall: f64, fresh_stall: f64) -> f64 {
-        let sample =
-            |cap: f64| Sample { seconds: 0.1, remote_stall, fresh_stall, used: cap.min(wanted * MIB), growth: 0.0 };
+        let sample = |cap: f64| Sample {
+            seconds: 0.1,
+            remote_stall,
+            fresh_stall,
+            used: cap.min(wanted * MIB),
+            growth: 0.0,
+            remote_room: f64::MAX,
+        };
         (0..steps).fold(State::new(mib * MIB), |state, _| step(state, BUDGET, sample(state.cap))).cap / MIB
     }
 
@@ -179,7 +194,14 @@ mod tests {
 
     #[test]
     fn it_stays_ahead_of_fast_growth_and_is_not_raised_by_churn() {
-        let sample = |used, growth| Sample { seconds: 0.1, remote_stall: 0.0, fresh_stall: 0.1, used, growth };
+        let sample = |used, growth| Sample {
+            seconds: 0.1,
+            remote_stall: 0.0,
+            fresh_stall: 0.1,
+            used,
+            growth,
+            remote_room: f64::MAX,
+        };
         let mut state = State::new(200.0 * MIB);
         for used in (2..30).map(|steps| f64::from(steps) * 100.0 * MIB) {
             assert!(state.cap >= used);
@@ -200,8 +222,14 @@ mod tests {
     #[test]
     fn it_falls_more_slowly_until_a_burst_has_been_paid_back() {
         let fall = |burst: f64| {
-            let sample =
-                |remote_stall| Sample { seconds: 1.0, remote_stall, fresh_stall: 0.0, used: DATA, growth: 0.0 };
+            let sample = |remote_stall| Sample {
+                seconds: 1.0,
+                remote_stall,
+                fresh_stall: 0.0,
+                used: DATA,
+                growth: 0.0,
+                remote_room: f64::MAX,
+            };
             let before = step(State { age: SETTLING_SECONDS, ..State::new(DATA) }, BUDGET, sample(burst));
             1.0 - step(before, BUDGET, sample(0.0)).cap / before.cap
         };

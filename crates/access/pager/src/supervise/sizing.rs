@@ -46,6 +46,7 @@ fn sample(last: &Reading, now: &Reading) -> Sample {
         remote_stall,
         fresh_stall: stall - remote_stall,
         used: now.used_bytes as f64,
+        remote_room: now.remote_room_bytes as f64,
         growth: (now.grown_bytes - last.grown_bytes) as f64,
     }
 }

@@ -47,6 +47,8 @@ pub struct Reading {
     pub used_bytes: u64,
     /// The bytes that the program has touched for the first time, less the local ones that it has freed.
     pub grown_bytes: i64,
+    /// The bytes that can be evicted without a risk of passing the tenant's quota.
+    pub remote_room_bytes: u64,
     /// The paged process that has the most local pages.
     pub largest_process: Option<Tid>,
 }
@@ -67,6 +69,7 @@ impl Pager {
             remote_stall_nanos: totals.remote_stall_nanos.load(Relaxed),
             used_bytes: (budget.charged() + budget.overhead()).cast_unsigned() * PAGE,
             grown_bytes: (budget.filled() - totals.fetched.load(Relaxed).cast_signed()) * PAGE.cast_signed(),
+            remote_room_bytes: u64::from(crate::remote::growth::slots_to_spare(self)) * PAGE,
             largest_process: self
                 .least_space(|it| Some(-it.local_pages.load(Relaxed)))
                 .and_then(|it| it.process.get().copied()),

@@ -10,6 +10,7 @@ use fatewire_sys::cores;
 use crate::Failure;
 use crate::abi::BATCH_PAGES;
 use crate::pager::{Pager, RECLAIMERS_MAX};
+use crate::remote::slots::Slots;
 use crate::remote::{LANES_MAX, NoRoom};
 use crate::threads::lock;
 
@@ -79,7 +80,7 @@ pub fn grow_ahead(pager: &Pager) {
         slots.capacity() - slots.used()
     };
     let is_urgent = || (spare() as usize) < SPARE_PAGES_MIN;
-    let is_due = || spare() < (capacity() / 8).max(GROWTH_PAGES_MIN / 2);
+    let is_due = || is_growth_due(&lock(&pager.slots));
     if !is_due() {
         return;
     }
@@ -100,7 +101,7 @@ pub fn grow_ahead(pager: &Pager) {
         match pager.remote.grow(capacity().saturating_add(step.next_multiple_of(GRAIN_PAGES)), lanes) {
             Ok(()) => {
                 lock(&pager.slots).extend(pager.remote.stripes());
-                growth.full_since = None;
+                (growth.refusal, growth.full_since) = (None, None);
             }
             Err(NoRoom::Refused(_)) if step > GRAIN_PAGES => step /= 2,
             Err(NoRoom::Refused(cause)) => {
@@ -139,6 +140,17 @@ pub fn grow_around_stall(pager: &Pager) {
             Err(_) => growth.stall_refusal = Some(Instant::now()),
         }
     }
+}
+
+/// The free slots that an eviction by choice may count on. There are none while the region is waiting or failing to grow.
+pub fn slots_to_spare(pager: &Pager) -> u32 {
+    let may_grow = pager.growth.try_lock().is_ok_and(|growth| growth.refusal.is_none());
+    let slots = lock(&pager.slots);
+    if may_grow || !is_growth_due(&slots) { slots.capacity() - slots.used() } else { 0 }
+}
+
+fn is_growth_due(slots: &Slots) -> bool {
+    slots.capacity() - slots.used() < (slots.capacity() / 8).max(GROWTH_PAGES_MIN / 2)
 }
 
 /// The failure of a task that has found no slot for a page.
