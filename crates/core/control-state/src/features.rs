@@ -37,6 +37,9 @@ pub enum Feature {
     /// A memory blade has several mirrors, large rebuilds borrow idle pipelines, and a blade that joins is refilled.
     #[n(440)]
     RackWideRebuilds,
+    /// A pipeline rebuilds many small groups at once.
+    #[n(610)]
+    SmallRebuildsTogether,
 }
 
 impl Feature {

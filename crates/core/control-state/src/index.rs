@@ -159,8 +159,8 @@ pub(crate) struct Index {
     /// For each pipeline, the mirror groups that need a rebuild target and may be able to get one, the most urgent
     /// first.
     pub needy: Relation<PipelineId, (Need, GroupId)>,
-    /// For each pipeline and urgency, the number of mirror groups that have a rebuild target.
-    pub rebuilding: Tally<(PipelineId, Need)>,
+    /// For each pipeline, urgency and [smallness](GroupRow::is_small), the number of mirror groups that have a rebuild target.
+    pub rebuilding: Tally<(PipelineId, Need, bool)>,
     /// The hosts as they were at the end of the last command.
     pub hosts: Hosts,
     /// Groups whose copies are on fewer hosts than they could be.
@@ -287,7 +287,7 @@ impl Index {
     fn need(&mut self, direction: Direction, state: &State, id: GroupId) {
         let row = &state.view.groups[&id];
         if row.rebuild_target.is_some() {
-            self.rebuilding.count(direction, &(row.pipeline, Need::of(state, row)), 1);
+            self.rebuilding.count(direction, &(row.pipeline, Need::of(state, row), row.is_small()), 1);
         }
         if let Some(need) = need(state, &self.hosts, id) {
             self.needy.link(direction, row.pipeline, (need, id));

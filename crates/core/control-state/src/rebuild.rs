@@ -23,6 +23,9 @@ use std::collections::{BTreeMap, BTreeSet};
 /// ones, since a class's `rebuild_rate` can make those take hours.
 pub const REBUILDS_PER_PIPELINE_MAX: u64 = 4;
 
+/// So many [small](GroupRow::is_small) groups count as one of those. The switch lets only a few of them copy at once.
+const SMALL_GROUPS_PER_REBUILD: u64 = 16;
+
 /// The ticks for which a volume waits for a dead storage blade to return, before it rebuilds on another blade. A blade
 /// that returns needs only the pages that differ.
 const RETURN_TICKS: u8 = 10;
@@ -197,8 +200,11 @@ impl Rack {
         let (need, id) = self.index.needy.of(pipeline).next()?;
         let may_overtake = !need.whole && self.follows(RULES_OF_PROTOCOL_3);
         let running = &self.index.rebuilding;
-        let ahead = running.keys().filter(|(on, other)| *on == pipeline && (*other <= need || !may_overtake));
-        (ahead.map(|key| running.of(key)).sum::<u64>() < REBUILDS_PER_PIPELINE_MAX).then_some(id)
+        let ahead = running.keys().filter(|(on, other, _)| *on == pipeline && (*other <= need || !may_overtake));
+        let weight =
+            |is_small| if is_small && self.has(Feature::SmallRebuildsTogether) { 1 } else { SMALL_GROUPS_PER_REBUILD };
+        let taken: u64 = ahead.map(|key| running.of(key) * weight(key.2)).sum();
+        (taken < REBUILDS_PER_PIPELINE_MAX * SMALL_GROUPS_PER_REBUILD).then_some(id)
     }
 
     /// Whether `blade` had returned to one of these groups, and had not caught up yet. If it dies then, its volumes do

@@ -12,9 +12,6 @@ use fatewire_wire::{GroupId, PartId, PipelineId};
 use minicbor::{Decode, Encode};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// A group under 64 MiB is copied about as soon as its tasks could follow it to another pipeline.
-const BORROWER_PAGES_MIN: u32 = 1 << 14;
-
 /// So many of a pipeline's waiting groups are looked at for one that is large enough.
 const BORROWERS_SOUGHT: usize = 16;
 
@@ -73,7 +70,7 @@ impl Rack {
         if !pipelines.clone().any(|it| is_needy(&it)) || !self.has(Feature::RackWideRebuilds) {
             return;
         }
-        let running: BTreeSet<_> = self.index.rebuilding.keys().map(|(pipeline, _)| *pipeline).collect();
+        let running: BTreeSet<_> = self.index.rebuilding.keys().map(|(pipeline, ..)| *pipeline).collect();
         let (mut needy, mut idle): (Vec<_>, Vec<_>) = pipelines.partition(is_needy);
         idle.retain(|pipeline| !running.contains(pipeline));
         while !needy.is_empty() {
@@ -86,9 +83,10 @@ impl Rack {
     }
 
     fn borrow(&mut self, own: PipelineId, is_running: bool, idle: PipelineId) -> Option<()> {
+        // A small group is copied about as soon as its tasks could follow it to another pipeline.
         let may_borrow = |id: &GroupId| {
             let row = &self.view().groups[id];
-            row.floor.is_none() && row.pages >= BORROWER_PAGES_MIN && !self.state.pins.has_pipelines(row.region)
+            row.floor.is_none() && !row.is_small() && !self.state.pins.has_pipelines(row.region)
         };
         let waiting = self.index.needy.of(own).map(|(_, id)| id);
         let id = waiting.skip(usize::from(!is_running)).take(BORROWERS_SOUGHT).find(may_borrow)?;

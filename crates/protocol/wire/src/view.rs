@@ -332,6 +332,11 @@ pub struct GroupRow {
 }
 
 impl GroupRow {
+    /// Whether the group is in memory and under 64 MiB, so that a rebuild is mostly round trips and commits.
+    pub fn is_small(&self) -> bool {
+        self.floor.is_none() && self.pages < 1 << 14
+    }
+
     /// The members, followed by the rebuild target if there is one.
     pub fn copies(&self) -> impl Iterator<Item = Incarnation> {
         self.members.iter().copied().chain(self.rebuild_target)

@@ -26,16 +26,32 @@ fn settling(rig: &Rig, group: GroupId, on: &[&str], exposed: Option<Exposed>) ->
     Command::ChangeGroup { switch: rig.switch_epoch(), group, epoch: row(rig, group).epoch, change }
 }
 
+fn large(name: &str, class: &str, on: &[&str]) -> NewRegion {
+    NewRegion { bytes: 64 * MIB, ..region(name, class, on) }
+}
+
+#[test]
+fn many_small_groups_are_rebuilt_at_once_except_in_an_old_log() {
+    let shape = || Shape { memory: 3, pipelines: 1, ..Shape::default() };
+    for (mut rig, running) in [(Rig::shaped(shape()), 64), (Rig::of_old_log(shape(), &[]), 4)] {
+        (0..70).for_each(|n| rig.create(region(&format!("r{n}"), "mirrored", &["m0", "m1"])));
+        rig.kill(&["m0"]);
+        assert_eq!(rig.rebuilding().len(), running);
+        rig.finish_rebuilds();
+        assert_eq!(rig.status().racks[0].degraded_groups, 0);
+    }
+}
+
 #[test]
 fn rebuilds_are_bounded_and_the_neediest_go_first() {
     let mut rig = Rig::shaped(Shape { memory: 5, pipelines: 1, ..Shape::default() });
     let spec = fatewire_spec::parse("[class.triple]\nreplicas = 3").unwrap();
     rig.ok(Command::ApplySpec { spec, dry_run: false });
     for n in 0..10 {
-        rig.create(region(&format!("triple{n}"), "triple", &["m0", "m1", "m2"]));
+        rig.create(large(&format!("triple{n}"), "triple", &["m0", "m1", "m2"]));
     }
     for n in 0..10 {
-        rig.create(region(&format!("pair{n}"), "mirrored", &["m0", "m1"]));
+        rig.create(large(&format!("pair{n}"), "mirrored", &["m0", "m1"]));
     }
     rig.kill(&["m0"]);
     let first = rig.rebuilding();
@@ -58,12 +74,12 @@ fn a_missing_copy_does_not_wait_for_a_drain_except_in_an_old_log() {
     for (is_current, running) in [(true, 2 * REBUILDS_PER_PIPELINE_MAX), (false, REBUILDS_PER_PIPELINE_MAX)] {
         let mut rig = rig_with_rules(Shape { memory: 3, pipelines: 1, ..Shape::default() }, is_current);
         for n in 0..6 {
-            rig.create(region(&format!("moved{n}"), "mirrored", &["m0", "m1"]));
+            rig.create(large(&format!("moved{n}"), "mirrored", &["m0", "m1"]));
         }
         rig.ok(Command::Drain("m0".to_owned()));
         rig.join("m3").unwrap();
         for n in 0..6 {
-            rig.create(region(&format!("hurt{n}"), "mirrored", &["m1", "m3"]));
+            rig.create(large(&format!("hurt{n}"), "mirrored", &["m1", "m3"]));
         }
         rig.kill(&["m3"]);
         assert_eq!(rig.rebuilding().len() as u64, running);

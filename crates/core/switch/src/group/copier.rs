@@ -9,6 +9,7 @@
 use super::Group;
 use crate::mail::Mail;
 use crate::pipeline::Turn;
+use crate::pipeline::copy_queues::Ticket;
 use crate::pipeline::throttle::CopyWindow;
 use fatewire_wire::blade::{Attempt, Bookmark, CHUNK_PAGES, Call, FromBlade, Patch, ToBlade};
 use fatewire_wire::{Incarnation, Io, PAGE_SIZE, Time};
@@ -48,6 +49,7 @@ pub struct Copier {
     /// The last chunk said that at most one more lies before this page.
     reach: u32,
     window: CopyWindow,
+    ticket: Option<Ticket>,
     /// Whether a discard waits for the exports to end.
     gives_way: bool,
     /// When the rate allows the next chunk.
@@ -93,10 +95,6 @@ impl Copier {
 
     /// Takes the next `pages` off the list, or a longer range that is mostly holes.
     fn next_range(&mut self, pages: u32) -> Option<Range<u32>> {
-        // An empty first chunk shows how far away the source is, and where its data begins.
-        if self.reach == 0 {
-            return self.exports.is_empty().then_some(0..0);
-        }
         let (start, end) = self.todo.pop_first()?;
         let cut = end.min(if self.reach > start + 2 * CHUNK { self.reach } else { start + pages.min(CHUNK) });
         self.todo.extend((cut < end).then_some((cut, end)));
@@ -135,6 +133,7 @@ impl Group {
             reach: 0,
             gives_way: false,
             window: CopyWindow::new(crosses_hosts),
+            ticket: None,
             paced_until: turn.now,
         }));
     }
@@ -147,6 +146,19 @@ impl Group {
         copier.exports.push_back(export);
     }
 
+    /// Whether a small group must wait for others to copy. It holds no place while its rate keeps it waiting.
+    fn is_queued(&self, turn: &mut Turn<'_, impl Io<Mail>>, copier: &mut Copier) -> bool {
+        if !self.assignment.row.is_small() {
+            return false;
+        }
+        if copier.is_idle() && copier.paced_until > turn.now + RATE_BURST {
+            copier.ticket = None;
+            return true;
+        }
+        let join = || turn.shared.copy_queues.join([copier.source, copier.target], self.id);
+        !copier.ticket.get_or_insert_with(join).is_admitted()
+    }
+
     /// Asks for the chunks that are due. Returns whether the target has every page, which ends the copier.
     pub(super) fn drive_copier(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) -> bool {
         let Some(mut copier) = self.copier.take_if(|it| it.enlisting.is_none()) else { return false };
@@ -155,14 +167,23 @@ impl Group {
         }
         let best = self.best_source(turn);
         if copier.exports.is_empty() {
+            copier.ticket.take_if(|_| copier.source != best);
             (copier.source, copier.gives_way) = (best, false);
         }
+        let resume = turn.shared.tables.rebuilds_resume();
+        // An empty first chunk shows how far away the source is, and where its data begins.
+        if copier.reach == 0 && copier.is_idle() && !copier.todo.is_empty() && resume <= turn.now {
+            self.export_chunk(turn, &mut copier, 0..0);
+        }
+        let has_more = copier.reach > 0 && !copier.todo.is_empty() && !self.is_queued(turn, &mut copier);
+        if copier.todo.is_empty() && copier.is_idle() {
+            copier.ticket = None;
+        }
         let throttle = &mut turn.shared.throttle;
-        let (in_batches, has_more) =
-            (throttle.has_tenants(turn.now) && copier.window.is_near(), !copier.todo.is_empty());
+        let in_batches = throttle.has_tenants(turn.now) && copier.window.is_near();
         let gate = if in_batches { throttle.next_chunk() } else { throttle.start() };
-        let gate = gate.max(turn.shared.tables.rebuilds_resume());
-        if has_more && gate > turn.now {
+        let gate = gate.max(resume);
+        if (has_more || copier.reach == 0) && gate > turn.now {
             turn.wake_at(gate, self.id);
         } else if has_more
             && copier.source == best

@@ -7,6 +7,7 @@
 pub(crate) mod batch;
 mod blades;
 mod budget;
+pub(crate) mod copy_queues;
 pub(crate) mod demand;
 mod express;
 mod metering;
@@ -76,6 +77,7 @@ pub(crate) struct Shared {
     pub demand: Demand,
     pub counters: Counters,
     pub throttle: throttle::RebuildThrottle,
+    pub copy_queues: copy_queues::CopyQueues,
     pub budget: budget::Budget,
     pub scheduler: Scheduler,
     timers: BTreeSet<(Time, GroupId)>,
@@ -159,6 +161,7 @@ impl Pipeline {
             demand: Demand::default(),
             counters: Counters::default(),
             throttle: throttle::RebuildThrottle::default(),
+            copy_queues: copy_queues::CopyQueues::default(),
             budget: budget::Budget::default(),
             scheduler: Scheduler::default(),
             timers: BTreeSet::new(),
@@ -716,6 +719,7 @@ impl Machine for Pipeline {
         }
         self.take_turns(now, io);
         self.shared.ports.flush(io);
+        self.shared.copy_queues.admit(|group| _ = self.shared.timers.insert((now, group)));
         let timer = self.shared.timers.first().map_or(Time::NEVER, |(at, _)| *at);
         let poll = if self.parked.is_empty() { Time::NEVER } else { now + PARKED_POLL };
         timer.min(poll).min(self.next_round).min(self.metering.next().map_or(Time::NEVER, |(at, _)| at))
