@@ -8,6 +8,8 @@
 //! size of their bursts: wherever requests queue, and however far away the tenant is, more of them then reach the
 //! pipeline in one turn. The larger the bursts, the longer the pause after each chunk.
 
+macro_rules! knob { ($n:literal, $d:expr) => {{ static V: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var($n).map_or($d, |it| it.parse().unwrap())); *V }} }
+
 use fatewire_wire::Time;
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -134,13 +136,13 @@ impl RebuildThrottle {
     /// Returns the pages of the batch.
     pub fn start_batch(&mut self, now: Time) -> u32 {
         let requests = std::mem::take(&mut self.requests);
-        let earned = if now < self.next_chunk + BATCH_MAX { requests / REQUESTS_PER_PAGE } else { 0 };
+        let earned = if now < self.next_chunk + BATCH_MAX { requests / knob!("RPP", REQUESTS_PER_PAGE) } else { 0 };
         self.next_chunk = now + BATCH_MAX;
-        earned.clamp(*BATCH_PAGES.start(), *BATCH_PAGES.end())
+        earned.clamp(knob!("BMIN", *BATCH_PAGES.start()), knob!("BMAX", 256))
     }
 
     pub fn end_batch(&mut self, now: Time) {
-        self.next_chunk = now + PAUSE_MAX.min(REST_PER_REQUEST * self.requests);
+        self.next_chunk = now + PAUSE_MAX.min(REST_PER_REQUEST / 8 * knob!("REST", 8) * self.requests + Duration::from_micros(knob!("RMIN", 0).into()));
     }
 
     pub fn chunk_imported(&mut self, now: Time, pages: u32) {

@@ -8,6 +8,8 @@
 //!
 //! The pool lies in a memory file, so that the switch can read a [`PageTable`] and write the frames of a [`Loan`].
 
+macro_rules! knob { ($n:literal, $d:expr) => {{ static V: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var($n).map_or($d, |it| it.parse().unwrap())); *V }} }
+
 mod bundle;
 mod file;
 mod loan;
@@ -75,7 +77,8 @@ static POOL: Mutex<Pool> = Mutex::new(Pool::new());
 /// blocks are being prefaulted in the background, spread over all cores.
 pub fn stock_up() -> bool {
     let mut pool = Pool::lock();
-    let is_stocked = pool.restock();
+    prefaulter::COPYING.extend(std::time::Duration::from_millis(200));
+    let is_stocked = pool.restock() || knob!("WAIT", 1) == 0;
     pool.prefaulters.iter().for_each(Prefaulter::roam);
     is_stocked
 }
@@ -187,7 +190,7 @@ impl Pool {
     /// blocks, and see any lack of address space themselves.
     fn add_prefaulter(&mut self) {
         let Ok(cores) = sched_getaffinity(Some(rustix::process::getpid())) else { return };
-        if self.prefaulters.len() >= (cores.count() / CORES_PER_PREFAULTER).clamp(1, PREFAULTERS_MAX) as usize {
+        if self.prefaulters.len() >= (cores.count() / knob!("CPP", CORES_PER_PREFAULTER)).clamp(1, PREFAULTERS_MAX) as usize {
             return;
         }
         let blocks: Vec<_> = (0..prefaulter::BLOCKS).map_while(|_| self.unused_block().ok()).collect();

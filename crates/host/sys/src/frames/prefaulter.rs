@@ -24,6 +24,25 @@ const IDLE: Duration = Duration::from_secs(1);
 /// take.
 const FRESH: usize = 1;
 
+pub static COPYING: Spell = Spell(std::sync::atomic::AtomicU64::new(0));
+static COLD: Spell = Spell(std::sync::atomic::AtomicU64::new(0));
+
+pub struct Spell(std::sync::atomic::AtomicU64);
+
+fn read(clock: rustix::time::ClockId) -> Duration {
+    rustix::time::clock_gettime(clock).try_into().unwrap_or_default()
+}
+
+impl Spell {
+    pub fn extend(&self, by: Duration) {
+        self.0.store((read(rustix::time::ClockId::Monotonic) + by).as_millis().try_into().unwrap_or(u64::MAX), Release);
+    }
+
+    fn lasts(&self) -> bool {
+        read(rustix::time::ClockId::Monotonic) < Duration::from_millis(self.0.load(Acquire))
+    }
+}
+
 pub struct Prefaulter {
     roams: Arc<AtomicBool>,
     blocks: Arc<[AtomicUsize]>,
@@ -92,10 +111,28 @@ fn run(blocks: &[AtomicUsize], roams: &AtomicBool, cores: &CpuSet) {
     loop {
         if let Some(place) = blocks.iter().find(|block| block.load(Acquire) & FRESH != 0) {
             let block = place.load(Acquire) ^ FRESH;
+            let is_cold = COPYING.lasts() && COLD.lasts();
+            if is_cold && knob!("MODE", 0) == 1 || COPYING.lasts() && knob!("MODE", 0) == 3 {
+                thread::sleep(Duration::from_millis(50));
+                continue;
+            }
             if roams.load(Acquire) {
                 move_to_random_core(cores);
             }
-            touch(block);
+            if is_cold && knob!("MODE", 0) == 2 || COPYING.lasts() && knob!("MODE", 0) == 4 {
+                let mut yielder = crate::cooperative::Yielder::begin();
+                for frame in block..block + super::BLOCK_FRAMES {
+                    // SAFETY: as in `touch`.
+                    unsafe { ptr::with_exposed_provenance_mut::<u8>(file::address(frame)).write_volatile(0) };
+                    yielder.yield_if_due();
+                }
+            } else {
+                let began = read(rustix::time::ClockId::ThreadCPUTime);
+                touch(block);
+                if read(rustix::time::ClockId::ThreadCPUTime) - began > Duration::from_micros(1500) {
+                    COLD.extend(Duration::from_secs(2));
+                }
+            }
             place.store(block, Release);
             worked = Instant::now();
         } else if let Some(left) = IDLE.checked_sub(worked.elapsed()) {
