@@ -235,8 +235,12 @@ impl Group {
                 if let Some((began, pages)) = copier.imports.pop_front_if(|_| from == copier.target) =>
             {
                 let throttle = &mut turn.shared.throttle;
-                copier.window.confirmed(turn.now.since(began), pages, throttle.has_tenants(turn.now));
-                if copier.is_idle() {
+                let shared = copier.ticket.as_ref().and(turn.shared.copy_queues.window([copier.source, copier.target]));
+                for window in shared.into_iter().chain([&mut copier.window]) {
+                    window.confirmed(turn.now.since(began), pages, throttle.has_tenants(turn.now));
+                }
+                // A small group's empty first chunk is no batch, and must not end another's.
+                if copier.is_idle() && copier.ticket.as_ref().is_none_or(Ticket::is_admitted) {
                     throttle.end_batch(turn.now);
                 }
             }

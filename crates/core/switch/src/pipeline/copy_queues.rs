@@ -1,14 +1,16 @@
-//! Lets only a few small groups copy pages between two blades at once.
+//! Lets only so many small groups copy pages between two blades at once as the path holds.
 //!
 //! A small group's rebuild is mostly round trips, so the controller starts many together. If all of those had pages in flight, they
 //! would fill the link that tenants use too. Each pair of blades has its own queue, so that a stuck blade holds up no others.
 
+use super::throttle::CopyWindow;
 use fatewire_wire::{GroupId, Incarnation};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
-const COPYING_MAX: usize = 4;
+/// So many groups may always copy. Their own windows are small at first.
+const COPYING_MIN: u32 = 4;
 
 /// A place in a queue, which is given up by dropping it.
 pub struct Ticket(Arc<AtomicBool>);
@@ -19,8 +21,9 @@ impl Ticket {
     }
 }
 
-#[derive(Default)]
 struct Queue {
+    /// What all of its groups may have in flight.
+    window: CopyWindow,
     copying: Vec<Weak<AtomicBool>>,
     waiting: VecDeque<(GroupId, Weak<AtomicBool>)>,
 }
@@ -32,8 +35,13 @@ pub struct CopyQueues(BTreeMap<[Incarnation; 2], Queue>);
 impl CopyQueues {
     pub fn join(&mut self, blades: [Incarnation; 2], group: GroupId) -> Ticket {
         let ticket = Ticket(Arc::default());
-        self.0.entry(blades).or_default().waiting.push_back((group, Arc::downgrade(&ticket.0)));
+        let new = || Queue { window: CopyWindow::new(true), copying: Vec::new(), waiting: VecDeque::new() };
+        self.0.entry(blades).or_insert_with(new).waiting.push_back((group, Arc::downgrade(&ticket.0)));
         ticket
+    }
+
+    pub fn window(&mut self, blades: [Incarnation; 2]) -> Option<&mut CopyWindow> {
+        Some(&mut self.0.get_mut(&blades)?.window)
     }
 
     /// Fills the places that are free, and names each group that got one.
@@ -42,9 +50,11 @@ impl CopyQueues {
         if self.0.is_empty() {
             return;
         }
-        self.0.retain(|_, Queue { copying, waiting }| {
+        self.0.retain(|_, Queue { window, copying, waiting }| {
+            let (pages, each) = window.limits();
+            let places = (COPYING_MIN + (pages - each) / each) as usize;
             copying.retain(|ticket| ticket.strong_count() > 0);
-            while let Some((group, ticket)) = waiting.pop_front_if(|_| copying.len() < COPYING_MAX) {
+            while let Some((group, ticket)) = waiting.pop_front_if(|_| copying.len() < places) {
                 if let Some(is_admitted) = ticket.upgrade() {
                     is_admitted.store(true, Relaxed);
                     copying.push(ticket);
@@ -67,16 +77,18 @@ mod tests {
         let mut queues = CopyQueues::default();
         let mut tickets: Vec<_> = (0..7).map(|group| Some(queues.join(to(1), GroupId(group)))).collect();
         let other = queues.join(to(2), GroupId(7));
-        let mut admit = || {
+        let admit = |queues: &mut CopyQueues| {
             let mut woken = Vec::new();
             queues.admit(|group| woken.push(group.0));
             woken
         };
-        assert_eq!(admit(), [0, 1, 2, 3, 7]);
-        assert!(admit().is_empty() && other.is_admitted() && !tickets[4].as_ref().unwrap().is_admitted());
+        assert_eq!(admit(&mut queues), [0, 1, 2, 3, 7]);
+        assert!(admit(&mut queues).is_empty() && other.is_admitted() && !tickets[4].as_ref().unwrap().is_admitted());
         (tickets[1], tickets[4]) = (None, None);
-        assert_eq!(admit(), [5]);
+        assert_eq!(admit(&mut queues), [5]);
+        queues.window(to(1)).unwrap().confirmed(std::time::Duration::ZERO, 256, true);
+        assert_eq!(admit(&mut queues), [6]);
         drop((tickets, other));
-        assert!(admit().is_empty() && queues.0.is_empty());
+        assert!(admit(&mut queues).is_empty() && queues.0.is_empty());
     }
 }
