@@ -159,8 +159,8 @@ impl<S: Store> Blade<S> {
         self.last_flushed.swap(group.0, SeqCst) == group.0
     }
 
-    pub(crate) fn is_ready_to_grow(&self) -> bool {
-        self.store.is_ready_to_grow()
+    pub(crate) fn expect_copy(&self) {
+        self.store.expect_copy();
     }
 
     /// How many writes to holes each group may have in flight, so that all of them fit in the store.

@@ -17,10 +17,6 @@ use std::sync::Arc;
 use std::time::Duration;
 use zerocopy::IntoBytes;
 
-/// A store that is not ready to grow is polled at this interval. After `SHORTAGE_MAX`, the rebuild continues anyway.
-const SHORTAGE_POLL: Duration = Duration::from_micros(200);
-const SHORTAGE_MAX: Duration = Duration::from_millis(50);
-
 /// An idle lane looks this often whether others have changed the room on its disk or in its host's memory.
 const ROOM_POLL: Duration = Duration::from_millis(250);
 
@@ -50,9 +46,8 @@ pub struct Server<S: Store> {
     /// The replicas for which a flush is predicted. They are synced once the previous turn's acknowledgements have been
     /// sent.
     ahead: Vec<SharedSlot<S>>,
-    /// The imports that have not been confirmed yet. `short_since` is when the store began to delay their confirmation.
+    /// The imports that have not been confirmed yet.
     imported: Vec<(LinkId, Call)>,
-    short_since: Option<Time>,
     /// The new replicas of this turn, which one sync makes durable, each with the call to confirm.
     cloned: Vec<(SharedSlot<S>, LinkId, Call)>,
     /// The replicas to free, each with the call to confirm, if there is one.
@@ -77,7 +72,6 @@ impl<S: Store> Server<S> {
             room_due: Time::default(),
             ahead,
             imported,
-            short_since: None,
             drops,
             failed: false,
         }
@@ -119,7 +113,7 @@ impl<S: Store> Server<S> {
         Ok(Some(visit))
     }
 
-    /// Runs `work` on a replica, and queues a confirmation of `call` for [`Self::confirm_imports`].
+    /// Runs `work` on a replica, and queues a confirmation of `call` for the end of the turn.
     fn import(
         &mut self,
         link: LinkId,
@@ -250,7 +244,6 @@ impl<S: Store> Server<S> {
                 copy.stamp(lineage)?;
                 say(FromBlade::Done { call })
             }),
-            // The confirmation triggers the first chunk, so it is delayed like that of an import.
             ToBlade::Build { call, pedigree, seq, retry_table } => {
                 return self.import(link, call, |copy| Ok(copy.build(pedigree, seq, &retry_table)?));
             }
@@ -314,6 +307,7 @@ impl<S: Store> Server<S> {
                 Ok(())
             }),
             ToBlade::Import { call, built, patch } => {
+                self.blade.expect_copy();
                 // Other lanes may be importing too, so the last look at the room is not enough.
                 let lacks_room = self.blade.room().is_some_and(|room| room.writes == 0)
                     || self.blade.supply().is_some_and(|supply| !supply.takes_copies);
@@ -395,22 +389,6 @@ impl<S: Store> Server<S> {
             io.send(link, SeqPoint { tag, group: group.0.into(), seq: copy.position().seq.into() }.as_bytes(), &[]);
         }
         Ok(())
-    }
-
-    /// Confirms imports once the store can grow without stalling this lane, because each confirmation makes the switch
-    /// send another chunk. Returns the time at which to call again.
-    fn confirm_imports(&mut self, now: Time, io: &mut impl Io<Mail>) -> Time {
-        if self.imported.is_empty() {
-            return Time::NEVER;
-        }
-        if !self.blade.is_ready_to_grow() && now < *self.short_since.get_or_insert(now) + SHORTAGE_MAX {
-            return now + SHORTAGE_POLL;
-        }
-        self.short_since = None;
-        for (link, call) in self.imported.drain(..) {
-            io.say(link, &FromBlade::Done { call });
-        }
-        Time::NEVER
     }
 
     /// Frees one replica. A volume may have a thousand, and the lane must serve its frames between them.
@@ -514,7 +492,9 @@ impl<S: Store> Machine for Server<S> {
         if let Err(error) = self.acknowledge(io).and_then(|()| self.drop_next(io)) {
             self.fail(error, io);
         }
-        let due = self.confirm_imports(now, io).min(self.room_due);
-        if self.ahead.is_empty() && self.drops.is_empty() { due } else { now }
+        for (link, call) in self.imported.drain(..) {
+            io.say(link, &FromBlade::Done { call });
+        }
+        if self.ahead.is_empty() && self.drops.is_empty() { self.room_due } else { now }
     }
 }

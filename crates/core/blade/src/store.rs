@@ -96,11 +96,8 @@ pub trait Store: Send + Sync + 'static {
         None
     }
 
-    /// Whether the store could take many new pages now without blocking its caller. If not, it starts preparing for
-    /// them.
-    fn is_ready_to_grow(&self) -> bool {
-        true
-    }
+    /// Announces that many new pages are about to come from another replica.
+    fn expect_copy(&self) {}
 }
 
 /// A handle to one replica. Callers pass only page numbers within the group's length.

@@ -61,7 +61,7 @@ impl Store for MemoryStore {
         Some(Box::new(window::BladeEnd::new(self.0.clone()).ok()?))
     }
 
-    fn is_ready_to_grow(&self) -> bool {
-        fatewire_sys::frames::stock_up()
+    fn expect_copy(&self) {
+        fatewire_sys::frames::expect_copy();
     }
 }

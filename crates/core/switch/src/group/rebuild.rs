@@ -31,8 +31,7 @@ const VETTING_MAX: Duration = Duration::from_secs(3);
 /// The polling interval while the last step waits for a lagging member to reach `start_seq`.
 const LAG_POLL: Duration = Duration::from_millis(1);
 
-/// The most chunks that the rebuild target may have unconfirmed. The target delays its confirmations while it has no
-/// memory ready for more pages.
+/// The most chunks that the rebuild target may have unconfirmed.
 const IMPORTS_MAX: u8 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

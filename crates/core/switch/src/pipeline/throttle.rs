@@ -8,8 +8,6 @@
 //! size of their bursts: wherever requests queue, and however far away the tenant is, more of them then reach the
 //! pipeline in one turn. The larger the bursts, the longer the pause after each chunk.
 
-macro_rules! knob { ($n:literal, $d:expr) => {{ static V: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var($n).map_or($d, |it| it.parse().unwrap())); *V }} }
-
 use fatewire_wire::Time;
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -32,8 +30,10 @@ const PAUSE_MAX: Duration = Duration::from_millis(2);
 const BATCH_PAGES: RangeInclusive<u32> = 22..=256;
 const REQUESTS_PER_PAGE: u32 = 4;
 
-/// The rest after a batch, for each request that came during it.
-const REST_PER_REQUEST: Duration = Duration::from_micros(8);
+/// The rest after a batch, and what each request that came during it adds. With no rest at all, the pipeline and the two blades would pass
+/// the core among themselves, and a tenant on it could not even send a request.
+const REST_MIN: Duration = Duration::from_micros(30);
+const REST_PER_REQUEST: Duration = Duration::from_micros(6);
 
 /// An unconfirmed batch blocks the pipeline's other rebuilds for at most this long.
 const BATCH_MAX: Duration = Duration::from_millis(5);
@@ -136,13 +136,13 @@ impl RebuildThrottle {
     /// Returns the pages of the batch.
     pub fn start_batch(&mut self, now: Time) -> u32 {
         let requests = std::mem::take(&mut self.requests);
-        let earned = if now < self.next_chunk + BATCH_MAX { requests / knob!("RPP", REQUESTS_PER_PAGE) } else { 0 };
+        let earned = if now < self.next_chunk + BATCH_MAX { requests / REQUESTS_PER_PAGE } else { 0 };
         self.next_chunk = now + BATCH_MAX;
-        earned.clamp(knob!("BMIN", *BATCH_PAGES.start()), knob!("BMAX", 256))
+        earned.clamp(*BATCH_PAGES.start(), *BATCH_PAGES.end())
     }
 
     pub fn end_batch(&mut self, now: Time) {
-        self.next_chunk = now + PAUSE_MAX.min(REST_PER_REQUEST / 8 * knob!("REST", 8) * self.requests + Duration::from_micros(knob!("RMIN", 0).into()));
+        self.next_chunk = now + PAUSE_MAX.min(REST_MIN + REST_PER_REQUEST * self.requests);
     }
 
     pub fn chunk_imported(&mut self, now: Time, pages: u32) {
@@ -169,6 +169,14 @@ mod tests {
         }
         throttle.chunk_imported(now + later, 16);
         throttle.next_chunk().since(now + later)
+    }
+
+    #[test]
+    fn a_batch_is_followed_by_a_rest_even_if_no_request_came() {
+        let mut throttle = RebuildThrottle::default();
+        throttle.start_batch(Time(1));
+        throttle.end_batch(Time(2));
+        assert!(throttle.next_chunk() > Time(2));
     }
 
     #[test]

@@ -8,8 +8,6 @@
 //!
 //! The pool lies in a memory file, so that the switch can read a [`PageTable`] and write the frames of a [`Loan`].
 
-macro_rules! knob { ($n:literal, $d:expr) => {{ static V: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var($n).map_or($d, |it| it.parse().unwrap())); *V }} }
-
 mod bundle;
 mod file;
 mod loan;
@@ -36,6 +34,7 @@ use std::num::NonZeroU32;
 use std::ops::{Deref, DerefMut};
 use std::ptr;
 use std::sync::{Mutex, MutexGuard};
+use std::time::{Duration, Instant};
 
 const FRAME_BYTES: usize = 4096;
 const BLOCK_BYTES: usize = 2 << 20;
@@ -55,6 +54,9 @@ const HOLES_PER_FRAME_MAX: u64 = 4;
 const CORES_PER_PREFAULTER: u32 = 4;
 const PREFAULTERS_MAX: u32 = 4;
 
+/// For how long one call of [`expect_copy`] holds.
+const COPY_LASTS: Duration = Duration::from_millis(100);
+
 /// The process's pool of frames. It never unmaps address space, so its addresses stay valid for the life of the
 /// process. It knows a frame by its number, and a block by that of its first frame.
 struct Pool {
@@ -65,6 +67,7 @@ struct Pool {
     /// The blocks that have no frame in use and no memory behind them.
     unused: Vec<usize>,
     prefaulters: Vec<Prefaulter>,
+    copying_until: Option<Instant>,
     /// The number of frames in `partial`, its lowest value since the [`Trimmer`] last looked, and the number in `holes`.
     free_frames: usize,
     fewest_free: usize,
@@ -73,14 +76,12 @@ struct Pool {
 
 static POOL: Mutex<Pool> = Mutex::new(Pool::new());
 
-/// Announces a bulk copy, and returns whether a block of frames is ready that will not cause page faults. If not, more
-/// blocks are being prefaulted in the background, spread over all cores.
-pub fn stock_up() -> bool {
-    let mut pool = Pool::lock();
-    prefaulter::COPYING.extend(std::time::Duration::from_millis(200));
-    let is_stocked = pool.restock() || knob!("WAIT", 1) == 0;
-    pool.prefaulters.iter().for_each(Prefaulter::roam);
-    is_stocked
+/// Announces a bulk copy, during which each thread faults in the small pages that it writes.
+///
+/// That takes microseconds at a time, is paced with the copy, and grows with the number of lanes. Prefaulters would take cores from
+/// tenants for milliseconds. See `journal/decisions/rebuilding-with-the-whole-rack.md`.
+pub fn expect_copy() {
+    Pool::lock().copying_until = Some(Instant::now() + COPY_LASTS);
 }
 
 /// The bytes that the pool holds and no frame uses.
@@ -133,6 +134,7 @@ impl Pool {
             holes: BTreeMap::new(),
             unused: Vec::new(),
             prefaulters: Vec::new(),
+            copying_until: None,
             free_frames: 0,
             fewest_free: 0,
             hole_count: 0,
@@ -177,20 +179,11 @@ impl Pool {
         Ok(self.unused.pop().expect("just reserved"))
     }
 
-    /// Returns whether a prefaulted block is ready, and starts another prefaulter if none is.
-    fn restock(&mut self) -> bool {
-        let stocked = self.prefaulters.iter().any(Prefaulter::is_ready);
-        if !stocked {
-            self.add_prefaulter();
-        }
-        stocked
-    }
-
     /// Starts another prefaulter, if the limit allows. Errors are ignored: callers of `take` then fault in their own
     /// blocks, and see any lack of address space themselves.
     fn add_prefaulter(&mut self) {
         let Ok(cores) = sched_getaffinity(Some(rustix::process::getpid())) else { return };
-        if self.prefaulters.len() >= (cores.count() / knob!("CPP", CORES_PER_PREFAULTER)).clamp(1, PREFAULTERS_MAX) as usize {
+        if self.prefaulters.len() >= (cores.count() / CORES_PER_PREFAULTER).clamp(1, PREFAULTERS_MAX) as usize {
             return;
         }
         let blocks: Vec<_> = (0..prefaulter::BLOCKS).map_while(|_| self.unused_block().ok()).collect();
@@ -230,9 +223,12 @@ impl Pool {
 
     fn new_block(&mut self) -> io::Result<usize> {
         let fresh = self.unused_block()?;
+        if self.copying_until.is_some_and(|end| Instant::now() < end) {
+            return Ok(fresh);
+        }
         let block = self.prefaulters.iter().find_map(|prefaulter| prefaulter.trade(fresh)).unwrap_or(fresh);
-        if self.stock().used() > BLOCK_BYTES as u64 {
-            self.restock();
+        if self.stock().used() > BLOCK_BYTES as u64 && !self.prefaulters.iter().any(Prefaulter::is_ready) {
+            self.add_prefaulter();
         }
         Ok(block)
     }

@@ -6,10 +6,9 @@
 use super::{BLOCK_BYTES, FRAME_BYTES, Pool, file, release};
 use crate::priority::{self, Priority};
 use rustix::thread::{CpuSet, sched_setaffinity};
-use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Release};
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::atomic::AtomicUsize;
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 use std::{io, ptr};
@@ -24,27 +23,7 @@ const IDLE: Duration = Duration::from_secs(1);
 /// take.
 const FRESH: usize = 1;
 
-pub static COPYING: Spell = Spell(std::sync::atomic::AtomicU64::new(0));
-static COLD: Spell = Spell(std::sync::atomic::AtomicU64::new(0));
-
-pub struct Spell(std::sync::atomic::AtomicU64);
-
-fn read(clock: rustix::time::ClockId) -> Duration {
-    rustix::time::clock_gettime(clock).try_into().unwrap_or_default()
-}
-
-impl Spell {
-    pub fn extend(&self, by: Duration) {
-        self.0.store((read(rustix::time::ClockId::Monotonic) + by).as_millis().try_into().unwrap_or(u64::MAX), Release);
-    }
-
-    fn lasts(&self) -> bool {
-        read(rustix::time::ClockId::Monotonic) < Duration::from_millis(self.0.load(Acquire))
-    }
-}
-
 pub struct Prefaulter {
-    roams: Arc<AtomicBool>,
     blocks: Arc<[AtomicUsize]>,
     thread: Thread,
 }
@@ -53,15 +32,9 @@ impl Prefaulter {
     /// Starts a thread that prefaults `blocks`, which nothing else may use. It may run on any of `cores`.
     pub fn start(blocks: &[usize], cores: CpuSet) -> io::Result<Self> {
         let blocks: Arc<[_]> = blocks.iter().map(|block| AtomicUsize::new(block | FRESH)).collect();
-        let roams = Arc::<AtomicBool>::default();
-        let own = (blocks.clone(), roams.clone());
-        let thread = thread::Builder::new().name("touch".into()).spawn(move || run(&own.0, &own.1, &cores))?;
-        Ok(Self { roams, blocks, thread: thread.thread().clone() })
-    }
-
-    /// Has the thread take another core for each block from now on.
-    pub fn roam(&self) {
-        self.roams.store(true, Release);
+        let own = blocks.clone();
+        let thread = thread::Builder::new().name("touch".into()).spawn(move || run(&own, &cores))?;
+        Ok(Self { blocks, thread: thread.thread().clone() })
     }
 
     pub fn is_ready(&self) -> bool {
@@ -75,17 +48,6 @@ impl Prefaulter {
         self.thread.unpark();
         Some(touched)
     }
-}
-
-/// Pins the calling thread to a random one of `cores`. On a busy host the kernel would leave every prefaulter on the
-/// core of the lane that woke it, and together they would take most of that core.
-fn move_to_random_core(cores: &CpuSet) {
-    let all: Vec<_> = (0..CpuSet::MAX_CPU).filter(|core| cores.is_set(*core)).collect();
-    let [low, high, ..] = RandomState::new().hash_one(()).to_le_bytes();
-    let mut one = CpuSet::new();
-    one.set(all[usize::from(u16::from_le_bytes([low, high])) % all.len()]);
-    // A refusal leaves it where it was.
-    let _ = sched_setaffinity(None, &one);
 }
 
 fn touch(block: usize) {
@@ -102,7 +64,7 @@ fn touch(block: usize) {
     }
 }
 
-fn run(blocks: &[AtomicUsize], roams: &AtomicBool, cores: &CpuSet) {
+fn run(blocks: &[AtomicUsize], cores: &CpuSet) {
     // The thread inherits its parent's single core, which is the core that it is meant to relieve, so widen its
     // affinity. This and the priority are only hints.
     let _ = sched_setaffinity(None, cores);
@@ -111,28 +73,7 @@ fn run(blocks: &[AtomicUsize], roams: &AtomicBool, cores: &CpuSet) {
     loop {
         if let Some(place) = blocks.iter().find(|block| block.load(Acquire) & FRESH != 0) {
             let block = place.load(Acquire) ^ FRESH;
-            let is_cold = COPYING.lasts() && COLD.lasts();
-            if is_cold && knob!("MODE", 0) == 1 || COPYING.lasts() && knob!("MODE", 0) == 3 {
-                thread::sleep(Duration::from_millis(50));
-                continue;
-            }
-            if roams.load(Acquire) {
-                move_to_random_core(cores);
-            }
-            if is_cold && knob!("MODE", 0) == 2 || COPYING.lasts() && knob!("MODE", 0) == 4 {
-                let mut yielder = crate::cooperative::Yielder::begin();
-                for frame in block..block + super::BLOCK_FRAMES {
-                    // SAFETY: as in `touch`.
-                    unsafe { ptr::with_exposed_provenance_mut::<u8>(file::address(frame)).write_volatile(0) };
-                    yielder.yield_if_due();
-                }
-            } else {
-                let began = read(rustix::time::ClockId::ThreadCPUTime);
-                touch(block);
-                if read(rustix::time::ClockId::ThreadCPUTime) - began > Duration::from_micros(1500) {
-                    COLD.extend(Duration::from_secs(2));
-                }
-            }
+            touch(block);
             place.store(block, Release);
             worked = Instant::now();
         } else if let Some(left) = IDLE.checked_sub(worked.elapsed()) {
@@ -144,25 +85,5 @@ fn run(blocks: &[AtomicUsize], roams: &AtomicBool, cores: &CpuSet) {
     Pool::lock().prefaulters.retain(|prefaulter| prefaulter.thread.id() != thread::current().id());
     for block in blocks {
         release(block.load(Acquire) & !FRESH);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use rustix::thread::sched_getaffinity;
-    use std::collections::BTreeSet;
-
-    #[test]
-    fn a_prefaulter_keeps_to_one_core_after_another() {
-        let cores = sched_getaffinity(None).unwrap();
-        let visit = |_| {
-            move_to_random_core(&cores);
-            let kept_to = sched_getaffinity(None).unwrap();
-            assert_eq!(kept_to.count(), 1);
-            (0..CpuSet::MAX_CPU).find(|core| kept_to.is_set(*core))
-        };
-        let visited: BTreeSet<_> = thread::scope(|scope| scope.spawn(|| (0..40).map(visit).collect()).join().unwrap());
-        assert!(visited.len() >= cores.count().min(2) as usize);
     }
 }
