@@ -70,6 +70,8 @@ pub struct Idle {
     distant_until: Time,
     /// Whether the thread's machine currently forbids polling. See [`fatewire_wire::Machine::may_poll`].
     pub is_forbidden: bool,
+    /// See [`fatewire_wire::Machine::wants_its_core`].
+    pub wants_its_core: bool,
     /// Whether, since its last wait, the thread has done something that may have woken another thread on its core.
     pub woke_peer: bool,
     /// Present on a lane that polls only after it has moved to an idle core.
@@ -80,7 +82,7 @@ pub struct Idle {
     frugal_until: Time,
     eager_until: Time,
     /// Whether this is a lane whose ports were all frugal at its last request.
-    pub has_only_frugal_ports: bool,
+    has_only_frugal_ports: bool,
     next_yield: Time,
     yield_interval: Duration,
     /// If the thread may be boosted, its original nice value and whether it is boosted now.
@@ -206,6 +208,12 @@ impl Idle {
         self.has_only_frugal_ports = time >= self.eager_until;
     }
 
+    /// What the thread says of itself in its rings.
+    #[inline]
+    pub fn shows_as_frugal(&self) -> bool {
+        self.is_frugal || self.has_only_frugal_ports && !self.wants_its_core
+    }
+
     /// Records that input from another host arrived at `time`.
     #[inline]
     pub fn heard_from_afar(&mut self, time: Time) {
@@ -267,8 +275,10 @@ mod tests {
         for (millis, is_frugal, polls) in [(0, true, false), (1, false, true), (2, true, true), (30, true, false)] {
             let time = start + millis * BATCH;
             idle.served(time, is_frugal);
-            assert_eq!((idle.poll_until(time) > time, idle.has_only_frugal_ports), (polls, !polls));
+            assert_eq!((idle.poll_until(time) > time, idle.shows_as_frugal()), (polls, !polls));
         }
+        idle.wants_its_core = true;
+        assert!(!idle.shows_as_frugal());
     }
 
     #[test]

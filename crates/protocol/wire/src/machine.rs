@@ -202,6 +202,11 @@ pub trait Machine {
     /// been turned away for lack of descriptors.
     fn make_room(&mut self, _now: Time, _io: &mut impl Io<Self::Mail>) {}
 
+    /// Whether the machine has work of its own that fills its core, so that its clients had better run elsewhere.
+    fn wants_its_core(&self, _now: Time) -> bool {
+        false
+    }
+
     /// Whether the machine's thread may busy-poll for the next event. Otherwise the thread sleeps, which lets the
     /// kernel see that its core is idle.
     fn may_poll(&self, _now: Time) -> bool {

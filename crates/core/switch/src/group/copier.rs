@@ -264,6 +264,7 @@ impl Group {
         copier.window.exported(turn.now.since(export.began));
         copier.imports.push_back((export.began, pages));
         turn.shared.counters.copied += u64::from(pages);
+        turn.shared.throttle.chunk_relayed(turn.now);
         self.stalled_rounds = 0;
         if let Some(rebuild) = &mut self.rebuild {
             (rebuild.next, rebuild.copied) = (built..built, rebuild.copied.saturating_add(pages));

@@ -696,6 +696,10 @@ impl Machine for Pipeline {
         self.shared.ports.close_idle(now, io);
     }
 
+    fn wants_its_core(&self, now: Time) -> bool {
+        self.shared.throttle.is_copying(now)
+    }
+
     fn may_poll(&self, now: Time) -> bool {
         !self.shared.tables.is_polling_paused(now)
     }

@@ -89,6 +89,9 @@ impl CopyWindow {
 /// need the cores that a rebuild would take.
 const START_DELAY: Duration = Duration::from_millis(50);
 
+/// The pipeline counts as copying for this long after a chunk.
+const COPYING_LASTS: Duration = Duration::from_millis(20);
+
 /// Spaces out the chunks of all of a pipeline's rebuilds.
 #[derive(Default)]
 pub struct RebuildThrottle {
@@ -100,6 +103,7 @@ pub struct RebuildThrottle {
     tenants_until: Time,
     start: Time,
     next_chunk: Time,
+    copying_until: Time,
 }
 
 impl RebuildThrottle {
@@ -117,6 +121,14 @@ impl RebuildThrottle {
 
     pub fn has_tenants(&self, now: Time) -> bool {
         now < self.tenants_until
+    }
+
+    pub fn chunk_relayed(&mut self, now: Time) {
+        self.copying_until = now + COPYING_LASTS;
+    }
+
+    pub fn is_copying(&self, now: Time) -> bool {
+        now < self.copying_until
     }
 
     pub fn member_lost(&mut self, now: Time) {

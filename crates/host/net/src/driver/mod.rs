@@ -236,6 +236,7 @@ impl<Mail> Driver<Mail> {
         let time = now();
         self.next_tick = machine.tick(time, self).max(Time(1));
         self.idle.is_forbidden = !machine.may_poll(time);
+        self.idle.wants_its_core = machine.wants_its_core(time);
         if self.urgency.is_expected() && self.send_around_urgent(&mut OfMachine(machine)) {
             self.next_tick = Time(1);
         }
@@ -357,7 +358,7 @@ impl<Mail> Driver<Mail> {
         };
         self.idle.woke_peer |= !link.stream.transport.peer_was_awake();
         if let Some(rings) = link.stream.transport.rings() {
-            rings.set_frugal(self.idle.is_frugal || self.idle.has_only_frugal_ports);
+            rings.set_frugal(self.idle.shows_as_frugal());
             self.polled.schedule_trim(rings);
         }
         link.stream.await_room(&self.poller, id.0, !drained);

@@ -99,6 +99,11 @@ impl<M: Machine> Machine for Direct<M> {
     }
 
     #[inline]
+    fn wants_its_core(&self, now: Time) -> bool {
+        self.machine.wants_its_core(now)
+    }
+
+    #[inline]
     fn may_poll(&self, now: Time) -> bool {
         self.machine.may_poll(now)
     }
