@@ -167,7 +167,8 @@ impl Records {
             plain.resize(plain.len() + PAGE_SIZE - page.len(), 0);
         }
         plain.extend_from_slice(&frames[done..]);
-        Ok(())
+        // No tag covers a block that belongs to no page.
+        pages.is_empty().then_some(()).ok_or(LinkError::Malformed)
     }
 
     /// Appends to `plain` the frames of the records that `bytes` complete.

@@ -94,6 +94,52 @@ fn a_genuine_seal_around_what_is_no_packed_page_is_refused() {
     }
 }
 
+/// A record with a genuine tag and any contents, as a tenant with its own port code can send.
+fn record(pages: u8, blocks: u8, mut secret: Vec<u8>) -> Vec<u8> {
+    let header = [[pages, blocks], two_bytes(secret.len())].concat();
+    let tag = end(1, Side::Dialler).sending.seal(&header, &mut secret);
+    [&header, &vec![0; usize::from(blocks) * BLOCK_BYTES], &secret, tag.as_ref()].concat()
+}
+
+#[test]
+fn a_genuine_record_passes_only_if_its_pages_have_exactly_its_blocks() {
+    let mut random = StdRng::seed_from_u64(1);
+    let mut is_accepted = || {
+        let (lengths, blocks) = ([(); 3].map(|()| random.random_range(0..10)), random.random_range(0..18));
+        let offsets = [(); 2].map(|()| random.random_range(0..5));
+        let mut record = record(2, blocks, [&lengths, offsets.map(two_bytes).as_flattened()].concat());
+        let claimed: Option<u8> = offsets.iter().map(|at| lengths.get(*at).filter(|it| (1..=8).contains(*it))).sum();
+        let is_accepted = end(1, Side::Listener).decode(&mut record, &mut Vec::new()).is_ok();
+        assert_eq!(is_accepted, offsets.is_sorted() && claimed == Some(blocks), "{lengths:?} {offsets:?} {blocks}");
+        is_accepted
+    };
+    assert!((0..20_000).filter(|_| is_accepted()).count() > 0);
+}
+
+#[test]
+fn a_packed_page_that_was_spoilt_before_its_sealing_is_refused_or_is_one_page() {
+    let (mut random, key) = (StdRng::seed_from_u64(1), [5; KEY_BYTES]);
+    let mut is_accepted = || {
+        let (mut page, mut buffer) = ([0; PAGE_SIZE], [0; _]);
+        (0..40).for_each(|_| page[random.random_range(0..PAGE_SIZE)] = random.random());
+        let packed = fatewire_wire::packing::pack(&page, &mut buffer).unwrap();
+        let mut sealed = [&two_bytes(packed.len()), packed].concat();
+        *sealed.choose_mut(&mut random).unwrap() = random.random();
+        sealed.resize(PAGE_SIZE, 0);
+        let (nonce, text) = (Nonce::assume_unique_for_key([0; _]), &mut sealed[..BLOCK_BYTES]);
+        let tag = seal::cipher(&key).seal_in_place_separate_tag(nonce, Aad::empty(), text).unwrap();
+        sealed.extend([&[1], tag.as_ref(), &key].concat());
+        // Each replica must get the same page, whatever its buffer held.
+        let [one, other] = [1, 2].map(|stale| {
+            let mut plain = vec![stale; 2 * PAGE_SIZE];
+            seal::open(&sealed, &mut plain).ok().map(|()| plain)
+        });
+        assert!(one == other && one.is_none_or(|page| page.len() == PAGE_SIZE));
+        other.is_some()
+    };
+    assert!((1..5000).contains(&(0..5000).filter(|_| is_accepted()).count()));
+}
+
 #[test]
 fn no_byte_can_change() {
     let mut senders = [end(1, Side::Dialler), end(1, Side::Dialler)];
