@@ -23,7 +23,9 @@ from harness.namespaces import Host, Hosts, inside, on_cores, run
 
 SECONDS = 1.5
 PAGES = ["pages", "--size=192MiB"]
-LONE = ["paging", "--threads=1", "--batch=0", "--size=16MiB"]
+TWO_DEEP = [*PAGES, "--clients=2"]
+MANY_DEEP = ["pages", "--size=48MiB", "--uniform", "--clients=48"]
+LONE = ["paging", "--threads=1", "--batch=0"]
 
 Figures = dict[str, float]
 
@@ -83,9 +85,9 @@ class Bench:
         report = self.touch(cores, touches, 4)
         return {"mean µs": report["mean_us"], "p99 µs": report["p99_us"]}
 
-    def beside_bulk(self, measure: Callable[[list[int]], Figures]) -> Figures:
-        """Measures on all but two of the tasks' cores, while two deep clients run on those."""
-        argv = self.command(self.cores[:2], "bench", *PAGES, "--clients=2", "--json", "--seconds=1h")
+    def beside_bulk(self, measure: Callable[[list[int]], Figures], load: list[str] = TWO_DEEP) -> Figures:
+        """Measures on all but two of the tasks' cores, while `load` runs on those."""
+        argv = self.command(self.cores[:2], "bench", *load, "--json", "--seconds=1h")
         with subprocess.Popen(argv, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as bulk:
             assert bulk.stderr
             bulk.stderr.readline()
@@ -95,15 +97,29 @@ class Bench:
                 bulk.terminate()
             return {**figures, "bulk k/s": json.loads(bulk.communicate()[0])["ops_per_s"] / 1000}
 
+    def lone_reader(self, cores: list[int], size: str = "16MiB") -> Figures:
+        return self.load(*LONE, f"--size={size}", "--think=200", cores=cores)
+
+    def on_full_link(self, host: str) -> Figures:
+        """A lone reader that shares a relay with many deep clients, while `host` can send only 400 Mbit/s."""
+        qdisc = inside(host, "tc", "qdisc")
+        run([*qdisc, *"add dev wire root tbf rate 400mbit burst 128kb latency 5ms".split()])
+        try:
+            return self.beside_bulk(lambda on: self.lone_reader(on, "8KiB"), MANY_DEEP)
+        finally:
+            run([*qdisc, *"delete dev wire root".split()])
+
     def cases(self) -> Iterator[tuple[str, Callable[[], Figures]]]:
-        yield "lone read", lambda: self.load(*LONE, "--think=0")
+        yield "lone read", lambda: self.load(*LONE, "--size=16MiB", "--think=0")
         yield "deep", lambda: self.load(*PAGES, f"--clients={len(self.cores) - 1}")
         yield "peak", lambda: self.load("pages", "--size=1GiB", f"--clients={2 * len(self.rack.hosts['switch'].cores)}")
         yield "thin", lambda: self.load(*PAGES, "--clients=96", "--depth=1")
         yield "nbd", lambda: self.load(*PAGES, "--nbd", "--clients=2")
         yield "one miss", self.one_miss
         yield "program", lambda: self.misses(self.cores, 8000)
-        yield "reader beside bulk", lambda: self.beside_bulk(lambda on: self.load(*LONE, "--think=200", cores=on))
+        yield "reader beside bulk", lambda: self.beside_bulk(self.lone_reader)
+        yield "full link from tasks", lambda: self.on_full_link("proc")
+        yield "full link from switch", lambda: self.on_full_link("switch")
         yield "program beside bulk", lambda: self.beside_bulk(lambda on: self.misses(on, 1500))
 
 
@@ -128,7 +144,7 @@ def main() -> None:
     for (case, index), runs in sorted(results.items()):
         columns = {unit: [figures[unit] for figures in runs] for unit in runs[0]}
         shown = [f"{statistics.median(it):.0f} ({min(it):.0f}-{max(it):.0f}) {unit}" for unit, it in columns.items()]
-        print(f"{case:20} {args.binaries[index]:28} {', '.join(shown)}")
+        print(f"{case:21} {args.binaries[index]:28} {', '.join(shown)}")
 
 
 if __name__ == "__main__":

@@ -2,13 +2,12 @@
 
 use crate::group::{CutOrder, Served};
 use crate::pipeline::batch::Batch;
-use crate::pipeline::demand::Pace;
 use fatewire_wire::Generation;
 use fatewire_wire::copies::GroupChange;
 use fatewire_wire::cut::Offshoot;
 use fatewire_wire::domain::Touch;
 use fatewire_wire::marks::{Marks, Sources};
-use fatewire_wire::page::{Reply, Request};
+use fatewire_wire::page::{Pace, Reply, Request};
 use fatewire_wire::switch::{Counters, MappingWatermark, Scrubbed, Stall};
 use fatewire_wire::view::GroupRow;
 use fatewire_wire::{

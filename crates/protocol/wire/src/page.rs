@@ -57,6 +57,33 @@ pub enum Op {
     Probe,
 }
 
+/// The most requests in flight on a link that still count as [`Pace::Demand`].
+pub const DEMAND_DEPTH: usize = 4;
+const LIGHT_DEPTH: usize = 32;
+
+/// What a request's link had in flight when it arrived.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pace {
+    /// A read for which a thread probably waits alone.
+    Demand,
+    /// Such as read-ahead, or a lone write.
+    Light,
+    /// Part of a deep queue.
+    Bulk,
+}
+
+impl Pace {
+    /// `depth` counts the request itself.
+    #[inline]
+    pub fn of(op: Op, depth: usize) -> Self {
+        match (op, depth) {
+            (Op::Read, ..=DEMAND_DEPTH) => Self::Demand,
+            (Op::Read, ..=LIGHT_DEPTH) | (_, ..=DEMAND_DEPTH) => Self::Light,
+            _ => Self::Bulk,
+        }
+    }
+}
+
 /// The head of a request. Only a write has a body.
 #[derive(Clone, Copy, Debug, TryFromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(C)]

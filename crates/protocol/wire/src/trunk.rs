@@ -1,7 +1,8 @@
 //! Frames on a *trunk*: one link from a processor blade to a pipeline on another host, which many ports share.
 //!
 //! A port dials its processor blade's relay in place of the pipeline, and first sends a [`Via`]. The relay gives it a
-//! *channel* of the trunk, which then carries just the [frames](crate::page) that a link of its own would.
+//! *channel* of the trunk, which then carries just the [frames](crate::page) that a link of its own would. The port may
+//! later get a channel of each [overflow](Signal::Overflow) trunk too.
 
 use crate::machine::CONTROL_TAG;
 use crate::page::Request;
@@ -21,7 +22,7 @@ pub struct Via {
     pub pipeline: PipelineId,
 }
 
-/// One port's share of a trunk. A relay never uses a number twice.
+/// One port's share of a trunk. A relay never uses a number twice on one trunk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Channel(pub u64);
 
@@ -32,6 +33,8 @@ pub enum Signal {
     Open(Channel, PortId),
     /// The sender has ended a channel. Frames that were on their way to it are dropped.
     Close(Channel),
+    /// This trunk takes the bulk for which the relay's first one has no room, so it never goes ahead of other links.
+    Overflow,
 }
 
 /// A frame on a trunk.

@@ -5,39 +5,14 @@
 
 use crate::Map;
 use crate::meter::Meter;
-use fatewire_wire::page::Op;
 use fatewire_wire::{PAGE_SIZE, TenantId, Time};
 use std::time::Duration;
-
-/// The most requests in flight on a link that still count as demand, and as light.
-const DEMAND_DEPTH: usize = 4;
-const LIGHT_DEPTH: usize = 32;
 
 /// How long after bulk traffic a pipeline expects more. Without any, all reads share the same links and batches.
 const BULK_EXPECTED: Duration = Duration::from_millis(5);
 
 /// The reads a second that go first for one tenant in one pipeline, which is about an eighth of what a core forwards.
 const DEMANDS_PER_SECOND: u64 = 40_000;
-
-/// What a request's link had in flight when it arrived.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Pace {
-    Demand,
-    /// Such as read-ahead, or a lone write.
-    Light,
-    Bulk,
-}
-
-impl Pace {
-    /// `depth` counts the request itself.
-    pub fn of(op: Op, depth: usize) -> Self {
-        match (op, depth) {
-            (Op::Read, ..=DEMAND_DEPTH) => Self::Demand,
-            (Op::Read, ..=LIGHT_DEPTH) | (_, ..=DEMAND_DEPTH) => Self::Light,
-            _ => Self::Bulk,
-        }
-    }
-}
 
 #[derive(Default)]
 pub struct Demand {

@@ -27,11 +27,11 @@ use crate::group::Group;
 use crate::mail::{Mail, Message, Origin, Report};
 use crate::{Map, Tables};
 use batch::Body;
-use demand::{Demand, Pace};
+use demand::Demand;
 use fatewire_wire::blade::{Call, FromBlade, Outbound};
 use fatewire_wire::domain::Edge;
 use fatewire_wire::machine::PageUse;
-use fatewire_wire::page::{Op, Reply, Request, Status, Watermark};
+use fatewire_wire::page::{Op, Pace, Reply, Request, Status, Watermark};
 use fatewire_wire::switch::{Counters, Scrubbed};
 use fatewire_wire::{
     Closure, Event, GroupId, Incarnation, Io, Lane, LinkId, Machine, Malformed, PipelineId, RackId, SwitchEpoch,
@@ -644,8 +644,11 @@ impl Machine for Pipeline {
                 self.shared.ports.accept(now, link, &who, self.shared.tables.switch_epoch(), io)
             }
             Event::Frame(link, frame) if self.shared.ports.trunks.is_trunk(link) => {
-                // Only quiet ports share one.
-                io.expedite(link, self.shared.demand.has_bulk(now));
+                let is_overflow = self.shared.ports.trunks.is_overflow(link);
+                if is_overflow {
+                    self.shared.demand.saw_bulk(now);
+                }
+                io.expedite(link, !is_overflow && self.shared.demand.has_bulk(now));
                 match self.shared.ports.trunk_event(link, frame) {
                     Ok(event) => event.into_iter().for_each(|event| self.handle(now, event, io)),
                     Err(Malformed) => self.reject(now, link, io),

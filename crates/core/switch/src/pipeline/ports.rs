@@ -4,12 +4,11 @@
 //! more.
 
 use super::batch::{Batches, Body};
-use super::demand::Pace;
 use super::trunks::Trunks;
 use crate::Map;
 use crate::mail::{Mail, Message, Origin};
 use crate::tables::TaskKey;
-use fatewire_wire::page::{Greeting, PORTS_PER_TASK_MAX, Reply, Request, SLOTS_PER_PORT, Status};
+use fatewire_wire::page::{Greeting, PORTS_PER_TASK_MAX, Pace, Reply, Request, SLOTS_PER_PORT, Status};
 use fatewire_wire::{
     Event, Generation, Identity, Io, Lane, LinkId, Malformed, PAGE_SIZE, PipelineId, PortId, RackId, SwitchEpoch, Time,
 };

@@ -10,19 +10,30 @@ use std::collections::BTreeMap;
 const FIRST_ID: u64 = 1 << 63;
 
 #[derive(Default)]
+struct Trunk {
+    links: BTreeMap<Channel, LinkId>,
+    is_overflow: bool,
+}
+
+#[derive(Default)]
 pub struct Trunks {
-    trunks: Map<LinkId, BTreeMap<Channel, LinkId>>,
+    trunks: Map<LinkId, Trunk>,
     channels: Map<LinkId, (LinkId, Channel)>,
     opened: u64,
 }
 
 impl Trunks {
     pub fn accept(&mut self, trunk: LinkId) {
-        self.trunks.insert(trunk, BTreeMap::new());
+        self.trunks.insert(trunk, Trunk::default());
     }
 
     pub fn is_trunk(&self, link: LinkId) -> bool {
         self.trunks.contains_key(&link)
+    }
+
+    /// See [`Signal::Overflow`].
+    pub fn is_overflow(&self, link: LinkId) -> bool {
+        self.trunks.get(&link).is_some_and(|trunk| trunk.is_overflow)
     }
 
     pub fn is_channel(&self, link: LinkId) -> bool {
@@ -36,7 +47,7 @@ impl Trunks {
         trunk: LinkId,
         frame: &'a [u8],
     ) -> Result<Option<Event<'a, Mail>>, Malformed> {
-        let links = self.trunks.get_mut(&trunk).ok_or(Malformed)?;
+        let Trunk { links, is_overflow } = self.trunks.get_mut(&trunk).ok_or(Malformed)?;
         Ok(match Frame::parse(frame)? {
             Frame::Carried(channel, frame) => links.get(&channel).map(|link| Event::Frame(*link, frame)),
             Frame::Signal(Signal::Open(channel, _)) if links.contains_key(&channel) => return Err(Malformed),
@@ -51,12 +62,16 @@ impl Trunks {
                 self.channels.remove(&link);
                 Event::Closed { link, closure: Closure::Ended }
             }),
+            Frame::Signal(Signal::Overflow) => {
+                *is_overflow = true;
+                None
+            }
         })
     }
 
     /// Forgets `link` if it is a trunk, and returns the ids of its channels.
     pub fn closed(&mut self, link: LinkId) -> Vec<LinkId> {
-        let links = self.trunks.remove(&link).unwrap_or_default().into_values();
+        let links = self.trunks.remove(&link).unwrap_or_default().links.into_values();
         links.inspect(|link| _ = self.channels.remove(link)).collect()
     }
 
@@ -72,7 +87,7 @@ impl Trunks {
     /// Closes a link or a channel.
     pub fn close(&mut self, link: LinkId, io: &mut impl Io<Mail>) {
         let Some((trunk, channel)) = self.channels.remove(&link) else { return io.close(link) };
-        self.trunks.entry(trunk).and_modify(|links| _ = links.remove(&channel));
+        self.trunks.entry(trunk).and_modify(|trunk| _ = trunk.links.remove(&channel));
         io.say(trunk, &Signal::Close(channel));
     }
 }
