@@ -11,22 +11,31 @@ use std::time::Duration;
 /// How long after bulk traffic a pipeline expects more. Without any, all reads share the same links and batches.
 const BULK_EXPECTED: Duration = Duration::from_millis(5);
 
+/// On a full link bulk arrives seldom, and stays long. It has left once no more pages than this are in flight.
+const DRAINED_PAGES: usize = 32;
+
 /// The reads a second that go first for one tenant in one pipeline, which is about an eighth of what a core forwards.
 const DEMANDS_PER_SECOND: u64 = 40_000;
 
 #[derive(Default)]
 pub struct Demand {
     bulk_until: Time,
+    is_draining: bool,
     allowances: Map<TenantId, Meter>,
 }
 
 impl Demand {
     pub fn saw_bulk(&mut self, now: Time) {
-        self.bulk_until = now + BULK_EXPECTED;
+        (self.bulk_until, self.is_draining) = (now + BULK_EXPECTED, true);
+    }
+
+    /// `pages` are in flight on the links to the blades.
+    pub fn turn_ended(&mut self, pages: usize) {
+        self.is_draining &= pages > DRAINED_PAGES;
     }
 
     pub fn has_bulk(&self, now: Time) -> bool {
-        now < self.bulk_until
+        self.is_draining || now < self.bulk_until
     }
 
     /// Takes one read from the tenant's allowance, if it has any left.

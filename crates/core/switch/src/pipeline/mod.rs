@@ -725,6 +725,7 @@ impl Machine for Pipeline {
             self.next_round = if self.round(now, io) { now + ROUND } else { Time::NEVER };
         }
         self.take_turns(now, io);
+        self.shared.demand.turn_ended(self.shared.scheduler.pages());
         self.shared.ports.flush(io);
         self.shared.copy_queues.admit(|group| _ = self.shared.timers.insert((now, group)));
         let timer = self.shared.timers.first().map_or(Time::NEVER, |(at, _)| *at);

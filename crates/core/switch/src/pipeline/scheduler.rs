@@ -101,6 +101,11 @@ impl Scheduler {
         now < self.shared_until
     }
 
+    /// The pages in flight on all channels.
+    pub fn pages(&self) -> usize {
+        self.pages
+    }
+
     /// Whether `tenant` may put one more page on `channel`. An empty account always has room. If the request's data is
     /// not at hand, the room reserved by [`Scheduler::recall`] counts as taken.
     #[inline]

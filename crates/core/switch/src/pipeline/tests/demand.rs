@@ -47,6 +47,14 @@ fn a_lone_read_passes_its_own_task_s_bulk() {
 }
 
 #[test]
+fn it_passes_bulk_that_arrived_long_ago_and_is_still_on_a_slow_link() {
+    let (mut rig, [_, express]) = loaded();
+    rig.pass(100);
+    rig.request((2, 1, 0), Op::Read, 0, 5);
+    assert_eq!(fetches(&mut rig, express).len(), 1);
+}
+
+#[test]
 fn a_deep_client_s_next_batch_is_bulk_from_its_first_read() {
     let (mut rig, [first, express]) = loaded();
     (0..40).for_each(|slot| rig.request((2, 1, slot), Op::Read, 0, slot.into()));
