@@ -4,7 +4,8 @@
 
 They must share a few, and get right answers while one of them is paused, their processor blade restarts, and the
 standby takes over. Two deep clients run beside them, so their reads also take the express links. One memory blade is on
-each switch's host, so pages also pass between sealed and plain links.
+each switch's host, so pages also pass between sealed and plain links. The probe's requests are deep enough to
+take the overflow trunks.
 """
 
 import json
@@ -43,7 +44,8 @@ def test():
             return len(subprocess.run(argv, capture_output=True, check=True).stdout.splitlines())
 
         def is_served(word):
-            return write(probe, word * 1024, seconds=30) and read(probe, 4096, seconds=30) == word * 1024
+            data = b"".join((word + b"%4d" % page) * 512 for page in range(128))
+            return write(probe, data, seconds=30) and read(probe, len(data), seconds=30) == data
 
         loads = [load(f"--clients={TASKS}", "--depth=1", "--rate=2000"), load("--clients=2", "--depth=64")]
         a("region", "create", "r", "--size", "16MiB")
