@@ -26,6 +26,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A fork of the whole volume](decisions/a-fork-of-the-whole-volume.md)
 - [A full host](decisions/a-full-host.md)
 - [A false death, and a lost core](decisions/a-lost-core.md)
+- [A miss on a full link](decisions/a-miss-on-a-full-link.md)
 - [A miss on one core](decisions/a-miss-on-one-core.md)
 - [A paging core without ptrace](decisions/a-paging-core-without-ptrace.md)
 - [A replica cannot trust its disk](decisions/a-replica-cannot-trust-its-disk.md)
@@ -165,6 +166,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 ## Checks
 
 - [A newcomer's test](checks/a-newcomers-test.md)
+- [A review of the links' records](checks/a-review-of-the-links-records.md)
 - [A test looked before the pager had attached](checks/a-test-looked-before-the-pager-had-attached.md)
 - [An outside check of copies, eras and handovers](checks/an-outside-check-of-copies-eras-and-handovers.md)
 - [An outside check of packing, dozing and rebuilds](checks/an-outside-check-of-packing-dozing-and-rebuilds.md)

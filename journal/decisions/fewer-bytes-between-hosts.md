@@ -30,4 +30,4 @@ One run each, in MiB that the switch sent:
 | Python with a large dictionary, 24 MiB local | 502 | 205 |
 | g++ on `<regex>`, 40 MiB local | 175 | 63 |
 
-Nobody but its author has read the change to the records. The keys, the nonces and what is authenticated are as they were.
+The keys, the nonces and what is authenticated are as they were. [A later review](../checks/a-review-of-the-links-records.md) read the change.

@@ -46,7 +46,7 @@ With [compressed links](../decisions/fewer-bytes-between-hosts.md), eight progra
 ## What namespaces had not shown
 
 - **A full link makes requests wait for over a second.** While the programs filled, they reported 256 times that a request had waited for a second. The relays' trunks had up to 4 MB unsent. On a slow network a port that evicts in bulk
-  stays under the 8,000 requests a second at which it would leave the trunk, so other tasks' reads can queue behind its writes in one TCP stream. The next step is a second trunk for ports that write deeply.
+  stays under the 8,000 requests a second at which it would leave the trunk, so other tasks' reads can queue behind its writes in one TCP stream. [Overflow trunks](../decisions/a-miss-on-a-full-link.md) have since ended that.
 - **The blade's death stalled nobody,** while the switch's cost over twice the 139 ms of one host, since leases follow `round_trip`.
 - **Polling is dear where it gains nothing.** Each blade kept up to four cores busy while the programs filled, to save tens of microseconds in 3 ms. Lanes should poll only where the round trip is short.
 - **A rebuild took over half of the switch's link,** so on such a network it is the link that sets its rate, and not the number of blades.
