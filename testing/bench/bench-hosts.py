@@ -102,12 +102,12 @@ class Bench:
 
     def on_full_link(self, host: str) -> Figures:
         """A lone reader that shares a relay with many deep clients, while `host` can send only 400 Mbit/s."""
-        qdisc = inside(host, "tc", "qdisc")
-        run([*qdisc, *"add dev wire root tbf rate 400mbit burst 128kb latency 5ms".split()])
+        tc = inside(host, "tc", "-batch", "-")
+        run(tc, "qdisc add dev wire root tbf rate 400mbit burst 128kb latency 5ms")
         try:
             return self.beside_bulk(lambda on: self.lone_reader(on, "8KiB"), MANY_DEEP)
         finally:
-            run([*qdisc, *"delete dev wire root".split()])
+            run(tc, "qdisc delete dev wire root")
 
     def cases(self) -> Iterator[tuple[str, Callable[[], Figures]]]:
         yield "lone read", lambda: self.load(*LONE, "--size=16MiB", "--think=0")
