@@ -3,7 +3,8 @@
 
 A name is a group, such as `host`, or one benchmark, such as `host/others`. With no name it runs all but the group
 `swap`, which turns a swap file on for the whole machine. `--list` shows each one's command. Run it as root, on an idle
-machine with 32 cores and 128 GiB. It exits non-zero if a benchmark failed, as each does on a wrong answer.
+machine with 32 cores and 128 GiB, after `scripts/test` has installed its programs. `local/calls` needs the gate.
+It exits non-zero if a figure is missing or a benchmark failed, as each does on a wrong answer.
 """
 
 import argparse
@@ -51,18 +52,24 @@ def faults(words: str, rows: dict[str, str], cores: int | None = None) -> Benchm
     return Benchmark(f"bench/bench-faults.py {words} --repeats 1 --binary {{}}", rows, cores)
 
 
+def slowdowns(words: str, lines: dict[str, str], figures: str, swap: bool, cores: int | None = None) -> Benchmark:
+    """Swap has rows of its own, which stay empty if it had a program killed or left one unfinished."""
+    rows = {row: f"^{line} {figures}" for row, line in lines.items()}
+    if swap:
+        rows |= {f"swap {row}": rf"^{line} .* \| swap {{x}}x cpu {{cpu_x}}x" for row, line in lines.items()}
+    return tenants(f"{words} --swap" if swap else words, rows, cores)
+
+
 def crowd(jobs: str, *percents: int, swap: bool = False) -> Benchmark:
+    words = f"crowd {jobs} --percents {' '.join(map(str, percents))}"
     figures = r"\({native_s}s .*: new {x}x cpu {cpu_x}x {faults_k}k\S* \S+ {cpu_us}cpu-us"
-    figures += r" \| swap {swap_x}x cpu {swap_cpu_x}x" if swap else ""
-    words = f"crowd {jobs} --percents {' '.join(map(str, percents))} {'--swap' if swap else ''}"
-    return tenants(words, {f"{percent}%": rf"^\d+ tenants {percent}% {figures}" for percent in percents}, 16)
+    return slowdowns(words, {f"{percent}%": rf"\d+ tenants {percent}%" for percent in percents}, figures, swap, 16)
 
 
 def alone(jobs: list[str], *percents: int, swap: bool = False) -> Benchmark:
-    figures = "new {x}x cpu {cpu_x}x" + (r".* \| swap {swap_x}x cpu {swap_cpu_x}x" if swap else "")
     words = f"slowdown --jobs {' '.join(jobs)} --percents {' '.join(map(str, percents))} --scale 0.25"
-    rows = {f"{job} {percent}%": f"^{job} {percent}% .*: {figures}" for percent in percents for job in jobs}
-    return tenants(f"{words} {'--swap' if swap else ''}", rows)
+    lines = [f"{job} {percent}%" for percent in percents for job in jobs]
+    return slowdowns(words, each(lines, "CASE"), ".*: new {x}x cpu {cpu_x}x", swap)
 
 
 def hosts(cases: dict[str, str], words: str = "", cores: int | None = 8) -> Benchmark:
