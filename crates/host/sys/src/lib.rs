@@ -48,3 +48,4 @@ pub mod uffd;
 pub mod untrusted;
 pub mod watchdog;
 pub mod workers;
+pub mod x;
