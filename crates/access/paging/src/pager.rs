@@ -375,7 +375,7 @@ impl Pager {
     }
 
     /// Tells the servers and reclaimers to exit. Call it once no thread of the program will run again.
-    pub fn shut_down(&self) { fatewire_sys::x::dump(self.budget.cap());
+    pub fn shut_down(&self) {
         self.servers.shut_down();
         self.reclaimers.shut_down();
         self.sharing.shut_down();

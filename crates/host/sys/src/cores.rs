@@ -74,7 +74,7 @@ pub fn idle() -> CpuSet {
     if now - sampler.time >= SAMPLE_MIN {
         sampler.add(now, idle_ticks());
         ARE_SCARCE.store(sampler.is_scarce, Relaxed);
-        ARE_ALL_BUSY.store(sampler.is_scarce && sampler.idle_share < IDLE_SHARE_NONE * crate::knob!("NONE",6) as f32 / 6.0, Relaxed);
+        ARE_ALL_BUSY.store(sampler.is_scarce && sampler.idle_share < IDLE_SHARE_NONE, Relaxed);
     }
     sampler.idle
 }
@@ -137,7 +137,7 @@ impl Sampler {
     }
 
     fn judge(&mut self, idle: f32, cores: f32) {
-        let (least, age) = (cores * IDLE_SHARE_MIN * crate::knob!("MIN",17) as f32 / 17.0, self.time - self.changed.0);
+        let (least, age) = (cores * IDLE_SHARE_MIN, self.time - self.changed.0);
         self.full = if idle < least { self.full.saturating_add(1) } else { 0 };
         if self.is_scarce {
             let retry_at = self.failed_with.filter(|_| age < FAILURE_STANDS).map_or(0.0, |idle| idle + 1.0);

@@ -48,4 +48,3 @@ pub mod uffd;
 pub mod untrusted;
 pub mod watchdog;
 pub mod workers;
-pub mod x;

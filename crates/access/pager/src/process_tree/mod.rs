@@ -401,7 +401,7 @@ impl ProcessTree {
             && self.waker.woken.is_some_and(|when| when.elapsed() < SAME_SIGNAL)
     }
 
-    fn conclude(&mut self) -> Exit { fatewire_sys::x::dump(self.pager.budget.cap());
+    fn conclude(&mut self) -> Exit {
         // If a terminal's signal killed the program, the pager's copy of it may still be unread.
         while let Some(received) = self.signals.take() {
             self.first.forwarded.received(received.signal);

@@ -169,7 +169,7 @@ impl Budget {
     pub(crate) fn reserve(&self) -> i64 {
         let least = (self.cap() / 4).min(4 * self.low_watermark());
         // A reclaimer that takes turns with the server on one core gains nothing from a long lead.
-        let share = if fatewire_sys::cores::are_scarce() { fatewire_sys::knob!("RES",96) } else { 32 };
+        let share = if fatewire_sys::cores::are_scarce() { 96 } else { 32 };
         (least + self.evicted_lately.load(Relaxed) / 3)
             .min((self.cap() / share).clamp((self.cap() / 4).min(256), RESERVE_MAX))
     }
@@ -185,7 +185,7 @@ impl Budget {
 
     /// The most pages that one thread may be writing or reading ahead, which bounds its buffers and rings.
     pub(crate) fn window(&self) -> usize {
-        usize::try_from(self.cap() / 1024).unwrap_or(0).clamp(fatewire_sys::knob!("WIN",32) as usize, 192)
+        usize::try_from(self.cap() / 1024).unwrap_or(0).clamp(32, 192)
     }
 
     pub(crate) fn charged(&self) -> i64 {

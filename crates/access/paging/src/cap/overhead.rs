@@ -56,7 +56,7 @@ impl Meter {
         spaces: impl FnOnce() -> BTreeMap<u32, (Tid, &'a AtomicI64)>,
     ) -> Duration {
         let is_busy = pager.budget.awaits_measurement();
-        let left = if is_busy { BUSY_PERIOD * fatewire_sys::knob!("METER",1) as u32 } else { IDLE_PERIOD }.saturating_sub(self.last.elapsed());
+        let left = if is_busy { BUSY_PERIOD } else { IDLE_PERIOD }.saturating_sub(self.last.elapsed());
         if !left.is_zero() {
             return if is_busy { left } else { Duration::MAX };
         }
@@ -81,8 +81,8 @@ impl Meter {
         let now = own + self.spaces.values().sum::<i64>();
         self.estimate = now + (self.estimate - now).max(0) * (DECAY_SHARE - 1) / DECAY_SHARE;
         self.last = Instant::now();
-        pager.budget.set_overhead(self.estimate - 256*fatewire_sys::knob!("GIFT",0));
-        fatewire_sys::tally!("meters",1); fatewire_sys::tally!("overheadsum", self.estimate/256); fatewire_sys::tally!("ownsum", own/256); fatewire_sys::tally!("cachedsum", cached/256); pager.make_room();
+        pager.budget.set_overhead(self.estimate);
+        pager.make_room();
         pager.report();
         Duration::MAX
     }

@@ -77,7 +77,7 @@ impl Recency {
 
     /// Whether the page was evicted so recently that it would have fitted under the cap, even if it is part of a scan.
     pub fn left_lately(self, now: Moment) -> bool {
-        now.wrapping_sub(self.evicted) < MOMENTS_PER_CAP / 16 * fatewire_sys::knob!("LATE",12) as u16
+        now.wrapping_sub(self.evicted) < MOMENTS_PER_CAP / 4 * 3
     }
 
     /// Subtracts one pass from the page's lifetime. Returns true if the lifetime had already run out.

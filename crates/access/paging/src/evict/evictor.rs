@@ -145,8 +145,7 @@ impl Evictor {
 
     /// Whether a page is local and holds only zeros. This never waits for a fault.
     pub fn finds_zeros(&self, page: u64) -> bool {
-        fatewire_sys::tally!("probes",1);
-// Most pages that are in use show that in their first bytes.
+        // Most pages that are in use show that in their first bytes.
         self.read(page * PAGE) == Some([0_u8; 256]) && self.read(page * PAGE) == Some([0_u8; PAGE_BYTES])
     }
 

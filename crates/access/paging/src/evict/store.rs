@@ -63,7 +63,7 @@ impl Reclaimer<'_> {
             }
             let former = table.set(page, State::Moving).slot.take();
             let Some(digest) = digest else {
-                fatewire_sys::tally!("outzero",1); table.released.extend(former);
+                table.released.extend(former);
                 continue;
             };
             let Some(verdict) = slots.store(former, digest) else {
@@ -84,6 +84,6 @@ impl Reclaimer<'_> {
         for (slot, data) in stored {
             pager.cache.insert(slot, &Packed::new(data), &pager.budget);
         }
-        fatewire_sys::tally!("outwrite",writes.len()); self.writer.send(pager, &writes)
+        self.writer.send(pager, &writes)
     }
 }

@@ -90,8 +90,7 @@ impl Reclaimer<'_> {
         if claim.pages.is_empty() {
             return Ok(Left::default());
         }
-        fatewire_sys::tally!("out",claim.pages.len()); fatewire_sys::tally!("outbatch",1); fatewire_sys::tally!("outremap", action==action::REMAP); fatewire_sys::tally!("outruns",claim.pages.chunk_by(|a, b| a + 1 == *b).count());
-let fill = || {
+        let fill = || {
             // `mremap` does not refuse pages with long-term pins, such as io_uring's and RDMA's registered buffers.
             if action == action::REMAP
                 && (space.has_uncounted_pins.load(SeqCst) || evictor.has_pins()? || !enforces_data_limit())

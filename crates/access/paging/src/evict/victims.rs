@@ -39,7 +39,7 @@ pub struct Choice {
 pub fn choose(pager: &Pager) -> Option<Choice> {
     let (budget, batch) = (&pager.budget, pager.budget.batch());
     let cap = budget.cap().cast_unsigned();
-    let (new_zeros, new_scans) = ((cap / ZEROS_SHARE).min(fatewire_sys::knob!("NZ",8192) as u64), cap / fatewire_sys::knob!("SCANS",16) as u64);
+    let (new_zeros, new_scans) = ((cap / ZEROS_SHARE).min(NEW_ZEROS_MAX), cap / SCANS_SHARE);
     // A batch has a fixed cost, and a draw from a queue may give few victims, so it draws until it has half a batch.
     let (mut from, mut pages) = (None::<Arc<Space>>, Vec::new());
     for _ in 0..ADVANCES_MAX {
@@ -88,26 +88,10 @@ fn unused_zeros(space: &Space, runs: Vec<Range<u64>>) -> Vec<u64> {
         let entry = space.table().get(*page);
         entry.state() == State::Resident && entry.slot.is_none() && evictor.finds_zeros(*page)
     };
-    if fatewire_sys::knob!("BIS",1)==1 { return runs.into_iter().flat_map(|run| unused_part(run, |page| is_unused(&page))).filter(|page| { let entry = space.table().get(*page); entry.state() == State::Resident && entry.slot.is_none() }).collect(); }
     // Programs use new memory from one end. So if both ends of a run have been written, its other pages are not
     // checked.
     let promising = runs.into_iter().filter(|run| is_unused(&(run.end - 1)) || is_unused(&run.start));
     promising.flatten().filter(is_unused).collect()
-}
-
-/// Guesses from a few looks which pages of `run` are unused. Programs use new memory from one end, and a wrong guess only
-/// evicts a page that is in use.
-fn unused_part(run: Range<u64>, is_unused: impl Fn(u64) -> bool) -> Range<u64> {
-    let (mut low, mut high) = (run.start, run.end - 1);
-    let first = is_unused(low);
-    if low == high || is_unused(high) == first {
-        return if first { run } else { low..low };
-    }
-    while high - low > 1 {
-        let middle = low.midpoint(high);
-        *(if is_unused(middle) == first { &mut low } else { &mut high }) = middle;
-    }
-    if first { run.start..high } else { high..run.end }
 }
 
 /// Advances a space's hand until it has found at least half a batch, or has reached the end of the address space.

@@ -80,7 +80,7 @@ impl<'a> Fetcher<'a> {
             if cached.is_some_and(|packed| packed.unpack(page) && pager.key.digest(page) == source.digest) {
                 continue;
             }
-            fatewire_sys::tally!("reads",1); run.unanswered += 1;
+            run.unanswered += 1;
             if source.is_readable {
                 self.read(token, source.slot)?;
             } else {
@@ -152,6 +152,6 @@ impl<'a> Fetcher<'a> {
     /// Returns whether it slept.
     pub fn wait(&mut self, limit: Duration) -> bool {
         let link = self.link.as_mut().filter(|_| self.reads > 0);
-        fatewire_sys::tally!("waits",link.is_some()); link.map(|link| link.wait(self.pager.faults.as_fd(), limit)).is_some()
+        link.map(|link| link.wait(self.pager.faults.as_fd(), limit)).is_some()
     }
 }

@@ -93,8 +93,7 @@ impl Run {
             let offset = usize::try_from(pages[0] - self.pages.start).unwrap_or(0) * PAGE_BYTES;
             fill_adjacent(space, pages[0], &data[offset..][..pages.len() * PAGE_BYTES], &mut states);
         }
-        if self.data.is_empty() { fatewire_sys::tally!("zfill", claimed.len()); fatewire_sys::tally!("zruns", 1); } else { fatewire_sys::tally!("in", claimed.len()); fatewire_sys::tally!("inruns", 1); fatewire_sys::tally!("inscan", if self.scanned {claimed.len()} else {0}); }
-let pages = self.pages.clone();
+        let pages = self.pages.clone();
         let unfinished = states.contains(&State::Fetching);
         if !unfinished {
             space.release(pages.clone());

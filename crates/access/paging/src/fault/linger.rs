@@ -42,7 +42,7 @@ impl Linger {
     }
 
     /// Whether a server with nothing to do should look again.
-    pub fn goes_on(&mut self, now: Instant) -> bool { if fatewire_sys::knob!("NOLINGER",0)==1 {return false}
+    pub fn goes_on(&mut self, now: Instant) -> bool {
         match self.waits_since {
             Some(since) if now - since < WINDOW => {}
             Some(_) => (self.waits_since, self.credit) = (None, self.credit.saturating_sub(PENALTY)),

@@ -46,7 +46,7 @@ impl Polling {
     }
 
     pub fn is_worthwhile(&self, now: Instant) -> bool {
-        self.is_allowed(now) && now - self.worked < WINDOW / 1000 * fatewire_sys::knob!("POLL",1000) as u32
+        self.is_allowed(now) && now - self.worked < WINDOW
     }
 
     /// Records that the server spent `waited` on the run queue during the `period` that ends at `now`.

@@ -62,7 +62,7 @@ const SLEEPING_LOAD_MAX: u32 = 90;
 
 pub fn run(pager: &Arc<Pager>) -> Result<(), Failure> {
     // If the kernel refuses short slices, faults are only slower.
-    let _ = priority::set(Priority::Prompt(SLICE * fatewire_sys::knob!("SLICE",1) as u32));
+    let _ = priority::set(Priority::Prompt(SLICE));
     let mut now = Instant::now();
     let mut server = Server {
         pager,
@@ -95,7 +95,7 @@ pub fn run(pager: &Arc<Pager>) -> Result<(), Failure> {
             server.tried = now - TRY_PERIOD;
         }
         now = server.share_load(now);
-        if (server.polling.is_worthwhile(now) || fatewire_sys::knob!("YIELD",0)==1 && server.linger.is_waiting()) && now - server.yielded >= YIELD_PERIOD {
+        if server.polling.is_worthwhile(now) && now - server.yielded >= YIELD_PERIOD {
             now = server.offer_core();
         }
     }
@@ -167,7 +167,6 @@ impl Server<'_> {
             worked |= unfinished.is_none();
             self.fetcher.ready.extend(unfinished);
         }
-        if !worked && cores::are_scarce() && fatewire_sys::knob!("ALLRA",1)==1 { while self.take_readahead()? { worked = true; } }
         Ok(worked || self.take_readahead()?)
     }
 
@@ -284,7 +283,7 @@ impl Server<'_> {
         if growth::has_stale_slots(pager) {
             pager.activate_reclaimer(1);
         }
-        fatewire_sys::tally!("sleeps",1); self.find_readable(Timespec::try_from(retry).ok().filter(|_| !self.is_free()));
+        self.find_readable(Timespec::try_from(retry).ok().filter(|_| !self.is_free()));
     }
 
     fn find_readable(&mut self, limit: Option<Timespec>) {
@@ -329,7 +328,7 @@ impl Server<'_> {
         let &Fault { ref space, address, write, heard, is_spinning, is_shared, .. } = fault;
         let (pager, page) = (self.pager, address / PAGE);
         // On a busy host the program's threads seldom run beside the evictor anyway.
-        if space.lull.is_on() && (self.polling.is_allowed(Instant::now()) || fatewire_sys::knob!("LULL",0)==1) {
+        if space.lull.is_on() && self.polling.is_allowed(Instant::now()) {
             return Ok(false);
         }
         let events = space.steady();
@@ -389,7 +388,7 @@ impl Server<'_> {
                 }
                 table.set(page, State::Filling);
                 drop(table);
-                fatewire_sys::tally!("fstale",1); if !may_be_dropped && space.is_missing(page) {
+                if !may_be_dropped && space.is_missing(page) {
                     return Err(Failure::VanishedPage(page * PAGE));
                 }
                 let result = space.uffd.fill(page * PAGE, &ZEROS[..PAGE_BYTES]);
@@ -405,11 +404,10 @@ impl Server<'_> {
         // Do not read ahead in a forked child that the front end has not set up yet. Its table may still list pages that
         // `MADV_WIPEONFORK` cleared.
         let is_born = space.page_map.get().is_some();
-        let most = if is_born && (fatewire_sys::knob!("DISC",1)==1 || table.unsettled.is_none()) { (free / 2).max(1) } else { 1 };
+        let most = if is_born && table.unsettled.is_none() { (free / 2).max(1) } else { 1 };
         let access = readahead::Access { address, write, now: pager.budget.now() };
         let plan = readahead::plan(&mut table, &pager.neighbours, access, most);
-        fatewire_sys::tally!("f",1); fatewire_sys::tally!("fscarce",cores::are_scarce()); fatewire_sys::tally!("fbusy",cores::are_all_busy()); fatewire_sys::tally!("fspin",is_spinning); fatewire_sys::tally!("fzero",entry.slot.is_none()); fatewire_sys::tally!("fcoming",entry.state()==State::Fetching); fatewire_sys::tally!("fwrite",write); fatewire_sys::tally!("flimited",plan.pages.len()>=most);
-table.stalls.begin(page, heard, entry.slot.is_some());
+        table.stalls.begin(page, heard, entry.slot.is_some());
         let mut runs = Run::all(space, &table, &mut lock(&pager.slots), &plan);
         drop((table, events));
         let mut urgent = usize::from(runs.first().is_some_and(|run| run.pages.contains(&page)));

@@ -121,7 +121,7 @@ impl Turns {
             active += its_active;
             stalled += its_stalled;
         }
-        let aim = if cores::are_scarce() { STALL_IF_SCARCE * fatewire_sys::knob!("AIM",5) as f64 / 5.0 } else { STALL_IF_SPARE };
+        let aim = if cores::are_scarce() { STALL_IF_SCARCE } else { STALL_IF_SPARE };
         let slack = 1.0 - stalled.div_duration_f64(active.max(PERIOD / 16)) / aim;
         if was_on || slack < 0.0 {
             let change = (slack.max(-1.0) * period.min(MEMORY).div_duration_f64(DOUBLING)).exp2();

@@ -203,7 +203,6 @@ impl Borrowed {
     /// Fills a frame that has been lent.
     #[inline]
     pub fn write(&self, frame: u32, image: &[u8; FRAME_BYTES]) -> Option<()> {
-        if crate::knob!("NT",0)==1 { use std::arch::x86_64::*; return self.pool.address(frame).map(|to| unsafe { for i in 0..256 { _mm_stream_si128(to.cast::<__m128i>().add(i), _mm_loadu_si128(image.as_ptr().cast::<__m128i>().add(i))); } _mm_sfence(); }); }
         // SAFETY: as in `read`.
         self.pool.address(frame).map(|to| unsafe { copy_shared(image.as_ptr(), to, FRAME_BYTES) })
     }

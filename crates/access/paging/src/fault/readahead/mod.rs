@@ -77,7 +77,6 @@ pub fn plan(table: &mut Table, model: &Model, access: Access, most: usize) -> Pl
     let streak = streak(table, page, entry);
     let is_long = streak.unsigned_abs() >= LONG_STREAK;
     let mut trials = std::mem::take(&mut table.trials);
-let was_trial = trials.is_on_trial(page);
     trials.note_fault(page, now, model);
     let mut judge = |guess: Guess, pages: Range<u64>| {
         let is_absent = |other: u64| {
@@ -103,12 +102,12 @@ let was_trial = trials.is_on_trial(page);
     others.retain(|other| mapping.contains(other));
     let (below, above) = others.split_at(others.partition_point(|other| *other < page));
 
-    let is_scan = is_remote && table.scans.is_passing(entry.recency, (is_long || others.len() >= fatewire_sys::knob!("BULK",10) as usize) && (!write || fatewire_sys::knob!("W",0)==1), now);
+    let is_scan = is_remote && table.scans.is_passing(entry.recency, is_long && !write, now);
     let rank = if is_scan {
         clock::SCANNED
-    } else if is_remote && others.len() >= fatewire_sys::knob!("LOT",9999) as usize { if (page/128).wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 60 < fatewire_sys::knob!("LOTP",6) as u64 {24} else {4} }  else if is_remote && !is_long {
+    } else if is_remote && !is_long {
         entry.recency.rank_on_fault(now)
-    } else if !is_remote { fatewire_sys::knob!("ZR",8) as u8 } else {
+    } else {
         clock::USUAL
     };
     if is_remote && !is_scan {
@@ -118,20 +117,15 @@ let was_trial = trials.is_on_trial(page);
     for &other in [page].iter().chain(above).chain(below.iter().rev()).filter(|other| Some(**other) != marker) {
         let entry = table.get(other);
         let is_alike = entry.slot.is_some() == is_remote || (is_stream && is_long);
-        let is_steady = if other == page { !table.is_unsettled(page) } else { table.may_guess(other) };
-        let may_fetch = entry.state() == State::Absent && is_steady && !table.is_in_file(other);
+        let may_fetch = entry.state() == State::Absent && !table.is_unsettled(other) && !table.is_in_file(other);
         if may_fetch && is_alike && pages.len() < most && !trials.is_on_trial(other) {
             let entry = table.set(other, State::Fetching);
-            entry.history = FetchHistory { fault, streak: if wanted.contains(&other) || fatewire_sys::knob!("INH",0)==1 && (other>page)==(streak>0) && (if other>page {above.len()} else {below.len()}) >= 20 { streak } else { 0 } };
+            entry.history = FetchHistory { fault, streak: if wanted.contains(&other) { streak } else { 0 } };
             entry.recency.arrive(rank);
             pages.push(other);
         }
     }
     table.trials = trials;
-
-    if fatewire_sys::knob!("FLOG",0)==1 { use std::io::Write;
-      static F: std::sync::LazyLock<std::sync::Mutex<std::io::BufWriter<std::fs::File>>> = std::sync::LazyLock::new(|| std::io::BufWriter::new(std::fs::File::create(format!("/tmp/host/fl/{}", std::process::id())).unwrap()).into());
-      writeln!(F.lock().unwrap(), "{:p} {page:x} {} {} {streak} {} {most} {} {} {} {} {}", table, u8::from(is_remote), u8::from(is_coming), pages.len(), u8::from(is_stream), u8::from(write), address%4096, u8::from(!table.get(page-1).is_blank()), u8::from(was_trial)).unwrap(); }
     // The pages below the fault are in descending order. Keep the nearest run first, but put each run in ascending
     // order, as fills need.
     if let Some(first) = pages.iter().position(|other| *other < page) {
@@ -169,7 +163,7 @@ fn stream(page: u64, entry: Entry, streak: i8, most: u64, judge: &mut impl Judge
     };
     let (rule, power) = match entry.slot {
         Some(_) => (Rule::RemoteStream, length.saturating_sub(1)),
-        None => (Rule::UntouchedStream, (length * fatewire_sys::knob!("ZS",2) as u8).min(fatewire_sys::knob!("ZP",7) as u8)),
+        None => (Rule::UntouchedStream, (length * 2).min(ZERO_POWER_MAX)),
     };
     let power = (1..=power).rev().find(|power| judge(Guess(rule, *power), between(1 << (power - 1), 1 << power)));
     between(0, most.min(1 << power.unwrap_or(0)))
@@ -210,17 +204,12 @@ fn dense_block(table: &Table, page: u64, judge: &mut impl Judge) -> Range<u64> {
     let Some(chunk) = table.chunk(page / CHUNK_PAGES) else { return page..page };
     let is_crowded = |block: &Range<u64>| {
         let entries = &chunk.entries[index(block.start)..=index(block.end - 1)];
-        entries.iter().filter(|entry| !entry.is_blank()).count() >= (entries.len() / fatewire_sys::knob!("CROWD",4) as usize).max(fatewire_sys::knob!("CMIN",2) as usize)
+        entries.iter().filter(|entry| !entry.is_blank()).count() >= (entries.len() / 4).max(2)
     };
     let block = |power: u8| page >> power << power..((page >> power) + 1) << power;
     let power = (1..=BLOCK_POWER_MAX)
         .rev()
         .find(|power| is_crowded(&block(*power)) && judge(Guess(Rule::UntouchedBlock, *power), block(*power)));
-    if fatewire_sys::knob!("SPARSE",0) > 0 && power != Some(BLOCK_POWER_MAX) {
-        let b = block(6);
-        let lone = chunk.entries.windows(3).filter(|w| w[0].is_blank() && w[2].is_blank() && w[1].state() != State::Absent && w[1].slot.is_none()).count();
-        if lone >= fatewire_sys::knob!("SPARSE",0) as usize && judge(Guess(Rule::UntouchedBlock, 15), b.clone()) { return b; }
-    }
     power.map_or(page..page, block)
 }
 

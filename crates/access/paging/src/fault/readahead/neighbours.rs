@@ -12,7 +12,7 @@ use crate::abi::PAGE;
 use crate::memory::table::{CHUNK_PAGES, Entry, State, Table, index};
 
 /// How far from a fault a neighbour may be.
-fn reach() -> u64 { fatewire_sys::knob!("REACH",24) as u64 }
+const REACH: u64 = 24;
 /// The logarithm of the odds from which a neighbour is fetched. At two to three, the faults that it saves cost as much as
 /// the pages that it moves in vain, with the faults that those cause.
 const LOG_ODDS_MIN: f32 = -0.4;
@@ -60,9 +60,9 @@ impl Model {
         let remote = || pages.clone().zip(entries).filter(|(other, entry)| *other != page && is_remote(entry));
         trials.consider_neighbour(access.now, |draw| {
             // Near neighbours are few, and matter most.
-            let near = || remote().filter(|(other, _)| other.abs_diff(page) <= [1, 4, reach(), reach()][draw % 4]);
+            let near = || remote().filter(|(other, _)| other.abs_diff(page) <= [1, 4, REACH, REACH][draw % 4]);
             let (other, entry) = near().nth((draw / 4).checked_rem(near().count())?)?;
-            Some((other, scene.traits(other, entry))).filter(|it| fatewire_sys::knob!("SURE",1)==0 || self.log_odds(it.1) < 1.5 || (draw >> 20) % 4 == 0)
+            Some((other, scene.traits(other, entry)))
         });
         let likely = remote().filter(|(other, entry)| self.log_odds(scene.traits(*other, entry)) > LOG_ODDS_MIN);
         likely.map(|(other, _)| other).collect()
@@ -78,7 +78,7 @@ pub(super) fn spare(table: &mut Table, page: u64) {
 
 fn around(page: u64) -> Range<u64> {
     let first = page / CHUNK_PAGES * CHUNK_PAGES;
-    page.saturating_sub(reach()).max(first)..(page + reach() + 1).min(first + CHUNK_PAGES)
+    page.saturating_sub(REACH).max(first)..(page + REACH + 1).min(first + CHUNK_PAGES)
 }
 
 /// What all of a fault's neighbours have in common.
@@ -109,7 +109,7 @@ impl Scene {
             entry,
             streak: streak.clamp(-3, 3).abs_diff(-3),
             burst: magnitude(recent[0]),
-            density: magnitude(recent[1]) << 3 | (local / (reach() as u8 * 2 / 7 + 1)),
+            density: magnitude(recent[1]) << 3 | (local / 7),
             place: (access.address / PAGE / CHUNK_PAGES).wrapping_mul(0x9E37_79B9_7F4A_7C15).to_be_bytes()[0],
         }
     }

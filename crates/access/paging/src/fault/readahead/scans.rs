@@ -22,7 +22,7 @@ impl Scans {
             return is_long_read;
         }
         if page.rank != clock::SCANNED {
-            self.refusals = (self.refusals + fatewire_sys::knob!("REF",4) as u16).min(REFUSALS_MAX);
+            self.refusals = (self.refusals + REFUSALS_EACH).min(REFUSALS_MAX);
         }
         let is_refused = is_long_read && self.refusals > 0;
         self.refusals -= u16::from(is_refused);

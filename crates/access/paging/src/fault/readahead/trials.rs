@@ -97,9 +97,7 @@ impl Trials {
 
     /// Records a fault on `page`, whose trial succeeds if it has one. Trials that have timed out fail.
     pub fn note_fault(&mut self, page: u64, now: Moment, model: &Model) {
-        let age = self.open.iter().find(|it| it.page == page).map_or(0, |it| now.wrapping_sub(it.began));
-        settle(&mut self.open, page, now, SOON * fatewire_sys::knob!("SOON",1) as u16, |Guess(rule, variant), was_wanted| {
-            let was_wanted = was_wanted && (rule != Rule::RemoteStream || age <= SOON);
+        settle(&mut self.open, page, now, SOON, |Guess(rule, variant), was_wanted| {
             let score = &mut self.records[rule as usize][usize::from(variant)].score;
             *score = if was_wanted { *score + (u8::MAX - *score) / SMOOTHING } else { *score - *score / SMOOTHING };
         });
@@ -127,9 +125,9 @@ impl Trials {
     pub fn consider(&mut self, guess: Guess, pages: Range<u64>, now: Moment, is_absent: impl Fn(u64) -> bool) {
         let record = self.record(guess);
         record.guesses = record.guesses.wrapping_add(1);
-        let (count, period) = (record.guesses, GUESSES_PER_TRIAL * if record.score >= 208 && fatewire_sys::knob!("SURE",1)==1 {4} else {1});
+        let count = record.guesses;
         // No trial starts while `now` is zero: nothing has been evicted yet, so a wrong guess displaces nothing.
-        if count.is_multiple_of(period) && now != 0 && self.open.len() < OPEN_MAX * fatewire_sys::knob!("SOON",1).min(2) as usize && !pages.is_empty() {
+        if count.is_multiple_of(GUESSES_PER_TRIAL) && now != 0 && self.open.len() < OPEN_MAX && !pages.is_empty() {
             let start = pages.start + u64::from(count / GUESSES_PER_TRIAL) * 37 % (pages.end - pages.start);
             let mut candidates = (start..pages.end).chain(pages.start..start);
             if let Some(page) = candidates.find(|page| is_absent(*page) && !self.is_on_trial(*page)) {
