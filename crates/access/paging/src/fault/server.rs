@@ -404,7 +404,7 @@ impl Server<'_> {
         // Do not read ahead in a forked child that the front end has not set up yet. Its table may still list pages that
         // `MADV_WIPEONFORK` cleared.
         let is_born = space.page_map.get().is_some();
-        let most = if is_born && table.unsettled.is_none() { (free / 2).max(1) } else { 1 };
+        let most = if is_born { (free / 2).max(1) } else { 1 };
         let access = readahead::Access { address, write, now: pager.budget.now() };
         let plan = readahead::plan(&mut table, &pager.neighbours, access, most);
         table.stalls.begin(page, heard, entry.slot.is_some());

@@ -237,6 +237,11 @@ impl Table {
         })
     }
 
+    /// Whether read-ahead may bring this page in. A discard in progress leaves other pages alone, but a move may land anywhere.
+    pub fn may_guess(&self, page: u64) -> bool {
+        self.unsettled.as_ref().is_none_or(|call| call.moves_from.is_none() && !call.pages.contains(&page))
+    }
+
     /// Whether a move from this page would overlap another, which has been announced or applied and has yet to be reported.
     pub fn has_other_move(&self, from: u64) -> bool {
         self.early_move.is_some() || self.unsettled.as_ref().and_then(|it| it.moves_from).is_some_and(|it| it != from)

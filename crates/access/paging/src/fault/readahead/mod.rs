@@ -117,7 +117,8 @@ pub fn plan(table: &mut Table, model: &Model, access: Access, most: usize) -> Pl
     for &other in [page].iter().chain(above).chain(below.iter().rev()).filter(|other| Some(**other) != marker) {
         let entry = table.get(other);
         let is_alike = entry.slot.is_some() == is_remote || (is_stream && is_long);
-        let may_fetch = entry.state() == State::Absent && !table.is_unsettled(other) && !table.is_in_file(other);
+        let is_steady = if other == page { !table.is_unsettled(page) } else { table.may_guess(other) };
+        let may_fetch = entry.state() == State::Absent && is_steady && !table.is_in_file(other);
         if may_fetch && is_alike && pages.len() < most && !trials.is_on_trial(other) {
             let entry = table.set(other, State::Fetching);
             entry.history = FetchHistory { fault, streak: if wanted.contains(&other) { streak } else { 0 } };
@@ -216,6 +217,7 @@ fn dense_block(table: &Table, page: u64, judge: &mut impl Judge) -> Range<u64> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::memory::table::Unsettled;
     use crate::remote::slots::Slot;
 
     const PAGES: u64 = 1 << 17;
@@ -309,6 +311,21 @@ mod tests {
         let (model, addresses) = (Model::default(), blocks.flat_map(|block| order.map(|page| (block + page) * PAGE)));
         let [.., (faults, fetched)] = [(); 5].map(|()| replay_with(&model, addresses.clone()));
         assert!(faults < 4 * 2000 && fetched < 24 * 2000, "{faults} faults fetched {fetched} pages");
+    }
+
+    #[test]
+    fn read_ahead_goes_on_beside_a_discard_but_neither_into_it_nor_during_a_move() {
+        let window = |pages, moves_from| {
+            let (mut table, model) = (Table::default(), Model::default());
+            table.map(0..PAGES);
+            touch(&mut table, &model, 100 * PAGE);
+            table.unsettle(Unsettled { pages, moves_from, ..Unsettled::default() });
+            touch(&mut table, &model, 101 * PAGE)
+        };
+        assert_eq!(window(900..1000, None), [101, 102, 103, 104]);
+        assert_eq!(window(103..1000, None), [101, 102]);
+        assert_eq!(window(101..1000, None), [101]);
+        assert_eq!(window(900..1000, Some(2000)), [101]);
     }
 
     #[test]
