@@ -34,6 +34,8 @@ const RECENT_FAULTS: u16 = 256;
 const BLOCK_POWER_MAX: u8 = 7;
 /// A long stream with a window of this many pages brings in no other neighbours.
 const WIDE_WINDOW: u64 = 8;
+/// A read that brings in this many other pages is part of a scan too. The model's guesses keep its stream from growing long.
+const SCAN_PAGES_MIN: usize = 10;
 /// The smallest window that gets a marker page (see [`get_ahead`]). For a smaller one, the extra fault costs more than
 /// it saves.
 const MARKER_WINDOW_MIN: u64 = 32;
@@ -102,7 +104,8 @@ pub fn plan(table: &mut Table, model: &Model, access: Access, most: usize) -> Pl
     others.retain(|other| mapping.contains(other));
     let (below, above) = others.split_at(others.partition_point(|other| *other < page));
 
-    let is_scan = is_remote && table.scans.is_passing(entry.recency, is_long && !write, now);
+    let is_long_read = !write && (is_long || others.len() >= SCAN_PAGES_MIN);
+    let is_scan = is_remote && table.scans.is_passing(entry.recency, is_long_read, now);
     let rank = if is_scan {
         clock::SCANNED
     } else if is_remote && !is_long {
@@ -326,6 +329,17 @@ mod tests {
         assert_eq!(window(103..1000, None), [101, 102]);
         assert_eq!(window(101..1000, None), [101]);
         assert_eq!(window(900..1000, Some(2000)), [101]);
+    }
+
+    #[test]
+    fn short_arrays_that_are_read_whole_count_as_scans() {
+        let (model, mut scanned) = (Model::default(), 0);
+        let pages = (0..2000).flat_map(|index| (0..16).map(move |page| index * 997 % 2048 * 64 + page));
+        for mut table in [(); 3].map(|()| remote_table()) {
+            pages.clone().for_each(|page| drop(touch(&mut table, &model, page * PAGE)));
+            scanned = pages.clone().filter(|page| table.get(*page).recency.rank == clock::SCANNED).count();
+        }
+        assert!(scanned > 24_000, "{scanned} of 32,000 pages");
     }
 
     #[test]
