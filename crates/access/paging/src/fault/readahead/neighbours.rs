@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use super::Access;
-use super::trials::Trials;
+use super::trials::{SURE_THINNING, Trials};
 use crate::abi::PAGE;
 use crate::memory::table::{CHUNK_PAGES, Entry, State, Table, index};
 
@@ -16,6 +16,8 @@ const REACH: u64 = 24;
 /// The logarithm of the odds from which a neighbour is fetched. At two to three, the faults that it saves cost as much as
 /// the pages that it moves in vain, with the faults that those cause.
 const LOG_ODDS_MIN: f32 = -0.4;
+/// From these odds on, a neighbour has fewer trials, since nearly each would cost a fault.
+const LOG_ODDS_SURE: f32 = 1.5;
 const LOG_ODDS_AT_FIRST: f32 = -2.5;
 const LEARNING_RATE: f32 = 0.06;
 /// Neighbours are counted that came in within each of these numbers of faults.
@@ -62,7 +64,9 @@ impl Model {
             // Near neighbours are few, and matter most.
             let near = || remote().filter(|(other, _)| other.abs_diff(page) <= [1, 4, REACH, REACH][draw % 4]);
             let (other, entry) = near().nth((draw / 4).checked_rem(near().count())?)?;
-            Some((other, scene.traits(other, entry)))
+            let traits = scene.traits(other, entry);
+            let is_due = self.log_odds(traits) < LOG_ODDS_SURE || (draw >> 20).is_multiple_of(SURE_THINNING.into());
+            is_due.then_some((other, traits))
         });
         let likely = remote().filter(|(other, entry)| self.log_odds(scene.traits(*other, entry)) > LOG_ODDS_MIN);
         likely.map(|(other, _)| other).collect()

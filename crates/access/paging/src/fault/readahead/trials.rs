@@ -21,6 +21,9 @@ const SCORE_MIN: u8 = 140;
 const SMOOTHING: u8 = 8;
 /// One in this many guesses has a trial. A trial that succeeds costs a fault.
 const GUESSES_PER_TRIAL: u8 = 8;
+/// A guess that is this likely to be right, out of 255, has only one in `SURE_THINNING` of those trials.
+const SCORE_SURE: u8 = 208;
+pub const SURE_THINNING: u8 = 4;
 const OPEN_MAX: usize = 32;
 /// Beyond this many trials of neighbours the oldest fails, so that a task with a large cap learns as fast as any.
 const OPEN_NEIGHBOURS_MAX: usize = 64;
@@ -126,9 +129,10 @@ impl Trials {
         let record = self.record(guess);
         record.guesses = record.guesses.wrapping_add(1);
         let count = record.guesses;
+        let period = GUESSES_PER_TRIAL * if record.score >= SCORE_SURE { SURE_THINNING } else { 1 };
         // No trial starts while `now` is zero: nothing has been evicted yet, so a wrong guess displaces nothing.
-        if count.is_multiple_of(GUESSES_PER_TRIAL) && now != 0 && self.open.len() < OPEN_MAX && !pages.is_empty() {
-            let start = pages.start + u64::from(count / GUESSES_PER_TRIAL) * 37 % (pages.end - pages.start);
+        if count.is_multiple_of(period) && now != 0 && self.open.len() < OPEN_MAX && !pages.is_empty() {
+            let start = pages.start + u64::from(count / period) * 37 % (pages.end - pages.start);
             let mut candidates = (start..pages.end).chain(pages.start..start);
             if let Some(page) = candidates.find(|page| is_absent(*page) && !self.is_on_trial(*page)) {
                 self.open.push_back(Trial { page, guess, began: now });
