@@ -81,17 +81,30 @@ pub fn choose(pager: &Pager) -> Option<Choice> {
     Some(choice)
 }
 
-/// The pages in `runs`, which were prefilled with zeros, that still contain only zeros.
+/// The pages in `runs`, which were prefilled with zeros, that seem to be unused still.
 fn unused_zeros(space: &Space, runs: Vec<Range<u64>>) -> Vec<u64> {
     let Some(evictor) = space.evictor().clone() else { return Vec::new() };
-    let is_unused = |page: &u64| {
+    let is_fresh = |page: &u64| {
         let entry = space.table().get(*page);
-        entry.state() == State::Resident && entry.slot.is_none() && evictor.finds_zeros(*page)
+        entry.state() == State::Resident && entry.slot.is_none()
     };
-    // Programs use new memory from one end. So if both ends of a run have been written, its other pages are not
-    // checked.
-    let promising = runs.into_iter().filter(|run| is_unused(&(run.end - 1)) || is_unused(&run.start));
-    promising.flatten().filter(is_unused).collect()
+    let is_unused = |page| is_fresh(&page) && evictor.finds_zeros(page);
+    runs.into_iter().flat_map(|run| unused_part(run, is_unused)).filter(is_fresh).collect()
+}
+
+/// Finds the unused part of `run` by bisection, since programs use new memory from one end, and a look costs as much as an
+/// eviction. A page in that part which is in use after all is stored like any other victim.
+fn unused_part(run: Range<u64>, mut is_unused: impl FnMut(u64) -> bool) -> Range<u64> {
+    let (mut low, mut high) = (run.start, run.end - 1);
+    let starts_unused = is_unused(low);
+    if low == high || is_unused(high) == starts_unused {
+        return if starts_unused { run } else { low..low };
+    }
+    while high - low > 1 {
+        let middle = low.midpoint(high);
+        (low, high) = if is_unused(middle) == starts_unused { (middle, high) } else { (low, middle) };
+    }
+    if starts_unused { run.start..high } else { high..run.end }
 }
 
 /// Advances a space's hand until it has found at least half a batch, or has reached the end of the address space.
@@ -137,5 +150,24 @@ impl Choice {
         self.victims.sort_unstable_by_key(|victim| victim.page);
         self.victims.dedup_by_key(|victim| victim.page);
         self
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_few_looks_find_the_unused_end_of_a_run() {
+        for (end, cut) in (101..=116).flat_map(|end| (100..=end).map(move |cut| (end, cut))) {
+            for unused in [100..cut, cut..end] {
+                let mut looks = 0;
+                let found = unused_part(100..end, |page| {
+                    looks += 1;
+                    unused.contains(&page)
+                });
+                assert!(found.clone().eq(unused.clone()) && looks <= 6, "{found:?} for {unused:?}, in {looks} looks");
+            }
+        }
     }
 }
