@@ -7,7 +7,8 @@ use std::hash::BuildHasher;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 
-use fatewire_sys::bpf::{self, LentWords, Types};
+use fatewire_sys::bpf::assembler::Assembler;
+use fatewire_sys::bpf::{self, LentWords, Trigger, Types};
 use foldhash::HashMap;
 use foldhash::quality::FixedState;
 
@@ -34,6 +35,12 @@ fn names() -> Vec<String> {
 
 fn limit(name: &str) -> io::Result<u32> {
     std::fs::read_to_string(format!("/proc/sys/kernel/{name}"))?.trim().parse().map_err(io::Error::other)
+}
+
+fn load_sleepable_program() -> io::Result<OwnedFd> {
+    let mut code = Assembler::default();
+    code.give(0);
+    bpf::load("fw_sleeper", Trigger::SleepableTracepoint, LICENCE, &code.finish(), None)
 }
 
 impl Gate {
@@ -74,6 +81,8 @@ impl Gate {
     fn load() -> io::Result<Self> {
         let refused = |what: String| move |error| io::Error::other(format!("the kernel refuses {what}: {error}"));
         let types = Types::load(RECORD_BYTES.into()).map_err(refused("BPF".into()))?;
+        // Most kernels fail here, so this comes before the reading of their types, which takes a fifth of a second.
+        load_sleepable_program().map_err(refused("programs that sleep at a tracepoint".into()))?;
         let kernel = Kernel::read()?;
         // There is room for every thread that the machine can have, so one tenant cannot crowd out another.
         let records = 2 * limit("pid_max")?.min(limit("threads-max")?);
