@@ -5,8 +5,10 @@ CONTROL=1 leaves out the madvise."""
 
 import array
 import ctypes
+import errno
 import mmap
 import os
+import time
 
 from harness import CONTROL, SetUpFailed, need, verdict
 from regressions.shmem.area import SharingRack
@@ -24,8 +26,12 @@ with SharingRack() as rack:
             libc.mmap(ctypes.c_void_p(0x2000_0000_0000), ctypes.c_size_t(N), 3, mmap.MAP_SHARED, fd, ctypes.c_long(0))
         )
         ctypes.memmove(at, contents, N)
-        if not CONTROL and libc.madvise(at, ctypes.c_size_t(N), MADV_COLLAPSE):
-            raise SetUpFailed("MADV_COLLAPSE: " + os.strerror(ctypes.get_errno()))
+        # A busy host may have no huge page at hand. Each try keeps those that it got.
+        end = time.monotonic() + 30
+        while not CONTROL and libc.madvise(at, ctypes.c_size_t(N), MADV_COLLAPSE):
+            if ctypes.get_errno() not in (errno.ENOMEM, errno.EAGAIN) or time.monotonic() > end:
+                raise SetUpFailed("MADV_COLLAPSE: " + os.strerror(ctypes.get_errno()))
+            time.sleep(0.1)
         libc.munmap(at, ctypes.c_size_t(N))
         rack.env["MEMFD"] = str(fd)
         run = rack.run("16MiB", program, "inherited", "trigger", pass_fds=[fd])

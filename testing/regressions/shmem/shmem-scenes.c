@@ -66,7 +66,9 @@ static int collapse(void) {
     int id = shmget(IPC_PRIVATE, N, 0600); NEED(id >= 0);
     char *p = shmat(id, aligned(N), 0); NEED(p != (void *)-1);
     fill(p, N, 1);
-    int failed = trigger && madvise(p, N, MADV_COLLAPSE);
+    // A busy host may have no huge page at hand. Each try keeps those that it got.
+    int failed;
+    for (double end = now() + 30; (failed = trigger && madvise(p, N, MADV_COLLAPSE)) && (errno == ENOMEM || errno == EAGAIN) && now() < end;) usleep(100000);
     NEED(!shmctl(id, IPC_RMID, 0)); NEED(!failed);
     settle(p, N);
     return report("segment", wrong(p, N, 1), N);
