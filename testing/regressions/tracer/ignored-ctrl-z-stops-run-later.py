@@ -13,11 +13,11 @@ import time
 from harness import CONTROL, PagingRack, finish, main, pause
 
 PROGRAM = """
-import os, signal, time
+import os, signal
 signal.signal(signal.SIGTSTP, signal.SIG_IGN)
-signal.signal(signal.SIGUSR1, lambda *_: os._exit(0))
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
 print(os.getpid(), flush=True)
-time.sleep(600)
+signal.sigwait([signal.SIGUSR1])
 """
 GROUP = "import os, sys; os.setpgid(0, 0); os.execvp(sys.argv[1], sys.argv[1:])"
 

@@ -251,12 +251,14 @@ impl Guard {
         has_it
     }
 
-    /// Continues the guard, if SIGSTOP to the group has stopped it.
-    pub(crate) fn wake(&self) {
-        if proc::state(self.id()) == Some('T') && self.id().signal_process(libc::SIGCONT).is_ok() {
+    /// Continues the guard if SIGSTOP to the group has stopped it, and returns whether it had.
+    pub(crate) fn wake(&self) -> bool {
+        let is_stopped = proc::is_pending_for_process(self.id(), libc::SIGSTOP) || proc::state(self.id()) == Some('T');
+        if is_stopped && self.id().signal_process(libc::SIGCONT).is_ok() {
             // That signal must not pass for one to the group.
             self.has_got(libc::SIGCONT);
         }
+        is_stopped
     }
 
     /// Whether a SIGCONT from `sender` only asks the pager to obey a hold.

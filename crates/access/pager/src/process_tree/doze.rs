@@ -22,7 +22,7 @@ pub const SHORTEST: Duration = Duration::from_secs(1);
 pub fn sleep(fds: &mut [PollFd<'_>], guard: &Guard, waker: &mut Waker, mut limit: Duration) {
     let mut goes_on = guard.set_dozing(true);
     while goes_on {
-        waker.set(now() + PERIOD + LEEWAY, true);
+        waker.set(now() + PERIOD + LEEWAY);
         goes_on = poll(fds, Timespec::try_from(limit.min(PERIOD)).ok().as_ref()) == Ok(0) && limit > PERIOD;
         limit = limit.saturating_sub(PERIOD);
     }
@@ -37,7 +37,7 @@ impl ProcessTree {
 
     /// Sleeps until `also` is readable, for at most `limit`. Returns false if the pager has had a signal or an alarm.
     pub(crate) fn doze_on(&mut self, also: BorrowedFd<'_>, limit: Duration) -> bool {
-        self.waker.set(now() + limit + LEEWAY, true);
+        self.waker.set(now() + limit + LEEWAY);
         let mut fds =
             [also, self.pager.alarm(), self.signals.as_fd()].map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN));
         let _ = poll(&mut fds, Timespec::try_from(limit).ok().as_ref());

@@ -16,7 +16,7 @@ use crate::trace::Observer;
 
 /// If the pager and the program get the same signal from one sender within this time, it is taken to be one signal to
 /// their process group.
-pub const SAME_SIGNAL: Duration = Duration::from_millis(50);
+const SAME_SIGNAL: Duration = Duration::from_millis(50);
 
 pub struct First {
     child: Child,

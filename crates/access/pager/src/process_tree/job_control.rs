@@ -5,6 +5,7 @@ use std::fs::File;
 
 use fatewire_sys::child::suspend_unless;
 use fatewire_sys::proc;
+use fatewire_sys::ptrace::Tracee;
 use fatewire_sys::thread::Tid;
 use rustix::process::{Pid, WaitId, WaitIdOptions, getpid, getppid, waitid};
 use rustix::termios::tcsetpgrp;
@@ -20,6 +21,8 @@ pub struct JobControl {
     suspension: Suspension,
     /// Whether the first process has stopped itself while its own group had the terminal, and has yet to get it back.
     had_terminal: bool,
+    /// Whether the pager was woken from a SIGSTOP to the whole job, and has yet to stop again.
+    was_woken: bool,
 }
 
 /// Whether the pager has stopped itself with its job, and nobody has continued the job since.
@@ -40,6 +43,11 @@ pub fn is_stop(signal: i32) -> bool {
     matches!(signal, libc::SIGTSTP | libc::SIGTTIN | libc::SIGTTOU)
 }
 
+/// Whether a stop signal has stopped this thread.
+pub fn is_stopped(id: Tid) -> bool {
+    proc::state(id).is_some_and(|state| state == 'T' || (state == 't' && id.is_stopped_by_job_control()))
+}
+
 /// Whether the job has a shell to continue it. Natively a terminal's signals stop no other.
 fn has_shell() -> bool {
     getppid().is_some_and(|parent| Tid(parent.as_raw_pid()).session() == Tid::own_process().session())
@@ -53,8 +61,16 @@ fn has_been_continued(child: Tid) -> bool {
 
 impl JobControl {
     pub fn new(first: Tid) -> Self {
-        let suspension = Suspension::None;
-        Self { first, stopped: None, stop_asked: None, has_forwarded_stop: false, suspension, had_terminal: false }
+        let (stopped, stop_asked, suspension) = (None, None, Suspension::None);
+        Self {
+            first,
+            stopped,
+            stop_asked,
+            has_forwarded_stop: false,
+            suspension,
+            had_terminal: false,
+            was_woken: false,
+        }
     }
 
     /// The signal by which the first process is stopped.
@@ -77,7 +93,7 @@ impl JobControl {
 
     /// Forgets any stop, before the job is continued.
     pub fn forget_stop(&mut self) {
-        (self.stopped, self.stop_asked) = (None, None);
+        (self.stopped, self.stop_asked, self.was_woken) = (None, None, false);
     }
 
     /// Records that a thread of the first process is about to take a signal.
@@ -109,6 +125,7 @@ impl JobControl {
             {
                 (self.stop_asked, self.had_terminal) = (Some(sender), true);
             }
+            libc::SIGCONT => self.was_woken = false,
             _ => {}
         }
     }
@@ -117,7 +134,10 @@ impl JobControl {
     /// forwarded in any case.
     pub fn note_receipt(&mut self, signal: i32, sender: Option<u32>) -> bool {
         if is_stop(signal) {
-            self.stop_asked = Some(sender.unwrap_or(0));
+            // A stopped program would never show that it ignores the signal.
+            if self.stopped.is_none() || !proc::ignores(self.first, signal) {
+                self.stop_asked = Some(sender.unwrap_or(0));
+            }
         } else if signal == libc::SIGCONT {
             self.end_suspension();
             self.forget_stop();
@@ -183,9 +203,23 @@ impl JobControl {
         }
     }
 
+    /// Records that SIGSTOP went to the whole job, and that only the pager has been continued.
+    pub fn note_waking(&mut self) {
+        // The program may have been continued alone.
+        self.was_woken = proc::is_pending_for_process(self.first, libc::SIGSTOP)
+            || proc::threads(self.first).into_iter().any(is_stopped);
+    }
+
+    /// Whether the first process has stopped by SIGSTOP to the whole job. That stops the pager before it can freeze the
+    /// program, so a timer wakes it.
+    pub fn is_job_stopped(&self) -> bool {
+        self.stopped == Some(libc::SIGSTOP) && self.was_woken
+    }
+
     /// Stops the pager again after SIGSTOP to the whole job, if the first process is still stopped. The program must be
     /// frozen.
     pub fn suspend_with_job(&mut self) {
+        self.was_woken = false;
         if self.stopped.take().is_some() {
             // A stop signal discards the pager's copy of a SIGCONT to the job, but the stopped program keeps its own.
             self.suspend(libc::SIGTSTP);

@@ -22,8 +22,6 @@ use fatewire_gate::Pass;
 use fatewire_paging::remote::Remote;
 use fatewire_paging::{Failure, Lapses, Meter, Pager, Reading, Recent, Shrinker, Turns};
 use fatewire_sys::child::{Instruction, Signals};
-use fatewire_sys::proc;
-use fatewire_sys::ptrace::Tracee;
 use fatewire_sys::thread::Tid;
 use fatewire_wire::Time;
 use fatewire_wire::cap::Share;
@@ -33,7 +31,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use self::container::FollowedContainer;
 pub use self::container::{Container, ContainerRequest};
 pub use self::exit::Exit;
-use self::first::{First, SAME_SIGNAL};
+use self::first::First;
 use self::launch::{Launched, cap_pages, launch};
 use self::spin::Spin;
 use self::waker::Waker;
@@ -136,12 +134,10 @@ impl ProcessTree {
     /// Continues a program that job control has stopped, so that it can act on the rack's signal.
     pub(crate) fn continue_job(&mut self) {
         let is_suspended = self.first.job.end_suspension();
-        let is_stopped =
-            |id| proc::state(id).is_some_and(|state| state == 'T' || (state == 't' && id.is_stopped_by_job_control()));
         self.first.job.forget_stop();
         self.tracer.meet_newcomers();
         // One that waits for a stopped child of `vfork` has yet to take its own stop signal.
-        if is_suspended || self.tracer.processes().any(is_stopped) {
+        if is_suspended || self.tracer.processes().any(job_control::is_stopped) {
             self.tracer.signal_all(libc::SIGCONT);
         }
     }
@@ -229,7 +225,7 @@ impl ProcessTree {
     /// Makes sure that this process is running at `time`, even if it gets SIGSTOP, which does not stop the program.
     /// [`ProcessTree::freeze`] cancels that.
     pub fn wake_at(&mut self, time: Time) {
-        self.waker.set(time, self.first.job.stopped().is_none());
+        self.waker.set(time);
     }
 
     /// Lets the threads run.
@@ -315,7 +311,7 @@ impl ProcessTree {
             limit = limit.min(PARKING_POLL);
         }
         let limit = match self.stops.active.elapsed() {
-            _ if self.stops.has_more || self.is_job_stopped() => Duration::ZERO,
+            _ if self.stops.has_more || self.first.job.is_job_stopped() => Duration::ZERO,
             // The guard has stopped the program, which may be free to go on by now.
             _ if self.tracer.frozen && !was_frozen => Duration::ZERO,
             quiet if quiet < spin => Duration::ZERO,
@@ -386,19 +382,11 @@ impl ProcessTree {
             // The program may lack its copy of a SIGCONT that has come since, and a stop would discard the pager's.
             self.forward_signals();
             self.first.job.suspend_as_asked();
-        } else if self.is_job_stopped() {
-            self.waker.woken = None;
+        } else if self.first.job.is_job_stopped() {
             self.freeze_for_suspension();
             self.forward_signals();
             self.first.job.suspend_with_job();
         }
-    }
-
-    /// Whether SIGSTOP went to the whole job. That stops the pager before it can let the program stop, and the timer then
-    /// wakes it.
-    fn is_job_stopped(&self) -> bool {
-        self.first.job.stopped() == Some(libc::SIGSTOP)
-            && self.waker.woken.is_some_and(|when| when.elapsed() < SAME_SIGNAL)
     }
 
     fn conclude(&mut self) -> Exit {
