@@ -38,6 +38,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A ten-minute CI](decisions/a-ten-minute-ci.md)
 - [A tenant's file](decisions/a-tenants-file.md)
 - [A tenant's share of a processor blade](decisions/a-tenants-share-of-a-processor.md)
+- [A tracer that stops less](decisions/a-tracer-that-stops-less.md)
 - [A true cap](decisions/a-true-cap.md)
 - [A page and a status that tell the truth](decisions/a-truthful-page.md)
 - [A partition that heals, and links that do not notice](decisions/after-a-partition.md)

@@ -54,7 +54,7 @@ more calls for each stop, and all of them are on the tenant's own core. A parent
 
 | Option | Why not |
 | --- | --- |
-| A light filter for small processes, with the full one added at attaching | It gains 0.5 s of 12.3 in the table above. A process that has dropped its privileges cannot add a filter without `no_new_privs`. |
+| A light filter for small processes, with the full one added at attaching | It gains 0.5 s of 12.3 in the table above. A process that has dropped its privileges cannot add a filter without `no_new_privs`. It was [built later](a-tracer-that-stops-less.md). |
 | Synchronous seccomp notification | It would cover three quarters of the stops and is the next thing to try. But it takes the one listener that a process may have, and attaching needs a ptrace stop. |
 | Keeping threaded processes small | Their other threads would all have to be stopped for the attach. Java and Go therefore gain nothing from this work. |
 | Several tracer threads | A thread is traced by its parent's tracer, and cannot be handed over without running untraced. A storm of parallel short processes is still bound by the one tracer. |

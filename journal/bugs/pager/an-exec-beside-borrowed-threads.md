@@ -22,4 +22,9 @@ And a traced successor's stop could overtake the notice of the first thread's en
 
 Our first version hung in 2 of 140 runs. It held a detained thread at any wait, even at the entry to a discard, and it counted a traced exec that was itself waiting for that discard.
 
-If an exec kills a thread that is starting an evictor, the launcher stays as a zombie until the process ends. Only a wait with `__WALL` or `__WCLONE` meets it.
+## The launcher's zombie
+
+If an exec killed a thread that was starting an evictor, the new program had the launcher for a child, which a wait with `__WALL` or `__WCLONE` met. We had thought that only the gate allowed it.
+The script `an-exec-inherits-an-evictors-launcher` showed it in both ways, in 17 and 1 of 60 rounds.
+
+An exec now waits at its entry for a launch, and a launch for an exec that has begun. A space has only one launch, so neither starves. Both close files, and so can need a FUSE server on the other's thread. After 5 s they therefore go on, and the zombie can then still be left.

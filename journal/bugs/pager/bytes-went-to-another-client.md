@@ -11,7 +11,7 @@ the first client never got the rest (tracer-2b). It remains for closes that the 
 descriptor is interrupted, duplicates it, finishes its call on the duplicate, and closes that. A running thread shows no call, so it is interrupted too.
 
 **Rejected.** Reissuing the call with ignored signals blocked needs no duplicate, but a vectored call takes several remainders. Deferring the close does not work for `dup2`. A second filter for threaded
-processes alone cannot be installed by one that has dropped root without `no_new_privs`.
+processes alone cannot be installed by one that has dropped root without `no_new_privs`. That was [solved later](../../decisions/a-tracer-that-stops-less.md).
 
 **What is left.** Regular files have [a fix of their own](a-call-went-on-with-another-regular-file.md). Closes through an io_uring, or by
 another process with `CLONE_FILES`, are noticed only by the samples (the script `trace-3`, which is expected to fail). Seeing those would take a stop at every `read` and `write`. A fork inherits the duplicate.

@@ -4,6 +4,7 @@
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
 static void note(int number) {
@@ -14,6 +15,8 @@ int main(int count, char **arguments) {
     int gate[2];
     if (count != 2 || pipe(gate)) return 2;
     signal(SIGUSR1, note);
+    /* Without this, a small process would not stop at `close`. */
+    if (socket(AF_INET, SOCK_STREAM, 0) < 0) return 2;
     for (int worker = 0; worker < atoi(arguments[1]); worker++) {
         if (fork() != 0) continue;
         char byte;

@@ -4,6 +4,7 @@
 #include <stdatomic.h>
 #include <stdlib.h>
 #include <sys/mman.h>
+#include <sys/socket.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -12,6 +13,8 @@ enum { BEFORE, WORKING, AFTER };
 int main(int count, char **arguments) {
     atomic_int *stage = mmap(NULL, sizeof *stage, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
     if (count < 2 || stage == MAP_FAILED) return 2;
+    /* Without this, a small process would not stop at `close`. */
+    if (socket(AF_INET, SOCK_STREAM, 0) < 0) return 2;
     for (int workers = atoi(arguments[1]); workers > 0; workers--) {
         if (fork()) continue;
         while (*stage != AFTER) {

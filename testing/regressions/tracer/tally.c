@@ -6,6 +6,7 @@
 #include <stdlib.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
+#include <sys/socket.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -21,6 +22,8 @@ static void note(int signal) {
 int main(int count, char **arguments) {
     stage = mmap(NULL, sizeof *stage, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
     if (count < 2 || stage == MAP_FAILED) return 2;
+    /* Without this, a small process would not stop at `close`. */
+    if (socket(AF_INET, SOCK_STREAM, 0) < 0) return 2;
     for (int workers = atoi(arguments[1]); workers > 0; workers--) {
         if (fork()) continue;
         setpriority(PRIO_PROCESS, 0, 10);

@@ -168,6 +168,16 @@ pub fn addresses(line: &str) -> Option<Range<u64>> {
     Some(u64::from_str_radix(start, 16).ok()?..u64::from_str_radix(end, 16).ok()?)
 }
 
+/// Where the mappings with these names begin.
+pub fn starts_of<const N: usize>(id: Tid, names: [&str; N]) -> io::Result<[u64; N]> {
+    let (maps, mut starts) = (read(id, "maps")?, [0; N]);
+    for (name, start) in names.into_iter().zip(&mut starts) {
+        let line = maps.lines().rfind(|line| line.split_whitespace().skip(5).eq([name]));
+        *start = line.and_then(addresses).ok_or_else(|| io::Error::other(format!("it has no {name}")))?.start;
+    }
+    Ok(starts)
+}
+
 /// What attaching to a process needs to know of its mappings.
 #[derive(Default)]
 pub struct Layout {

@@ -17,7 +17,7 @@ use crate::privilege::Privilege;
 use crate::trace::file_io::arrivals;
 use crate::trace::file_io::syncs::MappedFiles;
 use crate::trace::seccomp::filter;
-use crate::trace::{Gate, Tracer};
+use crate::trace::{Gate, LightFilter, Tracer};
 
 /// How many descriptors are set aside for the pager's ports and for reading `/proc`.
 const OWN_DESCRIPTORS: u64 = 256;
@@ -57,7 +57,12 @@ pub fn launch(
     let has_fences = mapped.is_fenced.is_some();
     let join =
         move || steering.as_ref().is_none_or(|it| it.join(true).and_then(|()| it.watch_paths(has_fences)).is_ok());
-    let first_filter = if pass.is_some() { filter::program_for_gate() } else { filter.clone() };
+    let light = (pass.is_none() && mapped.devices.is_empty()).then(|| LightFilter::new(&filter)).flatten();
+    let first_filter = match (&pass, &light) {
+        (Some(_), _) => filter::program_for_gate(),
+        (_, Some(_)) => filter::light_program(watches_arrivals, mapped),
+        _ => filter.clone(),
+    };
     let first = Child::spawn(command, &first_filter, &signals, join).map_err(Failure::NoPtrace)?;
     #[allow(unsafe_code, reason = "only the program knows which descriptors it owns")]
     // SAFETY: `fatewire` adopts no inherited descriptor, and makes all its own close-on-exec.
@@ -75,6 +80,9 @@ pub fn launch(
     pager.report();
     let mut tracer = Tracer::new(Arc::clone(&pager), privilege, first.thread, watches_arrivals, mapped.clone());
     tracer.gate = pass.map(|pass| Gate::new(pass, &filter));
+    if let Some(light) = light {
+        tracer.begin_light(first.thread, light);
+    }
     tracer.freeze();
     Ok(Launched { pager, tracer, signals, first, filter })
 }

@@ -48,6 +48,7 @@ impl Tracer {
             _ if sync_kind(architecture, number).is_some() => self.enter_sync(id, architecture),
             _ if !is_native => self.enter_foreign_call(id, architecture),
             _ if let Some(handled) = self.enter_runtimes_call(id, number) => handled,
+            _ if let Some(handled) = self.enter_widening_call(id, number) => handled,
             libc::SYS_wait4 | libc::SYS_waitid => self.enter_wait(id),
             libc::SYS_close | libc::SYS_close_range | libc::SYS_dup2 | libc::SYS_dup3 => self.enter_close(id),
             libc::SYS_sendmsg | libc::SYS_sendmmsg => self.enter_send(id),

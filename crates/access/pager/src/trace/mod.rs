@@ -32,6 +32,7 @@ use fatewire_sys::thread::Tid;
 use foldhash::{HashMap, HashSet};
 
 pub use self::attach::inject::send_descriptor;
+pub use self::attach::light::LightFilter;
 use self::attach::{inject, lower_cap, runtime, small, unpaged};
 use self::blocking::{closed, closing, descriptor, finish, shield, sleepers};
 use self::clock::{Clock, Moment};
@@ -110,6 +111,7 @@ pub struct Tracer {
     pub guard: Option<Guard>,
     /// It is `None` if every thread is traced for life.
     pub gate: Option<Gate>,
+    light: Option<LightFilter>,
     dying: bool,
     /// Whether a waiting stop has made progress, so that it is worth retrying soon.
     pub progressed: bool,
@@ -350,6 +352,7 @@ impl Tracer {
             frozen: false,
             guard: None,
             gate: None,
+            light: None,
             dying: false,
             progressed: false,
             started: false,
@@ -594,6 +597,7 @@ impl Tracer {
         let is_32_bit = self.is_32_bit(id);
         match stop {
             _ if let Some(handled) = self.follow_gate(id, stop) => handled,
+            _ if let Some(handled) = self.widen_if_due(id, stop) => handled,
             Stop::CallEntry => self.route_call(id),
             Stop::CallExit => self.restore_clone_flags(id).and_then(|()| self.exit_call(id)),
             Stop::Spawned => self.claim_child(id),
@@ -617,6 +621,9 @@ impl Tracer {
     fn resume(&mut self, id: Tid, how: Resume) -> Handled {
         if let Some(thread) = self.threads.get_mut(&id).filter(|it| matches!(it.phase, Phase::Running)) {
             thread.tables.clear();
+        }
+        if self.must_widen(id) {
+            id.interrupt()?;
         }
         let Some(how) = self.adjust_resume_for_debugger(id, how) else { return Ok(()) };
         if let Some(handled) = self.resume_through_gate(id, how) {

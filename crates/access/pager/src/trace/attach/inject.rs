@@ -7,6 +7,7 @@ use std::ops::Range;
 use std::os::fd::{BorrowedFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use fatewire_paging::{Backing, Failure, STUB};
 use fatewire_sys::keep_alive::KeepAliveRing;
@@ -15,13 +16,15 @@ use fatewire_sys::thread::Tid;
 use fatewire_sys::uffd::{MemoryKind, Uffd};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, Resource, Rlimit, pidfd_getfd, pidfd_open, prlimit};
 
+use super::light::{Widening, has_network_socket};
 use super::lower_cap::ForcedAttach;
 use super::unpaged::{CODE_SEGMENT_64_BIT, Obstacle};
 use crate::trace::blocking::signals::is_restarting;
+use crate::trace::clock::Moment;
 use crate::trace::file_io::references;
 use crate::trace::file_io::rings::has_ring;
 use crate::trace::gate::{Errand, Gate};
-use crate::trace::memory::calls::span;
+use crate::trace::memory::calls::{Call, span};
 use crate::trace::memory::tables::Wanted;
 use crate::trace::seccomp::confinement::place_filter;
 use crate::trace::{Handled, Image, Phase, Thread, Tracer, Unhandled, to};
@@ -31,12 +34,18 @@ use fatewire_sys::packet;
 use fatewire_sys::proc::{self, Layout};
 
 /// `xchg eax, ebp; syscall; xchg rax, rbx; syscall`: makes the call in `ebp`, then traps with its result in `rbx`.
-const BOOTSTRAP: u64 = u64::from_le_bytes([0x95, 0x0F, 0x05, 0x48, 0x93, 0x0F, 0x05, 0xCC]);
+pub(super) const BOOTSTRAP: u64 = u64::from_le_bytes([0x95, 0x0F, 0x05, 0x48, 0x93, 0x0F, 0x05, 0xCC]);
+/// The step that fails if a light filter cannot be widened.
+const WIDEN: &str = "add to a seccomp filter";
 /// A process with a lower limit on address space or data is not paged, because mapping the stub's area could make it
 /// exceed that limit.
 const MEMORY_LIMIT_MIN: u64 = 16 << 20;
 /// Small processes and spaces without an evictor may together map at most `cap / UNEVICTABLE_SHARE` pages.
 pub(in crate::trace) const UNEVICTABLE_SHARE: u64 = 8;
+
+/// The longest that an exec and the start of an evictor wait for each other. Either may be waiting for a FUSE server that
+/// needs the other's thread.
+const LAUNCH_WAIT_MAX: Duration = Duration::from_secs(5);
 
 /// The saved state of a thread that is running the stub, and the progress of its job.
 pub struct Injection {
@@ -62,6 +71,11 @@ impl Injection {
 }
 
 enum Step {
+    /// The thread is widening its [light](super::light) filter, perhaps so that it can be attached to.
+    Widen {
+        widening: Widening,
+        attaches: bool,
+    },
     /// The thread is running [`BOOTSTRAP`] to map the stub's area. That code overwrites the word `code` of the vDSO,
     /// because touching the program's own code could block on a file system.
     Bootstrap {
@@ -81,7 +95,8 @@ enum Step {
         asked: bool,
     },
     Done,
-    StartEvictor,
+    /// The thread has been starting an evictor since this moment.
+    StartEvictor(Moment),
     EnableRing,
     MapShared,
     InstallFilter,
@@ -112,19 +127,20 @@ impl Tracer {
         }
         self.threads.insert(id, Thread { confinement, creator, ..Thread::new(id, Phase::Running) });
 
-        if !std::mem::replace(&mut self.started, true) {
+        let is_first = !std::mem::replace(&mut self.started, true);
+        if is_first {
             if !self.watches_arrivals {
                 self.pager.inhibitor.watch_mounts();
             }
             // The task has only just started, so there is no eviction to wait for.
             let _ = self.check_foreign_descriptors(id);
         }
+        let saved = Registers { rax: 0, ..id.registers()? };
         if let Some(runtime) = runtime
             && self.stays_runtime(id, runtime)?
         {
-            return self.resume(id, Resume::Run(0));
+            return self.resume_widened(id, saved);
         }
-        let saved = Registers { rax: 0, ..id.registers()? };
         let obstacle = if saved.cs != CODE_SEGMENT_64_BIT {
             Some(Obstacle::Not64Bit)
         } else if self.would_be_out_of_reach(id) {
@@ -139,7 +155,57 @@ impl Tracer {
         } else if !self.begin_small(id) && self.begin_attaching(id, saved)? {
             return Ok(());
         }
+        // The tracer has not seen what an unpaged program left to this one.
+        let has_legacy = self.light.is_some() && was_unpaged && (!is_first || has_network_socket(id));
+        if has_legacy || self.thread(id).is_unpaged() {
+            return self.resume_widened(id, saved);
+        }
         self.resume(id, Resume::Run(0))
+    }
+
+    /// Resumes a new program that has these registers. If it has the light filter and can widen it, it does so first.
+    fn resume_widened(&mut self, id: Tid, saved: Registers) -> Handled {
+        let confinement = &self.thread(id).confinement;
+        let can_widen = confinement.is_light && !confinement.is_any() && saved.cs == CODE_SEGMENT_64_BIT;
+        if can_widen && self.begin_widening(id, saved, false)? { Ok(()) } else { self.resume(id, Resume::Run(0)) }
+    }
+
+    /// Makes a thread widen its light filter. The rest is as in [`Tracer::begin_attaching`], which follows if it `attaches`.
+    pub(super) fn begin_widening(&mut self, id: Tid, saved: Registers, attaches: bool) -> Result<bool, Unhandled> {
+        let light = self.light.as_ref().expect("a thread has it");
+        let widening = match Widening::prepare(id, &light.rest) {
+            Ok(widening) => widening,
+            Err(error) if self.image(id).is_some() => return Err(to(WIDEN)(error)),
+            Err(error) => {
+                self.leave_unpaged(id, &Obstacle::Step(WIDEN, error));
+                return Ok(false);
+            }
+        };
+        let call = widening.next_call(saved).expect("none has been made");
+        self.begin_injection(id, saved, false, Step::Widen { widening, attaches })?;
+        self.redirect(id, call).map(|()| true)
+    }
+
+    /// Handles a stop at which a thread that is widening its filter has the registers `now`.
+    fn follow_widening(&mut self, id: Tid, now: Registers) -> Handled {
+        let is_paged = self.image(id).is_some();
+        let Phase::InStub(injection) = &mut self.thread(id).phase else { return Ok(()) };
+        let &mut Injection { registers, step: Step::Widen { ref mut widening, attaches }, .. } = &mut **injection
+        else {
+            return Ok(());
+        };
+        if now.orig_rax != u64::from(TRAP_CALL) {
+            return self.resume(id, Resume::Run(0));
+        }
+        match widening.note_result(succeeded(now.rbx.wrapping_neg())).map(|()| widening.next_call(registers)) {
+            Ok(Some(call)) => return self.redirect(id, call),
+            Ok(None) => widening.restore_memory(id)?,
+            Err(error) if is_paged || widening.has_raised_capability() => return Err(to(WIDEN)(error)),
+            Err(error) => return self.end_job(id, Some(Obstacle::Step(WIDEN, error))),
+        }
+        self.thread(id).confinement.is_light = false;
+        self.end_injection(id)?;
+        if attaches && self.begin_attaching(id, registers)? { Ok(()) } else { self.resume(id, Resume::Run(0)) }
     }
 
     /// Makes a thread run the stub to attach the pager to its address space, and then continue with the registers
@@ -152,6 +218,8 @@ impl Tracer {
                 self.leave_unpaged(id, &self.obstacle_to_borrowing(id));
             }
             return Ok(is_borrowed);
+        } else if self.thread(id).confinement.is_light {
+            return self.begin_widening(id, saved, true);
         }
         self.hold_sharers(id)?;
         let patch = |layout: Layout| Ok((id.swap_word(layout.vdso, BOOTSTRAP)?, layout));
@@ -221,9 +289,30 @@ impl Tracer {
 
     /// Whether another thread of this one's space is starting an evictor.
     pub(in crate::trace) fn is_launching(&self, id: Tid) -> bool {
+        self.launching_since(id).is_some()
+    }
+
+    fn launching_since(&self, id: Tid) -> Option<Moment> {
+        self.phases_in_space(id).find_map(|phase| match phase {
+            Phase::InStub(injection) if let Step::StartEvictor(since) = injection.step => Some(since),
+            _ => None,
+        })
+    }
+
+    fn phases_in_space(&self, id: Tid) -> impl Iterator<Item = &Phase> {
         let place = self.threads[&id].image;
-        let is_starter = |thread: &Thread| matches!(&thread.phase, Phase::InStub(injection) if matches!(injection.step, Step::StartEvictor));
-        self.threads.values().any(|thread| thread.image == place && is_starter(thread))
+        self.threads.values().filter(move |thread| thread.image == place).map(|thread| &thread.phase)
+    }
+
+    fn has_exec_in_space(&self, id: Tid) -> bool {
+        self.phases_in_space(id).any(|phase| matches!(phase, Phase::Calling(Call::Exec)))
+    }
+
+    /// Makes an exec wait for the start of an evictor, or that for an exec. The exec would kill the thread that has to reap
+    /// the launcher, and the new program would have it for a child.
+    pub(in crate::trace) fn keep_exec_from_launch(&self, id: Tid) -> Handled {
+        let is_early = self.launching_since(id).is_some_and(|since| self.clock.since(since) < LAUNCH_WAIT_MAX);
+        if is_early { Err(Unhandled::Wait) } else { Ok(()) }
     }
 
     /// Resumes a thread that is not inside a system call. If its space has grown enough to need an evictor, the thread
@@ -268,7 +357,7 @@ impl Tracer {
         self.unevictable -= std::mem::take(&mut image.unevictable);
         image.has_had_evictor = true;
         let stub = image.space.origin.stub;
-        self.begin_injection(id, registers, group_stopped, Step::StartEvictor)?;
+        self.begin_injection(id, registers, group_stopped, Step::StartEvictor(self.clock.now()))?;
         if let Some(obstacle) = self.obstacle_to_evicting(id) {
             return self.end_job(id, Some(obstacle));
         }
@@ -281,6 +370,10 @@ impl Tracer {
         }
         // The launcher has its copies before it is reported.
         self.hold_closes(id);
+        if self.has_exec_in_space(id) {
+            // It waits at that stop.
+            id.interrupt()?;
+        }
         self.redirect(id, entering(stub, job::START_EVICTOR, registers))
     }
 
@@ -406,6 +499,9 @@ impl Tracer {
                     }
                 }
             }
+            Stop::Paused if matches!(injection.step, Step::StartEvictor(_)) => {
+                self.has_exec_in_space(id).then(|| self.keep_exec_from_launch(id)).transpose()?;
+            }
             Stop::GroupStop(_) => injection.group_stopped = true,
             Stop::Signal(libc::SIGSTOP) => return self.resume(id, Resume::Run(libc::SIGSTOP)),
             // All other signals are blocked, so this one comes from a fault in the stub, or from a seccomp filter that
@@ -478,6 +574,7 @@ impl Tracer {
                 self.restore_thread(id, true)
             }
             Step::Done => Ok(()),
+            Step::Widen { .. } => self.follow_widening(id, now),
             Step::MapShared => self.follow_mapping(id, now),
             Step::FindRefusal(pages) => {
                 let pages = pages.clone();
@@ -512,7 +609,7 @@ impl Tracer {
                 self.copy_next(id)
             }
             Step::EnableRing | Step::Unmap => self.restore_thread(id, false),
-            Step::StartEvictor => {
+            Step::StartEvictor(_) => {
                 let has_evictor = self.image(id).is_some_and(|image| image.space.has_evictor());
                 let obstacle = match succeeded(now.rsi) {
                     Ok(()) => (!has_evictor).then_some(Obstacle::Uninspectable),
@@ -530,8 +627,10 @@ impl Tracer {
     /// Ends a stub job that failed with `obstacle`, or ends the job of starting an evictor, whatever its result.
     fn end_job(&mut self, id: Tid, obstacle: Option<Obstacle>) -> Handled {
         let Phase::InStub(injection) = &self.thread(id).phase else { return Ok(()) };
-        if let Step::Bootstrap { code, layout } = &injection.step {
-            id.swap_word(layout.vdso, *code)?;
+        match &injection.step {
+            Step::Bootstrap { code, layout } => id.swap_word(layout.vdso, *code).map(drop)?,
+            Step::Widen { widening, .. } => widening.restore_memory(id)?,
+            _ => {}
         }
         if let Some(image) = self.image(id) {
             image.launched = None;
@@ -568,6 +667,15 @@ impl Tracer {
     }
 
     fn restore_thread(&mut self, id: Tid, may_need_evictor: bool) -> Handled {
+        if !matches!(self.thread(id).phase, Phase::InStub(_)) {
+            return Ok(());
+        }
+        self.end_injection(id)?;
+        if may_need_evictor { self.go_on(id, false) } else { self.resume(id, Resume::Run(0)) }
+    }
+
+    /// Gives a thread its own state back, and leaves it stopped.
+    fn end_injection(&mut self, id: Tid) -> Handled {
         let Phase::InStub(injection) = &self.thread(id).phase else { return Ok(()) };
         id.set_state(&injection.state)?;
         id.set_registers(&Registers { orig_rax: u64::MAX, ..injection.registers })?;
@@ -585,7 +693,7 @@ impl Tracer {
             id.interrupt()?;
         }
         self.release(id);
-        if may_need_evictor { self.go_on(id, false) } else { self.resume(id, Resume::Run(0)) }
+        Ok(())
     }
 
     /// Handles a stop of an evictor's launcher. The launcher first hands over the evictor's channel, and then spawns

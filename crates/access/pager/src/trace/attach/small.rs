@@ -47,6 +47,8 @@ pub struct Small {
 pub struct Cloning {
     shares_memory: bool,
     exit_word: u64,
+    /// Whether the child would need more than the [light](super::light) filter, or could not widen it.
+    needs_whole_filter: bool,
 }
 
 impl Small {
@@ -138,7 +140,14 @@ impl Tracer {
             libc::SYS_mprotect | libc::SYS_execve | libc::SYS_execveat | libc::SYS_exit => true,
             _ => false,
         };
-        if may_run { self.resume(id, Resume::Run(0)) } else { self.attach_before(id, call) }
+        let thread = self.thread(id);
+        if !may_run {
+            self.attach_before(id, call)
+        } else if thread.cloning.needs_whole_filter && thread.confinement.is_light {
+            self.widen_before(id, call)
+        } else {
+            self.resume(id, Resume::Run(0))
+        }
     }
 
     /// Attaches to a small process, which then makes its call again.
@@ -168,7 +177,8 @@ impl Tracer {
     fn allow_clone(&mut self, id: Tid, small: &Small, flags: u64, exit_word: u64) -> bool {
         let shares_memory = has(flags, libc::CLONE_VM);
         let exit_word = if has(flags, libc::CLONE_CHILD_CLEARTID) { exit_word } else { 0 };
-        self.thread(id).cloning = Cloning { shares_memory, exit_word };
+        let needs_whole_filter = has(flags, libc::CLONE_NEWPID | libc::CLONE_NEWUSER | libc::CLONE_FILES);
+        self.thread(id).cloning = Cloning { shares_memory, exit_word, needs_whole_filter };
         let runs_beside = shares_memory && !has(flags, libc::CLONE_VFORK);
         let needs_tracer = has(flags, libc::CLONE_NEWPID) && self.is_untraced(id);
         !has(flags, libc::CLONE_UNTRACED | libc::CLONE_THREAD)
@@ -179,7 +189,7 @@ impl Tracer {
 
     /// The address space and the exit word of the child that a thread has just made, if that thread is small.
     pub(in crate::trace) fn small_child(&self, id: Tid) -> Option<(Arc<Small>, u64)> {
-        let (small, Cloning { shares_memory, exit_word }) =
+        let (small, Cloning { shares_memory, exit_word, .. }) =
             (self.threads[&id].small.as_ref()?, self.threads[&id].cloning);
         let copy = || self.add_small(small.pages.load(Relaxed), small.heap_end.load(Relaxed));
         Some((if shares_memory { Arc::clone(small) } else { copy() }, exit_word))
@@ -195,6 +205,10 @@ impl Tracer {
             self.thread(user).small = None;
             self.join_image(user, place);
             self.keep_only_exit_word(user);
+            if self.must_widen(user) {
+                // It fails only for a thread that has gone.
+                let _ = user.interrupt();
+            }
         }
         if let Some((image, small)) = self.image(id).zip(small) {
             image.locks_new_mappings = small.locks_new_mappings.load(Relaxed);

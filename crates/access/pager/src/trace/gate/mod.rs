@@ -72,7 +72,7 @@ impl Gate {
         }
         let waits = Rc::new(Waits::new(pass));
         stand_in::appoint(waits.clone());
-        let full_filter = full_filter.iter().map(|it| bpf::encode(it.code.into(), it.k, it.jt, it.jf)).collect();
+        let full_filter = bpf::encode_all(full_filter);
         let (overdue, paces, errands, deputies, leaving, outliving, last_signal) = Default::default();
         Self {
             waits,

@@ -157,7 +157,10 @@ impl Tracer {
                 }
             }
             libc::SYS_vfork => Some(Call::Clone { exit_word: 0 }),
-            libc::SYS_execve | libc::SYS_execveat => self.prepare_exit(id, &space).map(|()| Some(Call::Exec))?,
+            libc::SYS_execve | libc::SYS_execveat => {
+                self.keep_exec_from_launch(id)?;
+                self.prepare_exit(id, &space).map(|()| Some(Call::Exec))?
+            }
             libc::SYS_clone3 => self.enter_clone3(id, &space, &registers)?,
             libc::SYS_mlockall => {
                 if let Some(image) = self.image(id) {

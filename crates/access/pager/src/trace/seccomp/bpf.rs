@@ -85,6 +85,10 @@ pub fn encode(code: u32, k: u32, if_so: u8, if_not: u8) -> Instruction {
     u64::from(code) | u64::from(if_so) << 16 | u64::from(if_not) << 24 | u64::from(k) << 32
 }
 
+pub fn encode_all(program: &[libc::sock_filter]) -> Vec<Instruction> {
+    program.iter().map(|it| encode(it.code.into(), it.k, it.jt, it.jf)).collect()
+}
+
 fn calculate(operation: u32, a: u32, b: u32) -> Option<u32> {
     Some(match operation {
         BPF_ADD => a.wrapping_add(b),

@@ -41,6 +41,8 @@ pub struct Confinement {
     pub forbids_threads: bool,
     /// Whether a thread of a task that uses the gate has the tracer's whole filter too.
     pub is_handed_over: bool,
+    /// Whether a traced thread has only the [light](crate::trace::attach::light) filter.
+    pub is_light: bool,
 }
 
 impl Confinement {
@@ -85,8 +87,7 @@ impl Confinement {
     }
 
     fn verdicts(&self, call: &Registers) -> impl Iterator<Item = u32> {
-        let arguments = [call.rdi, call.rsi, call.rdx, call.r10, call.r8, call.r9];
-        self.filters.iter().map(move |filter| evaluate(filter, call.orig_rax.cast_signed(), call.rip, &arguments))
+        self.filters.iter().map(|filter| evaluate_call(filter, call))
     }
 
     /// What one filter forbids. If the kernel `has_copy` in its place, the stub has its permits.
@@ -111,6 +112,7 @@ impl Confinement {
             evict: self.evict.or(other.evict),
             forbids_threads: self.forbids_threads || other.forbids_threads,
             is_handed_over: self.is_handed_over,
+            is_light: self.is_light,
         }
     }
 }
@@ -164,6 +166,11 @@ fn evaluate(filter: &[bpf::Instruction], number: i64, address: u64, given: &[u64
     let mut data = [call, address, 0, 0, 0, 0, 0, UNTRACED.into()];
     data[2..2 + given.len()].copy_from_slice(given);
     bpf::run(filter, data.as_bytes()).unwrap_or(libc::SECCOMP_RET_KILL_THREAD) & libc::SECCOMP_RET_ACTION_FULL
+}
+
+/// The action of a filter for the call that a thread is entering.
+pub(in crate::trace) fn evaluate_call(filter: &[bpf::Instruction], call: &Registers) -> u32 {
+    evaluate(filter, call.orig_rax.cast_signed(), call.rip, &[call.rdi, call.rsi, call.rdx, call.r10, call.r8, call.r9])
 }
 
 pub(in crate::trace) fn installs_filter(call: &Registers) -> bool {

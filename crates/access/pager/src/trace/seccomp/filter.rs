@@ -157,6 +157,69 @@ const SENDING: &[Row] = &[(libc::SYS_sendmsg, &[]), (libc::SYS_sendmmsg, &[])];
 const SUBMITTING: &[Row] =
     &[(libc::SYS_io_submit, &[]), (libc::SYS_io_uring_enter, &[]), (libc::SYS_sync, &[]), (libc::SYS_syncfs, &[])];
 
+/// The calls that the [light](crate::trace::attach::light) filter lets through, whatever other row they fit.
+const FREE_IF_LIGHT: &[Row] = {
+    use Test::Is;
+    use libc::*;
+    const KIND: i32 = MAP_TYPE | MAP_ANONYMOUS;
+    const FROM_A_MIB: i32 = -(1 << 20);
+    &[
+        // Any other private mapping of a file might be memory from /dev/zero. Only a loader still gives this flag.
+        (SYS_mmap, &[Is(argument(3), KIND | MAP_DENYWRITE, MAP_PRIVATE | MAP_DENYWRITE)]),
+        (
+            SYS_mmap,
+            &[
+                Is(argument(3), KIND, MAP_PRIVATE),
+                Is(argument(2), -1, PROT_READ),
+                Is(argument(1), FROM_A_MIB, 0),
+                Is(argument(1) + 4, -1, 0),
+            ],
+        ),
+        (SYS_mprotect, &[]),
+        (SYS_madvise, &[Is(argument(2), -1, MADV_DONTNEED)]),
+        (SYS_exit, &[]),
+        (SYS_exit_group, &[]),
+        // These matter only beside other threads, or with a socket that lingers.
+        (SYS_close, &[]),
+        (SYS_close_range, &[]),
+        (SYS_dup2, &[]),
+        (SYS_dup3, &[]),
+        (SYS_sendfile, &[]),
+        (SYS_splice, &[]),
+        (SYS_copy_file_range, &[]),
+        (SYS_flock, &[]),
+        (SYS_rt_sigaction, &[]),
+        // This matters only in a process that can have an evictor or a launcher for a child.
+        (SYS_wait4, &[Is(argument(2), WNOHANG, 0)]),
+    ]
+};
+
+/// The calls before which the light filter is widened, besides those in [`DROPPING_ROOT`].
+const WIDENING: &[Row] = {
+    use Test::IsNot;
+    use libc::*;
+    const SOCKET_TYPE: i32 = 0xF;
+    const CHANGES_REAL_USER: &[Test] = &[IsNot(argument(0), -1, 0), IsNot(argument(0), -1, -1)];
+    &[
+        // After these, a process or its next program may lack the right to add a filter.
+        (SYS_setreuid, CHANGES_REAL_USER),
+        (SYS_setresuid, CHANGES_REAL_USER),
+        (SYS_unshare, &[IsNot(argument(0), CLONE_NEWUSER, 0)]),
+        (SYS_setns, &[]),
+        // These may bring a socket whose `close` lingers.
+        (
+            SYS_socket,
+            &[
+                IsNot(argument(0), -1, AF_UNIX),
+                IsNot(argument(0), -1, AF_NETLINK),
+                IsNot(argument(1), SOCKET_TYPE, SOCK_DGRAM),
+            ],
+        ),
+        (SYS_recvmsg, &[]),
+        (SYS_recvmmsg, &[]),
+    ]
+};
+
 const LOAD: u16 = 0x20;
 const AND: u16 = 0x54;
 const IF_EQUAL: u16 = 0x15;
@@ -176,10 +239,43 @@ fn branch(code: u16, k: u32, skip_if_so: usize, skip_if_not: usize) -> Instructi
 /// Assembles the filter. It reads the arguments only of calls that have rows, so the kernel can cache the verdict for
 /// every other call and skip the filter.
 pub fn program(watches_arrivals: bool, mapped: &MappedFiles) -> Vec<Instruction> {
+    assemble(&futex_verdicts(), rows(watches_arrivals, mapped))
+}
+
+fn rows(watches_arrivals: bool, mapped: &MappedFiles) -> impl Iterator<Item = &'static Row> {
     let arrivals = if watches_arrivals { SENDING } else { UNIX_SOCKETS };
     let on_paths = ON_PATHS.iter().filter(|_| mapped.is_fenced.is_some());
     let optional = arrivals.iter().chain(on_paths).chain(SUBMITTING.iter().filter(|_| !mapped.devices.is_empty()));
-    assemble(&futex_verdicts(), TRACED.iter().chain(WATCHED).chain(REWRITTEN).chain(optional))
+    rows_of_every_task().chain(optional)
+}
+
+fn rows_of_every_task() -> impl Iterator<Item = &'static Row> {
+    TRACED.iter().chain(WATCHED).chain(REWRITTEN)
+}
+
+fn rows_for_widening() -> impl Iterator<Item = &'static Row> {
+    WIDENING.iter().chain(DROPPING_ROOT)
+}
+
+/// Like [`program`], for a small process of a task that has no mapped files.
+pub fn light_program(watches_arrivals: bool, mapped: &MappedFiles) -> Vec<Instruction> {
+    let first = [futex_verdicts(), verdicts(FREE_IF_LIGHT.iter(), &[], libc::SECCOMP_RET_ALLOW)].concat();
+    assemble(&first, rows(watches_arrivals, mapped).chain(rows_for_widening()))
+}
+
+/// The filter that, together with [`light_program`], selects all that [`program`] does.
+pub fn rest_of_light_program() -> Vec<Instruction> {
+    assemble(&[], rows_of_every_task().filter(|row| FREE_IF_LIGHT.iter().any(|free| free.0 == row.0)))
+}
+
+/// A filter that selects the calls before which the light one is widened.
+pub fn program_for_widening() -> Vec<Instruction> {
+    assemble(&[], rows_for_widening())
+}
+
+/// Whether that selects any call with this number.
+pub fn may_widen(number: i64) -> bool {
+    rows_for_widening().any(|row| row.0 == number)
 }
 
 /// Like [`program`], for threads that the gate follows. It selects only the calls for which one must be borrowed.
@@ -233,11 +329,19 @@ fn assemble(first: &[Instruction], rows: impl Iterator<Item = &'static Row>) -> 
     ];
     program.extend(first);
     let not_the_stubs = Test::IsNot(argument(5), -1, UNTRACED.cast_signed());
+    program.extend(verdicts(rows, &[not_the_stubs], libc::SECCOMP_RET_TRACE | TAG));
+    program.push(step(RETURN, libc::SECCOMP_RET_ALLOW));
+    program
+}
+
+/// The instructions that return `verdict` for a call that fits one of the rows, and passes `more` tests.
+fn verdicts(rows: impl Iterator<Item = &'static Row>, more: &[Test], verdict: u32) -> Vec<Instruction> {
+    let mut program = Vec::new();
     for (number, tests) in rows {
-        let left = |done: usize| 3 * (tests.len() + 1 - done) + 1;
+        let left = |done: usize| 3 * (tests.len() + more.len() - done) + 1;
         let number = u32::try_from(*number).expect("call numbers are small");
         program.extend([step(LOAD, NUMBER), branch(IF_EQUAL, number, 0, left(0))]);
-        for (index, test) in tests.iter().chain([&not_the_stubs]).enumerate() {
+        for (index, test) in tests.iter().chain(more).enumerate() {
             let (Test::Is(offset, bits, value) | Test::IsNot(offset, bits, value)) = *test;
             let (so, not) = if matches!(test, Test::Is(..)) { (0, left(index + 1)) } else { (left(index + 1), 0) };
             program.extend([
@@ -246,8 +350,7 @@ fn assemble(first: &[Instruction], rows: impl Iterator<Item = &'static Row>) -> 
                 branch(IF_EQUAL, value.cast_unsigned(), so, not),
             ]);
         }
-        program.push(step(RETURN, libc::SECCOMP_RET_TRACE | TAG));
+        program.push(step(RETURN, verdict));
     }
-    program.push(step(RETURN, libc::SECCOMP_RET_ALLOW));
     program
 }

@@ -1,0 +1,87 @@
+// --local 64MiB, as root. Each scene checks whether a process stops at `close`. Usage: t SCENE
+#define _GNU_SOURCE
+#include <fcntl.h>
+#include <linux/capability.h>
+#include <sched.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+#include <unistd.h>
+#define MUST(x) ((x) ? (void)0 : (dprintf(1, "line %d: %s (%m)\n", __LINE__, #x), _exit(1)))
+#define IS(name) !strcmp(arguments[1], name)
+enum { CALLS = 500, BYTES = 96 << 20, PAGE = 4096, NOBODY = 65534 };
+
+static long sleeps(void) {
+    struct rusage usage;
+    return MUST(!getrusage(RUSAGE_THREAD, &usage)), usage.ru_nvcsw;
+}
+
+static int stops(void) {
+    long before = sleeps();
+    for (int i = 0; i < CALLS; i++) MUST(!close(dup(1)));
+    return sleeps() - before >= CALLS / 2;
+}
+
+static char *map(void) {
+    char *start = mmap(0, BYTES, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    return MUST(start != MAP_FAILED), start;
+}
+
+// A process that has grown is paged, stops, and has the same rights as before.
+static void check_paged(char *memory) {
+    static unsigned char local[BYTES / PAGE];
+    MUST(stops() && !prctl(PR_GET_NO_NEW_PRIVS, 0, 0, 0, 0));
+    memset(memory, 7, BYTES);
+    MUST(!mincore(memory, BYTES, local) && memchr(local, 0, sizeof local));
+    MUST(!madvise(memory, BYTES / 2, MADV_DONTNEED));
+    for (long at = 0; at < BYTES; at += PAGE) MUST(memory[at] == (at < BYTES / 2 ? 0 : 7));
+}
+
+static void grow(void) {
+    struct __user_cap_header_struct header = {_LINUX_CAPABILITY_VERSION_3, 0};
+    struct __user_cap_data_struct before[2], after[2];
+    MUST(!syscall(SYS_capget, &header, before));
+    check_paged(map());
+    MUST(!syscall(SYS_capget, &header, after) && !memcmp(before, after, sizeof before));
+}
+
+static void await(pid_t child) {
+    int status;
+    MUST(child > 0 && waitpid(child, &status, 0) == child && !status);
+}
+
+int main(int count, char **arguments) {
+    static char *volatile memory;
+    MUST(count == 2);
+    if (IS("stops")) MUST(stops() && !prctl(PR_GET_NO_NEW_PRIVS, 0, 0, 0, 0));
+    else MUST(!stops());
+
+    if (IS("grow")) grow();
+    if (IS("setuid-file")) MUST(geteuid() == NOBODY), grow();
+    if (IS("setuid")) MUST(!setuid(NOBODY)), grow();
+    if (IS("socket")) MUST(socket(AF_INET, SOCK_STREAM, 0) >= 0 && stops());
+    if (IS("receive")) recvmsg(-1, 0, 0), MUST(stops());
+    if (IS("unshare")) MUST(!unshare(CLONE_NEWUSER)), MUST(!execl("/proc/self/exe", "t", "stops", NULL));
+    if (IS("clone-user") || IS("clone-pid")) {
+        pid_t child = syscall(SYS_clone, (IS("clone-user") ? CLONE_NEWUSER : CLONE_NEWPID) | SIGCHLD, 0, 0, 0, 0);
+        if (!child) MUST(!execl("/proc/self/exe", "t", "stops", NULL));
+        await(child);
+    }
+    if (IS("fork")) {
+        pid_t child = fork();
+        if (!child) grow(), _exit(0);
+        await(child), MUST(!stops());
+    }
+    if (IS("vfork")) {
+        pid_t child = vfork();
+        if (!child) memory = map(), _exit(0);
+        check_paged(memory), await(child);
+    }
+}
