@@ -22,6 +22,8 @@ No run gave a wrong word, and none with faults at this size passed whole. The ro
 In the last run the standby's reason was always `CutOff`, every two seconds or so, and no task died of it. The earlier build had at most four, on other machines. We did not find which change matters, if any.
 A takeover reopens every group, so one may well cause the next.
 
+**The next question.** Which heartbeats go missing on a saturated switch, and where do they wait? It showed only between machines, so the same eight must answer it.
+
 ## The programs that never began
 
 They were stopped by a signal, with no fault made. The first thread is traced until its command begins, and was listed for the guard meanwhile. A lapse of the lease then brought a SIGSTOP, which could arrive
