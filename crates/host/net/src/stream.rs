@@ -27,6 +27,10 @@ const UNANSWERED_MAX: Duration = Duration::from_secs(60);
 /// heals.
 const BACK_OFF_MAX: Duration = Duration::from_secs(1);
 
+/// What TCP adds to the round trip before it sends again. With its own 200 ms, three losses in a row are a whole silence timeout.
+const BACK_OFF_MIN: Duration = Duration::from_millis(200);
+const INSISTENT_BACK_OFF_MIN: Duration = Duration::from_millis(30);
+
 pub struct Stream {
     socket: LinkSocket,
     pub transport: Box<dyn Transport>,
@@ -88,10 +92,18 @@ impl Stream {
         Ok(self.transport.medium() == Medium::UnixSocket || local::stays(self.own_address()?.ip(), peer.ip()))
     }
 
+    /// An insistent link sends a lost segment again soon, and six times before it backs off. Only handshakes and control
+    /// lanes do, so that pages make way for them on a full network.
+    fn set_insistent(&self, is_insistent: bool) {
+        let least = if is_insistent { INSISTENT_BACK_OFF_MIN } else { BACK_OFF_MIN };
+        fatewire_sys::tcp::bound_back_off(self.socket(), least, BACK_OFF_MAX);
+        let _ = self.socket().set_tcp_thin_linear_timeouts(is_insistent);
+    }
+
     /// Makes a new TCP connection fit to run between hosts.
     pub fn encrypt(&mut self, session: impl Into<rustls::Connection>) {
         self.transport = Box::new(Tls(session.into()));
-        fatewire_sys::tcp::bound_back_off(self.socket(), BACK_OFF_MAX);
+        self.set_insistent(true);
         // With the back-off bounded, the kernel's default of fifteen retransmissions would give up too soon.
         let _ = self.socket().set_tcp_user_timeout(Some(UNANSWERED_MAX));
         // Heartbeats detect dead peers, so if the kernel refuses these options, the links of such peers are only freed
@@ -101,6 +113,9 @@ impl Stream {
 
     /// See [`Transport::listener_is_proven`].
     pub fn listener_is_proven(&mut self, side: Side, lane: Lane) -> Result<(), LinkError> {
+        if lane != Lane::Control && self.transport.medium() == Medium::Network {
+            self.set_insistent(false);
+        }
         if let Some(next) = self.transport.listener_is_proven(side, lane)? {
             self.transport = next;
         }

@@ -4,12 +4,15 @@ use std::mem::offset_of;
 use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
 
-/// Bounds the wait between retransmissions, which otherwise doubles up to two minutes. Linux can do that from 6.15 on.
-pub fn bound_back_off(socket: impl AsFd, most: Duration) {
+/// Bounds the wait before a retransmission, which otherwise doubles from 200 ms to two minutes. Linux can do that from 6.15 on.
+pub fn bound_back_off(socket: impl AsFd, least: Duration, most: Duration) {
     const TCP_RTO_MAX_MS: i32 = 44;
-    let (fd, millis) = (socket.as_fd().as_raw_fd(), i32::try_from(most.as_millis()).unwrap_or(i32::MAX));
-    // SAFETY: the call only reads the four bytes of `millis`.
-    unsafe { libc::setsockopt(fd, libc::IPPROTO_TCP, TCP_RTO_MAX_MS, (&raw const millis).cast(), 4) };
+    const TCP_RTO_MIN_US: i32 = 45;
+    for (name, value) in [(TCP_RTO_MIN_US, least.as_micros()), (TCP_RTO_MAX_MS, most.as_millis())] {
+        let (fd, value) = (socket.as_fd().as_raw_fd(), i32::try_from(value).unwrap_or(i32::MAX));
+        // SAFETY: the call only reads the four bytes of `value`.
+        unsafe { libc::setsockopt(fd, libc::IPPROTO_TCP, name, (&raw const value).cast(), 4) };
+    }
 }
 
 /// How long ago the peer's last segment arrived, with data or without.

@@ -97,6 +97,8 @@ pub enum Condition {
     /// harm. Or one of its pipelines does not run, or its pages miss a processor's host. The standby should take over as for
     /// `NoMajority`.
     Stalled,
+    /// Like `InDoubt`, and the switch's links are probably full. A short gap in its renewals is then no reason to take over.
+    Congested,
 }
 
 /// The standby's report of its own connectivity.

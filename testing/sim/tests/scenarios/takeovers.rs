@@ -222,6 +222,76 @@ fn a_switch_that_still_hears_a_host_gives_way_only_to_save_a_part_of_it() {
     });
 }
 
+const NETWORK: Timing = Timing { round_trip: Duration::from_millis(2) };
+
+/// Has `reader` offer 800 requests a second, for this many tenths of a second.
+fn load(it: &mut Fixture, reader: TaskIndex, tenths: u32) {
+    for _ in 0..tenths {
+        (0..80).for_each(|_| it.rig.request(reader, Verb::Read, it.region, 0));
+        it.rig.run_for(100 * MILLISECOND);
+    }
+}
+
+/// For 12 s under load, whichever switch is active has `fault` on its host, for this many tenths of each second. Returns the reader.
+fn congest(it: &mut Fixture, tenths: u32, fault: impl Fn(&Fixture, Vec<PartIndex>) -> Fault) -> TaskIndex {
+    let reader = it.rig.start_task(TaskSpec { depth: 256, ..TaskSpec::on(it.rig.part("proc1"), &[it.region]) });
+    for _ in 0..12 {
+        it.fault(fault(it, it.rig.host_of(it.rig.active_switch())));
+        load(it, reader, tenths);
+        it.heal();
+        load(it, reader, 10 - tenths);
+    }
+    reader
+}
+
+#[test]
+fn heartbeats_that_every_active_switch_loses_cause_one_takeover() {
+    play_with(NETWORK, |it| {
+        let reader = congest(it, 7, |it, host| Fault::Cut(it.rig.host("proc0"), host));
+        assert_eq!(it.takeovers(), 1);
+        // A real cut still kills nobody.
+        it.split(it.standby.clone(), "proc0");
+        load(it, reader, 35);
+        assert_eq!(it.takeovers(), 2);
+        it.settles_after(2);
+        assert_no_blade_died(it);
+    });
+}
+
+#[test]
+fn short_silences_of_every_active_switch_cause_few_takeovers() {
+    play_with(NETWORK, |it| {
+        congest(it, 3, |it, host| Fault::Slow(host.clone(), it.all_but(&host), 150 * MILLISECOND));
+        assert!(it.takeovers() <= 2, "{} takeovers", it.takeovers());
+    });
+}
+
+#[test]
+fn a_congested_switch_without_a_standby_waits_longer_for_a_silent_blade() {
+    play_with(NETWORK, |it| {
+        let reader = congest(it, 7, |it, host| Fault::Cut(it.rig.host("proc0"), host));
+        let is_idle = |blade: &PartIndex| !it.rig.holds_data(*blade);
+        let blade = it.rig.parts(PartKind::Memory).into_iter().find(is_idle).unwrap();
+        it.fault(Fault::Crash(*it.active.last().unwrap()));
+        it.fault(Fault::Pause(blade));
+        load(it, reader, 30);
+        assert!(!it.rig.has_died(blade));
+        load(it, reader, 15);
+        assert!(it.rig.has_died(blade));
+    });
+}
+
+#[test]
+fn grants_that_every_active_switch_gets_late_cause_one_takeover() {
+    play_with(NETWORK, |it| {
+        congest(it, 9, |it, host| Fault::Slow(host.clone(), it.all_but(&host), 30 * MILLISECOND));
+        assert_eq!(it.takeovers(), 1);
+        // A host that stays slow when the load has ended is left.
+        it.slow_down(it.standby.clone(), 50);
+        it.settles_after(2);
+    });
+}
+
 #[test]
 fn no_death_is_proposed_while_a_better_standby_waits_for_its_promotion() {
     play(|it| {

@@ -275,7 +275,9 @@ impl ActiveRole {
             Message::Commit(group, epoch, commit) => self.groups.commit(group, epoch, commit),
             Message::Report(pipeline, report) => {
                 self.balancer.count(&report.requests);
-                base.watch.slowness.count_requests(report.requests.iter().map(|it| it.requests).sum());
+                let requests = report.requests.iter().map(|it| it.requests).sum();
+                base.watch.slowness.count_requests(requests);
+                self.lease.congestion.count(base, requests, !report.rebuilding.is_empty());
                 self.reports.insert(pipeline, report);
             }
             Message::Writers(group, writers) => {
@@ -350,11 +352,11 @@ impl ActiveRole {
             regions: self.marks.seeds(base.uplink.view()),
         };
         seeds.regions.extend(self.groups.missing.seeds(base.uplink.view()));
-        self.second_opinion.weigh(base, &self.processors);
+        self.second_opinion.weigh(base, &self.processors, &mut self.lease.congestion);
         self.stalls.weigh(base, &self.processors, &self.second_opinion, &lane_waits);
         let is_doubtful = |incarnation: &Incarnation| {
             let silence = base.uplink.view().parts[&incarnation.part].detect.silence;
-            self.second_opinion.defers(base, *incarnation)
+            self.second_opinion.defers(base, *incarnation, &Verdict::Silent)
                 || self.stalls.defers(base, *incarnation)
                 || sound_for < silence
         };
@@ -362,7 +364,7 @@ impl ActiveRole {
             Verdict::Silent => !is_doubtful(incarnation),
             // A firewall that rejects this switch alone also closes a processor's link.
             Verdict::LinkClosed => {
-                base.watch.has_crashed(incarnation.part) || !self.second_opinion.defers(base, *incarnation)
+                base.watch.has_crashed(incarnation.part) || !self.second_opinion.defers(base, *incarnation, verdict)
             }
             _ => true,
         });

@@ -308,10 +308,11 @@ impl Processors {
 
     /// Tells the task of each `wanted` mapping that is older than the last extent of its volume.
     pub fn tell_of_growth(&self, view: &View, wanted: impl Fn(&MappingRow) -> bool, io: &mut impl Io<Mail>) {
-        for (id, row) in view.mappings.iter().filter(|(_, row)| wanted(row)) {
+        let volumes: BTreeSet<_> =
+            view.groups.values().filter(|row| row.floor.is_some()).map(|row| row.region).collect();
+        for (id, row) in view.mappings.iter().filter(|(_, row)| volumes.contains(&row.region) && wanted(row)) {
             if let Some(last) = view.regions[&row.region].extents.last()
                 && last.group.0 > id.0
-                && view.groups[&last.group].floor.is_some()
             {
                 self.tell(
                     view,
@@ -338,8 +339,11 @@ impl Processors {
 /// For each processor, its tasks' mappings of the `wanted` regions that have ever been reset.
 fn generations(view: &View, wanted: impl Fn(RegionId) -> bool) -> BTreeMap<PartId, Vec<(TaskId, MapId, Generation)>> {
     let mut all = BTreeMap::<_, Vec<_>>::new();
-    for (id, row) in view.mappings.iter().filter(|(_, row)| wanted(row.region)) {
-        if let generation @ Generation(1..) = view.regions[&row.region].generation {
+    // This runs for each processor at a takeover, when a look-up in the rows for every mapping would cost the switch its lease.
+    let reset = view.regions.iter().filter(|(id, row)| row.generation != Generation(0) && wanted(**id));
+    let reset: BTreeMap<_, _> = reset.map(|(id, row)| (*id, row.generation)).collect();
+    for (id, row) in view.mappings.iter().take_while(|_| !reset.is_empty()) {
+        if let Some(&generation) = reset.get(&row.region) {
             all.entry(view.tasks[&row.task].processor).or_default().push((row.task, *id, generation));
         }
     }

@@ -4,10 +4,12 @@
 //!   learns of a crash at once through a [`liveness_link`].
 //! - [`suspects`] turns that evidence into verdicts.
 //! - [`second_opinion`], [`stalls`] and [`isolation`] delay a verdict while the fault may lie with this switch.
+//! - [`congestion`] keeps a full network from passing for such a fault.
 //! - [`slowness`] finds the memory blades that should be left, though they are alive.
 //! - [`diagnosis`] describes what is wrong, for operators and for requests that wait.
 
 mod clock;
+pub mod congestion;
 pub mod diagnosis;
 pub mod isolation;
 mod liveness_link;

@@ -7,14 +7,15 @@
 //!
 //! A link that is saturated with pages loses or delays some heartbeats, and only the active switch's links carry pages.
 //! So while the active switch hears anything else from a part's host, it asks to be replaced only when the part would
-//! otherwise be declared dead.
+//! otherwise be declared dead. While it suspects [congestion](super::congestion), both the takeover and the death wait longer.
 
+use super::congestion::Congestion;
 use super::watch::Peer;
 use crate::supervisor::Base;
 use crate::supervisor::processors::Processors;
 use fatewire_wire::domain::{Domain, Seeds, Verdict};
 use fatewire_wire::switch::{Condition, Opinion};
-use fatewire_wire::view::PartKind;
+use fatewire_wire::view::{PartKind, PartRow};
 use fatewire_wire::{Incarnation, PartId, Time};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -30,6 +31,9 @@ const HEARTBEATS_TO_CONFIRM: u32 = 2;
 /// After a part has been quiet for this many silence timeouts, the standby probably cannot take over, so the part's
 /// declaration goes ahead.
 const SILENCES_TO_WAIT: u32 = 4;
+
+/// A switch that suspects congestion gives way only for a part that has been quiet for this many silence timeouts.
+const SILENCES_IF_CONGESTED: u32 = 3;
 
 pub type Parts = BTreeSet<Incarnation>;
 
@@ -57,11 +61,12 @@ impl Loss {
         };
         let domain = Domain::of(view, &seeds, |id, _| base.loader.edge(id));
         // Count only tasks that some switch has served, so that tasks which never started do not outweigh running ones.
-        let was_served =
-            |part| view.incarnation(part).is_some_and(|incarnation| processors.has_been_served(incarnation));
-        let is_lost = |incarnation: &Incarnation| unheard.contains(incarnation) || view.alive(*incarnation).is_none();
+        let living = || view.parts.keys().filter_map(|part| view.incarnation(*part));
+        let served: BTreeSet<_> = living().filter(|it| processors.has_been_served(*it)).map(|it| it.part).collect();
+        let kept: Parts = living().filter(|it| !unheard.contains(it)).collect();
+        let is_lost = |incarnation: &Incarnation| !kept.contains(incarnation);
         Self {
-            tasks: domain.failed.keys().filter(|task| was_served(view.tasks[task].processor)).count(),
+            tasks: domain.failed.keys().filter(|task| served.contains(&view.tasks[task].processor)).count(),
             groups: view.groups.values().filter(|row| row.members.iter().all(is_lost)).count(),
             parts: unheard.len(),
         }
@@ -78,9 +83,12 @@ pub struct SecondOpinion {
     /// The cached result of the last comparison: the parts unheard by this switch, those unheard by the standby, and
     /// whether the standby would lose less.
     compared: (Parts, Parts, bool),
+    /// A [`Loss`] takes a pass over all the rows, so losses are not compared again before this time.
+    compare_at: Time,
     better_since: Option<Time>,
     /// Whether some part is unheard, and a live standby has not given a fresh opinion yet.
     awaited: bool,
+    is_congested: bool,
     gives_way: bool,
     /// The parts that this switch has not heard since it took over from a stalled one. That switch would stall again, so
     /// they are no reason to hand back unless their deaths would do harm.
@@ -107,12 +115,22 @@ impl SecondOpinion {
 
     /// Updates the set of unheard parts, compares it with the standby's latest opinion, and decides whether this switch
     /// should be replaced.
-    pub fn weigh(&mut self, base: &Base, processors: &Processors) {
+    pub fn weigh(&mut self, base: &Base, processors: &Processors, congestion: &mut Congestion) {
         let (view, clock, fresh_for) = (base.uplink.view(), base.watch.clock(), FRESH_FOR + base.timing.slack());
         let parts = || base.watch.peers(view).filter(|(_, row, _)| row.kind != PartKind::Switch);
         let parts = || parts().map(|(peer, row, quiet)| (peer, row, processors.lag(peer.incarnation).max(quiet)));
         let overdue = || parts().filter(|(_, row, quiet)| base.watch.is_overdue(row, *quiet));
-        self.unheard = overdue().map(|(peer, ..)| peer.incarnation).collect();
+        let before = std::mem::replace(&mut self.unheard, overdue().map(|(peer, ..)| peer.incarnation).collect());
+        // A part that was paused also returns, but to both switches at about the same time.
+        let was_false_alarm = |it: &Incarnation| {
+            let was_better =
+                |row: &PartRow| self.better_since.is_some_and(|at| clock.since(at) >= row.detect.heartbeat / 2);
+            !self.compared.1.contains(it) && view.alive(*it).is_some_and(was_better)
+        };
+        if before.difference(&self.unheard).any(was_false_alarm) {
+            congestion.suspect(base);
+        }
+        self.is_congested = congestion.is_suspected(base);
         if !self.given_up.is_empty() {
             base.watch.answering(view).for_each(|heard| _ = self.given_up.remove(&heard.part));
         }
@@ -133,14 +151,18 @@ impl SecondOpinion {
             .map(|(peer, ..)| peer.incarnation)
             .filter(|incarnation| !opinion.heard.contains(incarnation))
             .collect();
-        if (&self.compared.0, &self.compared.1) != (&self.unheard, &theirs) {
+        let heartbeat = overdue().map(|(_, row, _)| row.detect.heartbeat).min().unwrap_or_default();
+        let are_given_up = self.unheard.difference(&theirs).all(|it| self.given_up.contains(&it.part));
+        if theirs.is_subset(&self.unheard) && !are_given_up {
+            // Fewer deaths never do more harm.
+            self.compared = (self.unheard.clone(), theirs, true);
+        } else if (&self.compared.0, &self.compared.1) != (&self.unheard, &theirs) && self.compare_at <= clock {
             let [standby, own] = [&theirs, &self.unheard].map(|unheard| Loss::of(unheard, base, processors));
-            let are_given_up = self.unheard.difference(&theirs).all(|it| self.given_up.contains(&it.part));
             let is_better = standby.harm() < own.harm() || !are_given_up && standby < own;
             self.compared = (self.unheard.clone(), theirs, is_better);
+            self.compare_at = clock + heartbeat;
         }
         self.better_since = self.compared.2.then(|| self.better_since.unwrap_or(clock));
-        let heartbeat = overdue().map(|(_, row, _)| row.detect.heartbeat).min().unwrap_or_default();
         let confirmed_after = heartbeat * HEARTBEATS_TO_CONFIRM + base.timing.slack();
         let is_confirmed = self.better_since.is_some_and(|since| clock.since(since) >= confirmed_after);
 
@@ -155,8 +177,11 @@ impl SecondOpinion {
         self.gives_way = is_confirmed
             && opinion.can_serve
             && lost.any(|(peer, row, quiet)| {
-                !heard_hosts.contains(&row.address.ip())
-                    || quiet.min(base.watch.quiet_to_pipelines(peer)) >= row.detect.silence
+                let quiet = base.watch.quiet_on_all_links(peer.incarnation.part, row, quiet);
+                match self.is_congested {
+                    true => quiet >= row.detect.silence * SILENCES_IF_CONGESTED,
+                    false => !heard_hosts.contains(&row.address.ip()) || quiet >= row.detect.silence,
+                }
             });
     }
 
@@ -174,14 +199,15 @@ impl SecondOpinion {
         &self.unheard
     }
 
-    /// Whether the declaration of an unheard part must wait, because the standby's opinion is outstanding or the standby
-    /// may take over.
-    pub fn defers(&self, base: &Base, incarnation: Incarnation) -> bool {
-        let patience =
-            base.uplink.view().parts[&incarnation.part].detect.silence * SILENCES_TO_WAIT + base.timing.slack();
-        (self.awaited || self.better_since.is_some())
+    /// Whether the declaration of an unheard part must wait, because the standby's opinion is outstanding, the standby
+    /// may take over, or the network may be full.
+    pub fn defers(&self, base: &Base, incarnation: Incarnation, verdict: &Verdict) -> bool {
+        let may_be_congestion = self.is_congested && *verdict == Verdict::Silent;
+        let (part, row) = (incarnation.part, &base.uplink.view().parts[&incarnation.part]);
+        let patience = row.detect.silence * SILENCES_TO_WAIT + base.timing.slack();
+        (self.awaited || self.better_since.is_some() || may_be_congestion)
             && self.unheard.contains(&incarnation)
-            && base.watch.quiet(incarnation.part) < patience
+            && base.watch.quiet_on_all_links(part, row, base.watch.quiet(part)) < patience
     }
 
     /// Lists the parts that this switch does not hear, each with whether the standby hears it. That is `None` without a

@@ -67,7 +67,8 @@ pub struct Suspects {
 
 fn holds_last_copy(view: &View, blade: Incarnation, is_doubted: impl Fn(&Incarnation) -> bool) -> bool {
     let mut mirrored = view.groups.values().filter(|row| row.floor.is_none() && row.replicas > 1);
-    mirrored.any(|row| row.members.contains(&blade) && row.members.iter().all(&is_doubted))
+    view.parts[&blade.part].kind == PartKind::Memory
+        && mirrored.any(|row| row.members.contains(&blade) && row.members.iter().all(&is_doubted))
 }
 
 /// Whether every group that has a copy on `blade` has another one that is not in doubt.
@@ -94,7 +95,7 @@ impl Suspects {
         for (peer, row, quiet) in base.watch.peers(view) {
             let quiet = match processors.is_excused(now, peer.incarnation) {
                 true => Duration::ZERO,
-                false => quiet.min(base.watch.quiet_to_pipelines(peer)),
+                false => base.watch.quiet_on_all_links(peer.incarnation.part, row, quiet),
             };
             let lane_quiet = lane_waits.unanswered.get(&peer.incarnation).copied().unwrap_or_default();
             let silence = row.detect.silence + base.timing.slack();

@@ -31,8 +31,15 @@ const SILENT_AFTER: Duration = Duration::from_millis(400);
 /// group may have left it, but that can miss a copy that is opened late.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(3);
 
+/// A blade is not asked again for this long for each group that it listed, so that lists take a fixed share of the supervisor's time.
+const SWEEP_PAUSE_PER_GROUP: Duration = Duration::from_millis(1);
+
 /// A part is overdue when it has been quiet for this many heartbeat intervals.
 const HEARTBEATS_UNTIL_OVERDUE: u32 = 2;
+
+/// A processor's relay shows that its process runs, but not that its notices would be delivered. So it lengthens the silence
+/// timeout by at most this factor.
+const RELAYED_SILENCES: u32 = 5;
 
 /// A missing heartbeat pauses rebuilds for at most this long at first, and again for this long before the part would be
 /// declared dead. In between, a patient class must not keep the others short of copies.
@@ -63,7 +70,9 @@ pub struct Peer {
     /// The link for heartbeats, and the time of the next heartbeat or dial.
     redial: Redial,
     due: Time,
+    /// When the blade's next list of groups is wanted, and the earliest time at which it may be asked for.
     sweep_at: Time,
+    sweep_allowed_at: Time,
     /// Since when an answer on that link has been outstanding, and whether a stale link has been replaced since the part
     /// was last heard from.
     asked_at: Option<Time>,
@@ -213,6 +222,7 @@ impl Watch {
             redial: Redial::default(),
             due: Time(0),
             sweep_at: Time(0),
+            sweep_allowed_at: Time(0),
             asked_at: None,
             stale: false,
             unanswered: VecDeque::new(),
@@ -331,7 +341,7 @@ impl Watch {
         }
     }
 
-    /// Records that a pipeline received a frame from the blade, at a time `ago` before now.
+    /// Records that a pipeline received a frame from the part, at a time `ago` before now.
     pub fn heard_by_pipeline(&mut self, incarnation: Incarnation, ago: Duration) {
         if let Some(peer) = self.peers.get_mut(&incarnation.part).filter(|peer| peer.incarnation == incarnation) {
             peer.sent_pages_at = peer.sent_pages_at.max(Time(0) + self.clock.now().since(Time(0) + ago));
@@ -342,6 +352,12 @@ impl Watch {
     /// link so that heartbeats are lost.
     pub fn quiet_to_pipelines(&self, peer: &Peer) -> Duration {
         if peer.sent_pages_at == Time(0) { Duration::MAX } else { self.clock.now().since(peer.sent_pages_at) }
+    }
+
+    /// What is left of the part's `quiet` on its link for heartbeats, given what the pipelines have heard from it.
+    pub fn quiet_on_all_links(&self, part: PartId, row: &PartRow, quiet: Duration) -> Duration {
+        let least = if is_blade(row) { Duration::ZERO } else { quiet / RELAYED_SILENCES };
+        self.peers.get(&part).map_or(quiet, |peer| self.quiet_to_pipelines(peer).clamp(least, quiet))
     }
 
     /// Whether some blade or processor is at least half an interval late with a heartbeat, and has either just become
@@ -424,6 +440,8 @@ impl Watch {
                             }
                         }
                         peer.has_listed = true;
+                        peer.sweep_allowed_at =
+                            now + SWEEP_PAUSE_PER_GROUP * u32::try_from(listed.len()).unwrap_or(u32::MAX);
                         let unplaced = listed
                             .iter()
                             .filter(|(id, form)| is_disk && form.has_pages() && !view.groups.contains_key(id));
@@ -481,7 +499,7 @@ impl Watch {
                 peer.unanswered.push_back(now);
                 if !is_blade(row) {
                     io.say(link, &Question::Ping);
-                } else if self.switch_epoch.0 != 0 && peer.sweep_at <= now {
+                } else if self.switch_epoch.0 != 0 && peer.sweep_at.max(peer.sweep_allowed_at) <= now {
                     peer.sweep_at = now + SWEEP_INTERVAL;
                     io.say(link, &ToBlade::List);
                 } else {

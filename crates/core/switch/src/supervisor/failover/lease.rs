@@ -9,6 +9,7 @@ use super::lease_length::{self, LeaseLength};
 use super::standby::Standby;
 use crate::Mail;
 use crate::supervisor::Base;
+use crate::supervisor::detector::congestion::Congestion;
 use crate::supervisor::detector::isolation::Isolation;
 use crate::supervisor::detector::second_opinion::SecondOpinion;
 use crate::supervisor::detector::stalls::Stalls;
@@ -32,6 +33,7 @@ pub const LEASES_UNTIL_SLOW: u32 = 5;
 
 pub struct Lease {
     pub isolation: Isolation,
+    pub congestion: Congestion,
     length: LeaseLength,
     /// When the last timely grant arrived, on the detector's clock.
     timely_at: Time,
@@ -64,6 +66,7 @@ impl Lease {
     pub fn new(now: Time, base: &Base, switch_epoch: SwitchEpoch, standby: &Standby) -> Self {
         Self {
             isolation: Isolation::new(now, base),
+            congestion: if standby.may_follow_congestion { Congestion::inherited(base) } else { Congestion::default() },
             length: LeaseLength::default(),
             timely_at: base.watch.clock(),
             relay_at: now,
@@ -103,10 +106,14 @@ impl Lease {
         let timely = now.since(asked) <= base.timing.switch_lease() / 2;
         if timely {
             self.timely_at = base.watch.clock();
+        } else {
+            self.congestion.grant_was_late(base);
         }
         if self.granted < Some(asked) {
             self.isolation.granted(base);
-            self.granted = Some(asked);
+            if self.granted.replace(asked).is_some_and(|last| now.since(last) > 2 * base.timing.switch_lease()) {
+                self.length.short_lease_lapsed(now);
+            }
             self.length.granted(now, timely);
         }
     }
@@ -190,6 +197,7 @@ impl Lease {
             self.starts_at = Some(now + outlast(length));
         }
         self.isolation.probe(now, base, io);
+        let is_congested = self.congestion.is_suspected(base);
         let begins_to_probe = !std::mem::replace(&mut self.probing, probe) && probe;
         if self.renew_at <= now || begins_to_probe {
             self.renew_at = now + length / RENEWALS;
@@ -198,8 +206,9 @@ impl Lease {
             let condition = match second_opinion.condition() {
                 Condition::CutOff => Condition::CutOff,
                 _ if stalls.gives_way() || base.lanes.are_starved(base.watch.clock()) => Condition::Stalled,
-                _ if self.is_slow(base) => Condition::Slow,
+                _ if self.is_slow(base) && !is_congested => Condition::Slow,
                 _ if self.isolation.lacks_majority(base) => Condition::NoMajority,
+                _ if is_congested => Condition::Congested,
                 // The trials may fail for ever, so they must not hide another reason for a takeover.
                 _ if !stalls.trials().is_empty() => {
                     trials = stalls.trials().to_vec();
@@ -233,7 +242,7 @@ impl Lease {
             }
         }
         if self.started(now).is_some() {
-            self.length.tick(now, base, active);
+            self.length.tick(now, base, active, is_congested);
         }
         // The rows tell a successor how long to wait, so they must cover every lease that has not expired.
         let inherited_until = self.starts_at.map_or(Time::NEVER, |at| at + outlast(self.inherited.long_switch_lease()));

@@ -50,6 +50,8 @@ pub struct LeaseLength {
     given_up: Option<u32>,
     /// The time by which every long lease that this switch has used has expired.
     long_until: Time,
+    /// Until when a congested switch needs long leases, because a short one would lately have lapsed.
+    uneven_until: Time,
     in_flight: Option<RequestId>,
 }
 
@@ -77,6 +79,11 @@ impl LeaseLength {
         }
     }
 
+    /// Records a gap between grants in which a short lease would have been out for as long as it lasts.
+    pub fn short_lease_lapsed(&mut self, now: Time) {
+        self.uneven_until = now + SHORTEN_AFTER;
+    }
+
     pub fn answered(&mut self, id: RequestId) {
         self.in_flight.take_if(|in_flight| *in_flight == id);
     }
@@ -92,14 +99,16 @@ impl LeaseLength {
 
     /// Proposes to change between short and long leases, if a change is due. Call it only after all leases of earlier
     /// switches have expired.
-    pub fn tick(&mut self, now: Time, base: &mut Base, active: Active) {
+    pub fn tick(&mut self, now: Time, base: &mut Base, active: Active, is_congested: bool) {
+        // Each lapse has the requests in flight sent again, which a full network cannot afford.
+        let is_uneven = is_congested && now < self.uneven_until;
         let is_due = if active.has_long_leases() {
-            if self.timely.length(now) >= SHORTEN_AFTER {
+            if self.timely.length(now) >= SHORTEN_AFTER && !is_uneven {
                 self.given_up = Some(active.lease_changes);
             }
             self.given_up == Some(active.lease_changes) && self.long_until <= now
         } else {
-            self.late.length(now) >= lengthen_after(base.timing)
+            self.late.length(now) >= lengthen_after(base.timing) || is_uneven
         };
         if is_due && self.in_flight.is_none() {
             let command = Command::ChangeLeaseLength { switch: active.epoch, changes: active.lease_changes };

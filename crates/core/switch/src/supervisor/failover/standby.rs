@@ -75,6 +75,8 @@ pub struct Standby {
     contact: Option<Contact>,
     asking: Option<(RequestId, Command)>,
     ask_at: Time,
+    /// Whether it last asked for promotion because of trouble that a full network causes too.
+    pub may_follow_congestion: bool,
     /// When the current period of probing began, on the detector's clock, and when it ends, in real time.
     probing: Option<(Time, Time)>,
     probe_at: Time,
@@ -257,7 +259,8 @@ impl Standby {
             _ => {}
         }
         let hung_up = contact.is_some_and(|contact| contact.hung_up) || base.watch.has_crashed(active.switch.part);
-        let has_stopped = contact.is_some() && is_quick && quiet >= self.timing(base).switch_silence();
+        let is_regular = contact.is_some_and(|contact| contact.renewal.condition != Condition::Congested);
+        let has_stopped = is_regular && is_quick && quiet >= self.timing(base).switch_silence();
         let is_gone = hung_up || has_stopped || quiet >= silence;
         ((is_gone && hears_blades) || quiet >= silence * SILENCES_UNTIL_FORCED_TAKEOVER).then_some(Reason::Gone)
     }
@@ -277,6 +280,9 @@ impl Standby {
             return self.ask_at;
         }
         tracing::info!(replacing = replacing.number(), ?reason, "asking to be promoted");
+        let has_crashed = base.uplink.view().active.is_some_and(|it| base.watch.has_crashed(it.switch.part));
+        self.may_follow_congestion =
+            reason != Reason::Drained && !has_crashed && self.contact(base).is_some_and(|it| !it.hung_up);
         self.asking = Some((base.uplink.broadcast(command.clone()), command));
         Time::NEVER
     }
