@@ -412,7 +412,11 @@ impl Pipeline {
         while let Some((id, channel)) = self.shared.scheduler.next(now) {
             let queue = self.groups.get_mut(&id).map(|group| group.backlog.queue(channel.direction));
             let was_waiting = queue.is_some_and(|queue| queue.awaited.take_if(|it| *it == channel).is_some());
-            if !was_waiting || !self.start_first(now, id, channel.direction, io) {
+            if !was_waiting {
+                continue;
+            }
+            if !self.start_first(now, id, channel.direction, io) {
+                self.shared.scheduler.turn_was_wasted();
                 continue;
             }
             let group = self.groups.get_mut(&id).expect("a request ends no group");

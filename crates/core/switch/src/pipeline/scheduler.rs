@@ -170,6 +170,17 @@ impl Scheduler {
         None
     }
 
+    /// Records that the group from [`Scheduler::next`] could start nothing, as when its other mirror's account is full.
+    ///
+    /// A busy account then offers no more turns until its next page leaves. Otherwise each answer would move all the waiting
+    /// groups from one mirror's queue to the other's.
+    pub fn turn_was_wasted(&mut self) {
+        self.due.pop_if(|(channel, tenant)| {
+            let account = self.windows.get(channel).and_then(|window| window.accounts.get(tenant));
+            account.is_some_and(|it| 2 * it.pages >= EXTENT_SHARES_PER_ACCOUNT * channel.direction.extent_share())
+        });
+    }
+
     /// Reserves room for a write that its port has been told to resend.
     pub fn recall(&mut self, channel: Channel, tenant: TenantId) {
         self.account(channel, tenant).recalled += 1;
@@ -212,6 +223,20 @@ impl Scheduler {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_wasted_turn_is_the_last_only_while_more_answers_are_coming() {
+        let blade = Incarnation { part: fatewire_wire::PartId(1), epoch: fatewire_wire::Epoch(1) };
+        let (channel, tenant) = (Channel { blade, direction: Direction::Write, durable: false }, TenantId(1));
+        for (pages, turns) in [(127, 1), (1, 100)] {
+            let mut scheduler = Scheduler::default();
+            (0..100).for_each(|group| scheduler.enqueue(channel, tenant, GroupId(group)));
+            scheduler.charge(channel, tenant, 0, 128);
+            scheduler.charge(channel, tenant, 128, pages);
+            let waste = || scheduler.next(Time(1)).map(|_| scheduler.turn_was_wasted());
+            assert_eq!(std::iter::from_fn(waste).count(), turns);
+        }
+    }
 
     #[test]
     fn a_pipeline_is_shared_from_a_second_region_until_one_has_been_alone_for_a_while() {
