@@ -8,7 +8,7 @@ use crate::host::{Host, Signal};
 use crate::task::{Stage, Task};
 use fatewire_wire::control_page::State;
 use fatewire_wire::local::FromProcessor;
-use fatewire_wire::stop::{PAGER_KILL_WAIT, TEARDOWN_DELAY_MAX, TEARDOWN_SPAN_MAX, TEARDOWN_STEPS_PER_PROGRAM};
+use fatewire_wire::stop::{PAGER_KILL_WAIT, TEARDOWN_STEPS_PER_PROGRAM, TEARDOWN_WAIT_MAX};
 use fatewire_wire::{TaskId, Time};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -21,6 +21,12 @@ const WAKE_AFTER: Duration = Duration::from_millis(100);
 /// for each other task on this processor that is owed a notice. This value and `TEARDOWN_STEP` suit a processor that has
 /// a core to itself, and are multiplied by `processors_per_core`.
 const TEARDOWN_DELAY_EACH: Duration = Duration::from_millis(1);
+
+/// A delay that is longer than this takes time from the exits, so it grows only by `NOTICE_TIME` for each task.
+const TEARDOWN_DELAY_AMPLE: Duration = Duration::from_millis(100);
+
+/// The processor time that is allowed for a notice, which is about three times what one takes.
+const NOTICE_TIME: Duration = Duration::from_micros(250);
 
 /// After that delay the tasks exit one by one, at this interval, which keeps cores free for the surviving tasks.
 const TEARDOWN_STEP: Duration = Duration::from_millis(5);
@@ -78,13 +84,14 @@ impl<H: Host> Processor<H> {
     /// copy counts.
     pub(crate) fn notify_all(&mut self, now: Time, notices: Vec<(TaskId, String)>) {
         let others = u32::try_from(notices.len().saturating_sub(1)).unwrap_or(u32::MAX);
-        let first =
-            now + (TEARDOWN_DELAY_EACH * self.processors_per_core).saturating_mul(others).min(TEARDOWN_DELAY_MAX);
-        let step = (TEARDOWN_STEP * self.processors_per_core).min(TEARDOWN_SPAN_MAX / others.max(1));
+        let for_all = |each: Duration| (each * self.processors_per_core).saturating_mul(others);
+        let delay =
+            for_all(TEARDOWN_DELAY_EACH).min(for_all(NOTICE_TIME).clamp(TEARDOWN_DELAY_AMPLE, TEARDOWN_WAIT_MAX / 2));
+        let step = (TEARDOWN_STEP * self.processors_per_core).min((TEARDOWN_WAIT_MAX - delay) / others.max(1));
         for (turn, (id, cause)) in (0..).zip(notices) {
             let steps =
                 if self.tasks.get(&id).is_some_and(Task::runs_program) { TEARDOWN_STEPS_PER_PROGRAM } else { 1 };
-            self.notify(now, id, cause, first + step * turn * steps);
+            self.notify(now, id, cause, now + delay + step * turn * steps);
         }
     }
 

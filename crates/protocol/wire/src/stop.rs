@@ -25,11 +25,8 @@ pub const PART_WAIT: Duration = END_WAIT.saturating_add(Duration::from_secs(10))
 /// The exit status of a task that was killed during a stop. It is the status that a shell reports for SIGKILL.
 pub const KILLED_STATUS: i32 = 128 + 9;
 
-/// When many tasks fail together, they exit in turn. This is the longest delay before the first one's turn.
-pub const TEARDOWN_DELAY_MAX: Duration = Duration::from_millis(100);
-
-/// The longest time from the first task's turn to exit until the last one's.
-pub const TEARDOWN_SPAN_MAX: Duration = Duration::from_millis(900);
+/// When many tasks fail together, they exit in turn. This is the longest that a library task waits for its turn.
+pub const TEARDOWN_WAIT_MAX: Duration = Duration::from_secs(1);
 
 /// The turns of `run` tasks are this many times further apart, because a pager and an evictor exit with each program.
 pub const TEARDOWN_STEPS_PER_PROGRAM: u32 = 3;
@@ -45,7 +42,7 @@ const _: () = {
     );
     assert!(fits(&[END_WAIT], PART_WAIT), "the launcher would kill a processor blade during an orderly shutdown");
     assert!(
-        fits(&[TEARDOWN_DELAY_MAX, TEARDOWN_SPAN_MAX.saturating_mul(TEARDOWN_STEPS_PER_PROGRAM)], PAGER_KILL_WAIT),
+        fits(&[TEARDOWN_WAIT_MAX.saturating_mul(TEARDOWN_STEPS_PER_PROGRAM)], PAGER_KILL_WAIT),
         "a pager would be killed while it waited for its turn to exit"
     );
 };

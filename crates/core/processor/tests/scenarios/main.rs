@@ -252,6 +252,16 @@ fn a_few_tasks_make_way_for_those_of_processors_on_the_same_cores() {
 }
 
 #[test]
+fn a_full_rack_on_a_few_cores_has_its_notices_before_any_exit_and_leaves_within_a_second() {
+    let mut bench = Bench::new();
+    bench.processor.share_host(32, 5);
+    let ids: Vec<_> = (1..=10_000 / 32).map(|id| id * 10).collect();
+    let control_pages: Vec<_> = ids.iter().map(|id| bench.open(*id, Library)).collect();
+    bench.switch_says(&notice(&ids));
+    assert!(control_pages.iter().all(|it| (SECOND / 3..=SECOND).contains(&it.teardown().since(bench.now))));
+}
+
+#[test]
 fn crashes_gather_while_a_batch_is_with_the_controller() {
     let mut bench = Bench::new();
     for id in [10, 20, 30] {
