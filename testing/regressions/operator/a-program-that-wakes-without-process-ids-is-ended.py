@@ -1,6 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: a resting pager gives up its threads, and ends the task if it cannot start them again
-# race: the pager may have just started its threads for a chore
 """A paged program sleeps, and wakes while its cgroup has no process id left, as under systemd's `TasksMax`. That lasts for 3 s.
 The program starts nothing itself, so it must go on.
 

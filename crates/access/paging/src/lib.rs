@@ -10,7 +10,7 @@
 //! | Starts the evictor | [`STUB`], [`Space::connect_evictor`] |
 //! | Holds threads or kills the program when asked | [`Pager::alarm`] |
 //!
-//! None of these blocks. One that cannot finish returns [`NotYet`], and the front end calls it again later.
+//! None of these blocks, unless no thread can be started. One that cannot finish returns [`NotYet`], and the front end calls it again later.
 //!
 //! The core has two kinds of thread. *Servers* answer page faults, which arrive on one userfaultfd for each address
 //! space. *Reclaimers* choose cold pages, write those that have changed to the rack, and keep compressed copies of some.
@@ -33,7 +33,7 @@
 //! | `cap` | Accounting against the cap on local memory |
 //! | `cache` | Compressed copies of evicted pages |
 //! | [`remote`] | The task's private region on the memory blades, whose pages are called *slots* |
-//! | `threads`, `home` | Thread pools and locks; the core that the threads run on |
+//! | `threads`, `home`, `scarcity` | Thread pools and locks; the core that the threads run on; the wait for a thread |
 
 #[path = "../stub/abi.rs"]
 pub mod abi;
@@ -46,6 +46,7 @@ mod home;
 mod memory;
 mod pager;
 pub mod remote;
+mod scarcity;
 pub mod shmem;
 mod threads;
 

@@ -29,7 +29,7 @@ use crate::remote::growth::{Growth, Parallelism, has_stale_slots};
 use crate::remote::slots::{DigestKey, Slot, Slots};
 use crate::shmem::{Objects, PinCheck};
 use crate::threads::{self, ThreadPool, lock};
-use crate::{Failure, PAGE_BYTES, evict, home};
+use crate::{Failure, PAGE_BYTES, evict, scarcity};
 
 /// The most address spaces in one task, and so the most processes.
 const SPACES_MAX: u32 = 8192;
@@ -47,7 +47,7 @@ pub const REQUESTS: u64 = u64::MAX;
 pub const SHARED_UFFD: u64 = 1 << 32;
 
 /// The main function of a [`ThreadPool`]'s threads. It returns when the pool is shut down.
-type Work = fn(&Arc<Pager>) -> Result<(), Failure>;
+pub(crate) type Work = fn(&Arc<Pager>) -> Result<(), Failure>;
 
 /// The paging of one task.
 pub struct Pager {
@@ -360,18 +360,11 @@ impl Pager {
     }
 
     fn activate(self: &Arc<Self>, pool: fn(&Self) -> &ThreadPool, enough: usize, name: &str, work: Work) {
-        if pool(self).activate(enough) {
-            let pager = Arc::clone(self);
-            let started = std::thread::Builder::new().name(name.into()).spawn(move || {
-                home::leave();
-                work(&pager).unwrap_or_else(|failure| pager.fail(failure));
-            });
-            if let Err(error) = started
-                && !pool(self).cancel_activation()
-            {
-                self.fail(Failure::step("start a thread")(error));
-            }
-        }
+        let attempt = || match pool(self).activate(enough).then(|| scarcity::start_thread(self, name, work)) {
+            Some(Err(failure)) if !pool(self).cancel_activation() => Err(failure),
+            _ => Ok(()),
+        };
+        scarcity::outwait(self, attempt).unwrap_or_else(|failure| self.fail(failure));
     }
 
     /// Tells the servers and reclaimers to exit. Call it once no thread of the program will run again.

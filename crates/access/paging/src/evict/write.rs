@@ -18,7 +18,7 @@ use crate::remote::growth;
 use crate::remote::slots::Slot;
 use crate::remote::{Link, Request};
 use crate::threads::lock;
-use crate::{Failure, home};
+use crate::{Failure, scarcity};
 
 /// The bounds on the time without any answer after which the rest are late.
 const PATIENCE_MIN: Duration = Duration::from_millis(20);
@@ -48,8 +48,7 @@ pub struct LateWriters {
 }
 
 /// Waits for late answers. The stripes that still work fill up meanwhile, so this also grows the region.
-fn await_late_answers(pager: &Pager) -> Result<(), Failure> {
-    home::leave();
+fn await_late_answers(pager: &Arc<Pager>) -> Result<(), Failure> {
     let (mut writers, began) = (Vec::new(), Instant::now());
     while !pager.reclaimers.is_shut_down() {
         let mut late = lock(&pager.late_writers);
@@ -77,7 +76,7 @@ fn split(token: u64) -> (u32, u32) {
 impl Writer {
     pub fn open(pager: &Pager) -> Result<Self, Failure> {
         Ok(Self {
-            link: pager.remote.link(growth::ROOM_WAIT).map_err(Failure::Remote)?,
+            link: scarcity::outwait(pager, || pager.remote.link(growth::ROOM_WAIT).map_err(Failure::Remote))?,
             unanswered: 0,
             unsent: Vec::new(),
             patience: PATIENCE_MIN,
@@ -194,10 +193,8 @@ impl Writer {
         late.new.push(std::mem::replace(self, next));
         late.count += 1;
         if late.count == 1 {
-            let owner = Arc::clone(pager);
-            let wait = move || await_late_answers(&owner).unwrap_or_else(|failure| owner.fail(failure));
-            let thread = std::thread::Builder::new().name("late writes".into());
-            thread.spawn(wait).map_err(Failure::step("start a thread"))?;
+            drop(late);
+            scarcity::outwait(pager, || scarcity::start_thread(pager, "late writes", await_late_answers))?;
         }
         Ok(())
     }

@@ -100,7 +100,10 @@ impl<'a> Fetcher<'a> {
     fn read(&mut self, token: u64, slot: Slot) -> Result<(), Failure> {
         let link = match &mut self.link {
             Some(link) => link,
-            none => none.insert(self.pager.remote.link(Duration::ZERO).map_err(Failure::Remote)?),
+            none => {
+                let open = || self.pager.remote.link(Duration::ZERO).map_err(Failure::Remote);
+                none.insert(crate::scarcity::outwait(self.pager, open)?)
+            }
         };
         link.submit(token, slot.page(), Request::Read).map_err(Failure::Remote)
     }

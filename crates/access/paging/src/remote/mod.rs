@@ -38,6 +38,11 @@ pub trait Remote: Send + Sync {
         None
     }
 
+    /// Whether the task has failed or ended.
+    fn has_ended(&self) -> bool {
+        false
+    }
+
     /// Publishes the task's paging statistics.
     fn report(&self, paging: &Paging);
 

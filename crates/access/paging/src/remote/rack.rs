@@ -10,6 +10,7 @@ use fatewire_client::pipelined::{self, Op, Time, now, split};
 use fatewire_client::{Attachment, Error, Port, Refusal, Task};
 use fatewire_sys::cores;
 use fatewire_wire::PipelineId;
+use fatewire_wire::control_page::State;
 use fatewire_wire::usage::Paging;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
@@ -132,6 +133,10 @@ impl Remote for PrivateRegion {
 
     fn home(&self) -> Option<usize> {
         self.task.core_of((*lock(&self.latest.home))?).filter(|_| !self.latest.is_home_taken.load(Acquire))
+    }
+
+    fn has_ended(&self) -> bool {
+        matches!(self.task.control_page().state(), State::Failed | State::Ended)
     }
 
     fn report(&self, paging: &Paging) {
