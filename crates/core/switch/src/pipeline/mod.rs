@@ -34,8 +34,8 @@ use fatewire_wire::machine::PageUse;
 use fatewire_wire::page::{Op, Pace, Reply, Request, Status, Watermark};
 use fatewire_wire::switch::{Counters, Scrubbed};
 use fatewire_wire::{
-    Closure, Event, GroupId, Incarnation, Io, Lane, LinkId, Machine, Malformed, PipelineId, RackId, SwitchEpoch,
-    TenantId, Time,
+    Closure, Event, GroupId, Identity, Incarnation, Io, Lane, LinkId, Machine, Malformed, PipelineId, RackId,
+    SwitchEpoch, TenantId, Time,
 };
 use metering::{LineId, Metering};
 use parked::BodyQuota;
@@ -645,6 +645,9 @@ impl Machine for Pipeline {
         }
         match event {
             Event::Accepted(link, who) => {
+                if matches!(who, Identity::Part(_)) {
+                    self.body_quota.serve_other_hosts(self.shared.tables.sizes);
+                }
                 self.shared.ports.accept(now, link, &who, self.shared.tables.switch_epoch(), io)
             }
             Event::Frame(link, frame) if self.shared.ports.trunks.is_trunk(link) => {

@@ -14,6 +14,10 @@ use fatewire_wire::view::TableSizes;
 /// default.
 const TASKS_PER_PAGE: u32 = 64;
 
+/// The same once ports on other hosts use the pipeline, which gives 32 MiB. Their writes wait when the network is full, and
+/// resending them would then take a quarter of it.
+const TASKS_PER_DISTANT_PAGE: u32 = 2;
+
 #[derive(Debug)]
 pub struct Parked {
     pub origin: Origin,
@@ -39,6 +43,11 @@ pub struct BodyQuota {
 impl BodyQuota {
     pub fn new(sizes: TableSizes) -> Self {
         Self { kept: Permits::default(), kept_max: (sizes.tasks / TASKS_PER_PAGE) as usize }
+    }
+
+    /// Raises the limit, because a relay on another host has dialled the pipeline.
+    pub fn serve_other_hosts(&mut self, sizes: TableSizes) {
+        self.kept_max = (sizes.tasks / TASKS_PER_DISTANT_PAGE) as usize;
     }
 
     /// Makes a parked request, which keeps `body` if the quota allows. If `must_keep` is true, the body is always kept

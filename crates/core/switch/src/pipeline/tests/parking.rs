@@ -75,4 +75,9 @@ fn only_so_many_pages_are_kept_for_writes_that_wait() {
     assert_eq!(kept(&pipeline), 0);
     fill_port(&mut pipeline, 20, Op::Write, &[1; PAGE_SIZE]);
     assert_eq!(kept(&pipeline), 1 << 20);
+    pipeline.handle(Time(1), Event::Accepted(LinkId(21), Identity::Part("relay".into())), &mut NullIo);
+    for link in 22..60 {
+        fill_port(&mut pipeline, link, Op::Write, &[1; PAGE_SIZE]);
+    }
+    assert_eq!(kept(&pipeline), 32 << 20);
 }
