@@ -9,6 +9,7 @@ Every survivor then checks its memory. The script ends everything if it has take
 if less than a tenth of the memory is left. It exits with 1 if anything went wrong.
 
 For a rack on several hosts, bring it up, and run the script on all of them at once, each with its --dir and --host.
+A host without processor blades takes `--programs 0`, and kills its own parts.
 """
 
 import argparse
@@ -82,7 +83,7 @@ class Crowd:
         """Waits until every host has come this far. Each says so by making a region."""
         self.meetings += 1
         self.rack.must("region", "create", f"{self.host}-{self.meetings}", "--size", "4KiB")
-        wanted = {f"{it['host']}-{self.meetings}" for it in self.rack.status()["parts"] if it["kind"] == "processor"}
+        wanted = {f"{it['host']}-{self.meetings}" for it in self.rack.status()["parts"]}
         for _ in range(3 * PATIENCE_SECONDS):
             if wanted <= {region["name"] for region in json.loads(self.rack.must("region", "list", "--json"))}:
                 return
@@ -131,7 +132,7 @@ class Crowd:
 
     def idle(self) -> None:
         time.sleep(SETTLING_SECONDS)
-        kinds, count = self.processes(), len(self.runs)
+        kinds, count = self.processes(), max(len(self.runs), 1)
         before = {pid: seconds_of(pid) for pid in kinds}
         time.sleep(IDLE_SECONDS)
         cores = {pid: (seconds_of(pid) - before[pid]) / IDLE_SECONDS for pid in kinds}
@@ -157,7 +158,8 @@ class Crowd:
         took, used = time.monotonic() - began, Counter[str]()
         for pid, kind in kinds.items():
             used[kind] += round(1e6 * max(0, seconds_of(pid) - before[pid]))
-        costs = ", ".join(f"{kind} {micros / len(self.runs) / 1000:.2f}" for kind, micros in used.most_common(6))
+        count = max(len(self.runs), 1)
+        costs = ", ".join(f"{kind} {micros / count / 1000:.2f}" for kind, micros in used.most_common(6))
         print(f"  {at_once} at once: {took:.2f} s, {self.most_threads - self.first_threads} threads; ms each: {costs}")
         return took
 
@@ -182,7 +184,8 @@ class Crowd:
             began = time.time_ns()
             if is_here:
                 rack.kill(part)
-            wait_for(lambda: rack.events("declared", since))  # noqa: B023
+            if not wait_for(lambda: any(it["part"] == part for it in rack.events("declared", since))):  # noqa: B023
+                sys.exit(f"{part} was not declared dead")
             ends = {self.runs.pop(name).wait(PATIENCE_SECONDS) for name in domain & set(self.runs)}
             rack.heal()
             declared = {name for event in rack.events("declared", since) for name in event["tasks"]}
@@ -193,7 +196,7 @@ class Crowd:
     def finish(self) -> None:
         self.sweep(signal.SIGTERM, IN_TURNS)
         ends = Counter(run.wait(PATIENCE_SECONDS) for run in self.runs.values())
-        if set(ends) != {0}:
+        if set(ends) - {0}:
             sys.exit(f"the programs ended with {dict(ends)}\n{self.complaints.read_text()[-2000:]}")
         print(f"all {ends[0]} survivors found every word right")
 
