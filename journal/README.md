@@ -339,6 +339,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [Suspected hangs of switches and links (lease-5, K36, K37)](bugs/fate/suspected-hangs-of-switches-and-links.md)
 - [Switches that disagreed on the round trip (controller-5)](bugs/fate/switches-that-disagreed-on-the-round-trip.md)
 - [Switches took turns over a distant processor](bugs/fate/switches-took-turns-over-a-distant-processor.md)
+- [Takeovers fed an overload](bugs/fate/takeovers-fed-an-overload.md)
 - [The standby skipped a patient processor (leases-3)](bugs/fate/the-standby-skipped-a-patient-processor.md)
 - [Timeouts that ran while nothing could (tracer-10, tracer-8)](bugs/fate/timeouts-that-ran-while-nothing-could.md)
 
