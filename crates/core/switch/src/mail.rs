@@ -194,6 +194,8 @@ pub(crate) struct Report {
     pub flapping: Vec<(Incarnation, Duration)>,
     /// When each blade last sent this pipeline anything.
     pub heard: Vec<(Incarnation, Time)>,
+    /// The same for the relays of the processor blades with these names, if that was since the last report.
+    pub relays_heard: Vec<(String, Time)>,
     pub stalled: Vec<Stall>,
     pub rebuilding: Vec<(GroupId, u32)>,
 }

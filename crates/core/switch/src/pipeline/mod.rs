@@ -616,6 +616,7 @@ impl Pipeline {
         self.shared.ports.requests.trim();
         self.shared.ports.replies.trim();
         busy |= self.shared.blades.round(&used, &mut report, io);
+        report.relays_heard = self.shared.ports.trunks.take_heard();
         report.counters = self.shared.counters;
         io.post(Lane::Control, Mail(Message::Report(self.id, report)));
         busy
@@ -656,7 +657,7 @@ impl Machine for Pipeline {
                     self.shared.demand.saw_bulk(now);
                 }
                 io.expedite(link, !is_overflow && self.shared.demand.has_bulk(now));
-                match self.shared.ports.trunk_event(link, frame) {
+                match self.shared.ports.trunk_event(now, link, frame) {
                     Ok(event) => event.into_iter().for_each(|event| self.handle(now, event, io)),
                     Err(Malformed) => self.reject(now, link, io),
                 }

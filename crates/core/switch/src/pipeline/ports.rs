@@ -120,7 +120,7 @@ impl Ports {
                 );
                 self.trunks.send(link, &fatewire_wire::encode(&Greeting { switch, clock: now }), &[], io);
             }
-            (Identity::Part(_), Some(_)) => self.trunks.accept(link),
+            (Identity::Part(processor), Some(_)) => self.trunks.accept(link, processor),
             _ => self.trunks.close(link, io),
         }
     }
@@ -130,8 +130,13 @@ impl Ports {
     }
 
     /// See [`Trunks::event`].
-    pub fn trunk_event<'a>(&mut self, trunk: LinkId, frame: &'a [u8]) -> Result<Option<Event<'a, Mail>>, Malformed> {
-        self.trunks.event(self.rack, trunk, frame)
+    pub fn trunk_event<'a>(
+        &mut self,
+        now: Time,
+        trunk: LinkId,
+        frame: &'a [u8],
+    ) -> Result<Option<Event<'a, Mail>>, Malformed> {
+        self.trunks.event(now, self.rack, trunk, frame)
     }
 
     /// Parses a request and takes one of the link's credits. Fails if the link has none left.

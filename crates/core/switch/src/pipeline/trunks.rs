@@ -3,7 +3,7 @@
 use crate::Map;
 use crate::mail::Mail;
 use fatewire_wire::trunk::{Channel, Frame, Signal};
-use fatewire_wire::{Closure, Event, Identity, Io, LinkId, Malformed, RackId};
+use fatewire_wire::{Closure, Event, Identity, Io, LinkId, Malformed, RackId, Time};
 use std::collections::BTreeMap;
 
 /// The ids of channels count from here, which no driver reaches.
@@ -13,6 +13,9 @@ const FIRST_ID: u64 = 1 << 63;
 struct Trunk {
     links: BTreeMap<Channel, LinkId>,
     is_overflow: bool,
+    /// The name of the relay's processor blade, and when the trunk last carried a frame that has not been reported.
+    processor: String,
+    heard_at: Option<Time>,
 }
 
 #[derive(Default)]
@@ -23,8 +26,13 @@ pub struct Trunks {
 }
 
 impl Trunks {
-    pub fn accept(&mut self, trunk: LinkId) {
-        self.trunks.insert(trunk, Trunk::default());
+    pub fn accept(&mut self, trunk: LinkId, processor: &str) {
+        self.trunks.insert(trunk, Trunk { processor: processor.to_owned(), ..Trunk::default() });
+    }
+
+    /// The processor blades whose trunks have carried a frame since the last call, each with the time of the latest.
+    pub fn take_heard(&mut self) -> Vec<(String, Time)> {
+        self.trunks.values_mut().filter_map(|it| it.heard_at.take().map(|at| (it.processor.clone(), at))).collect()
     }
 
     pub fn is_trunk(&self, link: LinkId) -> bool {
@@ -43,11 +51,13 @@ impl Trunks {
     /// What a frame on a trunk means for one of its channels.
     pub fn event<'a>(
         &mut self,
+        now: Time,
         rack: RackId,
         trunk: LinkId,
         frame: &'a [u8],
     ) -> Result<Option<Event<'a, Mail>>, Malformed> {
-        let Trunk { links, is_overflow } = self.trunks.get_mut(&trunk).ok_or(Malformed)?;
+        let Trunk { links, is_overflow, heard_at, .. } = self.trunks.get_mut(&trunk).ok_or(Malformed)?;
+        *heard_at = Some(now);
         Ok(match Frame::parse(frame)? {
             Frame::Carried(channel, frame) => links.get(&channel).map(|link| Event::Frame(*link, frame)),
             Frame::Signal(Signal::Open(channel, _)) if links.contains_key(&channel) => return Err(Malformed),

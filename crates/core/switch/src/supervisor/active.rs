@@ -278,6 +278,11 @@ impl ActiveRole {
                 let requests = report.requests.iter().map(|it| it.requests).sum();
                 base.watch.slowness.count_requests(requests);
                 self.lease.congestion.count(base, requests, !report.rebuilding.is_empty());
+                for (name, at) in &report.relays_heard {
+                    if let Some(processor) = view.part_named(name).and_then(|(part, _)| view.incarnation(part)) {
+                        base.watch.heard_by_pipeline(processor, now.since(*at));
+                    }
+                }
                 self.reports.insert(pipeline, report);
             }
             Message::Writers(group, writers) => {
