@@ -113,6 +113,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [Paging the loader's relocated tables](decisions/relocated-tables.md)
 - [A volume's retry table on disk](decisions/retry-table-on-disk.md)
 - [Revoking one tenant's credentials](decisions/revoking-credentials.md)
+- [Scans that the model hid](decisions/scans-that-the-model-hid.md)
 - [Sealed pages](decisions/sealed-pages.md)
 - [Services come back](decisions/services-come-back.md)
 - [The shape of the page path](decisions/shape-of-the-page-path.md)
@@ -161,6 +162,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [The full host with fewer faults](measurements/the-full-host-with-fewer-faults.md)
 - [The rack's share of a miss](measurements/the-racks-share-of-a-miss.md)
 - [The time of one fault](measurements/the-time-of-one-fault.md)
+- [What is left of the tenants' targets](measurements/what-is-left-of-the-tenants-targets.md)
 - [What light paging costs](measurements/what-light-paging-costs.md)
 - [What the fixes cost](measurements/what-the-fixes-cost.md)
 
