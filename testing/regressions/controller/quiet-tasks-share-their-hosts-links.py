@@ -16,6 +16,7 @@ import subprocess
 import nbd
 from harness import CONTROL, SetUpFailed, main
 from harness.disks import connect, read, write
+from harness.waiting import eventually
 from regressions.controller.area import Hosts, until
 
 SHARES = {
@@ -39,9 +40,15 @@ def test():
                 raise SetUpFailed(line)
             return child
 
-        def connections(host):
-            argv = [*a.prefix, "ss", "-Htn", "state", "established", "dst", hosts.address[host]]
-            return len(subprocess.run(argv, capture_output=True, check=True).stdout.splitlines())
+        def sockets(to):
+            argv = [*a.prefix, "ss", "-Htnp", "state", "established", "dst", to]
+            return subprocess.run(argv, capture_output=True, check=True, text=True).stdout.splitlines()
+
+        def goes_alone(pid):
+            return any(f"pid={pid}," in line for line in sockets(until("a switch", active)["address"]))
+
+        def pid_of(name):
+            return until("its pid", lambda: next(it["pid"] for it in a.status()["tasks"] if it["name"] == name))
 
         def is_served(word):
             data = b"".join((word + b"%4d" % page) * 512 for page in range(128))
@@ -50,12 +57,13 @@ def test():
         loads = [load(f"--clients={TASKS}", "--depth=1", "--rate=2000"), load("--clients=2", "--depth=64")]
         a("region", "create", "r", "--size", "16MiB")
         paused, probe = (connect(a.export("r", "--name", name)[0]) for name in ("paused", "probe"))
-        count = connections(active()["host"])
+        count = len(sockets(hosts.address[active()["host"]]))
         if count > CONNECTIONS_MAX and not CONTROL:
             return True, f"{TASKS} quiet tasks have {count} connections to the switch"
+        eventually("the first tasks to share too", lambda: not goes_alone(loads[0].pid))
 
         buffer = nbd.Buffer(4 << 20)
-        pid = until("its pid", lambda: next(it["pid"] for it in a.status()["tasks"] if it["name"] == "paused"))
+        pid = pid_of("paused")
         paused.aio_pread(buffer, 0)
         paused.poll(2)
         os.kill(pid, signal.SIGSTOP)
@@ -70,6 +78,7 @@ def test():
         for child in loads:
             child.terminate()
         reports = [json.loads(child.communicate(timeout=60)[0]) for child in loads]
+        eventually("the last tasks to leave the relay", lambda: is_served(b"few ") and goes_alone(pid_of("probe")))
         bad = sum(it["wrong"] + it["errors"] for it in reports)
         return bad > 0 or not all(served), f"{count} connections; served: {served}; wrong or failed: {bad}"
 

@@ -347,7 +347,7 @@ impl Core {
             None => self.slots.push(slot),
         }
         self.follow_switch_epoch(now, io);
-        if self.links.sharing.count(now) {
+        if self.links.sharing.count(now, self.control_page.shares_links()) {
             self.links.misplaced(io).into_iter().for_each(|link| self.drop_link(link, io));
         }
         self.send(now, index, io);

@@ -18,6 +18,8 @@ const FAILURES_MAX: u8 = 3;
 #[derive(Default)]
 pub struct Sharing {
     pub relay: Option<Endpoint>,
+    /// Whether the processor blade has enough tasks for that to pay.
+    is_wanted: bool,
     is_busy: bool,
     window: (Time, u32),
     failures: u8,
@@ -26,23 +28,24 @@ pub struct Sharing {
 impl Sharing {
     /// Counts a request, and returns whether the port's links should change sides.
     #[inline]
-    pub fn count(&mut self, now: Time) -> bool {
+    pub fn count(&mut self, now: Time, is_wanted: bool) -> bool {
         if self.relay.is_none() {
             return false;
         }
+        let shared = self.next().is_some();
+        self.is_wanted = is_wanted;
         self.window.1 += 1;
         let (span, requests) = (now.since(self.window.0), self.window.1);
-        if span < WINDOW && requests < BUSY_REQUESTS {
-            return false;
+        if span >= WINDOW || requests >= BUSY_REQUESTS {
+            self.window = (now, 0);
+            self.is_busy = span < WINDOW || self.is_busy && span <= QUIET_GAP * requests;
         }
-        self.window = (now, 0);
-        let is_busy = span < WINDOW || self.is_busy && span <= QUIET_GAP * requests;
-        std::mem::replace(&mut self.is_busy, is_busy) != is_busy
+        self.next().is_some() != shared
     }
 
     /// The relay, if the next link should go through it.
     pub fn next(&self) -> Option<&Endpoint> {
-        self.relay.as_ref().filter(|_| !self.is_busy && self.failures < FAILURES_MAX)
+        self.relay.as_ref().filter(|_| self.is_wanted && !self.is_busy && self.failures < FAILURES_MAX)
     }
 
     pub fn link_failed(&mut self) {
@@ -62,7 +65,7 @@ mod tests {
 
     fn sharing() -> Sharing {
         let relay = Endpoint { name: String::new(), address: ([127, 0, 0, 1], 1).into(), lane: Lane::Control };
-        Sharing { relay: Some(relay), ..Sharing::default() }
+        Sharing { relay: Some(relay), is_wanted: true, ..Sharing::default() }
     }
 
     #[test]
@@ -71,10 +74,17 @@ mod tests {
         for (rate, shares, changes) in [(5000, true, 0), (10_000, false, 1), (5000, false, 0), (1000, true, 1)] {
             let request = |_: &u32| {
                 now = now + Duration::from_secs(1) / rate;
-                sharing.count(now)
+                sharing.count(now, true)
             };
             assert_eq!(((0..rate).filter(request).count(), sharing.next().is_some()), (changes, shares), "{rate}");
         }
+    }
+
+    #[test]
+    fn a_quiet_port_follows_its_processor_blade_at_once() {
+        let mut sharing = sharing();
+        let steps = [false, false, true].map(|is_wanted| (sharing.count(Time(0), is_wanted), sharing.next().is_some()));
+        assert_eq!(steps, [(true, false), (false, false), (true, true)]);
     }
 
     #[test]

@@ -217,7 +217,7 @@ pub struct Ticket {
     task: TaskId,
     key: Key,
     public: PublicKey,
-    /// The processor blade's relay, if the task's quiet ports are to use it.
+    /// The processor blade's relay, if it has one.
     pub relay: Option<Endpoint>,
 }
 

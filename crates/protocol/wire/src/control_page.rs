@@ -30,7 +30,7 @@ pub const MAPPINGS_PER_TASK_MAX: usize = 1024;
 const STATE: usize = 0;
 const SWITCH_EPOCH: usize = 1;
 const LEASE: usize = 2;
-const STOP: usize = 3;
+const FLAGS: usize = 3;
 const CELLS_USED: usize = 4;
 const TEARDOWN: usize = 5;
 const CAP: usize = 6;
@@ -45,9 +45,10 @@ const CELLS: usize = 224;
 const _: () = assert!(PAGING + Paging::WORDS <= SWITCH.start);
 const WORDS: usize = CELLS + 2 * MAPPINGS_PER_TASK_MAX;
 
-// The bits of the word `STOP`.
+// The bits of the word `FLAGS`.
 const STOP_ASKED: u64 = 1;
 const KEEP_COVERED: u64 = 2;
+const SHARES_LINKS: u64 = 4;
 
 // A cell is two words: the mapping's id, and then a tag, a generation and an edge. The tag is the low bits of the id.
 // It keeps a late answer from being recorded in a cell that has since been given to another mapping.
@@ -283,22 +284,37 @@ impl ControlPage {
 
     /// Whether `fatewire stop` has asked the task to end.
     pub fn stop_asked(&self) -> bool {
-        self.word(STOP).load(SeqCst) & STOP_ASKED != 0
+        self.word(FLAGS).load(SeqCst) & STOP_ASKED != 0
     }
 
     /// Asks the task to end cleanly.
     pub fn ask_stop(&self) {
-        self.word(STOP).fetch_or(STOP_ASKED, SeqCst);
+        self.word(FLAGS).fetch_or(STOP_ASKED, SeqCst);
     }
 
     /// Whether a mount that stops must leave its file system in place, because nobody has asked for it to be unmounted.
     pub fn keeps_folder_covered(&self) -> bool {
-        self.word(STOP).load(SeqCst) & KEEP_COVERED != 0
+        self.word(FLAGS).load(SeqCst) & KEEP_COVERED != 0
     }
 
     /// Sets [`ControlPage::keeps_folder_covered`]. Call this before [`ControlPage::ask_stop`].
     pub fn keep_folder_covered(&self) {
-        self.word(STOP).fetch_or(KEEP_COVERED, SeqCst);
+        self.word(FLAGS).fetch_or(KEEP_COVERED, SeqCst);
+    }
+
+    /// Whether the task's quiet ports are to use their processor blade's relay, if it has one.
+    #[inline]
+    pub fn shares_links(&self) -> bool {
+        self.word(FLAGS).load(Relaxed) & SHARES_LINKS != 0
+    }
+
+    /// Sets [`ControlPage::shares_links`]. Each port follows at its next request.
+    pub fn share_links(&self, shares: bool) {
+        if shares {
+            self.word(FLAGS).fetch_or(SHARES_LINKS, SeqCst);
+        } else {
+            self.word(FLAGS).fetch_and(!SHARES_LINKS, SeqCst);
+        }
     }
 
     /// The cap that a `run` task has been resized to, if any, and the bytes of local memory that it may have.

@@ -41,8 +41,11 @@ const TASKLESS_MAX: usize = 1024;
 const DESCRIPTORS_RESERVED: u64 = 256;
 const DESCRIPTORS_PER_CLIENT: u64 = 4;
 
-/// A task that starts beside fewer others than this never uses the relay. So few would seldom fill a batch.
+/// So few tasks would seldom fill a batch, and so do not use the relay. Any further task does.
 const UNSHARED_MAX: usize = 8;
+
+/// Beside this many, the first ones use it too, since their own packets would take a third of a pipeline's time.
+const CROWD: usize = 32;
 
 /// How often to retry an answer that did not fit in the client's socket buffer.
 const RESEND_INTERVAL: Duration = Duration::from_millis(10);
@@ -95,6 +98,7 @@ pub(super) struct Clients {
     authority: Authority,
     keyring: Keyring,
     pub relay: Option<Endpoint>,
+    all_share_links: bool,
     clients: BTreeMap<ClientId, Client>,
     clients_max: usize,
     last: ClientId,
@@ -123,6 +127,7 @@ impl Clients {
             authority,
             keyring,
             relay: None,
+            all_share_links: false,
             clients: BTreeMap::new(),
             clients_max,
             last: ClientId(0),
@@ -303,7 +308,18 @@ impl Clients {
             self.closing.push(client);
         }
         self.taskless.remove(&id);
+        self.review_sharing();
         events.push(HostEvent::Gone(id));
+    }
+
+    /// Has all tasks use the relay once they are a crowd, and none once they are few.
+    fn review_sharing(&mut self) {
+        let count = self.clients.len();
+        if count <= UNSHARED_MAX || count > CROWD && !self.all_share_links {
+            self.all_share_links = count > CROWD;
+            let pages = self.clients.values().filter_map(|client| client.control_page.as_ref());
+            pages.for_each(|page| page.share_links(self.all_share_links));
+        }
     }
 }
 
@@ -324,6 +340,8 @@ impl Host for Clients {
         }
         let page = ControlPage::new(self.share(client, "fatewire-control-page", ControlPage::words(maps))?, maps);
         page.set_shortage(self.shortage);
+        page.share_links(self.clients.len() > UNSHARED_MAX);
+        self.review_sharing();
         self.clients.entry(client).and_modify(|client| client.control_page = Some(page.clone()));
         Ok(page)
     }
@@ -334,7 +352,7 @@ impl Host for Clients {
 
     fn ticket(&self, task: TaskId) -> Vec<u8> {
         let mut ticket = self.authority.ticket(self.rack, task);
-        ticket.relay = self.relay.clone().filter(|_| self.clients.len() > UNSHARED_MAX);
+        ticket.relay = self.relay.clone();
         ticket.to_bytes()
     }
 
