@@ -3,6 +3,7 @@
 //! | Bytes | What | Protection |
 //! | --- | --- | --- |
 //! | 1, 1, 2 | The number of pages with [`PACKS`], of their blocks, and of the secret's bytes | Associated data of the secret |
+//! | 4 | The same, inverted | The same |
 //! | Up to 4,096 each | The ciphertexts of [sealed pages](crate::seal) | Their own keys |
 //! | Any | The *secret*: the frames without those ciphertexts, and then the offset of each in them | The link's key |
 //! | 16 | The secret's tag | |
@@ -22,7 +23,7 @@ use fatewire_wire::machine::SEALED_PAGE_BYTES;
 use ring::aead::{Aad, LessSafeKey, NONCE_LEN, Nonce};
 use std::mem;
 
-const HEADER_BYTES: usize = 4;
+const HEADER_BYTES: usize = 8;
 
 /// The bit of a header's first byte by which one end has the other pack its pages too.
 const PACKS: u8 = 0x80;
@@ -85,12 +86,21 @@ fn two_bytes(number: usize) -> [u8; 2] {
     u16::try_from(number).expect("a record is short").to_le_bytes()
 }
 
+/// The tag comes too late to show that a length was damaged: the receiver would wait for ever for the rest of a last record.
+fn header(pages: u8, blocks: u8, [low, high]: [u8; 2]) -> [u8; HEADER_BYTES] {
+    [pages, blocks, low, high, !pages, !blocks, !low, !high]
+}
+
 /// The number of pages and the length of the record with which `bytes` begin. An incomplete header gives its own length.
 fn measure(bytes: &[u8]) -> Result<(usize, usize), LinkError> {
-    let [pages, blocks, low, high, ..] = *bytes else { return Ok((0, HEADER_BYTES)) };
+    let Some(&found @ [pages, blocks, low, high, ..]) = bytes.first_chunk::<HEADER_BYTES>() else {
+        return Ok((0, HEADER_BYTES));
+    };
+    let is_damaged = found != header(pages, blocks, [low, high]);
     let (pages, page_bytes) = (usize::from(pages & !PACKS), usize::from(blocks) * BLOCK_BYTES);
     let secret = usize::from(u16::from_le_bytes([low, high]));
-    if pages > PAGES_MAX
+    if is_damaged
+        || pages > PAGES_MAX
         || page_bytes > pages * PAGE_SIZE
         || !(2 * pages..=FRAME_BYTES_MAX + 2 * pages).contains(&secret)
     {
@@ -143,9 +153,9 @@ impl Records {
         let page_bytes = mem::take(&mut self.page_bytes);
         let [pages, blocks] = [self.offsets.len(), page_bytes / BLOCK_BYTES].map(|count| two_bytes(count)[0]);
         self.frames.extend(self.offsets.drain(..).flatten());
-        let header = [[if self.packs { pages | PACKS } else { pages }, blocks], two_bytes(self.frames.len())];
-        output.tail(HEADER_BYTES + page_bytes)[..HEADER_BYTES].copy_from_slice(header.as_flattened());
-        let tag = self.sending.seal(header.as_flattened(), output.extend(&self.frames));
+        let header = header(if self.packs { pages | PACKS } else { pages }, blocks, two_bytes(self.frames.len()));
+        output.tail(HEADER_BYTES + page_bytes)[..HEADER_BYTES].copy_from_slice(&header);
+        let tag = self.sending.seal(&header, output.extend(&self.frames));
         output.extend(tag.as_ref());
         self.frames.clear();
     }

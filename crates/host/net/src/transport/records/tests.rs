@@ -96,7 +96,7 @@ fn a_genuine_seal_around_what_is_no_packed_page_is_refused() {
 
 /// A record with a genuine tag and any contents, as a tenant with its own port code can send.
 fn record(pages: u8, blocks: u8, mut secret: Vec<u8>) -> Vec<u8> {
-    let header = [[pages, blocks], two_bytes(secret.len())].concat();
+    let header = header(pages, blocks, two_bytes(secret.len())).to_vec();
     let tag = end(1, Side::Dialler).sending.seal(&header, &mut secret);
     [&header, &vec![0; usize::from(blocks) * BLOCK_BYTES], &secret, tag.as_ref()].concat()
 }
@@ -149,7 +149,7 @@ fn no_byte_can_change() {
         let mut altered = genuine.clone();
         altered[at] ^= 1 << (at % 8);
         let outcome = bodies(&mut end(1, Side::Listener), &altered, usize::MAX, true);
-        assert!(outcome.is_err() || at < HEADER_BYTES && outcome.unwrap().is_empty(), "byte {at}");
+        assert!(outcome.is_err(), "byte {at}");
     }
 }
 
