@@ -305,6 +305,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A lack of descriptors or threads killed healthy blades (core-5, core-9, leases-1, verdict-2, verdict-3, verdict-5, verdict-6)](bugs/fate/a-lack-of-descriptors-or-threads-killed-blades.md)
 - [A long network outage killed every blade (core-10)](bugs/fate/a-long-outage-killed-every-blade.md)
 - [Any client's disconnect failed an NBD write that was over 30 s old (connect-8)](bugs/fate/a-long-write-failed-at-the-barrier.md)
+- [A read that an express link lost held a group's writes](bugs/fate/a-lost-express-read-held-writes.md)
 - [A new mapping tainted a region after a takeover (tenth-1)](bugs/fate/a-new-mapping-tainted-a-region-after-a-takeover.md)
 - [A newcomer blocked a takeover](bugs/fate/a-newcomer-blocked-a-takeover.md)
 - [A patient processor blocked every declaration (audit-1)](bugs/fate/a-patient-processor-blocked-every-declaration.md)

@@ -5,6 +5,7 @@
 
 use super::{Read, Waiters};
 use crate::group::Group;
+use crate::group::lateness::Health;
 use crate::mail::Mail;
 use crate::pipeline::scheduler::Direction;
 use crate::pipeline::{Caller, Turn};
@@ -51,11 +52,23 @@ impl Group {
     }
 
     /// Sends the unanswered demand reads again, on their replicas' own links. The first answer counts.
+    ///
+    /// A silent replica holds the group's writes until it answers something. The read that it owes may have been lost with an
+    /// express link after a mirror had answered, so it is sent another, whose ticket nobody has.
     pub fn resend_demands(&mut self, io: &mut impl Io<Mail>) {
         let mut reads: Vec<_> = self.stream.reads.values().filter(|read| read.fetch.tag == Tag::Demand).collect();
         reads.sort_by_key(|read| read.fetch.ticket.get());
         for read in reads {
             self.replica(read.asked).inspect(|it| io.send(it.link, in_order(read.fetch).as_bytes(), &[]));
+        }
+        for replica in self.replicas.iter().filter(|it| it.punctuality.health == Health::Silent) {
+            if replica.whole
+                && replica.applied >= self.stream.sequenced
+                && !self.durable()
+                && io.crosses_hosts(replica.link)
+            {
+                io.send(replica.link, in_order(self.demand(0, 0)).as_bytes(), &[]);
+            }
         }
     }
 }
