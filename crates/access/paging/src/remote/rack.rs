@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd};
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Acquire, Ordering::Release};
+use std::sync::atomic::{AtomicU64, Ordering::Acquire, Ordering::Release};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -17,6 +17,10 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use crate::Failure;
 use crate::remote::{LANES_MAX, Link, NoRoom, Remote, Request};
 use crate::threads::lock;
+
+/// A pager stays away from its home for this long after a pipeline was busy with others. Its ports reach different pipelines, so
+/// going by the latest answer alone would send it back and forth.
+const ABSENCE: Duration = Duration::from_millis(100);
 
 /// A task's private region on a rack.
 pub struct PrivateRegion {
@@ -59,8 +63,8 @@ struct Latest {
     changes: AtomicU64,
     /// The pipeline that serves the region, as the link that last saw it change has it.
     home: Mutex<Option<PipelineId>>,
-    /// Whether that pipeline polls for other ports. A pager would then get too little of its core.
-    is_home_taken: AtomicBool,
+    /// Until when the home counts as taken, by a pipeline that polls for other ports or rebuilds.
+    home_taken_until: AtomicU64,
 }
 
 impl Latest {
@@ -76,7 +80,7 @@ impl PrivateRegion {
         let home = Mutex::new(attachment.extents.first().map(|extent| extent.pipeline));
         let latest = Arc::new(Latest {
             home,
-            is_home_taken: false.into(),
+            home_taken_until: 0.into(),
             layout: Mutex::new(ExtentMap::of(attachment)),
             changes: 0.into(),
         });
@@ -132,7 +136,9 @@ impl Remote for PrivateRegion {
     }
 
     fn home(&self) -> Option<usize> {
-        self.task.core_of((*lock(&self.latest.home))?).filter(|_| !self.latest.is_home_taken.load(Acquire))
+        self.task
+            .core_of((*lock(&self.latest.home))?)
+            .filter(|_| Time(self.latest.home_taken_until.load(Acquire)) < now())
     }
 
     fn has_ended(&self) -> bool {
@@ -191,8 +197,8 @@ impl Link for RackLink {
             Ok(data) => answer(completion.token, data),
             Err(error) => failure = Some(error),
         });
-        if answers > 0 && cores::are_scarce() {
-            self.latest.is_home_taken.store(self.port.pipelined().has_eager_pipeline(), Release);
+        if answers > 0 && cores::are_scarce() && self.port.pipelined().has_eager_pipeline() {
+            self.latest.home_taken_until.store((now() + ABSENCE).0, Release);
         }
         if self.port.pipelined().home() != home {
             *lock(&self.latest.home) = self.port.pipelined().home();
