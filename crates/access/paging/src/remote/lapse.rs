@@ -15,7 +15,7 @@ use crate::shmem::Object;
 use crate::threads::lock;
 
 /// The time between sweeps. A copy lapses if its page was local during the whole of it.
-const PERIOD: Duration = Duration::from_secs(10);
+const PERIOD: Duration = Duration::from_secs(5);
 
 /// A sweep runs on the front end's thread, so it rests after each step.
 const STEP: Duration = Duration::from_micros(500);
