@@ -61,6 +61,8 @@ pub enum Fault {
     CutPageLinks(Vec<PartIndex>, Vec<PartIndex>),
     /// Frames from the parts in the first list to those in the second are delayed by this much.
     Slow(Vec<PartIndex>, Vec<PartIndex>, Nanos),
+    /// The same, but only on the links that carry pages.
+    SlowPageLinks(Vec<PartIndex>, Vec<PartIndex>, Nanos),
     /// Some links between two parts break, and lose what is in flight.
     Reset(PartIndex, PartIndex),
     /// Every link between the two parts breaks.
@@ -92,7 +94,9 @@ impl Fault {
             }
             Replace(it) => vec![*it],
             PowerLoss(parts) | Reboot(parts) | DisksLost(parts) => parts.clone(),
-            Cut(a, b) | Split(a, b) | CutPageLinks(a, b) | Reject(a, b) | Slow(a, b, _) => [&a[..], b].concat(),
+            Cut(a, b) | Split(a, b) | CutPageLinks(a, b) | Reject(a, b) | Slow(a, b, _) | SlowPageLinks(a, b, _) => {
+                [&a[..], b].concat()
+            }
             Reset(a, b) | ResetAll(a, b) | ResetPageLinks(a, b) | SwapDisks(a, b) => vec![*a, *b],
             Rot(_) | RotPage(..) | LoseLeaf(..) | ReadsFail(_) | Short(..) | Election | Drain(_) | PauseTask(_) => {
                 Vec::new()
@@ -233,9 +237,10 @@ impl Rig {
                 part.moves += 1;
                 self.launch(index);
             }
-            Fault::Slow(ref from, ref to, delay) => {
+            Fault::Slow(ref from, ref to, delay) | Fault::SlowPageLinks(ref from, ref to, delay) => {
+                let pages_only = matches!(fault, Fault::SlowPageLinks(..));
                 for (from, to) in pairs(from, to) {
-                    self.world.slow_down(self.parts[from].site, self.parts[to].site, delay);
+                    self.world.slow_down(self.parts[from].site, self.parts[to].site, delay, pages_only);
                 }
             }
             Fault::CutPageLinks(ref from, ref to) => self.set_links(from, to, World::cut_page_links, true),
@@ -285,9 +290,9 @@ impl Rig {
                 self.revive(part);
             }
             Fault::Drain(part) => _ = self.consensus.order(Command::Undrain(self.parts[part].name.clone())),
-            Fault::Slow(ref from, ref to, delay) => {
+            Fault::Slow(ref from, ref to, delay) | Fault::SlowPageLinks(ref from, ref to, delay) => {
                 for (from, to) in pairs(from, to) {
-                    self.world.speed_up(sites[from], sites[to], delay);
+                    self.world.speed_up(sites[from], sites[to], delay, matches!(fault, Fault::SlowPageLinks(..)));
                 }
             }
             _ => {}

@@ -196,6 +196,8 @@ pub(crate) struct Report {
     pub heard: Vec<(Incarnation, Time)>,
     /// The same for the relays of the processor blades with these names, if that was since the last report.
     pub relays_heard: Vec<(String, Time)>,
+    /// How long each blade took to answer a ping, if it has since the last report.
+    pub round_trips: Vec<(Incarnation, Duration)>,
     pub stalled: Vec<Stall>,
     pub rebuilding: Vec<(GroupId, u32)>,
 }

@@ -117,14 +117,14 @@ impl World {
         self.net.retry_stuck(RETRANSMIT);
     }
 
-    /// Delays whatever `from` sends to `to`.
-    pub fn slow_down(&mut self, from: SiteId, to: SiteId, delay: Nanos) {
-        self.net.delays.push((from, to, delay));
+    /// Delays whatever `from` sends to `to`, or only on the links that carry pages.
+    pub fn slow_down(&mut self, from: SiteId, to: SiteId, delay: Nanos, pages_only: bool) {
+        self.net.delays.push((from, to, delay, pages_only));
     }
 
     /// Undoes one [`World::slow_down`].
-    pub fn speed_up(&mut self, from: SiteId, to: SiteId, delay: Nanos) {
-        if let Some(at) = self.net.delays.iter().position(|slow| *slow == (from, to, delay)) {
+    pub fn speed_up(&mut self, from: SiteId, to: SiteId, delay: Nanos, pages_only: bool) {
+        if let Some(at) = self.net.delays.iter().position(|slow| *slow == (from, to, delay, pages_only)) {
             self.net.delays.swap_remove(at);
         }
     }

@@ -65,8 +65,8 @@ pub(super) struct Net {
     pub page_cuts: Vec<(SiteId, SiteId)>,
     /// The directed pairs of sites between which a firewall resets each link that is used, and refuses each dial.
     pub rejects: Vec<(SiteId, SiteId)>,
-    /// Directed pairs of sites, each with the time that a fault adds to every frame between them.
-    pub delays: Vec<(SiteId, SiteId, Nanos)>,
+    /// Directed pairs of sites, each with the time that a fault adds to every frame between them, and whether it spares control links.
+    pub delays: Vec<(SiteId, SiteId, Nanos, bool)>,
     /// The site of each process.
     pub sites: Vec<SiteId>,
     /// The extra time for which an established link stays stuck after a fault is lifted. It models TCP's back-off, and
@@ -122,7 +122,10 @@ impl Net {
         let pipe = &self.pipes[index];
         let Some(to) = pipe.to.filter(|_| !pipe.local && !self.delays.is_empty()) else { return 0 };
         let ends = (self.sites[pipe.from.process], self.sites[to.process]);
-        self.delays.iter().filter(|(from, to, _)| (*from, *to) == ends).map(|(.., delay)| delay).sum()
+        let has_pages = || self.lane_dialled(link_of(index)) != Lane::Control;
+        let delays =
+            self.delays.iter().filter(|(from, to, _, pages_only)| (*from, *to) == ends && (!pages_only || has_pages()));
+        delays.map(|(_, _, delay, _)| delay).sum()
     }
 
     pub fn push(&mut self, index: usize, arrival: Arrival) {

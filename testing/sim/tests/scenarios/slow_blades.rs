@@ -47,6 +47,19 @@ fn a_slow_copy_that_has_nowhere_to_go_still_gets_every_write_and_no_read() {
 }
 
 #[test]
+fn a_blade_that_is_slow_only_with_pages_is_left_too() {
+    play(|it| {
+        it.fault(Fault::SlowPageLinks(vec![it.a], vec![it.s0, it.s1], 5 * MILLISECOND));
+        assert!(!is_prompt(it, Write));
+        for _ in 0..50 {
+            it.complete(it.t0, Write, 0);
+            it.rig.run_for(100 * MILLISECOND);
+        }
+        assert!(slow_blades(&it.rig) == [it.a] && is_prompt(it, Write) && !it.is_dead(it.a));
+    });
+}
+
+#[test]
 fn no_blade_is_slow_if_all_are() {
     play(|it| {
         slow_down(it, &[it.a, it.b, it.c]);

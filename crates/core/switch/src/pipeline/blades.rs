@@ -8,7 +8,7 @@ use crate::mail::{Holder, Mail, Report};
 use fatewire_wire::blade::{Room, ToBlade};
 use fatewire_wire::timeouts::DIAL_TIMEOUT;
 use fatewire_wire::{Closure, Incarnation, Io, LinkId, PartId, SwitchEpoch, Time};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 /// A group that has lost its link uses no blade while it waits to dial again, which takes at most this many rounds.
@@ -43,6 +43,9 @@ struct Blade {
     /// Whether the last ping went out on the current link. A round counts only then, since a link that cannot be made
     /// or kept shows that one end lacks descriptors or threads, and not that the blade is stuck.
     pinged: bool,
+    /// When each unanswered ping on the current link was sent, and how long the last answered one took.
+    pings: VecDeque<Time>,
+    round_trip: Option<Duration>,
     /// The number of rounds since the current link was dialled, until the blade is known to have accepted it.
     dialling: Option<u32>,
     /// The number of rounds for which the blade has had no link, through no shortage of this switch.
@@ -106,6 +109,13 @@ impl Blades {
         Some(*incarnation)
     }
 
+    /// Records the answer to a ping.
+    pub fn ponged(&mut self, link: LinkId, now: Time) {
+        if let Some(blade) = self.by_link.get(&link).and_then(|(incarnation, _)| self.blades.get_mut(incarnation)) {
+            blade.round_trip = blade.pings.pop_front().map(|sent| now.since(sent));
+        }
+    }
+
     /// Returns the link to a blade, if the blade has an unanswered ping.
     pub fn owing(&self, incarnation: Incarnation) -> Option<LinkId> {
         self.blades.get(&incarnation).filter(|blade| blade.unanswered.is_some())?.link
@@ -159,6 +169,7 @@ impl Blades {
             blade.flapping.get_or_insert_default().since_last = 0;
         }
         (blade.link, blade.dialling, blade.pinged, blade.room) = (None, None, false, None);
+        blade.pings.clear();
         blade.turned_away = (closure != Closure::Exhausted).then(|| blade.turned_away.unwrap_or(0));
         Some(incarnation)
     }
@@ -166,7 +177,13 @@ impl Blades {
     /// Closes the links to blades that are not `needed`, and pings the blades in use. The pings are necessary because a
     /// blade can answer the supervisor's heartbeats while its data lane or its disk is stuck. Returns whether another
     /// round is needed.
-    pub fn round(&mut self, needed: &BTreeSet<Incarnation>, report: &mut Report, io: &mut impl Io<Mail>) -> bool {
+    pub fn round(
+        &mut self,
+        now: Time,
+        needed: &BTreeSet<Incarnation>,
+        report: &mut Report,
+        io: &mut impl Io<Mail>,
+    ) -> bool {
         for (incarnation, blade) in self.blades.extract_if(.., |incarnation, _| !needed.contains(incarnation)) {
             self.shortages.set(incarnation, None);
             if let Some(link) = blade.link {
@@ -202,7 +219,9 @@ impl Blades {
                 report.turned_away.push((*incarnation, ROUND * *rounds));
                 *rounds += 1;
             }
+            report.round_trips.extend(blade.round_trip.take().map(|it| (*incarnation, it)));
             if let Some(link) = blade.link {
+                blade.pings.push_back(now);
                 io.say(link, &ToBlade::Ping);
             }
         }

@@ -447,6 +447,7 @@ impl Pipeline {
     fn blade_frame(
         &mut self,
         now: Time,
+        link: LinkId,
         from: Incarnation,
         frame: &[u8],
         io: &mut impl Io<Mail>,
@@ -458,7 +459,10 @@ impl Pipeline {
         let id = match &frame {
             Outbound::Fetched(head, _) => GroupId(head.group.get()),
             Outbound::SeqPoint(point) => GroupId(point.group.get()),
-            Outbound::Control(FromBlade::Pong) => return Ok(()),
+            Outbound::Control(FromBlade::Pong) => {
+                self.shared.blades.ponged(link, now);
+                return Ok(());
+            }
             Outbound::Control(FromBlade::Room(writes)) => {
                 self.shared.blades.set_room(from, *writes);
                 return Ok(());
@@ -615,8 +619,8 @@ impl Pipeline {
         self.shared.ports.shed_dormant(now, io);
         self.shared.ports.requests.trim();
         self.shared.ports.replies.trim();
-        busy |= self.shared.blades.round(&used, &mut report, io);
         report.relays_heard = self.shared.ports.trunks.take_heard();
+        busy |= self.shared.blades.round(now, &used, &mut report, io);
         report.counters = self.shared.counters;
         io.post(Lane::Control, Mail(Message::Report(self.id, report)));
         busy
@@ -665,7 +669,7 @@ impl Machine for Pipeline {
             Event::Frame(link, frame) => {
                 let blade = self.shared.blades.heard_on(link, now).or_else(|| self.shared.express.heard_on(link));
                 let outcome = match blade {
-                    Some(blade) => self.blade_frame(now, blade, frame, io),
+                    Some(blade) => self.blade_frame(now, link, blade, frame, io),
                     None => (self.shared.ports.receive(now, link, frame, self.shared.demand.has_bulk(now), io))
                         .map(|(origin, request, body)| self.arrive(now, origin, request, body, io)),
                 };

@@ -283,6 +283,10 @@ impl ActiveRole {
                         base.watch.heard_by_pipeline(processor, now.since(*at));
                     }
                 }
+                // A rebuild loads its blades unevenly, and an emulated delay is no fault.
+                if report.rebuilding.is_empty() && !view.fabric.is_set() {
+                    base.watch.slowness.lanes_answered(now, &report.round_trips);
+                }
                 self.reports.insert(pipeline, report);
             }
             Message::Writers(group, writers) => {

@@ -5,6 +5,9 @@
 //!
 //! A blade is slow only if nearly all of its round trips are far longer than nearly all of its peers'. So neither a pause,
 //! nor a host that delays everybody, makes one slow.
+//!
+//! A blade can also be slow with pages alone. Each pipeline pings the data lanes that it uses, all at once and behind their pages. Those
+//! lanes get the same writes, and on one host they share a core, so they are compared only with each other.
 
 use fatewire_wire::view::{PartKind, View};
 use fatewire_wire::{Incarnation, Time, Timing};
@@ -31,9 +34,26 @@ const MARGIN: Duration = Duration::from_micros(500);
 const BUSY_RATE: u64 = 10_000;
 const QUEUEING_MAX: Duration = Duration::from_millis(10);
 
+/// A data lane *lags* if its round trip exceeds `SLOWER` times another's by this much. Lanes wait for cores, unlike heartbeats.
+const LANE_MARGIN: Duration = Duration::from_millis(2);
+
+/// A blade is slow once all of its lanes have lagged at every ping for this long, with no longer gap between the pings.
+const LAGGING_MIN: Duration = Duration::from_secs(3);
+const PING_GAP_MAX: Duration = crate::pipeline::ROUND.saturating_mul(2);
+
 /// For how long a slow blade must be above suspicion. That doubles with each relapse.
 const PROBATION: Duration = Duration::from_secs(10);
 const PROBATION_DOUBLINGS_MAX: u32 = 8;
+
+/// An unbroken run of pings at which a blade's data lanes lagged.
+#[derive(Clone, Copy)]
+struct Lagging {
+    first: Time,
+    last: Time,
+    least: Duration,
+    /// Whether it lagged behind a blade of its own host every time.
+    is_behind_neighbour: bool,
+}
 
 struct Blade {
     host: IpAddr,
@@ -42,6 +62,7 @@ struct Blade {
     quickest: Duration,
     answered_at: Time,
     suspected_at: Time,
+    lagging: Option<Lagging>,
     is_slow: bool,
     recoveries: u32,
 }
@@ -84,6 +105,27 @@ impl Slowness {
         (blade.quickest, blade.answered_at) = (blade.quickest.min(round_trip), now);
     }
 
+    /// Records the round trips of one pipeline's pings.
+    pub fn lanes_answered(&mut self, now: Time, round_trips: &[(Incarnation, Duration)]) {
+        let by_host: Vec<_> =
+            round_trips.iter().filter_map(|(id, it)| Some((self.blades.get(id)?.host, *it))).collect();
+        for (id, round_trip) in round_trips {
+            let Some(blade) = self.blades.get_mut(id) else { continue };
+            // Heartbeats show the distance to its host, and any queue on the way.
+            let heartbeat = blade.quartiles(SUSPICION_SAMPLES).map_or(*round_trip, |[_, upper]| upper);
+            let earlier = blade.lagging.take().filter(|it| now.since(it.last) <= PING_GAP_MAX);
+            let mut ahead =
+                by_host.iter().filter(|(_, other)| *round_trip > heartbeat.max(*other) * SLOWER + LANE_MARGIN);
+            if let Some(quickest) = ahead.clone().map(|(_, other)| *other).min() {
+                let is_behind_neighbour =
+                    ahead.any(|(host, _)| *host == blade.host) && earlier.is_none_or(|it| it.is_behind_neighbour);
+                let (first, least) = earlier.map_or((now, Duration::MAX), |it| (it.first, it.least));
+                blade.lagging =
+                    Some(Lagging { first, last: now, least: least.min(*round_trip - quickest), is_behind_neighbour });
+            }
+        }
+    }
+
     /// The longest that the next heartbeat to this part may wait.
     pub fn interval(&self, now: Time, part: Incarnation) -> Duration {
         if now < self.probing_until && self.blades.contains_key(&part) { PROBE_INTERVAL } else { Duration::MAX }
@@ -110,6 +152,7 @@ impl Slowness {
             quickest: Duration::MAX,
             answered_at: now,
             suspected_at: now,
+            lagging: None,
             is_slow,
             recoveries: 0,
         });
@@ -181,6 +224,17 @@ impl Slowness {
                 }
             }
         }
+        for (id, blade) in &mut self.blades {
+            // Pages may queue for another host's link, and heartbeats pass them.
+            let may_queue = blade.host != excuses.here && !excuses.queueing.is_zero();
+            let lasts = |it: &Lagging| it.last.since(it.first) >= LAGGING_MIN && now.since(it.last) <= PING_GAP_MAX;
+            if let Some(lagging) = blade.lagging.filter(|it| lasts(it) && (it.is_behind_neighbour || !may_queue)) {
+                blade.suspected_at = now;
+                if may_be_more && !blade.is_slow {
+                    return Some((*id, Some(lagging.least)));
+                }
+            }
+        }
         let probation = |it: &Blade| PROBATION * (1 << it.recoveries.min(PROBATION_DOUBLINGS_MAX));
         let recovered = self.blades.iter().find(|(_, it)| it.is_slow && now.since(it.suspected_at) >= probation(it));
         recovered.map(|(id, _)| (*id, None))
@@ -229,6 +283,27 @@ mod tests {
         for percent in [20, 40, 50, 60, 80] {
             assert_eq!(verdicts(&[0; 2], 0, |_, _| if random.random_ratio(percent, 100) { 4000 } else { 30 }), []);
         }
+    }
+
+    #[test]
+    fn data_lanes_make_a_blade_slow_only_if_they_always_lag_and_no_queue_explains_it() {
+        let is_named = |hosts: [u8; 2], requests, lags: fn(u32) -> bool| {
+            let mut slowness = Slowness::default();
+            let blades = [0, 1].map(|part| Incarnation { part: PartId(part), epoch: Epoch(1) });
+            let (quick, host) = (Duration::from_micros(100), |it| [10, 0, 0, it].into());
+            blades.iter().zip(hosts).for_each(|(id, it)| slowness.follow_blade(Time(0), *id, host(it), false));
+            (1..100).any(|round| {
+                let now = Time(0) + crate::pipeline::ROUND * round;
+                blades.iter().for_each(|id| slowness.answered(now + quick, *id, now));
+                let late = quick * if lags(round) { 50 } else { 1 };
+                slowness.lanes_answered(now, &[(blades[0], quick), (blades[1], late)]);
+                slowness.count_requests(requests);
+                slowness.tick(now, host(0), Timing::LOOPBACK, false).is_some()
+            })
+        };
+        assert!(is_named([0, 0], BUSY_RATE, |_| true) && !is_named([0, 0], 0, |round| round % 10 != 0));
+        assert!(is_named([0, 1], 0, |_| true) && !is_named([0, 1], BUSY_RATE, |_| true));
+        assert!(is_named([1, 1], BUSY_RATE, |_| true));
     }
 
     #[test]
