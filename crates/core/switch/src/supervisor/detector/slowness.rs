@@ -26,6 +26,9 @@ const VERDICT_SAMPLES: usize = 48;
 /// A round trip is one sample for each interval that it spans, up to this many. A verdict so takes three stalls or more.
 const SAMPLES_OF_A_STALL_MAX: usize = 16;
 
+/// The same for a blade on another host, where each packet that a full link drops is a stall. A verdict takes thirteen or more.
+const SAMPLES_OF_A_DISTANT_STALL_MAX: usize = 3;
+
 /// A slow blade's delay exceeds `SLOWER` times its peers' by `MARGIN`.
 const SLOWER: u32 = 3;
 const MARGIN: Duration = Duration::from_micros(500);
@@ -87,6 +90,8 @@ struct Excuses {
 #[derive(Default)]
 pub struct Slowness {
     blades: BTreeMap<Incarnation, Blade>,
+    /// The host of the switch, once it has judged.
+    here: Option<IpAddr>,
     probing_until: Time,
     judge_at: Time,
     /// The requests of this second and of the last, and when this one ends.
@@ -100,7 +105,8 @@ impl Slowness {
         let Some(blade) = self.blades.get_mut(&blade).filter(|it| it.answered_at <= sent) else { return };
         let round_trip = now.since(sent);
         let spanned = (0..).take_while(|intervals| PROBE_INTERVAL * *intervals <= round_trip);
-        spanned.take(SAMPLES_OF_A_STALL_MAX).for_each(|_| blade.samples.push_front(round_trip));
+        let most = if self.here == Some(blade.host) { SAMPLES_OF_A_STALL_MAX } else { SAMPLES_OF_A_DISTANT_STALL_MAX };
+        spanned.take(most).for_each(|_| blade.samples.push_front(round_trip));
         blade.samples.truncate(VERDICT_SAMPLES);
         (blade.quickest, blade.answered_at) = (blade.quickest.min(round_trip), now);
     }
@@ -192,6 +198,7 @@ impl Slowness {
         if now < self.judge_at {
             return None;
         }
+        self.here = Some(here);
         // A standby judges nobody, so probations begin anew with its promotion.
         if self.judge_at == Time::default() {
             self.blades.values_mut().for_each(|it| it.suspected_at = now);
@@ -304,6 +311,13 @@ mod tests {
         assert!(is_named([0, 0], BUSY_RATE, |_| true) && !is_named([0, 0], 0, |round| round % 10 != 0));
         assert!(is_named([0, 1], 0, |_| true) && !is_named([0, 1], BUSY_RATE, |_| true));
         assert!(is_named([1, 1], BUSY_RATE, |_| true));
+    }
+
+    #[test]
+    fn a_few_long_stalls_make_a_blade_slow_only_on_the_switchs_host() {
+        let micros = |part, at| if part == 1 && (9000..9900).contains(&at) { 230_000 } else { 100 };
+        assert_eq!(verdicts(&[0, 0], 0, micros).first(), Some(&(9, 1, true)));
+        assert_eq!(verdicts(&[0, 1], 0, micros), []);
     }
 
     #[test]
