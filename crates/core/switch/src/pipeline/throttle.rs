@@ -35,6 +35,9 @@ const REQUESTS_PER_PAGE: u32 = 4;
 const REST_MIN: Duration = Duration::from_micros(30);
 const REST_PER_REQUEST: Duration = Duration::from_micros(6);
 
+/// Requests that come during a rest prolong it too, up to this. A tenant that shares the core can send them only then.
+const PROLONGED_REST_MAX: Duration = Duration::from_micros(500);
+
 /// An unconfirmed batch blocks the pipeline's other rebuilds for at most this long.
 const BATCH_MAX: Duration = Duration::from_millis(5);
 
@@ -104,6 +107,8 @@ pub struct RebuildThrottle {
     start: Time,
     next_chunk: Time,
     copying_until: Time,
+    /// When the last batch ended, unless another has begun.
+    resting_since: Option<Time>,
 }
 
 impl RebuildThrottle {
@@ -116,6 +121,9 @@ impl RebuildThrottle {
             self.requests = self.requests.saturating_add(self.arrived);
             self.burst = self.burst.max(std::mem::take(&mut self.arrived));
             self.tenants_until = now + TENANTS_ACTIVE_FOR;
+            if let Some(since) = self.resting_since {
+                self.next_chunk = self.next_chunk.max(since + self.rest().min(PROLONGED_REST_MAX));
+            }
         }
     }
 
@@ -149,12 +157,16 @@ impl RebuildThrottle {
     pub fn start_batch(&mut self, now: Time) -> u32 {
         let requests = std::mem::take(&mut self.requests);
         let earned = if now < self.next_chunk + BATCH_MAX { requests / REQUESTS_PER_PAGE } else { 0 };
-        self.next_chunk = now + BATCH_MAX;
+        (self.next_chunk, self.resting_since) = (now + BATCH_MAX, None);
         earned.clamp(*BATCH_PAGES.start(), *BATCH_PAGES.end())
     }
 
     pub fn end_batch(&mut self, now: Time) {
-        self.next_chunk = now + PAUSE_MAX.min(REST_MIN + REST_PER_REQUEST * self.requests);
+        (self.next_chunk, self.resting_since) = (now + self.rest().min(PAUSE_MAX), Some(now));
+    }
+
+    fn rest(&self) -> Duration {
+        REST_MIN + REST_PER_REQUEST * self.requests
     }
 
     pub fn chunk_imported(&mut self, now: Time, pages: u32) {
@@ -184,11 +196,14 @@ mod tests {
     }
 
     #[test]
-    fn a_batch_is_followed_by_a_rest_even_if_no_request_came() {
+    fn a_batch_is_followed_by_a_rest_even_if_no_request_came_and_later_ones_prolong_it() {
         let mut throttle = RebuildThrottle::default();
         throttle.start_batch(Time(1));
         throttle.end_batch(Time(2));
         assert!(throttle.next_chunk() > Time(2));
+        (0..1000).for_each(|_| throttle.request_arrived());
+        throttle.turn_ended(Time(3));
+        assert_eq!(throttle.next_chunk(), Time(2) + PROLONGED_REST_MAX);
     }
 
     #[test]
