@@ -76,9 +76,10 @@ struct Pool {
 
 static POOL: Mutex<Pool> = Mutex::new(Pool::new());
 
-/// Announces a bulk copy, which takes small pages. Prefaulters on idle cores touch as many as they can, and lanes the rest.
+/// Announces a bulk copy, during which each thread faults in the small pages that it writes.
 ///
-/// Huge pages would take cores from tenants for milliseconds. See `journal/decisions/rebuilding-with-the-whole-rack.md`.
+/// That takes microseconds at a time, is paced with the copy, and grows with the number of lanes. Prefaulters would take cores from
+/// tenants for milliseconds. See `journal/decisions/rebuilding-with-the-whole-rack.md`.
 pub fn expect_copy() {
     Pool::lock().copying_until = Some(Instant::now() + COPY_LASTS);
 }
@@ -180,13 +181,13 @@ impl Pool {
 
     /// Starts another prefaulter, if the limit allows. Errors are ignored: callers of `take` then fault in their own
     /// blocks, and see any lack of address space themselves.
-    fn add_prefaulter(&mut self, is_copying: bool) {
+    fn add_prefaulter(&mut self) {
         let Ok(cores) = sched_getaffinity(Some(rustix::process::getpid())) else { return };
         if self.prefaulters.len() >= (cores.count() / CORES_PER_PREFAULTER).clamp(1, PREFAULTERS_MAX) as usize {
             return;
         }
         let blocks: Vec<_> = (0..prefaulter::BLOCKS).map_while(|_| self.unused_block().ok()).collect();
-        match Prefaulter::start(&blocks, cores, is_copying) {
+        match Prefaulter::start(&blocks, cores) {
             Ok(prefaulter) => self.prefaulters.push(prefaulter),
             Err(_) => self.unused.extend(blocks),
         }
@@ -222,10 +223,12 @@ impl Pool {
 
     fn new_block(&mut self) -> io::Result<usize> {
         let fresh = self.unused_block()?;
-        let is_copying = self.copying_until.is_some_and(|end| Instant::now() < end);
-        let block = self.prefaulters.iter().find_map(|prefaulter| prefaulter.trade(fresh, is_copying)).unwrap_or(fresh);
+        if self.copying_until.is_some_and(|end| Instant::now() < end) {
+            return Ok(fresh);
+        }
+        let block = self.prefaulters.iter().find_map(|prefaulter| prefaulter.trade(fresh)).unwrap_or(fresh);
         if self.stock().used() > BLOCK_BYTES as u64 && !self.prefaulters.iter().any(Prefaulter::is_ready) {
-            self.add_prefaulter(is_copying);
+            self.add_prefaulter();
         }
         Ok(block)
     }

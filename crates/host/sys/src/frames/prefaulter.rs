@@ -3,9 +3,7 @@
 //! The thread yields to threads that serve requests, so it may be descheduled for a long time. It must therefore hold
 //! no lock while it works: blocks are exchanged through atomic words, and it takes the pool's lock only to exit.
 
-use super::{BLOCK_BYTES, BLOCK_FRAMES, FRAME_BYTES, Pool, file, release};
-use crate::cooperative::Yielder;
-use crate::cores;
+use super::{BLOCK_BYTES, FRAME_BYTES, Pool, file, release};
 use crate::priority::{self, Priority};
 use rustix::thread::{CpuSet, sched_setaffinity};
 use std::sync::Arc;
@@ -21,19 +19,9 @@ pub const BLOCKS: usize = 4;
 /// A thread that has had nothing to touch for this long gives its blocks back, and ends.
 const IDLE: Duration = Duration::from_secs(1);
 
-/// How often a thread that waits for an idle core looks for one.
-const IDLE_CORE_POLL: Duration = Duration::from_millis(2);
-
 /// Set in a block's number while the prefaulter owns the block. When it is clear, the block is ready for the pool to
 /// take.
 const FRESH: usize = 1;
-
-/// Set with `FRESH` if the block is for a bulk copy.
-const GENTLY: usize = 2;
-
-fn marked(block: usize, is_copying: bool) -> usize {
-    block | FRESH | if is_copying { GENTLY } else { 0 }
-}
 
 pub struct Prefaulter {
     blocks: Arc<[AtomicUsize]>,
@@ -42,8 +30,8 @@ pub struct Prefaulter {
 
 impl Prefaulter {
     /// Starts a thread that prefaults `blocks`, which nothing else may use. It may run on any of `cores`.
-    pub fn start(blocks: &[usize], cores: CpuSet, is_copying: bool) -> io::Result<Self> {
-        let blocks: Arc<[_]> = blocks.iter().map(|block| AtomicUsize::new(marked(*block, is_copying))).collect();
+    pub fn start(blocks: &[usize], cores: CpuSet) -> io::Result<Self> {
+        let blocks: Arc<[_]> = blocks.iter().map(|block| AtomicUsize::new(block | FRESH)).collect();
         let own = blocks.clone();
         let thread = thread::Builder::new().name("touch".into()).spawn(move || run(&own, &cores))?;
         Ok(Self { blocks, thread: thread.thread().clone() })
@@ -54,21 +42,11 @@ impl Prefaulter {
     }
 
     /// Exchanges the untouched block `fresh` for a prefaulted one, if any is ready.
-    pub fn trade(&self, fresh: usize, is_copying: bool) -> Option<usize> {
+    pub fn trade(&self, fresh: usize) -> Option<usize> {
         let place = self.blocks.iter().find(|block| block.load(Acquire) & FRESH == 0)?;
-        let touched = place.swap(marked(fresh, is_copying), Release);
+        let touched = place.swap(fresh | FRESH, Release);
         self.thread.unpark();
         Some(touched)
-    }
-}
-
-/// Touches a block in small pages, in turns too short to delay the core's requests.
-fn touch_gently(block: usize) {
-    let mut yielder = Yielder::begin();
-    for frame in block..block + BLOCK_FRAMES {
-        // SAFETY: the block is mapped, and nobody else uses it while it is marked as fresh.
-        unsafe { ptr::with_exposed_provenance_mut::<u8>(file::address(frame)).write_volatile(0) };
-        yielder.yield_if_due();
     }
 }
 
@@ -90,25 +68,12 @@ fn run(blocks: &[AtomicUsize], cores: &CpuSet) {
     // The thread inherits its parent's single core, which is the core that it is meant to relieve, so widen its
     // affinity. This and the priority are only hints.
     let _ = sched_setaffinity(None, cores);
+    let _ = priority::set(Priority::Prompt(Duration::from_micros(100)));
     let mut worked = Instant::now();
     loop {
         if let Some(place) = blocks.iter().find(|block| block.load(Acquire) & FRESH != 0) {
-            let block = place.load(Acquire) & !(FRESH | GENTLY);
-            if place.load(Acquire) & GENTLY == 0 {
-                let _ = sched_setaffinity(None, cores);
-                let _ = priority::set(Priority::Prompt(Duration::from_micros(100)));
-                touch(block);
-            } else {
-                let idle = cores::idle();
-                if idle.count() == 0 {
-                    thread::sleep(IDLE_CORE_POLL);
-                    if worked.elapsed() < IDLE { continue } else { break }
-                }
-                // A yield gives up only the rest of a slice, so the slices must be as long as other threads'.
-                let _ = priority::set(Priority::Prompt(Duration::ZERO));
-                let _ = sched_setaffinity(None, &idle);
-                touch_gently(block);
-            }
+            let block = place.load(Acquire) ^ FRESH;
+            touch(block);
             place.store(block, Release);
             worked = Instant::now();
         } else if let Some(left) = IDLE.checked_sub(worked.elapsed()) {
@@ -119,6 +84,6 @@ fn run(blocks: &[AtomicUsize], cores: &CpuSet) {
     }
     Pool::lock().prefaulters.retain(|prefaulter| prefaulter.thread.id() != thread::current().id());
     for block in blocks {
-        release(block.load(Acquire) & !(FRESH | GENTLY));
+        release(block.load(Acquire) & !FRESH);
     }
 }
