@@ -13,16 +13,6 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use crate::pager::Pager;
 
-macro_rules! knob { ($n:literal, $d:expr) => {{ static V: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var($n).map_or($d, |it| it.parse().unwrap())); *V }} }
-
-static CRAMPED_UNTIL: std::sync::Mutex<Option<std::time::Instant>> = std::sync::Mutex::new(None);
-
-pub fn note_waits(period: std::time::Duration, waited: std::time::Duration) {
-    if waited * 100 > period * knob!("SAT", 1000) && (knob!("ANY", 0) == 1 || !cores::are_all_busy()) {
-        *CRAMPED_UNTIL.lock().unwrap() = Some(std::time::Instant::now() + std::time::Duration::from_millis(200));
-    }
-}
-
 const THIS_THREAD: Tid = Tid(0);
 
 thread_local! {
@@ -31,9 +21,6 @@ thread_local! {
 
 /// The core on which the pager's threads should be now, if any.
 pub fn of(pager: &Pager) -> Option<usize> {
-    if CRAMPED_UNTIL.lock().unwrap().is_some_and(|it| std::time::Instant::now() < it) {
-        return None;
-    }
     cores::are_scarce().then(|| pager.remote.home()).flatten()
 }
 

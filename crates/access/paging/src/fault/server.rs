@@ -240,11 +240,7 @@ impl Server<'_> {
         // Servers that share one core gain nothing from each other.
         let is_home = home::follow(self.pager).is_some();
         self.pager.report();
-        let waited = self.core_waits.take();
-        if is_home {
-            home::note_waits(period, waited);
-        }
-        self.polling.note_period(now, period, waited);
+        self.polling.note_period(now, period, self.core_waits.take());
         let most = if self.polling.is_allowed(now) { POLLING_LOAD_MAX } else { SLEEPING_LOAD_MAX };
         let least = if self.polling.is_allowed(now) { LOAD_MIN } else { POLLING_LOAD_MAX };
         if busy * 100 > period * most && !is_home {

@@ -14,8 +14,6 @@ use crate::remote::growth;
 use crate::shmem::Object;
 use crate::threads::lock;
 
-macro_rules! knob { ($n:literal, $d:expr) => {{ static V: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var($n).map_or($d, |it| it.parse().unwrap())); *V }} }
-
 /// The time between sweeps. A copy lapses if its page was local during the whole of it.
 const PERIOD: Duration = Duration::from_secs(5);
 
@@ -66,7 +64,7 @@ pub fn lapse_all(pager: &Pager) {
 
 impl Default for Lapses {
     fn default() -> Self {
-        Self { due: Instant::now() + PERIOD * knob!("LAPSE", 1), unswept: Vec::new(), chunk: 0, has_found_any: false, faults: 0 }
+        Self { due: Instant::now() + PERIOD, unswept: Vec::new(), chunk: 0, has_found_any: false, faults: 0 }
     }
 }
 
@@ -99,7 +97,7 @@ impl Lapses {
         if growth::has_stale_slots(pager) {
             pager.activate_reclaimer(1);
         }
-        self.due = now + PERIOD * knob!("LAPSE", 1);
+        self.due = now + PERIOD;
         PERIOD
     }
 }
