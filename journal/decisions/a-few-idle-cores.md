@@ -81,7 +81,37 @@ By the account it would save at most about 12 µs of wake-ups, and lose about 7 
 So the home is what hurts during a rebuild, and a crowd needs it. A server's waits do not tell the two cases apart. Stopping a pipeline's polling for any frugal port, or the load's own, did not help either, on eight busy cores.
 
 A pager now leaves a pipeline that polls for other ports. **That did not cure it.** In the quiet round above, the p99 went from 11, 29 and 11 ms to 7, 9 and 9, and across the death from 428, 323 and 222 to 277, 234 and 231.
-That includes the waiting awake. With cores being stolen, both builds fell behind by up to seconds. The next thing to try is for the switch to tell pagers when it rebuilds, so that they leave for that long.
+That includes the waiting awake. With cores being stolen, both builds fell behind by up to seconds.
+
+### Leaving for a rebuild, and staying away
+
+A pipeline that copies now shows itself as taken too. And each of a pager's ports used to overwrite what the others had seen, so the pager kept coming back. It now stays away for 100 ms.
+These are p99s in ms on eight cores of a busy machine, at 0.5 M operations a second. Rows of one set alternated.
+
+| Set | The pager | No fault | A blade is killed |
+| --- | --- | --- | --- |
+| 1 | Leaves a pipeline that copies | 196, 43, 41 | 40, 74, 56 |
+| 1 | The same, at nice −10 while away | 47, 66, 13 | 63, 20, 18 |
+| 1 | **Leaves, and stays away** | 8.0, 4.4, 4.8 | 28, 19, 18 |
+| 1 | Both | 14, 7.3, 128 | 8.2, 9.6, 110 |
+| 2 | 70d4aa69 | 165, 14, 41, 666, 5.5 | 207, 50, 198, 166, 171 |
+| 2 | As chosen | 94, 9.0, 8.6, 378, 169 | 332, 241, 260, 464, 132 |
+| 3 | As chosen | 3.8, 144, 128, 4.6 | 48, 34, 220, 35 |
+| 3 | Also leaves if its server waits 35% of the time | 314, 291, 23, 163 | 45, 51, 21, 66 |
+| 3 | Leaves at almost any wait | 558, 91, 30, 488 | 101, 162, 36, 151 |
+
+**That machine cannot show a gain:** the second set contradicts the first, and the first set's own build gave 68 to 225 ms across a death when it was run again.
+The evidence is from a quiet machine of 32 cores, at 2 M operations a second, in one run each. The last row includes other changes of the same day.
+
+| Build | No fault | A blade is killed | The switch is killed |
+| --- | --- | --- | --- |
+| 1f194d9 | 24 | 382 | 60 |
+| 70d4aa69 | 5.9 | 191 | 66 |
+| As chosen | 11 | 13 | 92 |
+
+**The target of 5 ms is still missed.** On eight cores, the scheduler's counters show the one server running for 40 to 45% of each second, and waiting for a core for another 40 to 55%. It is saturated, so
+a small loss of speed builds a queue that lasts, and p99 is nearly the longest request. At nice −19 the wait only moved to the cache's own threads. In the case with no fault, memcached is also still growing its hash table,
+on a thread that takes up to 0.4 of a core. A cheaper fault or a second server is what is left to try.
 
 ## The crowd that never finished
 

@@ -91,4 +91,4 @@ That leaves holding less. The commit "Try ways of taking less fresh memory" has 
 The first three took 109, 112 and 113 µs of processor time a fault, and their slowdowns differ only as their native runs did. Giving slots up halves the touching, and spends the gain on writing unchanged pages.
 **So the cost of a rack's first growth was not cut.** Freed frames now stay in the pool for 10 s, so a tenant that follows another takes no fresh memory. That gain was not measured.
 
-Rebuilds take huge pages again, since small ones of a memory file cost as much in all, and slow every later read.
+Rebuilds took huge pages for a while, and [went back to small ones](rebuilding-with-the-whole-rack.md#the-second-round).

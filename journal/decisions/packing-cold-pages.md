@@ -51,7 +51,7 @@ A rebuild onto a tight blade is packed as it arrives too, or it would outrun the
 
 ## Copies of local pages
 
-The pager sweeps its tables every 10 s, and frees the slot of each page that was local throughout. That alone took the second figure from 2.99 to 1.04.
+The pager sweeps its tables, at first every 10 s, and frees the slot of each page that was local throughout. That alone took the second figure from 2.99 to 1.04.
 It also returns quota, which another task may take. So a region that is refused growth now frees all such slots before it ends its task.
 
 ## Results
@@ -68,8 +68,9 @@ All are from eight cores of a busy machine, against 2f406823. A comparison on a 
 
 The last row had the fixed period, and is within the noise. How many of the cold misses met a packed page was not counted.
 
-**The first target is missed by a hundredth.** Of the 0.14 above the floor, about half is the 90 MiB of pages that were fetched in the last 20 s, and still have copies. The rest is fresh pages and waste.
-Sweeping every 5 s should gain 0.03, and was not tried. With no idle core, four blades need a minute to pack this cache.
+**The first target was missed by a hundredth.** Of the 0.14 above the floor, about half is the 90 MiB of pages that were fetched in the last 20 s, and still have copies. The rest is fresh pages and waste.
+**Sweeping every 5 s meets it.** In one run each, the blades' share went from 651 to 613 MiB, and the ratio from 0.91 to 0.87. All local again stayed at 1.01.
+Eight `others` at 50% took 2.83 times native against 2.79, in one pair of runs, which is within the noise. With no idle core, four blades need a minute to pack this cache.
 
 ## Left
 
