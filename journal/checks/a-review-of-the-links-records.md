@@ -11,7 +11,7 @@ It found no way to read, change, replay or swap a page on the wire, and no repea
 | Are the new fields authenticated? | The count of blocks and the bit that asks for packing are in the header, which is associated data. The bit is obeyed only after the tag has passed. A page's length is in its envelope, inside the secret, and its own tag covers that length too. |
 | Can a packed page pass for a whole one? | No. Eight blocks always mean whole, since a page is packed only if that saves a block. |
 | Does packing reuse a key? | No. Whoever packs a page seals it under a fresh key, and a page that is passed on keeps its ciphertext. The padding is zeros inside the seal. |
-| What is used before a tag is checked? | Only the header's three lengths, which bound a record at 49 KiB. An altered length can make the receiver wait for bytes that were never sent, as dropping packets could. |
+| What is used before a tag is checked? | Only the header's three lengths, which bound a record at 49 KiB. |
 | What does bad packed input do? | It is unpacked only after its tag has passed, by a library that forbids `unsafe`, into one zeroed page, and must fill that exactly. The switch does that for each write before a blade sees it, so a tenant closes only its own link, and all replicas get the same page. |
 | How far can input grow? | Eight times, to 1 MiB for one read, in a buffer that a thread's links share. |
 | What do lengths reveal? | What the manual says, if pages are packed. A tenant's own port code can turn packing on for its link, which shows only pages that it may read or write. |
@@ -20,6 +20,7 @@ It found no way to read, change, replay or swap a page on the wire, and no repea
 
 | What | Done |
 | --- | --- |
+| **A flipped bit that lengthened a link's last record made the receiver wait for the rest.** A port with one miss in flight would have waited for ever. The test allowed that, and `check-bad-links.py` writes bytes that are never a valid length. | The header is followed by its inverse, and the test wants an error for every byte. That stops damage, and not an attacker, who could as well drop packets. |
 | A record could have blocks that belonged to no page, and so were under no tag. Only the link's other end could send one, and they were skipped. | It is refused. A test gives the decoder 20,000 random records with genuine tags. |
 | The test of bad packed input had three fixed cases. | Another spoils 5,000 real pages before their sealing. It found nothing. |
 | The manual did not say what lengths show without packing: holes, and the sizes of partial writes. | It does. |

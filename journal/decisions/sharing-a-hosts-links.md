@@ -10,7 +10,7 @@ because every request cost it a read, a write and a wake-up.
 | Question | Chosen | Rejected, and why |
 | --- | --- | --- |
 | Who holds the shared links? | Two relay threads of the processor blade, which has the keys to check a ticket, and knows the active switch. | A new part would need its own launch, fate and upgrade. |
-| Which tasks share? | Those that start beside eight others. | All: the extra hop only slows a task that is nearly alone. So a blade's first eight tasks keep their own links. |
+| Which tasks share? | Those that start beside eight others. | All: the extra hop only slows a task that is nearly alone. So a blade's first eight tasks keep their own links, [until it has over 32](../measurements/the-targets-between-hosts.md#thin-tasks). |
 | Which of their ports? | A port goes alone above 8,000 requests a second, and returns below 2,000. | Going by depth would give every pager's evictions a connection. |
 | Where may a relay dial? | Only the switch that its blade follows. A port names an epoch and a pipeline. | An address from the port would let a tenant aim a part's credentials. |
 | What does the switch see? | A link id for each channel, with the usual credits, greeting and close. | Nothing else in a pipeline had to change. |

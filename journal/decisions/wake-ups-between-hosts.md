@@ -60,7 +60,7 @@ Each was turned on by itself in one binary, in runs of 0.7 s on 8 cores of a mac
 ## Against the targets
 
 These are whole builds against 1f194d9, in turns, so they include the pager's own gains. The rows from 32 quiet cores are at 39a9a477 on Linux 6.18, and the others at 2869a38c on a busy machine.
-[The manual](../../docs/performance.md#between-hosts) has the ranges of the first three.
+[A later entry](../measurements/the-targets-between-hosts.md) has newer figures, and what else was tried.
 
 | What | 1f194d9 | Now | Target |
 | --- | --- | --- | --- |

@@ -44,7 +44,7 @@ const DESCRIPTORS_PER_CLIENT: u64 = 4;
 /// So few tasks would seldom fill a batch, and so do not use the relay. Any further task does.
 const UNSHARED_MAX: usize = 8;
 
-/// Beside this many, the first ones use it too, since their own packets would take a third of a pipeline's time.
+/// Beside this many, the first ones use it too, since each of their requests costs a busy pipeline a packet.
 const CROWD: usize = 32;
 
 /// How often to retry an answer that did not fit in the client's socket buffer.
