@@ -111,7 +111,8 @@ Another sitting, in which a slip sent quiet ports through the relay, gave 15.3 a
 | The same | 2 ms each way | 2 of 2 | 41, 47 | 1.7 |
 | 1 in 100 · 1 in 3,000 | | 27 of 28, with up to five at once | 26, with three at once | 1.4 |
 
-**The other run gave no verdict.** One of its loads had not ended when a limit of 80 s stopped it, on an overloaded machine, where the others took about 45 s. Its logs were not kept, so we cannot tell a hang from a slow start.
+**The other run gave no verdict.** One of its loads had not ended when a limit of 80 s stopped it, on an overloaded machine, where the others took about 45 s. Its logs were not kept.
+The times of the checker's files show that it started promptly, and that it had not cleaned up about 50 s after its load should have ended. So the rack had probably stalled, with the links sound again.
 At least one run had a needless takeover. Sixty seconds of `hosts-chaos.py`, seed 15, kept the eight promises that it tested, over 1,144,478 operations and 39 declarations.
 
 None of this was at 2 M operations a second. [The run on nine machines](one-rack-on-nine-machines.md) was not repeated.
