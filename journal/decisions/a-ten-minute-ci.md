@@ -51,6 +51,20 @@ The release build ended last of the queue in both, after about 8 minutes on its 
 
 On two cores, a sample of 50 cluster tests and scripts ended as expected. The whole suite has not run there.
 
+## Why it takes 13 minutes
+
+At aa8779d2 the run took 792 s, of which the build took 82 s and the queue 709 s. Replaying the queue with that run's times gives 695 s. The queue is bound by its volume, since the longest test takes 345 s and the release build 310 s.
+
+| By that run's records | Seconds of 32 cores |
+| --- | --- |
+| Processor time | 411 |
+| Reserved | 637 |
+| Of that, for runs with the tracer | 148 |
+| For tests marked `timing`, some of which are traced | 103 |
+| For tests marked `alone` | 52 |
+
+Fresh records gain nothing: the replay then takes 713 s. Ten minutes need about 190 s less, so either tests share cores more tightly, or the pager's tests stop running in both ways. The first risks the starvation that caused most flakes, and the second drops checks, so neither was tried.
+
 ## Expected failures
 
 All 41 ran seven times. One passed once (`nest-4`, since fixed), and the others always failed. Eight are marked as races all the same, because their causes are races.
