@@ -29,7 +29,7 @@ The answer is in [takeovers fed an overload](../bugs/fate/takeovers-fed-an-overl
 | That, and small groups rebuilt many at once, on slower machines | 29 takeovers, and it **failed** before the first kill. |
 | The same, with four pipelines | It does not count: we ended it during the last check, and its switch was never killed. Three times a blade of one machine was declared silent. |
 | Nearly b548e845 | **Passed.** The blade took exactly its 126, and the rack was whole after 19 s. The switch took none, and the rack was whole after 3 s. All 9,876 survivors found every word right. |
-| With more patience for a crowd, which is not in the product | **Passed.** The blade took exactly its 123, and the rack was whole after 16 s. The switch took none, and the rack was whole after 6 s. One needless takeover followed. All 9,879 survivors found every word right. |
+| With more patience for a crowd | **Passed.** The blade took exactly its 123, and the rack was whole after 16 s. The switch took none, and the rack was whole after 6 s. One needless takeover followed. All 9,879 survivors found every word right. |
 
 **The script had a hole.** A part is killed by the script on its own host, and the switches' hosts ran none. The step then waited a minute and passed. It now fails unless the part is declared dead, and every host takes part.
 We do not know whether the run of 2,400 killed its switch.

@@ -30,17 +30,17 @@ A processor blade could also die of its lost heartbeats while its pages arrived.
 | Quick retransmissions on every link | It was in both runs above. With segments of 60 KB every link counts as thin, so pages gave no way to heartbeats. Only control links have it now. |
 | **Also: any takeover from a live switch is a sign; a congested switch takes long leases, asks for no trials and waits longer for silent parts; and its standby waits a second** | No needless takeover or death in two runs, while the switch's machine lost up to 43% of its time. But with sweeps of all programs only 12 s apart, a later build had 33 takeovers in six minutes. No task failed. |
 | That, and a rack of 256 tasks always counts as loaded | We guessed that the suspicion had lapsed, and were wrong: 38 takeovers in seven minutes. A new line in the log showed parts that really were silent for 3 to 7 s, and page links stuck for 4. |
-| That, and such a rack waits four times as long | None in seven minutes of the same sweeps on the same machines, with a switch killed in the middle. A first sweep took 83 s, and not 240. Two other runs had one each. |
+| **That, and such a rack waits four times as long** | None in seven minutes of the same sweeps on the same machines, with a switch killed in the middle. A first sweep took 83 s, and not 240. Two other runs had one each. |
 | The controller refuses takeovers that come too often | It cannot tell which of them would save a host. Not built. |
 | A window of writes in each relay | One silent blade's writes would fill it, and stall the other tasks. Not built. |
 
 The first rows each ran on other machines, so none shows what one change gains alone. Four pipelines in place of eight, which halves the links and the polling, also ended the takeovers of the second row, but not the deaths.
 
-**The cost.** On several hosts, and under load, a real cut or pause that comes within 10 s of such a sign takes 3 or 4 s to act on, and not 0.5 or 1. Crashes are as quick as ever.
+**The cost.** On several hosts, and under load, a real cut or pause that comes within 10 s of such a sign takes 3 or 4 s to act on, and not 0.5 or 1. With 256 tasks that is 12 or 16 s, and a stuck data thread gets 20 s, or 80 on a storage blade. Crashes are as quick as ever.
 Such a switch that goes silent is replaced after a second, and not a tenth. The standby first waited only under long leases, but in the simulator each successor was deposed before it had them. So renewals now say `Congested`.
 
-**Left.** The last two rows are not in the product, so the heaviest load still causes a takeover about every ten seconds. A part that gets nothing through for four times `silence` dies. The rack still fills the network, since its thousand links to one switch are too many for TCP to slow.
+**Left.** The first overload can still cause one takeover. A part that gets nothing through for that long dies. The rack still fills the network, since its thousand links to one switch are too many for TCP to slow.
 A task whose writes are late grows its region, since it cannot tell an overload from a silent blade, so 10,000 programs had up to 25,000 mirror groups, by our estimate from one blade's.
 
-**Tests.** Four scenarios in `takeovers.rs`, `lost-heartbeats-kill-a-processor-whose-pages-arrive`, and tests of the scheduler and of parked writes.
+**Tests.** Five scenarios in `takeovers.rs`, `lost-heartbeats-kill-a-processor-whose-pages-arrive`, and tests of the scheduler and of parked writes.
 The retransmissions and the supervisor's cost have none.

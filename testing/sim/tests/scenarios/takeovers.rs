@@ -38,7 +38,12 @@ fn play_with(timing: Timing, script: impl Fn(&mut Fixture)) {
 
 impl Fixture {
     fn new(seed: u64, timing: Timing) -> Self {
-        let mut rig = Rig::new(Shape { memory: 4, layout: Layout::Dedicated(2), timing, ..Shape::default() }, seed);
+        Self::shaped(seed, Shape { timing, ..Shape::default() })
+    }
+
+    fn shaped(seed: u64, shape: Shape) -> Self {
+        let timing = shape.timing;
+        let mut rig = Rig::new(Shape { memory: 4, layout: Layout::Dedicated(2), ..shape }, seed);
         let region = rig.create(Class::MIRRORED, vec![0], |_| {}).unwrap();
         let tasks = ["proc0", "proc1", "proc0"]
             .map(|name| rig.start_task(TaskSpec { program: true, ..TaskSpec::on(rig.part(name), &[region]) }));
@@ -256,6 +261,22 @@ fn heartbeats_that_every_active_switch_loses_cause_one_takeover() {
         it.settles_after(2);
         assert_no_blade_died(it);
     });
+}
+
+#[test]
+fn a_crowd_whose_requests_do_not_get_through_counts_as_load_and_gets_more_patience() {
+    let mut it = Fixture::shaped(0, Shape { timing: NETWORK, tables: Default::default(), ..Shape::default() });
+    for _ in 0..256 {
+        it.rig.start_task(TaskSpec::on(it.rig.part("proc1"), &[]));
+    }
+    for millis in [700, 700, 700, 6000] {
+        it.fault(Fault::Cut(it.rig.host("proc0"), it.rig.host_of(it.rig.active_switch())));
+        it.rig.run_for(millis * MILLISECOND);
+        it.heal();
+        it.rig.run_for(SECOND);
+    }
+    assert_eq!(it.takeovers(), 1);
+    assert_no_blade_died(&it);
 }
 
 #[test]

@@ -345,7 +345,7 @@ impl ActiveRole {
             for (incarnation, at) in &report.heard {
                 base.watch.heard_by_pipeline(*incarnation, now.since(*at));
             }
-            lane_waits.add(*pipeline, report);
+            lane_waits.add(*pipeline, report, self.lease.congestion.patience(base));
             for (incarnation, _) in &report.unanswered {
                 if base.watch.returned.contains(incarnation) {
                     io.post(Lane::Data(*pipeline), Mail(Message::Redial(*incarnation)));

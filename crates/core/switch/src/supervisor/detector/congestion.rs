@@ -18,6 +18,12 @@ const LATE_GRANTS_MAX: Duration = Duration::from_secs(60);
 const REQUESTS_MIN: u64 = 256;
 const DRAINED_AFTER: Duration = Duration::from_secs(1);
 
+/// With this many tasks a switch always counts as loaded. It can be so congested that it starts few requests.
+const CROWD: usize = 256;
+
+/// A crowd has so many links that TCP cannot share a full network among them, and single ones then stall for seconds.
+const CROWD_PATIENCE: u32 = 4;
+
 /// Its times are on the detector's clock.
 #[derive(Default)]
 pub struct Congestion {
@@ -61,8 +67,15 @@ impl Congestion {
         }
     }
 
+    /// The factor by which a congested switch's timeouts are lengthened further.
+    pub fn patience(&self, base: &Base) -> u32 {
+        if self.is_suspected(base) && base.uplink.view().tasks.len() >= CROWD { CROWD_PATIENCE } else { 1 }
+    }
+
     /// It never is on one host, which has no network.
     pub fn is_suspected(&self, base: &Base) -> bool {
-        base.timing != Timing::LOOPBACK && base.watch.clock() < self.until.min(self.loaded_until)
+        let clock = base.watch.clock();
+        let is_loaded = clock < self.loaded_until || base.uplink.view().tasks.len() >= CROWD;
+        base.timing != Timing::LOOPBACK && clock < self.until && is_loaded
     }
 }

@@ -88,7 +88,8 @@ pub struct SecondOpinion {
     better_since: Option<Time>,
     /// Whether some part is unheard, and a live standby has not given a fresh opinion yet.
     awaited: bool,
-    is_congested: bool,
+    /// [`Congestion::patience`], while congestion is suspected.
+    patience: Option<u32>,
     gives_way: bool,
     /// The parts that this switch has not heard since it took over from a stalled one. That switch would stall again, so
     /// they are no reason to hand back unless their deaths would do harm.
@@ -130,7 +131,7 @@ impl SecondOpinion {
         if before.difference(&self.unheard).any(was_false_alarm) {
             congestion.suspect(base);
         }
-        self.is_congested = congestion.is_suspected(base);
+        self.patience = congestion.is_suspected(base).then(|| congestion.patience(base));
         if !self.given_up.is_empty() {
             base.watch.answering(view).for_each(|heard| _ = self.given_up.remove(&heard.part));
         }
@@ -178,9 +179,9 @@ impl SecondOpinion {
             && opinion.can_serve
             && lost.any(|(peer, row, quiet)| {
                 let quiet = base.watch.quiet_on_all_links(peer.incarnation.part, row, quiet);
-                match self.is_congested {
-                    true => quiet >= row.detect.silence * SILENCES_IF_CONGESTED,
-                    false => !heard_hosts.contains(&row.address.ip()) || quiet >= row.detect.silence,
+                match self.patience {
+                    Some(factor) => quiet >= row.detect.silence * SILENCES_IF_CONGESTED * factor,
+                    None => !heard_hosts.contains(&row.address.ip()) || quiet >= row.detect.silence,
                 }
             });
     }
@@ -202,9 +203,10 @@ impl SecondOpinion {
     /// Whether the declaration of an unheard part must wait, because the standby's opinion is outstanding, the standby
     /// may take over, or the network may be full.
     pub fn defers(&self, base: &Base, incarnation: Incarnation, verdict: &Verdict) -> bool {
-        let may_be_congestion = self.is_congested && *verdict == Verdict::Silent;
+        let may_be_congestion = self.patience.is_some() && *verdict == Verdict::Silent;
+        let silences = SILENCES_TO_WAIT * self.patience.filter(|_| may_be_congestion).unwrap_or(1);
         let (part, row) = (incarnation.part, &base.uplink.view().parts[&incarnation.part]);
-        let patience = row.detect.silence * SILENCES_TO_WAIT + base.timing.slack();
+        let patience = row.detect.silence * silences + base.timing.slack();
         (self.awaited || self.better_since.is_some() || may_be_congestion)
             && self.unheard.contains(&incarnation)
             && base.watch.quiet_on_all_links(part, row, base.watch.quiet(part)) < patience

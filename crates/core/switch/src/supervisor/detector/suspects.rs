@@ -40,7 +40,8 @@ pub struct LaneWaits {
 }
 
 impl LaneWaits {
-    pub fn add(&mut self, pipeline: PipelineId, report: &Report) {
+    /// Adds the waits in `report`, each divided by `patience`.
+    pub fn add(&mut self, pipeline: PipelineId, report: &Report, patience: u32) {
         self.unlinked_lanes.extend(report.turned_away.iter().map(|(blade, _)| (*blade, Lane::Data(pipeline))));
         for (longest, waits) in [
             (&mut self.unanswered, &report.unanswered),
@@ -48,7 +49,8 @@ impl LaneWaits {
             (&mut self.flapping, &report.flapping),
         ] {
             for (blade, wait) in waits {
-                longest.entry(*blade).and_modify(|longest| *longest = *wait.max(longest)).or_insert(*wait);
+                let longest = longest.entry(*blade).or_default();
+                *longest = (*wait / patience).max(*longest);
             }
         }
     }

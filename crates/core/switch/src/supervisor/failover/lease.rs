@@ -25,6 +25,8 @@ use std::time::Duration;
 /// The number of renewals in each lease length, so that a few can be late without the lease expiring.
 const RENEWALS: u32 = 4;
 
+const LOG_INTERVAL: Duration = Duration::from_secs(10);
+
 const BACKOFF: Backoff = Backoff::Fixed(Duration::from_millis(50));
 
 /// The switch reports itself as slow when no grant has been timely for this many lease lengths. A grant is timely if it
@@ -58,6 +60,8 @@ pub struct Lease {
     /// The time of the latest request to the standby, until the standby grants it.
     owed: Option<Time>,
     probing: bool,
+    /// The earliest time at which a request to be replaced is logged again.
+    logs_at: Time,
     /// The time of the latest request that a controller majority has granted, and the time at which that grant arrived.
     controller_granted: Option<(Time, Time)>,
 }
@@ -83,6 +87,7 @@ impl Lease {
             redial: Redial::default(),
             owed: None,
             probing: false,
+            logs_at: now,
             controller_granted: None,
         }
     }
@@ -216,6 +221,13 @@ impl Lease {
                 }
                 other => other,
             };
+            let gives_way = matches!(condition, Condition::CutOff | Condition::Slow | Condition::Stalled);
+            if gives_way && self.logs_at <= now {
+                self.logs_at = now + LOG_INTERVAL;
+                let quiet = second_opinion.unheard().iter().map(|it| (base.watch.quiet(it.part), it.part)).max();
+                let quietest = quiet.map(|(span, part)| (&base.uplink.view().parts[&part].name, span));
+                tracing::info!(?condition, is_congested, ?quietest, "asking to be replaced");
+            }
             let renewal = ToSwitch::Renew(Renewal {
                 switch: self.switch_epoch,
                 asked: now,
