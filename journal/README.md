@@ -209,6 +209,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A second reading of the tracer's tests](checks/second-reading-of-the-tracers-tests.md)
 - [A second review](checks/second-review.md)
 - [The gate and the tracer against their goals](checks/the-gate-and-the-tracer-against-their-goals.md)
+- [The last outside check](checks/the-last-outside-check.md)
 - [The Linux Test Project under `run`](checks/the-linux-test-project.md)
 - [The manual disagreed with itself](checks/the-manual-disagreed-with-itself.md)
 - [The record of requests after the last fixes](checks/the-record-after-the-last-fixes.md)

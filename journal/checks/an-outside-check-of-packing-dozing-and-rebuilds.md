@@ -62,7 +62,7 @@ and a saturated switch is replaced over and over under 10,000 programs.
 2. **A replaced host did not come up**, because its switch's port was in use about a second after all of that host's processes had been killed. `without_power` wipes the folder, with its locks, and does not wait for exits.
    In 21 further replacements of the active switch's host, every port was free within 50 ms.
 
-A killed switch that is now and then slow to exit would explain both. To find out, print its threads' stacks whenever an exit takes half a second.
+A killed switch that is now and then slow to exit would explain both. To find out, print its threads' stacks whenever an exit takes half a second. [The next check](the-last-outside-check.md#the-switch-that-was-slow-to-exit) did.
 
 ## The changed tests
 
