@@ -37,7 +37,7 @@ The seeds were 4300 to 4309, and 4400 to 4404. These also ran at aa8779d2:
 | The three tenants start from their files, and drains lose nothing | The suite's `a-drained-host-loses-no-key-or-commit`, which we read and ran | Kept |
 | Redis in Podman rides out a blade's death, and an unmirrored container dies with its domain | Likewise `containers-on-three-hosts-share-their-fates` | Kept |
 | Stored data opens in every later release | Racks that 4326a05, 6ad22e0, f6873d24, 1f194d9 and 70d4aa69 had used under faults, each stopped in three ways | Kept |
-| The examples of 1f194d9's manual still work | All 30 tested blocks, on 14 pages. Its other blocks were not run. | Kept |
+| The examples of 1f194d9's manual still work | All 32 tested blocks, on 14 pages. Its other blocks were not run. | Kept |
 
 ## The restore that failed
 
