@@ -149,7 +149,9 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A fleet under the new timeouts](measurements/a-fleet-under-the-new-timeouts.md)
 - [The baseline](measurements/baseline.md)
 - [From a crash to the last notice](measurements/crash-to-last-notice.md)
+- [Every target at one commit](measurements/every-target-at-one-commit.md)
 - [Failures, measured](measurements/failures-measured.md)
+- [Figures from a dozen commits](measurements/figures-from-a-dozen-commits.md)
 - [Figures of the second release](measurements/figures-of-the-second-release.md)
 - [24 racks on one machine: what grows faster than the job](measurements/fleet-on-one-machine.md)
 - [One rack on nine machines](measurements/one-rack-on-nine-machines.md)

@@ -15,7 +15,7 @@ One constant changed afterwards, so `domains`, `dozers` and `storm` ran again at
 | 1. Acknowledged writes survive | 492,720 | 601,953 | Kept |
 | 2. Flushes survive | 62,451 | 137,052 | Kept |
 | 3. Reads are never stale or torn | 937,739 | 2,048 | Kept |
-| 4. A notice in 50 ms, and no late acknowledgement | 65,078 | 2,445 | Kept for these small domains, where the longest took 14 ms. [10,000 tasks miss it](../../docs/performance.md#a-full-rack). |
+| 4. A notice in 50 ms, and no late acknowledgement | 65,078 | 2,445 | Kept for these small domains, where the longest took 14 ms. [10,000 tasks miss it](../measurements/figures-from-a-dozen-commits.md#a-full-rack). |
 | 5. The dead are fenced | 254 | 995 | Kept |
 | 6. A minority refuses | 16 | 0 | Kept |
 | 7. The domain is exact | 524 | 166,034 | Kept |

@@ -42,7 +42,7 @@ A rebuild is about twice as fast as it was, and in a drain tenants pay for that 
 ## Halfway
 
 Old is commit 6ad22e0, whose default is sockets, and new is a3c25a8, whose default is shared memory. They took turns three times on an otherwise
-idle 32-core machine, with [the performance page's commands](../../docs/performance.md#failures). Cells are medians and ranges. No answer was wrong.
+idle 32-core machine, with [the performance page's commands](figures-from-a-dozen-commits.md#failures). Cells are medians and ranges. No answer was wrong.
 
 | What | Target | Old | New | Verdict |
 | --- | --- | --- | --- | --- |
