@@ -35,6 +35,7 @@ Each fix's own entry has the smaller gaps that it leaves, and the files named `l
 - Twice, in a load with forced recoveries, a controller replica was reported as stopped. Nobody knows why.
 - `starved-blades-make-the-switches-take-turns` saw two takeovers in each of two runs without cores of its own, at load averages of 150 and 345. Its rack has no real-time priority, so we suspect late renewals.
   Thirty runs to find the cause had no takeover, four of them on two cores beside 24 busy loops.
+- `down` once said that nothing runs, for a live rack that an interrupted test had left. Nobody looked into it.
 - At a load average over 200, `blocking_calls_do_not_show_a_failover`, its twin for a paused processor and `signal-arrives-twice-among-busy-workers` each failed once, apparently after stalls of 30 to 50 s.
 - At a load average of 150 on 32 cores, five cluster tests that page heavily have passed their 120 s. Those that were examined do bounded work, and take 2 to 39 s under less load.
 - `the_example_of_three_services_loses_exactly_its_domains` passed its 120 s once, in a debug build beside other builds and tests. Its last digest takes 11 s in release builds.
