@@ -103,15 +103,15 @@ No machine with the gate could have shown it.
 
 | What | 1f194d9 | aa8779d2 |
 | --- | --- | --- |
-| `host/others`: slowdown | 5.41 · 4.27 · 5.11 | 2.51 · 2.44 · 2.35 |
+| `figures.py host/others`: slowdown | 5.41 · 4.27 · 5.11 | 2.51 · 2.44 · 2.35 |
 | Its native crowd, s | 7.3 · 7.7 · 6.8 | 7.3 · 6.7 · 9.3 |
 | Thousands of faults | 2,848 · 2,548 · 2,777 | 1,820 · 1,817 · 1,571 |
 | Processor µs for each | 275 · 239 · 243 | 162 · 131 · 176 |
-| `host/fresh`: slowdown | 8.15 · 8.73 · 8.42 | 3.55 · 3.60 · 3.71 |
+| `figures.py host/fresh`: slowdown | 8.15 · 8.73 · 8.42 | 3.55 · 3.60 · 3.71 |
 | Its native crowd, s | 3.9 · 3.3 · 3.3 | 3.8 · 3.7 · 4.2 |
 | Thousands of faults | 2,599 · 2,866 · 2,624 | 548 · 567 · 550 |
 | Processor µs for each | 280 · 277 · 278 | 381 · 372 · 433 |
-| `host/default` at 50%: slowdown | 13.00 · 12.26 · 13.28 | 6.89 · 6.50 · 6.04 |
+| `figures.py host/default` at 50%: slowdown | 13.00 · 12.26 · 13.28 | 6.89 · 6.50 · 6.04 |
 | Processor µs for a fault | 247 · 223 · 222 | 134 · 130 · 145 |
 | At 75%: slowdown | 7.84 · 6.43 · 7.38 | 4.26 · 3.89 · 3.61 |
 | Processor µs for a fault | 289 · 238 · 243 | 151 · 140 · 159 |
@@ -225,7 +225,7 @@ No machine with the gate could have shown it.
 
 | What | 1f194d9 | aa8779d2 |
 | --- | --- | --- |
-| `host/others`, 8 tenants: slowdown | 5.90 · 5.48 · 3.64 | 2.66 · 3.12 · 2.65 |
+| `figures.py host/others`, 8 tenants: slowdown | 5.90 · 5.48 · 3.64 | 2.66 · 3.12 · 2.65 |
 | Its native crowd, s | 6.3 · 5.8 · 9.8 | 6.6 · 4.8 · 6.0 |
 | Processor µs for a fault | 246 · 240 · 228 | 137 · 142 · 132 |
 | `local/calls`: git | 3.00 · 2.65 · 3.06 | 1.04 · 1.37 · 1.31 |
