@@ -41,7 +41,7 @@ need_test_programs() {
         fio:fio qemu-img:qemu-utils nbdcopy:libnbd-bin nbdsh:python3-libnbd \
         fusermount3:fuse3 e2fsck:e2fsprogs sqlite3:sqlite3 jq:jq chromium:chromium \
         pg_ctlcluster:postgresql ip:iproute2 nft:nftables xz:xz-utils vde_switch:vde-switch wirefilter:vde-wirefilter \
-        strace:strace mkfs.xfs:xfsprogs pkg-config:pkg-config \
+        strace:strace bindfs:bindfs mkfs.xfs:xfsprogs pkg-config:pkg-config \
         runc:runc podman:podman containerd:containerd busybox:busybox-static promtool:prometheus
     need_packages python3-pytest libnbd-dev liburing-dev libaio-dev libfuse3-dev
 }
