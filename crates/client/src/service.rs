@@ -7,20 +7,20 @@ use crate::{Error, Options};
 use fatewire_config::Config;
 use fatewire_wire::command::Refusal;
 use fatewire_wire::local::{Answer, Call};
-use fatewire_wire::service::{Launch, NewService, Placed};
+use fatewire_wire::service::{Launch, NewService, Placed, Turn};
 use fatewire_wire::{PROTOCOL_VERSION, Time};
 use std::time::{Duration, Instant};
 
 /// Asks the controller to place a service on any host of the rack that `options` names.
 ///
 /// The request goes through a processor blade of this host, which learns from the kernel who is asking.
-pub fn detach(config: &Config, options: &Options, launch: Launch) -> Result<Placed, Error> {
+pub fn detach(config: &Config, options: &Options, launch: Launch, replaces: Option<Turn>) -> Result<Placed, Error> {
     let (tenant, credentials) = config.tenant(options.tenant.as_deref())?;
     let Options { name, class, on, .. } = options.clone();
     let rack = on.as_ref().map(|name| config.part(name)).transpose()?.map(|part| part.rack);
     let near = Options { rack: options.rack.or(rack), ..Options::default() }.processors(config)?;
     let (credential, service) =
-        (credentials.token().into_bytes(), Box::new(NewService { name, tenant, class, on, launch }));
+        (credentials.token().into_bytes(), Box::new(NewService { name, tenant, class, on, launch, replaces }));
     let call = |expiry| Call::Detach {
         version: PROTOCOL_VERSION,
         credential: credential.clone(),

@@ -10,7 +10,7 @@ use std::path::Path;
 /// Far more than the largest valid file needs.
 const BYTES_MAX: u64 = 1 << 20;
 
-/// Reads UTF-8, or UTF-16 with a byte order mark.
+/// Reads UTF-8, or UTF-16 with a byte order mark. Lines end in LF, however they were saved, also inside strings.
 pub fn read(path: &Path, kind: &str) -> anyhow::Result<String> {
     let mut bytes = Vec::new();
     let read = std::fs::File::open(path).and_then(|file| file.take(BYTES_MAX + 1).read_to_end(&mut bytes));
@@ -19,7 +19,7 @@ pub fn read(path: &Path, kind: &str) -> anyhow::Result<String> {
     }
     let (text, _, is_malformed) = encoding_rs::UTF_8.decode(&bytes);
     ensure!(!is_malformed, "cannot read {path:?}: it is neither UTF-8 nor UTF-16");
-    Ok(text.into())
+    Ok(text.replace("\r\n", "\n"))
 }
 
 pub fn report(global: &Global, path: &Path, text: &str, problems: &Problems) -> anyhow::Result<()> {

@@ -1,5 +1,4 @@
 # id: control-5 at 0ef09670
-# expected to fail: `resize --local auto` is accepted for a service whose quota has under 64 MiB for it. After its next crash it waits for ever, and cannot be resized back.
 """A service that runs within its tenant's quota, with a cap that `resize` has accepted, starts again after a crash.
 
 Two services have 24 MiB each of a quota of 80 MiB. One is resized to `auto`, and its program is killed.

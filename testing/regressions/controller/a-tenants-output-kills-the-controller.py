@@ -1,5 +1,4 @@
 # id: control-8 at 0ef09670
-# expected to fail: A tenant with a quota of one task and no storage fills the cluster's disk with its jobs' output, and the controller's replicas exit.
 """A tenant that keeps to every quota cannot end the controller by what its service prints.
 
 The cluster's folder is on a disk of 384 MiB. A tenant with a quota of one task and no storage runs detached jobs, one

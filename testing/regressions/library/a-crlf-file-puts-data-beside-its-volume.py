@@ -1,5 +1,4 @@
 # id: library-2 at 0ef09670
-# expected to fail: A tenant's file with CRLF passes the CRs of a multi-line command to the program. Synced data goes to the host's folder `data\r`, beside the empty volume, and `apply` exits with 0.
 # variants: MODE=example
 """A tenant's file means the same with either line ending, or is refused before anything changes.
 

@@ -1,5 +1,4 @@
 # id: library-12 at 0ef09670
-# expected to fail: A drain stops one replica while `apply` is restarting the other. Neither serves for 1.8 s. It is akin to upgrade-2.
 """A drain moves a service only while all of its tenant's services are ready.
 
 Two replicas take a second to stop and a second to start. `apply` restarts the first, and 0.3 s later the second's processor

@@ -1,5 +1,4 @@
 # id: library-1 at 0ef09670
-# expected to fail: Two replicas declare one `port`. A drain puts one on the other's host, though a third is free. It exits, and is forgotten for good, under `healthy`.
 # variants: MODE=death MODE=down
 """No task dies of a drain, and a restarting service outlives its processor blade, if a host has room for it.
 

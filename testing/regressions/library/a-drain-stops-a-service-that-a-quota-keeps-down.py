@@ -1,5 +1,4 @@
 # id: library-6 at 0ef09670
-# expected to fail: After a tenant's quota of tasks was lowered, a drain stops its service, which then cannot start.
 """No task dies of a drain, and a lowered quota takes nothing away. A service with nowhere to go runs on.
 
 A tenant has two services with a volume each, which are four tasks. Its quota is lowered to three, and one service's processor

@@ -1,5 +1,4 @@
 # id: library-13 at 0ef09670
-# expected to fail: `apply` while processor blades are handed over removes the service and fails. It stays gone, under `healthy`. About one such `apply` in ten did.
 """`restart` keeps all tasks, and to the rest of the rack a handover is a short pause.
 
 A tenant applies a changed file while the operator restarts the processor blades, up to 40 times.

@@ -1,5 +1,4 @@
 # id: library-15 at 0ef09670
-# expected to fail: A service keeps a database on a `volume mount`. A changed file is applied from another host. The service starts away from the mount, finds none of its commits, and commits to the bare folder.
 # variants: MODE=moved
 """A service that has used a mount starts only where that is, so it never runs without its confirmed commits.
 
@@ -11,7 +10,8 @@ import os
 import sys
 import time
 
-from harness import CONTROL, HERE, MODE, need, say, sh, verdict, wait
+import ledger
+from harness import CONTROL, MODE, need, say, sh, verdict, wait
 from regressions.operator.area import ROOT
 from regressions.operator.machines import three_machines
 
@@ -21,7 +21,7 @@ file, record = ROOT / "tenant.toml", ROOT / "db.record"
 
 def apply(host, release):
     file.write_text(
-        f"tenant = 'default'\n[service.db]\ncommand = ['{sys.executable}', '{HERE}/ledger.py', 'db', '{ROOT}/data']\n"
+        f"tenant = 'default'\n[service.db]\ncommand = ['{sys.executable}', '{ledger.__file__}', 'db', '{ROOT}/data']\n"
         f"local = '32MiB'\nfate = 'database'\nenvironment = {{ RELEASE = '{release}' }}\n"
     )
     return host.show("apply", file).returncode

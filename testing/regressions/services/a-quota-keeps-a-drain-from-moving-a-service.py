@@ -1,5 +1,4 @@
 # id: upgrade-5 at 0ef09670
-# expected to fail: `drain` refuses to move a service whose tenant is within its `--local` quota, but has less than that service's cap to spare.
 """A drain moves a service whose tenant is within its quota. The service has a cap of 64 MiB, the quota is 100 MiB, and
 two other processor blades of the same host are idle. CONTROL=1 has a quota of 128 MiB."""
 

@@ -1,5 +1,4 @@
 # id: upgrade-4 at 0ef09670
-# expected to fail: A sound file gives a later service's volume to an earlier one. `apply` stops the earlier one and cannot start it, however often it is repeated.
 """A file that gives the second service's volume to the first must be applied, or be refused with nothing changed.
 
 CONTROL=1 passes the volume the other way, from the first service to the second."""

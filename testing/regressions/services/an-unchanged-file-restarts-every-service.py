@@ -4,8 +4,8 @@
 """`apply` of a file that has not changed must leave its services alone, whichever valid credentials it is run with.
 
 The operator applies the file, and then the tenant does, with its own key. With MODE=revoked the tenant does both, and
-is given a new key in between. With MODE=user the service has a volume and the tenant is not root, so the service is
-stopped and never comes back. CONTROL=1 uses the same credentials both times."""
+is given a new key in between. With MODE=user the service has a volume and the tenant is not root, so the restart is
+refused. CONTROL=1 uses the same credentials both times."""
 
 import os
 import shutil
@@ -34,12 +34,12 @@ def test():
             if MODE == "user":
                 rack.binary = shutil.copy(FATEWIRE, rack.root)
                 rack.prefix = ["setpriv", "--reuid=65534", "--regid=65534", "--clear-groups"]
-        rack.show("apply", rack.file, env=env)
+        status = rack.show("apply", rack.file, env=env).returncode
         rack.binary, rack.prefix = FATEWIRE, []
         after = rack.ids()
         gone = sorted(before.keys() - after.keys())
         restarted = sorted(name for name in after if after[name] != before.get(name))
-        return gone or restarted, f"applying the same file again restarted {restarted}, and left {gone} stopped"
+        return gone or restarted or status, f"applying the same file again gave {status}, restarted {restarted}, and left {gone} stopped"
 
 
 main(test)

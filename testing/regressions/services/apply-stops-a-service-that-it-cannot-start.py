@@ -1,5 +1,4 @@
 # id: upgrade-3 at 0ef09670
-# expected to fail: A file with a cap above every blade's capacity, or above the quota (`quota`), or with a volume of "64" bytes (`tiny`), passes `--dry-run`.
 # variants: MODE=quota MODE=tiny
 """A file that the rack is bound to refuse must change nothing, and `--dry-run` must find the mistake.
 

@@ -1,5 +1,4 @@
 # id: upgrade-9 at 0ef09670
-# expected to fail: `logs --follow` runs on in silence after `apply` has restarted the service.
 """`logs --follow` must go on showing a service's output after `apply` has restarted it, or else end or say why not.
 
 CONTROL=1 has the service restart because it was killed."""

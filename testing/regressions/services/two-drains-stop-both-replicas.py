@@ -1,5 +1,4 @@
 # id: upgrade-2 at 0ef09670
-# expected to fail: Two drains at once stop both replicas of a service together, so what they held in memory is gone. Both exit with 0.
 # variants: MODE=unready MODE=crash
 """A drain moves a service only while all of its tenant's services are ready.
 

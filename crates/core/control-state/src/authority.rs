@@ -25,7 +25,7 @@ pub fn screen(sender: &Identity, command: &Command) -> Result<(), Refusal> {
 
 fn screen_sender(sender: &Identity, command: &Command) -> Result<(), Refusal> {
     let owner = match command {
-        Command::RemoveService { tenant, .. } => Some(tenant),
+        Command::RemoveService { tenant, .. } | Command::MoveService { tenant, .. } => Some(tenant),
         Command::Create(NewRegion { name, .. })
         | Command::Delete { name, .. }
         | Command::Choose { name, .. }
@@ -142,6 +142,7 @@ impl Rack {
             }
             Command::Tick | Command::Retired(Retired::ExpectDisks(_)) => is_part,
             Command::RemoveService { .. }
+            | Command::MoveService { .. }
             | Command::Create(_)
             | Command::Delete { .. }
             | Command::Choose { .. }

@@ -40,6 +40,9 @@ pub enum Feature {
     /// A pipeline rebuilds many small groups at once.
     #[n(610)]
     SmallRebuildsTogether,
+    /// A service avoids the hosts on which its port is taken, and is not resized to a cap with which it could not start.
+    #[n(800)]
+    ServicesTakeTurns,
 }
 
 impl Feature {

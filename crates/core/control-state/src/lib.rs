@@ -270,6 +270,7 @@ impl Rack {
                     self.end_attempt(id, nth, how);
                 }
             }
+            Command::MoveService { tenant, turn } => self.move_service(&tenant, &turn)?,
             Command::RemoveService { tenant, name } => self.remove_service(&tenant, &name)?,
             Command::Revoke { tenant, generation } => self.revoke(tenant, generation)?,
             Command::SetUser { tenant, user } => self.set_user(tenant, user)?,

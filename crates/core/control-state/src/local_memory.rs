@@ -6,8 +6,8 @@
 use crate::state::bytes;
 use crate::{CommandResult, Rack};
 use bytesize::ByteSize;
-use fatewire_wire::PartId;
 use fatewire_wire::command::Refusal;
+use fatewire_wire::{PartId, TaskId};
 
 impl Rack {
     /// A processor blade's local memory in bytes. A blade that joined under an earlier release reported none, and has
@@ -32,6 +32,16 @@ impl Rack {
     /// The most by which the caps of a tenant's tasks on one processor blade may grow now.
     pub(crate) fn local_room(&self, tenant: &str, part: PartId) -> u64 {
         self.room_on(part).min(self.room_in_quota(tenant))
+    }
+
+    /// Works like [`Self::local_room`], as if the tenant's task `gone` had ended.
+    pub(crate) fn local_room_without(&self, tenant: &str, part: PartId, gone: Option<TaskId>) -> u64 {
+        let Some(gone) = gone else { return self.local_room(tenant, part) };
+        let freed = self.state.tasks[&gone].local_bytes;
+        let freed_here = if self.view().tasks[&gone].processor == part { freed } else { 0 };
+        let others = self.index.tenant_local.of(tenant).saturating_sub(freed);
+        let in_quota = self.quota(tenant).local.unwrap_or(u64::MAX).saturating_sub(others);
+        self.room_on(part).saturating_add(freed_here).min(self.local_capacity(part)).min(in_quota)
     }
 
     /// The largest cap that a tenant's task on blade `part` could have, if its present cap is `old`.

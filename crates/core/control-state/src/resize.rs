@@ -1,7 +1,7 @@
 //! Applies the commands that change a running task's cap on local memory.
 
 use crate::state::TaskInfo;
-use crate::{CommandResult, Rack, invalid};
+use crate::{CommandResult, Feature, Rack, invalid};
 use bytesize::ByteSize;
 use fatewire_wire::cap::{CAP_BYTES_MIN, Cap};
 use fatewire_wire::command::{Reply, TaskKind};
@@ -20,6 +20,10 @@ impl Rack {
                 self.set_local_bytes(task, bytes);
             }
             // An automatic cap starts at the task's present size, so the charge does not change.
+            // A service's next attempt starts at the size of a new task, though.
+            Cap::Auto(_) if self.has(Feature::ServicesTakeTurns) && self.state.services.restarts(task) => {
+                self.check_local(&info.tenant, part, info.local_bytes, cap.first_bytes())?;
+            }
             Cap::Auto(_) => {}
         }
         self.state.services.keep_cap(task, cap);

@@ -4,6 +4,7 @@
 mod declared;
 mod down;
 mod hosts;
+mod turns;
 
 use crate::migrate::{RULES_OF_PROTOCOL_2, RULES_OF_PROTOCOL_3};
 use crate::state::TaskInfo;
@@ -102,6 +103,15 @@ struct Service {
     /// For a mount: whether its file system has been put in place, and no orderly stop has taken it away since.
     #[cbor(n(141), default)]
     was_in_place: bool,
+    /// Whether the present attempt is being stopped, so that the service can move or be replaced.
+    #[cbor(n(800), default)]
+    is_leaving: bool,
+    /// The service that replaces this one once it has left.
+    #[n(801)]
+    successor: Option<Box<(ServiceId, Service)>>,
+    /// Whether the present attempt follows a move.
+    #[cbor(n(802), default)]
+    is_moved: bool,
 }
 
 impl Service {
@@ -152,17 +162,29 @@ impl Services {
 
 impl Rack {
     pub(crate) fn add_service(&mut self, via: Incarnation, caller: Account, new: NewService) -> CommandResult<Placed> {
-        let NewService { name, tenant, class, on, mut launch } = new;
+        let NewService { name, tenant, class, on, mut launch, replaces } = new;
         self.check_processor(via)?;
         check_name("tenant", &tenant)?;
-        let name = self.task_name(&tenant, name)?;
+        let name = match name {
+            Some(name) if replaces.is_some() => name,
+            name => self.task_name(&tenant, name)?,
+        };
         let namesake = self.service_named(&tenant, &name);
-        if namesake.is_some_and(|id| !self.is_over(&self.state.services.all[&id])) {
-            return Err(name_is_taken(&name));
+        if replaces.is_none() {
+            if namesake.is_some_and(|id| !self.is_over(&self.state.services.all[&id])) {
+                return Err(name_is_taken(&name));
+            }
+            self.check_task_quota(&tenant)?;
         }
-        self.check_task_quota(&tenant)?;
         let launch_bytes = self.migrate_launch(&mut launch)?;
-        self.check_room_for_service(&tenant, launch_bytes)?;
+        if launch_bytes > LAUNCH_BYTES_MAX {
+            return invalid(format!(
+                "a detached task's arguments and environment hold at most {LAUNCH_BYTES_MAX} bytes"
+            ));
+        }
+        if replaces.is_none() {
+            self.check_room_for_service(&tenant, launch_bytes)?;
+        }
         let mitigation = self.state.class(&self.class_named(class)?).mitigation;
         let (launch, origin) = (Arc::new(launch), (self.state.parts[&via.part].host.clone(), caller));
         let mut service = Service {
@@ -181,9 +203,15 @@ impl Rack {
             resized: None,
             is_tied: false,
             was_in_place: false,
+            is_leaving: false,
+            successor: None,
+            is_moved: false,
         };
         if self.user_on(&service, via.part).is_none() {
             return invalid("only root can mount a volume; run this with sudo");
+        }
+        if let Some(turn) = replaces {
+            return self.replace_service(&turn, service);
         }
         let part = match &on {
             Some(on) => self.named_processor(&service, on)?,
@@ -232,11 +260,6 @@ impl Rack {
 
     fn check_room_for_service(&self, tenant: &str, launch_bytes: usize) -> CommandResult {
         let all = &self.state.services.all;
-        if launch_bytes > LAUNCH_BYTES_MAX {
-            return invalid(format!(
-                "a detached task's arguments and environment hold at most {LAUNCH_BYTES_MAX} bytes"
-            ));
-        }
         let own = all.values().filter(|it| it.tenant == tenant).count();
         if all.len() >= SERVICES_MAX || own >= SERVICES_PER_TENANT_MAX {
             return Err(Refusal::Full(format!(
@@ -292,6 +315,11 @@ impl Rack {
     /// Picks the least busy processor blade that the service may use and that has room for it. The blade of the last
     /// attempt is picked only if no other will do.
     fn pick_processor(&self, service: &Service) -> Option<PartId> {
+        self.pick_processor_instead_of(service, None)
+    }
+
+    /// Works like [`Self::pick_processor`], as if the task `leaving` had ended.
+    fn pick_processor_instead_of(&self, service: &Service, leaving: Option<TaskId>) -> Option<PartId> {
         let on = |part| self.view().services.iter().filter(move |(_, row)| row.processor.part == part);
         let load = |part| self.index.tasks_on.of(part).count() + on(part).count();
         // Attempts that have been placed but not yet admitted are not charged yet, so their caps are added here.
@@ -302,10 +330,17 @@ impl Rack {
         let (may_choose, preferred) = (self.choice_for(service), self.preferred_host(service));
         let may_use = |part: &PartId| may_choose(*part) && self.missing_mount(service, *part).is_none();
         let is_away = |part| preferred.is_some_and(|host| host != self.host_of(part));
-        let has_room = |part: &PartId| self.local_bytes_of(service) <= self.local_room(&service.tenant, *part);
+        let has_room =
+            |part: &PartId| self.local_bytes_of(service) <= self.local_room_without(&service.tenant, *part, leaving);
         let usable = self.available(PartKind::Processor).filter(may_use).filter(has_room);
         usable.min_by_key(|&part| {
-            (needed(part) > self.local_free(part), is_away(part), service.last == Some(part), load(part))
+            (
+                self.is_port_taken(service, part),
+                needed(part) > self.local_free(part),
+                is_away(part),
+                service.last == Some(part),
+                load(part),
+            )
         })
     }
 
@@ -368,6 +403,7 @@ impl Rack {
             attempt: service.attempt,
             backoff: service.streak.checked_sub(1).map_or(Duration::ZERO, doubled),
             grace: service.grace,
+            is_leaving: false,
         };
         if row.attempt > 0 {
             let predicate = format!("starts again on {} in {:?}", self.state.part_name(part), row.backoff);
@@ -379,8 +415,14 @@ impl Rack {
     pub(crate) fn end_attempt(&mut self, id: ServiceId, attempt: u32, ending: Ending) {
         let Some(row) = self.view().services.get(&id).filter(|row| row.attempt == attempt) else { return };
         let last = Some(row.processor.part);
+        // A server that finds its port taken exits, which would pass for a clean end.
+        let met_rival = attempt > 0 && self.is_port_taken(&self.state.services.all[&id], row.processor.part);
+        let ending = if met_rival && ending == Ending::Finished { Ending::FailedEarly } else { ending };
         self.record(Change::Service(id, None));
         let service = self.state.services.all.remove(&id).expect("a row has its service");
+        if service.is_leaving {
+            return self.pass_turn(id, Service { last, ..service });
+        }
         let streak = if ending == Ending::FailedEarly { service.streak + 1 } else { 1 };
         if streak > STREAK_MAX {
             let predicate = format!("failed {STREAK_MAX} restarts, and was given up");
@@ -389,7 +431,10 @@ impl Rack {
         // A service that was given up stays until it is stopped or replaced, so that `status` shows it.
         if service.restart && ending != Ending::Finished && (streak <= STREAK_MAX || self.follows(RULES_OF_PROTOCOL_2))
         {
-            self.state.services.all.insert(id, Service { attempt: attempt + 1, streak, last, task: None, ..service });
+            self.state
+                .services
+                .all
+                .insert(id, Service { attempt: attempt + 1, streak, last, task: None, is_moved: false, ..service });
             self.state.services.unsettled = true;
         }
     }

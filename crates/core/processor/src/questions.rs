@@ -38,6 +38,10 @@ impl<H: Host> Processor<H> {
             Question::Ping => Answer::Pong(self.boot),
             Question::Echo(bytes) => Answer::Echo(bytes),
             Question::Progress(service) => Answer::Progress(self.progress(service, peer)),
+            Question::CheckAgain(service) => {
+                self.check_again(service, peer);
+                Answer::Progress(self.progress(service, peer))
+            }
             Question::Log(range) if acts_for(peer, &range.tenant) => {
                 return self.blocking_jobs.push(BlockingJob::ReadLog(link, range));
             }

@@ -155,13 +155,13 @@ impl Services {
     }
 
     /// Assigns a new task to the launched attempt of `service`, if that has its tenant and name, and no task yet. Returns
-    /// true if there is such an attempt and it has been withdrawn.
+    /// true if there is such an attempt and it has been withdrawn or told to leave.
     pub fn adopt(&mut self, id: TaskId, task: &NewTask, service: ServiceId) -> bool {
         let waiting =
             self.attempts.get_mut(&service).filter(|it| it.launched && it.task.is_none() && it.is_named_as(task));
         waiting.is_some_and(|attempt| {
             attempt.task = Some(id);
-            attempt.withdrawn
+            attempt.withdrawn || attempt.is_moving
         })
     }
 
@@ -187,6 +187,12 @@ impl<H: Host> Processor<H> {
         if let Some(known) = attempts.get_mut(&id) {
             let number = row.as_ref().map(|row| row.attempt);
             if number == Some(known.row.attempt) && !known.withdrawn {
+                if row.is_some_and(|row| row.is_leaving) {
+                    known.is_moving = true;
+                    if let Some(task) = known.task.filter(|task| self.tasks.contains_key(task)) {
+                        self.stop(now, task, None);
+                    }
+                }
                 return;
             }
             known.withdraw(id, if known.has_finished() { Ending::Finished } else { Ending::Failed }, past);
@@ -218,6 +224,14 @@ impl<H: Host> Processor<H> {
                 };
                 self.services.attempts.insert(id, attempt);
             }
+        }
+    }
+
+    pub(crate) fn check_again(&self, id: ServiceId, peer: &Identity) {
+        let attempt = self.services.attempts.get(&id).filter(|attempt| acts_for(peer, &attempt.row.tenant));
+        let has_check = |it: &&Attempt| it.row.launch.declared().is_some_and(|it| !it.ready.is_empty());
+        if let Some(task) = attempt.filter(has_check).and_then(|attempt| self.tasks.get(&attempt.task?)) {
+            task.control_page.gauge(Gauge::Ready).store(0, Relaxed);
         }
     }
 

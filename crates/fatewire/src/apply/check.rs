@@ -4,8 +4,10 @@ use super::file::{Service, TenantFile, problem};
 use crate::units::show_size;
 use fatewire_control_state::query::ServiceStatus;
 use fatewire_control_state::status::{Status, TaskHealth};
+use fatewire_files::VOLUME_BYTES_MIN;
 use fatewire_spec::{Problem, Spec, check_name};
 use fatewire_wire::service::LAUNCH_BYTES_MAX;
+use fatewire_wire::view::PartKind;
 use std::collections::BTreeSet;
 use std::path::Path;
 use toml::Spanned;
@@ -15,6 +17,7 @@ pub struct Present {
     pub spec: Spec,
     pub status: Status,
     pub services: Vec<ServiceStatus>,
+    pub local_quota: Option<u64>,
 }
 
 impl Present {
@@ -38,7 +41,7 @@ impl Present {
         for (name, service) in file.services() {
             found.extend(bad_name("service", name).into_iter().chain(self.unknown_class(&service.fate)));
             found.extend(service.group.iter().filter_map(|group| bad_name("group", group)));
-            found.extend(unfit(name, service, home));
+            found.extend(unfit(name, service, home).or_else(|| self.too_large(name, service)));
             let is_taken =
                 self.status.tasks.iter().any(|it| it.name == *name.get_ref() && it.state == TaskHealth::Running);
             if is_taken && !self.services.iter().any(|it| it.name == *name.get_ref()) {
@@ -55,11 +58,29 @@ impl Present {
                     ));
                 } else if !mounted.insert(volume) {
                     found.push(problem(volume, "another service mounts this volume", "give each its own"));
+                } else if file.volume.get(volume).is_some_and(|it| it.size < VOLUME_BYTES_MIN) {
+                    let fix = format!("give it {} or more", show_size(VOLUME_BYTES_MIN));
+                    found.push(problem(volume, "this volume is too small for a file system", fix));
                 }
             }
         }
         found.sort_by_key(|it| it.span.start);
         found
+    }
+
+    /// Finds a new cap that would not fit even if nothing else ran.
+    fn too_large(&self, name: &Spanned<String>, service: &Service) -> Option<Problem> {
+        let cap = service
+            .cap()
+            .ok()
+            .filter(|cap| !self.services.iter().any(|it| it.name == *name.get_ref() && it.cap == *cap))?;
+        let blades = self.status.parts.iter().filter(|it| it.kind == PartKind::Processor);
+        // A blade that reports no capacity has no limit.
+        let largest = blades.map(|it| if it.capacity_bytes == 0 { u64::MAX } else { it.capacity_bytes }).max();
+        let limits = [(largest, "the capacity of every processor blade"), (self.local_quota, "the tenant's quota")];
+        let (limit, what) =
+            limits.into_iter().find_map(|(limit, what)| Some((limit.filter(|it| cap.first_bytes() > *it)?, what)))?;
+        Some(problem(name, format!("its cap is above {what}"), format!("set `local` to {} or less", show_size(limit))))
     }
 
     fn unknown_class(&self, class: &Option<Spanned<String>>) -> Option<Problem> {

@@ -11,13 +11,14 @@ use crate::operate::Session;
 use crate::tasks::{detach, resize, stop};
 use crate::text_file;
 use anyhow::{Context, anyhow, bail};
-use fatewire_client::TaskKind;
+use fatewire_client::{Error, TaskKind};
 use fatewire_control_state::query::{Answer, Query, ServiceStatus};
 use fatewire_spec::Problems;
-use fatewire_wire::RackId;
-use fatewire_wire::command::{Command, NewRegion, RegionName};
-use fatewire_wire::service::{Launch, Workload};
+use fatewire_wire::command::{Command, NewRegion, Refusal, RegionName};
+use fatewire_wire::service::{Launch, Membership, Placed, Turn, Workload};
+use fatewire_wire::{RackId, ServiceId};
 use serde_json::json;
+use std::collections::VecDeque;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -54,7 +55,11 @@ pub fn run(global: &Global, Args { file: path, dry_run }: Args) -> anyhow::Resul
     let Answer::Rules(rules) = session.client.query_majority(rack, Query::Rules)? else {
         bail!("the controller gave an unexpected answer")
     };
+    let Answer::Tenants(tenants) = session.client.query_majority(rack, Query::Tenants)? else {
+        bail!("the controller gave an unexpected answer")
+    };
     let present = Present {
+        local_quota: tenants.iter().find(|it| it.name == *tenant).and_then(|it| it.quota.local),
         spec: rules.spec,
         status: session.current(rack, true)?,
         services: pace::services(&mut session, rack)?,
@@ -67,7 +72,7 @@ pub fn run(global: &Global, Args { file: path, dry_run }: Args) -> anyhow::Resul
     }
 
     let secret = session.credentials.token();
-    let mut applier = Applier { global, session, rack, dry_run, changes: Vec::new() };
+    let mut applier = Applier { global, session, rack, dry_run, changes: Vec::new(), stopped: Vec::new() };
     let mut apply = || {
         applier.match_volumes(&file, &present)?;
         // A service that has been renamed must give up its port and its volumes first.
@@ -75,13 +80,14 @@ pub fn run(global: &Global, Args { file: path, dry_run }: Args) -> anyhow::Resul
         for gone in
             present.services.iter().rev().filter(|it| services.iter().all(|(name, _)| *name.get_ref() != it.name))
         {
-            applier.change("stop", "service", &gone.name, |it| {
-                stop::end(&it.global, &gone.name, None)?.check(&gone.name)
-            })?;
+            applier.stop(&gone.name)?;
         }
+        let mut waiting = VecDeque::new();
         for (place, (name, service)) in (0..).zip(services) {
-            let old = present.services.iter().find(|it| it.name == *name.get_ref());
-            applier.match_service(name.get_ref(), old, service.launch(home, place, &secret)?)?;
+            waiting.push_back((name.get_ref().clone(), service.launch(home, place, &secret)?));
+        }
+        while let Some((name, launch)) = waiting.pop_front() {
+            applier.match_in_order(&name, launch, &mut waiting)?;
         }
         anyhow::Ok(())
     };
@@ -99,6 +105,8 @@ struct Applier {
     rack: RackId,
     dry_run: bool,
     changes: Vec<serde_json::Value>,
+    /// The services that have given up their volumes, or would have if this were no dry run.
+    stopped: Vec<ServiceId>,
 }
 
 impl Applier {
@@ -145,37 +153,102 @@ impl Applier {
         Ok(())
     }
 
-    fn match_service(&mut self, name: &str, old: Option<&ServiceStatus>, launch: Launch) -> anyhow::Result<()> {
-        let Workload::Run(membership, program) = launch.workload.clone() else {
-            unreachable!("a file has only programs")
-        };
-        let is_same = |old: &ServiceStatus| {
-            program.declared.as_ref().is_some_and(|it| it.fingerprint == old.declared.fingerprint)
-        };
-        match old {
-            Some(old) if is_same(old) && old.cap == program.cap && old.processor.is_some() => {}
-            Some(old) if is_same(old) && old.task.is_some() => {
+    /// The tenant's services as the changes so far have left them.
+    fn own(&mut self) -> anyhow::Result<Vec<ServiceStatus>> {
+        let tenant = self.session.tenant();
+        let mut own = pace::settled(&mut self.session, self.rack, &tenant)?;
+        own.retain(|it| !self.stopped.contains(&it.id));
+        Ok(own)
+    }
+
+    fn stop(&mut self, name: &str) -> anyhow::Result<()> {
+        let own = self.own()?;
+        self.stopped.extend(own.iter().filter(|it| it.name == name).map(|it| it.id));
+        self.change("stop", "service", name, |it| stop::end(&it.global, name, None)?.check(name))
+    }
+
+    /// Matches a service after those that still mount one of its volumes. If two exchange volumes, one is stopped.
+    fn match_in_order(
+        &mut self,
+        name: &str,
+        launch: Launch,
+        waiting: &mut VecDeque<(String, Launch)>,
+    ) -> anyhow::Result<()> {
+        let Workload::Run(_, program) = &launch.workload else { unreachable!("a file has only programs") };
+        let is_holder =
+            |it: &ServiceStatus| it.name != name && program.volumes.iter().any(|own| it.volumes.contains(&own.volume));
+        while let Some(holder) = self.own()?.into_iter().find(is_holder) {
+            match waiting.iter().position(|(other, _)| *other == holder.name).and_then(|at| waiting.remove(at)) {
+                Some((other, launch)) => self.match_in_order(&other, launch, waiting)?,
+                None => self.stop(&holder.name)?,
+            }
+        }
+        self.match_service(name, &launch)
+    }
+
+    fn match_service(&mut self, name: &str, launch: &Launch) -> anyhow::Result<()> {
+        let Workload::Run(_, program) = &launch.workload else { unreachable!("a file has only programs") };
+        match self.own()?.into_iter().find(|it| it.name == name) {
+            Some(old) if is_same(&old, launch) && old.cap == program.cap && old.processor.is_some() => {}
+            Some(old) if is_same(&old, launch) && old.task.is_some() => {
                 self.change("resize", "service", name, |it| resize::set_cap(&it.global, name, program.cap))?;
             }
-            _ => self.change(if old.is_some() { "restart" } else { "start" }, "service", name, |it| {
-                // One that has to be killed is started again all the same.
-                let stopped = old.map(|_| stop::end(&it.global, name, None)).transpose()?;
-                let task = TaskArgs {
-                    fate: FateArgs { class: membership.class },
-                    name: Some(name.into()),
-                    on: None,
-                    group: membership.group,
-                };
-                let started = detach::submit(&it.global, &task.options(&it.global, TaskKind::Run, Vec::new()), launch)?;
-                started.map_err(|status| anyhow!("it ended with status {status}"))?;
-                stopped.map_or(Ok(()), |stopped| stopped.check(name))
-            })?,
+            Some(old) => {
+                self.change("restart", "service", name, |it| it.replace(old.id, name, launch))?;
+                self.stopped.extend(self.dry_run.then_some(old.id));
+            }
+            None => self.change("start", "service", name, |it| it.await_start(it.submit(name, launch, None)?))?,
         }
         if self.dry_run {
             return Ok(());
         }
-        let service = pace::services(&mut self.session, self.rack)?.into_iter().find(|it| it.name == name);
+        let service = self.own()?.into_iter().find(|it| it.name == name);
         let service = service.with_context(|| format!("{name} has ended; `fatewire logs` may say why"))?;
         pace::await_ready(&mut self.session, self.rack, &service, 0)
     }
+
+    /// Has the controller stop the service `id` and start `launch` in its place, once no other command is moving one.
+    fn replace(&mut self, id: ServiceId, name: &str, launch: &Launch) -> anyhow::Result<()> {
+        let (old, mut placed) = loop {
+            let own = self.own()?;
+            let Some(old) = own.iter().find(|it| it.name == name) else {
+                return self.await_start(self.submit(name, launch, None)?);
+            };
+            if old.id != id && is_same(old, launch) {
+                return Ok(());
+            }
+            // One that never gets ready may need this very change.
+            for moved in own.iter().filter(|it| it.is_moved && it.id != old.id) {
+                drop(pace::await_ready(&mut self.session, self.rack, moved, 0));
+            }
+            match self.submit(name, launch, Some(pace::turn(old, &own))) {
+                Err(error) if matches!(error.downcast_ref(), Some(Error::Refused(Refusal::Stale(_)))) => {}
+                placed => break (old.clone(), placed?),
+            }
+        };
+        // One that has to be killed is started again all the same.
+        let killed = pace::await_leave(&mut self.session, self.rack, &old)?;
+        let new = pace::services(&mut self.session, self.rack)?.into_iter().find(|it| it.id == placed.service);
+        placed.processor = new.and_then(|it| it.processor).unwrap_or(placed.processor);
+        self.await_start(placed)?;
+        killed.map_or(Ok(()), |cause| bail!("{name} did not end cleanly: {cause}"))
+    }
+
+    fn submit(&self, name: &str, launch: &Launch, replaces: Option<Turn>) -> anyhow::Result<Placed> {
+        let Workload::Run(Membership { class, group }, _) = launch.workload.clone() else {
+            unreachable!("a file has only programs")
+        };
+        let task = TaskArgs { fate: FateArgs { class }, name: Some(name.into()), on: None, group };
+        detach::submit(&self.global, &task.options(&self.global, TaskKind::Run, Vec::new()), launch.clone(), replaces)
+    }
+
+    fn await_start(&self, placed: Placed) -> anyhow::Result<()> {
+        let started = detach::await_first_attempt(&self.global, placed)?;
+        started.map(drop).map_err(|status| anyhow!("it ended with status {status}"))
+    }
+}
+
+/// Whether a service needs no restart to match `launch`.
+fn is_same(old: &ServiceStatus, launch: &Launch) -> bool {
+    launch.declared().is_some_and(|it| it.fingerprint == old.declared.fingerprint)
 }

@@ -1,4 +1,4 @@
-//! Waits for, and moves, the services that files have declared.
+//! Waits for, moves and replaces the services that files have declared.
 
 use crate::operate::Session;
 use crate::tasks::{self, Processor};
@@ -6,9 +6,13 @@ use anyhow::{Context, bail};
 use fatewire_cluster::ready;
 use fatewire_control_state::query::{self, Query, ServiceStatus};
 use fatewire_control_state::status::PartHealth;
-use fatewire_wire::RackId;
+use fatewire_wire::command::{Command, Refusal};
 use fatewire_wire::processor::{Answer, Question};
-use fatewire_wire::service::Progress;
+use fatewire_wire::service::{Progress, Turn};
+use fatewire_wire::{RackId, ServiceId};
+use std::time::Duration;
+
+const LEAVE_POLL: Duration = Duration::from_millis(10);
 
 /// The declared services that the caller may see, each tenant's in the order of its file.
 pub fn services(session: &mut Session, rack: RackId) -> anyhow::Result<Vec<ServiceStatus>> {
@@ -24,16 +28,21 @@ fn dial(session: &mut Session, rack: RackId, processor: &str) -> anyhow::Result<
     Processor::dial(&session.credentials, part.with_context(|| format!("{processor} is dead"))?)
 }
 
-/// Waits until a start of the service, numbered `attempt` or higher, has passed its check.
+/// Waits until a start of the service, numbered `attempt` or higher, or one of its successor, has passed its check.
 pub fn await_ready(session: &mut Session, rack: RackId, service: &ServiceStatus, attempt: u32) -> anyhow::Result<()> {
     let mut has_ended = false;
     let mut look = || {
-        let Some(now) = services(session, rack)?.into_iter().find(|it| it.id == service.id) else {
+        let Some(now) =
+            services(session, rack)?.into_iter().find(|it| (&it.tenant, &it.name) == (&service.tenant, &service.name))
+        else {
             has_ended = true;
             return Ok(None);
         };
-        let processor = now.processor.filter(|_| now.attempt >= attempt).context("it has no processor blade")?;
-        match dial(session, rack, &processor)?.ask(&Question::Progress(service.id))? {
+        let processor = now
+            .processor
+            .filter(|_| now.id != service.id || now.attempt >= attempt)
+            .context("it has no processor blade")?;
+        match dial(session, rack, &processor)?.ask(&Question::Progress(now.id))? {
             Answer::Progress(Progress::Ready) => Ok(None),
             _ => bail!("its check has not passed"),
         }
@@ -50,33 +59,71 @@ pub fn await_ready(session: &mut Session, rack: RackId, service: &ServiceStatus,
     }
 }
 
+/// The declared services of one tenant, once none of them is leaving.
+pub fn settled(session: &mut Session, rack: RackId, tenant: &str) -> anyhow::Result<Vec<ServiceStatus>> {
+    loop {
+        let own = Vec::from_iter(services(session, rack)?.into_iter().filter(|it| it.tenant == tenant));
+        let Some(leaving) = own.iter().find(|it| it.is_leaving) else { return Ok(own) };
+        await_leave(session, rack, leaving)?;
+    }
+}
+
+/// The turn of `service`, which the controller grants only while its tenant's services are still `own`.
+pub fn turn(service: &ServiceStatus, own: &[ServiceStatus]) -> Turn {
+    Turn { service: service.id, seen: own.iter().map(|it| it.seen).collect() }
+}
+
+/// Waits until an attempt that was told to leave has ended, and returns the cause if it did not end by itself.
+pub fn await_leave(session: &mut Session, rack: RackId, old: &ServiceStatus) -> anyhow::Result<Option<String>> {
+    let mut killed = None;
+    while services(session, rack)?.iter().any(|it| (it.id, it.attempt) == (old.id, old.attempt) && it.is_leaving) {
+        // The rack carries on by itself, so a link that breaks, as in a handover, is only dialled again.
+        if let Some((task, processor)) = old.task.zip(old.processor.as_ref())
+            && let Ok(mut processor) = dial(session, rack, processor)
+            && let Ok(Answer::Killed(cause)) =
+                tasks::stop::ask(&mut processor, &Question::Move(task), task, &session.config)
+        {
+            killed = Some(cause);
+        }
+        std::thread::sleep(LEAVE_POLL);
+    }
+    Ok(killed)
+}
+
+/// Waits until each of `own` is ready. Those beside `mover` must pass their checks anew, since they may have hung.
+fn await_all_ready(session: &mut Session, rack: RackId, own: &[ServiceStatus], mover: ServiceId) -> anyhow::Result<()> {
+    for other in own.iter().filter(|it| it.id != mover) {
+        if let Some(processor) = &other.processor {
+            // A blade that does not answer this does not say that its service is ready either.
+            drop(dial(session, rack, processor).and_then(|mut it| it.ask(&Question::CheckAgain(other.id))));
+        }
+    }
+    own.iter().try_for_each(|it| await_ready(session, rack, it, 0))
+}
+
 /// Moves the declared services off drained processor blades, one at a time.
 pub fn move_off(session: &mut Session, rack: RackId, blades: &[String]) -> anyhow::Result<()> {
     let is_there = |it: &ServiceStatus| it.processor.as_ref().is_some_and(|name| blades.contains(name));
     loop {
         let all = services(session, rack)?;
-        let Some(service) = all.iter().find(|it| is_there(it) && it.restarts) else {
+        let Some(ServiceStatus { tenant, .. }) = all.iter().find(|it| is_there(it) && it.restarts) else {
             for ServiceStatus { name, tenant, .. } in all.iter().filter(|it| is_there(it)) {
                 crate::cli::complain(&format!("{name} of {tenant} stays, since its class does not restart it"));
             }
             return Ok(());
         };
-        let ServiceStatus { name, tenant, .. } = service;
-        if !service.can_move {
-            bail!(
-                "no other processor blade can take {name} of {tenant}, so it runs on; another host needs `fatewire tenant user`"
-            );
-        }
-        // One that is down may be this one's replica, left so by a drain that was interrupted.
-        for other in all.iter().filter(|it| it.tenant == *tenant) {
-            await_ready(session, rack, other, 0)?;
-        }
-        let Some((task, processor)) = service.task.zip(service.processor.as_ref()) else { continue };
-        let mut processor = dial(session, rack, processor)?;
-        let ended = tasks::stop::ask(&mut processor, &Question::Move(task), task, &session.config)?;
+        let own = settled(session, rack, tenant)?;
+        let Some(service) = own.iter().find(|it| is_there(it) && it.restarts) else { continue };
+        // One that is down may be this one's replica.
+        await_all_ready(session, rack, &own, service.id)?;
+        match session.client.propose(rack, Command::MoveService { tenant: tenant.clone(), turn: turn(service, &own) }) {
+            Err(Refusal::Stale(_)) => continue,
+            outcome => outcome?,
+        };
+        let killed = await_leave(session, rack, service)?;
         await_ready(session, rack, service, service.attempt + 1)?;
-        if let Answer::Killed(cause) = ended {
-            bail!("{name} of {tenant} has moved, but did not end cleanly: {cause}");
+        if let Some(cause) = killed {
+            bail!("{} of {tenant} has moved, but did not end cleanly: {cause}", service.name);
         }
     }
 }

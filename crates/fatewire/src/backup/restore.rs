@@ -240,7 +240,7 @@ impl Restore {
             Workload::OldCommandLine(_) => None,
         };
         let global = Global { tenant: Some(tenant.clone()), ..global.clone() };
-        let service = Box::new(NewService { name: Some(name), tenant, class, on: None, launch });
+        let service = Box::new(NewService { name: Some(name), tenant, class, on: None, launch, replaces: None });
         let Reply::Placed(placed) =
             self.session.client.propose(rack, Command::RestoreService { via, caller, service })?
         else {

@@ -66,7 +66,11 @@ fn check_leaving(session: &mut Session, own: Vec<Process>) -> anyhow::Result<()>
     let addresses = unknown.iter().map(|part| (part.name.clone(), part.address(part.bind.port())));
     fatewire_net::raise_descriptor_limit();
     let answers = ask_for_tasks(&session.credentials, addresses, PROCESSOR_TIMEOUT + config.timing.slack() * 2)?;
-    let busy = unknown.iter().zip(answers).filter(|(_, tasks)| tasks.as_ref().is_ok_and(|it| !it.is_empty()));
+    // One that runs another release cannot say, and stops only when `down` runs on its host.
+    let busy = unknown.iter().zip(answers).filter(|(_, tasks)| match tasks {
+        Ok(tasks) => !tasks.is_empty(),
+        Err(kind) => *kind == std::io::ErrorKind::Unsupported,
+    });
     refuse_for(busy.map(|(part, _)| &part.host), "may need its other parts, and no controller majority can tell")?;
 
     let also_leaving = status.parts.iter().filter(|part| leaving.contains(&(part.name.clone(), part.pid)));

@@ -11,7 +11,7 @@ use fatewire_control_state::query::{self, Query};
 use fatewire_control_state::status::PartHealth;
 use fatewire_wire::ServiceId;
 use fatewire_wire::processor::{Answer, LogRange, Question};
-use fatewire_wire::service::{Folder, Launch, Placed, Program, Progress, Workload};
+use fatewire_wire::service::{Folder, Launch, Placed, Program, Progress, Turn, Workload};
 use fatewire_wire::view::PartKind;
 use rustix::fs::Mode;
 use std::collections::BTreeSet;
@@ -48,11 +48,16 @@ pub fn launch(global: &Global, options: &Options, workload: Workload) -> anyhow:
         umask: rustix::process::umask(Mode::empty()).bits(),
         sealed: Vec::new(),
     };
-    submit(global, options, launch)
+    await_first_attempt(global, submit(global, options, launch, None)?)
 }
 
-/// Works like [`launch`], but takes nothing from the caller's process.
-pub fn submit(global: &Global, options: &Options, mut launch: Launch) -> anyhow::Result<Result<Placed, u8>> {
+/// The first half of [`launch`], which takes nothing from the caller's process.
+pub fn submit(
+    global: &Global,
+    options: &Options,
+    mut launch: Launch,
+    replaces: Option<Turn>,
+) -> anyhow::Result<Placed> {
     let mut options = options.clone();
     // Each attempt is admitted anew, so a service that named no class would follow a later change of the default.
     if let Workload::Run(membership, _) | Workload::Mount(membership, _) = &mut launch.workload
@@ -64,7 +69,7 @@ pub fn submit(global: &Global, options: &Options, mut launch: Launch) -> anyhow:
     if let Workload::Run(_, program) = &mut launch.workload {
         program.folders = Some(folders_around(launch.folder.as_ref(), program).context("cannot list the mounts")?);
     }
-    await_first_attempt(global, fatewire_client::detach(&global.config()?, &options, launch)?)
+    Ok(fatewire_client::detach(&global.config()?, &options, launch, replaces)?)
 }
 
 /// The second half of [`launch`].

@@ -48,7 +48,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     logs.sort_by_key(|(host, _)| latest.is_some_and(|it| it.host == *host));
 
     let newest = logs.iter_mut().filter_map(|(_, log)| log.service().inspect_err(complain).ok()?).max();
-    let Some(newest) = newest else {
+    let Some(mut newest) = newest else {
         bail!("no live host has output of a task named {:?}; only `fatewire run --detach` keeps it", args.name);
     };
     let mut looked = Instant::now();
@@ -62,6 +62,11 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
             return Ok(());
         }
         std::thread::sleep(FOLLOW_INTERVAL);
+        // `apply` replaces a service with one of the same name.
+        if let Some(later) = logs.iter().filter_map(|(_, log)| log.latest).max().filter(|it| *it > newest) {
+            newest = later;
+            logs.iter_mut().for_each(|(_, log)| log.range.from = 0);
+        }
         // A processor blade that starts again may listen on another port.
         if looked.elapsed() >= LOOK_INTERVAL && logs.iter().any(|(_, log)| !log.has_source()) {
             let now = ClusterSnapshot::take(&Global { rack: Some(target.rack), ..global.clone() }, Listing::PARTS);
@@ -104,11 +109,13 @@ pub(super) struct HostLog<'a> {
     untried: Vec<PartStatus>,
     link: Option<Processor>,
     range: LogRange,
+    /// The service that the host's last answer was about.
+    latest: Option<ServiceId>,
 }
 
 impl<'a> HostLog<'a> {
     pub fn new(snapshot: &'a ClusterSnapshot, processors: Vec<PartStatus>, range: LogRange) -> Self {
-        Self { snapshot, untried: processors, link: None, range }
+        Self { snapshot, untried: processors, link: None, range, latest: None }
     }
 
     /// Whether a processor blade is left to ask.
@@ -123,7 +130,9 @@ impl<'a> HostLog<'a> {
 
     /// The next bytes of this service's log, if there are any now.
     pub fn next(&mut self, service: ServiceId) -> anyhow::Result<Option<Vec<u8>>> {
-        let output = self.fetch()?.filter(|output| output.service == service && !output.bytes.is_empty());
+        let output = self.fetch()?;
+        self.latest = output.as_ref().map(|it| it.service);
+        let output = output.filter(|output| output.service == service && !output.bytes.is_empty());
         Ok(output.map(|output| {
             self.range.from = output.from + output.bytes.len() as u64;
             output.bytes

@@ -7,17 +7,25 @@ use std::time::{Duration, Instant};
 
 const PAUSE_MIN: Duration = Duration::from_millis(20);
 const PAUSE_MAX: Duration = Duration::from_secs(2);
+const PAUSE_WHEN_READY: Duration = Duration::from_millis(250);
 
-/// Repeats `check` in the background until it succeeds, and then marks the task as ready. An empty one succeeds as soon as the
-/// program has started.
+/// Repeats `check` in the background until it succeeds, and then marks the task as ready. It does so again whenever the mark
+/// is cleared. An empty check succeeds as soon as the program has started.
 pub fn watch(page: ControlPage, check: Vec<String>) -> std::io::Result<()> {
-    let began = Instant::now();
+    let mut began = Instant::now();
     let repeat = move || {
         while !matches!(page.state(), State::Failed | State::Ended) && !page.stop_asked() {
-            if page.gauge(Gauge::Pid).load(Relaxed) != 0 && (check.is_empty() || succeeds(&check)) {
-                return page.gauge(Gauge::Ready).store(1, Relaxed);
+            if page.gauge(Gauge::Ready).load(Relaxed) != 0 {
+                if check.is_empty() {
+                    return;
+                }
+                std::thread::sleep(PAUSE_WHEN_READY);
+                began = Instant::now();
+            } else if page.gauge(Gauge::Pid).load(Relaxed) != 0 && (check.is_empty() || succeeds(&check)) {
+                page.gauge(Gauge::Ready).store(1, Relaxed);
+            } else {
+                std::thread::sleep((began.elapsed() / 10).clamp(PAUSE_MIN, PAUSE_MAX));
             }
-            std::thread::sleep((began.elapsed() / 10).clamp(PAUSE_MIN, PAUSE_MAX));
         }
     };
     fatewire_sys::child::without_signals(|| std::thread::Builder::new().spawn(repeat)).map(drop)

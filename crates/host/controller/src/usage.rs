@@ -2,7 +2,7 @@
 
 use fatewire_control_state::capacity::Capacity;
 use fatewire_control_state::status::{PartHealth, Status};
-use fatewire_net::{Credentials, Driver, now};
+use fatewire_net::{Credentials, Driver, LinkError, now};
 use fatewire_wire::blade::{FromBlade, ToBlade};
 use fatewire_wire::processor::{Answer, Question, Usage};
 use fatewire_wire::view::PartKind;
@@ -13,7 +13,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 /// Asks these processor blades for their tasks, all at once, and blocks for at most `time_limit`. Returns each one's
-/// answer, or [`io::ErrorKind::TimedOut`] if it was silent.
+/// answer, or [`io::ErrorKind::TimedOut`] if it was silent, or [`io::ErrorKind::Unsupported`] if it runs another protocol.
 pub fn ask_for_tasks(
     credentials: &Credentials,
     processors: impl Iterator<Item = (String, SocketAddr)>,
@@ -51,9 +51,12 @@ fn ask_all<T: Clone>(
     let mut answers = vec![Err(io::ErrorKind::TimedOut); awaited.len()];
     let deadline = now() + time_limit;
     while !awaited.is_empty() && now() < deadline {
-        driver.poll(deadline, |_, event, _| {
+        driver.poll(deadline, |_, event, driver| {
             let (link, answer) = match event {
                 Event::Frame(link, frame) if let Some(answer) = read(frame) => (link, Ok(answer)),
+                Event::Closed { link, .. } if matches!(driver.take_failure(), Some(LinkError::Version(_))) => {
+                    (link, Err(io::ErrorKind::Unsupported))
+                }
                 Event::Frame(link, _) | Event::Closed { link, .. } => (link, Err(io::ErrorKind::ConnectionAborted)),
                 Event::Accepted(..) | Event::Mail(()) => return,
             };

@@ -13,7 +13,7 @@ use crate::cut::{CutEnd, NewCut};
 use crate::derived::Survey;
 use crate::domain::{Cause, Domain, Seeds, Touch};
 use crate::fabric::FabricChange;
-use crate::service::{Account, Ending, NewService, Placed};
+use crate::service::{Account, Ending, NewService, Placed, Turn};
 use crate::view::{Extent, PartKind};
 use crate::*;
 use minicbor::{Decode, Encode};
@@ -566,6 +566,8 @@ pub enum Command {
     #[n(242)] GrowVolume { #[n(0)] name: RegionName, #[n(1)] bytes: u64 },
     /// Like [`Command::AddService`], from the operator, who vouches for `caller` on the host of the processor blade `via`.
     #[n(243)] RestoreService { #[n(0)] via: String, #[n(1)] caller: Account, #[n(2)] service: Box<NewService> },
+    /// Stops a service so that it starts elsewhere, if it can. It is refused with [`Refusal::Stale`] if the turn is out of date.
+    #[n(800)] MoveService { #[n(0)] tenant: String, #[n(1)] turn: Turn },
     /// The group's rebuild target has no room for the copy.
     #[n(45)] AbandonRebuild { #[n(0)] switch: SwitchEpoch, #[n(1)] group: GroupId, #[n(2)] epoch: Epoch },
     /// A memory blade's host has run short of memory, or has enough again.

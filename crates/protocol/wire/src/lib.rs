@@ -47,13 +47,13 @@ pub use time::Time;
 pub use timeouts::Timing;
 
 /// The version of every message in this crate. Handshakes refuse any other.
-pub const PROTOCOL_VERSION: u16 = 4;
+pub const PROTOCOL_VERSION: u16 = 5;
 
 /// The error for a peer that uses a different protocol version, which is the value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "protocol versions {0} and {PROTOCOL_VERSION} cannot be mixed; install one release on every host, \
-    run `fatewire down` and then `fatewire up` on each, and rebuild library programs against that release"
+    "protocol versions {0} and {PROTOCOL_VERSION} cannot be mixed; run `fatewire down` on every host, install one release \
+    and run `fatewire up` on each, and rebuild library programs against that release"
 )]
 pub struct OtherVersion(pub u16);
 

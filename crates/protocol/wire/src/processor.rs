@@ -46,6 +46,8 @@ pub enum Question {
     Move(TaskId),
     /// A switch tests whether large packets pass in both directions. Answered by `Echo`.
     Echo(Vec<u8>),
+    /// Has a service pass its check of readiness anew. Answered by `Progress`.
+    CheckAgain(ServiceId),
 }
 
 /// Names the part of a detached task's output to read.

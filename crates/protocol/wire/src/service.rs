@@ -13,6 +13,9 @@ use std::time::Duration;
 /// The most that a service's command line and environment may hold together.
 pub const LAUNCH_BYTES_MAX: usize = 64 << 10;
 
+/// How many bytes are kept at the end of a service's log.
+pub const LOG_BYTES_KEPT: u64 = 16 << 20;
+
 /// A user on one host, as the kernel reported it for the peer of a socket.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 #[cbor(map)]
@@ -199,6 +202,11 @@ impl Launch {
         workload + crate::encode(&(environment, folder, umask)).len() + sealed.len()
     }
 
+    /// What a tenant's file has said of the service, if it came from one.
+    pub fn declared(&self) -> Option<&Declared> {
+        if let Workload::Run(_, program) = &self.workload { program.declared.as_deref() } else { None }
+    }
+
     /// The variables that are not sealed.
     pub fn variables(&self) -> impl Iterator<Item = (&OsString, &OsString)> {
         self.environment.iter().filter(|(name, _)| !name.is_empty()).map(|(name, value)| (name, value))
@@ -229,6 +237,36 @@ pub struct NewService {
     /// What to run.
     #[n(4)]
     pub launch: Launch,
+    /// The service of the same name that is stopped to make way for this one, if this one can start.
+    #[n(800)]
+    pub replaces: Option<Turn>,
+}
+
+/// Names a service from a tenant's file that is to be stopped.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(map)]
+pub struct Turn {
+    /// The service.
+    #[n(0)]
+    pub service: crate::ServiceId,
+    /// All of the file's services, as they were before the sender judged that this one can be spared.
+    #[n(1)]
+    pub seen: Vec<Seen>,
+}
+
+/// The state of a service, as far as a [`Turn`] depends on it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(map)]
+pub struct Seen {
+    /// The service.
+    #[n(0)]
+    pub service: crate::ServiceId,
+    /// The number of its present attempt.
+    #[n(1)]
+    pub attempt: u32,
+    /// Whether that attempt has a running task.
+    #[n(2)]
+    pub is_running: bool,
 }
 
 /// The user as whom an attempt runs.
@@ -272,6 +310,9 @@ pub struct ServiceRow {
     /// it.
     #[n(7)]
     pub grace: Duration,
+    /// Whether the processor blade is to stop the attempt, and report its end once its processes have exited.
+    #[cbor(n(800), default)]
+    pub is_leaving: bool,
 }
 
 /// The controller's reply to a new service.

@@ -118,8 +118,14 @@ pub struct ServiceStatus {
     pub task: Option<fatewire_wire::TaskId>,
     /// Whether its class starts it again.
     pub restarts: bool,
-    /// Whether a processor blade that is not drained could take it.
-    pub can_move: bool,
+    /// What a command that stops one of the tenant's services checks again.
+    pub seen: fatewire_wire::service::Seen,
+    /// Whether it is being stopped, to move or to be replaced.
+    pub is_leaving: bool,
+    /// Whether the present attempt follows a move.
+    pub is_moved: bool,
+    /// The volumes that it mounts.
+    pub volumes: Vec<String>,
 }
 
 /// The kinds of event.

@@ -22,7 +22,10 @@ impl Rack {
                 attempt: service.attempt,
                 task: service.task,
                 restarts: service.restart,
-                can_move: self.pick_processor(service).is_some(),
+                seen: self.seen(*id, service),
+                is_leaving: service.is_leaving,
+                is_moved: service.is_moved,
+                volumes: program.volumes.iter().map(|it| it.volume.clone()).collect(),
             })
         });
         let mut all: Vec<_> = statuses.collect();

@@ -41,7 +41,7 @@ impl Rack {
         }
     }
 
-    fn why_unplaced(&self, service: &Service) -> String {
+    pub(super) fn why_unplaced(&self, service: &Service) -> String {
         let name = &service.name;
         if service.is_given_up() {
             return format!(
@@ -57,6 +57,12 @@ impl Rack {
                 "it waits for a processor blade on host {}; to mount its volume on another takes `fatewire tenant user {} root`",
                 service.origin.0, service.tenant
             ),
+            Some([]) if self.bound_host(service).is_none() && self.available(PartKind::Processor).any(lacks_root) => {
+                format!(
+                    "it waits for a processor blade on host {}; another host needs `fatewire tenant user`",
+                    service.origin.0
+                )
+            }
             Some([]) => format!(
                 "it waits for a processor blade on host {}",
                 self.bound_host(service).unwrap_or(&service.origin.0)

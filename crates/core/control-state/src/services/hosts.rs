@@ -32,7 +32,7 @@ impl Service {
         self.program().is_some_and(|it| it.folders.is_none())
     }
 
-    fn folders(&self) -> &[Folder] {
+    pub(super) fn folders(&self) -> &[Folder] {
         self.program().and_then(|it| it.folders.as_deref()).unwrap_or_default()
     }
 
@@ -44,7 +44,7 @@ impl Service {
 
     /// Whether the program stays on its host, because it works on a mounted volume that this rack cannot name. That is
     /// another rack's or tenant's, or one that no attempt has opened yet.
-    fn stays(&self) -> bool {
+    pub(super) fn stays(&self) -> bool {
         let has_folders = self.launch.volume_folder().is_some() || !self.folders().is_empty();
         self.is_tied || (has_folders && self.volumes.is_empty())
     }

@@ -1,21 +1,17 @@
 //! The output of detached tasks on this host. Each log is the file `logs/tasks/RACK/TENANT/NAME/SERVICE`, and all the
 //! host's processors share them.
 //!
-//! The reaper of each attempt writes the file, so a task's last output is kept even if its processor has died.
+//! The reaper of each attempt writes and trims the file, so a task's last output is kept even if its processor has died.
 
 use fatewire_config::Folder;
 use fatewire_wire::processor::LogRange;
-use fatewire_wire::service::{Output, ServiceRow};
+use fatewire_wire::service::{LOG_BYTES_KEPT, Output, ServiceRow};
 use fatewire_wire::{RackId, ServiceId};
-use rustix::fs::{FallocateFlags, fallocate};
 use rustix::process::{FlockType, fcntl_getlk};
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Component, Path, PathBuf};
-
-/// How many bytes are kept at the end of each log.
-const KEPT_BYTES: u64 = 16 << 20;
 
 /// The most logs that one tenant keeps in one rack. Beyond this, the oldest logs of tasks that do not run are deleted.
 const LOGS_PER_TENANT_MAX: usize = 2048;
@@ -66,15 +62,6 @@ impl Logs {
         File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)
     }
 
-    /// Frees the disk space of all but the last `KEPT_BYTES` of a log. Offsets do not change, so `logs --follow` keeps
-    /// its position.
-    pub fn trim(log: &File) {
-        let Some(excess) = log.metadata().ok().and_then(|it| it.len().checked_sub(KEPT_BYTES + 1)) else { return };
-        if let Err(error) = fallocate(log, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, 0, excess + 1) {
-            tracing::debug!(%error, "cannot trim a detached task's log");
-        }
-    }
-
     /// Reads the requested part of a log. Returns `None` if this host has no log of that name.
     pub fn read(&self, wanted: &LogRange) -> io::Result<Option<Output>> {
         let folder = self.folder(&wanted.tenant, &wanted.name)?;
@@ -82,7 +69,9 @@ impl Logs {
         let mut log = File::open(folder.join(service.to_string()))?;
         let length = log.metadata()?.len();
         // An offset beyond the end belongs to the log of an earlier service.
-        let from = if wanted.from > length { 0 } else { wanted.from }.max(length.saturating_sub(KEPT_BYTES));
+        let from = if wanted.from > length { 0 } else { wanted.from }.max(length.saturating_sub(LOG_BYTES_KEPT));
+        // What the reaper has trimmed is a hole.
+        let from = rustix::fs::seek(&log, rustix::fs::SeekFrom::Data(from)).unwrap_or(length);
         let mut bytes = Vec::new();
         log.seek(SeekFrom::Start(from))?;
         log.take(ANSWER_BYTES_MAX).read_to_end(&mut bytes)?;

@@ -14,7 +14,7 @@ use fatewire_wire::processor::Answer;
 use fatewire_wire::service::{Account, Launch, ServiceRow, User, Workload};
 use fatewire_wire::{RackId, ServiceId};
 use minicbor::{Decode, Encode};
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::retry_on_intr;
 use rustix::process::{self, Pid, PidfdFlags, WaitOptions, WaitStatus};
 use std::collections::{BTreeMap, BTreeSet};
@@ -36,9 +36,6 @@ const ATTEMPTS_PER_TENANT_MAX: usize = 2048;
 
 /// Each tenant has one thread that reads its logs.
 static LOG_READERS: Workers<String> = Workers::new("logs");
-
-/// How often an attempt's log is cut down to size.
-const TRIM_INTERVAL: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 
 pub(super) struct ServiceRunner {
     processor: String,
@@ -194,16 +191,10 @@ impl ServiceRunner {
     }
 
     /// Waits for the end of an attempt's process, and reports it.
-    fn follow(&self, pid: i32, Attempt { service, row, log }: &Attempt, permit: Option<Permit>) {
+    fn follow(&self, pid: i32, Attempt { service, row, .. }: &Attempt, permit: Option<Permit>) {
         let child = Pid::from_raw(pid).expect("a child has an id");
         let exit = process::pidfd_open(child, PidfdFlags::empty());
-        while exit
-            .as_ref()
-            .is_ok_and(|exit| poll(&mut [PollFd::new(exit, PollFlags::IN)], Some(&TRIM_INTERVAL)) != Ok(1))
-        {
-            Logs::trim(log);
-        }
-        Logs::trim(log);
+        while exit.as_ref().is_ok_and(|exit| poll(&mut [PollFd::new(exit, PollFlags::IN)], None) != Ok(1)) {}
         let _pass = Pass::take();
         let ended = exit.and_then(|_| retry_on_intr(|| process::waitpid(Some(child), WaitOptions::empty())));
         self.running().remove(&pid);

@@ -1,0 +1,145 @@
+//! Stops a running service on purpose, to move it or to replace its launch.
+//!
+//! One command checks that the next start is possible and that the tenant's other services are as its sender saw them, and
+//! marks the attempt as leaving. The rack does the rest, so the sender may be interrupted at any time.
+
+use super::Service;
+use crate::{CommandResult, Feature, Rack, invalid};
+use fatewire_wire::command::Refusal;
+use fatewire_wire::service::{Ending, Folder, Placed, Seen, ServiceRow, Turn};
+use fatewire_wire::view::Change;
+use fatewire_wire::{PartId, ServiceId};
+
+impl Service {
+    fn port(&self) -> Option<u16> {
+        self.launch.declared()?.port
+    }
+
+    /// How many tasks each attempt has: its own, and a mount for each declared volume.
+    fn tasks(&self) -> u64 {
+        1 + self.program().map_or(0, |it| it.volumes.len() as u64)
+    }
+}
+
+impl Rack {
+    pub(super) fn seen(&self, id: ServiceId, service: &Service) -> Seen {
+        let is_running = service.task.is_some_and(|task| self.running(task).is_ok());
+        Seen { service: id, attempt: service.attempt, is_running }
+    }
+
+    /// Stops a service, which then starts again on the best processor blade.
+    pub(crate) fn move_service(&mut self, tenant: &str, turn: &Turn) -> CommandResult {
+        let service = self.check_turn(tenant, turn)?;
+        if !service.restart {
+            return invalid(format!("the class of {} does not start it again", service.name));
+        }
+        self.next_place(service, service)?;
+        self.dismiss(turn.service);
+        Ok(())
+    }
+
+    /// Stops a service, and has `next` start in its place.
+    pub(super) fn replace_service(&mut self, turn: &Turn, mut next: Service) -> CommandResult<Placed> {
+        let old = self.check_turn(&next.tenant, turn)?;
+        if old.name != next.name {
+            return invalid("a service keeps its name when it is replaced");
+        }
+        self.check_room_for_launch(&next.tenant, next.launch_bytes.saturating_sub(old.launch_bytes))?;
+        // The service has run before, so a start that fails is repeated.
+        next.attempt = 1;
+        let part = self.next_place(old, &self.heir(old, next.clone()))?;
+        let (id, name) = (ServiceId(self.next_id()), next.name.clone());
+        self.state.services.all.get_mut(&turn.service).expect("it was checked").successor = Some(Box::new((id, next)));
+        self.dismiss(turn.service);
+        Ok(Placed { service: id, name, processor: self.state.part_name(part).to_owned() })
+    }
+
+    /// Returns the service whose turn it is, unless one of its tenant's is leaving, or has changed since the sender looked.
+    fn check_turn(&self, tenant: &str, turn: &Turn) -> CommandResult<&Service> {
+        let all = &self.state.services.all;
+        let declared = all.iter().filter(|(_, it)| it.tenant == tenant && it.launch.declared().is_some());
+        let is_as_seen = declared.clone().all(|(id, it)| !it.is_leaving && turn.seen.contains(&self.seen(*id, it)))
+            && declared.count() == turn.seen.len();
+        all.get(&turn.service).filter(|it| it.tenant == tenant && is_as_seen).ok_or(Refusal::Stale(self.view().version))
+    }
+
+    /// Where `next` would start once the present attempt of `old` has ended.
+    fn next_place(&self, old: &Service, next: &Service) -> CommandResult<PartId> {
+        let (name, tenant) = (&old.name, &old.tenant);
+        let task = old.task.filter(|task| self.state.tasks.contains_key(task));
+        let others = self.index.tenant_tasks.of(tenant).saturating_sub(task.map_or(0, |_| old.tasks()));
+        if let Some(quota) = self.quota(tenant).tasks.filter(|quota| others + next.tasks() > *quota) {
+            return invalid(format!(
+                "{name} of {tenant} could not start again within a quota of {quota} tasks, so it is left as it is"
+            ));
+        }
+        let host = task.map(|task| self.host_of(self.view().tasks[&task].processor));
+        match self.pick_processor_instead_of(next, task) {
+            None => invalid(format!(
+                "no other processor blade can take {name} of {tenant}, so it runs on; if it were stopped, {}",
+                self.why_unplaced(next)
+            )),
+            Some(part) if self.is_port_taken(next, part) && host != Some(self.host_of(part)) => invalid(format!(
+                "the port of {name} of {tenant} is taken on every host that has room for it, so it runs on"
+            )),
+            Some(part) => Ok(part),
+        }
+    }
+
+    /// Whether another service that is placed on the host of `part` has declared this one's port.
+    pub(super) fn is_port_taken(&self, service: &Service, part: PartId) -> bool {
+        let is_rival = |(id, row): (&ServiceId, &ServiceRow)| {
+            (&row.tenant, &row.name) != (&service.tenant, &service.name)
+                && self.state.services.all[id].port() == service.port()
+                && self.share_a_host(row.processor.part, part)
+        };
+        self.has(Feature::ServicesTakeTurns) && service.port().is_some() && self.view().services.iter().any(is_rival)
+    }
+
+    /// Ends a service's present attempt. One that runs is stopped in order by its processor blade, which reports the end.
+    fn dismiss(&mut self, id: ServiceId) {
+        let service = self.state.services.all.get_mut(&id).expect("it was checked");
+        service.is_leaving = true;
+        let is_admitted = service.task.is_some();
+        match self.view().services.get(&id).cloned() {
+            Some(row) if is_admitted => self.record(Change::Service(id, Some(ServiceRow { is_leaving: true, ..row }))),
+            Some(row) => self.end_attempt(id, row.attempt, Ending::Failed),
+            None => {
+                let service = self.state.services.all.remove(&id).expect("it was checked");
+                self.pass_turn(id, service);
+            }
+        }
+    }
+
+    /// Queues the start that follows an attempt that has left.
+    pub(super) fn pass_turn(&mut self, id: ServiceId, mut old: Service) {
+        let (id, next) = match old.successor.take() {
+            Some(successor) => (successor.0, self.heir(&old, successor.1)),
+            None => (
+                id,
+                Service { attempt: old.attempt + 1, streak: 0, task: None, is_leaving: false, is_moved: true, ..old },
+            ),
+        };
+        self.state.services.all.insert(id, next);
+        self.state.services.unsettled = true;
+    }
+
+    /// Gives `next` the record of the hosts' mounts that `old` has used, but for the volumes that `next` mounts itself.
+    fn heir(&self, old: &Service, mut next: Service) -> Service {
+        let own = next.program().map(|it| it.volumes.clone()).unwrap_or_default();
+        let is_own = |volume| own.iter().any(|it| self.index.region_names.get(&old.tenant, &it.volume) == Some(volume));
+        next.volumes.extend(old.volumes.iter().copied().filter(|volume| !is_own(*volume)));
+        next.is_tied = old.is_tied;
+        let is_needed = |folder: &&Folder| own.iter().all(|it| it.path != folder.0);
+        for folder in old.folders().iter().filter(is_needed) {
+            if !next.folders().contains(folder) {
+                next.launch_bytes += fatewire_wire::encode(folder).len();
+                next.folders_mut().into_iter().for_each(|folders| folders.push(folder.clone()));
+            }
+        }
+        if old.stays() {
+            next.last = old.last.or(self.view().parts.keys().copied().find(|it| self.host_of(*it) == old.origin.0));
+        }
+        next
+    }
+}
