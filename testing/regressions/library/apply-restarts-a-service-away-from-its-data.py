@@ -10,8 +10,8 @@ import os
 import sys
 import time
 
-import ledger
 from harness import CONTROL, MODE, need, say, sh, verdict, wait
+from ledger import PROGRAM
 from regressions.operator.area import ROOT
 from regressions.operator.machines import three_machines
 
@@ -21,7 +21,7 @@ file, record = ROOT / "tenant.toml", ROOT / "db.record"
 
 def apply(host, release):
     file.write_text(
-        f"tenant = 'default'\n[service.db]\ncommand = ['{sys.executable}', '{ledger.__file__}', 'db', '{ROOT}/data']\n"
+        f"tenant = 'default'\n[service.db]\ncommand = ['{sys.executable}', '{PROGRAM}', 'db', '{ROOT}/data']\n"
         f"local = '32MiB'\nfate = 'database'\nenvironment = {{ RELEASE = '{release}' }}\n"
     )
     return host.show("apply", file).returncode

@@ -9,6 +9,8 @@ import sys
 import threading
 import time
 
+PROGRAM = __file__
+
 
 def serve(name, folder):
     record, me = os.open(f"{name}.record", os.O_WRONLY | os.O_APPEND | os.O_CREAT), f"{time.monotonic():.4f}"
