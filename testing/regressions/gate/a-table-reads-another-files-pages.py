@@ -1,5 +1,4 @@
 # id: gate-4 at 0ef09670
-# expected to fail: Two libraries have one inode number, in two btrfs subvolumes or in an overlay's layers on two file systems. Discarded pages of the second one's table have the first file's contents.
 """Two files of an overlay lie in layers on different file systems, and have the same inode number. A program maps each as a library,
 and discards unwritten pages of the second one's table. They then have the first file's contents.
 With CONTROL=1 the tables stay writable, and so are not copied."""

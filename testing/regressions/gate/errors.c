@@ -9,7 +9,8 @@
 // A file system in which every name is a file. Every second sync fails with EIO, so an error is told once, as a disk's is.
 // If it `is_full`, the kernel caches its writes, and each fails with ENOSPC when it is written back.
 // If it `is_slow`, an open takes 50 ms, and gives EINTR if the kernel reports a signal meanwhile.
-static void serve(int is_full, int is_slow) {
+// Each flush, as at a `close`, gives `flush_error`.
+static void serve(int is_full, int is_slow, int flush_error) {
     static char request[1 << 18];
     char options[99];
     int device = open("/dev/fuse", O_RDWR), flushes = 0;
@@ -45,7 +46,7 @@ static void serve(int is_full, int is_slow) {
             if ((out.head.error = is_full ? -ENOSPC : 0)) break;
             REPLY(write, .size = ((struct fuse_write_in *)(in + 1))->size);
         case FUSE_FSYNC: out.head.error = ++flushes % 2 ? -EIO : 0; break;
-        case FUSE_FLUSH: break;
+        case FUSE_FLUSH: out.head.error = -flush_error; break;
         case FUSE_FORGET: case FUSE_BATCH_FORGET: case FUSE_INTERRUPT: continue;
         default: out.head.error = -ENOSYS;
         }
@@ -98,9 +99,10 @@ static void open_directly(void) {
 int main(int count, char **words) {
     NEED(count == 3);
     trigger = !strcmp(words[2], "trigger");
-    SCENE("serve", serve(0, 0));
-    SCENE("serve-full", serve(1, 0));
-    SCENE("serve-slowly", serve(0, 1));
+    SCENE("serve", serve(0, 0, 0));
+    SCENE("serve-unflushable", serve(0, 0, ENOSPC));
+    SCENE("serve-full", serve(1, 0, 0));
+    SCENE("serve-slowly", serve(0, 1, 0));
     SCENE("open-directly", open_directly());
     SCENE("grow-before-close", grow_before_close());
     SCENE("write-far", write_far());

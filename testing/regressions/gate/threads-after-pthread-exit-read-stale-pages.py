@@ -1,5 +1,4 @@
 # id: gate-1 at 0ef09670
-# expected to fail: A small process's first thread calls `pthread_exit`, and each later one starts the next and ends. Once it has grown, it reads the old contents of pages that it discarded, with no message.
 """The first thread calls `pthread_exit`, and each later one starts the next and ends. Under the gate the process then reads the old
 contents of pages that it has discarded. With MODE=fork or MODE=allocate a thread does that in place of the discard.
 With CONTROL=1 the first thread stays."""

@@ -1,5 +1,4 @@
 # id: idle-2 at 0ef09670
-# expected to fail: With 64 MiB in a memfd, an automatic cap stays at 47 MiB, and the program is stalled for most of its time against a budget of 5%. Under a quota, such a program was also ended in its sleep (seen once).
 """A program under `--local auto` fills a memfd of 64 MiB, and then reads random pages of a heap of 40 MiB for 25 s. Its host has room for all
 of that. The cap never rises, and the program stays stalled for most of its time, against a budget of 5%.
 With CONTROL=1 the 64 MiB are private memory."""

@@ -1,5 +1,4 @@
 # id: idle-3 at 0ef09670
-# expected to fail: An automatic cap falls until the quota is used up. The program then rewrites its own memory, and is ended, though its host has room.
 """A program with 100 MiB sleeps under `--local auto` until its cap has stopped falling, because its tenant's 48 MiB of remote memory are used.
 It then writes to each of its pages. It never grows, and its host has room, but it is ended for its quota.
 With WORK=fork it only forks children that exit, which ends it now and then. With CONTROL=1 it goes on sleeping."""

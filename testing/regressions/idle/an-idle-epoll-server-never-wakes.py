@@ -1,5 +1,4 @@
 # id: idle-4 at 0ef09670
-# expected to fail: An idle server that waits in `epoll_wait` hangs for good at its next request, if its array of events is remote.
 """A server with 32 MiB under a cap of 8 MiB waits in `epoll_wait`, and its array of events is remote. Its first request comes after 12 s.
 It never answers, and `run` then ignores even SIGKILL. It is the same with FATEWIRE_GATE=off. With CONTROL=1 the request comes at once."""
 import os

@@ -1,5 +1,4 @@
 # id: idle-5 at 0ef09670
-# expected to fail: The same in plain use: Redis under `--local auto` never answers after 25 s without a request.
 """idle-4 in plain use. Redis holds 100 MiB under `--local auto`, and has no request for 25 s. It never answers the next one.
 With CONTROL=1 it has a request every 200 ms meanwhile."""
 import os

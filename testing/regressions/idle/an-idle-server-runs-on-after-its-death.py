@@ -1,5 +1,4 @@
 # id: idle-8 at 0ef09670
-# expected to fail: A program runs on for good after it was declared dead. Its class has SIGTERM, it rests in an epoll loop, and its processor blade is killed or paused.
 """A server's class gives it SIGTERM, and SIGKILL a second later. It has rested for some seconds when its processor blade is killed.
 SIGTERM wakes its epoll loop, which hangs the pager as in idle-4, just after that has dismissed the guard. So nothing freezes or kills
 the program, and its heartbeats go on for good. It is the same with FATEWIRE_GATE=off, or under the gate with FAULT=pause, where the blade pauses for 3 s.

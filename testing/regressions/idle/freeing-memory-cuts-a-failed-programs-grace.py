@@ -1,5 +1,4 @@
 # id: idle-6 at 0ef09670
-# expected to fail: A failed program that unmaps memory at SIGTERM loses the rest of its grace, though it touches no remote page. One that only slept lost it too, when its copies lapsed (seen once). 1f194d9 shows it too.
 """A program's class gives it SIGTERM and 5 s of grace, and its group mate crashes. It unmaps its cache, which touches no page, and is killed
 before it has had half a second to save its work. With CONTROL=1 it keeps the cache."""
 import resource

@@ -1,5 +1,4 @@
 # id: idle-7 at 0ef09670
-# expected to fail: After a fork, making and freeing a 1 MiB buffer 500 times has shared pages charged for each process: 358 MiB in place of 61.
 """A server fills a table of 48 MiB under a cap of 512 MiB, and forks six workers that sleep. It makes and frees a buffer of 1 MiB 500 times.
 From then on the table is charged once for each process. The cap is lowered to 128 MiB, which holds everything twice over. The table is
 evicted and stored once for each process, and the task is ended for its quota of 160 MiB. With CONTROL=1 there is no buffer."""

@@ -1,5 +1,4 @@
 # id: idle-1 at 0ef09670
-# expected to fail: Forked workers that only read a table store it once each, after it has been local for 5 to 10 s. A table of 48 MiB passes a quota of 160 MiB, and the task is ended. 1f194d9 holds.
 """A server fills a table of 48 MiB under a cap of 16 MiB, and forks six workers that only read it. Its tenant may have 160 MiB of remote
 memory. The cap is raised, the workers read the table and idle for 12 s, and the cap is lowered again. The table is now stored once for
 each worker, so the task is ended for its quota. With CONTROL=1 the workers do not idle."""

@@ -1,6 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: `--local auto` lets the cap lag behind growth although the private region may not grow
-# race: the cap follows measured stalls, so it may happen to stay ahead
 """A program under `--local auto` sleeps until most of its tenant's remote memory is used. Then it grows fast, and reads everything.
 Its host has room for all of it.
 

@@ -1,14 +1,19 @@
 # id: pager-3 at 0ef09670
-# expected to fail: One of root's tasks fills its queue of real-time signals for 2 s. Another task hangs from then on, and the first one's `run` does not exit, under `healthy`.
-"""One task queues real-time signals to itself until the kernel refuses more, keeps them for 2 s, and ends. Under the gate, another
-task that made a thread in that time hangs for good, under `healthy`. With CONTROL=1 the first task queues ten signals.
+# alone: it queues thousands of signals, which count against all of root's processes
+# untraced only: only the gate reports by signals
+"""One task queues real-time signals to itself until the kernel refuses more, keeps them for 2 s, and ends. Another task makes
+threads meanwhile. Neither may hang: a porter that may not lift its limit ends its task with the cause. With CONTROL=1 the first task queues ten signals.
 
 The limit is `ulimit -i`, against which all of root's processes count. This lowers it for its own processes, to spare the machine."""
 
 import resource
 
-from harness import PagingRack, main, need, until
+from harness import CONTROL, PagingRack, main, need, until
 from scene import RIGHT, WAY, end_of, start
+
+
+def is_told(end):
+    return not CONTROL and end[0] == 123 and "queue of signals" in end[1]
 
 
 def test():
@@ -18,12 +23,13 @@ def test():
         for cap in None, "8MiB":
             bystander = start(rack, cap, program, "make-threads", WAY)
             until("the bystander's start", lambda bystander=bystander: "ready" in bystander.said())
-            flood = end_of(start(rack, cap, program, "queue-signals", WAY), 15)
-            end = end_of(bystander, 25)
+            flood = end_of(start(rack, cap, program, "queue-signals", WAY), 40)
+            end = end_of(bystander, 40)
             is_right = (flood, end) == (RIGHT, (0, "ready right"))
             need(cap or is_right, f"natively they give {flood} and {end}")
         health = rack.fw("status", check=False).stdout.splitlines()[0]
-    return not is_right, f"the task with the signals: {flood}; the other task: {end}; {health}"
+    has_hung = any(it != right and not is_told(it) for it, right in [(flood, RIGHT), (end, (0, "ready right"))])
+    return has_hung, f"the task with the signals: {flood}; the other task: {end}; {health}"
 
 
 main(test)

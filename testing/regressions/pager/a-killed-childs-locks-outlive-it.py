@@ -1,5 +1,4 @@
 # id: pager-4 at 0ef09670
-# expected to fail: A paged process forks and kills the child at once. After `waitpid`, the child's locks and pipes stay open for 10 s.
 """A paged process forks, and kills the child at once. After `waitpid` has returned, the child's descriptors stay open for 10 s, with
 their locks. With CONTROL=1 the child is killed once it has begun to run."""
 

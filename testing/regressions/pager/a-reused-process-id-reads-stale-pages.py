@@ -1,5 +1,4 @@
 # id: pager-12 at 0ef09670
-# expected to fail: A process exits while another of its threads grows. A later process of the task that gets the same id reads the old contents of pages that it discarded, with no message.
 """A process exits while another of its threads is growing. Under the gate, a later process of the task that gets the same id reads
 the old contents of pages that it has discarded, or has the task ended. With CONTROL=1 the first process joins its thread."""
 

@@ -1,5 +1,4 @@
 # id: pager-5 at 0ef09670
-# expected to fail: The first thread calls `pthread_exit`, and another maps shared memory and calls `exec`. The new program is killed 10 s later, and `run` does not exit.
 """A process's first thread calls `pthread_exit`. Another maps shared memory, which has the process traced, and calls exec. Under the
 gate the new program is killed 10 s later, and `run` never exits. With CONTROL=1 the first thread stays."""
 

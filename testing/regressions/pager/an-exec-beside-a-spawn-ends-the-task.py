@@ -1,5 +1,4 @@
 # id: pager-2 at 0ef09670
-# expected to fail: An `exec` while one thread is in `posix_spawn` and another in `MADV_DONTNEED` ends the whole task with 123. The child makes no forbidden call, so it is not the known issue of `vfork`.
 """A process calls exec while one of its threads is in `posix_spawn` and another in `madvise(MADV_DONTNEED)`. Under the gate the
 whole task is ended with 123. With CONTROL=1 no thread spawns."""
 

@@ -1,5 +1,4 @@
 # id: pager-11 at 0ef09670
-# expected to fail: A process exits just as another thread calls `posix_spawn`. The child hangs in `execve` for over 30 s, until something else happens to make room.
 """A paged process exits just as another of its threads calls `posix_spawn`. The child then waits in `execve` for room that nothing
 can make, since the evictor has been killed. With CONTROL=1 the exit comes a second later."""
 

@@ -1,5 +1,4 @@
 # id: pager-1 at 0ef09670
-# expected to fail: One thread grows the heap while others ask for its end with `brk(0)`, as musl's `sbrk(0)` does. Hundreds of heap pages read as zeros, with no message.
 """One thread grows the heap while others ask where it ends, with brk(0). Under the gate, remote pages of the heap then read as
 zeros, and nothing is said. With CONTROL=1 the others call getpid. FATEWIRE_GATE=off holds too."""
 

@@ -1,5 +1,4 @@
 # id: pager-7 at 0ef09670
-# expected to fail: After `prctl(PR_SET_MM_MAP)` moves the heap, the next `brk` zeroes the remote pages of the new heap. A rare call.
 """A process moves its heap with `prctl(PR_SET_MM_MAP)`, and calls `brk`. Every remote page between the old heap and the new one then reads
 as zeros. CONTROL=1 leaves out the `prctl`. A refusal of that call passes."""
 

@@ -1,6 +1,4 @@
 # id: cases-1 at 0ef09670
-# expected to fail: Threads that fill, discard and unmap shared buffers can lose their evictor, and the task is ended.
-# race: about one run in ten fails
 """Threads that fill, discard and unmap shared buffers run as they do natively. CONTROL=1 keeps every buffer private."""
 
 from concurrent.futures import ThreadPoolExecutor

@@ -47,6 +47,8 @@ pub enum Failure {
     UnknownChange,
     #[error("a discard failed partway in a process that forbids inspection, and which pages it reached is not known")]
     UnknownDiscard,
+    #[error("a write to one of its open files has failed, and the file system told its new evictor in its place")]
+    TookWriteError,
     #[error("its host is short of memory, and it kept adding local memory that could not be paged")]
     HostIsFull,
     #[error("{0}")]

@@ -58,6 +58,8 @@ pub struct Pager {
     pub(crate) cache: Cache,
     /// Held by the thread that is growing the region.
     pub(crate) growth: Mutex<Growth>,
+    /// Whether eviction waits for slots that the rack has refused.
+    pub(crate) awaits_slots: AtomicBool,
     pub(crate) key: DigestKey,
     /// The most address spaces that it can have.
     pub places: u32,
@@ -130,6 +132,7 @@ impl Pager {
             slots: Mutex::new(slots),
             cache: Cache::new(usize::try_from(cap).unwrap_or(0).saturating_mul(PAGE_BYTES)),
             growth: Mutex::default(),
+            awaits_slots: false.into(),
             key: DigestKey::random(),
             places,
             cores,
@@ -296,6 +299,7 @@ impl Pager {
     /// Lets the last server park, and starts no eviction. The caller then listens to [`Pager::unheard_faults`], and must not
     /// touch the program's memory before [`Pager::end_rest`].
     pub fn rest(&self) {
+        self.reclaimers.set_resting(true);
         if !self.servers.set_resting(true) && self.servers.awake() > 0 {
             ring(&self.request_doorbell);
         }
@@ -319,11 +323,13 @@ impl Pager {
         Some(self.faults.as_fd())
     }
 
-    /// Has a server listen again.
-    pub fn end_rest(self: &Arc<Self>) {
+    /// Has a server listen again, and allows eviction once `check` has run. That may wait for a thread that needs a page.
+    pub fn end_rest(self: &Arc<Self>, check: impl FnOnce()) {
         if self.servers.set_resting(false) && !self.servers.is_shut_down() {
             let has_spaces = !threads::read(&self.spaces).is_empty();
             self.activate_server(has_spaces.into());
+            check();
+            self.reclaimers.set_resting(false);
             self.make_room();
         }
     }
@@ -353,7 +359,7 @@ impl Pager {
     }
 
     pub(crate) fn activate_reclaimer(self: &Arc<Self>, enough: usize) {
-        if self.is_resting() {
+        if self.reclaimers.is_resting() {
             return ring(&self.alarm);
         }
         self.activate(|pager| &pager.reclaimers, enough, "reclaimer", evict::run);

@@ -8,6 +8,8 @@ pub const BATCH_PAGES: usize = 256;
 pub const THREADS: usize = 3;
 /// Each evictor thread has this many staging buffers, each for one batch. It fills one while the pager reads another.
 pub const BUFFERS: usize = 2;
+/// How its launcher is cloned: with the memory and the descriptors, and the parent waits for its exit.
+pub const LAUNCHER_FLAGS: u64 = 0x4500;
 /// How an evictor clones a thread: with its memory, descriptors and signals.
 pub const THREAD_FLAGS: u64 = 0x1_0D00;
 
@@ -139,6 +141,9 @@ pub mod outcome {
     /// A file mapping had replaced the page's mapping. Its pages are in the scratch area, for the pager to check.
     pub const FOREIGN: u8 = 4;
 }
+
+/// The error of [`job::START_EVICTOR`] if the launcher has been told of a failed write in the program's place.
+pub const TOOK_ERROR: u64 = 255;
 
 /// The evictor's exit code when it has taken pages that it can neither hand over nor put back.
 pub const STRANDED: u8 = 1;

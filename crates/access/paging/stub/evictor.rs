@@ -1,16 +1,22 @@
 //! The evictor: a process that shares the program's memory and nothing else, and hands pages to the pager.
 
 use core::mem::MaybeUninit;
-use core::sync::atomic::{AtomicU32, Ordering::SeqCst};
+use core::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
 
 use crate::abi::area::BUFFER_BYTES;
-use crate::abi::{BATCH_PAGES, Command, OWNER, PAGE, STRANDED, THREAD_FLAGS, action, area, outcome};
+use crate::abi::{
+    BATCH_PAGES, Command, LAUNCHER_FLAGS, OWNER, PAGE, STRANDED, THREAD_FLAGS, TOOK_ERROR, action, area, outcome,
+};
 use crate::kernel::{self, EXECUTABLE, Fd, READABLE, Result, WRITABLE, call};
 
 const STAGING_BYTES: u64 = area::SCRATCH - area::STAGING;
 /// The evictor's descriptor numbers. They are fixed because the launcher closes all other descriptors first.
 const FIRST_CHANNEL: u64 = 0;
 const UFFD: u64 = 1;
+/// How many descriptors the smallest table has.
+const COPIED: u64 = 64;
+/// The exit code of a first launcher that has met an error in closing one.
+const LOOK_AGAIN: u64 = TOOK_ERROR - 1;
 
 const UFFDIO_API: u64 = 0xC018_AA3F;
 const UFFDIO_REGISTER: u64 = 0xC020_AA00;
@@ -34,14 +40,41 @@ const ADDRESS_SPACE: u64 = 9;
 ///
 /// A copy of the descriptors would keep their files open after another thread has closed them. So the launcher shares
 /// them until it drops them all in one call.
+///
+/// The kernel copies the first [`COPIED`] even so, and closing a copy flushes its file. If that fails, a second launcher finds
+/// out whether the error lasts, or was told only once and has so been taken from the program.
 pub fn start(base: u64) -> Result<()> {
-    const SUSPEND_PARENT: u64 = 0x4000;
-    const SHARE_DESCRIPTORS: u64 = 0x400;
+    failed_closes(base).store(0, SeqCst);
+    run_launcher(base).or_else(|error| if error == LOOK_AGAIN { run_launcher(base) } else { Err(error) })
+}
+
+/// A bit for each descriptor whose copy the last launcher closed with an error. It lies above the launcher's stack.
+fn failed_closes(base: u64) -> &'static AtomicU64 {
+    // SAFETY: the word is aligned, and the stub's own.
+    unsafe { AtomicU64::from_ptr((base + area::LAUNCHER_STACK - 8) as *mut u64) }
+}
+
+fn drop_descriptors(base: u64) -> Result<()> {
+    const UNSHARE: u64 = 2;
+    // SAFETY: the calls take no pointers.
+    let close = |number, first| unsafe { call(number, [first, u32::MAX.into(), UNSHARE, 0, 0]) };
+    close(kernel::CLOSE_RANGE, COPIED)?;
+    let fails = |fd: &u64| !matches!(close(kernel::CLOSE, *fd), Ok(_) | Err(kernel::EBADF | kernel::EINTR));
+    let failed = (0..COPIED).filter(fails).fold(0, |bits, fd| bits | 1 << fd);
+    match failed_closes(base).swap(failed, SeqCst) {
+        0 if failed != 0 => Err(LOOK_AGAIN),
+        former if former & !failed != 0 => Err(TOOK_ERROR),
+        // A seccomp filter may have refused some.
+        _ => close(kernel::CLOSE_RANGE, 0).map(drop),
+    }
+}
+
+fn run_launcher(base: u64) -> Result<()> {
     const ANY_CHILD: u64 = 0x4000_0000;
     let mut status = 0_u32;
     // SAFETY: the stack is the launcher's alone, and the wait stores one integer.
     unsafe {
-        let launcher = kernel::spawn(SUSPEND_PARENT | SHARE_DESCRIPTORS, base + area::LAUNCHER_STACK, launch, base)?;
+        let launcher = kernel::spawn(LAUNCHER_FLAGS, base + area::LAUNCHER_STACK - 16, launch, base)?;
         call(kernel::WAIT4, [launcher, &raw mut status as u64, ANY_CHILD, 0, 0])?;
     }
     match status {
@@ -56,15 +89,14 @@ extern "C" fn launch(base: u64) -> ! {
 }
 
 fn prepare(base: u64) -> Result<()> {
-    const UNSHARE: u64 = 2;
     const SET_NAME: u64 = 15;
     const USER_MODE_ONLY: u64 = 1;
     const FEATURE_MOVE: u64 = 1 << 16;
     const IS_VERDICT_KNOWN: u64 = 2;
     static ALLOW: u32 = 0x7FFF_0000;
+    drop_descriptors(base)?;
     // SAFETY: each pointer is to a value of the size that its call expects, and the stack is the evictor's alone.
     unsafe {
-        call(kernel::CLOSE_RANGE, [0, u32::MAX.into(), UNSHARE, 0, 0])?;
         for resource in [CPU, DATA, PROCESSES, FILES, ADDRESS_SPACE] {
             raise_limit(resource)?;
         }

@@ -38,6 +38,7 @@ pub const CLOSE_RANGE: u64 = 436;
 
 pub const ENOENT: u64 = 2;
 pub const EINTR: u64 = 4;
+pub const EBADF: u64 = 9;
 pub const EAGAIN: u64 = 11;
 pub const EBUSY: u64 = 16;
 pub const EEXIST: u64 = 17;

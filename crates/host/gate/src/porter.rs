@@ -21,6 +21,7 @@ use fatewire_wire::control_page::Gauge;
 use fatewire_wire::{decode, encode};
 use foldhash::HashMap;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::process::{Resource, Rlimit, setrlimit};
 
 use crate::programs::requests::word;
 use crate::programs::{BORN, ENDED, HAS_LIST, LIST_BITS, MAY_DUMP, NOTICE_SIGNAL, OPEN, STEER, THREAD_BEGINS};
@@ -35,6 +36,10 @@ pub const ENTRY_WAIT_MAX: Duration = Duration::from_secs(10);
 const ROUND: Duration = Duration::from_millis(500);
 /// The longest time between rounds while no thread waits.
 const IDLE_ROUND: Duration = Duration::from_secs(10);
+/// A notice is sent just after it is counted, so one that has not come within this time never will.
+const NOTICE_WAIT_MAX: Duration = Duration::from_secs(5);
+const LOST_NOTICE: &str =
+    "root's queue of signals (`ulimit -i`) was full, so the birth or end of one of its threads went unheard";
 /// With time slices this short, the porter gets a busy core as soon as it is woken.
 const SLICE: Duration = Duration::from_micros(100);
 /// Each thread has at most three notices that its pager has not answered, so only one that reads none reaches this.
@@ -82,6 +87,9 @@ struct Porter {
     waiters: HashMap<u32, Waiter>,
     serial: u64,
     unsent: VecDeque<Notice>,
+    /// How many of the tally's notices it has had, and since when that has been too few.
+    notices: u64,
+    behind_since: Option<Instant>,
 }
 
 struct Waiter {
@@ -95,6 +103,8 @@ struct Waiter {
 impl Porter {
     /// Also returns the file of the tally.
     fn start(control_page: BorrowedFd<'_>) -> io::Result<(Self, OwnedFd)> {
+        // Every signal that is queued for one of root's processes counts against this. Lifting it takes `CAP_SYS_RESOURCE`.
+        let _ = setrlimit(Resource::Sigpending, Rlimit { current: None, maximum: None });
         let signals = QueuedSignals::catch(NOTICE_SIGNAL)?;
         let gate = Gate::open()?;
         let bells = Bells::start().map_err(|error| io::Error::other(format!("cannot mount with FUSE: {error}")))?;
@@ -106,10 +116,8 @@ impl Porter {
         gate.lent.lend(open_gauge(control_page, Gauge::Failing)?, Box::leak(Box::new(Tally::open(&file)?)).words())?;
         probe::run(&bells, &steering, &signals)?;
         gate.check_none_was_skipped()?;
-        Ok((
-            Self { gate, bells, steering, signals, waiters: HashMap::default(), serial: 0, unsent: VecDeque::new() },
-            file,
-        ))
+        let (waiters, serial, unsent, notices, behind_since) = Default::default();
+        Ok((Self { gate, bells, steering, signals, waiters, serial, unsent, notices, behind_since }, file))
     }
 
     fn relay(&mut self, channel: &PacketSocket) -> io::Result<()> {
@@ -119,8 +127,11 @@ impl Porter {
             let sources =
                 [(channel.as_fd(), room), (self.bells.as_fd(), PollFlags::IN), (self.signals.as_fd(), PollFlags::IN)];
             let mut sources = sources.map(|(source, more)| PollFd::from_borrowed_fd(source, PollFlags::IN | more));
-            let left =
-                if self.waiters.is_empty() { IDLE_ROUND } else { next_round.saturating_duration_since(Instant::now()) };
+            let left = if self.waiters.is_empty() && self.behind_since.is_none() {
+                IDLE_ROUND
+            } else {
+                next_round.saturating_duration_since(Instant::now())
+            };
             let limit = Timespec::try_from(left).ok();
             rustix::io::retry_on_intr(|| poll(&mut sources, limit.as_ref()))?;
 
@@ -130,7 +141,7 @@ impl Porter {
             if !self.take_answers(channel)? {
                 return Ok(());
             }
-            self.unsent.extend(std::iter::from_fn(|| self.signals.take().map(read_notice)).take(UNSENT_MAX));
+            self.take_notices()?;
             match heard {
                 Some(Heard::Bell(bell, sleeper)) => self.add_sleeper(bell, sleeper)?,
                 Some(Heard::Signal(sleeper)) => self.wake_if_killed(&sleeper)?,
@@ -145,6 +156,18 @@ impl Porter {
                 next_round = Instant::now() + ROUND;
             }
         }
+    }
+
+    /// Fails if a notice has been lost. The kernel drops a signal without a word when its queue is full.
+    fn take_notices(&mut self) -> io::Result<()> {
+        let (sent, before) = (self.steering.tally.word(NOTICES).load(SeqCst), self.unsent.len());
+        self.unsent.extend(std::iter::from_fn(|| self.signals.take().map(read_notice)).take(UNSENT_MAX));
+        self.notices += (self.unsent.len() - before) as u64;
+        self.behind_since = (self.notices < sent).then(|| self.behind_since.unwrap_or_else(Instant::now));
+        if self.behind_since.is_some_and(|since| since.elapsed() > NOTICE_WAIT_MAX) {
+            return Err(io::Error::other(LOST_NOTICE));
+        }
+        Ok(())
     }
 
     /// Returns false if the pager has gone, or answers more often than its threads can have waited.
@@ -222,6 +245,7 @@ impl Porter {
         for bell in overdue {
             self.unsent.push_back(Notice::Overdue(self.steering.inspect(bell)?));
             self.steering.tally.word(NOTICES).fetch_add(1, SeqCst);
+            self.notices += 1;
             self.answer(bell, true)?;
         }
         Ok(())

@@ -157,7 +157,13 @@ fn file_kind(id: Tid, fd: u64) -> Option<(FileType, u32, u32)> {
 }
 
 /// A number in a descriptor's `fdinfo`, which the kernel answers without asking the file system.
+///
+/// An epoll set and an io_uring give none. The kernel describes those under a lock that a thread holds while it waits for a page.
 pub fn descriptor_field(id: Tid, fd: &str, label: &str, radix: u32) -> Option<u64> {
+    const LOCKING: [&str; 2] = ["anon_inode:[eventpoll]", "anon_inode:[io_uring]"];
+    if fs::read_link(format!("/proc/{}/fd/{fd}", id.0)).is_ok_and(|it| LOCKING.iter().any(|name| it == **name)) {
+        return None;
+    }
     let text = fs::read_to_string(format!("/proc/{}/fdinfo/{fd}", id.0)).ok()?;
     u64::from_str_radix(word_after(&text, label)?, radix).ok()
 }

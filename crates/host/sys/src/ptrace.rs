@@ -145,6 +145,9 @@ impl Tracee for Tid {
     }
 }
 
+/// A `ptrace_sud_config`: the mode of syscall user dispatch, its selector's address, and the start and length of its range.
+pub type Dispatch = [u64; 4];
+
 /// The requests that a tracer can make of a thread. Code that does not import this trait cannot make them.
 pub trait Tracee: Copy {
     /// The thread.
@@ -337,6 +340,24 @@ pub trait Tracee: Copy {
         let former = unsafe { fetch(self.id(), libc::PTRACE_GETSIGMASK, 8) }?;
         command(self.id(), libc::PTRACE_SETSIGMASK, 8, &raw const mask as u64)?;
         Ok(former)
+    }
+
+    /// Turns syscall user dispatch off, and returns its settings if it was on.
+    fn suspend_dispatch(self) -> Option<Dispatch> {
+        const GET_DISPATCH: libc::c_uint = 0x4211;
+        // SAFETY: this request fills a `ptrace_sud_config`.
+        let former: Dispatch = unsafe { fetch(self.id(), GET_DISPATCH, size_of::<Dispatch>() as u64) }.ok()?;
+        (former[0] != 0 && self.set_dispatch([0; 4]).is_ok()).then_some(former)
+    }
+
+    /// Sets what [`Tracee::suspend_dispatch`] has returned.
+    fn set_dispatch(self, [mode, selector, start, bytes]: Dispatch) -> io::Result<()> {
+        const SET_DISPATCH: libc::c_uint = 0x4210;
+        const INCLUSIVE: u64 = 2;
+        let set = |it: Dispatch| command(self.id(), SET_DISPATCH, size_of::<Dispatch>() as u64, &raw const it as u64);
+        // The kernel reports an inclusive range as the exclusive one that wraps around it, but refuses to take that.
+        set([mode, selector, start, bytes])
+            .or_else(|_| set([INCLUSIVE, selector, start.wrapping_add(bytes), bytes.wrapping_neg()]))
     }
 
     /// Replaces an aligned word of memory, even of code, and returns the former one.

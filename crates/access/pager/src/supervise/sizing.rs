@@ -18,6 +18,8 @@ use crate::ProcessTree;
 const RESERVE_FACTOR: f64 = 1.125;
 /// The task asks for a smaller reservation once it has more than this many times its cap.
 const RELEASE_FACTOR: f64 = 1.25;
+/// When the rack takes no more pages, an automatic cap rises to this many times the memory in use.
+const RELIEF_FACTOR: f64 = 1.25;
 /// A request for a new reservation is repeated after this long, if the reservation has not changed.
 const RETRY: Duration = Duration::from_secs(2);
 /// A sample that spans more than this is ignored, because the pager itself must have been stopped.
@@ -98,7 +100,9 @@ impl Sizing {
                     let least = if self.restraint.eviction_costs() { auto.state.cap } else { 0.0 };
                     auto.step(program.reading(), budget, reserved, waits_for_rack);
                     auto.state.cap = auto.state.cap.max(least).min(self.restraint.cap_max() as f64);
-                    if !waits_for_rack && let Some(bytes) = auto.request(reserved) {
+                    if (!waits_for_rack || auto.last.is_out_of_room)
+                        && let Some(bytes) = auto.request(reserved)
+                    {
                         task.reserve_local(bytes);
                     }
                 }
@@ -140,6 +144,9 @@ impl Auto {
         if !waits_for_rack && reading.time - last.time <= GAP_MAX {
             self.state.cap = self.state.cap.min(reserved as f64);
             self.state = law::step(self.state, budget.fraction(), sample(&last, &reading));
+        }
+        if reading.is_out_of_room {
+            self.state.cap = self.state.cap.max(reading.used_bytes as f64 * RELIEF_FACTOR);
         }
         self.fit();
     }

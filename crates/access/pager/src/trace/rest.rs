@@ -8,6 +8,7 @@
 //! Its program is frozen, which a sleeping thread does not notice, so
 //! neither the pager nor its guard need watch the lease, and a hold need not wake them.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use super::Tracer;
@@ -40,10 +41,11 @@ impl Tracer {
         self.calm = Calm(None);
         if self.pager.is_resting() {
             // An outsider may have changed a descriptor meanwhile, which must be seen before anything is evicted.
-            if !self.dying {
-                self.scan_at_once();
-            }
-            self.pager.end_rest();
+            Arc::clone(&self.pager).end_rest(|| {
+                if !self.dying {
+                    self.scan_at_once();
+                }
+            });
             self.sampler.hasten();
         }
     }

@@ -136,8 +136,9 @@ impl Tracer {
         // The child may have been killed and reaped already.
         let exists = child.exists();
         let confinement = self.thread(id).confinement.clone();
-        let new = Thread::new(child, phase);
+        let mut new = Thread::new(child, phase);
         if !new.leads_process {
+            new.process = self.thread(id).process;
             self.note_runtimes_thread(id);
         }
         let &mut Thread { clone_flags, runtime, .. } = self.thread(id);
@@ -147,6 +148,10 @@ impl Tracer {
             self.thread(child).creator = Some(id);
             self.thread(child).is_guest = place.is_some() && !forked && self.is_untraced(id);
             self.helpers.add_process(child);
+            // Its parent's process is exiting, and the evictor may have gone. So it is as if that had exited a moment sooner.
+            if exists && self.thread(child).is_guest && self.thread(id).has_finished {
+                let _ = child.signal_process(libc::SIGKILL);
+            }
             for signal in signalled.iter().filter(|_| exists) {
                 let _ = child.signal_process(*signal);
             }

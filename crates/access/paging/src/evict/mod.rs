@@ -84,8 +84,7 @@ impl Reclaimer<'_> {
             let caches = is_worth_caching && pager.cache.is_on();
             relatives.evict_together(pager, &space, batch, |space, batch| {
                 // Each relative may need a new slot for every page.
-                growth::grow_ahead(pager);
-                self.evict(space, batch, caches)
+                if growth::grow_ahead(pager) { self.evict(space, batch, caches) } else { Ok(()) }
             })?;
         }
         pager.report();

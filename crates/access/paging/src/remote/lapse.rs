@@ -2,13 +2,17 @@
 //!
 //! A fetched page keeps its copy, so that it need not be written if it is evicted unchanged. For a page that stays, one write
 //! costs less than two copies in the blades' memory. See `journal/decisions/packing-cold-pages.md`.
+//!
+//! A copy that forked processes share lapses only if its page has changed. Otherwise each of them would store it anew.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
+use crate::PAGE_BYTES;
+use crate::abi::PAGE;
 use crate::memory::space::Space;
-use crate::memory::table::Table;
+use crate::memory::table::{CHUNK_PAGES, Entry, Table};
 use crate::pager::Pager;
 use crate::remote::growth;
 use crate::shmem::Object;
@@ -44,10 +48,10 @@ impl Holder {
         spaces.chain(pager.objects.all().iter().map(|it| Self::Object(Arc::downgrade(it)))).collect()
     }
 
-    fn sweep(&self, from: u64) -> Option<(u64, bool)> {
+    fn sweep(&self, from: u64, is_urgent: bool) -> Option<(u64, bool)> {
         match self {
-            Self::Space(space) => sweep(&mut space.upgrade()?.table(), from),
-            Self::Object(object) => object.upgrade()?.with_table(|table| sweep(table, from)),
+            Self::Space(space) => sweep_space(&*space.upgrade()?, from, is_urgent),
+            Self::Object(object) => object.upgrade()?.with_table(|table| sweep(table, from, is_urgent, |_, _| false)),
         }
     }
 }
@@ -56,7 +60,7 @@ impl Holder {
 pub fn lapse_all(pager: &Pager) {
     for holder in Holder::all(pager) {
         let mut chunk = 0;
-        while let Some((number, _)) = holder.sweep(chunk).and_then(|_| holder.sweep(chunk)) {
+        while let Some((number, _)) = holder.sweep(chunk, true) {
             chunk = number + 1;
         }
     }
@@ -86,7 +90,7 @@ impl Lapses {
             if now.elapsed() > STEP {
                 return REST;
             }
-            if let Some((number, has_any)) = holder.sweep(self.chunk) {
+            if let Some((number, has_any)) = holder.sweep(self.chunk, false) {
                 (self.chunk, self.has_found_any) = (number + 1, self.has_found_any || has_any);
             } else {
                 self.chunk = 0;
@@ -102,12 +106,45 @@ impl Lapses {
     }
 }
 
-/// Sweeps the first chunk from this number on. Returns its number, and whether it had a local page with a copy.
-fn sweep(table: &mut Table, from: u64) -> Option<(u64, bool)> {
+/// Works like [`sweep`]. A page is compared with its shared copy once after it has been fetched, and whenever slots run out.
+fn sweep_space(space: &Space, from: u64, is_urgent: bool) -> Option<(u64, bool)> {
+    let (pager, mut table, mut shared) = (&space.pager, space.table(), Vec::new());
+    let slots = lock(&pager.slots);
+    let swept = sweep(&mut table, from, is_urgent, |page, entry| {
+        let slot = entry.slot.filter(|slot| slots.is_shared(*slot));
+        shared.extend(slot.filter(|_| is_urgent || !entry.has_stayed).map(|slot| (page, slot, slots.digest(slot))));
+        slot.is_some()
+    });
+    drop((slots, table));
+    let evictor = space.evictor().clone();
+    for (page, slot, digest) in shared {
+        let contents = evictor.as_ref().and_then(|evictor| evictor.read::<[u8; PAGE_BYTES]>(page * PAGE));
+        if contents.is_none_or(|contents| pager.key.digest(&contents) != digest) {
+            let mut table = space.table();
+            let entry = table.get(page);
+            if entry.is_local() && entry.slot == Some(slot) {
+                table.set(page, entry.state()).slot = None;
+                table.released.push(slot);
+            }
+        }
+    }
+    swept
+}
+
+/// Sweeps the first chunk from this number on. Returns its number, and whether it had a local page whose copy may lapse.
+fn sweep(
+    table: &mut Table,
+    from: u64,
+    is_urgent: bool,
+    mut is_shared: impl FnMut(u64, &Entry) -> bool,
+) -> Option<(u64, bool)> {
     let (number, mut lapsed, mut has_any) = (table.next_chunk(from)?, Vec::new(), false);
-    for entry in table.chunk_mut(number)?.entries.iter_mut().filter(|entry| entry.is_local() && entry.slot.is_some()) {
-        has_any = true;
-        if std::mem::replace(&mut entry.has_stayed, true) {
+    let entries = (number * CHUNK_PAGES..).zip(&mut table.chunk_mut(number)?.entries);
+    for (page, entry) in entries.filter(|(_, entry)| entry.is_local() && entry.slot.is_some()) {
+        let may_lapse = !is_shared(page, entry);
+        let has_stayed = std::mem::replace(&mut entry.has_stayed, true);
+        has_any |= may_lapse || !has_stayed;
+        if may_lapse && (has_stayed || is_urgent) {
             lapsed.extend(entry.slot.take());
         }
     }
@@ -123,6 +160,7 @@ mod tests {
 
     #[test]
     fn a_copy_lapses_only_if_its_page_was_local_from_one_sweep_to_the_next() {
+        let sweep = |table: &mut Table, from| sweep(table, from, false, |_, _| false);
         let mut table = Table::default();
         for (page, state) in
             (0..).zip([State::Resident, State::Resident, State::Absent, State::Fetching, State::Moving])

@@ -43,7 +43,9 @@ pub fn evict(pager: &Arc<Pager>, writer: &mut Writer, data: &mut Vec<u8>) -> Res
     };
     let objects: Vec<_> = pager.objects.all().into_iter().map(|object| (size(&object), object)).collect();
     let Ok((_, object)) = objects.choose_weighted(&mut rand::rng(), |(size, _)| *size) else { return Ok(false) };
-    growth::grow_ahead(pager);
+    if !growth::grow_ahead(pager) {
+        return Ok(true);
+    }
     let victims = object.claim(pager.budget.batch());
     let mut evicted = 0;
     if !victims.is_empty() {

@@ -143,7 +143,7 @@ impl Closable {
 
     pub fn may_block(self, id: Tid, fd: u32) -> bool {
         let flags = || proc::descriptor_field(id, &fd.to_string(), "flags:", 8);
-        self == Self::Unknown || flags().is_some_and(|flags| !has(flags, libc::O_NONBLOCK))
+        self == Self::Unknown || flags().is_none_or(|flags| !has(flags, libc::O_NONBLOCK))
     }
 
     /// Whether closing it may wait until a peer has acknowledged everything.

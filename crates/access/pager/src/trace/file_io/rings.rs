@@ -92,9 +92,8 @@ impl Tracer {
 
 /// Deals with the entry to `pidfd_getfd`. The descriptor that it gives may be open for direct I/O.
 pub(in crate::trace) fn enter_taking_descriptor(id: Tid, call: &Registers) -> Result<Option<Call>, Unhandled> {
-    let described = proc::read(id, &format!("fdinfo/{}", int(call.rdi))).unwrap_or_default();
-    let owner = proc::word_after(&described, "Pid:").unwrap_or_default();
-    if is_ring(format!("/proc/{owner}/fd/{}", int(call.rsi))) {
+    let owner = proc::descriptor_field(id, &int(call.rdi).to_string(), "Pid:", 10);
+    if owner.is_some_and(|owner| is_ring(format!("/proc/{owner}/fd/{}", int(call.rsi)))) {
         return refuse(id, call, libc::EPERM).map(|()| None);
     }
     Ok(Some(Call::Receive))

@@ -84,7 +84,6 @@ impl Tracer {
         }
         gate.execs.detained.retain(|other| *other != id);
         gate.execs.detained.iter_mut().filter(|other| **other == former).for_each(|other| *other = id);
-        gate.deputies.remove(&former);
         gate.overdue.forget(former);
         gate.leaving.retain(|(other, ..)| *other != id);
         self.execing.remove(&former);

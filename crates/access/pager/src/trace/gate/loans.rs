@@ -19,6 +19,7 @@ use crate::trace::attach::lower_cap::ForcedAttach;
 use crate::trace::attach::unpaged::CODE_SEGMENT_64_BIT;
 use crate::trace::blocking::signals::{SignalSets, again, is_restarting};
 use crate::trace::memory::calls::{has, may_inspect};
+use crate::trace::memory::memory_file::memory_owner;
 use crate::trace::seccomp::filter;
 use crate::trace::{Handled, Phase, Tracer};
 
@@ -177,24 +178,24 @@ impl Tracer {
     }
 
     fn attach_after(&mut self, id: Tid, call: Registers, group_stopped: bool) -> Handled {
-        let mut must_repeat = is_restarting(&call);
+        let has_failed_with = |error: i32| call.rax.cast_signed() == -i64::from(error);
+        // The call has run with the borrowing's interrupt pending.
+        let mut must_repeat = is_restarting(&call) || has_failed_with(libc::EINTR);
         match call.orig_rax.cast_signed() {
             libc::SYS_open | libc::SYS_openat | libc::SYS_openat2 | libc::SYS_open_by_handle_at | libc::SYS_fcntl => {
                 self.check_all_descriptors(id)?;
             }
             // It may have missed a remote page of another process. See [`crate::trace::memory::memory_file`].
-            _ => must_repeat |= call.rax.cast_signed() == -i64::from(libc::EIO),
+            _ => must_repeat |= has_failed_with(libc::EIO) && memory_owner(id, call.rdi).is_some(),
         }
         // Another thread may have had the process paged meanwhile, or have failed to.
-        if self.image(id).is_some() || (self.thread(id).small.is_none() && !SignalSets::of(id).is_alone) {
-            if must_repeat && !is_restarting(&call) {
-                id.set_registers(&again(call))?;
-            }
-            return self.go_on(id, group_stopped);
-        } else if self.begin_attaching(id, if must_repeat { again(call) } else { call })? {
+        let is_settled = self.image(id).is_some() || (self.thread(id).small.is_none() && !SignalSets::of(id).is_alone);
+        if !is_settled && self.begin_attaching(id, if must_repeat { again(call) } else { call })? {
             return Ok(());
+        } else if must_repeat && !is_restarting(&call) {
+            id.set_registers(&again(call))?;
         }
-        self.resume(id, Resume::Run(0))
+        if is_settled { self.go_on(id, group_stopped) } else { self.resume(id, Resume::Run(0)) }
     }
 
     /// Takes the next step of an errand for the mapping that `call` has made.

@@ -111,16 +111,19 @@ impl Tracer {
     /// Records a newcomer that is not in the tally.
     pub(super) fn meet(&mut self, newcomer: Newcomer) {
         let id = Tid(newcomer.id());
-        let deputies = &self.gate().deputies;
-        let deputy_of = |host: Tid| deputies.iter().find(|(_, process)| **process == host).map_or(host, |(id, _)| *id);
-        let host = newcomer.host().map(Tid).map(deputy_of);
-        let (small, place) = match host.and_then(|host| self.threads.get(&host)) {
+        let host = newcomer.host().map(Tid).and_then(|host| {
+            self.threads.get(&host).or_else(|| self.threads.values().find(|it| it.process == host && it.leads_process))
+        });
+        let (small, place) = match host {
             Some(host) => (host.small.clone(), host.image),
             None => (Some(self.add_small(0, 0)), None),
         };
-        let confinement = host.and_then(|host| Some(self.threads.get(&host)?.confinement.clone())).unwrap_or_default();
-        let leads_process = !newcomer.is_thread();
-        self.threads.insert(id, Thread { small, leads_process, confinement, ..Thread::new(id, Phase::Running) });
+        let confinement = host.map(|host| host.confinement.clone()).unwrap_or_default();
+        let process = newcomer.host().filter(|_| newcomer.is_thread()).map_or(id, Tid);
+        // If every known thread of its process has ended, it becomes their deputy.
+        let leads_process = !newcomer.is_thread() || host.is_none();
+        self.threads
+            .insert(id, Thread { process, small, leads_process, confinement, ..Thread::new(id, Phase::Running) });
         self.gate().waits.add(id);
         // Its host has been paged only if it still waits at its birth.
         if let Some(place) = place {
@@ -130,7 +133,7 @@ impl Tracer {
             self.set_exit_word(id, standing.exit_word);
         }
         let late = self.gate.iter().flat_map(|gate| &gate.paces.broadcasts).map(|(signal, _)| *signal);
-        for signal in late.filter(|_| leads_process).chain(self.dying.then_some(libc::SIGKILL)) {
+        for signal in late.filter(|_| !newcomer.is_thread()).chain(self.dying.then_some(libc::SIGKILL)) {
             // It fails only for a process that has gone.
             let _ = id.signal_process(signal);
         }

@@ -29,7 +29,7 @@ impl Tracer {
             // keeping them are valid results. So the advice becomes `MADV_DONTNEED` if the whole range is paged, and
             // `MADV_COLD` otherwise.
             libc::MADV_FREE => {
-                if !space.pages_any(&pages) {
+                if !space.may_page_any(&pages) {
                     return Ok(None);
                 }
                 if space.pages_all(&pages) {

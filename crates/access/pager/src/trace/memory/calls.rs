@@ -251,7 +251,8 @@ impl Tracer {
                 update.mapped(result.map_or(0..0, |address| span(address, registers.rsi)), backing)?;
             }
             (Call::MapUnpaged, Some(address)) => update.mapped(span(address, registers.rsi), Backing::Unpaged)?,
-            (Call::Break, Some(end)) => {
+            // Any other result only says where the break was, and another thread may have moved it since.
+            (Call::Break, Some(end)) if end == registers.rdi => {
                 update.mapped(image.heap_end.div_ceil(PAGE)..end.div_ceil(PAGE), image.backing())?;
                 image.heap_end = end;
             }

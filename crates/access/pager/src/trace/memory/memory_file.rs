@@ -50,11 +50,16 @@ impl Tracer {
 
     /// The address space that `fd` gives access to, if it is a `/proc/PID/mem` file.
     fn space_behind(&mut self, id: Tid, fd: u64) -> Option<Arc<Space>> {
-        let path = std::fs::read_link(format!("/proc/{}/fd/{fd}", id.0)).ok()?;
-        let owner = Tid(path.parent()?.file_name()?.to_str()?.parse().ok()?);
+        let owner = memory_owner(id, fd)?;
         // If the pid is unknown, it may be from another pid namespace. Assume the caller's own memory, which is what
         // most programs open.
         let owner = if self.threads.contains_key(&owner) { owner } else { id };
-        self.image(owner).filter(|_| path.ends_with("mem")).map(|image| Arc::clone(&image.space))
+        self.image(owner).map(|image| Arc::clone(&image.space))
     }
+}
+
+/// The id in the path of a descriptor's file, if that is a `/proc/PID/mem`.
+pub(in crate::trace) fn memory_owner(id: Tid, fd: u64) -> Option<Tid> {
+    let path = std::fs::read_link(format!("/proc/{}/fd/{fd}", id.0)).ok().filter(|path| path.ends_with("mem"))?;
+    path.parent()?.file_name()?.to_str()?.parse().ok().map(Tid)
 }

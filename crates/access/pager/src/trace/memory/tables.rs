@@ -43,9 +43,12 @@ pub struct Wanted {
 impl Originals {
     fn of(&mut self, id: Tid, table: &RelocatedTable) -> Option<Arc<File>> {
         self.0.retain(|_, file| file.strong_count() > 0);
-        self.0.get(&table.file).and_then(Weak::upgrade).or_else(|| {
-            let file = Arc::new((self.0.len() < FILES_MAX).then(|| open_original(id, table))??);
-            self.0.insert(table.file, Arc::downgrade(&file));
+        let file = open_original(id, table)?;
+        // The numbers in `maps` are not unique across a btrfs's subvolumes or an overlay's layers. Those of `stat` are.
+        let key = file.metadata().map(|it| (it.dev(), it.ino())).ok()?;
+        self.0.get(&key).and_then(Weak::upgrade).or_else(|| {
+            let file = Arc::new((self.0.len() < FILES_MAX).then_some(file)?);
+            self.0.insert(key, Arc::downgrade(&file));
             Some(file)
         })
     }

@@ -1,6 +1,6 @@
 //! The system calls that the code in `stub/` makes, for checking against a program's seccomp filter.
 
-use fatewire_paging::abi::{PAGE, UNTRACED, area};
+use fatewire_paging::abi::{LAUNCHER_FLAGS, PAGE, UNTRACED, area};
 
 /// A call's name, its number, and its first arguments.
 pub type Call = (&'static str, i64, &'static [u64]);
@@ -33,9 +33,10 @@ pub const ATTACH: &[Call] = &[
 /// The calls that start an evictor, and those that the evictor makes.
 pub const EVICT: &[Call] = &[
     ("userfaultfd", libc::SYS_userfaultfd, &[1]),
-    ("clone", libc::SYS_clone, &[0x4500, ADDRESS]),
+    ("clone", libc::SYS_clone, &[LAUNCHER_FLAGS, ADDRESS]),
     ("clone", libc::SYS_clone, &[0x100, ADDRESS]),
     ("wait4", libc::SYS_wait4, &[2, ADDRESS, 0x4000_0000]),
+    ("close_range", libc::SYS_close_range, &[64, 0xFFFF_FFFF, 2]),
     ("close_range", libc::SYS_close_range, &[0, 0xFFFF_FFFF, 2]),
     ("setsid", libc::SYS_setsid, &[]),
     ("chdir", libc::SYS_chdir, &[ADDRESS]),

@@ -29,6 +29,8 @@ const ERROR_SHARE: i64 = 64;
 pub struct Sharing {
     /// [`Budget::shared`] as it was after the last measurement.
     count: AtomicI64,
+    /// How many pages forks had ever shared when a measurement last found none to be shared.
+    unshared_at: AtomicI64,
     /// Whether the thread is about to measure, so that nobody needs to wake it.
     is_called: AtomicBool,
     /// Whether the thread is parked with no timeout.
@@ -41,7 +43,8 @@ impl Sharing {
     /// exits have changed the count a lot.
     pub fn keep_up(&self, pager: &Arc<Pager>) {
         let has_moved = (pager.budget.shared() - self.count.load(Relaxed)).abs() > error_max(&pager.budget);
-        let is_due = (has_moved || self.is_resting.load(Relaxed)) && self.matters(&pager.budget);
+        let may_be_lost = pager.budget.shared() == 0 && self.has_forked(&pager.budget);
+        let is_due = (has_moved || may_be_lost || self.is_resting.load(Relaxed)) && self.matters(&pager.budget);
         if !is_due || self.is_called.load(Relaxed) || self.is_called.swap(true, Relaxed) {
             return;
         }
@@ -64,7 +67,12 @@ impl Sharing {
     }
 
     fn matters(&self, budget: &Budget) -> bool {
-        (budget.shared() > 0 || self.count.load(Relaxed) > 0) && budget.relies_on_sharing()
+        (budget.shared() > 0 || self.count.load(Relaxed) > 0 || self.has_forked(budget)) && budget.relies_on_sharing()
+    }
+
+    /// Whether many pages may be shared, whatever the count says. Every page that is freed is taken off that.
+    fn has_forked(&self, budget: &Budget) -> bool {
+        budget.sharing_changes()[0] - self.unshared_at.load(Relaxed) > error_max(budget)
     }
 
     fn follow(&self, pager: &Arc<Pager>) {
@@ -75,7 +83,11 @@ impl Sharing {
             std::thread::park_timeout(least);
             if self.matters(budget) {
                 let (began, changes) = (Instant::now(), budget.sharing_changes());
-                let error = measure(pager).map(|count| budget.correct_shared(count, changes, error_max(budget)));
+                let measured = measure(pager);
+                if measured == Some(0) {
+                    self.unshared_at.store(changes[0], Relaxed);
+                }
+                let error = measured.map(|count| budget.correct_shared(count, changes, error_max(budget)));
                 least = (began.elapsed() * PERIOD_PER_COST).max(PERIOD_MIN);
                 let is_steady = error.is_some_and(|error| error.abs() <= error_max(budget) / 2);
                 period = if is_steady { (period * 3 / 2).clamp(least, PERIOD_MAX.max(least * 10)) } else { least };

@@ -73,7 +73,9 @@ impl Parallelism {
 
 /// Grows the region well before it is full. One reclaimer makes the request, and the others wait for it only if slots
 /// have nearly run out.
-pub fn grow_ahead(pager: &Pager) {
+///
+/// Returns false if they have, and eviction is no longer needed. An automatic cap [rises](Pager::awaits_slots) to that end.
+pub fn grow_ahead(pager: &Pager) -> bool {
     let capacity = || lock(&pager.slots).capacity();
     let spare = || {
         let slots = lock(&pager.slots);
@@ -82,14 +84,20 @@ pub fn grow_ahead(pager: &Pager) {
     let is_urgent = || (spare() as usize) < SPARE_PAGES_MIN;
     let is_due = || is_growth_due(&lock(&pager.slots));
     if !is_due() {
-        return;
+        return true;
     }
     let turn = if is_urgent() { Some(lock(&pager.growth)) } else { pager.growth.try_lock().ok() };
-    let Some(mut growth) = turn else { return };
+    let Some(mut growth) = turn else { return true };
     let (mut step, lanes, mut waited) =
         ((capacity() / 2).max(GROWTH_PAGES_MIN), pager.parallelism.take_lanes(pager.cores), false);
+    let mut may_evict = true;
     while is_due() {
         if let Some((cause, _)) = growth.refusal.clone().filter(|(_, when)| when.elapsed() <= REFUSAL_STANDS) {
+            if is_urgent() && pager.gauges.stall_budget.load(Relaxed) > 0 && pager.budget.excess() <= 0 {
+                (growth.full_since, may_evict) = (None, false);
+                break;
+            }
+            pager.awaits_slots.store(is_urgent(), Relaxed);
             if !is_urgent() || growth.full_since.get_or_insert_with(Instant::now).elapsed() >= ROOM_WAIT {
                 break;
             }
@@ -119,9 +127,11 @@ pub fn grow_ahead(pager: &Pager) {
             Err(NoRoom::Later(_)) => break,
         }
     }
+    pager.awaits_slots.store(false, Relaxed);
     if waited {
         pager.remote.set_waiting("");
     }
+    may_evict
 }
 
 /// Grows the region if some stripes are stalled by late writes, and the others are about to fill. New stripes may stall
@@ -159,8 +169,9 @@ pub fn out_of_room(pager: &Pager) -> Failure {
     Failure::Quota(refusal.map_or_else(|| "its private region is full".into(), |(cause, _)| cause))
 }
 
-/// Whether enough freed slots still occupy memory on the blades that a reclaimer should discard them.
+/// Whether enough freed slots still occupy memory on the blades that a reclaimer should discard them. The rack would
+/// refuse that to a failed task, and so cut its grace short.
 pub fn has_stale_slots(pager: &Pager) -> bool {
     let slots = lock(&pager.slots);
-    slots.stale() > GROWTH_PAGES_MIN.max(slots.used()) || slots.has_given_up_any()
+    (slots.stale() > GROWTH_PAGES_MIN.max(slots.used()) || slots.has_given_up_any()) && !pager.remote.has_ended()
 }

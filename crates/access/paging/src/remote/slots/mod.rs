@@ -209,6 +209,10 @@ impl Slots {
         !self.record(slot).is_being_written
     }
 
+    pub fn is_shared(&self, slot: Slot) -> bool {
+        self.record(slot).references > 1
+    }
+
     pub fn digest(&self, slot: Slot) -> Digest {
         self.record(slot).digest
     }
