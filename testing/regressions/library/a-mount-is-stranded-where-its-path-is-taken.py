@@ -1,5 +1,4 @@
 # id: library-14 at 0ef09670
-# expected to fail: Two hosts each mount a volume at one path. One is cut off for 3 s. Its mount moves to the host where the path is taken, and retries only there.
 """A restarting service and its mount come back after their host has been cut off for a while.
 
 Hosts a and c each mount a volume of their own at one path, and each runs a service there. On b the path is free. Host c is

@@ -1,5 +1,4 @@
 # id: library-9 at 0ef09670
-# expected to fail: In a topology, an unknown key below `[tables]` is ignored, so blades of "1GiB" take a region of 500 GiB. `rebuild_rate = "80Mb/s"` is read as bytes, though `fabric` reads it as bits (`rate`).
 # variants: MODE=rate
 """A setting in a file takes effect as written, or the file is refused.
 

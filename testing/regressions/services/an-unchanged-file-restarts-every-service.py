@@ -1,10 +1,9 @@
 # id: upgrade-1 at 0ef09670
-# expected to fail: `apply` of an unchanged file restarts every service with empty memory, if it was last applied with other valid credentials: the operator's and then the tenant's, or the key from before a `--revoke` (`revoked`).
 # variants: MODE=revoked MODE=user
 """`apply` of a file that has not changed must leave its services alone, whichever valid credentials it is run with.
 
 The operator applies the file, and then the tenant does, with its own key. With MODE=revoked the tenant does both, and
-is given a new key in between. With MODE=user the service has a volume and the tenant is not root, so the restart is
+is given a new key in between. With MODE=user the service has a volume and the tenant is not root, so a restart would be
 refused. CONTROL=1 uses the same credentials both times."""
 
 import os

@@ -1,5 +1,4 @@
 # id: upgrade-6 at 0ef09670
-# expected to fail: `capacity` and `what-if` give no warning, though the only host that could take a lost host's copies has too little memory.
 """`capacity` and `what-if` must warn of a host whose copies would fit in no other host's memory.
 
 Three hosts have one memory blade each. A region with 400 MiB of data lies on a and b. Only c could take a copy, and a

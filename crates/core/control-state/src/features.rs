@@ -40,7 +40,7 @@ pub enum Feature {
     /// A pipeline rebuilds many small groups at once.
     #[n(610)]
     SmallRebuildsTogether,
-    /// A service avoids the hosts on which its port is taken, and is not resized to a cap with which it could not start.
+    /// A service avoids the hosts on which its port or its mount's path is taken, and is not resized to a cap with which it could not start.
     #[n(800)]
     ServicesTakeTurns,
 }

@@ -38,7 +38,7 @@ pub enum HostEvent {
         /// The exit status of the attempt's `fatewire run`.
         status: i32,
     },
-    /// The result of a [`BlockingJob::ReadLog`].
+    /// The result of a [`BlockingJob::ReadLog`] or a [`BlockingJob::CompareVariables`].
     Reply(LinkId, Answer),
 }
 
@@ -49,6 +49,8 @@ pub enum BlockingJob {
     Launch(ServiceId, ServiceRow, Generation),
     /// Reads a service's output, to answer the question that arrived on this link.
     ReadLog(LinkId, LogRange),
+    /// Opens a service's sealed variables and compares them with these, to answer the question that arrived on this link.
+    CompareVariables(LinkId, ServiceRow, Vec<(std::ffi::OsString, std::ffi::OsString)>),
 }
 
 /// A signal that a processor may send to a client's process.

@@ -42,6 +42,12 @@ impl<H: Host> Processor<H> {
                 self.check_again(service, peer);
                 Answer::Progress(self.progress(service, peer))
             }
+            Question::HasVariables(service, variables) => match self.services.row(service, peer) {
+                Some(row) => {
+                    return self.blocking_jobs.push(BlockingJob::CompareVariables(link, row.clone(), variables));
+                }
+                None => Answer::Same(false),
+            },
             Question::Log(range) if acts_for(peer, &range.tenant) => {
                 return self.blocking_jobs.push(BlockingJob::ReadLog(link, range));
             }

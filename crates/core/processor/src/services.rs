@@ -118,6 +118,11 @@ impl Services {
         (self.attempts, self.exits, self.past) = (attempts, exits, past);
     }
 
+    /// The order for a service's attempt here, if `peer` may see it.
+    pub fn row(&self, id: ServiceId, peer: &Identity) -> Option<&ServiceRow> {
+        self.attempts.get(&id).map(|it| &it.row).filter(|row| acts_for(peer, &row.tenant))
+    }
+
     pub fn has_attempts(&self) -> bool {
         !self.attempts.is_empty()
     }

@@ -175,8 +175,10 @@ impl Applier {
         waiting: &mut VecDeque<(String, Launch)>,
     ) -> anyhow::Result<()> {
         let Workload::Run(_, program) = &launch.workload else { unreachable!("a file has only programs") };
-        let is_holder =
-            |it: &ServiceStatus| it.name != name && program.volumes.iter().any(|own| it.volumes.contains(&own.volume));
+        let is_holder = |it: &ServiceStatus| {
+            it.name != name
+                && matches!(&it.workload, Workload::Run(_, other) if other.volumes.iter().any(|held| program.volumes.iter().any(|own| own.volume == held.volume)))
+        };
         while let Some(holder) = self.own()?.into_iter().find(is_holder) {
             match waiting.iter().position(|(other, _)| *other == holder.name).and_then(|at| waiting.remove(at)) {
                 Some((other, launch)) => self.match_in_order(&other, launch, waiting)?,
@@ -188,9 +190,11 @@ impl Applier {
 
     fn match_service(&mut self, name: &str, launch: &Launch) -> anyhow::Result<()> {
         let Workload::Run(_, program) = &launch.workload else { unreachable!("a file has only programs") };
-        match self.own()?.into_iter().find(|it| it.name == name) {
-            Some(old) if is_same(&old, launch) && old.cap == program.cap && old.processor.is_some() => {}
-            Some(old) if is_same(&old, launch) && old.task.is_some() => {
+        let old = self.own()?.into_iter().find(|it| it.name == name);
+        let is_same = old.as_ref().is_some_and(|old| pace::is_same(&mut self.session, self.rack, old, launch));
+        match old {
+            Some(old) if is_same && old.cap == program.cap && old.processor.is_some() => {}
+            Some(old) if is_same && old.task.is_some() => {
                 self.change("resize", "service", name, |it| resize::set_cap(&it.global, name, program.cap))?;
             }
             Some(old) => {
@@ -214,7 +218,7 @@ impl Applier {
             let Some(old) = own.iter().find(|it| it.name == name) else {
                 return self.await_start(self.submit(name, launch, None)?);
             };
-            if old.id != id && is_same(old, launch) {
+            if old.id != id && pace::is_same(&mut self.session, self.rack, old, launch) {
                 return Ok(());
             }
             // One that never gets ready may need this very change.
@@ -246,9 +250,4 @@ impl Applier {
         let started = detach::await_first_attempt(&self.global, placed)?;
         started.map(drop).map_err(|status| anyhow!("it ended with status {status}"))
     }
-}
-
-/// Whether a service needs no restart to match `launch`.
-fn is_same(old: &ServiceStatus, launch: &Launch) -> bool {
-    launch.declared().is_some_and(|it| it.fingerprint == old.declared.fingerprint)
 }

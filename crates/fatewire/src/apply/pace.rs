@@ -8,7 +8,7 @@ use fatewire_control_state::query::{self, Query, ServiceStatus};
 use fatewire_control_state::status::PartHealth;
 use fatewire_wire::command::{Command, Refusal};
 use fatewire_wire::processor::{Answer, Question};
-use fatewire_wire::service::{Progress, Turn};
+use fatewire_wire::service::{Declared, Launch, Progress, Turn, Workload};
 use fatewire_wire::{RackId, ServiceId};
 use std::time::Duration;
 
@@ -57,6 +57,28 @@ pub fn await_ready(session: &mut Session, rack: RackId, service: &ServiceStatus,
         ),
         None => Ok(()),
     }
+}
+
+/// Whether a service needs no restart to match `launch`. Its fingerprint is keyed with the credentials that applied it, so with
+/// any others its processor blade compares the variables.
+pub fn is_same(session: &mut Session, rack: RackId, old: &ServiceStatus, launch: &Launch) -> bool {
+    let (Workload::Run(was, had), Workload::Run(membership, program), Some(declared)) =
+        (&old.workload, &launch.workload, launch.declared())
+    else {
+        return false;
+    };
+    let Declared { port, ready, ready_timeout, .. } = &old.declared;
+    let is_alike = (&had.command, &had.volumes, had.shown_memory)
+        == (&program.command, &program.volumes, program.shown_memory)
+        && (port, ready, ready_timeout) == (&declared.port, &declared.ready, &declared.ready_timeout)
+        && (&was.group, &old.folder) == (&membership.group, &launch.folder)
+        && was.class == membership.class.clone().or_else(|| tasks::detach::default_class(session).ok());
+    let mut has_variables = |processor: &String| {
+        let question = Question::HasVariables(old.id, launch.environment.clone());
+        matches!(dial(session, rack, processor).and_then(|mut it| it.ask(&question)), Ok(Answer::Same(true)))
+    };
+    declared.fingerprint == old.declared.fingerprint
+        || (is_alike && old.processor.as_ref().is_some_and(&mut has_variables))
 }
 
 /// The declared services of one tenant, once none of them is leaving.

@@ -15,6 +15,9 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+/// A switch allocates its tables as it starts.
+const TABLE_ROWS_MAX: u32 = 1 << 26;
+
 const PORTS: RangeInclusive<u16> = 7400..=7999;
 const ROUND_TRIP: Duration = Duration::from_millis(2);
 /// The default number of pipelines. All hosts must agree on it, so it cannot depend on the number of cores.
@@ -136,6 +139,10 @@ impl Topology {
         config.compress_links = self.compress_links;
         config.timing = Timing { round_trip: self.round_trip.unwrap_or(ROUND_TRIP) };
         config.tables = self.tables.unwrap_or_default();
+        let TableSizes { tasks, regions, mappings, groups, .. } = config.tables;
+        for (key, rows) in [("tasks", tasks), ("regions", regions), ("mappings", mappings), ("groups", groups)] {
+            ensure!(rows <= TABLE_ROWS_MAX, "`tables.{key}` is {rows}, and a table has at most {TABLE_ROWS_MAX} rows");
+        }
         for (name, host) in &self.hosts {
             config.parts.extend(self.parts_of(name, host).with_context(|| format!("host {name:?}"))?);
         }

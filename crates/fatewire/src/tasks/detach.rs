@@ -63,7 +63,7 @@ pub fn submit(
     if let Workload::Run(membership, _) | Workload::Mount(membership, _) = &mut launch.workload
         && membership.class.is_none()
     {
-        options.class = Some(default_class(global, &options)?);
+        options.class = Some(default_class(&mut Session::open_for_task(global, options.on.as_deref())?)?);
         membership.class.clone_from(&options.class);
     }
     if let Workload::Run(_, program) = &mut launch.workload {
@@ -153,8 +153,7 @@ fn find_start(global: &Global, service: ServiceId, deadline: Instant) -> Option<
 }
 
 /// The class that a task gets now if it names none.
-fn default_class(global: &Global, options: &Options) -> anyhow::Result<String> {
-    let mut session = Session::open_for_task(global, options.on.as_deref())?;
+pub fn default_class(session: &mut Session) -> anyhow::Result<String> {
     match session.client.query_majority(session.racks[0], Query::Rules)? {
         query::Answer::Rules(rules) => Ok(rules.spec.default),
         _ => bail!("the controller gave an unexpected answer"),

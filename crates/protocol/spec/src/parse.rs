@@ -242,6 +242,9 @@ impl Walk {
     }
 
     fn setting(&mut self, class: &mut Class, key: &Key, value: &Value) {
+        if matches!(key.kind, Kind::Size(_)) && value.get_ref().as_str().is_some_and(|it| it.ends_with("b/s")) {
+            return self.problem(value.span(), "`b/s` could mean bits or bytes", "give it in bytes, as in \"10MB/s\"");
+        }
         if let Some(number) = number(&key.kind, value.get_ref()).filter(|number| key.kind.allows(*number)) {
             return (key.set)(class, number);
         }

@@ -9,6 +9,7 @@ use crate::service::{Output, Progress};
 use crate::usage::Paging;
 use crate::{Boot, ServiceId, SwitchEpoch, TaskId, Time};
 use serde::{Deserialize, Serialize};
+use std::ffi::OsString;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -48,6 +49,8 @@ pub enum Question {
     Echo(Vec<u8>),
     /// Has a service pass its check of readiness anew. Answered by `Progress`.
     CheckAgain(ServiceId),
+    /// Asks whether a service runs with exactly these variables. Answered by `Same`.
+    HasVariables(ServiceId, Vec<(OsString, OsString)>),
 }
 
 /// Names the part of a detached task's output to read.
@@ -89,6 +92,8 @@ pub enum Answer {
     Resized,
     /// The bytes of the question.
     Echo(Vec<u8>),
+    /// Whether the service has those variables.
+    Same(bool),
 }
 
 /// The figures of a task that its processor blade knows and the controller does not.

@@ -387,6 +387,7 @@ impl GroupRow {
 /// The fixed sizes of a switch's tables. The controller refuses any command whose rows would not fit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 #[cbor(map)]
+#[serde(deny_unknown_fields)]
 pub struct TableSizes {
     /// Rows of the admission table.
     #[n(0)]

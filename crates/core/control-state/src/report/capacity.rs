@@ -124,15 +124,15 @@ impl Capacity {
     }
 
     /// Gives each lost copy to the emptiest blade that may have it. Returns the bytes that no blade's size admits, and
-    /// those for which the remaining hosts have no memory.
+    /// those for which the hosts that could take them have no memory.
     fn rebuild(&self, kind: PartKind, is_lost: impl Fn(&Blade) -> bool) -> (u64, u64) {
         let of_kind = (0..self.blades.len()).filter(|place| self.blades[*place].kind == kind);
         let (lost, left): (Vec<_>, Vec<_>) = of_kind.partition(|place| is_lost(&self.blades[*place]));
         let free = |it: &Blade| if it.takes_copies { it.capacity_bytes.saturating_sub(it.placed_bytes) } else { 0 };
         let mut free: Vec<_> = self.blades.iter().map(free).collect();
-        let (mut unplaced, mut needed) = (0, 0);
+        let (mut unplaced, mut unbacked) = (0, 0);
         let hosts = left.iter().map(|place| &self.blades[*place]).filter(|it| it.takes_copies);
-        let spare: BTreeMap<_, _> = hosts.filter_map(|it| Some((&it.host, it.memory?.spare_bytes))).collect();
+        let mut spare: BTreeMap<_, _> = hosts.filter_map(|it| Some((&it.host, it.memory?.spare_bytes))).collect();
         for (set, size) in &self.mirrors {
             let (sources, targets): (Vec<usize>, Vec<_>) = left.iter().partition(|place| set.contains(place));
             let counts = |place: &&usize| set.contains(place) && !sources.is_empty() && !targets.is_empty();
@@ -149,13 +149,21 @@ impl Capacity {
                 unplaced += rest;
                 // A blade that dies on a host with others leaves its memory to them.
                 if let Some(memory) = blade.memory.filter(|_| !spare.contains_key(&blade.host)) {
-                    needed +=
+                    let share =
                         u128::from(memory.used_bytes) * u128::from(*size) / u128::from(blade.placed_bytes.max(*size));
+                    let mut needed = u64::try_from(share).unwrap_or(u64::MAX);
+                    let mut is_known = false;
+                    for target in targets.iter().map(|place| &self.blades[*place]).filter(|it| it.takes_copies) {
+                        if let Some(spare) = spare.get_mut(&target.host) {
+                            let taken = needed.min(*spare);
+                            (*spare, needed, is_known) = (*spare - taken, needed - taken, true);
+                        }
+                    }
+                    unbacked += if is_known { needed } else { 0 };
                 }
             }
         }
-        let needed = if spare.is_empty() { 0 } else { u64::try_from(needed).unwrap_or(u64::MAX) };
-        (unplaced, spare.values().fold(needed, |needed, spare| needed.saturating_sub(*spare)))
+        (unplaced, unbacked)
     }
 }
 
@@ -186,8 +194,8 @@ mod tests {
 
     #[test]
     fn copies_must_fit_both_a_blades_size_and_its_hosts_memory() {
-        assert_eq!(lacks(&rack(40, 15)), [""; 0]);
-        assert_eq!(lacks(&rack(45, 15)), ["a 5", "b 5", "host a 5", "host b 5"]);
-        assert_eq!(lacks(&rack(40, 14)), ["a 2", "b 2", "host a 2", "host b 2"]);
+        assert_eq!(lacks(&rack(40, 30)), [""; 0]);
+        assert_eq!(lacks(&rack(45, 30)), ["a 5", "b 5", "host a 5", "host b 5"]);
+        assert_eq!(lacks(&rack(40, 28)), ["a 2", "b 2", "host a 2", "host b 2"]);
     }
 }

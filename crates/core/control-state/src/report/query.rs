@@ -124,8 +124,10 @@ pub struct ServiceStatus {
     pub is_leaving: bool,
     /// Whether the present attempt follows a move.
     pub is_moved: bool,
-    /// The volumes that it mounts.
-    pub volumes: Vec<String>,
+    /// What it runs.
+    pub workload: fatewire_wire::service::Workload,
+    /// Its working folder.
+    pub folder: OsString,
 }
 
 /// The kinds of event.

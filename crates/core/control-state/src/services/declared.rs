@@ -25,7 +25,8 @@ impl Rack {
                 seen: self.seen(*id, service),
                 is_leaving: service.is_leaving,
                 is_moved: service.is_moved,
-                volumes: program.volumes.iter().map(|it| it.volume.clone()).collect(),
+                workload: service.launch.workload.clone(),
+                folder: service.launch.folder.clone(),
             })
         });
         let mut all: Vec<_> = statuses.collect();

@@ -10,6 +10,7 @@ use fatewire_wire::service::{Folder, Program, User, Workload};
 use fatewire_wire::view::{PartKind, PartState};
 use fatewire_wire::{Identity, PartId, RegionId, TaskId};
 use std::ffi::OsString;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 const ROOT: &str = "root";
@@ -17,6 +18,11 @@ const ROOT: &str = "root";
 impl Service {
     pub(super) fn program(&self) -> Option<&Program> {
         if let Workload::Run(_, program) = &self.launch.workload { Some(program) } else { None }
+    }
+
+    fn mount_path(&self) -> Option<PathBuf> {
+        let Workload::Mount(_, mount) = &self.launch.workload else { return None };
+        Some(Path::new(&self.launch.folder).join(&mount.path))
     }
 
     fn declares_volumes(&self) -> bool {
@@ -84,7 +90,7 @@ impl Rack {
     }
 
     /// The host that a mount moves to, if its own has died under it and a service that has used it can follow. Every such
-    /// mount picks the same one, since a service may need several.
+    /// mount picks the same one, since a service may need several, and none may find its path taken there.
     fn refuge(&self, mount: &Service) -> Option<&str> {
         let Workload::Mount(_, what) = &mount.launch.workload else { return None };
         // Nobody declares a controller replica dead.
@@ -96,7 +102,16 @@ impl Rack {
         let volume = self.index.region_names.get(&mount.tenant, &what.volume)?;
         let follows = |it: &Service| it.restart && !it.is_given_up() && !it.stays() && it.volumes.contains(&volume);
         let usable = self.available(PartKind::Processor).filter(|part| self.user_on(mount, *part).is_some());
-        usable.map(|part| self.host_of(part)).min().filter(|_| self.state.services.all.values().any(follows))
+        let is_free = |host: &&str| {
+            let clashes =
+                |other: &Service| self.mounts_on(self.home(mount)).any(|it| it.mount_path() == other.mount_path());
+            !self.has(Feature::ServicesTakeTurns) || !self.mounts_on(host).any(clashes)
+        };
+        usable
+            .map(|part| self.host_of(part))
+            .filter(is_free)
+            .min()
+            .filter(|_| self.state.services.all.values().any(follows))
     }
 
     /// The host that a program goes to if it can, because it may be about to use a mount there that no record shows.

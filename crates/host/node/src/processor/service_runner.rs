@@ -154,6 +154,10 @@ impl ServiceRunner {
                     runner.mailbox.post(HostEvent::Reply(link, answer));
                 });
             }
+            BlockingJob::CompareVariables(link, row, variables) => {
+                let is_same = self.keyring.variables(&row.tenant, &row.launch).is_ok_and(|it| it == variables);
+                return self.mailbox.post(HostEvent::Reply(link, Answer::Same(is_same)));
+            }
             BlockingJob::Launch(service, row, generation) => (service, row, generation),
         };
         let failure = HostEvent::Exited { service, attempt: row.attempt, status: CANNOT_START };
