@@ -1,5 +1,4 @@
 # id: memory-1 at 0ef09670
-# expected to fail: An acknowledged write of 512 bytes zeroes the rest of its page, on both copies and with no error, while another tenant trims and rewrites scratch space on a nearly full host.
 """A write to part of a page zeroes the rest of that page, when a shortage of memory ends and soon begins again.
 
 No part fails. The two memory blades share a host of 512 MiB (a cgroup). One tenant has nearly filled it, and keeps

@@ -1,5 +1,4 @@
 # id: memory-8 at 0ef09670
-# expected to fail: Four unmodified programs of constant size rewrite their memory, on the default four blades and a host that is four fifths full.
 """Four unmodified programs of constant size rewrite their memory, and the kernel kills memory blades.
 
 This is memory-3 with programs, on the default four memory blades, which share a host of 1 GiB (a cgroup). It is four fifths

@@ -1,5 +1,4 @@
 # id: memory-9 at 0ef09670
-# expected to fail: In a cgroup of the first version, 500 MiB of locked memory makes a host of 1 GiB refuse every new page.
 """In a memory cgroup of the first version, locked memory counts twice, so a half-empty host refuses every new page.
 
 Both memory blades share a host of 1 GiB (a cgroup) with a process that has locked 500 MiB, as databases do.

@@ -1,5 +1,4 @@
 # id: memory-4 at 0ef09670
-# expected to fail: 200 short jobs each store 1 MiB in a region that was filled with zeros. None is refused, both mirrors are killed, and another tenant's region is `lost`.
 """Short jobs each store 1 MiB in a region that was filled with zeros. None is ever refused, and both memory blades are killed.
 
 No fault is needed. Each of two memory blades has a host of 512 MiB to itself (a cgroup). On a short host every task's

@@ -1,5 +1,4 @@
 # id: memory-3 at 0ef09670
-# expected to fail: One tenant rewrites a `--spread` region with data that compresses just as well in all. Nothing is refused, both mirrors are killed within a second, and another tenant's region is `lost`.
 """One tenant rewrites its region with data that compresses just as well in all, and the kernel kills the memory blades.
 
 Each of two memory blades has a host of 1 GiB to itself (a cgroup), which is four fifths full and not short. In each MiB of

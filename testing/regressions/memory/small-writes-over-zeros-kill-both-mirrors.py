@@ -1,5 +1,5 @@
 # id: memory-2 at 0ef09670
-# expected to fail: One tenant fills a region with zeros, and then scatters 66,000 records of 8 bytes over it. Nothing is refused, both mirrors are killed, and another tenant's region is `lost`.
+# variants: MODE=ones
 """One tenant scatters small records over a region that it has filled with zeros. The kernel kills both memory blades.
 
 No fault is needed. Each of two memory blades has a host of 1 GiB to itself (a cgroup). Alice keeps 830 MiB there. Bob

@@ -1,5 +1,4 @@
 # id: outside-7 at 0ef09670
-# expected to fail: An unrelated mount whose path is not UTF-8 hides the cgroup's limit. One growing tenant gets both memory blades killed, and another's region is lost.
 """A rack runs in a cgroup of 768 MiB, and one tenant's program grows past that. It must be refused, and the other tenant's region must
 survive (O57). The trigger is an unrelated mount whose path is not UTF-8. CONTROL=1 has a plain one."""
 

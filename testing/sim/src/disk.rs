@@ -1,7 +1,7 @@
 //! A blade's store, which can lose power, be wiped, rot, or be swapped for an earlier copy of itself.
 
 use fatewire_blade::store::{Content, Edit, Pages, Store, StoreError};
-use fatewire_wire::blade::{Supply, checksum};
+use fatewire_wire::blade::{Allowance, Supply, checksum};
 use fatewire_wire::lineage::{Form, Pedigree, Term};
 use fatewire_wire::retry_table::RetryTable;
 use fatewire_wire::{Epoch, GroupId, MapId, Page, Position, TaskId};
@@ -183,7 +183,9 @@ impl Store for Disk {
 
     fn supply(&self) -> Option<Supply> {
         let Contents { durable, allowance, .. } = *self.contents();
-        (!durable).then_some(Supply { allowance, takes_copies: allowance != Some(0) })
+        let takes_copies = allowance != Some(0);
+        let allowance = allowance.map(|pages| Allowance { pages, grace: 256 });
+        (!durable).then_some(Supply { allowance, takes_copies })
     }
 
     fn groups(&self) -> Vec<GroupId> {

@@ -225,11 +225,11 @@ impl<P: Pages> Replica<P> {
         self.pages.sync()
     }
 
-    /// Whether the replica is being built, and one of these pages is a hole or `is_shared`. No write depends on such a
-    /// replica, so it may refuse them.
-    pub fn is_built_further_by(&self, mut pages: impl Iterator<Item = u32>, is_shared: bool) -> bool {
+    /// Whether the replica is being built, and one of these pages is a hole, or `overwrites_grow`, as they may in memory
+    /// and in shared pages. No write depends on such a replica, so it may refuse them.
+    pub fn is_built_further_by(&self, mut pages: impl Iterator<Item = u32>, overwrites_grow: bool) -> bool {
         self.form() == Form::Partial
-            && pages.any(|page| is_shared || page < self.length && self.pages.next_filled(page) != Some(page))
+            && pages.any(|page| overwrites_grow || page < self.length && self.pages.next_filled(page) != Some(page))
     }
 
     fn range(&self, first: u32, count: u32) -> Result<Range<u32>, Malformed> {

@@ -167,9 +167,9 @@ impl<S: Store> Server<S> {
             Inbound::Apply(apply, body) => {
                 let group = GroupId(apply.group.get());
                 let lacks_room = (self.room.writes == 0 || !self.supply.takes_copies) && apply.tag != Tag::Discard;
-                let is_shared = self.sharing.binary_search(&group).is_ok();
+                let overwrites_grow = !self.supply.takes_copies || self.sharing.binary_search(&group).is_ok();
                 let work = |copy: &mut Replica<S::Pages>| {
-                    if lacks_room && copy.is_built_further_by([apply.page.get()].into_iter(), is_shared) {
+                    if lacks_room && copy.is_built_further_by([apply.page.get()].into_iter(), overwrites_grow) {
                         return Err(Fault::Full(group));
                     }
                     copy.apply(&apply, body)
@@ -309,12 +309,12 @@ impl<S: Store> Server<S> {
             ToBlade::Import { call, built, patch } => {
                 self.blade.expect_copy();
                 // Other lanes may be importing too, so the last look at the room is not enough.
-                let lacks_room = self.blade.room().is_some_and(|room| room.writes == 0)
-                    || self.blade.supply().is_some_and(|supply| !supply.takes_copies);
-                let is_shared = lacks_room && self.blade.sharing().contains(&call.group);
+                let lacks_memory = self.blade.supply().is_some_and(|supply| !supply.takes_copies);
+                let lacks_room = lacks_memory || self.blade.room().is_some_and(|room| room.writes == 0);
+                let overwrites_grow = lacks_memory || lacks_room && self.blade.sharing().contains(&call.group);
                 let pages = patch.pages.iter().copied().chain(patch.corrupt.iter().map(|it| it.page));
                 return self.import(link, call, |copy| {
-                    if lacks_room && copy.is_built_further_by(pages, is_shared) {
+                    if lacks_room && copy.is_built_further_by(pages, overwrites_grow) {
                         return Err(Fault::Full(call.group));
                     }
                     copy.import(&patch).map(|()| copy.enlistment.imported(built))

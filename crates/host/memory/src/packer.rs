@@ -8,7 +8,7 @@ use fatewire_blade::{Blade, Upkeep};
 use fatewire_sys::cooperative::Yielder;
 use fatewire_sys::cores;
 use fatewire_sys::frames::{self, ColdSpan, Packing, Pass, SPAN, Trimmer};
-use fatewire_wire::{PAGE_SIZE, Page, packing};
+use fatewire_wire::{Page, packing};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -35,7 +35,7 @@ const SAMPLES_MIN: usize = 8;
 const _: () = assert!(packing::PACKED_BYTES_MAX <= frames::PACKED_BYTES_MAX);
 
 pub(crate) fn pack(image: &Page) -> Packing {
-    if *image == [0; PAGE_SIZE] {
+    if packing::is_free(image) {
         return Packing::Zeros;
     }
     packing::pack(image, &mut [0; _]).map_or(Packing::Whole, |bytes| Packing::Packed(bytes.to_vec()))

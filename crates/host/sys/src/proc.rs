@@ -227,11 +227,17 @@ impl RelocatedTable {
     }
 }
 
+/// The mounts in a `mountinfo` file. A line that cannot be parsed, or a path that is not UTF-8, does not hide the others.
+pub(crate) fn mounts(path: &str) -> Vec<procfs::process::MountInfo> {
+    let text = fs::read(path).unwrap_or_default();
+    String::from_utf8_lossy(&text).lines().filter_map(|line| procfs::process::MountInfo::from_line(line).ok()).collect()
+}
+
 /// The device and the type of the file system of one of this process's descriptors, if it is mounted where the thread can see it.
 pub fn mount_of(id: Tid, file: &impl AsRawFd) -> Option<(u64, String)> {
     let mount = descriptor_field(Tid(std::process::id().cast_signed()), &file.as_raw_fd().to_string(), "mnt_id:", 10)?;
-    let mounts = procfs::process::Process::new(id.0).ok()?.mountinfo().ok()?;
-    let found = mounts.into_iter().find(|it| u64::try_from(it.mnt_id) == Ok(mount))?;
+    let found =
+        mounts(&format!("/proc/{}/mountinfo", id.0)).into_iter().find(|it| u64::try_from(it.mnt_id) == Ok(mount))?;
     let (major, minor) = found.majmin.split_once(':')?;
     Some((rustix::fs::makedev(major.parse().ok()?, minor.parse().ok()?), found.fs_type))
 }

@@ -251,11 +251,20 @@ impl Room {
     pub const AMPLE: Self = Self { writes: GROUP_WINDOW, holds_zeros: true };
 }
 
+/// The most that a task may have added to a memory blade through one pipeline, since the blade's shortage began.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Allowance {
+    /// The limit on new pages, and on the growth of overwritten ones.
+    pub pages: u32,
+    /// The pages by which the latter may pass that limit, so that overwrites which only vary in size go on when no room is left.
+    pub grace: u32,
+}
+
 /// How far a memory blade may grow, by what its host really has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Supply {
-    /// While the host is short of memory, the most pages that a task may have added since that began, through one pipeline.
-    pub allowance: Option<u32>,
+    /// What a task may add, while the host is short of memory.
+    pub allowance: Option<Allowance>,
     /// Whether a replica that is being built may grow.
     pub takes_copies: bool,
 }
@@ -398,7 +407,7 @@ pub enum FromBlade<'a> {
     /// The replicas that share pages with others, in order, so that even an overwrite takes room. Only a full blade lists any.
     Sharing(Vec<GroupId>),
     /// A memory blade's [`Supply::allowance`], until it says otherwise. A link begins with none.
-    Allowance(Option<u32>),
+    Allowance(Option<Allowance>),
     /// The store has no room for the replica that is being built. The blade ignores that replica's frames until the next
     /// `Open`.
     Full(GroupId),

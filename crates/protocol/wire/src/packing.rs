@@ -20,7 +20,15 @@ pub fn unpack(packed: &[u8], image: &mut Page) -> Result<(), Malformed> {
     block::decompress_into(packed, image).is_ok_and(|length| length == PAGE_SIZE).then_some(()).ok_or(Malformed)
 }
 
-/// The bytes that a page takes once it has been packed, or left whole.
+/// Whether a blade keeps this page in its index alone.
+pub fn is_free(image: &Page) -> bool {
+    *image == [0; PAGE_SIZE]
+}
+
+/// The bytes that a page takes once it has been packed, or left whole. A page of zeros takes none.
 pub fn size(image: &Page) -> usize {
+    if is_free(image) {
+        return 0;
+    }
     pack(image, &mut [0; _]).map_or(PAGE_SIZE, <[u8]>::len)
 }

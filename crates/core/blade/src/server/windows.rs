@@ -66,7 +66,7 @@ impl<S: Store> Server<S> {
                 let mut inbox = lock(inbox);
                 while let Some(write) = inbox.pop(group, end) {
                     is_awaited |= !write.is_acknowledged;
-                    if lacks_room && copy.is_built_further_by([write.apply.page.get()].into_iter(), false) {
+                    if lacks_room && copy.is_built_further_by([write.apply.page.get()].into_iter(), true) {
                         inbox.window.settle(&write, None);
                         return Err(Fault::Full(group));
                     }

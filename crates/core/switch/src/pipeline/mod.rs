@@ -471,8 +471,8 @@ impl Pipeline {
                 self.shared.blades.set_sharing(from, groups.clone());
                 return Ok(());
             }
-            Outbound::Control(FromBlade::Allowance(pages)) => {
-                self.shared.blades.shortages.set(from, *pages);
+            Outbound::Control(FromBlade::Allowance(allowance)) => {
+                self.shared.blades.shortages.set(from, *allowance);
                 return Ok(());
             }
             Outbound::Control(FromBlade::Full(group)) => *group,
