@@ -1,5 +1,4 @@
 # id: cases-4 at 0ef09670
-# expected to fail: After the log has forgotten a volume, the next `backup` exits with 0 and erases that volume's backup.
 """A backup under a log that went back does not erase the backup of a volume that the log forgot (O33). CONTROL=1 skips that backup."""
 from harness import CONTROL
 from regressions.storage.area import main_with_rack

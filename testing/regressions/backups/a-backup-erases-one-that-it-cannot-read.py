@@ -1,5 +1,4 @@
 # id: backup-5 at 0ef09670
-# expected to fail: One failed read of the manifest, or one flipped bit (`MODE=flip`), lets another cluster's backup erase the folder's.
 """`backup` does not erase another cluster's backup because it could not read the manifest.
 
 A cluster is lost. Its nightly backup runs on the empty new one before anybody has restored, which is normally refused.

@@ -1,5 +1,4 @@
 # id: backup-9 at 0ef09670
-# expected to fail: A backup fails on a disk that refuses writes. The repeat writes nothing, succeeds, and deletes the earlier chunks, so no backup is left.
 """A backup that exits with 0 is on its disk, and the earlier one stays whole until it is.
 
 MODE=retry (the default): the backup's disk, ext4 on a thin image, fails writes for a while. That backup fails, as it should.

@@ -1,5 +1,4 @@
 # id: backup-20 at 0ef09670
-# expected to fail: A volume's class is later made `taintable`. Backups succeed, and `restore` stops at that volume, before all later ones.
 """A backup that has succeeded can be restored.
 
 A volume's class is later made `taintable`, for the sake of regions that use it too. `fate apply` and `backup` both succeed.

@@ -1,5 +1,4 @@
 # id: backup-4 at 0ef09670
-# expected to fail: A tenant deletes a volume, and the whole backup fails.
 """One tenant's `volume delete` does not fail the backup of everyone else's volumes.
 
 Tenant ci deletes its scratch clone once the backup has taken its first snapshot.

@@ -1,5 +1,4 @@
 # id: backup-16 at 0ef09670
-# expected to fail: A backup that did not fit leaves its disk full, so later ones that would fit fail too.
 """After a backup has failed for lack of room, one that fits succeeds.
 
 The backup's disk has 48 MiB, and the backup takes 8. A tenant makes a volume of 64 MiB, so the next backup fills the disk and fails.

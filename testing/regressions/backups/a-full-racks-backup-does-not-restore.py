@@ -1,5 +1,4 @@
 # id: backup-3 at 0ef09670
-# expected to fail: An exactly full rack's backup does not fit an empty rack of the same shape.
 """A rack's backup can be restored into a new, empty rack of the same shape.
 
 Two blades of the default size, 1 TiB, hold one sparse volume of 1 TiB.

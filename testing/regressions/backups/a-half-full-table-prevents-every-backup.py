@@ -1,5 +1,4 @@
 # id: backup-23 at 0ef09670
-# expected to fail: With over 3/7 of a switch table in volumes, no backup can be made.
 """A rack whose switch tables are under half full can be saved.
 
 The protection table has 128 rows, and one tenant has 60 volumes. At the default size the same share is about 14,000 volumes, or

@@ -1,5 +1,4 @@
 # id: backup-7 at 0ef09670
-# expected to fail: In a folder that another user prepared, that user reads the tenants' data. `MODE=link`: root deletes its own files behind a link.
 """Only the owner can read a backup, and `backup` deletes nothing outside its folder.
 
 MODE=read (the default): the folder and its `fatewire-chunks` exist already, open to all, as another user or a copy without

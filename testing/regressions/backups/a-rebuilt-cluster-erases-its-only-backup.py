@@ -1,5 +1,4 @@
 # id: backup-6 at 0ef09670
-# expected to fail: The parts' disks are lost and the secret is kept. The nightly backup of the empty cluster erases the only backup, and exits with 0.
 """After a cluster has lost all its disks, its nightly backup does not erase the only copy of the data.
 
 The disk with the parts' folders (`parts/`) is replaced by an empty one. The secret, which is elsewhere, is kept. `up` starts

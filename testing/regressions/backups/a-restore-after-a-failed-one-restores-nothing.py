@@ -1,5 +1,4 @@
 # id: backup-2 at 0ef09670
-# expected to fail: After a restore at which a service did not start, a later restore of that backup restores nothing and reports success.
 """After a `restore` that exits with 0, every volume has what the backup has.
 
 A backup with one service is restored into a new cluster. The service's program is not installed yet, so the command

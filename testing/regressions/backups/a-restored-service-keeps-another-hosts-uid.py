@@ -1,5 +1,4 @@
 # id: backup-22 at 0ef09670
-# expected to fail: While its own host is drained, a restored service runs on another host as root, and not as its tenant's user.
 """A service runs as its caller on its own host, and on another host only as its tenant's user.
 
 Root on host b detaches a service of tenant ann, whose user is `nobody`. The cluster is saved and the service stopped. Host b's

@@ -1,5 +1,4 @@
 # id: backup-11 at 0ef09670
-# expected to fail: A restarting service starts in the middle of a restore, and runs on restored data with a later log.
 """A service does not start on one restored volume and one that is not restored.
 
 A service with the volumes `data` and `log` fails again and again, because `data` is damaged. During one of its waits the

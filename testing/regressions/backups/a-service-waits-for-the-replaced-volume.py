@@ -1,5 +1,4 @@
 # id: backup-12 at 0ef09670
-# expected to fail: After a restore, a service waits for ever for `data@replaced-1` to be mounted.
 """After a restore, a service starts again once a volume is mounted where it works.
 
 A service works in a `volume mount`. `restore` says to stop the volume's tasks, so the operator stops the mount. The service

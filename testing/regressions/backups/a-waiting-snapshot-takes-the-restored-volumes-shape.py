@@ -1,5 +1,4 @@
 # id: backup-1 at 0ef09670
-# expected to fail: A snapshot that waits while its volume is restored is `healthy` and has half the data. `MODE=before`: its last page cannot be read, and that read gets the switch replaced.
 """A snapshot that is still on order when `restore` replaces its volume has all of the volume, or is not made.
 
 Both blades of a volume are down, so `volume snapshot` waits, and is interrupted. The operator restores the backup, and

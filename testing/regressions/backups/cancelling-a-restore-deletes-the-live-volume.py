@@ -1,63 +1,77 @@
 # id: backup-10 at 0ef09670
-# expected to fail: After an interrupted restore, the next one advises `volume delete v` to cancel it. That erases the live volume.
-"""`restore` erases nothing, and neither does the advice that it gives.
+"""A restore whose blades die before its volume is in place leaves the live volume alone, and no order behind (O36, O2).
 
-The two blades that a restore has just filled die before the volume is put in place, and the operator interrupts the command.
-The live volume is on two other blades, and is written again. A restore of another backup says how to cancel the first.
-MODE=late: nobody cancels it. The blades are started later, and the volume should not go back by itself.
-CONTROL=1 lets the first restore finish.
-strace only slows the command down, so that the blades die at the right step.
+The two blades that a restore has just filled die, and the operator interrupts the command if it waits. The live volume is on two
+other blades, and is written again. The operator follows any advice that a restore of another backup gives.
+MODE=late: the blades are started later instead, and the volume must not go back by itself.
+CONTROL=1 kills no blade.
+A named pipe in the place of a chunk of another rack's volume holds the command while the blades die.
 """
 # variants: MODE=late
 
+import hashlib
+import os
 import re
-import signal
+import subprocess
 import time
 
-from harness import CONTROL, MODE, PIPED, children, need, send
-from regressions.storage.area import check, main_with_rack
+from harness import CONTROL, MODE, PIPED, need
+from regressions.storage.area import fill, main_with_rack, pages
 from regressions.storage.backups import PAGES, reads, write
 
-OWN, OTHERS = ["r0-disk0", "r0-disk1"], ["r0-disk2", "r0-disk3"]
+DISKS = {f"r0-disk{number}" for number in range(4)}
 
 
 def test(rack):
-    def is_filling():
-        return any(it["tenant"] == "fatewire.backup" and it["tasks"] for it in rack.rows("volumes"))
+    def working():
+        return [it for it in rack.rows("volumes") if it["tenant"] == "fatewire.backup"]
 
-    rack.up(storage=4)
-    rack("volume", "create", "v", "--size", "16MiB", "--on", ",".join(OWN))
+    rack.up("--racks", 2, storage=4)
+    rack("volume", "create", "v", "--size", "16MiB")
+    rack("volume", "create", "last", "--size", "16MiB", "--rack", 1)
+    handle = rack.open("last", more=("--rack", 1))
+    fill(handle, 0, PAGES, 9)
+    handle.shutdown()
+    rack("stop", rack.last_export, "--rack", 1)
     for version in 1, 2:
         write(rack, version)
         rack("backup", rack.path(f"saved{version}"))
-    # These only make the restore choose the other two blades.
-    for number in range(3):
-        rack("volume", "create", f"ballast{number}", "--size", "16GiB", "--on", ",".join(OWN), "--tenant", "bob")
 
-    calls = "sendto,sendmsg,write,writev"
-    slowly = "strace", "-o", "/dev/null", "-e", f"trace={calls}", "-e", f"inject={calls}:delay_enter=150000"
-    first = rack.launch(*slowly, *rack.argv("restore", rack.path("saved1")), **PIPED)
-    if not CONTROL:
-        need(rack.wait(is_filling, 40, 0.005), "the restore filled no volume")
-        need(rack.wait(lambda: not is_filling(), 40, 0.005), "the restore did not go on")
-        rack.kill(*OTHERS)
-        time.sleep(3)
-        for pid in children(first.pid):
-            send(pid, signal.SIGTERM)
-    print(first.communicate(timeout=40)[0].strip())
-    need(rack.volume("v")["state"] == "healthy", "the blades died too late")
+    content = (b"\xff" * (PAGES // 8)).ljust(128, b"\0") + pages(0, PAGES, 9)
+    chunk = rack.root / "saved1/fatewire-chunks" / hashlib.sha256(content).hexdigest()
+    chunk.unlink()
+    os.mkfifo(chunk)
+    first = rack.launch(*rack.argv("restore", rack.path("saved1")), **PIPED)
+    chunk.write_bytes(content)
+    need(rack.wait(lambda: any(it["rack"] == 1 and it["tasks"] for it in working()), 40), "the restore did not reach the last volume")
+    volumes = [it for it in rack.rows("volumes") if it["rack"] == 0 and it["bytes"] > 4096]
+    live, filled = sorted(volumes, key=lambda it: it["extents"][0]["group"])
+    doomed = set(filled["blades"])
+    for old, new in zip(doomed & set(live["blades"]), DISKS - doomed - set(live["blades"]), strict=False):
+        rack("volume", "move", live["name"], "--from", old, "--to", new)
+    with open(chunk, "wb") as pipe:
+        if not CONTROL:
+            rack.kill(*doomed)
+            need(rack.wait(lambda: all(rack.part(it)["state"] == "dead" for it in doomed)), "no deaths")
+        pipe.write(content)
+    try:
+        print(first.communicate(timeout=15)[0].strip())
+    except subprocess.TimeoutExpired:
+        first.kill()
+    if rack.volume("v")["state"] != "healthy":
+        return True, "the live volume was replaced by one whose blades are down"
     write(rack, 3)
 
     if MODE == "late":
-        rack.attempt("start", *OTHERS)
+        rack.attempt("start", *doomed)
         time.sleep(5)
         return not reads(rack, 3), f"the volume has its last flushed writes: {reads(rack, 3)}, the backup's: {reads(rack, 1)}"
 
-    second = rack.attempt("restore", rack.path("saved2"), timeout=20)
+    second = rack.attempt("restore", rack.path("saved2"), timeout=40)
     if advice := re.search(r"`fatewire ([^`]*)` cancels", second.stderr):
         rack.attempt(*advice[1].split())
-    names = [it["name"] for it in rack.rows("volumes") if it["tenant"] == "default"]
-    is_kept = any(check(rack.open(name), 0, PAGES, 3) == ([], []) for name in names)
+    names = [it["name"] for it in rack.rows("volumes") if it["tenant"] == "default" and it["rack"] == 0]
+    is_kept = any(reads(rack, 3, name) for name in names)
     return not is_kept, f"restore says: {(second.stdout + second.stderr).strip()!r}; after that the tenant has {names}"
 
 

@@ -1,5 +1,4 @@
 # id: backup-19 at 0ef09670
-# expected to fail: One service that cannot start, as one that maps a region, keeps every later rack's volumes from being restored.
 """A service that cannot start does not keep `restore` from bringing back the volumes.
 
 A cluster of two racks is saved, lost and restored. One tenant's service in rack 0 maps a region, and regions are not saved.

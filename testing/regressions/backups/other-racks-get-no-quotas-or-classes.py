@@ -1,5 +1,4 @@
 # id: backup-21 at 0ef09670
-# expected to fail: In a new cluster with more racks, the others get no quotas or classes.
 """After a restore into a cluster with more racks, the tenants' quotas and the classes hold in all of them.
 
 `tenant set` and `fate apply` reach every rack, and a rack that is added copies them. A backup of one rack goes into a new cluster of two.

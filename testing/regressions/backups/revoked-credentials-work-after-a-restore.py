@@ -1,5 +1,4 @@
 # id: backup-8 at 0ef09670
-# expected to fail: Credentials that were revoked before the backup work after a restore with the same secret. One still works after another `--revoke`.
 """Credentials that were revoked before a backup do not open the data that is restored from it.
 
 A tenant's first and second files are revoked, and the cluster is saved. It loses its parts' folders, keeps its secret, and

@@ -1,5 +1,4 @@
 # id: control-6 at 0ef09670
-# expected to fail: `volume delete NAME@SNAP` confirms that it has cancelled a waiting snapshot, which is made all the same. A suspended command makes its snapshot a second time after that was deleted (`twice`).
 """One `volume snapshot` takes effect at most once, and a confirmed `volume delete NAME@SNAP` cancels it.
 
 The command waits, since the volume's blades are down. It is cancelled from another terminal, and the blades return.

@@ -1,5 +1,4 @@
 # id: control-4 at 0ef09670
-# expected to fail: After the log goes back, `--revoke` exits with 0 and ends only the oldest key. The present key and one that has now been revoked twice both delete volumes. backup-8 is its relative.
 """A confirmed `--revoke` ends every key that the tenant has been given, also after the log has gone back.
 
 A tenant's key is replaced twice, and the controller's logs then go back to before that. The operator gives `--revoke`

@@ -1,5 +1,4 @@
 # id: control-10 at 0ef09670
-# expected to fail: After `--revoke` and then `stop`, as advised for a stolen key, the stopped service's saved credentials delete a volume.
 """After `--revoke` and then `stop`, as docs/cluster.md advises for a stolen key, nothing of that service's still works.
 
 The old key has started a service that saves its credentials, and crashes every two seconds. The operator stops it a few

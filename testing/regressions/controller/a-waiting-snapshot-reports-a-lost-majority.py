@@ -1,5 +1,4 @@
 # id: control-13 at 0ef09670
-# expected to fail: A waiting `volume snapshot` fails early with "no controller majority is reachable", though every replica is well.
 """A snapshot waits for a minute for its volume, and does not report a lost majority while every replica is well.
 
 Sixteen commands wait for up to 45 s for the storage blades. Nothing is done to the controller.

@@ -1,5 +1,4 @@
 # id: control-1 at 0ef09670
-# expected to fail: Sixteen snapshots that were interrupted, and then refused, stay on order for good. The tenant's later snapshots and the whole cluster's `backup` fail after a minute.
 """Snapshots that were interrupted, and later refused, do not block later snapshots or the cluster's backup.
 
 A tenant's scheduled `volume snapshot` gives up 16 times while its volume's blades are down. The tenant then makes a

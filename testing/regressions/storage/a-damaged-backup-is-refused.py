@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """Each file of a backup in turn is removed, and has a bit flipped. `restore` must name it and change nothing, and the next
-backup must mend it. A restore must then keep the volume that it replaces.
+backup must mend it, but leave a damaged manifest alone until that is deleted. A restore must then keep the volume that it replaces.
 """
 
 from regressions.storage.area import check, main_with_rack
@@ -25,6 +25,9 @@ def test(rack):
             named = path.parent if "secrets" in path.parts else path
             if str(named) not in done.stderr or len(rack.status()["volumes"]) > 1:
                 return True, f"without a sound {path}: {done.stdout} {done.stderr}"
+        if path.name == "manifest":
+            assert str(path) in rack.fw("backup", folder, check=False).stderr and path.read_bytes() == content
+            path.unlink()
         rack.fw("backup", folder)
     write(rack, 2)
     said = rack.fw("restore", folder).stdout

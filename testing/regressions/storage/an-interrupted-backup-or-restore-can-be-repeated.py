@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """A backup is killed as it writes a chunk, and a restore as it reads one of its second volume. A named pipe in the chunk's
-place holds each at that point. The earlier backup must stay whole, and repeating each command must finish it and leave nothing.
+place holds each at that point. The earlier backup and both volumes must stay whole, and repeating each command must finish it
+and leave nothing.
 """
 
 import hashlib
@@ -8,8 +9,8 @@ import os
 import subprocess
 
 from harness import FATEWIRE
-from regressions.storage.area import check, main_with_rack, pages
-from regressions.storage.backups import PAGES, write
+from regressions.storage.area import main_with_rack, pages
+from regressions.storage.backups import PAGES, reads, write
 
 
 def test(rack):
@@ -48,13 +49,15 @@ def test(rack):
     path.rename(folder / "aside")
     os.mkfifo(path)
     rack.helpers.append(subprocess.Popen(["cp", folder / "aside", path]))
-    interrupt("restore", lambda: "a@replaced-1" in names())
+    interrupt("restore", lambda: len(names()) == 4)
+    assert names()[:2] == ["a", "b"] and reads(rack, 3, "a") and reads(rack, 2, "b")
     path.unlink()
     path.write_bytes(content)
     write(rack, 4, "a")
-    rack.fw("restore", folder)
-    bad = [check(rack.open(name), 0, PAGES, version) for name, version in (("a", 4), ("b", 2))]
-    return any(map(any, bad)) or names() != ["a", "a@replaced-1", "b", "b@replaced-1"], f"{bad=}, {names()}"
+    said = rack.fw("restore", folder).stdout
+    versions = {"a": 3, "a@replaced-1": 4, "b": 2, "b@replaced-1": 2}
+    bad = [name for name, version in versions.items() if not reads(rack, version, name)]
+    return bad or names() != list(versions) or "a@replaced-1" not in said, f"{bad=}, {names()}: {said}"
 
 
 main_with_rack(test)

@@ -16,9 +16,9 @@ def write(rack, version, name="v"):
     rack.fw("stop", rack.last_export)
 
 
-def reads(rack, version):
+def reads(rack, version, name="v"):
     """Whether the volume has this version of every page."""
-    handle = rack.open("v")
+    handle = rack.open(name)
     found = check(handle, 0, PAGES, version)
     handle.shutdown()
     rack.fw("stop", rack.last_export)

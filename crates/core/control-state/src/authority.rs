@@ -150,6 +150,7 @@ impl Rack {
             | Command::Prune(_)
             | Command::Cut(_)
             | Command::RestoreService { .. }
+            | Command::PutBack { .. }
             | Command::GrowVolume { .. }
             | Command::Untaint(_)
             | Command::Reset(_)

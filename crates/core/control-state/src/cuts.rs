@@ -4,15 +4,18 @@ use crate::rebuild::present;
 use crate::regions::empty_row;
 use crate::shares::Table;
 use crate::state::{Origin, RegionInfo, RegionKind, show};
-use crate::{CommandResult, Rack, invalid};
+use crate::{CommandResult, Feature, Rack, invalid};
 use fatewire_wire::command::{Refusal, RegionName, TaskKind};
 use fatewire_wire::cut::{CutEnd, CutRow, NewCut, Offshoot};
 use fatewire_wire::view::{Change, Extent, GroupRow, RegionRow, RegionState};
 use fatewire_wire::{GroupId, RegionId};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The most cuts that one tenant may have under way.
 const CUTS_PER_TENANT_MAX: usize = 16;
+
+/// How many cuts are remembered after they were undone.
+const UNDONE_MAX: usize = 1024;
 
 impl Rack {
     /// Begins a cut, or follows one. It is `Busy` until the new volume exists.
@@ -21,6 +24,9 @@ impl Rack {
         let origin = self.region(&name.tenant, &name.name).ok().and_then(|id| self.state.regions[&id].origin.as_ref());
         if origin.is_some_and(|it| it.nonce == request.nonce) {
             return Ok(());
+        }
+        if self.state.undone_cuts.contains(&request.nonce) {
+            return invalid(format!("{} was cancelled or deleted meanwhile", name.name));
         }
         let id = match self.cut_named(&name) {
             Some(id) if self.view().cuts[&id].request == request => id,
@@ -49,6 +55,14 @@ impl Rack {
             name.name,
             self.state.regions[&source].title()
         )))
+    }
+
+    /// Keeps the command that gave a cut, and may still be following it, from giving it again.
+    pub(crate) fn note_undone(&mut self, nonce: u64) {
+        if self.has(Feature::UnhinderedBackups) {
+            self.state.undone_cuts.push_front(nonce);
+            self.state.undone_cuts.truncate(UNDONE_MAX);
+        }
     }
 
     pub(crate) fn cut_named(&self, name: &RegionName) -> Option<RegionId> {
@@ -105,26 +119,30 @@ impl Rack {
         self.region_on(RegionKind::Volume, &request.target()).ok().filter(|_| request.recipient.is_some())
     }
 
-    fn rename_aside(&mut self, id: RegionId) {
-        let (row, info) = (self.view().regions[&id].clone(), self.state.regions[&id].clone());
-        let mut names = (1..).map(|nth: u64| format!("@replaced-{nth}")).map(|end| {
-            format!("{}{end}", &info.name[..info.name.floor_char_boundary(fatewire_spec::NAME_BYTES_MAX - end.len())])
-        });
-        let name = names
-            .find(|name| self.index.region_names.get(&info.tenant, name).is_none())
-            .expect("the names are endless");
-        self.log_region(id, &format!("was replaced by a backup, and is kept as {name}"));
-        self.put_region(id, Some((row, RegionInfo { name, ..info })));
+    /// A cut that was refused waits only for its command to ask again, so it gives way. A backup's cuts have their own limit
+    /// for each tenant, and since one backup has one at a time, the others there were left by interrupted ones.
+    fn make_room_for_cut(&mut self, request: &NewCut) -> CommandResult {
+        let is_unhindered = self.has(Feature::UnhinderedBackups);
+        let is_rival = |other: &NewCut| {
+            other.source.tenant == request.source.tenant && (!is_unhindered || other.recipient == request.recipient)
+        };
+        let rivals: Vec<_> = self.view().cuts.iter().filter(|(_, row)| is_rival(&row.request)).collect();
+        let Some((_, last)) = rivals.get(CUTS_PER_TENANT_MAX - 1) else { return Ok(()) };
+        match rivals.iter().find(|(_, row)| is_unhindered && (row.refusal.is_some() || request.recipient.is_some())) {
+            Some(&(&id, _)) => _ = self.drop_cut(id),
+            None => {
+                let name = &last.request.name;
+                return Err(Refusal::Busy(format!(
+                    "{CUTS_PER_TENANT_MAX} snapshots are being made already, such as {name}"
+                )));
+            }
+        }
+        Ok(())
     }
 
     fn begin_cut(&mut self, request: NewCut) -> CommandResult<RegionId> {
         let source = self.region_on(RegionKind::Volume, &request.source)?;
-        let mut others = self.view().cuts.values().filter(|row| row.request.source.tenant == request.source.tenant);
-        if let Some(CutRow { request: NewCut { name, .. }, .. }) = others.nth(CUTS_PER_TENANT_MAX - 1) {
-            return Err(Refusal::Busy(format!(
-                "{CUTS_PER_TENANT_MAX} snapshots are being made already, such as {name}"
-            )));
-        }
+        self.make_room_for_cut(&request)?;
         let mut users = self.index.maps_of_region.of(source).map(|mapping| self.view().mappings[&mapping].task);
         let mount = users.find(|task| self.state.tasks[task].kind == TaskKind::Mount);
         drop(users);
@@ -176,7 +194,7 @@ impl Rack {
             extents.push(Extent { group, ..*extent });
             rows.push((group, GroupRow { floor: Some(floor), ..self.new_group(id, &info, extent, members) }));
         }
-        self.replaced_by(&cut.request).inspect(|namesake| self.rename_aside(*namesake));
+        self.replaced_by(&cut.request).inspect(|namesake| self.rename_aside(*namesake, &BTreeSet::new()));
         self.put_region(id, Some((RegionRow { extents, is_read_only: cut.request.is_read_only, ..empty_row() }, info)));
         rows.into_iter().for_each(|(group, row)| self.put_group(group, Some(row)));
         self.log_region(id, &format!("was made from {}", cut.request.source.name));

@@ -11,7 +11,7 @@ use fatewire_wire::{EraId, SwitchEpoch};
 use std::collections::BTreeSet;
 
 /// How many earlier eras the rows list. A part that has missed more assumes that the log has gone back.
-const PAST_MAX: usize = 8;
+pub(crate) const PAST_MAX: usize = 8;
 
 impl Rack {
     /// The number of the last cold start that has begun an era.

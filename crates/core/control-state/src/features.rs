@@ -43,6 +43,9 @@ pub enum Feature {
     /// A service avoids the hosts on which its port or its mount's path is taken, and is not resized to a cap with which it could not start.
     #[n(800)]
     ServicesTakeTurns,
+    /// The volumes of backups and restores are bound by no tenant's limits, and a cut that was refused or cancelled is over.
+    #[n(760)]
+    UnhinderedBackups,
 }
 
 impl Feature {

@@ -306,6 +306,13 @@ impl Rack {
         self.changes.push(change);
     }
 
+    /// Runs `change`, which alters the info of the region that has these `groups`.
+    pub(crate) fn with_groups_reindexed(&mut self, groups: &[GroupId], change: impl FnOnce(&mut Self)) {
+        groups.iter().for_each(|id| self.index.group(Direction::Out, &self.state, *id));
+        change(self);
+        groups.iter().for_each(|id| self.index.group(Direction::In, &self.state, *id));
+    }
+
     /// Runs `change`, which alters something outside the rows of `groups` that decides whether they need a rebuild
     /// target, and keeps their entries in the index up to date.
     pub(crate) fn with_needs_reindexed(&mut self, groups: &[GroupId], change: impl FnOnce(&mut Self)) {

@@ -35,6 +35,7 @@ mod rebuild;
 mod regions;
 mod report;
 mod resize;
+mod restore;
 mod services;
 mod shares;
 mod shortage;
@@ -45,6 +46,7 @@ mod tasks;
 
 use fatewire_wire::command::{Command, Outcome, Refusal, Reply};
 use fatewire_wire::controller::RequestId;
+use fatewire_wire::restore::Past;
 use fatewire_wire::stored::{self, Unreadable};
 use fatewire_wire::view::{Change, TableSizes, Update, View};
 use fatewire_wire::{Identity, RackId, Version};
@@ -224,12 +226,16 @@ impl Rack {
             }
             Command::Shrink { task, pages } => return self.shrink(task, pages).map(Reply::Attached).map(Some),
             Command::AddService { processor, caller, service } => {
-                return self.add_service(processor, caller, *service).map(Reply::Placed).map(Some);
+                let tenant = service.tenant.clone();
+                let placed = self.add_service(processor, caller, *service, Past::default())?;
+                self.release_from_restore(tenant, placed.name.clone());
+                return Ok(Some(Reply::Placed(placed)));
             }
-            Command::RestoreService { via, caller, service } => {
+            Command::PutBack { origin, volumes, unfinished } => self.put_back(&origin, &volumes, unfinished)?,
+            Command::RestoreService { via, caller, service, past } => {
                 let processor =
                     self.part(&via).map(|(part, row)| fatewire_wire::Incarnation { part, epoch: row.epoch })?;
-                return self.add_service(processor, caller, *service).map(Reply::Placed).map(Some);
+                return self.add_service(processor, caller, *service, past).map(Reply::Placed).map(Some);
             }
             Command::Promote { switch, replacing, urgent } => self.promote(switch, replacing, urgent)?,
             Command::ChangeLeaseLength { changes, .. } => self.change_lease_length(changes),
@@ -271,7 +277,10 @@ impl Rack {
                 }
             }
             Command::MoveService { tenant, turn } => self.move_service(&tenant, &turn)?,
-            Command::RemoveService { tenant, name } => self.remove_service(&tenant, &name)?,
+            Command::RemoveService { tenant, name } => {
+                self.remove_service(&tenant, &name)?;
+                self.release_from_restore(tenant, name);
+            }
             Command::Revoke { tenant, generation } => self.revoke(tenant, generation)?,
             Command::SetUser { tenant, user } => self.set_user(tenant, user)?,
             Command::Resize { task, cap } => self.resize(task, cap)?,

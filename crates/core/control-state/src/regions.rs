@@ -74,7 +74,11 @@ impl Rack {
             return invalid(format!("a {} needs a size above zero", kind.noun()));
         }
         let class = self.class_named(class)?;
-        if durable && self.state.class(&class).taintable && self.follows(RULES_OF_PROTOCOL_2) {
+        if durable
+            && self.state.class(&class).taintable
+            && self.follows(RULES_OF_PROTOCOL_2)
+            && !self.holds_copies(&tenant)
+        {
             return invalid(format!(
                 "class {class} is taintable, and a volume is never tainted; pick another class with --fate, or keep \
                  this data in a region"
@@ -132,13 +136,19 @@ impl Rack {
 
     pub(crate) fn delete(&mut self, name: &RegionName, durable: bool) -> CommandResult {
         if let Some(cut) = self.cut_named(name).filter(|_| durable && self.region(&name.tenant, &name.name).is_err()) {
-            self.drop_cut(cut);
+            let nonce = self.drop_cut(cut).nonce;
+            self.note_undone(nonce);
             return Ok(());
         }
         let id = self.region_on(RegionKind::named(durable), name)?;
         self.check_unmapped(id)?;
         self.log_region(id, "was deleted");
-        if durable && self.follows(RULES_OF_PROTOCOL_3) {
+        if let Some(nonce) = self.state.regions[&id].origin.as_ref().map(|it| it.nonce)
+            && !self.holds_copies(&name.tenant)
+        {
+            self.note_undone(nonce);
+        }
+        if durable && self.follows(RULES_OF_PROTOCOL_3) && !self.may_have_been_put_back(name) {
             self.add_tombstones(&self.groups_where(id, |_| true));
         }
         self.cuts_of(id).into_iter().for_each(|cut| _ = self.drop_cut(cut));

@@ -458,7 +458,7 @@ impl Rack {
             tasks: index.tenant_tasks.of(name),
             regions: index.region_names.count(name),
             user: self.state.services.users.get(name).cloned(),
-            revocations: self.view().generation(name),
+            generation: self.view().generation(name),
         };
         names.into_iter().map(tenant).collect()
     }

@@ -11,6 +11,7 @@ use crate::state::TaskInfo;
 use crate::{CommandResult, Feature, Rack, check_name, invalid};
 use fatewire_wire::cap::Cap;
 use fatewire_wire::command::Refusal;
+use fatewire_wire::restore::Past;
 use fatewire_wire::service::{
     Account, Ending, LAUNCH_BYTES_MAX, Launch, NewService, Placed, ServiceRow, Workload, name_is_taken,
 };
@@ -152,6 +153,14 @@ impl Services {
         self.all[&id].resized
     }
 
+    /// Has the services that used the mount of volume `old` wait for that of `new`.
+    pub fn replace_volume(&mut self, old: RegionId, new: RegionId) {
+        for service in self.all.values_mut().filter(|service| service.volumes.contains(&old)) {
+            service.volumes.remove(&old);
+            service.volumes.insert(new);
+        }
+    }
+
     /// If `task` is the attempt of a service, records that the service uses the mount of `volume`.
     pub fn note_use(&mut self, task: TaskId, volume: RegionId) {
         if let Some(service) = self.all.values_mut().find(|service| service.task == Some(task)) {
@@ -161,7 +170,13 @@ impl Services {
 }
 
 impl Rack {
-    pub(crate) fn add_service(&mut self, via: Incarnation, caller: Account, new: NewService) -> CommandResult<Placed> {
+    pub(crate) fn add_service(
+        &mut self,
+        via: Incarnation,
+        caller: Account,
+        new: NewService,
+        past: Past,
+    ) -> CommandResult<Placed> {
         let NewService { name, tenant, class, on, mut launch, replaces } = new;
         self.check_processor(via)?;
         check_name("tenant", &tenant)?;
@@ -186,7 +201,8 @@ impl Rack {
             self.check_room_for_service(&tenant, launch_bytes)?;
         }
         let mitigation = self.state.class(&self.class_named(class)?).mitigation;
-        let (launch, origin) = (Arc::new(launch), (self.state.parts[&via.part].host.clone(), caller));
+        let (launch, origin) = (Arc::new(launch), (past.host.unwrap_or_else(|| self.host_of(via.part).into()), caller));
+        let volumes = past.volumes.iter().filter_map(|it| self.index.region_names.get(&tenant, it)).collect();
         let mut service = Service {
             name: name.clone(),
             tenant,
@@ -199,7 +215,7 @@ impl Rack {
             last: None,
             grace: if mitigation.signal == SIGKILL { Duration::ZERO } else { mitigation.grace },
             task: None,
-            volumes: BTreeSet::new(),
+            volumes,
             resized: None,
             is_tied: false,
             was_in_place: false,
@@ -207,7 +223,9 @@ impl Rack {
             successor: None,
             is_moved: false,
         };
-        if self.user_on(&service, via.part).is_none() {
+        if service.origin.0 != self.host_of(via.part) || !service.volumes.is_empty() {
+            self.check_restorable(&service)?;
+        } else if self.user_on(&service, via.part).is_none() {
             return invalid("only root can mount a volume; run this with sudo");
         }
         if let Some(turn) = replaces {
@@ -226,6 +244,23 @@ impl Rack {
         self.state.services.all.insert(id, service);
         self.assign(id, part);
         Ok(Placed { service: id, name, processor: self.state.part_name(part).to_owned() })
+    }
+
+    /// Checks that a restored service, which cannot fall back on the blade that was asked, has one to run on.
+    fn check_restorable(&self, service: &Service) -> CommandResult {
+        let (host, tenant) = (&service.origin.0, &service.tenant);
+        if let Some(&volume) = service.volumes.iter().find(|it| self.mount_of(**it).is_none()) {
+            let why = format!("it works on {}, which is not mounted", self.state.regions[&volume].title());
+            let is_mounting = self.index.maps_of_region.of(volume).next().is_some();
+            return Err(if is_mounting { Refusal::Busy(why) } else { Refusal::Invalid(why) });
+        }
+        match self.pick_processor(service) {
+            Some(_) => Ok(()),
+            None => invalid(format!(
+                "no processor blade can take it; start or undrain one on its host {host} or beside its mounts, or see \
+                 `fatewire tenant user {tenant}`"
+            )),
+        }
     }
 
     /// The local memory that each attempt of a service needs. Earlier releases placed services without regard to their
@@ -253,7 +288,9 @@ impl Rack {
             if let (Workload::Run(_, program), Some(cap)) = (&mut launch.workload, resized) {
                 program.cap = cap;
             }
-            crate::inventory::SavedService { name, tenant, launch, origin }
+            let volumes =
+                service.volumes.iter().filter_map(|id| Some(self.state.regions.get(id)?.name.clone())).collect();
+            crate::inventory::SavedService { name, tenant, launch, origin, volumes }
         };
         self.state.services.all.values().filter(|it| !self.is_over(it)).map(save).collect()
     }

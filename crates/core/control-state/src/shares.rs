@@ -2,7 +2,7 @@
 //!
 //! A tenant may hold at most three times as many rows of a table as remain free. So a single tenant can take three
 //! quarters of a table, and however many tenants take all they can, the next one still finds room. The default tenant
-//! belongs to the operator, and has no such limit.
+//! belongs to the operator, and has no such limit. Nor has that of backups.
 
 use crate::{CommandResult, Rack};
 use fatewire_wire::command::{DEFAULT_TENANT, Refusal};
@@ -38,7 +38,9 @@ impl Rack {
         let Some(free) = u64::from(size).checked_sub((rows + more) as u64) else {
             return Err(Refusal::Full(format!("the switch's {name} table is full at {size} rows; {fix}")));
         };
-        let exempt = tenant == DEFAULT_TENANT || (table == Table::Admission && self.quota(tenant).tasks.is_some());
+        let exempt = tenant == DEFAULT_TENANT
+            || self.holds_copies(tenant)
+            || (table == Table::Admission && self.quota(tenant).tasks.is_some());
         let held = tally.of(tenant);
         if exempt || held + more as u64 <= free * HELD_PER_FREE_MAX || !self.follows_rules_of_shares() {
             return Ok(());

@@ -89,6 +89,11 @@ pub(crate) struct State {
     /// The advisory locks on each region, by the mapping that holds them. Some of those mappings may have ended.
     #[cbor(n(180), default)]
     pub locks: BTreeMap<RegionId, BTreeMap<MapId, Vec<command::lock::Lock>>>,
+    #[n(760)]
+    pub unfinished_restore: Option<restore::Unfinished>,
+    /// The nonces of the last cuts that were cancelled, or whose volumes were deleted.
+    #[cbor(n(761), default)]
+    pub undone_cuts: VecDeque<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -273,6 +278,8 @@ impl State {
             features: Feature::all(),
             clearing: BTreeMap::new(),
             cold_start: None,
+            unfinished_restore: None,
+            undone_cuts: VecDeque::new(),
         }
     }
 

@@ -163,11 +163,13 @@ impl<H: Host> Processor<H> {
     }
 
     fn on_detach(&mut self, now: Time, client: ClientId, caller: Account, call: Call) {
-        let Call::Detach { credential, service, expiry, .. } = call else { return };
+        let Call::Detach { credential, mut service, expiry, .. } = call else { return };
         if self.callers.insert(client) {
             match self.check_first_call(client, &service.tenant, &credential) {
                 Ok(_) if now >= expiry => self.answer(client, Ok(Answer::Expired(now))),
                 Ok(processor) => {
+                    let present = self.uplink.view().generation(&service.tenant);
+                    service.launch.generation = service.launch.generation.min(present);
                     let proposal = Proposal::Detach(client, service.tenant.clone());
                     let command = Command::AddService { processor, caller, service };
                     self.proposals.insert(self.uplink.propose_before(now, expiry, command), proposal);

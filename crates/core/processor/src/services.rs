@@ -271,7 +271,8 @@ impl<H: Host> Processor<H> {
                     return true;
                 }
                 attempt.launched = true;
-                let generation = self.uplink.view().generation(&attempt.row.tenant);
+                // A restart must not carry a service past a revocation, or its credentials would outlast it.
+                let generation = self.uplink.view().generation(&attempt.row.tenant).min(attempt.row.launch.generation);
                 self.blocking_jobs.push(BlockingJob::Launch(*id, attempt.row.clone(), generation));
             }
             let verdict = match (attempt.task.filter(|_| !attempt.unstarted), attempt.again) {

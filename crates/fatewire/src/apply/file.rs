@@ -150,7 +150,7 @@ impl Service {
             environment,
             folder: folder.into(),
             umask: 0o022,
-            sealed: Vec::new(),
+            ..Launch::default()
         })
     }
 }

@@ -1,7 +1,8 @@
 //! A backup's folder.
 //!
 //! Each file in `fatewire-chunks` has up to 4 MiB of a volume, and is named after its SHA-256. The `manifest` lists them, and replacing
-//! it is the one step that turns the last backup into the next. Only then are the chunks removed that it no longer lists.
+//! it is the one step that turns the last backup into the next. A chunk gets its name only once it is on disk, and is removed only if
+//! the manifest on disk does not list it.
 
 use anyhow::{Context, bail, ensure};
 use fatewire_control_state::inventory::Inventory;
@@ -9,11 +10,18 @@ use fatewire_wire::{RackId, stored};
 use minicbor::bytes::ByteArray;
 use minicbor::{Decode, Encode};
 use ring::digest::{SHA256, SHA256_OUTPUT_LEN, digest};
+use rustix::fs::{Mode, OFlags};
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{ErrorKind, Write};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+
+const CHUNKS: &str = "fatewire-chunks";
+
+/// How the name of a file begins while it is written.
+const DRAFT: &str = ".tmp";
 
 pub type Hash = ByteArray<SHA256_OUTPUT_LEN>;
 
@@ -54,6 +62,8 @@ pub struct SavedRack {
 pub struct Archive {
     pub path: PathBuf,
     folder: File,
+    /// The folder of chunks, if this is open for writing. Whoever owns the folder around it could replace that by a link.
+    chunks: Option<File>,
 }
 
 impl Archive {
@@ -64,25 +74,35 @@ impl Archive {
             Err(fs::TryLockError::WouldBlock) => bail!("another backup or restore is using {path:?}; wait for that"),
             locked => locked.with_context(|| format!("cannot lock {path:?}"))?,
         }
-        Ok(Self { path: path.canonicalize()?, folder })
+        Ok(Self { path: path.canonicalize()?, folder, chunks: None })
     }
 
     /// Opens a folder that is missing, empty or a backup's. Only its owner can read what goes into it.
     pub fn create(path: &Path) -> anyhow::Result<Self> {
-        let make = |path: &Path| {
-            DirBuilder::new().recursive(true).mode(0o700).create(path).with_context(|| format!("cannot make {path:?}"))
-        };
-        let archive = make(path).and_then(|()| Self::open(path))?;
+        DirBuilder::new().recursive(true).mode(0o700).create(path).with_context(|| format!("cannot make {path:?}"))?;
+        let mut archive = Self::open(path)?;
         let is_unused = fs::read_dir(path)?.flatten().all(|entry| entry.file_name() == "lost+found");
         ensure!(
-            is_unused || archive.chunks().is_dir(),
+            is_unused || archive.path.join(CHUNKS).is_dir(),
             "{path:?} has files and is not a backup; name a new or empty folder"
         );
-        make(&archive.chunks()).and_then(|()| make(&archive.keys())).map(|()| archive)
+        archive.chunks = Some(private_folder(&archive.path.join(CHUNKS))?);
+        private_folder(&archive.path.join("secrets"))?;
+        private_folder(&archive.keys()).map(|_| archive)
     }
 
-    fn chunks(&self) -> PathBuf {
-        self.path.join("fatewire-chunks")
+    /// A path to the very folder of chunks that was checked.
+    fn own_chunks(&self) -> PathBuf {
+        let chunks = self.chunks.as_ref().expect("only a backup writes");
+        format!("/proc/self/fd/{}", chunks.as_raw_fd()).into()
+    }
+
+    /// Writes a file that only its owner can read, and gives it the name `path` once it is on disk.
+    fn write(&self, path: &Path, bytes: &[u8]) -> std::io::Result<()> {
+        let mut draft = tempfile::NamedTempFile::with_prefix_in(DRAFT, self.own_chunks())?;
+        draft.as_file_mut().write_all(bytes)?;
+        draft.as_file().sync_all()?;
+        Ok(draft.persist(path).map(drop)?)
     }
 
     /// The keys of the services' environments.
@@ -91,20 +111,16 @@ impl Archive {
     }
 
     fn chunk(&self, hash: &Hash) -> PathBuf {
-        self.chunks().join(hex::encode(**hash))
+        self.path.join(CHUNKS).join(hex::encode(**hash))
     }
 
     /// Stores a chunk, unless a sound copy is there. Returns its hash, and whether it was written.
     pub fn put(&self, chunk: &[u8]) -> anyhow::Result<(Hash, bool)> {
         let hash = hash(chunk);
-        let path = self.chunk(&hash);
+        let path = self.own_chunks().join(hex::encode(*hash));
         let is_new = !fs::read(&path).is_ok_and(|found| found == chunk);
         if is_new {
-            // Another thread may be writing the same chunk, so the file is never emptied.
-            let file = File::options().write(true).create(true).truncate(false).open(&path);
-            let written =
-                file.and_then(|mut file| file.write_all(chunk).and_then(|()| file.set_len(chunk.len() as u64)));
-            written.with_context(|| format!("cannot write {path:?}"))?;
+            self.write(&path, chunk).with_context(|| format!("cannot write {:?}", self.chunk(&hash)))?;
         }
         Ok((hash, is_new))
     }
@@ -118,32 +134,73 @@ impl Archive {
 
     /// Makes `manifest` the backup, once all that it lists is durable.
     pub fn commit(&self, manifest: &Manifest) -> anyhow::Result<()> {
-        let (bytes, path) = (stored::encode(manifest), self.path.join("manifest"));
+        let (bytes, path) = (stored::encode(manifest), self.manifest_path());
         let replace = || {
-            let mut draft = tempfile::NamedTempFile::new_in(self.chunks())?;
-            draft.write_all(&[&hash(&bytes)[..], &bytes].concat())?;
-            rustix::fs::syncfs(&self.folder)?;
-            draft.persist(&path)?;
-            self.folder.sync_all()
+            self.sync()?;
+            self.write(&path, &[&hash(&bytes)[..], &bytes].concat())
         };
         replace().with_context(|| format!("cannot write {path:?}"))?;
-        let listed = manifest.racks.iter().flat_map(|rack| &rack.contents).flat_map(Chunks::values);
-        let listed: BTreeSet<_> = listed.map(|hash| self.chunk(hash)).collect();
-        let mut unlisted =
-            fs::read_dir(self.chunks())?.flatten().map(|entry| entry.path()).filter(|it| !listed.contains(it));
-        unlisted.try_for_each(|path| fs::remove_file(&path).with_context(|| format!("cannot remove {path:?}")))
+        self.keep_only(Some(manifest))
     }
 
-    pub fn manifest(&self) -> anyhow::Result<Manifest> {
-        let path = self.path.join("manifest");
-        let bytes = match fs::read(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => {
-                bail!("{path:?} is missing, so that is no backup, or one that was not finished")
+    /// Puts the names of the folder and of all in it on disk. Some file systems ignore one of these calls.
+    fn sync(&self) -> std::io::Result<()> {
+        rustix::fs::syncfs(&self.folder)?;
+        self.chunks.iter().chain([&self.folder]).try_for_each(File::sync_all)
+    }
+
+    /// Removes the drafts, and the chunks that the folder's `manifest` does not list.
+    pub fn keep_only(&self, manifest: Option<&Manifest>) -> anyhow::Result<()> {
+        self.sync().with_context(|| format!("cannot write {:?}", self.path))?;
+        let listed = manifest.iter().flat_map(|it| &it.racks).flat_map(|rack| &rack.contents).flat_map(Chunks::values);
+        let listed: BTreeSet<_> = listed.map(|hash| hex::encode(**hash)).collect();
+        for entry in fs::read_dir(self.own_chunks())? {
+            let entry = entry?;
+            let name = entry.file_name().to_string_lossy().into_owned();
+            let is_chunk = hex::decode(&name).is_ok_and(|it| it.len() == SHA256_OUTPUT_LEN);
+            if (is_chunk || name.starts_with(DRAFT)) && !listed.contains(&name) && entry.file_type()?.is_file() {
+                let failure = || format!("cannot remove {:?}", self.path.join(CHUNKS).join(&name));
+                fs::remove_file(entry.path()).with_context(failure)?;
             }
+        }
+        Ok(())
+    }
+
+    pub fn manifest_path(&self) -> PathBuf {
+        self.path.join("manifest")
+    }
+
+    /// Only a folder that has no manifest gives `None`.
+    pub fn manifest(&self) -> anyhow::Result<Option<Manifest>> {
+        let path = self.manifest_path();
+        let bytes = match fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             bytes => bytes.with_context(|| format!("cannot read {path:?}"))?,
         };
         let body = bytes.split_first_chunk().filter(|(sum, body)| **sum == *hash(body));
         let (_, body) = body.with_context(|| format!("the backup is damaged: {path:?} fails its checksum"))?;
-        stored::decode(body).with_context(|| format!("cannot read {path:?}"))
+        stored::decode(body).map(Some).with_context(|| format!("cannot read {path:?}"))
     }
+}
+
+/// Opens a folder that is the caller's alone, and makes it if need be.
+fn private_folder(path: &Path) -> anyhow::Result<File> {
+    match DirBuilder::new().mode(0o700).create(path) {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
+        made => made.with_context(|| format!("cannot make {path:?}"))?,
+    }
+    ensure!(!path.is_symlink(), "{path:?} is a link; move the whole backup instead, or name a new or empty folder");
+    let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    let folder =
+        File::from(rustix::fs::open(path, flags, Mode::empty()).with_context(|| format!("cannot open {path:?}"))?);
+    let found = folder.metadata()?;
+    // A shared disk may know the caller by another id, which a new file shows.
+    let is_own = found.uid() == rustix::process::geteuid().as_raw()
+        || tempfile::tempfile_in(path).and_then(|it| it.metadata()).is_ok_and(|new| new.uid() == found.uid());
+    ensure!(is_own, "{path:?} belongs to another user; take it over with `chown -R`, or name a new or empty folder");
+    if found.mode() & 0o077 != 0 {
+        // On a disk without modes, its mount decides who may read.
+        let _ = folder.set_permissions(Permissions::from_mode(0o700));
+    }
+    Ok(folder)
 }

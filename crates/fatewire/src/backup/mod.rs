@@ -1,7 +1,6 @@
 //! `fatewire backup` and `fatewire restore`.
 //!
 //! Both work on volumes of a tenant of their own, so no other tenant's quota can stop them, and no tenant sees half a volume.
-//! A [cut](fatewire_wire::cut) carries each volume between that tenant and its owner in one step.
 
 mod archive;
 mod pages;
@@ -10,10 +9,12 @@ pub mod save;
 
 use crate::cli::Global;
 use crate::operate::Session;
+use anyhow::bail;
+use fatewire_control_state::inventory::Inventory;
+use fatewire_control_state::query::{Answer, Query};
 use fatewire_wire::RackId;
 use fatewire_wire::command::{Command, RegionName};
-
-const TENANT: &str = "fatewire.backup";
+use fatewire_wire::restore::BACKUP_TENANT as TENANT;
 
 /// The name of a volume of [`TENANT`].
 fn working(name: impl Into<String>) -> RegionName {
@@ -27,6 +28,23 @@ fn title(volume: &RegionName) -> String {
 fn operator(global: &Global, command: &str) -> anyhow::Result<Session> {
     let session = Session::open_to_all_racks(global)?;
     session.require_operator(command).map(|()| session)
+}
+
+fn inventory(session: &mut Session, rack: RackId) -> anyhow::Result<Inventory> {
+    let Answer::Inventory(Some(inventory)) = session.client.query_majority(rack, Query::Inventory)? else {
+        bail!("the controller gave an unexpected answer");
+    };
+    Ok(inventory)
+}
+
+/// Stands for the cluster's secret.
+fn cluster(session: &Session) -> archive::Hash {
+    archive::hash(session.credentials.viewing_token().as_bytes())
+}
+
+/// How the origin of each volume begins that was restored from the backup with this `id`.
+fn origin_of(id: u32) -> String {
+    format!("backup-{id:08x}.")
 }
 
 /// Deletes the volumes of [`TENANT`] whose names are `wanted`.

@@ -1,29 +1,33 @@
 //! `fatewire restore`.
 //!
-//! Nothing is changed until the whole backup has been checked. Each volume is then filled under a working name, and cut from
-//! there to its own. A marker keeps that name until the end, so a repeated command recognises the volumes that are done.
+//! Nothing is changed until the whole backup has been checked. The volumes are then filled under working names, and each rack's
+//! get their own in one step. From then until the end the racks keep a record, by which a repeated command leaves those volumes alone.
 
 use super::archive::{Archive, Manifest, SavedRack};
-use super::{TENANT, clear, operator, pages, title, working};
+use super::{TENANT, clear, cluster, inventory, operator, origin_of, pages, title, working};
 use crate::cli::{Global, complain};
 use crate::operate::Session;
-use crate::operate::snapshots::{cut, transfer};
 use crate::tasks::detach::await_first_attempt;
 use anyhow::{Context, bail, ensure};
-use fatewire_control_state::inventory::SavedService;
-use fatewire_control_state::query::{Answer, Query};
+use fatewire_control_state::inventory::{Inventory, SavedService};
+use fatewire_control_state::query::{Answer, Listing, Query};
 use fatewire_control_state::status::{PartHealth, RegionStatus};
 use fatewire_net::Keyring;
 use fatewire_wire::RackId;
-use fatewire_wire::command::{Command, NewRegion, Quota, QuotaChange, RegionName, Reply};
+use fatewire_wire::class::Spec;
+use fatewire_wire::command::{Command, NewRegion, Quota, QuotaChange, Refusal, RegionName, Reply};
+use fatewire_wire::restore::{Past, STAGED, Staged, Unfinished, staged_in};
 use fatewire_wire::service::{NewService, Workload};
 use fatewire_wire::view::PartKind;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
-/// What follows the working name in the marker's.
-const UNFINISHED: &str = ".unfinished";
+/// How the working names of earlier releases' restores begin.
+const STAGED_EARLIER: &str = "backup-";
+
+/// How long a service waits for its volumes to be mounted.
+const MOUNT_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Put a backup into the running cluster, which may be a new one of another shape
 ///
@@ -39,28 +43,48 @@ pub struct Args {
 struct Restore {
     session: Session,
     archive: Archive,
-    /// The cluster's regions and volumes when the command began.
+    /// What each rack had when the command began.
+    before: BTreeMap<RackId, Inventory>,
+    /// The cluster's regions and volumes then.
     present: Vec<RegionStatus>,
-    working_name: String,
+    /// The origin of the volumes that this command restores, and of those that it leaves because it finishes an earlier one.
+    origin: String,
+}
+
+/// The tenants and names of services.
+type Services = BTreeSet<(String, String)>;
+
+fn key(service: &SavedService) -> (String, String) {
+    (service.tenant.clone(), service.name.clone())
 }
 
 pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     let (mut session, archive) = (operator(global, "restore")?, Archive::open(&args.folder)?);
-    let Manifest { id, unix_seconds, mut racks, .. } = archive.manifest()?;
+    let Manifest { id, unix_seconds, mut racks, cluster: saved_cluster } = archive.manifest()?.with_context(|| {
+        format!("{:?} is missing, so that is no backup, or one that was not finished", archive.manifest_path())
+    })?;
     for saved in racks.iter_mut().filter(|it| !session.racks.contains(&it.rack)) {
         saved.rack = session.config.rack(global.rack)?;
     }
-    let (present, prefix) = (listing(&mut session)?, format!("backup-{id:08x}."));
-    let markers = present.iter().filter(|it| it.tenant == TENANT && it.name.starts_with(&prefix));
-    let begun = markers.filter_map(|it| it.name.strip_suffix(UNFINISHED)).next().map(str::to_owned);
-    let working_name = begun.unwrap_or_else(|| format!("{prefix}{:08x}", rand::random::<u32>()));
-    let mut restore = Restore { session, archive, present, working_name };
+    let before = session.racks.clone().into_iter().map(|rack| Ok((rack, inventory(&mut session, rack)?)));
+    let before: BTreeMap<_, _> = before.collect::<anyhow::Result<_>>()?;
+    let begun = before.values().filter_map(unfinished).find(|it| it.starts_with(&origin_of(id)));
+    let origin = begun.unwrap_or_else(|| format!("{}{:08x}", origin_of(id), rand::random::<u32>()));
+    let present = listing(&mut session)?;
+    let mut restore = Restore { session, archive, before, present, origin };
 
     restore.check_names(&racks)?;
     racks.iter_mut().try_for_each(|saved| restore.prepare(saved))?;
-    racks.iter().try_for_each(|saved| restore.put_back(global, saved))?;
-    let Restore { mut session, present, working_name, .. } = restore;
-    racks.iter().try_for_each(|saved| clear(&mut session, saved.rack, |name| name.starts_with(&working_name)))?;
+    // Another secret has ended the old credentials already.
+    if saved_cluster == cluster(&restore.session) {
+        restore.revoke(global, &racks)?;
+    }
+    racks.iter().try_for_each(|saved| restore.put_classes_and_users(saved.rack, &saved.inventory))?;
+    restore.put_volumes(&racks)?;
+    let volumes = racks.iter().flat_map(|saved| saved.inventory.volumes.iter().map(|(it, _)| (saved.rack, &it.name)));
+    let skipped: Vec<_> = volumes.filter(|(rack, name)| restore.is_done(*rack, name)).map(|(_, name)| name).collect();
+    let is_finished = restore.finish(global, &racks)?;
+    let Restore { mut session, present, .. } = restore;
 
     // A volume that was set aside has kept its groups.
     let was_renamed = |now: &RegionStatus| {
@@ -76,14 +100,39 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
         humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_secs(unix_seconds)).to_string();
     let volumes: usize = racks.iter().map(|it| it.contents.len()).sum();
     let services: usize = racks.iter().map(|it| it.inventory.services.len()).sum();
-    global.print(
-        &serde_json::json!({ "taken": taken, "volumes": volumes, "services": services, "set_aside": set_aside }),
-        || {
-            let kept: String =
-                set_aside.iter().map(|it| format!("\nwhat it replaced is kept as {}", title(it))).collect();
-            format!("restored the backup of {taken}: volumes {volumes}, services {services}{kept}")
-        },
-    )
+    let kept = set_aside.iter().map(|it| format!("\nwhat it replaced is kept as {}", title(it)));
+    let left =
+        skipped.iter().map(|it| format!("\n{} is left as it is, since the unfinished command restored it", title(it)));
+    let details: String = kept.chain(left).collect();
+    if !is_finished {
+        details.lines().skip(1).for_each(complain);
+        bail!(
+            "the volumes are restored, and some tasks have not started; repeat the command to try only those again, or to \
+             restore a volume that you have deleted"
+        );
+    }
+    let report = serde_json::json!({
+        "taken": taken, "volumes": volumes, "services": services, "set_aside": set_aside, "skipped": skipped
+    });
+    global.print(&report, || match skipped.len() {
+        0 => format!("restored the backup of {taken}: volumes {volumes}, services {services}{details}"),
+        _ => format!(
+            "finished an earlier restore of the backup of {taken}: volumes {volumes}, services {services}{details}\n\
+             another `fatewire restore` would replace them all"
+        ),
+    })
+}
+
+/// The origin of the volumes of a restore that has left something to do in this rack.
+fn unfinished(rack: &Inventory) -> Option<String> {
+    let record = rack.unfinished_restore.as_ref()?;
+    let running: Services = rack.services.iter().map(key).collect();
+    (!record.has_ended || !record.services.is_subset(&running)).then(|| record.origin.clone())
+}
+
+/// The racks that the backup's go into.
+fn targets(racks: &[SavedRack]) -> BTreeSet<RackId> {
+    racks.iter().map(|it| it.rack).collect()
 }
 
 fn listing(session: &mut Session) -> anyhow::Result<Vec<RegionStatus>> {
@@ -101,8 +150,8 @@ impl Restore {
         self.present.iter().find(|it| (it.rack, &it.tenant, &it.name) == (rack, &name.tenant, &name.name))
     }
 
-    fn is_done(&self, volume: &RegionStatus) -> bool {
-        volume.origin.as_ref() == Some(&self.working_name)
+    fn is_done(&self, rack: RackId, volume: &RegionName) -> bool {
+        self.namesake(rack, volume).is_some_and(|it| it.origin.as_ref() == Some(&self.origin))
     }
 
     fn check_names(&self, racks: &[SavedRack]) -> anyhow::Result<()> {
@@ -116,8 +165,16 @@ impl Restore {
                 );
             }
             for (NewRegion { name, .. }, _) in &inventory.volumes {
-                let is_in_use = self.namesake(*rack, name).is_some_and(|it| it.tasks > 0 && !self.is_done(it));
-                ensure!(!is_in_use, "{} is in use, so it cannot be set aside; stop its tasks first", title(name));
+                let Some(namesake) = self.namesake(*rack, name).filter(|_| !self.is_done(*rack, name)) else {
+                    continue;
+                };
+                let is_volume = self.before[rack].volumes.iter().any(|(it, _)| it.name == *name);
+                ensure!(is_volume, "a region has the name of {}; delete it first", title(name));
+                ensure!(
+                    namesake.tasks == 0,
+                    "{} is in use, so it cannot be set aside; stop its tasks first",
+                    title(name)
+                );
             }
         }
         Ok(())
@@ -151,100 +208,173 @@ impl Restore {
         Ok(())
     }
 
-    fn put_back(
-        &mut self,
-        global: &Global,
-        &SavedRack { rack, ref inventory, ref contents }: &SavedRack,
-    ) -> anyhow::Result<()> {
-        let Answer::Inventory(Some(now)) = self.session.client.query_majority(rack, Query::Inventory)? else {
-            bail!("the controller gave an unexpected answer");
-        };
-        // Another of the backup's racks may have added classes by now.
-        let classes = now.spec.classes.into_iter().chain(inventory.spec.classes.clone()).collect();
-        self.session.commit(
-            rack,
-            Command::ApplySpec {
-                spec: fatewire_wire::class::Spec { classes, ..inventory.spec.clone() },
-                dry_run: false,
-            },
-        )?;
-        for (tenant, user) in inventory.users.clone() {
-            self.session.commit(rack, Command::SetUser { tenant, user: Some(user) })?;
-        }
-        let marker = working(self.working_name.clone() + UNFINISHED);
-        if let Some((first, _)) =
-            inventory.volumes.first().filter(|_| now.volumes.iter().all(|(it, _)| it.name != marker))
-        {
-            let create = Command::Create(NewRegion { name: marker, bytes: 1, ..first.clone() });
-            self.session.commit(rack, create).with_context(|| format!("cannot restore {}", title(&first.name)))?;
-        }
-        for ((volume, is_read_only), chunks) in inventory.volumes.iter().zip(contents) {
-            if !self.namesake(rack, &volume.name).is_some_and(|it| self.is_done(it)) {
-                self.put_volume(rack, volume, *is_read_only, chunks)
-                    .with_context(|| format!("cannot restore {}", title(&volume.name)))?;
+    /// Repeats the backup's revocations in every rack, also with `--rack`.
+    fn revoke(&mut self, global: &Global, racks: &[SavedRack]) -> anyhow::Result<()> {
+        let generations: BTreeSet<_> = racks.iter().flat_map(|it| it.inventory.generations.clone()).collect();
+        for (tenant, generation) in generations {
+            for rack in Session::open_to_all_racks(&Global { rack: None, ..global.clone() })?.racks {
+                self.session.commit(rack, Command::Revoke { tenant: tenant.clone(), generation })?;
             }
         }
-        let is_there =
-            |saved: &SavedService| now.services.iter().any(|it| (&it.tenant, &it.name) == (&saved.tenant, &saved.name));
-        let mut services: Vec<_> = inventory.services.iter().filter(|it| !is_there(it)).collect();
-        services.sort_by_key(|it| !matches!(it.launch.workload, Workload::Mount(..)));
-        services.retain(|it| {
-            self.start(global, rack, it)
-                .inspect_err(|why| complain(&format!("cannot start task {}: {why:#}", it.name)))
-                .is_err()
-        });
-        // These come last, because a tenant may have held more than its quota.
-        for (tenant, Quota { memory, storage, tasks, regions, local, bandwidth }) in inventory.quotas.clone() {
-            let [memory, storage, tasks, regions, local, bandwidth] =
-                [memory, storage, tasks, regions, local, bandwidth].map(Some);
-            self.session.commit(
-                rack,
-                Command::ChangeQuota {
-                    tenant,
-                    change: QuotaChange { memory, storage, tasks, regions, local, bandwidth },
-                },
-            )?;
-        }
-        ensure!(
-            services.is_empty(),
-            "the volumes of rack {rack} are restored, and some tasks have not started; repeat the command to try those again"
-        );
         Ok(())
     }
 
-    fn put_volume(
-        &mut self,
-        rack: RackId,
-        volume: &NewRegion,
-        is_read_only: bool,
-        chunks: &super::archive::Chunks,
-    ) -> anyhow::Result<()> {
-        let name = working(&self.working_name);
-        clear(&mut self.session, rack, |it| it == name.name)?;
-        self.session.commit(rack, Command::Create(NewRegion { name: name.clone(), ..volume.clone() }))?;
-        pages::load(&self.session.config, (rack, &name.name), &self.archive, chunks)?;
-        cut(&mut self.session, rack, transfer(name.clone(), volume.name.clone(), is_read_only))?;
-        self.session.commit(rack, Command::Delete { name, durable: true })
+    fn put_classes_and_users(&mut self, rack: RackId, saved: &Inventory) -> anyhow::Result<()> {
+        // Another of the backup's racks may have added classes by now.
+        let classes = inventory(&mut self.session, rack)?.spec.classes.into_iter().chain(saved.spec.classes.clone());
+        let spec = Spec { classes: classes.collect(), ..saved.spec.clone() };
+        self.session.commit(rack, Command::ApplySpec { spec, dry_run: false })?;
+        let mut users = saved.users.clone().into_iter();
+        users.try_for_each(|(tenant, user)| self.session.commit(rack, Command::SetUser { tenant, user: Some(user) }))
     }
 
-    /// Starts a service as if its user had detached it on its old host, or else on this one.
+    fn put_quotas(&mut self, rack: RackId, saved: &Inventory) -> anyhow::Result<()> {
+        for (tenant, Quota { memory, storage, tasks, regions, local, bandwidth }) in saved.quotas.clone() {
+            let [memory, storage, tasks, regions, local, bandwidth] =
+                [memory, storage, tasks, regions, local, bandwidth].map(Some);
+            let change = QuotaChange { memory, storage, tasks, regions, local, bandwidth };
+            self.session.commit(rack, Command::ChangeQuota { tenant, change })?;
+        }
+        Ok(())
+    }
+
+    /// Gives a rack that the backup does not have the classes, users and quotas of `saved` that it lacks.
+    fn share_policy(&mut self, rack: RackId, mut saved: Inventory) -> anyhow::Result<()> {
+        let own = inventory(&mut self.session, rack)?;
+        if own.spec != fatewire_spec::builtin() {
+            saved.spec.classes.extend(own.spec.classes);
+            saved.spec.default = own.spec.default;
+        }
+        saved.users.extend(own.users);
+        saved.quotas.extend(own.quotas);
+        self.put_quotas(rack, &saved)?;
+        self.put_classes_and_users(rack, &saved)
+    }
+
+    /// The backup's services that `rack` lacked.
+    fn missing<'a>(&self, rack: RackId, racks: &'a [SavedRack]) -> Vec<&'a SavedService> {
+        let running: Services = self.before[&rack].services.iter().map(key).collect();
+        let saved = racks.iter().filter(|it| it.rack == rack).flat_map(|it| &it.inventory.services);
+        saved.filter(|it| !running.contains(&key(it))).collect()
+    }
+
+    /// Fills every volume that is not done, and only then puts any in place. What is left under a working name is deleted.
+    fn put_volumes(&mut self, racks: &[SavedRack]) -> anyhow::Result<()> {
+        let (targets, run) = (targets(racks), format!("{:08x}.", rand::random::<u32>()));
+        targets.iter().try_for_each(|rack| self.clear_leftovers(*rack))?;
+        let outcome = self.stage(racks, &run).and_then(|mut staged| {
+            targets.iter().try_for_each(|&rack| {
+                let services = self.missing(rack, racks).into_iter().map(key).collect();
+                self.put_back(rack, staged.remove(&rack).unwrap_or_default(), Some((services, false)))
+                    .with_context(|| format!("cannot put the volumes of rack {rack} in place"))
+            })
+        });
+        for rack in targets.into_iter().filter(|_| outcome.is_err()) {
+            // The next restore deletes what this cannot.
+            let _ = clear(&mut self.session, rack, |name| name.starts_with(STAGED) && name.contains(&run));
+        }
+        outcome
+    }
+
+    /// How the working names in `rack` begin.
+    fn prefix(&self, rack: RackId) -> String {
+        staged_in(self.before[&rack].log.as_ref().map(|(era, _)| era.id).unwrap_or_default())
+    }
+
+    /// Deletes the working volumes of the restores that were interrupted, which are those that are filling none.
+    fn clear_leftovers(&mut self, rack: RackId) -> anyhow::Result<()> {
+        let run_of = |name: &str| name.rsplit_once('.').map(|(run, _)| run.to_owned());
+        let working = || self.present.iter().filter(|it| it.rack == rack && it.tenant == TENANT);
+        let busy: BTreeSet<_> = working().filter(|it| it.tasks > 0).map(|it| run_of(&it.name)).collect();
+        let is_left = |name: &str| {
+            [STAGED, STAGED_EARLIER].iter().any(|it| name.starts_with(it)) && !busy.contains(&run_of(name))
+        };
+        let left: BTreeSet<_> = working().map(|it| &*it.name).filter(|it| is_left(it)).collect();
+        if left.iter().any(|it| it.starts_with(STAGED) && !it.starts_with(&self.prefix(rack))) {
+            complain(
+                "what a restore wrote before the controller's cold start stays on the disks; see `fatewire volume prune`",
+            );
+        }
+        clear(&mut self.session, rack, |name| left.contains(name))
+    }
+
+    fn stage(&mut self, racks: &[SavedRack], run: &str) -> anyhow::Result<BTreeMap<RackId, Vec<Staged>>> {
+        let mut staged = BTreeMap::<_, Vec<_>>::new();
+        for &SavedRack { rack, ref inventory, ref contents } in racks {
+            for (&(ref volume, is_read_only), chunks) in inventory.volumes.iter().zip(contents) {
+                if self.is_done(rack, &volume.name) {
+                    continue;
+                }
+                let staged = staged.entry(rack).or_default();
+                let working_name = format!("{}{run}{}", self.prefix(rack), staged.len());
+                self.session
+                    .commit(rack, Command::Create(NewRegion { name: working(&working_name), ..volume.clone() }))
+                    .and_then(|()| pages::load(&self.session.config, (rack, &working_name), &self.archive, chunks))
+                    .with_context(|| format!("cannot restore {}", title(&volume.name)))?;
+                staged.push(Staged { working_name, name: volume.name.clone(), is_read_only });
+            }
+        }
+        Ok(staged)
+    }
+
+    /// Puts `volumes` in place, and records which services are `left` and whether the command has ended, or that nothing is.
+    fn put_back(&mut self, rack: RackId, volumes: Vec<Staged>, left: Option<(Services, bool)>) -> anyhow::Result<()> {
+        let unfinished =
+            left.map(|(services, has_ended)| Unfinished { origin: self.origin.clone(), services, has_ended });
+        self.session.commit(rack, Command::PutBack { origin: self.origin.clone(), volumes, unfinished })
+    }
+
+    /// Starts the services and sets the quotas. Returns whether every service has started.
+    fn finish(&mut self, global: &Global, racks: &[SavedRack]) -> anyhow::Result<bool> {
+        let mut unstarted = BTreeMap::<_, Services>::new();
+        for rack in targets(racks) {
+            let (mut services, failed) = (self.missing(rack, racks), unstarted.entry(rack).or_default());
+            services.sort_by_key(|it| !matches!(it.launch.workload, Workload::Mount(..)));
+            for service in services {
+                if let Err(why) = self.start(global, rack, service) {
+                    complain(&format!("cannot start task {}: {why:#}", service.name));
+                    failed.insert(key(service));
+                }
+            }
+        }
+        // These come late, because a tenant may have held more than its quota.
+        racks.iter().try_for_each(|saved| self.put_quotas(saved.rack, &saved.inventory))?;
+        for rack in self.session.racks.clone().into_iter().filter(|it| !unstarted.contains_key(it)) {
+            if let Some(Err(why)) = racks.first().map(|first| self.share_policy(rack, first.inventory.clone())) {
+                complain(&format!("rack {rack} lacks some of the backup's policy: {why:#}; see `fatewire fate apply`"));
+            }
+        }
+        let is_finished = unstarted.values().all(Services::is_empty);
+        for (rack, failed) in unstarted {
+            self.put_back(rack, Vec::new(), (!failed.is_empty()).then_some((failed, true)))?;
+        }
+        Ok(is_finished)
+    }
+
+    /// Starts a service as if its user had detached it on its old host, or on this one if the cluster has no such host.
     fn start(&mut self, global: &Global, rack: RackId, saved: &SavedService) -> anyhow::Result<()> {
-        let SavedService { name, tenant, launch, origin: (host, caller) } = saved.clone();
-        let parts = self.session.current(rack, false)?.parts.into_iter();
+        let SavedService { name, tenant, launch, origin: (host, caller), volumes } = saved.clone();
+        let is_known = self.session.config.parts.iter().any(|it| it.host == host)
+            || self.session.status(Listing::PARTS)?.parts.iter().any(|it| it.host == host);
+        let parts = self.session.current(rack, Listing::PARTS)?.parts.into_iter();
         let usable = parts.filter(|it| it.kind == PartKind::Processor && it.state == PartHealth::Live && !it.drained);
         let is_local = |name: &str| self.session.config.local_processors(rack).any(|it| it.name == name);
-        let via = usable.filter(|it| it.host == host || is_local(&it.name)).max_by_key(|it| it.host == host);
+        let via = usable.filter(|it| is_known || is_local(&it.name)).max_by_key(|it| it.host == host);
         let via = via.context("this host has no processor blade that takes tasks")?.name;
+        let past = Past { host: is_known.then_some(host), volumes };
         let class = match &launch.workload {
             Workload::Run(membership, _) | Workload::Mount(membership, _) => membership.class.clone(),
             Workload::OldCommandLine(_) => None,
         };
         let global = Global { tenant: Some(tenant.clone()), ..global.clone() };
         let service = Box::new(NewService { name: Some(name), tenant, class, on: None, launch, replaces: None });
-        let Reply::Placed(placed) =
-            self.session.client.propose(rack, Command::RestoreService { via, caller, service })?
-        else {
-            bail!("the controller gave an unexpected answer");
+        let (command, began) = (Command::RestoreService { via, caller, service, past }, Instant::now());
+        let placed = loop {
+            match self.session.client.propose(rack, command.clone()) {
+                Err(Refusal::Busy(_)) if began.elapsed() < MOUNT_TIMEOUT => {}
+                Ok(Reply::Placed(placed)) => break placed,
+                outcome => bail!("the controller gave an unexpected answer: {:?}", outcome?),
+            }
         };
         await_first_attempt(&global, placed)?.map(drop).map_err(|status| anyhow::anyhow!("it exited with {status}"))
     }

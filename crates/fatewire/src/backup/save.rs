@@ -1,15 +1,17 @@
 //! `fatewire backup`.
 
 use super::archive::{Archive, Manifest, SavedRack, hash};
-use super::{TENANT, clear, operator, pages, title, working};
+use super::{TENANT, clear, cluster, inventory, operator, origin_of, pages, title, working};
 use crate::cli::Global;
 use crate::operate::Session;
 use crate::operate::snapshots::{cut, transfer};
 use crate::units::show_size;
 use anyhow::{Context, bail, ensure};
-use fatewire_control_state::query::{Answer, Query};
 use fatewire_net::Keyring;
-use std::path::PathBuf;
+use fatewire_wire::RackId;
+use fatewire_wire::command::{Command, RegionName};
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 /// Save the running cluster's classes, tenants, services and volumes
@@ -30,20 +32,17 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
         .racks
         .clone()
         .into_iter()
-        .map(|rack| inventory(&mut session, rack))
+        .map(|rack| describe(&mut session, rack))
         .collect::<anyhow::Result<Vec<_>>>()?;
     let archive = Archive::create(&args.folder)?;
-    let cluster = hash(session.credentials.viewing_token().as_bytes());
-    if let Ok(earlier) = archive.manifest() {
-        let path = &archive.path;
-        ensure!(earlier.cluster == cluster, "{path:?} has another cluster's backup; name a new or empty folder");
-        if let Some(other) = earlier.racks.iter().find(|it| !session.racks.contains(&it.rack)) {
-            bail!(
-                "{path:?} has a backup of rack {}, which this one would erase; name a new or empty folder",
-                other.rack
-            );
-        }
+    let cluster = cluster(&session);
+    let earlier = archive.manifest().context(
+        "the folder's backup stays as it is, since it cannot be read; try again, name a new folder, or delete its manifest to give it up",
+    )?;
+    if let Some(earlier) = &earlier {
+        check_replaceable(&mut session, &archive.path, earlier, &racks)?;
     }
+    archive.keep_only(earlier.as_ref())?;
     save_keys(&session, &archive, &racks)?;
     let unix_seconds = SystemTime::UNIX_EPOCH.elapsed()?.as_secs();
 
@@ -66,10 +65,46 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     })
 }
 
-fn inventory(session: &mut Session, rack: fatewire_wire::RackId) -> anyhow::Result<SavedRack> {
-    let Answer::Inventory(Some(mut inventory)) = session.client.query_majority(rack, Query::Inventory)? else {
-        bail!("the controller gave an unexpected answer");
-    };
+/// Fails if the `earlier` backup may have something that these `racks` have lost, and not given up.
+fn check_replaceable(
+    session: &mut Session,
+    path: &Path,
+    earlier: &Manifest,
+    racks: &[SavedRack],
+) -> anyhow::Result<()> {
+    ensure!(earlier.cluster == cluster(session), "{path:?} has another cluster's backup; name a new or empty folder");
+    for SavedRack { rack, inventory: old, .. } in &earlier.racks {
+        let Some(SavedRack { inventory: now, .. }) = racks.iter().find(|it| it.rack == *rack) else {
+            bail!("{path:?} has a backup of rack {rack}, which this one would erase; name a new or empty folder");
+        };
+        let saved = || old.volumes.iter().map(|(it, _)| &it.name);
+        let is_kept = match now.follows_on(old) {
+            Some(true) => true,
+            _ if old.volumes.is_empty() => old
+                .services
+                .iter()
+                .all(|old| now.services.iter().any(|it| (&it.tenant, &it.name) == (&old.tenant, &old.name))),
+            Some(false) => {
+                let volumes = session.current(*rack, false)?.volumes.into_iter();
+                let restored =
+                    volumes.filter(|it| it.origin.as_ref().is_some_and(|it| it.starts_with(&origin_of(earlier.id))));
+                let restored: BTreeSet<_> =
+                    restored.map(|it| RegionName { tenant: it.tenant, name: it.name }).collect();
+                saved().all(|name| restored.contains(name))
+            }
+            None => saved().any(|name| now.volumes.iter().any(|(it, _)| it.name == *name)),
+        };
+        ensure!(
+            is_kept,
+            "{path:?} has a backup that rack {rack} knows nothing of, as when its log has been lost or has gone back; \
+             restore that first, or name a new or empty folder"
+        );
+    }
+    Ok(())
+}
+
+fn describe(session: &mut Session, rack: RackId) -> anyhow::Result<SavedRack> {
+    let mut inventory = inventory(session, rack)?;
     inventory.volumes.retain(|(volume, _)| volume.name.tenant != TENANT);
     ensure!(
         inventory.volumes.is_empty() || session.config.local_processors(rack).next().is_some(),
@@ -91,25 +126,35 @@ fn save_keys(session: &Session, archive: &Archive, racks: &[SavedRack]) -> anyho
 
 /// Returns the number of bytes written. The snapshots are all taken first, so that their moments are close.
 fn save_volumes(session: &mut Session, archive: &Archive, saved: &mut SavedRack, prefix: &str) -> anyhow::Result<u64> {
-    let volumes =
-        saved.inventory.volumes.iter().enumerate().map(|(nth, (it, _))| (&it.name, working(format!("{prefix}.{nth}"))));
-    let failure = |name| move || format!("cannot save {}", title(name));
-    for (name, snapshot) in volumes.clone() {
-        cut(session, saved.rack, transfer(name.clone(), snapshot, true)).with_context(failure(name))?;
+    let failure = |name: &RegionName| format!("cannot save {}", title(name));
+    let mut snapshots = Vec::new();
+    for (nth, volume) in std::mem::take(&mut saved.inventory.volumes).into_iter().enumerate() {
+        let (name, snapshot) = (&volume.0.name, working(format!("{prefix}.{nth}")));
+        match cut(session, saved.rack, transfer(name.clone(), snapshot.clone(), true)) {
+            Ok(()) => snapshots.push((volume, snapshot)),
+            Err(_) if was_deleted(session, saved, name) => {}
+            Err(error) => return Err(error.context(failure(name))),
+        }
     }
     // A volume may have grown since the inventory.
     let taken = session.current(saved.rack, false)?.volumes;
-    let size_of = |name: &str| taken.iter().find(|it| it.tenant == TENANT && it.name == name).map(|it| it.bytes);
-    let sizes: Option<Vec<_>> = volumes.clone().map(|(_, snapshot)| size_of(&snapshot.name)).collect();
-    let sizes = sizes.context("one of this backup's snapshots has been deleted")?;
     let mut written = 0;
-    for (name, snapshot) in volumes {
-        let (chunks, bytes) =
-            pages::save(&session.config, (saved.rack, &snapshot.name), archive).with_context(failure(name))?;
-        session.commit(saved.rack, fatewire_wire::command::Command::Delete { name: snapshot, durable: true })?;
+    for ((mut volume, is_read_only), snapshot) in snapshots {
+        let status = taken.iter().find(|it| it.tenant == TENANT && it.name == snapshot.name);
+        volume.bytes = status.context("one of this backup's snapshots has been deleted")?.bytes;
+        let (chunks, bytes) = pages::save(&session.config, (saved.rack, &snapshot.name), archive)
+            .with_context(|| failure(&volume.name))?;
+        session.commit(saved.rack, Command::Delete { name: snapshot, durable: true })?;
+        saved.inventory.volumes.push((volume, is_read_only));
         saved.contents.push(chunks);
         written += bytes;
     }
-    saved.inventory.volumes.iter_mut().zip(sizes).for_each(|((volume, _), bytes)| volume.bytes = bytes);
     Ok(written)
+}
+
+/// Whether a volume is known to have been deleted since the inventory of `saved`, and not to have been forgotten.
+fn was_deleted(session: &mut Session, saved: &SavedRack, name: &RegionName) -> bool {
+    inventory(session, saved.rack).is_ok_and(|now| {
+        now.follows_on(&saved.inventory) == Some(true) && now.volumes.iter().all(|(it, _)| it.name != *name)
+    })
 }

@@ -8,13 +8,14 @@ use fatewire_net::Credentials;
 use fatewire_wire::Identity;
 use fatewire_wire::command::Command;
 use fatewire_wire::pass::{Generation, Pass};
+use std::time::SystemTime;
 
 /// Ends every credential that `tenant` has been given, in every rack.
 pub fn revoke(global: &Global, tenant: &str) -> anyhow::Result<()> {
     ensure!(global.rack.is_none(), "credentials are revoked in every rack; leave out --rack");
     let mut session = Session::open_as_operator(global)?;
     session.find_all_racks(global)?;
-    let mut generation = 1;
+    let mut generation = Generation::try_from(SystemTime::UNIX_EPOCH.elapsed()?.as_millis())?;
     for rack in session.racks.clone() {
         generation = generation.max(1 + generation_in(session.client.query_majority(rack, Query::Tenants)?, tenant)?);
     }
@@ -44,5 +45,5 @@ pub fn to_hand_out(global: &Global, own: Credentials) -> anyhow::Result<Credenti
 
 fn generation_in(answer: Answer, tenant: &str) -> anyhow::Result<Generation> {
     let Answer::Tenants(tenants) = answer else { bail!("the controller gave an unexpected answer") };
-    Ok(tenants.iter().find(|it| it.name == tenant).map_or(0, |it| it.revocations))
+    Ok(tenants.iter().find(|it| it.name == tenant).map_or(0, |it| it.generation))
 }

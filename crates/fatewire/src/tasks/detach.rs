@@ -46,7 +46,7 @@ pub fn launch(global: &Global, options: &Options, workload: Workload) -> anyhow:
         environment: std::env::vars_os().collect(),
         folder: std::env::current_dir().context("cannot tell the working folder")?.into(),
         umask: rustix::process::umask(Mode::empty()).bits(),
-        sealed: Vec::new(),
+        ..Launch::default()
     };
     await_first_attempt(global, submit(global, options, launch, None)?)
 }

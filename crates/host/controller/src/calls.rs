@@ -18,6 +18,9 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+/// How the refusal of a command that has expired begins.
+pub const LATE: &str = "the command reached the leader";
+
 /// The first byte of a call and of its answer.
 pub const CALL_TAG: u8 = 1;
 

@@ -278,13 +278,17 @@ impl Client {
                 self.send_call(index, serial, call, start + left);
             }
             self.listen(ask_at.iter().copied().fold(start + step, Time::min), |index, arrival| {
-                heard[index] = match arrival {
+                let answer = match arrival {
                     LinkEvent::Answer(to, body) if to == serial => calls::answer(body).map_err(Unreached::Said),
                     LinkEvent::FirstClock if matches!(call, Call::Propose(..)) => return ask_at[index] = now(),
                     LinkEvent::Answer(..) | LinkEvent::FirstClock => return,
                     LinkEvent::LinkEnded => return ask_at[index] = now() + RETRY_DELAY,
                     LinkEvent::Unreached(why) => Err(why),
                 };
+                // The last resending of a command that was busy may expire on its way, which says nothing new.
+                if heard[index].is_err() || !matches!(&answer, Err(Unreached::Said(why)) if why.contains(calls::LATE)) {
+                    heard[index] = answer;
+                }
                 answered[index] = true;
                 ask_at[index] = if retry { now() + RETRY_DELAY } else { Time::NEVER };
             });

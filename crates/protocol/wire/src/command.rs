@@ -564,8 +564,21 @@ pub enum Command {
     #[n(241)] EndCut { #[n(0)] switch: SwitchEpoch, #[n(1)] cut: RegionId, #[n(2)] end: CutEnd },
     /// Adds extents until a volume has `bytes`. Its present mappings keep their size.
     #[n(242)] GrowVolume { #[n(0)] name: RegionName, #[n(1)] bytes: u64 },
-    /// Like [`Command::AddService`], from the operator, who vouches for `caller` on the host of the processor blade `via`.
-    #[n(243)] RestoreService { #[n(0)] via: String, #[n(1)] caller: Account, #[n(2)] service: Box<NewService> },
+    /// Like [`Command::AddService`], from the operator, who vouches for `caller` on the host of the processor blade `via`,
+    /// unless its `past` names another.
+    #[n(243)] RestoreService {
+        #[n(0)] via: String,
+        #[n(1)] caller: Account,
+        #[n(2)] service: Box<NewService>,
+        #[cbor(n(760), default)] past: restore::Past,
+    },
+    /// Gives all these volumes their own names and this `origin`, or none. A volume that has such a name is renamed. It also
+    /// replaces the rack's record of an `unfinished` restore.
+    #[n(760)] PutBack {
+        #[n(0)] origin: String,
+        #[n(1)] volumes: Vec<restore::Staged>,
+        #[n(2)] unfinished: Option<restore::Unfinished>,
+    },
     /// Stops a service so that it starts elsewhere, if it can. It is refused with [`Refusal::Stale`] if the turn is out of date.
     #[n(800)] MoveService { #[n(0)] tenant: String, #[n(1)] turn: Turn },
     /// The group's rebuild target has no room for the copy.

@@ -25,8 +25,8 @@ pub struct NewCut {
     /// A random number, by which a repeated request is recognised.
     #[n(3)]
     pub nonce: u64,
-    /// Another tenant to own the new volume, for a backup or a restore. Only the operator may name one. No quota or capacity
-    /// then applies, since one of the two volumes is about to be deleted, and a volume that has the name is renamed.
+    /// Another tenant to own the new volume, for a backup. Only the operator may name one. No quota or capacity then applies,
+    /// since the new volume is about to be deleted. A volume that has the name is renamed, as restores in old logs need.
     #[n(4)]
     pub recipient: Option<String>,
 }

@@ -27,6 +27,7 @@ pub mod peer_clock;
 pub mod permit;
 pub mod processor;
 pub mod redial;
+pub mod restore;
 pub mod retry_table;
 pub mod service;
 pub mod stop;

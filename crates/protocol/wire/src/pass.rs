@@ -11,8 +11,9 @@ use serde::{Deserialize, Serialize};
 /// The answer to a caller whose credentials no longer count.
 pub const REVOKED: &str = "these credentials have been revoked; ask the operator for new ones";
 
-/// How many times a tenant's credentials had been revoked when one was made.
-pub type Generation = u32;
+/// Stands for the last revocation before a credential was made, or is zero. It rises with each, and is at least that one's Unix
+/// time in milliseconds, so a log that has forgotten some revocations does not give their numbers out again.
+pub type Generation = u64;
 
 /// The terms on which a tenant's credentials were made. [`Identity::Tenant`] stands for `Issued(0)`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
@@ -65,6 +66,18 @@ pub fn admit<'a>(claim: &Identity, racks: impl Iterator<Item = &'a View> + Clone
 }
 
 impl Identity {
+    /// The last generation of credentials that the holder of this claim may pass on to a service.
+    pub fn last_generation(&self) -> Generation {
+        match self {
+            Self::Holder(_, pass) => match **pass {
+                Pass::Operator => Generation::MAX,
+                Pass::Issued(generation) | Pass::Attempt { generation, .. } => generation,
+            },
+            Self::Operator => Generation::MAX,
+            Self::Tenant(_) | Self::Part(_) | Self::Port(..) => 0,
+        }
+    }
+
     /// The identity without its [`Pass`].
     pub fn acts_as(&self) -> Self {
         if let Self::Holder(tenant, _) = self { Self::Tenant(tenant.clone()) } else { self.clone() }

@@ -179,13 +179,16 @@ pub struct Launch {
     #[cbor(n(200), default, with = "minicbor::bytes")]
     #[serde(with = "serde_bytes")]
     pub sealed: Vec<u8>,
+    /// That of the credentials which detached the service, and so of its attempts' own. The processor blade sets it.
+    #[cbor(n(760), default)]
+    pub generation: crate::pass::Generation,
 }
 
 impl Launch {
     /// The size that counts against the limits on services. A log must replay with the same refusals, so the size of a
     /// stored launch never changes: a new field may add to it only when it is not empty.
     pub fn bytes(&self) -> usize {
-        let Self { workload, environment, folder, umask, sealed } = self;
+        let Self { workload, environment, folder, umask, sealed, generation: _ } = self;
         let workload = match workload {
             Workload::Run(Membership { class, group }, program) => {
                 let Program { command, cap, maps, memory_on, summary, volumes, folders, shown_memory: _, declared } =

@@ -1,10 +1,14 @@
 //! What a backup records of a rack, besides its volumes' pages. Backups store these types, so their numbers never change.
 
 use crate::Rack;
+use crate::eras::PAST_MAX;
 use crate::state::{RegionKind, bytes};
 use fatewire_wire::Identity;
 use fatewire_wire::class::Spec;
 use fatewire_wire::command::{NewRegion, Quota, RegionName};
+use fatewire_wire::era::{Era, Progress};
+use fatewire_wire::pass::Generation;
+use fatewire_wire::restore::Unfinished;
 use fatewire_wire::service::{Account, Launch};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
@@ -29,6 +33,15 @@ pub struct Inventory {
     /// How to create each volume, and whether it is a snapshot.
     #[n(4)]
     pub volumes: Vec<(NewRegion, bool)>,
+    /// The generation of each tenant whose credentials have been revoked.
+    #[cbor(n(760), default)]
+    pub generations: BTreeMap<String, Generation>,
+    /// How far the rack's log had come. Early backups lack this.
+    #[n(761)]
+    pub log: Option<(Era, Progress)>,
+    /// The restore that a repeated one would finish.
+    #[n(762)]
+    pub unfinished_restore: Option<Unfinished>,
 }
 
 /// All that it takes to start a service in another cluster.
@@ -47,6 +60,24 @@ pub struct SavedService {
     /// The host on which it was detached, and the user who did that.
     #[n(3)]
     pub origin: (String, Account),
+    /// The volumes whose mounts it has used.
+    #[cbor(n(760), default)]
+    pub volumes: Vec<String>,
+}
+
+impl Inventory {
+    /// Whether the log of this inventory has all that the log of `earlier` had, if both say how far they had come.
+    pub fn follows_on(&self, earlier: &Self) -> Option<bool> {
+        let ((era, progress), (old, reached)) = (self.log.as_ref()?, earlier.log.as_ref()?);
+        let covers = |end: &Progress| reached.version <= end.version && reached.last_id <= end.last_id;
+        // Only the last few eras are listed. A log that has outlived the old one lists nothing that led up to it.
+        let is_shared = |(id, _): &(_, _)| *id == old.id || old.past.iter().any(|(other, _)| other == id);
+        let has_outlived = era.origin == old.origin
+            && era.past.len() == PAST_MAX
+            && !era.past.iter().any(is_shared)
+            && covers(&era.past[0].1);
+        Some(if era.id == old.id { covers(progress) } else { era.follows_on(old.id, *reached) || has_outlived })
+    }
 }
 
 impl Rack {
@@ -61,12 +92,16 @@ impl Rack {
                     self.view().regions[id].is_read_only,
                 )
             });
+        let view = self.view();
         (*asker == Identity::Operator).then(|| Inventory {
             spec: self.state.spec.clone(),
             quotas: self.state.quotas.clone(),
             users: self.state.services.users.clone(),
             services: self.saved_services(),
             volumes: volumes.collect(),
+            generations: view.generations.clone(),
+            log: Some((view.era.clone(), Progress { version: view.version, last_id: view.last_id })),
+            unfinished_restore: self.state.unfinished_restore.clone(),
         })
     }
 }

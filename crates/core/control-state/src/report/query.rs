@@ -315,7 +315,7 @@ pub struct TenantUsage {
     pub regions: u64,
     /// The user as whom the tenant's detached tasks run on hosts other than the one where they were detached.
     pub user: Option<String>,
-    /// How many times its credentials have been revoked.
+    /// The generation of the credentials that it is given now.
     #[serde(default)]
-    pub revocations: fatewire_wire::pass::Generation,
+    pub generation: fatewire_wire::pass::Generation,
 }

@@ -15,6 +15,7 @@ mod placement;
 mod policy;
 mod rebuilds;
 mod replay;
+mod restores;
 mod retries;
 mod rig;
 mod services;

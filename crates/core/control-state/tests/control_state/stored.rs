@@ -187,7 +187,7 @@ fn a_log_and_a_snapshot_of_format_3_open_with_their_origin_and_services() {
         environment: vec![("KEY".into(), "value".into())],
         folder: "/srv".into(),
         umask: 0o027,
-        sealed: Vec::new(),
+        ..Launch::default()
     };
     // A restart makes each row again, from the state that the controller keeps beside the rows.
     for attempt in 0..2 {

@@ -3,6 +3,7 @@
 use super::Group;
 use crate::pipeline::Parked;
 use crate::pipeline::scheduler::{Channel, Direction, Scheduler};
+use fatewire_wire::TenantId;
 use std::collections::VecDeque;
 
 /// The requests of one direction, in order.
@@ -20,6 +21,8 @@ pub struct Backlog {
     queues: [Queue; 2],
     /// The pages for which the scheduler has charged the group, on each channel that it uses.
     charged: Vec<(Channel, usize)>,
+    /// The tenant that bears those charges. A restored volume changes its tenant.
+    payer: TenantId,
 }
 
 impl Backlog {
@@ -49,6 +52,10 @@ impl Group {
     /// The counts are recomputed from the stream each time, so they cannot leak, however a request ends.
     pub fn update_charges(&mut self, scheduler: &mut Scheduler) {
         let (tenant, mut charged) = (self.tenant(), std::mem::take(&mut self.backlog.charged));
+        let payer = std::mem::replace(&mut self.backlog.payer, tenant);
+        if payer != tenant {
+            charged.drain(..).for_each(|(channel, pages)| scheduler.charge(channel, payer, pages, 0));
+        }
         let mut count = 0;
         for (channel, pages) in self.load() {
             if charged.get(count).is_none_or(|(same, _)| *same != channel) {

@@ -306,7 +306,7 @@ impl Group {
         let calls::Clocks { monotonic, unix_ns } = calls::Clocks::read();
         if monotonic >= expires {
             let me = self.peers.name(self.peers.me);
-            return Err(NotLeader::NoLeader(format!("the command reached the leader, {me}, too late")));
+            return Err(NotLeader::NoLeader(format!("{}, {me}, too late", calls::LATE)));
         }
         self.commit(raft, Record::Command { sender, id, command, unix_ns }).await?.ok_or_else(|| self.deposed())
     }

@@ -232,9 +232,10 @@ impl Clients {
 
     fn pass_on(&mut self, id: ClientId, mut call: Call, events: &mut Vec<HostEvent>) {
         match &mut call {
-            Call::Detach { service, .. } => match self.clients[&id].account() {
+            Call::Detach { service, credential, .. } => match self.clients[&id].account() {
                 Ok(account) => {
                     self.keyring.seal(&service.tenant, &mut service.launch);
+                    service.launch.generation = self.identify(credential).map_or(0, |claim| claim.last_generation());
                     events.push(HostEvent::Detach(id, account, call));
                 }
                 Err(_) => self.remove(id, events),

@@ -1,0 +1,84 @@
+//! Tests the step that puts a restore's volumes in place, and what a backup can tell about the log.
+
+use crate::rig::*;
+use fatewire_control_state::Rack;
+use fatewire_control_state::inventory::Inventory;
+use fatewire_control_state::query::{Answer, Query};
+use fatewire_wire::command::*;
+use fatewire_wire::restore::{BACKUP_TENANT, Staged, staged_in};
+use fatewire_wire::*;
+
+fn volume(rig: &mut Rig, name: RegionName) {
+    rig.create(NewRegion { name, durable: true, ..region("", "mirrored", &[]) });
+}
+
+fn working(name: &str) -> RegionName {
+    RegionName { tenant: BACKUP_TENANT.into(), name: name.into() }
+}
+
+fn stage(rig: &mut Rig, name: &str) -> Staged {
+    let working_name = format!("{}{}", staged_in(rig.rack.view().era.id), rig.rack.view().last_id);
+    volume(rig, working(&working_name));
+    Staged { working_name, name: named(name), is_read_only: false }
+}
+
+fn inventory(rack: &Rack) -> Inventory {
+    let Answer::Inventory(Some(it)) = rack.query(&Identity::Operator, Query::Inventory) else { panic!() };
+    it
+}
+
+fn cold_start(rig: &mut Rig, era: u64) {
+    let update = rig.rack.begin_era(era, EraId(era));
+    rig.follower.apply(&update);
+}
+
+#[test]
+fn all_volumes_are_put_in_place_or_none() {
+    let mut rig = Rig::new();
+    volume(&mut rig, named("a"));
+    volume(&mut rig, named("b"));
+    let volumes = ["a", "a@replaced-1", "b"].map(|name| stage(&mut rig, name)).to_vec();
+    let put_back = |volumes| Command::PutBack { origin: "backup".into(), volumes, unfinished: None };
+    let user = rig.add(task("user", "mirrored", &["b"]));
+    rig.refused(put_back(volumes.clone()), "is mapped");
+    rig.ok(Command::Unmap { task: user.task, mapping: user.maps[0].mapping });
+    rig.refused(put_back(vec![volumes[0].clone(); 2]), "once");
+    rig.ok(put_back(volumes));
+
+    let names: Vec<_> = inventory(&rig.rack).volumes.into_iter().map(|(it, _)| it.name).collect();
+    assert_eq!(names, ["a@replaced-2", "b@replaced-1", "a", "a@replaced-1", "b"].map(named));
+    assert!(rig.rack.view().groups.values().all(|row| row.tenant == TenantId::of(DEFAULT_TENANT)));
+    assert!(Rack::decode(&rig.rack.encode()).unwrap() == rig.rack, "the index follows the new owner");
+}
+
+#[test]
+fn a_working_volume_from_before_a_cold_start_is_not_erased() {
+    let mut rig = Rig::new();
+    let earlier = stage(&mut rig, "a");
+    cold_start(&mut rig, 1);
+    for (staged, tombstones) in [(earlier, 0), (stage(&mut rig, "a"), 1)] {
+        rig.ok(Command::Delete { name: working(&staged.working_name), durable: true });
+        assert_eq!(rig.rack.view().tombstones.len(), tombstones);
+    }
+}
+
+#[test]
+fn a_log_follows_on_from_a_backup_unless_it_has_gone_back() {
+    let mut rig = Rig::new();
+    cold_start(&mut rig, 1);
+    let mut early = Rig::around(rig.rack.clone());
+    cold_start(&mut rig, 2);
+    let mut same_era = Rig::around(rig.rack.clone());
+    volume(&mut rig, named("v"));
+    let saved = inventory(&rig.rack);
+    for era in 3..30 {
+        assert_eq!(inventory(&rig.rack).follows_on(&saved), Some(true));
+        cold_start(&mut rig, era);
+    }
+    for era in 30..38 {
+        for old in [&mut early, &mut same_era] {
+            cold_start(old, era);
+            assert_eq!(inventory(&old.rack).follows_on(&saved), Some(false));
+        }
+    }
+}
