@@ -67,7 +67,10 @@ fn main() {
                 let file = Box::leak(Box::new(std::fs::File::create(words[1]).unwrap()));
                 file.write_all(b"half").unwrap();
                 (0..number(2) * 256).for_each(|_| file.write_all(&data).unwrap());
-                Ok(drop((words[0] == "s").then(|| std::fs::remove_file(words[1]))))
+                if words[0] == "s" {
+                    std::fs::remove_file(words[1]).unwrap();
+                }
+                Ok(())
             }
             _ => task.close(number(1).try_into().unwrap()),
         };

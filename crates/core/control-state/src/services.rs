@@ -278,7 +278,9 @@ impl Rack {
     /// or if its task has ended cleanly and the processor blade has not reported that yet.
     fn is_over(&self, service: &Service) -> bool {
         let has_exited = |task| self.state.history.exits().any(|exit| exit.task.id == task);
-        self.follows(RULES_OF_PROTOCOL_2) && (service.is_given_up() || service.task.is_some_and(has_exited))
+        self.follows(RULES_OF_PROTOCOL_2)
+            && !service.is_leaving
+            && (service.is_given_up() || service.task.is_some_and(has_exited))
     }
 
     pub(crate) fn saved_services(&self) -> Vec<crate::inventory::SavedService> {
@@ -292,7 +294,9 @@ impl Rack {
                 service.volumes.iter().filter_map(|id| Some(self.state.regions.get(id)?.name.clone())).collect();
             crate::inventory::SavedService { name, tenant, launch, origin, volumes }
         };
-        self.state.services.all.values().filter(|it| !self.is_over(it)).map(save).collect()
+        // A shutdown also ends the task of one that will start again.
+        let may_run = |it: &&Service| (it.restart && !it.is_given_up()) || !self.is_over(it);
+        self.state.services.all.values().filter(may_run).map(save).collect()
     }
 
     fn check_room_for_service(&self, tenant: &str, launch_bytes: usize) -> CommandResult {

@@ -153,7 +153,7 @@ fn make_forecast(
     let mut all_seeds = BTreeMap::new();
     for (rack, dying) in &racks {
         let crashing = if named_rack == Some(*rack) { &tasks[..] } else { &[] };
-        let status = session.client.status(&[*rack], !crashing.is_empty())?;
+        let status = session.known(*rack, !crashing.is_empty())?;
         all_seeds.insert(*rack, seeds(global, &status, dying, crashing)?);
     }
     let description = spread(&mut session, all_seeds)?;

@@ -21,4 +21,4 @@ pub mod tenant;
 pub mod top;
 pub mod volume;
 
-pub use session::Session;
+pub use session::{Session, check_known};

@@ -252,7 +252,7 @@ impl<'g> Regions<'g> {
         } else {
             (self.session.tenant(), self.rack_of(&name)?)
         };
-        let status = self.session.client.status(&[rack], &*name)?;
+        let status = self.session.known(rack, &*name)?;
         let extents = self.movable(status, rack, &tenant, &name, task)?.extents.into_iter().enumerate();
         let wanted = extents.filter(|(index, _)| extent.is_none_or(|only| only == *index));
         let wanted = wanted.filter(|(_, extent)| from.as_ref().is_none_or(|from| extent.blades.contains(from)));

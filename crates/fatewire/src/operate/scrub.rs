@@ -49,7 +49,7 @@ pub fn run(global: &Global, _: Args) -> anyhow::Result<ExitCode> {
     session.require_operator("scrub")?;
     let mut asked = Vec::new();
     for rack in session.racks.clone() {
-        let status = session.client.status(&[rack], true)?;
+        let status = session.known(rack, true)?;
         asked.push((rack, session.ask_switch(&status, Question::Scrub)?, active_switch(&status), owners(&status)));
     }
     let mut report = Report::default();

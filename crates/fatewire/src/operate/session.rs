@@ -10,6 +10,7 @@ use fatewire_net::{Connection, Credentials};
 use fatewire_wire::command::{Command, Refusal};
 use fatewire_wire::switch::{Question, ToSwitch};
 use fatewire_wire::view::PartKind;
+use fatewire_wire::view::PartKind;
 use fatewire_wire::{Endpoint, Identity, Lane, RackId};
 
 /// The cluster's description, the caller's credentials, and links to the controller.
@@ -123,6 +124,12 @@ impl Session {
         }
     }
 
+    /// One rack's status, which may be out of date.
+    pub fn known(&mut self, rack: RackId, listing: impl Into<Listing>) -> anyhow::Result<Status> {
+        let status = self.client.status(&[rack], listing)?;
+        check_known(&status, rack).map(|()| status)
+    }
+
     /// The rack of a part. A part that another host added may be missing from this host's description.
     pub fn rack_of(&mut self, name: &str) -> anyhow::Result<RackId> {
         self.config.part(name).map(|part| part.rack).or_else(|unknown| {
@@ -155,4 +162,14 @@ pub fn is_in_rack(part: &PartStatus) -> bool {
 pub fn find_part<'s>(status: &'s Status, name: &str) -> anyhow::Result<&'s PartStatus> {
     let part = status.parts.iter().find(|part| part.name == name && is_in_rack(part));
     part.with_context(|| format!("{name} is not in its rack: it has yet to join, or was removed"))
+}
+
+/// Fails if no replica has caught up with `rack`, since its empty status would then deny what exists.
+pub fn check_known(status: &Status, rack: RackId) -> anyhow::Result<()> {
+    match status.racks.iter().find(|it| it.rack == rack).and_then(|it| it.stale.as_ref()) {
+        Some(why) if status.parts.iter().all(|part| part.rack != rack || part.kind == PartKind::Controller) => {
+            bail!("{why}")
+        }
+        _ => Ok(()),
+    }
 }

@@ -37,6 +37,7 @@ pub struct Args {
 pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     let snapshot = ClusterSnapshot::take(global, &*args.name)?;
     let target = snapshot.find(global, &args.name)?;
+    crate::operate::check_known(&snapshot.status, target.rack)?;
     let processors = processors_by_host(&snapshot, target.rack);
     let range = LogRange { tenant: target.tenant, name: args.name.clone(), from: 0 };
     let open = |(host, parts)| (host, HostLog::new(&snapshot, parts, range.clone()));

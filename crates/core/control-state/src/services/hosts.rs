@@ -10,7 +10,6 @@ use fatewire_wire::service::{Folder, Program, User, Workload};
 use fatewire_wire::view::{PartKind, PartState};
 use fatewire_wire::{Identity, PartId, RegionId, TaskId};
 use std::ffi::OsString;
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 const ROOT: &str = "root";
@@ -20,9 +19,13 @@ impl Service {
         if let Workload::Run(_, program) = &self.launch.workload { Some(program) } else { None }
     }
 
-    fn mount_path(&self) -> Option<PathBuf> {
+    /// The names that lead to a mount's folder.
+    fn mount_path(&self) -> Option<Vec<&[u8]>> {
         let Workload::Mount(_, mount) = &self.launch.workload else { return None };
-        Some(Path::new(&self.launch.folder).join(&mount.path))
+        let path = mount.path.as_encoded_bytes();
+        let from = if path.starts_with(b"/") { &[][..] } else { self.launch.folder.as_encoded_bytes() };
+        let names = [from, path].into_iter().flat_map(|it| it.split(|byte| *byte == b'/'));
+        Some(names.filter(|name| !matches!(*name, b"" | b".")).collect())
     }
 
     fn declares_volumes(&self) -> bool {

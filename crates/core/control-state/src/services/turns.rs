@@ -88,10 +88,12 @@ impl Rack {
 
     /// Whether another service that is placed on the host of `part` has declared this one's port.
     pub(super) fn is_port_taken(&self, service: &Service, part: PartId) -> bool {
+        // An attempt outlasts the removal of its processor blade until the services are settled.
+        let host = |part| self.state.parts.get(&part).map(|it| &it.host);
         let is_rival = |(id, row): (&ServiceId, &ServiceRow)| {
             (&row.tenant, &row.name) != (&service.tenant, &service.name)
                 && self.state.services.all[id].port() == service.port()
-                && self.share_a_host(row.processor.part, part)
+                && host(row.processor.part) == host(part)
         };
         self.has(Feature::ServicesTakeTurns) && service.port().is_some() && self.view().services.iter().any(is_rival)
     }
