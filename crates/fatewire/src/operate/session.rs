@@ -10,7 +10,6 @@ use fatewire_net::{Connection, Credentials};
 use fatewire_wire::command::{Command, Refusal};
 use fatewire_wire::switch::{Question, ToSwitch};
 use fatewire_wire::view::PartKind;
-use fatewire_wire::view::PartKind;
 use fatewire_wire::{Endpoint, Identity, Lane, RackId};
 
 /// The cluster's description, the caller's credentials, and links to the controller.
