@@ -1,5 +1,4 @@
 # id: library-16 at 0ef09670
-# expected to fail: The active switch dies during a handover that takes 2.5 s. The blade is declared silent, and its tasks fail.
 """A handover of under 5 s is not silence, and a takeover kills no task.
 
 strace makes a processor blade's `exec` take 2.5 s, as a slow disk would. The active switch is killed 0.5 s into that.

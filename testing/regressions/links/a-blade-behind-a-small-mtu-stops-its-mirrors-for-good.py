@@ -1,5 +1,4 @@
 # id: links-2 at 0ef09670
-# expected to fail: *Known, but worse.* A blade host has a small MTU. Its memory blade dies and rejoins every 5.5 s, and its storage blade every 20.5 s.
 """Given a majority, a switch and a current copy, service resumes by itself (P10).
 
 Packets over 1,400 bytes to one host of blades vanish, as behind a port with too small an MTU. The mirrors on the

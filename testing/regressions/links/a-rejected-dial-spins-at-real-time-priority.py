@@ -1,5 +1,4 @@
 # id: links-14 at 0ef09670
-# expected to fail: The host's own firewall rejects a dial with an ICMP error. An idle processor blade then takes a whole core at real-time priority.
 """An idle rack does not poll (docs/ports.md), also while a firewall rejects some of its connections.
 
 A controller replica is killed, and the firewall of the processor blade's own host rejects what goes to that replica's host, in the default way,

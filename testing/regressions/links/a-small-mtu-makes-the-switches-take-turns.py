@@ -1,5 +1,4 @@
 # id: links-9 at 0ef09670
-# expected to fail: Two hosts each have a switch, a processor and a mirror, and one has a small MTU. The switches take turns every 4.5 s, no blade is declared dead, and both hosts' writes fail after 30 s.
 """The two switches cannot keep replacing each other (docs/failures.md), and service resumes by itself (P10).
 
 Hosts a and b each have a switch, a processor blade and a memory blade, and c has only the third controller replica. Packets over

@@ -1,5 +1,4 @@
 # id: links-4 at 0ef09670
-# expected to fail: *Known.* The active switch is killed during a handover of 2 s. The processor blade is declared dead 1.02 s later, with its tasks.
 """A handover of up to 5 s is not silence (C13, O14), and a takeover kills no task (C16).
 
 `restart` hands a processor blade over. Its new program is paused for PAUSE seconds (2) before it has made any link, as on a busy host,

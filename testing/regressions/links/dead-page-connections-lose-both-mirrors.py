@@ -1,5 +1,4 @@
 # id: links-10 at 0ef09670
-# expected to fail: While the standby is down, two TCP connections that go silent lose a mirrored region after 20 s. Heartbeats and new connections work throughout.
 """Given a majority, a switch and a current copy, service resumes by itself (P10), and no sound blade's pages are given up for a dead connection.
 
 The standby switch is down. The network then swallows the active switch's established page connections to the two memory blades, as a bad

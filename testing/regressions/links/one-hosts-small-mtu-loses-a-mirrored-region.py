@@ -1,5 +1,4 @@
 # id: links-7 at 0ef09670
-# expected to fail: One host's small MTU loses a healthy mirrored region, and fails its tasks. The active switch is on that host, beside one mirror.
 """A healthy mirrored region survives the loss of any one host (C1, P1), and a takeover kills no task (C16).
 
 Hosts a and b each have a switch and a memory blade. Packets over 1,400 bytes from the active switch's host vanish for 35 s, as when

@@ -1,5 +1,4 @@
 # id: record-2 at 0ef09670
-# expected to fail: The active switch or its host dies, and one packet is lost. A healthy processor blade is declared silent 1.01 s later, and its task fails.
 """A takeover kills no task (C16), also if the network loses one packet meanwhile.
 
 The active switch is killed, and exactly one packet is dropped: the first SYN from the processor's host to the standby.

@@ -59,6 +59,10 @@ pub enum Fault {
     Reject(Vec<PartIndex>, Vec<PartIndex>),
     /// Like `Cut`, but only on the links that carry pages.
     CutPageLinks(Vec<PartIndex>, Vec<PartIndex>),
+    /// Like `Cut`, but a link is held back only from its first frame that is as large as a page.
+    SmallMtu(Vec<PartIndex>, Vec<PartIndex>),
+    /// The present links for pages from the parts in the first list to those in the second go silent for good. New ones work.
+    SwallowPageLinks(Vec<PartIndex>, Vec<PartIndex>),
     /// Frames from the parts in the first list to those in the second are delayed by this much.
     Slow(Vec<PartIndex>, Vec<PartIndex>, Nanos),
     /// The same, but only on the links that carry pages.
@@ -97,6 +101,7 @@ impl Fault {
             Cut(a, b) | Split(a, b) | CutPageLinks(a, b) | Reject(a, b) | Slow(a, b, _) | SlowPageLinks(a, b, _) => {
                 [&a[..], b].concat()
             }
+            SmallMtu(a, b) | SwallowPageLinks(a, b) => [&a[..], b].concat(),
             Reset(a, b) | ResetAll(a, b) | ResetPageLinks(a, b) | SwapDisks(a, b) => vec![*a, *b],
             Rot(_) | RotPage(..) | LoseLeaf(..) | ReadsFail(_) | Short(..) | Election | Drain(_) | PauseTask(_) => {
                 Vec::new()
@@ -244,7 +249,11 @@ impl Rig {
                 }
             }
             Fault::CutPageLinks(ref from, ref to) => self.set_links(from, to, World::cut_page_links, true),
+            Fault::SmallMtu(ref from, ref to) => self.set_links(from, to, World::shrink_mtu, true),
             Fault::Reject(ref from, ref to) => self.set_links(from, to, World::reject, true),
+            Fault::SwallowPageLinks(ref from, ref to) => {
+                self.set_links(from, to, |world, from, to, _| world.swallow_page_links(from, to), true);
+            }
             Fault::Cut(..) | Fault::Split(..) => {}
         }
     }
@@ -282,6 +291,7 @@ impl Rig {
                 }
             }
             Fault::CutPageLinks(ref from, ref to) => self.set_links(from, to, World::cut_page_links, false),
+            Fault::SmallMtu(ref from, ref to) => self.set_links(from, to, World::shrink_mtu, false),
             Fault::Reject(ref from, ref to) => self.set_links(from, to, World::reject, false),
             Fault::PauseTask(task) => self.world.resume(self.tasks[task].process),
             Fault::Replace(part) => {

@@ -141,7 +141,7 @@ impl<S: Store> Server<S> {
         };
         let frame = Inbound::parse(frame)?;
         // A standby may ping, to learn whether a takeover would give it this lane.
-        if switch_epoch.0 != 0 || !matches!(frame, Inbound::Control(ToBlade::Ping)) {
+        if switch_epoch.0 != 0 || !matches!(frame, Inbound::Control(ToBlade::Ping | ToBlade::Echo(_))) {
             self.blade.obeys(switch_epoch)?;
         }
         self.collect(link, io)?;
@@ -222,6 +222,7 @@ impl<S: Store> Server<S> {
         };
         match message {
             ToBlade::Ping => return say(FromBlade::Pong),
+            ToBlade::Echo(bytes) => return say(FromBlade::Echo(bytes)),
             ToBlade::Collect => return Ok(()),
             ToBlade::OpenWindow => return self.open_window(link, io),
             ToBlade::CloseWindow => return self.close_window(link, io),

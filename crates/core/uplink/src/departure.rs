@@ -1,12 +1,12 @@
 //! Decides when a blade that has been declared dead restarts.
 //!
 //! The controller places replicas or tasks on each new incarnation, and an unreachable one stalls them until it is
-//! declared dead. So the blade first waits until it can reach a switch. If that is only the standby, a takeover may
+//! declared dead. So the blade first waits until it can exchange a page with a switch. If that is only the standby, a takeover may
 //! follow, and the standby says whether that is worth another try.
 
 use fatewire_wire::switch::ToSwitch;
 use fatewire_wire::view::{PartKind, PartState, View};
-use fatewire_wire::{Event, Io, Lane, LinkId, Time};
+use fatewire_wire::{Event, Io, Lane, LinkId, PAGE_SIZE, Time};
 use std::time::Duration;
 
 /// How often the blade dials. Earlier dials stay open until they fail, so a slow link needs no longer interval.
@@ -45,7 +45,7 @@ impl Departure {
                     io.close(self.links.remove(0));
                 }
                 let link = io.dial(&switch.endpoint(Lane::Control));
-                io.say(link, &ToSwitch::MayRestart { was_reached: self.was_reached });
+                io.say(link, &ToSwitch::MayRestart { was_reached: self.was_reached, page: vec![0; PAGE_SIZE] });
                 self.links.push(link);
             }
             self.dial_at = now + DIAL_INTERVAL;

@@ -144,6 +144,10 @@ impl Deadlines {
         self.0.push_back((deadline, link));
     }
 
+    pub fn pop(&mut self) {
+        self.0.pop_front();
+    }
+
     /// Returns the first deadline for whose link `waits` is true, and discards those before it.
     pub fn first(&mut self, mut waits: impl FnMut(LinkId) -> bool) -> Option<(Time, LinkId)> {
         while self.0.pop_front_if(|(_, link)| !waits(*link)).is_some() {}

@@ -9,6 +9,7 @@ use crate::transport::{Loopback, Medium, Side, Tls, Transport, Unix};
 use fatewire_wire::Lane;
 use fatewire_wire::permit::Permit;
 use rustix::event::epoll::{self, EventData, EventFlags};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use socket2::{Domain, Socket, TcpKeepalive, Type};
 use std::io::{self, ErrorKind};
 use std::mem;
@@ -78,6 +79,20 @@ impl Stream {
         }
     }
 
+    /// Starts to connect to another host from a new socket, unless the present one has got an answer. Until then nothing has been sent.
+    pub fn connect_again(&mut self, address: SocketAddr, poller: &OwnedFd, token: u64) -> io::Result<()> {
+        let mut events = [PollFd::new(&self.socket, PollFlags::OUT)];
+        if poll(&mut events, Some(&Timespec::default()))? > 0 {
+            return Ok(());
+        }
+        let mut fresh = Self::connect(address)?;
+        fresh.fit_between_hosts();
+        fresh.register(poller, token)?;
+        self.deregister(poller);
+        (self.socket, self.awaits_room) = (fresh.socket, false);
+        Ok(())
+    }
+
     pub fn socket(&self) -> &Socket {
         &self.socket
     }
@@ -103,6 +118,10 @@ impl Stream {
     /// Makes a new TCP connection fit to run between hosts.
     pub fn encrypt(&mut self, session: impl Into<rustls::Connection>) {
         self.transport = Box::new(Tls(session.into()));
+        self.fit_between_hosts();
+    }
+
+    fn fit_between_hosts(&self) {
         self.set_insistent(true);
         // With the back-off bounded, the kernel's default of fifteen retransmissions would give up too soon.
         let _ = self.socket().set_tcp_user_timeout(Some(UNANSWERED_MAX));

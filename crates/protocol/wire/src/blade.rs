@@ -300,7 +300,7 @@ pub struct MemoryUse {
 pub enum ToBlade<'a> {
     /// The first message on a link. `boot` is the blade process that the switch expects, and `switch` is the switch's
     /// own epoch. From then on the blade refuses switches of earlier epochs. A standby claims epoch zero, and may only
-    /// ping.
+    /// ping, and ask for an echo.
     Claim { boot: Boot, switch: SwitchEpoch },
     /// Answered by [`FromBlade::Pong`].
     Ping,
@@ -366,6 +366,8 @@ pub enum ToBlade<'a> {
         #[serde(borrow)]
         patch: Patch<'a>,
     },
+    /// On a data lane. Tests whether large packets pass in both directions. Answered by [`FromBlade::Echo`].
+    Echo(Vec<u8>),
 }
 
 /// Control messages from a blade.
@@ -411,6 +413,8 @@ pub enum FromBlade<'a> {
     /// The store has no room for the replica that is being built. The blade ignores that replica's frames until the next
     /// `Open`.
     Full(GroupId),
+    /// The bytes of a [`ToBlade::Echo`].
+    Echo(Vec<u8>),
 }
 
 impl FromBlade<'_> {
@@ -431,6 +435,7 @@ impl FromBlade<'_> {
             | Self::Sharing(_)
             | Self::Allowance(_)
             | Self::MemoryUse(_)
+            | Self::Echo(_)
             | Self::Full(_) => None,
         }
     }

@@ -37,8 +37,9 @@ pub enum ToSwitch {
     /// A question from a controller replica or an operator, to which the switch replies with an [`Answer`].
     Ask(Question),
     /// A blade that has been declared dead asks whether to restart. The switch echoes the message if so, and otherwise
-    /// closes the link. `was_reached` says whether an active switch ever reached the dead incarnation.
-    MayRestart { was_reached: bool },
+    /// closes the link. `was_reached` says whether an active switch ever reached the dead incarnation. `page` fills the
+    /// message up, so that no answer comes while large packets are lost.
+    MayRestart { was_reached: bool, page: Vec<u8> },
 }
 
 /// A processor blade's heartbeat, which asks for a lease.
@@ -75,6 +76,8 @@ pub struct Renewal {
     pub trials: Vec<(Incarnation, Lane)>,
     /// The parts that the active switch knows of, if no majority answers it and so its rows may be out of date.
     pub known: Option<Vec<Incarnation>>,
+    /// The processors that are in a handover, each with the time for which it may still be silent.
+    pub excused: Vec<(Incarnation, Duration)>,
 }
 
 /// The active switch's assessment of its own connectivity, which it reports to the standby.

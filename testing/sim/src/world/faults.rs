@@ -110,6 +110,23 @@ impl World {
         self.net.retry_stuck(RETRANSMIT);
     }
 
+    /// Starts or stops holding back the frames from `from` to `to` that are as large as a page, and all that follow them.
+    pub fn shrink_mtu(&mut self, from: SiteId, to: SiteId, is_small: bool) {
+        self.net.small_mtus.retain(|pair| *pair != (from, to));
+        self.net.small_mtus.extend(is_small.then_some((from, to)));
+        self.net.retry_stuck(RETRANSMIT);
+    }
+
+    /// Makes the links that `from` has dialled to data lanes of `to` drop everything for good. Neither end is told.
+    pub fn swallow_page_links(&mut self, from: SiteId, to: SiteId) {
+        for link in self.net.pipes.chunks_mut(2) {
+            let is_there = |thread: Thread| thread.lane != Lane::Control && self.processes[thread.process].site == to;
+            if !link[0].local && self.processes[link[0].from.process].site == from && link[0].to.is_some_and(is_there) {
+                link.iter_mut().for_each(|pipe| pipe.severed = true);
+            }
+        }
+    }
+
     /// Starts or stops rejecting what `from` sends to `to`, as a firewall does.
     pub fn reject(&mut self, from: SiteId, to: SiteId, is_rejected: bool) {
         self.net.rejects.retain(|pair| *pair != (from, to));

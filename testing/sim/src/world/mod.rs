@@ -287,6 +287,11 @@ impl World {
         let cut = sender.output_held
             || !self.sites[receiver.site].powered
             || self.net.cuts.contains(&(sender.site, receiver.site))
+            || (self.net.small_mtus.contains(&(sender.site, receiver.site))
+                && pipe
+                    .queue
+                    .iter()
+                    .any(|(_, it)| matches!(it, Arrival::Frame(_, frame) if frame.len() >= fatewire_wire::PAGE_SIZE)))
             || (self.net.page_cuts.contains(&(sender.site, receiver.site))
                 && self.net.lane_dialled(net::link_of(index)) != Lane::Control);
         let is_rejected = self.net.rejects.contains(&(sender.site, receiver.site)) && !pipe.local;

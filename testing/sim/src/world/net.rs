@@ -63,6 +63,8 @@ pub(super) struct Net {
     pub cuts: Vec<(SiteId, SiteId)>,
     /// Like `cuts`, but only for the links that carry pages.
     pub page_cuts: Vec<(SiteId, SiteId)>,
+    /// Like `cuts`, but only for a link that has a large frame to carry.
+    pub small_mtus: Vec<(SiteId, SiteId)>,
     /// The directed pairs of sites between which a firewall resets each link that is used, and refuses each dial.
     pub rejects: Vec<(SiteId, SiteId)>,
     /// Directed pairs of sites, each with the time that a fault adds to every frame between them, and whether it spares control links.
@@ -88,6 +90,7 @@ impl Net {
             stuck: Vec::new(),
             cuts: Vec::new(),
             page_cuts: Vec::new(),
+            small_mtus: Vec::new(),
             rejects: Vec::new(),
             delays: Vec::new(),
             sites: Vec::new(),

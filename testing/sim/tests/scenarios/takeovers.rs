@@ -588,6 +588,63 @@ fn a_stalled_blade_whose_death_does_no_harm_causes_no_takeover() {
 }
 
 #[test]
+fn silent_page_links_are_replaced_and_nobody_dies() {
+    play(|it| {
+        it.fault(Fault::SwallowPageLinks(vec![it.rig.active_switch()], it.rig.parts(PartKind::Memory)));
+        it.all_write_within(3 * SECOND);
+        it.settles_after(0);
+        assert_no_blade_died(it);
+    });
+}
+
+#[test]
+fn a_blade_behind_a_small_mtu_dies_once_and_returns_when_that_is_mended() {
+    play(|it| {
+        let member = it.rig.view().groups.values().next().unwrap().members[0];
+        let blade = it.rig.part(&it.rig.view().parts[&member.part].name);
+        it.fault(Fault::SmallMtu(it.rig.parts(PartKind::Switch), vec![blade]));
+        it.all_write_within(6 * SECOND);
+        let is_back = |rig: &Rig| rig.view().incarnation(member.part).is_some();
+        assert!(!it.rig.run_until(20 * SECOND, is_back));
+        it.heal();
+        assert!(it.rig.run_until(10 * SECOND, is_back));
+    });
+}
+
+/// Each switch shares a host with a mirror and a processor, and a third processor has its own. The program runs there.
+#[test]
+fn no_hosts_small_mtu_loses_a_mirrored_region_or_makes_the_switches_take_turns() {
+    for seed in 0..48 {
+        let shape = Shape { memory: 2, processors: 3, layout: Layout::Mixed(3), ..Shape::default() };
+        let mut rig = Rig::new(shape, seed);
+        let region = rig.create(Class::MIRRORED, vec![0], |_| {}).unwrap();
+        let task = rig.start_task(TaskSpec { program: true, ..TaskSpec::on(rig.part("proc2"), &[region]) });
+        if seed % 3 == 0 {
+            rig.change_timeouts(Detect { silence: Duration::from_millis(500), ..Detect::default() });
+        }
+        rig.request(task, Verb::Write, region, 0);
+        rig.run_for((2000 + 41 * seed) * MILLISECOND);
+        let hosts = ["host0", "host1", "host2"].map(|name| rig.host(name));
+        let bad = &hosts[usize::from(seed % 4 == 3) ^ usize::from(!hosts[0].contains(&rig.active_switch()))];
+        let others: Vec<_> = hosts.concat().into_iter().filter(|part| !bad.contains(part)).collect();
+        let fault = Fault::SmallMtu(bad.clone(), others);
+        rig.inject(&fault);
+        for second in 0..40 {
+            if rig.task_idle(task) {
+                rig.request(task, if second % 2 == 0 { Verb::Write } else { Verb::Read }, region, 0);
+            }
+            rig.run_for(SECOND);
+        }
+        let takeovers = rig.view().active.unwrap().epoch.number() - 1;
+        assert!(takeovers <= 2, "{takeovers} takeovers with seed {seed}");
+        rig.lift(&fault);
+        rig.run_for(10 * SECOND);
+        assert!(rig.task_was_served(task) && rig.task(task).noticed == NEVER, "with seed {seed}");
+        assert_eq!(rig.finish().tally.broken(), [], "with seed {seed}");
+    }
+}
+
+#[test]
 fn a_switch_that_reaches_no_controller_majority_gives_way() {
     for reached in [0, 1] {
         play(|it| {

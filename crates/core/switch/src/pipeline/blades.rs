@@ -1,13 +1,16 @@
 //! A pipeline's links to the blades, and the pings that check whether each blade's data lane responds.
+//!
+//! A network may lose one connection and carry all others. So beside a link that has gone silent, the pipeline dials a *probe*,
+//! and replaces the link if the probe can echo a page first. A blade that is stuck, or behind a small MTU, answers on neither.
 
 use super::ROUND;
 use super::shortages::Shortages;
 use crate::Map;
 use crate::mail::{Holder, Mail, Report};
 
-use fatewire_wire::blade::{Room, ToBlade};
+use fatewire_wire::blade::{FromBlade, Room, ToBlade};
 use fatewire_wire::timeouts::DIAL_TIMEOUT;
-use fatewire_wire::{Closure, Incarnation, Io, LinkId, PartId, SwitchEpoch, Time};
+use fatewire_wire::{Closure, Event, Incarnation, Io, LinkId, PAGE_SIZE, PartId, SwitchEpoch, Time, decode};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -19,6 +22,12 @@ const ACCEPTED_AFTER: Duration = DIAL_TIMEOUT.saturating_add(ROUND);
 
 /// Links that break within this many rounds of each other count as flapping.
 const ROUNDS_BETWEEN_FLAPS: u32 = 4;
+
+/// A link gets a probe when it has owed an answer for this many rounds.
+const ROUNDS_UNTIL_PROBE: u32 = 6;
+
+/// After a probe has had a link replaced, the next link is left alone for this long. It may be slow, and need the time for one frame.
+const PROBE_PAUSE: Duration = Duration::from_secs(10);
 
 /// A run of links that each carried an answer and then broke. The times are in rounds.
 #[derive(Default)]
@@ -32,6 +41,10 @@ struct Flapping {
 #[derive(Default)]
 struct Blade {
     link: Option<LinkId>,
+    /// Where that link was dialled, and what it claimed.
+    dialled: Option<(Holder, SwitchEpoch)>,
+    /// The earliest time for a probe.
+    probe_at: Time,
     /// Whether a group has used the blade, or waited for it, since the last round.
     used: bool,
     idle_rounds: u32,
@@ -60,6 +73,11 @@ struct Blade {
 }
 
 impl Blade {
+    /// The link, if the blade has accepted it and has long owed an answer.
+    fn silent_link(&self) -> Option<LinkId> {
+        self.link.filter(|_| self.dialling.is_none() && self.unanswered >= Some(ROUNDS_UNTIL_PROBE))
+    }
+
     /// Counts a round against a link that has carried no answer. A blade that has no descriptor leaves each dial waiting,
     /// so its lane counts as stuck only once the link has outlived any dial.
     fn count_dial(&mut self) {
@@ -78,6 +96,8 @@ pub struct Blades {
     blades: BTreeMap<Incarnation, Blade>,
     /// For each link, the blade at its other end and the time of the last frame received on it.
     by_link: Map<LinkId, (Incarnation, Time)>,
+    /// For each probe, its blade and the silent link.
+    probes: BTreeMap<LinkId, (Incarnation, LinkId)>,
     operations: BTreeMap<PartId, u64>,
     /// While the host is overloaded, groups postpone their checks for late answers until this time.
     pub no_check_before: Time,
@@ -93,7 +113,7 @@ impl Blades {
         *blade.link.get_or_insert_with(|| {
             let link = io.dial(&holder.endpoint);
             io.say(link, &ToBlade::Claim { boot: holder.boot, switch: switch_epoch });
-            blade.dialling = Some(0);
+            (blade.dialling, blade.dialled) = (Some(0), Some((holder.clone(), switch_epoch)));
             self.by_link.insert(link, (holder.incarnation, Time::default()));
             link
         })
@@ -119,6 +139,43 @@ impl Blades {
     /// Returns the link to a blade, if the blade has an unanswered ping.
     pub fn owing(&self, incarnation: Incarnation) -> Option<LinkId> {
         self.blades.get(&incarnation).filter(|blade| blade.unanswered.is_some())?.link
+    }
+
+    #[inline]
+    pub fn is_probe(&self, link: LinkId) -> bool {
+        self.probes.contains_key(&link)
+    }
+
+    /// Handles an event on a probe. Returns the silent link, if that is to be replaced.
+    pub fn probed(&mut self, now: Time, event: &Event<'_, Mail>, io: &mut impl Io<Mail>) -> Option<LinkId> {
+        let (probe, has_echoed) = match *event {
+            Event::Frame(probe, frame) if matches!(decode(frame), Ok(FromBlade::Echo(_))) => (probe, true),
+            Event::Closed { link, .. } => (link, false),
+            _ => return None,
+        };
+        io.close(probe);
+        let (incarnation, silent) = self.probes.remove(&probe)?;
+        let blade =
+            self.blades.get_mut(&incarnation).filter(|blade| has_echoed && blade.silent_link() == Some(silent))?;
+        blade.probe_at = now + PROBE_PAUSE;
+        Some(silent)
+    }
+
+    /// Keeps one probe beside each silent link to another host.
+    fn keep_probes(&mut self, now: Time, io: &mut impl Io<Mail>) {
+        let is_silent = |blade, link| self.blades.get(&blade).and_then(Blade::silent_link) == Some(link);
+        self.probes.extract_if(.., |_, (blade, link)| !is_silent(*blade, *link)).for_each(|(probe, _)| io.close(probe));
+        for (incarnation, blade) in self.blades.iter().filter(|(_, blade)| blade.probe_at <= now) {
+            if let (Some(link), Some((holder, switch))) = (blade.silent_link(), &blade.dialled)
+                && io.crosses_hosts(link)
+                && self.probes.values().all(|(_, probed)| *probed != link)
+            {
+                let probe = io.dial(&holder.endpoint);
+                io.say(probe, &ToBlade::Claim { boot: holder.boot, switch: *switch });
+                io.say(probe, &ToBlade::Echo(vec![0; PAGE_SIZE]));
+                self.probes.insert(probe, (*incarnation, link));
+            }
+        }
     }
 
     /// Records that a group has sent a blade `operations` more operations, or is waiting for the blade.
@@ -225,6 +282,7 @@ impl Blades {
                 io.say(link, &ToBlade::Ping);
             }
         }
+        self.keep_probes(now, io);
         report.blade_operations = self.operations.iter().map(|(part, count)| (*part, *count)).collect();
         report.heard = self.by_link.values().copied().filter(|(_, at)| *at != Time::default()).collect();
         !report.unanswered.is_empty() || !report.flapping.is_empty()

@@ -655,6 +655,13 @@ impl Machine for Pipeline {
                 }
                 self.shared.ports.accept(now, link, &who, self.shared.tables.switch_epoch(), io)
             }
+            Event::Frame(link, _) | Event::Closed { link, .. } if self.shared.blades.is_probe(link) => {
+                if let Some(silent) = self.shared.blades.probed(now, &event, io) {
+                    tracing::warn!("replacing a silent link to a blade that answers on a new one");
+                    io.close(silent);
+                    self.closed(now, silent, Closure::Broken, io);
+                }
+            }
             Event::Frame(link, frame) if self.shared.ports.trunks.is_trunk(link) => {
                 let is_overflow = self.shared.ports.trunks.is_overflow(link);
                 if is_overflow {

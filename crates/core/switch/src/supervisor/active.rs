@@ -97,7 +97,7 @@ impl ActiveRole {
             lease: Lease::new(now, base, epoch, standby),
             second_opinion,
             stalls: Stalls::new(base, follows_stall),
-            processors: Processors::inherit(view, standby.timing(base).slack()),
+            processors: Processors::inherit(now, view, standby.timing(base).slack(), standby.excused()),
             groups: Groups::inherit(view, epoch, io),
             marks: MarkKeeper::inherit(view),
             declaration: Declaration::default(),
@@ -362,7 +362,7 @@ impl ActiveRole {
         };
         seeds.regions.extend(self.groups.missing.seeds(base.uplink.view()));
         self.second_opinion.weigh(base, &self.processors, &mut self.lease.congestion);
-        self.stalls.weigh(base, &self.processors, &self.second_opinion, &lane_waits);
+        self.stalls.weigh(now, base, &self.processors, &self.second_opinion, &lane_waits);
         let is_doubtful = |incarnation: &Incarnation| {
             let silence = base.uplink.view().parts[&incarnation.part].detect.silence;
             self.second_opinion.defers(base, *incarnation, &Verdict::Silent)
@@ -446,6 +446,7 @@ impl ActiveRole {
     pub fn tick(&mut self, now: Time, base: &mut Base, io: &mut impl Io<Mail>) -> Time {
         self.hold(now, base, io);
         self.stalls.try_processors(now, base, &self.processors, io);
+        self.lease.pass_on_excuses(now, self.processors.excuses(now));
         let probe = self.declaration.rests_on_silence();
         let mut due = self.lease.tick(now, base, probe, &self.second_opinion, &self.stalls, io);
         if let Some(at) = self.lease.started(now) {

@@ -183,7 +183,7 @@ impl Supervisor {
             (ToSwitch::Ask(question), _, Role::Active(role)) => role.ask(now, base, link, question, io),
             (ToSwitch::Ask(Question::Health), _, Role::Standby(_)) => io.say(link, &Answer::Health(base.health())),
             (ToSwitch::Ask(_), _, Role::Standby(_)) => io.say(link, &Answer::NotActive),
-            (question @ ToSwitch::MayRestart { was_reached }, Identity::Part(_), role) => {
+            (question @ ToSwitch::MayRestart { was_reached, .. }, Identity::Part(_), role) => {
                 if let Role::Standby(standby) = role
                     && !standby.lets_restart(now, base, was_reached)
                 {

@@ -67,11 +67,15 @@ pub struct Processors {
 }
 
 impl Processors {
-    pub fn inherit(view: &View, slack: Duration) -> Self {
+    /// `excused` has the last switch's [excuses](Self::excuses).
+    pub fn inherit(now: Time, view: &View, slack: Duration, excused: &[(Incarnation, Duration)]) -> Self {
         let mut all = Self { inherited_lease: lease_length(Detect::default(), slack), ..Self::default() };
         all.processors.extend(
             living(view).map(|incarnation| (incarnation, Processor { inherited: true, ..Processor::default() })),
         );
+        for (incarnation, left) in excused {
+            all.processors.entry(*incarnation).and_modify(|processor| processor.excused_until = now + *left);
+        }
         all
     }
 
@@ -179,6 +183,14 @@ impl Processors {
     /// Whether the processor may be in a handover, so that neither its silence nor its closed link shows a death.
     pub fn is_excused(&self, now: Time, incarnation: Incarnation) -> bool {
         self.processors.get(&incarnation).is_some_and(|processor| now < processor.excused_until)
+    }
+
+    /// The processors that are excused, or will be with their next lease, each with the time that it has left.
+    pub fn excuses(&self, now: Time) -> Vec<(Incarnation, Duration)> {
+        let left = |it: &Processor| {
+            if it.hands_over && it.beat.is_some() { HANDOVER_SILENCE } else { it.excused_until.since(now) }
+        };
+        self.processors.iter().map(|(id, it)| (*id, left(it))).filter(|(_, left)| !left.is_zero()).collect()
     }
 
     /// Whether the processor has hung up, and its lease has expired without a new link.

@@ -37,6 +37,10 @@ use std::{io, mem};
 /// How long a closed link may take to send its remaining output.
 const LINGER: Duration = Duration::from_secs(2);
 
+/// A dial to another host's control lane is made again, once, if it has not connected by now. TCP itself repeats a lost
+/// first packet only after a second, which is a whole silence timeout.
+const CONNECT_AGAIN_AFTER: Duration = Duration::from_millis(200);
+
 /// With `writes_early`, a link is flushed each time that its queue has grown by this many bytes.
 const EARLY_WRITE_BYTES: usize = 128 << 10;
 
@@ -106,6 +110,7 @@ pub struct Driver<Mail = ()> {
     dirty: Vec<LinkId>,
     buffers: BufferPool,
     dials: Deadlines,
+    second_dials: Deadlines,
     lingerers: Deadlines,
     /// The links that have failed, and whose [`Event::Closed`] has not been delivered yet.
     failed: VecDeque<(LinkId, LinkError)>,
@@ -151,6 +156,7 @@ impl<Mail> Driver<Mail> {
             dirty: Vec::new(),
             buffers: BufferPool::default(),
             dials: Deadlines::default(),
+            second_dials: Deadlines::default(),
             lingerers: Deadlines::default(),
             failed: VecDeque::new(),
             last_failure: None,
@@ -306,6 +312,13 @@ impl<Mail> Driver<Mail> {
                     self.kernel.found_work();
                     self.ready.push(Ready { token: token ^ WATCHED, readable, writable });
                 }
+                // A dial that its own host's firewall has rejected may have an error that no read reports.
+                token
+                    if flags == EventFlags::ERR
+                        && let Some(error) = self.dial_error(LinkId(token)) =>
+                {
+                    self.fail(LinkId(token), error.into());
+                }
                 token => {
                     if writable {
                         self.dirty.push(LinkId(token));
@@ -338,6 +351,11 @@ impl<Mail> Driver<Mail> {
             self.last_failure = Some(error);
             handle.event(now(), Event::Closed { link, closure }, self);
         }
+    }
+
+    fn dial_error(&self, id: LinkId) -> Option<io::Error> {
+        let link = self.links.peek(id).filter(|link| matches!(link.phase, Phase::Dialling(_)))?;
+        link.stream.socket().take_error().ok()?
     }
 
     fn write(&mut self, id: LinkId) {
@@ -406,10 +424,14 @@ impl<Mail> Driver<Mail> {
         dial.into_iter().chain(self.lingerers.first(|id| self.links.get(id).is_some())).min()
     }
 
+    fn first_second_dial(&mut self) -> Option<(Time, LinkId)> {
+        self.second_dials.first(|id| self.links.get(id).is_some_and(|link| matches!(link.phase, Phase::Dialling(_))))
+    }
+
     fn link_deadline(&mut self) -> Time {
-        self.first_timeout()
-            .map(|(deadline, _)| deadline)
+        [self.first_timeout(), self.first_second_dial()]
             .into_iter()
+            .filter_map(|first| Some(first?.0))
             .chain(self.polled.next_trim)
             .chain(self.outbox.as_ref().and_then(Outbox::retry_at))
             .min()
@@ -420,6 +442,14 @@ impl<Mail> Driver<Mail> {
         self.polled.trim(&mut self.links);
         while let Some((_, id)) = self.first_timeout().filter(|(deadline, _)| *deadline <= now()) {
             self.fail(id, LinkError::TimedOut);
+        }
+        while let Some((_, id)) = self.first_second_dial().filter(|(deadline, _)| *deadline <= now()) {
+            self.second_dials.pop();
+            if let Some(Link { stream, phase: Phase::Dialling(dial), .. }) = self.links.get(id) {
+                // After an error the first dial goes on.
+                let _ = stream.connect_again(dial.address, &self.poller, id.0);
+                self.dirty.push(id);
+            }
         }
     }
 
@@ -437,6 +467,9 @@ impl<Mail> Driver<Mail> {
         let id = self.insert(stream, phase, Limits::dialled_by(self.credentials.claim()), None)?;
         self.dirty.push(id);
         self.dials.push(now() + DIAL_TIMEOUT, id);
+        if to.lane == Lane::Control && self.crosses_hosts(id) {
+            self.second_dials.push(now() + CONNECT_AGAIN_AFTER, id);
+        }
         Ok(id)
     }
 

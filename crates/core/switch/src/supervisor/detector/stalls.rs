@@ -10,7 +10,9 @@
 //! its groups and never lead to its death, so the takeover is tried whatever it holds.
 //!
 //! Pages that miss a processor's host are seen only by its tasks, which must not be able to cause takeovers. So the
-//! switch makes trials of its own, and gives way to a standby that passes them.
+//! switch makes trials of its own, and gives way to a standby that passes them. While none passes, the fault may be on its own host, so
+//! a stuck blade on another host may be the sound one, and its death waits for that takeover. And no such takeover may put a
+//! region's last copies behind the fault, so the standby must also exchange pages with the blades that have them.
 
 use super::second_opinion::{Loss, Parts, SecondOpinion};
 use super::suspects::{LaneWaits, lane_silences};
@@ -19,7 +21,8 @@ use crate::Mail;
 use crate::supervisor::Base;
 use crate::supervisor::failover::trials::Trials;
 use crate::supervisor::processors::{Processors, living};
-use fatewire_wire::{Incarnation, Io, Lane, Time};
+use fatewire_wire::view::{PartKind, View};
+use fatewire_wire::{Incarnation, Io, Lane, PipelineId, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -32,6 +35,15 @@ const SAME_STALL_WITHIN: Duration = Duration::from_secs(10);
 /// For how long pages must have missed a processor's host before the standby is asked to try.
 const LOST_PAGES_MAX: Duration = Duration::from_secs(4);
 
+/// For how long a stuck blade is spared while no trial passes: a second until the next trial, and the time for a takeover.
+const OWN_FAULT_MAX: Duration =
+    Duration::from_secs(1).saturating_add(LOST_PAGES_MAX).saturating_add(TAKEOVER_ALLOWANCE);
+
+/// Whether the blade is on the active switch's host.
+fn is_here(view: &View, blade: Incarnation) -> bool {
+    view.alive(blade).zip(view.active_switch()).is_some_and(|(row, (_, me))| row.address.ip() == me.address.ip())
+}
+
 /// All of its times are on the detector's clock.
 pub struct Stalls {
     /// No takeover is tried for a stall that began before this.
@@ -40,6 +52,9 @@ pub struct Stalls {
     stuck: Parts,
     stalled: Parts,
     flapping: Parts,
+    /// The blades on other hosts whose page links have been silent since pages last passed to any other host. Each is listed
+    /// with whether it is still spared for that.
+    maybe_sound: BTreeMap<Incarnation, bool>,
     /// The parts that the standby misses, and whether the takeover can do without them.
     missed: (Parts, bool),
     /// Whether the deaths of the `stuck` blades alone would do harm.
@@ -60,6 +75,7 @@ impl Stalls {
             stuck: Parts::new(),
             stalled: Parts::new(),
             flapping: Parts::new(),
+            maybe_sound: BTreeMap::new(),
             missed: Default::default(),
             is_urgent: false,
             trials: Vec::new(),
@@ -70,6 +86,7 @@ impl Stalls {
 
     pub fn weigh(
         &mut self,
+        now: Time,
         base: &Base,
         processors: &Processors,
         second_opinion: &SecondOpinion,
@@ -88,6 +105,15 @@ impl Stalls {
         let stuck = overdue(&lane_waits.unanswered);
         let stalled = &stuck | &overdue(&lane_waits.turned_away);
         let flapping = overdue(&lane_waits.flapping);
+        let unproven_for = self.of_processors.unproven_for(now);
+        let may_be_sound = |(blade, wait): &(&Incarnation, &Duration)| {
+            !wait.is_zero()
+                && **wait < unproven_for
+                && !unheard.contains(blade)
+                && !is_here(base.uplink.view(), **blade)
+        };
+        let spared = |(blade, wait): (&Incarnation, &Duration)| (*blade, *wait < OWN_FAULT_MAX + base.timing.slack());
+        self.maybe_sound = lane_waits.unanswered.iter().filter(may_be_sound).map(spared).collect();
         let harm = |parts: &Parts| Loss::of(parts, base, processors).harm();
         if (&stuck, &stalled, &flapping) != (&self.stuck, &self.stalled, &self.flapping) {
             let is_harmful = |parts: &Parts| !parts.is_empty() && harm(&(parts | unheard)) > harm(unheard);
@@ -121,9 +147,28 @@ impl Stalls {
         let distant = living(view).filter(|it| processors.link(*it).is_some_and(|link| io.crosses_hosts(link)));
         let distant: Vec<_> = distant.map(|processor| (processor, Lane::Control)).collect();
         self.of_processors.tick(now, view, &distant, io);
-        if self.asking_since.is_none() && self.of_processors.losing_pages_for(now) >= LOST_PAGES_MAX {
-            self.trials = distant;
+        let losing_for = self.of_processors.losing_pages_for(now);
+        if self.asking_since.is_some() || losing_for < LOST_PAGES_MAX {
+            return;
         }
+        self.trials = distant;
+        // After a takeover that did not help, the standby must reach this host's processors too.
+        if base.watch.clock() < self.tried_until + losing_for && self.tried_until != Time(0) {
+            let linked = living(view).filter(|it| processors.link(*it).is_some());
+            self.trials = linked.map(|processor| (processor, Lane::Control)).collect();
+        }
+        let is_going =
+            |blade: &Incarnation| view.alive(*blade).is_none() || self.maybe_sound.get(blade) == Some(&false);
+        let is_memory = |blade: &&Incarnation| view.alive(**blade).is_some_and(|row| row.kind == PartKind::Memory);
+        let mirrored = view.groups.values().filter(|row| row.replicas > 1);
+        let only_here = mirrored.filter(|row| row.members.iter().all(|it| is_here(view, *it) || is_going(it)));
+        let holders: Parts = only_here
+            .flat_map(|row| &row.members)
+            .filter(is_memory)
+            .filter(|it| is_here(view, **it))
+            .copied()
+            .collect();
+        self.trials.extend(holders.into_iter().map(|blade| (blade, Lane::Data(PipelineId(0)))));
     }
 
     /// Whether the switch asks to be replaced in any case.
@@ -145,5 +190,6 @@ impl Stalls {
     pub fn defers(&self, base: &Base, blade: Incarnation) -> bool {
         let allowance = TAKEOVER_ALLOWANCE + base.timing.slack();
         self.stalled.contains(&blade) && self.asking_since.is_some_and(|at| base.watch.clock().since(at) < allowance)
+            || self.maybe_sound.get(&blade) == Some(&true)
     }
 }

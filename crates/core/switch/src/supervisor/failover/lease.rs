@@ -48,6 +48,8 @@ pub struct Lease {
     setting_timing: Option<RequestId>,
     /// See [`Renewal::stands_in`].
     pub stands_in: bool,
+    /// See [`Renewal::excused`].
+    excused: Vec<(Incarnation, Duration)>,
     /// The time by which all leases of earlier switches have expired, once it is known.
     starts_at: Option<Time>,
     /// The time of the latest request that anyone has granted.
@@ -78,6 +80,7 @@ impl Lease {
             inherited: standby.timing(base),
             stands_in: base.uplink.view().active_switch().is_some_and(|(_, me)| me.drained)
                 && matches!(standby.last_report(), Some(Condition::Stalled | Condition::NoMajority)),
+            excused: Vec::new(),
             setting_timing: None,
             starts_at: None,
             granted: None,
@@ -170,6 +173,14 @@ impl Lease {
         true
     }
 
+    /// Sets [`Renewal::excused`]. The standby is told of a new handover at once, before its processor gets leave to begin.
+    pub fn pass_on_excuses(&mut self, now: Time, excused: Vec<(Incarnation, Duration)>) {
+        if excused.iter().any(|(new, _)| self.excused.iter().all(|(old, _)| old != new)) {
+            self.renew_at = now;
+        }
+        self.excused = excused;
+    }
+
     fn find_standby(&mut self, now: Time, base: &Base, io: &mut impl Io<Mail>) {
         let view = base.uplink.view();
         if let Some((_, link)) = self.standby.take_if(|(incarnation, _)| view.alive(*incarnation).is_none()) {
@@ -236,6 +247,7 @@ impl Lease {
                 timing: base.timing,
                 stands_in: self.stands_in,
                 trials,
+                excused: self.excused.clone(),
                 known: (self.isolation.lacks_majority(base))
                     .then(|| base.watch.peers(base.uplink.view()).map(|(peer, ..)| peer.incarnation).collect()),
             });

@@ -158,6 +158,11 @@ impl Standby {
         Some(self.contact.as_ref()?.renewal.condition)
     }
 
+    /// The handovers that the active switch reported last.
+    pub fn excused(&self) -> &[(Incarnation, Duration)] {
+        self.contact.as_ref().map_or(&[], |contact| &contact.renewal.excused)
+    }
+
     fn keep_probing(&mut self, now: Time, clock: Time) {
         self.probing.get_or_insert((clock, now)).1 = now + PROBING_LASTS;
     }

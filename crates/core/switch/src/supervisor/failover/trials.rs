@@ -1,8 +1,8 @@
 //! Trial links, which show whether a blade would accept a switch's links, and whether pages would pass between the switch
-//! and a processor's host. Heartbeats do not show that, since a network may drop only large packets.
+//! and a processor's host or a blade's data lane. Heartbeats do not show that, since a network may drop only large packets.
 
 use crate::Mail;
-use fatewire_wire::blade::ToBlade;
+use fatewire_wire::blade::{FromBlade, ToBlade};
 use fatewire_wire::processor::{Answer, Question};
 use fatewire_wire::redial::{Backoff, Redial};
 use fatewire_wire::view::{PartKind, View};
@@ -15,7 +15,7 @@ const BACKOFF: Backoff = Backoff::Fixed(Duration::from_millis(250));
 /// A lane is tried again this long after it has answered, in case the takeover has had to wait.
 const REPEAT: Backoff = Backoff::Fixed(Duration::from_secs(1));
 
-/// A processor that has answered a ping has this long to echo a page.
+/// A lane that has answered a ping has this long to echo a page.
 const ECHO_MAX: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
@@ -23,6 +23,9 @@ struct Trial {
     redial: Redial,
     /// Since when every trial has been answered.
     passing_since: Option<Time>,
+    /// When the last trial that passed was dialled, and when the present one was.
+    passed: Time,
+    dialled: Time,
     is_of_processor: bool,
     /// When the present link was sent a page to echo, and when the first of an unbroken run of lost pages was sent.
     echo_asked: Option<Time>,
@@ -33,6 +36,7 @@ impl Trial {
     fn end(&mut self, now: Time, passed: bool, io: &mut impl Io<Mail>) {
         self.redial.link().inspect(|link| io.close(*link));
         self.passing_since = passed.then(|| self.passing_since.unwrap_or(now));
+        self.passed = if passed { self.dialled } else { self.passed };
         self.losing_since = self.echo_asked.take().filter(|_| !passed).map(|at| self.losing_since.unwrap_or(at));
         self.redial.failed(now, if passed { REPEAT } else { BACKOFF });
     }
@@ -48,6 +52,11 @@ impl Trials {
         wanted.iter().map(|lane| span(lane).unwrap_or_default()).min().unwrap_or(Duration::MAX)
     }
 
+    /// For how long no trial has passed, or zero if nothing is being tried.
+    pub fn unproven_for(&self, now: Time) -> Duration {
+        self.0.values().map(|trial| now.since(trial.passed)).min().unwrap_or_default()
+    }
+
     /// The longest that any processor has been answering pings, and echoing no page.
     pub fn losing_pages_for(&self, now: Time) -> Duration {
         self.0.values().filter_map(|trial| Some(now.since(trial.losing_since?))).max().unwrap_or_default()
@@ -56,11 +65,20 @@ impl Trials {
     /// Handles `event` if it is on a trial link, and returns whether it was.
     pub fn handle(&mut self, now: Time, event: &Event<'_, Mail>, io: &mut impl Io<Mail>) -> bool {
         let (Event::Frame(link, _) | Event::Closed { link, .. }) = *event else { return false };
-        let Some(trial) = self.0.values_mut().find(|trial| trial.redial.link() == Some(link)) else { return false };
+        let Some(((_, lane), trial)) = self.0.iter_mut().find(|(_, trial)| trial.redial.link() == Some(link)) else {
+            return false;
+        };
         match event {
             Event::Frame(_, frame) if trial.is_of_processor && matches!(decode(frame), Ok(Answer::Pong(_))) => {
                 trial.echo_asked = Some(now);
                 io.say(link, &Question::Echo(vec![0; PAGE_SIZE]));
+            }
+            // A blade may first say how much room it has.
+            Event::Frame(_, frame) if *lane != Lane::Control && !matches!(decode(frame), Ok(FromBlade::Echo(_))) => {
+                if trial.echo_asked.is_none() {
+                    trial.echo_asked = Some(now);
+                    io.say(link, &ToBlade::Echo(vec![0; PAGE_SIZE]));
+                }
             }
             _ => trial.end(now, matches!(event, Event::Frame(..)), io),
         }
@@ -78,6 +96,9 @@ impl Trials {
             trial.is_of_processor = row.kind == PartKind::Processor;
             if trial.echo_asked.is_some_and(|at| now.since(at) >= ECHO_MAX) {
                 trial.end(now, false, io);
+            }
+            if trial.redial.is_due(now) {
+                trial.dialled = now;
             }
             match trial.redial.dial(now, || row.endpoint(lane), io) {
                 Some(link) if trial.is_of_processor => io.say(link, &Question::Ping),
