@@ -1,5 +1,4 @@
 # id: backup-18 at 0ef09670
-# expected to fail: Deleting one clone of 1 GiB, among 2,000, stalls another tenant's volume for 23 to 30 s. In one run its flush failed with `EIO`.
 """Deleting one clone does not stall other tenants' volumes, or get their blades declared dead.
 
 A build farm has 2,000 clones of one volume. One of them writes 1 GiB, another clone is made, and the first is deleted. Meanwhile

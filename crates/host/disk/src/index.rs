@@ -19,8 +19,8 @@ use fatewire_blade::Edit;
 use fatewire_wire::{GroupId, PAGE_SIZE, Position, stored};
 use lru::LruCache;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::num::NonZeroUsize;
 use std::ops::{Range, RangeInclusive};
@@ -342,17 +342,31 @@ impl Index {
         !stored.is_dirty() && self.directory.families.relatives(group).any(has_it)
     }
 
-    /// Retires the slot that a replica had for `page`, unless a relative has it too, or may have.
-    fn release(&mut self, medium: &impl Medium, group: GroupId, page: u32, slot: u32) -> io::Result<()> {
-        if self.directory.families.may_share(slot) {
-            for relative in self.directory.families.relatives(group) {
-                let leaf = self.leaf(medium, (relative, page / LEAF_PAGES))?;
-                if leaf.is_some_and(|leaf| leaf[(page % LEAF_PAGES) as usize].slot() == Some(slot) || is_lost(leaf)) {
-                    return Ok(());
-                }
+    /// Retires the slots that a leaf had at these places, except those that a relative has too, or may have.
+    fn release(
+        &mut self,
+        medium: &impl Medium,
+        (group, number): LeafId,
+        mut slots: Vec<(usize, u32)>,
+    ) -> io::Result<()> {
+        for (_, slot) in slots.extract_if(.., |(_, slot)| !self.directory.families.may_share(*slot)) {
+            self.space.retire(slot);
+        }
+        // Most relatives in a large family have the same stored leaf, which is looked at only once.
+        let mut seen = BTreeSet::new();
+        for relative in self.directory.families.relatives(group) {
+            if slots.is_empty() {
+                break;
+            }
+            let is_new = |it: &StoredLeaf| it.link.slot().is_none_or(|slot| seen.insert(slot));
+            if self.directory.leaves.get(&(relative, number)).is_some_and(is_new)
+                && let Some(leaf) = self.leaf(medium, (relative, number))?
+            {
+                let is_lost = is_lost(leaf);
+                slots.retain(|(place, slot)| !is_lost && leaf[*place].slot() != Some(*slot));
             }
         }
-        self.space.retire(slot);
+        slots.into_iter().for_each(|(_, slot)| self.space.retire(slot));
         Ok(())
     }
 
@@ -419,14 +433,13 @@ impl Index {
                 previous: stored.map(|it| it.last_change),
             });
         }
-        for page in pages {
+        let mut replaced = Vec::new();
+        for place in pages.map(|page| (page % LEAF_PAGES) as usize) {
             let leaf = self.dirty.get_mut(&id).expect("the directory lists it as dirty");
             self.repeats -= usize::from(Arc::strong_count(leaf) > 1);
-            if let Some(slot) = std::mem::replace(&mut Arc::make_mut(leaf)[(page % LEAF_PAGES) as usize], link).slot() {
-                self.release(medium, id.0, page, slot)?;
-            }
+            replaced.extend(std::mem::replace(&mut Arc::make_mut(leaf)[place], link).slot().map(|slot| (place, slot)));
         }
-        Ok(())
+        self.release(medium, id, replaced)
     }
 }
 
