@@ -1,5 +1,4 @@
 # id: mounts-4 at 0ef09670
-# expected to fail: With no fault, two processes hold `flock(LOCK_EX)` on a `--map` file at once. A counter that is changed by open, lock, read, write, close loses about one confirmed addition in 3,000.
 """Tasks that add to counters in `--map` files, each under `flock(LOCK_EX)`, lose no addition. There is no fault.
 
 Each addition opens the file, locks it, reads, writes and closes it. A few unrelated programs wake often on the same cores.
@@ -43,4 +42,4 @@ def test(rack):
 
 
 own_mounts()
-main_with_rack(test, 115)
+main_with_rack(test)

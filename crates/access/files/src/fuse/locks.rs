@@ -46,12 +46,21 @@ pub struct Locks {
 }
 
 /// The owners that may have locks, and the open files through which each has asked for them.
+///
+/// A file that has just been opened can be the same owner as one whose release the kernel has yet to report. So a job that
+/// follows from this list is queued before the list is unlocked.
 #[derive(Clone, Default)]
 struct Owners(Arc<Mutex<BTreeMap<Owner, BTreeSet<u64>>>>);
 
 impl Owners {
     fn get(&self) -> MutexGuard<'_, BTreeMap<Owner, BTreeSet<u64>>> {
         self.0.lock().expect("a panic ends the process")
+    }
+
+    fn list(&self, claim: &Claim) -> MutexGuard<'_, BTreeMap<Owner, BTreeSet<u64>>> {
+        let mut owners = self.get();
+        owners.entry(claim.lock.owner).or_default().insert(claim.file.0);
+        owners
     }
 }
 
@@ -69,7 +78,11 @@ impl Locks {
     }
 
     pub fn set(&self, claim: Claim, kind: LockType) {
-        self.send(if kind == LockType::Unlock { Job::Unlock(claim.lock, claim.reply) } else { Job::Take(claim) });
+        if kind == LockType::Unlock {
+            return self.send(Job::Unlock(claim.lock, claim.reply));
+        }
+        let _listed = self.owners.list(&claim);
+        self.send(Job::Take(claim));
     }
 
     pub fn test(&self, lock: Lock, reply: ReplyLock) {
@@ -82,14 +95,16 @@ impl Locks {
 
     /// A process has closed a descriptor, which ends all its record locks on the file.
     pub fn flush(&self, process: Owner, reply: ReplyEmpty) {
-        let has_locks = self.owners.get().remove(&process).is_some();
+        let mut owners = self.owners.get();
+        let has_locks = owners.remove(&process).is_some();
         self.close(Vec::from_iter(has_locks.then_some(process)), reply);
     }
 
     /// An open file has lost its last descriptor. The owners that remain on it alone are the open file itself.
     pub fn release(&self, file: FileHandle, reply: ReplyEmpty) {
         let is_left = |_: &Owner, files: &mut BTreeSet<u64>| files.remove(&file.0) && files.is_empty();
-        let left = self.owners.get().extract_if(.., is_left).map(|(owner, _)| owner).collect();
+        let mut owners = self.owners.get();
+        let left = owners.extract_if(.., is_left).map(|(owner, _)| owner).collect();
         self.close(left, reply);
     }
 
@@ -170,7 +185,8 @@ impl Clerk {
 
     /// `paused` is the last pause, if this is not the first try.
     fn take(&mut self, claim: Claim, paused: Option<Duration>) {
-        self.owners.get().entry(claim.lock.owner).or_default().insert(claim.file.0);
+        // Another thread of the process may have closed a descriptor since the claim was listed.
+        drop(self.owners.list(&claim));
         match self.ask(Action::Take, claim.lock) {
             Ok(None) => claim.reply.ok(),
             // As on Linux, a conversion that must wait gives up its shared lock, or two would wait for each other.
