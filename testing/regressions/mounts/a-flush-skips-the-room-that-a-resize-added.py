@@ -1,5 +1,4 @@
 # id: mounts-1 at 0ef09670
-# expected to fail: After `volume resize`, a confirmed flush on an older NBD connection skips writes in the new room, and a power cut loses them.
 """A flush on one NBD connection makes the acknowledged writes of all connections durable, also after `volume resize`.
 
 Connection A is open while the volume grows. Connection B writes a page in the old room and one in the new. A flushes.

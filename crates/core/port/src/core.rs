@@ -315,6 +315,9 @@ impl Core {
         // A page beyond the known extents is sent anyway, because only the switch knows whether it exists.
         let extent = extents.partition_point(|extent| extent.first <= page).saturating_sub(1);
         let owner = extents.get(extent).map(|extent| extent.pipeline).unwrap_or_default();
+        // Other mappings may write to extents that the volume has gained since this one was made.
+        let flushes_to_end = op == page::Op::Flush && watermarks.is_some() && extent + 1 == extents.len();
+        let arg = if flushes_to_end { 1 } else { arg };
         let generation = self.control_page.touch(*cell).0;
         let watermark_target = watermarks.clone().map(|watermarks| WatermarkTarget { watermarks, extent });
         let fresh = || u16::try_from(self.slots.len()).ok().filter(|_| self.slots.len() < SLOTS_PER_PORT);
@@ -540,11 +543,15 @@ impl Core {
             }
             Status::TooLong => {
                 let pages = u32::from_le_bytes(body.try_into().map_err(|_| Malformed)?);
-                if !(1..slot.request.pages()).contains(&pages) {
+                if slot.request.op == page::Op::Flush && slot.request.arg.get() > 0 && pages > 0 {
+                    slot.remainder = Some(Box::new(Remainder::of(&slot.request, pages)));
+                    slot.request.arg = 0.into();
+                } else if (1..slot.request.pages()).contains(&pages) {
+                    slot.remainder.get_or_insert_with(|| Box::new(Remainder::of(&slot.request, slot.request.pages())));
+                    slot.request.arg = pages.into();
+                } else {
                     return Err(Malformed);
                 }
-                slot.remainder.get_or_insert_with(|| Box::new(Remainder::of(&slot.request)));
-                slot.request.arg = pages.into();
                 slot.restart(&mut self.serials);
                 self.send(now, index, io);
                 return Ok(None);

@@ -51,7 +51,7 @@ pub enum Op {
     /// Turns `arg` pages into holes.
     Discard,
     /// Makes every acknowledged write to the page's extent durable. It counts as neither a read nor a write for fate
-    /// sharing.
+    /// sharing. If `arg` is not zero, the range goes on to the end of the volume, which may have grown.
     Flush,
     /// A bitmap of which of `arg` pages hold data, lowest bit first. Counts as a read.
     Probe,

@@ -3,7 +3,7 @@
 
 use crate::tables::{Access, MappingEntry};
 use crate::{Map, Tables};
-use fatewire_wire::page::{Request, Status};
+use fatewire_wire::page::{Op, Request, Status};
 use fatewire_wire::view::{Extent, RegionState};
 use fatewire_wire::{Generation, MapId, TaskId, Time};
 use std::collections::hash_map::Entry;
@@ -104,6 +104,8 @@ impl Stages {
             return Err(Stop::Refuse(Status::Invalid, "a snapshot cannot be written".into()));
         }
         let (page, pages) = (request.page.get(), request.pages());
+        let flushes_past =
+            |extent| request.op == Op::Flush && request.arg.get() > 0 && region.extents.last() != Some(extent);
         match Extent::find(&region.extents, page) {
             // Ids are allocated in rising order, so a group is newer than the mapping only after a reset, or after a
             // private region has grown.
@@ -114,8 +116,10 @@ impl Stages {
             Some(_) if request.writes() && request.generation.get() < region.generation.0 => {
                 Err(Stop::Expired(region.generation))
             }
-            Some(extent) if u64::from(pages) <= extent.end() - page => Ok((mapping, *extent, region.generation)),
-            Some(extent) => Err(Stop::TooLong(u32::try_from(extent.end() - page).expect("fewer than `pages`"))),
+            Some(extent) if u64::from(pages) <= extent.end() - page && !flushes_past(extent) => {
+                Ok((mapping, *extent, region.generation))
+            }
+            Some(extent) => Err(Stop::TooLong(u32::try_from(extent.end() - page).expect("they lie in one extent"))),
             // A correct port checks its bounds, so the region must have grown, and the new extent has not reached this
             // switch yet.
             None => Err(Stop::UnknownRow(UNGROWN)),
