@@ -1,5 +1,4 @@
 # id: mounts-3 at 0ef09670
-# expected to fail: An ext2 image, or ext4 without a journal (`MODE=nojournal`), is mounted for writing. After one processor blade's crash it is mounted again unchecked, and new files take the inodes of synced ones.
 """A mount refuses a file system that it cannot recover, or else keeps its synced files over a crash.
 
 An image is copied to the volume through NBD, and mounted. A program writes files, and syncs each one and its folder. Its processor blade

@@ -1,5 +1,4 @@
 # id: mounts-5 at 0ef09670
-# expected to fail: `truncate(path, 0)` of a `--map` file succeeds and erases the volume, if `run` lacks `CAP_SYS_PTRACE` and its program has changed user.
 """`truncate` of a `--map` file is refused, and changes nothing, even if `run` may not inspect the caller.
 
 `run` is root without CAP_SYS_PTRACE, as in a container or a hardened unit, and its program changes to another user, as daemons do.

@@ -37,12 +37,12 @@ impl Caller {
     }
 }
 
-/// Whether a thread that has asked to change a file's size is seen to be in `truncate`.
-pub fn is_in_truncate(thread: u32) -> bool {
+/// Whether a thread that has asked to change a file's size is in `truncate`, or cannot be seen.
+pub fn may_be_in_truncate(thread: u32) -> bool {
     // The last two are i386's. No call that has one of these numbers on the other architecture changes a size.
     const NUMBERS: [i64; 3] = [libc::SYS_truncate, 92, 193];
     let number = || sleeping_call(thread.try_into().ok()?)?.split(' ').next()?.parse().ok();
-    number().is_some_and(|number| NUMBERS.contains(&number))
+    number().is_none_or(|number| NUMBERS.contains(&number))
 }
 
 /// The calls that read or write, each with its number on x86-64 and on i386.

@@ -19,10 +19,14 @@ const COPY_BYTES: usize = 1 << 20;
 const MAGIC_OFFSET: usize = 1080;
 const MAGIC: &[u8] = &0xEF53_u16.to_le_bytes();
 
+/// The byte of the superblock's features that says whether there is a journal, and its bit.
+const HAS_JOURNAL: (usize, u8) = (1024 + 0x5C, 0x4);
+
 /// What the first block starts with until the rest has been formatted.
 const UNFINISHED: &[u8] = b"fatewire has begun to format this volume\n";
 
-/// Whether a device is blank, or holds an unfinished format. One that holds anything else but ext4 is refused.
+/// Whether a device is blank, or holds an unfinished format. One that holds anything else but ext4 with a journal
+/// is refused, since nothing but the journal repairs a file system after a crash.
 pub fn needs_format(device: &impl Device) -> Result<bool, Error> {
     if device.bytes() < VOLUME_BYTES_MIN {
         return Err(Error::TooSmall);
@@ -30,7 +34,7 @@ pub fn needs_format(device: &impl Device) -> Result<bool, Error> {
     let mut first = [0; BLOCK_BYTES];
     device.read(0, &mut first).map_err(Error::Device)?;
     if first[MAGIC_OFFSET..].starts_with(MAGIC) {
-        return Ok(false);
+        return if first[HAS_JOURNAL.0] & HAS_JOURNAL.1 == 0 { Err(Error::NoJournal) } else { Ok(false) };
     }
     // A device without an ext4 superblock may still hold other data, so it is formatted only if it is entirely blank.
     let is_unused = first.starts_with(UNFINISHED) || device.is_blank(0, device.bytes()).map_err(Error::Device)?;

@@ -3,7 +3,7 @@
 mod locks;
 
 use self::locks::{Arbiter, Claim, Locks};
-use crate::call::is_in_truncate;
+use crate::call::may_be_in_truncate;
 use crate::whole_pages::{Unserved, WholePages};
 use crate::{Device, Error};
 use fatewire_client::lock::{Lock, Owner};
@@ -174,7 +174,7 @@ impl<D: Device> Filesystem for OneFile<D> {
     ) {
         let outcome = match (changes.size, handle) {
             _ if !keeps_attributes(&changes) => Err(Errno::EPERM),
-            (Some(0), None) if !is_in_truncate(request.pid()) => {
+            (Some(0), None) if !may_be_in_truncate(request.pid()) => {
                 self.device.zero(0, self.device.bytes()).map_err(|error| errno(&error.into()))
             }
             (Some(size), _) if size != self.device.bytes() => Err(Errno::EINVAL),

@@ -100,6 +100,11 @@ pub enum Error {
     TooSmall,
     #[error("it holds data that is not ext4, and was left alone; mount a new volume instead")]
     Foreign,
+    #[error(
+        "its file system has no journal, so a crash would corrupt it; check it and add one with \
+         `fatewire run --local 256MiB --map NAME:disk -- sh -c 'e2fsck -f disk; tune2fs -j disk'`"
+    )]
+    NoJournal,
     #[error("cannot see which programs use it ({0}); that needs fanotify, with CONFIG_FANOTIFY_ACCESS_PERMISSIONS")]
     Watch(io::Error),
     #[error("cannot get a loop device: {0}; that needs /dev/loop-control and /dev/loop*")]
