@@ -1,5 +1,4 @@
 # id: mounts-2 at 0ef09670
-# expected to fail: A mount dies in its first format. The volume is then used as a raw disk, in a way that leaves its first 41 bytes alone.
 """A mount refuses a volume that holds data, even if a mount was once interrupted while it formatted that volume.
 
 The first mount's processor blade is killed during the format. The tenant then uses the volume as a raw disk: it gets

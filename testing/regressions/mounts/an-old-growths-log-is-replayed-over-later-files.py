@@ -1,5 +1,4 @@
 # id: mounts-6 at 0ef09670
-# expected to fail: A mount dies while it grows its file system. Through `--map`, `e2fsck` finds that clean, and a file is stored and synced.
 """A crash while a mount grows its file system leaves that at its old or its new size, and what is stored in it afterwards stays.
 
 The mount's processor blade is killed during the growth. The volume is then used through `run --map`: `e2fsck` finds it sound,

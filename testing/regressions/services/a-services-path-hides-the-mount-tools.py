@@ -1,5 +1,4 @@
 # id: upgrade-8 at 0ef09670
-# expected to fail: A service whose `PATH` lacks `/usr/sbin` keeps its old file system's size after its volume has grown and been mounted again, and neither `apply` nor `logs` says so.
 # variants: MODE=new
 """A service's own PATH must not decide whether its volume is formatted and grown.
 

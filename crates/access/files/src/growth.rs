@@ -18,7 +18,8 @@ const PAGE: u64 = PAGE_SIZE as u64;
 /// Less than this may be too little for one more block group.
 const GAIN_BYTES_MIN: u64 = 8 << 20;
 
-/// A header is this, the log's offset and its number of entries. It has none while the new blocks are being written.
+/// A header is this, the log's offset, its number of entries and the [`fingerprint`]. It has no entries while the new blocks are
+/// being written. An earlier release left the fingerprint at zero.
 const MARK: &[u8; 32] = b"fatewire is growing this volume\n";
 
 /// An entry is a page's number and its image.
@@ -44,9 +45,14 @@ fn first_page(device: &impl Device) -> io::Result<Page> {
     device.read(0, &mut first).map(|()| first)
 }
 
-fn put_header(device: &impl Device, mark: &[u8], log: u64, entries: u64) -> io::Result<()> {
+/// A digest of the superblock, which changes whenever anything mounts the file system for writing, checks it or resizes it.
+fn fingerprint(first: &Page) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(&first[SUPERBLOCK..])
+}
+
+fn put_header(device: &impl Device, mark: &[u8], fields: [u64; 3]) -> io::Result<()> {
     device.flush()?;
-    device.write(0, &[mark, &log.to_le_bytes(), &entries.to_le_bytes()].concat())?;
+    device.write(0, &[mark, fields.map(u64::to_le_bytes).as_flattened()].concat())?;
     device.flush()
 }
 
@@ -54,10 +60,14 @@ fn put_header(device: &impl Device, mark: &[u8], log: u64, entries: u64) -> io::
 pub fn settle_growth(device: &impl Device) -> io::Result<()> {
     let first = first_page(device)?;
     let Some((header, end)) = first.strip_prefix(MARK).zip(file_system_bytes(&first)) else { return Ok(()) };
-    let (log, entries) = (number(&header[..8]), number(&header[8..16]));
+    let [log, entries, found] = [0, 8, 16].map(|at| number(&header[at..at + 8]));
+    // Something else has used the file system since, so the log would undo that work.
+    if found != 0 && found != fingerprint(&first) {
+        return put_header(device, &[0; MARK.len()], [0; 3]);
+    }
     if entries == 0 {
         device.zero(end, device.bytes().saturating_sub(end))?;
-        return put_header(device, &[0; MARK.len()], 0, 0);
+        return put_header(device, &[0; MARK.len()], [0; 3]);
     }
     let mut entry = [0; ENTRY_BYTES];
     for nth in (0..entries).rev() {
@@ -104,10 +114,11 @@ fn commit(device: &impl Device, pages: &BTreeMap<u64, Box<Page>>, end: u64) -> R
         |next: u64| Some(std::mem::replace(&mut start, next + 1)).filter(|it| (next - it) * PAGE >= log.len() as u64);
     let offset = taken.find_map(gap).filter(|_| pages.contains_key(&0)).ok_or(Error::LittleGrowth)? * PAGE;
     let write = || {
-        put_header(device, MARK, 0, 0)?;
+        let found = fingerprint(&first_page(device)?);
+        put_header(device, MARK, [0, 0, found])?;
         pages.range(end..).try_for_each(|(page, image)| device.write(page * PAGE, &image[..]))?;
         device.write(offset, &log)?;
-        put_header(device, MARK, offset, (log.len() / ENTRY_BYTES) as u64)?;
+        put_header(device, MARK, [offset, (log.len() / ENTRY_BYTES) as u64, found])?;
         settle_growth(device)
     };
     write().map_err(Error::Device)
@@ -171,16 +182,16 @@ impl<D: Device> Device for Draft<D> {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use super::*;
     use std::fs::File;
     use std::os::unix::fs::FileExt;
     use std::sync::atomic::{AtomicI64, Ordering::SeqCst};
 
-    const BYTES: u64 = 300 << 20;
+    pub const BYTES: u64 = 300 << 20;
 
     /// A file as a device that fails once it has taken some number of changes.
-    struct Mortal(File, AtomicI64);
+    pub struct Mortal(pub File, pub AtomicI64);
 
     impl Mortal {
         fn spend(&self) -> io::Result<()> {

@@ -139,7 +139,11 @@ fn run(command: &mut Command) -> Result<(), Error> {
 /// Like [`run`], for a command whose exit statuses up to `status_max` mean success.
 fn run_accepting(command: &mut Command, status_max: i32) -> Result<(), Error> {
     let tool = command.get_program().to_string_lossy().into_owned();
-    let output = command.stdin(Stdio::null()).output().map_err(|error| Error::NoTool(tool.clone(), error))?;
+    // A service's own `PATH` may lack the folders of system tools.
+    let mut path = std::env::var_os("PATH").unwrap_or_else(|| "/usr/bin:/bin".into());
+    path.push(":/usr/local/sbin:/usr/sbin:/sbin");
+    let output =
+        command.env("PATH", path).stdin(Stdio::null()).output().map_err(|error| Error::NoTool(tool.clone(), error))?;
     if output.status.code().is_some_and(|status| status <= status_max) {
         return Ok(());
     }

@@ -242,8 +242,8 @@ fn a_mount_that_is_killed_in_its_first_format_leaves_a_volume_that_can_be_mounte
     drop(Mount::new(&cluster));
     cluster.wait_task("mount", |task| task.state == TaskHealth::Exited);
 
-    // This is what a kill leaves while the new file system is being copied to the volume.
-    mapped(&cluster, "yes 'fatewire has begun to format this volume' | head -c 40M > file").ok();
+    // This is what a kill leaves just before the new file system is copied to the volume.
+    mapped(&cluster, "echo 'fatewire has begun to format this volume' > file").ok();
     let _mount = Mount::new(&cluster);
     cluster.ok(&["stop", "mount"]);
     mapped(&cluster, "e2fsck -fn file").ok();

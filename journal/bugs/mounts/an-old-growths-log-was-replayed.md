@@ -1,0 +1,13 @@
+# An old growth's log was replayed over later files
+
+Id: mounts-6 at 0ef09670. A model tester found it, and a model fixed it.
+
+**How it showed.** A mount died while it grew its file system. A file was stored through `--map`, and the next mount corrupted it.
+
+**Cause.** The log was replayed without a check that the file system was as the growth had found it.
+
+**Fix.** The header has a digest of the superblock. If that has changed, the log is dropped.
+
+**Cost.** That file system is not grown again until the room after it has been trimmed.
+
+**Test.** The script.
