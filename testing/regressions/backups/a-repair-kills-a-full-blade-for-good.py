@@ -1,5 +1,4 @@
 # id: backup-17 at 0ef09670
-# expected to fail: On a full disk, repairing pages that snapshots share takes the room of other files and kills the blade, again at every start.
 """A blade with a full disk outlives the repair of corrupt pages, can start again, and leaves room for other files.
 
 A volume has seven snapshots. Another volume fills one blade's disk, and 4 MiB of the shared pages there go bad. The mirror is sound.

@@ -1,5 +1,4 @@
 # id: backup-14 at 0ef09670
-# expected to fail: On a nearly full disk a snapshot never ends. The order then costs about 400 commits a second, under `healthy`.
 """A snapshot on a nearly full disk is made or refused, and an order that waits does not flood the controller.
 
 One blade's disk still takes new writes, but has less room than the index that 2,500 scattered writes have changed.

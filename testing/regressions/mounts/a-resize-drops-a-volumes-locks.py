@@ -1,5 +1,4 @@
 # id: cases-2 at 0ef09670
-# expected to fail: `volume resize` drops every lock on the volume, so a second task gets `LOCK_EX` while the first writes.
 """An exclusive lock on a mapped volume outlasts `volume resize` (U77). CONTROL=1 does not resize."""
 import sys
 import time

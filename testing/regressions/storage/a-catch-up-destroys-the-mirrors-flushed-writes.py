@@ -1,5 +1,4 @@
 # id: record-1 at 0ef09670
-# expected to fail: A volume's mirror is catching up after `fatewire restart` or a pause, and the other blade loses its disk. None of 256 flushed MiB can be read, and `volume choose` refuses the mirror, whose disk is sound and missed no flush.
 """Writes that were flushed to two copies outlive the loss of one storage blade and its disk (P2, O1, O12).
 
 A volume has 256 MiB flushed on both of its blades, and a client goes on writing one other page, without a flush.

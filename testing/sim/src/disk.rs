@@ -178,7 +178,7 @@ impl Store for Disk {
     }
 
     fn can_clone(&self) -> bool {
-        true
+        self.contents().durable
     }
 
     fn supply(&self) -> Option<Supply> {
@@ -264,7 +264,8 @@ impl Pages for Handle {
     }
 
     fn commit(&mut self, edits: &[Edit<'_>], position: Position) -> Result<(), StoreError> {
-        let source = if let Some(Edit::Clone(source)) = edits.first() { self.disk.copy(*source) } else { None };
+        let source =
+            edits.iter().find_map(|edit| if let Edit::Clone(source) = edit { self.disk.copy(*source) } else { None });
         self.change(|Copy { now, unsynced }, durable| {
             unsynced.extend(durable.then(|| now.clone()));
             if now.position.term == 0 {

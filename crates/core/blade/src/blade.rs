@@ -1,5 +1,6 @@
 //! The state that the lanes of one blade share: its replicas, and the epoch of the switch that it obeys.
 
+use crate::fallback::{Fallbacks, is_fallback};
 use crate::fence::Fence;
 use crate::freed::{Freed, is_older};
 use crate::replica::{Fault, Replica, pedigree_of};
@@ -64,6 +65,7 @@ pub struct Blade<S: Store> {
     boot: Boot,
     epoch: OnceLock<Epoch>,
     pub(crate) fence: Fence,
+    pub(crate) fallbacks: Fallbacks,
     last_flushed: AtomicU64,
     slots: Mutex<Shelf<SharedSlot<S>>>,
     /// This lock is held while a replica is opened or removed, so that the store never sees both at once. Reads and
@@ -75,13 +77,14 @@ impl<S: Store> Blade<S> {
     /// Creates the blade for the process that joins the rack as `boot`.
     pub fn new(store: S, boot: Boot) -> Arc<Self> {
         let mut slots = Shelf::default();
-        for group in store.groups() {
+        for group in store.groups().into_iter().filter(|id| !is_fallback(*id)) {
             // A store that has failed says so when the replica is opened.
             let pedigree = store.open(group, EXTENT_PAGES_MAX).and_then(|pages| pedigree_of(&pages));
             slots.get_or_add(group, Self::new_slot);
             slots.set_form(group, pedigree.unwrap_or_default().form);
         }
         Arc::new(Self {
+            fallbacks: Fallbacks::load(&store),
             store,
             boot,
             epoch: OnceLock::new(),
@@ -167,10 +170,6 @@ impl<S: Store> Blade<S> {
     pub(crate) fn room(&self) -> Option<Room> {
         let all = self.store.room()?;
         Some(Room { writes: all.writes / lock(&self.slots).with_pages().max(1), ..all }.min(Room::AMPLE))
-    }
-
-    pub(crate) fn can_clone(&self) -> bool {
-        self.store.can_clone()
     }
 
     pub(crate) fn sharing(&self) -> Vec<GroupId> {
@@ -271,6 +270,7 @@ impl<S: Store> Blade<S> {
         };
         slot.withdraw(group)?;
         let length = slot.replica.take().map(|replica| replica.length());
+        self.fallbacks.free(&self.store, group)?;
         self.store.remove(group)?;
         let Some(stub) = stub else {
             lock(&self.slots).remove(group);

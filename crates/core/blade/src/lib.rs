@@ -12,6 +12,7 @@ mod control_lane;
 mod enlistment;
 #[cfg(test)]
 mod fake;
+mod fallback;
 mod fence;
 mod flush_predictor;
 mod freed;

@@ -167,6 +167,16 @@ impl<P: Pages> Replica<P> {
         Ok(())
     }
 
+    /// Gives up its pages for those of the replica of `source`, durably, as the whole copy that `pedigree` describes.
+    pub fn go_back(&mut self, source: GroupId, pedigree: Pedigree, retry_table: &RetryTable) -> Result<(), StoreError> {
+        let edits =
+            [Edit::Discard(0..u32::MAX), Edit::Clone(source), Edit::Pedigree(&pedigree), Edit::RetryTable(retry_table)];
+        self.pages.commit(&edits, pedigree.position)?;
+        (self.confirmed, self.stored) = (pedigree.position.seq, pedigree);
+        self.tail.clear();
+        self.sync()
+    }
+
     /// Applies the empty first record of the last term. It fails unless that is the next in the group's sequence.
     pub fn begin(&mut self, seq: u64) -> Result<(), Fault> {
         let position = match self.form() {

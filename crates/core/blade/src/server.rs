@@ -5,7 +5,7 @@ mod windows;
 use crate::Mail;
 use crate::blade::{Blade, Disposal, ReplicaSlot, SharedSlot, lock};
 use crate::replica::{Fault, Replica};
-use crate::store::{Content, Store, StoreError};
+use crate::store::{Content, Store, StoreError, make_room_to_clone};
 use fatewire_wire::blade::{
     Apply, Call, Fetch, Fetched, FromBlade, Inbound, Patch, Room, SeqPoint, Supply, Tag, ToBlade,
 };
@@ -113,15 +113,15 @@ impl<S: Store> Server<S> {
         Ok(Some(visit))
     }
 
-    /// Runs `work` on a replica, and queues a confirmation of `call` for the end of the turn.
-    fn import(
-        &mut self,
-        link: LinkId,
-        call: Call,
-        work: impl FnOnce(&mut Replica<S::Pages>) -> Result<(), Fault>,
-    ) -> Result<(), Fault> {
-        if self.with(link, call.group, work)?.is_some() {
-            self.imported.push((link, call));
+    /// Frees the fallback of a replica whose rebuild has run out of room. Otherwise a mirror on a full disk could never
+    /// catch up.
+    fn make_way(&mut self, link: LinkId, group: GroupId, io: &mut impl Io<Mail>) -> Result<(), Fault> {
+        let blade = self.blade.clone();
+        if blade.fallbacks.contains(group)
+            && self.with(link, group, |_| Ok(blade.fallbacks.free(blade.store(), group)?))?.is_some()
+        {
+            tracing::warn!(%group, "the disk is full, so the old copy is not kept while it catches up");
+            self.report_room(io);
         }
         Ok(())
     }
@@ -166,6 +166,9 @@ impl<S: Store> Server<S> {
         match frame {
             Inbound::Apply(apply, body) => {
                 let group = GroupId(apply.group.get());
+                if self.room.writes == 0 {
+                    self.make_way(link, group, io)?;
+                }
                 let lacks_room = (self.room.writes == 0 || !self.supply.takes_copies) && apply.tag != Tag::Discard;
                 let overwrites_grow = !self.supply.takes_copies || self.sharing.binary_search(&group).is_ok();
                 let work = |copy: &mut Replica<S::Pages>| {
@@ -237,8 +240,14 @@ impl<S: Store> Server<S> {
                 self.with(link, call.group, |copy| {
                     copy.end_attempt();
                     copy.sync()?;
-                    let (retry_table, clean_shutdowns) = (copy.retry_table()?, copy.clean_shutdowns.clone());
-                    say(FromBlade::Opened { call, pedigree: copy.pedigree(), retry_table, clean_shutdowns })
+                    say(opened(call, copy)?)
+                })
+            }
+            ToBlade::Revert { call } => {
+                let blade = self.blade.clone();
+                self.with(link, call.group, |copy| {
+                    blade.fallbacks.put_back(blade.store(), call.group, copy)?;
+                    say(opened(call, copy)?)
                 })
             }
             ToBlade::Stamp { call, lineage } => self.with(link, call.group, |copy| {
@@ -246,7 +255,15 @@ impl<S: Store> Server<S> {
                 say(FromBlade::Done { call })
             }),
             ToBlade::Build { call, pedigree, seq, retry_table } => {
-                return self.import(link, call, |copy| Ok(copy.build(pedigree, seq, &retry_table)?));
+                let blade = self.blade.clone();
+                let work = |copy: &mut Replica<S::Pages>| {
+                    blade.fallbacks.keep(blade.store(), call.group, copy)?;
+                    Ok(copy.build(pedigree, seq, &retry_table)?)
+                };
+                if self.with(link, call.group, work)?.is_some() {
+                    self.imported.push((link, call));
+                }
+                return Ok(());
             }
             ToBlade::Enlist { call, attempt } => {
                 self.with(link, call.group, |copy| say(FromBlade::Enlisted { call, bookmark: copy.enlist(attempt) }))
@@ -258,8 +275,11 @@ impl<S: Store> Server<S> {
                 }
                 return Ok(());
             }
-            ToBlade::Clone { call, to, .. } if self.blade.slot(to).is_some() || !self.blade.can_clone() => {
+            ToBlade::Clone { call, to, .. } if self.blade.slot(to).is_some() => {
                 return say(FromBlade::Missing { call });
+            }
+            ToBlade::Clone { call, .. } if !make_room_to_clone(self.blade.store())? => {
+                return say(FromBlade::NoRoom { call });
             }
             ToBlade::Clone { call, to, pages, version, pedigree } => {
                 self.blade.open(to, pages, (self.pipeline, link), (switch_epoch, version))?;
@@ -289,10 +309,14 @@ impl<S: Store> Server<S> {
                 }
                 say(FromBlade::Patch { call, end: 0, next_end: 0, patch: copy.tail(seq)?.patch() })
             }),
-            ToBlade::Adopt { call, pedigree, retry_table, patch } => self.with(link, call.group, |copy| {
-                copy.adopt(&patch, pedigree, &retry_table)?;
-                say(FromBlade::Done { call })
-            }),
+            ToBlade::Adopt { call, pedigree, retry_table, patch } => {
+                let blade = self.blade.clone();
+                self.with(link, call.group, |copy| {
+                    copy.adopt(&patch, pedigree, &retry_table)?;
+                    blade.fallbacks.free(blade.store(), call.group)?;
+                    say(FromBlade::Done { call })
+                })
+            }
             ToBlade::Digest { call, range } => self.with(link, call.group, |copy| {
                 let (digests, end) = copy.digests(range)?;
                 say(FromBlade::Digests { call, end, digests })
@@ -310,16 +334,30 @@ impl<S: Store> Server<S> {
             ToBlade::Import { call, built, patch } => {
                 self.blade.expect_copy();
                 // Other lanes may be importing too, so the last look at the room is not enough.
+                let mut is_full = self.blade.room().is_some_and(|room| room.writes == 0);
+                if is_full && patch.pages.len() + patch.corrupt.len() > 0 {
+                    self.make_way(link, call.group, io)?;
+                    is_full = self.blade.room().is_some_and(|room| room.writes == 0);
+                }
                 let lacks_memory = self.blade.supply().is_some_and(|supply| !supply.takes_copies);
-                let lacks_room = lacks_memory || self.blade.room().is_some_and(|room| room.writes == 0);
-                let overwrites_grow = lacks_memory || lacks_room && self.blade.sharing().contains(&call.group);
+                let is_shared = is_full && self.blade.sharing().contains(&call.group);
                 let pages = patch.pages.iter().copied().chain(patch.corrupt.iter().map(|it| it.page));
-                return self.import(link, call, |copy| {
-                    if lacks_room && copy.is_built_further_by(pages, overwrites_grow) {
+                let mut fits = true;
+                let work = |copy: &mut Replica<S::Pages>| {
+                    if (is_full || lacks_memory) && copy.is_built_further_by(pages, is_shared || lacks_memory) {
                         return Err(Fault::Full(call.group));
                     }
-                    copy.import(&patch).map(|()| copy.enlistment.imported(built))
-                });
+                    // The image that a repair replaces stays with the relatives, so the new one takes more room.
+                    fits = !is_shared || copy.form() != Form::Whole || patch.pages.is_empty();
+                    if fits { copy.import(&patch).map(|()| copy.enlistment.imported(built)) } else { Ok(()) }
+                };
+                let is_open = self.with(link, call.group, work)?.is_some();
+                if !fits {
+                    io.say(link, &FromBlade::NoRoom { call });
+                } else if is_open {
+                    self.imported.push((link, call));
+                }
+                return Ok(());
             }
             ToBlade::Mark { call, marks } => self.with(link, call.group, |copy| {
                 copy.mark(marks)?;
@@ -338,13 +376,13 @@ impl<S: Store> Server<S> {
     }
 
     /// Tells the switch of a change in the store's room. This precedes the acknowledgements that let it send more writes.
-    /// Returns the time at which to call again.
-    fn report_room(&mut self, now: Time, io: &mut impl Io<Mail>) -> Time {
+    /// Returns whether the store can run short.
+    fn report_room(&mut self, io: &mut impl Io<Mail>) -> bool {
         let changes = if let Some(supply) = self.blade.supply() {
             let before = std::mem::replace(&mut self.supply, supply);
             [(before.allowance != supply.allowance).then_some(FromBlade::Allowance(supply.allowance)), None]
         } else {
-            let Some(room) = self.blade.room() else { return Time::NEVER };
+            let Some(room) = self.blade.room() else { return false };
             let sharing = if room.writes == 0 { self.blade.sharing() } else { Vec::new() };
             let has_changed = (std::mem::replace(&mut self.room, room) != room) | (self.sharing != sharing);
             self.sharing.clone_from(&sharing);
@@ -355,7 +393,7 @@ impl<S: Store> Server<S> {
                 io.say(*link, change);
             }
         }
-        now + ROOM_POLL
+        true
     }
 
     /// Sends one acknowledgement for each group that was written or flushed in this turn, after at most one sync.
@@ -416,6 +454,11 @@ impl<S: Store> Server<S> {
         self.drops.clear();
         io.post(Lane::Control, Mail::Failed(error));
     }
+}
+
+fn opened<P: crate::Pages>(call: Call, copy: &Replica<P>) -> Result<FromBlade<'static>, StoreError> {
+    let (retry_table, clean_shutdowns) = (copy.retry_table()?, copy.clean_shutdowns.clone());
+    Ok(FromBlade::Opened { call, pedigree: copy.pedigree(), retry_table, clean_shutdowns })
 }
 
 fn answer<P: crate::Pages>(
@@ -488,7 +531,7 @@ impl<S: Store> Machine for Server<S> {
     fn tick(&mut self, now: Time, io: &mut impl Io<Mail>) -> Time {
         let has_written = !self.imported.is_empty() || self.visits.values().any(|visit| visit.applied);
         if now >= self.room_due || has_written && self.room_due != Time::NEVER {
-            self.room_due = self.report_room(now, io);
+            self.room_due = if self.report_room(io) { now + ROOM_POLL } else { Time::NEVER };
         }
         if let Err(error) = self.acknowledge(io).and_then(|()| self.drop_next(io)) {
             self.fail(error, io);

@@ -100,6 +100,11 @@ pub trait Store: Send + Sync + 'static {
     fn expect_copy(&self) {}
 }
 
+/// Returns whether a store takes an [`Edit::Clone`], if need be once it has written out the changes that it keeps room for.
+pub(crate) fn make_room_to_clone(store: &impl Store) -> Result<bool, StoreError> {
+    Ok(store.can_clone() || store.reclaim().map(|()| store.can_clone())?)
+}
+
 /// A handle to one replica. Callers pass only page numbers within the group's length.
 ///
 /// After a crash, a durable replica's pages, retry table, pedigree and position are all as one [`Pages::commit`] left them. That

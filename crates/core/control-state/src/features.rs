@@ -46,6 +46,12 @@ pub enum Feature {
     /// The volumes of backups and restores are bound by no tenant's limits, and a cut that was refused or cancelled is over.
     #[n(760)]
     UnhinderedBackups,
+    /// The locks on a volume outlast its growth.
+    #[n(740)]
+    LocksOutlastGrowth,
+    /// A blade that has caught up with only some extents of a volume is chosen only with `--mix`.
+    #[n(741)]
+    UnevenChoices,
 }
 
 impl Feature {

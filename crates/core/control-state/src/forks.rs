@@ -98,6 +98,18 @@ impl Rack {
         if !may_mix && groups.len() < extents && groups.iter().any(|id| !self.view().groups[id].has_member(part)) {
             return mixture(groups.len());
         }
+        // A catch-up that was cut short leaves some extents as they were when the blade left, and others as they were later.
+        let (behind, current) = (
+            self.groups_where(volume, |row| row.former.contains(&part)),
+            self.groups_where(volume, |row| row.has_member(part)),
+        );
+        if !may_mix && !behind.is_empty() && !current.is_empty() && self.has(Feature::UnevenChoices) {
+            return invalid(format!(
+                "{blade} has caught up with only {} of the {extents} extents of {title}, so it may then mix two moments, \
+                 which can corrupt a file system on it; add --mix to accept that",
+                current.len()
+            ));
+        }
         for id in groups {
             self.edit_group(id, |row| row.chosen = Some(part));
         }

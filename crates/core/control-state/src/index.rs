@@ -376,7 +376,9 @@ impl Rack {
 
     /// Sets or removes a region's row and info. The info must exist for as long as the region has any mirror group.
     pub(crate) fn put_region(&mut self, id: RegionId, region: Option<(RegionRow, RegionInfo)>) {
-        self.state.locks.remove(&id);
+        if region.is_none() || !self.has(crate::Feature::LocksOutlastGrowth) {
+            self.state.locks.remove(&id);
+        }
         if let Some(old) = self.state.regions.remove(&id) {
             self.index.region(Direction::Out, id, &old);
         }

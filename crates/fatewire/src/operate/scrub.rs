@@ -29,6 +29,8 @@ struct Report {
     pages: u64,
     differing: u64,
     repaired: u64,
+    /// Corrupt pages that a full disk has no room to rewrite.
+    unrepaired: u64,
     /// Groups that could not be read to their end.
     unread: u64,
     /// Groups with one copy, which has nothing to be compared with.
@@ -59,16 +61,17 @@ pub fn run(global: &Global, _: Args) -> anyhow::Result<ExitCode> {
             report.pages += result.pages;
             report.differing += result.differing;
             report.repaired += result.repaired;
+            report.unrepaired += result.unrepaired;
             report.unread += u64::from(result.copies == 0);
             report.single += u64::from(result.copies == 1);
-            if result.copies == 0 || result.differing > 0 || result.repaired > 0 {
+            if result.copies == 0 || result.differing + result.repaired + result.unrepaired > 0 {
                 let of = owners.get(&result.group).map_or("something new", String::as_str).to_owned();
                 report.findings.push(Finding { rack, of, result });
             }
         }
     }
     global.print(&report, || show(&report))?;
-    Ok(if report.differing + report.unread == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(if report.differing + report.unrepaired + report.unread == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 fn owners(status: &Status) -> BTreeMap<GroupId, String> {
@@ -106,18 +109,24 @@ fn results(
 }
 
 fn show(report: &Report) -> String {
-    let Report { groups, pages, differing, repaired, unread, single, findings } = report;
+    let Report { groups, pages, differing, repaired, unrepaired, unread, single, findings } = report;
     let row = |Finding { rack, of, result }: &Finding| {
         let found = match result.copies {
             0 => "could not be read to its end".to_owned(),
+            _ if result.unrepaired > 0 => format!(
+                "pages that differ: {}; repaired: {}; not repaired, since a disk is full: {}",
+                result.differing, result.repaired, result.unrepaired
+            ),
             _ => format!("pages that differ: {}; repaired: {}", result.differing, result.repaired),
         };
         [of.clone(), rack.to_string(), result.group.to_string(), found]
     };
     let mut summary = format!("mirror groups: {groups}; pages: {pages}; differing: {differing}; repaired: {repaired}");
-    for (what, groups) in [("groups not read", unread), ("groups with one copy only", single)] {
-        if *groups > 0 {
-            summary += &format!("; {what}: {groups}");
+    for (what, count) in
+        [("not repaired", unrepaired), ("groups not read", unread), ("groups with one copy only", single)]
+    {
+        if *count > 0 {
+            summary += &format!("; {what}: {count}");
         }
     }
     sections([table("OF,RACK,GROUP,FOUND", findings.iter().map(row)), summary])

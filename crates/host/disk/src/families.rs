@@ -51,7 +51,8 @@ impl Families {
     }
 
     pub fn add(&mut self, source: GroupId, clone: GroupId) {
-        let family = self.of.get(&source).map_or(vec![source], |family| family.to_vec());
+        let mut family = self.of.get(&source).map_or(vec![source], |family| family.to_vec());
+        family.retain(|it| *it != clone);
         self.put([vec![clone], family].concat());
         self.unshared.clear();
     }

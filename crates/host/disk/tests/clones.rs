@@ -48,6 +48,12 @@ fn step(store: &DiskStore<FakeFile>, allowed: &mut Vec<Model>, random: &mut Smal
             commit(store, group, &[Edit::Discard(pages)])
         }
         16..30 => store.open(group, 1)?.sync().map(|()| drop(allowed.drain(..allowed.len() - 1))),
+        // As a rebuild keeps a copy, and a choice goes back to that.
+        94.. if model.contains_key(&group) => {
+            let twin = GroupId(group.0 ^ 1);
+            let is_back = model.insert(twin, model[&group].clone()).is_some();
+            commit(store, twin, &[Edit::Discard(0..u32::MAX), Edit::Clone(group)][usize::from(!is_back)..])
+        }
         _ => {
             model.entry(group).or_default().insert(page, byte);
             commit(store, group, &[Edit::Write(page, &[byte; _])])

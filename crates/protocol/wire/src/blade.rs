@@ -330,7 +330,7 @@ pub enum ToBlade<'a> {
     /// The replica must take this lineage durably, and keep its pages and position. Answered by `Done`.
     Stamp { call: Call, lineage: Vec<Term> },
     /// A rebuild begins. The replica takes this pedigree, which is [`Form::Partial`], and gets the writes after `seq`. Its
-    /// pages stay. Answered by `Done`.
+    /// pages stay, and a storage blade keeps the whole copy beside it. Answered by `Done`.
     Build { call: Call, pedigree: Pedigree, seq: u64, retry_table: RetryTable },
     /// The replica takes part in this attempt, as a member or as the target. Answered by `Enlisted`.
     Enlist { call: Call, attempt: Attempt },
@@ -338,7 +338,7 @@ pub enum ToBlade<'a> {
     /// is opened again first and so is kept.
     Free { call: Call, pedigree: Pedigree },
     /// The blade must make a replica of the group `to`, with this pedigree and the present pages of this one. Answered by `Done`
-    /// once that is durable, or by `Missing` if the blade already has that group, or has no room.
+    /// once that is durable, by `Missing` if the blade already has that group, or by `NoRoom`.
     Clone { call: Call, to: GroupId, pages: u32, version: Version, pedigree: Pedigree },
     /// Asks which pages have not changed after `seq`. Answered by `Unchanged`.
     Unchanged { call: Call, seq: u64 },
@@ -368,6 +368,9 @@ pub enum ToBlade<'a> {
     },
     /// On a data lane. Tests whether large packets pass in both directions. Answered by [`FromBlade::Echo`].
     Echo(Vec<u8>),
+    /// A partial replica goes back to the whole copy that it was before its rebuild, if the blade has kept that. Answered by
+    /// `Opened`.
+    Revert { call: Call },
 }
 
 /// Control messages from a blade.
@@ -415,6 +418,8 @@ pub enum FromBlade<'a> {
     Full(GroupId),
     /// The bytes of a [`ToBlade::Echo`].
     Echo(Vec<u8>),
+    /// The disk has no room for a `Clone`, or for an `Import` into a whole replica. Nothing has changed.
+    NoRoom { call: Call },
 }
 
 impl FromBlade<'_> {
@@ -427,6 +432,7 @@ impl FromBlade<'_> {
             | Self::Unchanged { call, .. }
             | Self::Enlisted { call, .. }
             | Self::Done { call }
+            | Self::NoRoom { call }
             | Self::Missing { call } => Some(*call),
             Self::Pong
             | Self::Groups(_)

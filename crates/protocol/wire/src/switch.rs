@@ -256,4 +256,6 @@ pub struct Scrubbed {
     pub differing: u64,
     /// Pages that failed their checksum on one copy and were rewritten from another.
     pub repaired: u64,
+    /// Pages that failed their checksum on one copy, whose disk has no room to rewrite them.
+    pub unrepaired: u64,
 }

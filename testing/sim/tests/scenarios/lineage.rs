@@ -1,7 +1,7 @@
 //! Which copy is current, after the log and any of the disks have gone back.
 
 use crate::folders::{close_tasks, waiting_reader, write_and_flush};
-use crate::scene::{PAGES, Scene, play_on};
+use crate::scene::{PAGES, Scene, play_on, play_unjudged_on};
 use crate::volumes::{leave_a_dead_task_s_write_on_b, leave_a_longer_history_on_b, play};
 use fatewire_check::oracle::Class;
 use fatewire_control_state::Rack;
@@ -468,4 +468,62 @@ fn no_restore_of_logs_and_disks_makes_the_rack_erase_or_ignore_a_flushed_write()
     let _printing = std::env::var("FATEWIRE_TRACE").ok().map(|it| fatewire_sim::trace::print(it.parse().unwrap()));
     let number = |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
     (number("FIRST_SEED", 0)..).take(number("SEEDS", 60).try_into().unwrap()).for_each(restore_at_random);
+}
+
+/// Flushes every page, and has B miss a flush of one. Returns once B has been sent the start of its catch-up.
+fn begin_a_catch_up(it: &mut Scene) {
+    for page in 0..PAGES {
+        it.complete(it.t1, Write, page);
+    }
+    it.complete(it.t1, Flush, 0);
+    it.fault(Fault::Crash(it.c));
+    let away = it.fault(Fault::Crash(it.b));
+    it.await_death(it.b);
+    write_and_flush(it);
+    close_tasks(it);
+    it.lift(&away);
+    it.until("Build");
+}
+
+#[test]
+fn a_mirror_keeps_its_flushed_writes_if_its_source_is_lost_at_any_step_of_its_catch_up() {
+    for (step, loses_power) in
+        ["Digest", "Export", "Import", "Stamp"].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        play_unjudged_on(Class::MIRRORED, true, |it| {
+            begin_a_catch_up(it);
+            it.until(step);
+            it.fault(Fault::Wipe(it.a));
+            if loses_power {
+                let cut = it.fault(Fault::PowerLoss(vec![it.b]));
+                it.lift(&cut);
+            }
+            it.heal();
+            it.rig.run_for(8 * SECOND);
+            it.choose(it.b);
+            assert!(is_served(&it.rig), "at {step}");
+            for blade in [it.a, it.b, it.c].into_iter().filter(|blade| it.rig.has_a_copy(*blade)) {
+                assert_eq!(it.rig.pages_on(blade).len() as u64, PAGES, "at {step}");
+            }
+            visit(it, &[Read, Write, Flush], LATER);
+        });
+    }
+}
+
+#[test]
+fn a_choice_erases_no_copy_that_was_catching_up() {
+    play_unjudged_on(Class::MIRRORED, true, |it| {
+        write_and_flush(it);
+        it.rig.back_up(it.a);
+        begin_a_catch_up(it);
+        it.until("Import");
+        it.fault(Fault::OldDisk(it.a));
+        it.heal();
+        it.rig.run_for(8 * SECOND);
+        it.choose(it.a);
+        assert_eq!((it.rig.pages_on(it.a).len(), it.rig.pages_on(it.b).len() as u64), (1, PAGES));
+        it.choose(it.b);
+        let whole = [it.a, it.b, it.c].into_iter().filter(|blade| it.rig.pages_on(*blade).len() as u64 == PAGES);
+        assert_eq!((row(&it.rig).members.len(), whole.count()), (2, 2));
+    });
 }

@@ -50,8 +50,13 @@ pub fn play_on(class: Class, durable: bool, script: impl Fn(&mut Scene)) {
 /// Runs `script` on a region of `class`, and checks only what it asserts. The checkers assume that no declaration or task is
 /// ever forgotten.
 pub fn play_unjudged(class: Class, script: impl Fn(&mut Scene)) {
+    play_unjudged_on(class, false, script);
+}
+
+/// The same, on a volume if `durable` is true.
+pub fn play_unjudged_on(class: Class, durable: bool, script: impl Fn(&mut Scene)) {
     for (seed, roles) in (0..).zip(ROLE_ORDERS) {
-        script(&mut Scene::new(seed, roles, class, false));
+        script(&mut Scene::new(seed, roles, class, durable));
     }
 }
 

@@ -84,6 +84,7 @@ impl Group {
         let step = match answer {
             FromBlade::Done { .. } if !cloning.awaited.is_empty() => return self.cutting.cloning = Some(cloning),
             FromBlade::Done { .. } => CutStep::Cloned(cloning.offshoot),
+            FromBlade::NoRoom { .. } => CutStep::Refused(self.full_disk(from)),
             _ => CutStep::Failed,
         };
         turn.tell(Message::CutStep(self.id, cloning.attempt, step));

@@ -331,7 +331,10 @@ impl Group {
         } else if self.transfers.call() == Some(call) {
             self.transfer_answered(turn, from, answer);
         } else if self.rebuild.as_ref().is_some_and(|rebuild| rebuild.call == call) {
-            self.rebuild_answered(turn, answer);
+            match answer {
+                FromBlade::NoRoom { .. } => self.rebuild_target_is_full(turn, from),
+                _ => self.rebuild_answered(turn, answer),
+            }
         } else if self.copier.as_ref().is_some_and(|copier| copier.call == call) {
             self.copier_answered(turn, from, answer);
         } else if self.cutting.has_call(call) {

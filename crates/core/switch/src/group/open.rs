@@ -16,6 +16,7 @@ use fatewire_wire::retry_table::RetryTable;
 use fatewire_wire::switch::MappingWatermark;
 use fatewire_wire::{Incarnation, Io, LinkId, PartId, Position, Time};
 use std::borrow::Cow;
+use std::ops::Range;
 use std::time::Duration;
 
 /// How long an opening without a witness waits for blades that it could do without. That covers those which were started
@@ -46,6 +47,8 @@ struct Contact {
     retry_table: RetryTable,
     /// Whether the incarnation that the row names still runs, or has shut down cleanly.
     has_lost_nothing: bool,
+    /// Whether the blade has been told to put back the whole copy that its partial one replaced.
+    is_reverted: bool,
 }
 
 /// A plan that is being carried out.
@@ -94,6 +97,19 @@ impl Opening {
         self.blades[at].pedigree.as_ref().expect("it has answered")
     }
 
+    /// Has those of `blades` that are partial go back to the whole copies that they were. Returns whether any has yet to answer.
+    fn revert(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, blades: Range<usize>) -> bool {
+        for at in blades {
+            if !self.contacts[at].is_reverted
+                && self.blades[at].pedigree.take_if(|it| it.form == Form::Partial).is_some()
+            {
+                self.contacts[at].is_reverted = true;
+                turn.io.say(self.reach(at).1, &ToBlade::Revert { call: self.call });
+            }
+        }
+        self.blades.iter().zip(&self.contacts).any(|(blade, contact)| contact.is_reverted && blade.pedigree.is_none())
+    }
+
     pub fn has_call(&self, call: Call) -> bool {
         call == self.call || matches!(&self.stage, Stage::Stamping(stamping, _) if stamping.call == call)
     }
@@ -103,7 +119,9 @@ impl Opening {
     /// A blade other than a member is only asked again, so that it cannot keep the members from being heard.
     pub fn lost_link(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, incarnation: Incarnation) -> bool {
         let Some(at) = self.index_of(incarnation).filter(|at| self.contacts[*at].link.is_some()) else { return false };
-        let is_needed = self.blades[at].standing != Standing::Other || self.blades[at].pedigree.is_some();
+        let is_needed = self.blades[at].standing != Standing::Other
+            || self.blades[at].pedigree.is_some()
+            || self.contacts[at].is_reverted;
         if !is_needed {
             (self.contacts[at].link, self.contacts[at].ask_again_at) = (None, turn.now + REOPEN_DELAY_MAX);
             turn.wake_at(turn.now + REOPEN_DELAY_MAX, self.call.group);
@@ -177,7 +195,18 @@ impl Group {
             };
             let blade = Blade { name: name.into(), standing, is_live: holder.is_some(), pedigree: None };
             let (holder, ask_again_at, retry_table) = (holder.cloned(), turn.now, RetryTable::default());
-            (blade, Contact { part, holder, link: None, ask_again_at, retry_table, has_lost_nothing: is_intact })
+            (
+                blade,
+                Contact {
+                    part,
+                    holder,
+                    link: None,
+                    ask_again_at,
+                    retry_table,
+                    has_lost_nothing: is_intact,
+                    is_reverted: false,
+                },
+            )
         };
         let (blades, contacts) = if has_witness && row.chosen.is_none() && row.fork.is_none() {
             self.intact().map(|it| entry(it.incarnation.part, &it.endpoint.name, Some(it))).unzip()
@@ -346,7 +375,9 @@ impl Group {
             self.ask(turn, opening, |_| true);
         }
         // A choice is only for a group that needs one, or that has a copy set aside on that blade.
-        let is_forced = row.fork.is_some() || row.chosen.is_some_and(|blade| row.is_aside(blade));
+        let is_forced = row.fork.is_some()
+            || row.chosen.is_some_and(|blade| row.is_aside(blade))
+            || opening.contacts.iter().any(|it| it.is_reverted);
         if let Some(chosen) = chosen.filter(|_| is_forced || !matches!(verdict, Verdict::Serve(_))) {
             return self.follow_choice(turn, opening, chosen);
         }
@@ -410,7 +441,7 @@ impl Group {
     fn follow_choice(
         &mut self,
         turn: &mut Turn<'_, impl Io<Mail>>,
-        opening: &Opening,
+        opening: &mut Opening,
         chosen: usize,
     ) -> Result<Option<Course>, Pause> {
         if let Blade { name, pedigree: None, .. } = &opening.blades[chosen] {
@@ -420,6 +451,11 @@ impl Group {
             });
         }
         self.be_patient(turn.now, opening.blades.iter().any(|it| it.is_live && it.pedigree.is_none()))?;
+        // A partial loser would be erased, so it goes back too, once the choice is sure to stand.
+        let everyone = opening.pedigree(chosen).is_copy().then_some(0..opening.blades.len());
+        if opening.revert(turn, everyone.unwrap_or(chosen..chosen + 1)) {
+            return Err(Pause { reason: "".into(), until: None });
+        }
         let Some(fork::Choice { plan, losers, common }) =
             fork::choose(&self.case(&opening.blades), chosen, self.assignment.has_siblings)
         else {

@@ -49,6 +49,14 @@ impl Group {
         }
     }
 
+    /// Notes that a full disk has refused the repair of this many pages.
+    pub(super) fn repair_refused(&mut self, pages: u64) {
+        if let Some(Scrub { result, .. }) = &mut self.scrub {
+            let pages = pages.min(result.repaired);
+            (result.repaired, result.unrepaired) = (result.repaired - pages, result.unrepaired + pages);
+        }
+    }
+
     pub(super) fn watch_scrub(&mut self, turn: &mut Turn<'_, impl Io<Mail>>) {
         let Some(scrub) = &mut self.scrub else { return };
         scrub.idle_rounds += 1;

@@ -168,6 +168,10 @@ impl Group {
                 self.exported(turn, &mut running, from, end, patch);
             }
             FromBlade::Done { .. } => running.imports = running.imports.saturating_sub(1),
+            FromBlade::NoRoom { .. } => {
+                running.imports = running.imports.saturating_sub(1);
+                self.repair_refused(running.job.range.len() as u64);
+            }
             _ => {}
         }
         if !running.sources.is_empty() || running.imports > 0 {
