@@ -6,8 +6,9 @@ Found by a model tester, and fixed by a model.
 
 **Cause.** TCP repeats that packet after 1 s, which is all of `silence`.
 
-**Fix.** A dial to another host's control lane starts again from a new socket, once, if it has not connected after 0.2 s. Nothing has been sent by then, so neither machine notices.
+**Fix.** A dial to another host's control lane gets one more socket every 0.2 s, up to five, and keeps the first that is answered. Nothing has been sent by then, so neither machine notices.
+A first fix replaced the socket once. A tester then showed that a cut of 0.5 s swallows the switch's dial to a blade in the same way, and that would have lost both packets.
 
-**Cost.** Where a round trip exceeds 0.2 s, each such dial takes that much longer.
+**Cost.** A dial to a host that is off holds five descriptors.
 
-**Tests.** `links/one-lost-packet-after-a-takeover-kills-a-healthy-processor.py`.
+**Tests.** `links/one-lost-packet-after-a-takeover-kills-a-healthy-processor.py` and `links/a-lost-dial-turns-a-short-cut-into-a-blades-death.py`.

@@ -32,8 +32,14 @@ const BACK_OFF_MAX: Duration = Duration::from_secs(1);
 const BACK_OFF_MIN: Duration = Duration::from_millis(200);
 const INSISTENT_BACK_OFF_MIN: Duration = Duration::from_millis(30);
 
+fn has_answer(connecting: &LinkSocket) -> bool {
+    poll(&mut [PollFd::new(connecting, PollFlags::OUT)], Some(&Timespec::default())).is_ok_and(|ready| ready > 0)
+}
+
 pub struct Stream {
     socket: LinkSocket,
+    /// Further sockets that are connecting to the same address, in case the first one's packet was lost.
+    rivals: Vec<LinkSocket>,
     pub transport: Box<dyn Transport>,
     /// The start of a frame whose end has yet to arrive.
     held: Vec<u8>,
@@ -46,7 +52,7 @@ pub struct Stream {
 impl Stream {
     fn new(socket: LinkSocket, transport: impl Transport + 'static) -> Self {
         let (transport, output) = (Box::new(transport), Queue::default());
-        Self { socket, transport, held: Vec::new(), output, awaits_room: false, permit: None }
+        Self { socket, rivals: Vec::new(), transport, held: Vec::new(), output, awaits_room: false, permit: None }
     }
 
     /// Accepts a connection on a TCP or Unix listener. Returns it with the peer's address, which is `None` for a Unix
@@ -79,18 +85,33 @@ impl Stream {
         }
     }
 
-    /// Starts to connect to another host from a new socket, unless the present one has got an answer. Until then nothing has been sent.
-    pub fn connect_again(&mut self, address: SocketAddr, poller: &OwnedFd, token: u64) -> io::Result<()> {
-        let mut events = [PollFd::new(&self.socket, PollFlags::OUT)];
-        if poll(&mut events, Some(&Timespec::default()))? > 0 {
-            return Ok(());
+    /// Whether the attempt to connect has succeeded or failed.
+    pub fn has_answer(&self) -> bool {
+        has_answer(&self.socket)
+    }
+
+    /// Starts to connect to another host from one more socket, and returns how many such rivals there are.
+    pub fn add_rival(&mut self, address: SocketAddr, poller: &OwnedFd, token: u64) -> io::Result<usize> {
+        let rival = Self::connect(address)?;
+        rival.fit_between_hosts();
+        epoll::add(poller, rival.socket(), EventData::new_u64(token), EventFlags::IN | EventFlags::OUT)?;
+        self.rivals.push(rival.socket);
+        Ok(self.rivals.len())
+    }
+
+    /// Once any of the sockets that are connecting has an answer, closes the others. Until then nothing has been sent.
+    #[inline]
+    pub fn keep_first_answered(&mut self, poller: &OwnedFd, token: u64) {
+        if self.rivals.is_empty() {
+            return;
         }
-        let mut fresh = Self::connect(address)?;
-        fresh.fit_between_hosts();
-        fresh.register(poller, token)?;
-        self.deregister(poller);
-        (self.socket, self.awaits_room) = (fresh.socket, false);
-        Ok(())
+        if !self.has_answer() {
+            let Some(first) = self.rivals.iter_mut().find(|rival| has_answer(rival)) else { return };
+            mem::swap(&mut self.socket, first);
+            self.awaits_room = false;
+            self.await_room(poller, token, true);
+        }
+        self.rivals.drain(..).for_each(|rival| epoll::delete(poller, &rival).expect("the socket is registered"));
     }
 
     pub fn socket(&self) -> &Socket {
@@ -196,7 +217,9 @@ impl Stream {
     /// Removes the stream from `poller`. Closing the socket is not enough for that while a forked child still shares
     /// it.
     pub fn deregister(&self, poller: &OwnedFd) {
-        epoll::delete(poller, self.socket()).expect("the socket is registered");
+        for socket in self.rivals.iter().chain([&self.socket]) {
+            epoll::delete(poller, socket).expect("the socket is registered");
+        }
         if let Some(doorbell) = self.transport.watched_doorbell() {
             epoll::delete(poller, doorbell).expect("the doorbell is registered");
         }

@@ -37,9 +37,10 @@ use std::{io, mem};
 /// How long a closed link may take to send its remaining output.
 const LINGER: Duration = Duration::from_secs(2);
 
-/// A dial to another host's control lane is made again, once, if it has not connected by now. TCP itself repeats a lost
-/// first packet only after a second, which is a whole silence timeout.
-const CONNECT_AGAIN_AFTER: Duration = Duration::from_millis(200);
+/// A dial to another host's control lane gets a rival socket this often, until one has an answer or there are this many. TCP itself
+/// repeats a lost first packet only after a second, which is a whole silence timeout.
+const RIVAL_INTERVAL: Duration = Duration::from_millis(200);
+const RIVALS_MAX: usize = 4;
 
 /// With `writes_early`, a link is flushed each time that its queue has grown by this many bytes.
 const EARLY_WRITE_BYTES: usize = 128 << 10;
@@ -110,7 +111,7 @@ pub struct Driver<Mail = ()> {
     dirty: Vec<LinkId>,
     buffers: BufferPool,
     dials: Deadlines,
-    second_dials: Deadlines,
+    rivals_due: Deadlines,
     lingerers: Deadlines,
     /// The links that have failed, and whose [`Event::Closed`] has not been delivered yet.
     failed: VecDeque<(LinkId, LinkError)>,
@@ -156,7 +157,7 @@ impl<Mail> Driver<Mail> {
             dirty: Vec::new(),
             buffers: BufferPool::default(),
             dials: Deadlines::default(),
-            second_dials: Deadlines::default(),
+            rivals_due: Deadlines::default(),
             lingerers: Deadlines::default(),
             failed: VecDeque::new(),
             last_failure: None,
@@ -306,6 +307,9 @@ impl<Mail> Driver<Mail> {
         for (token, flags) in events.drain(..) {
             let readable = flags.intersects(EventFlags::IN | EventFlags::HUP | EventFlags::ERR);
             let writable = flags.contains(EventFlags::OUT);
+            if let Some(link) = self.links.get(LinkId(token)) {
+                link.stream.keep_first_answered(&self.poller, token);
+            }
             match token {
                 DOORBELL => {}
                 token if token & WATCHED != 0 => {
@@ -424,12 +428,12 @@ impl<Mail> Driver<Mail> {
         dial.into_iter().chain(self.lingerers.first(|id| self.links.get(id).is_some())).min()
     }
 
-    fn first_second_dial(&mut self) -> Option<(Time, LinkId)> {
-        self.second_dials.first(|id| self.links.get(id).is_some_and(|link| matches!(link.phase, Phase::Dialling(_))))
+    fn first_rival_due(&mut self) -> Option<(Time, LinkId)> {
+        self.rivals_due.first(|id| self.links.get(id).is_some_and(|link| matches!(link.phase, Phase::Dialling(_))))
     }
 
     fn link_deadline(&mut self) -> Time {
-        [self.first_timeout(), self.first_second_dial()]
+        [self.first_timeout(), self.first_rival_due()]
             .into_iter()
             .filter_map(|first| Some(first?.0))
             .chain(self.polled.next_trim)
@@ -443,12 +447,14 @@ impl<Mail> Driver<Mail> {
         while let Some((_, id)) = self.first_timeout().filter(|(deadline, _)| *deadline <= now()) {
             self.fail(id, LinkError::TimedOut);
         }
-        while let Some((_, id)) = self.first_second_dial().filter(|(deadline, _)| *deadline <= now()) {
-            self.second_dials.pop();
-            if let Some(Link { stream, phase: Phase::Dialling(dial), .. }) = self.links.get(id) {
-                // After an error the first dial goes on.
-                let _ = stream.connect_again(dial.address, &self.poller, id.0);
-                self.dirty.push(id);
+        while let Some((_, id)) = self.first_rival_due().filter(|(deadline, _)| *deadline <= now()) {
+            self.rivals_due.pop();
+            // After an error the dial goes on with the sockets that it has.
+            if let Some(Link { stream, phase: Phase::Dialling(dial), .. }) = self.links.get(id)
+                && !stream.has_answer()
+                && stream.add_rival(dial.address, &self.poller, id.0).is_ok_and(|rivals| rivals < RIVALS_MAX)
+            {
+                self.rivals_due.push(now() + RIVAL_INTERVAL, id);
             }
         }
     }
@@ -468,7 +474,7 @@ impl<Mail> Driver<Mail> {
         self.dirty.push(id);
         self.dials.push(now() + DIAL_TIMEOUT, id);
         if to.lane == Lane::Control && self.crosses_hosts(id) {
-            self.second_dials.push(now() + CONNECT_AGAIN_AFTER, id);
+            self.rivals_due.push(now() + RIVAL_INTERVAL, id);
         }
         Ok(id)
     }
