@@ -10,6 +10,6 @@ Found by a model tester, and fixed by a model.
 
 **Cost.** None.
 
-**Left.** The tasks on the other host wait until the fault ends (links-3).
+**Left.** The tasks on the other host wait until the fault ends.
 
 **Tests.** `links/a-small-mtu-makes-the-switches-take-turns.py`.

@@ -1,5 +1,4 @@
 # id: links-3 at 0ef09670
-# expected to fail: If large packets miss a processor's host, its programs hang and its exports give `EIO`, while `status` says `healthy`.
 """`status` says `healthy` only if nothing is waiting (O59), and nothing waits without saying why (P10).
 
 Packets over 1,400 bytes to a processor blade's host vanish for 35 s. The active switch knows, since its trials of that blade fail.

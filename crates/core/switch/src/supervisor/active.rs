@@ -467,7 +467,7 @@ impl ActiveRole {
         if base.watch.misses_a_heartbeat(base.uplink.view()) {
             base.tables.pause_rebuilds(now + REBUILD_PAUSE);
         }
-        diagnosis::publish(now, base, &self.lease, &self.second_opinion);
+        diagnosis::publish(now, base, &self.lease, &self.second_opinion, &self.stalls);
         for (group, blade) in base.watch.strays.drain(..) {
             self.groups.stray_listed(base.uplink.view(), group, blade, io);
         }

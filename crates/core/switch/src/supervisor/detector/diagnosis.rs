@@ -2,20 +2,21 @@
 //! known. `fatewire status` shows it, and so do the replies to requests that wait.
 
 use super::second_opinion::SecondOpinion;
+use super::stalls::Stalls;
 use crate::supervisor::Base;
 use crate::supervisor::failover::lease::Lease;
 use fatewire_wire::Time;
 use std::sync::Arc;
 
 /// Stores the current diagnosis in the tables, where the pipelines read it.
-pub fn publish(now: Time, base: &Base, lease: &Lease, second_opinion: &SecondOpinion) {
-    let diagnosis = describe(now, base, lease, second_opinion);
+pub fn publish(now: Time, base: &Base, lease: &Lease, second_opinion: &SecondOpinion, stalls: &Stalls) {
+    let diagnosis = describe(now, base, lease, second_opinion, stalls);
     if base.tables.diagnosis.load().as_deref() != diagnosis.as_ref() {
         base.tables.diagnosis.store(diagnosis.map(Arc::new));
     }
 }
 
-fn describe(now: Time, base: &Base, lease: &Lease, second_opinion: &SecondOpinion) -> Option<String> {
+fn describe(now: Time, base: &Base, lease: &Lease, second_opinion: &SecondOpinion, stalls: &Stalls) -> Option<String> {
     let view = base.uplink.view();
     let (_, me) = view.active_switch()?;
     let missed = if me.drained { second_opinion.missed_by_standby(base) } else { Default::default() };
@@ -26,6 +27,7 @@ fn describe(now: Time, base: &Base, lease: &Lease, second_opinion: &SecondOpinio
         let names: Vec<_> = found.filter_map(|(part, _)| Some(&*view.parts.get(part)?.name)).collect();
         (!names.is_empty()).then(|| names.join(", "))
     };
+    let pageless: Vec<_> = stalls.missed_by_pages(now).filter_map(|it| Some(&*view.alive(it)?.name)).collect();
     let sentences = [
         lease.started(now).is_none().then(|| {
             format!("{me} is taking over, and waits until the lease of the switch that failed must have ended")
@@ -46,6 +48,9 @@ fn describe(now: Time, base: &Base, lease: &Lease, second_opinion: &SecondOpinio
         }),
         (!missed.is_empty())
             .then(|| format!("{me} is drained, but serves on while the standby does not hear {}", missed.join(", "))),
+        (!pageless.is_empty()).then(|| {
+            format!("large packets are lost between {me} and {}, whose tasks wait; check the MTU", pageless.join(", "))
+        }),
         names(Some(true)).map(|parts| format!("{me} is cut off from {parts}, which the standby hears")),
         names(Some(false)).map(|parts| format!("neither switch hears {parts}")),
         names(None).map(|parts| format!("{me} does not hear {parts}, and it is not known which end is at fault")),

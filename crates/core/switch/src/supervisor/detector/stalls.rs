@@ -147,7 +147,7 @@ impl Stalls {
         let distant = living(view).filter(|it| processors.link(*it).is_some_and(|link| io.crosses_hosts(link)));
         let distant: Vec<_> = distant.map(|processor| (processor, Lane::Control)).collect();
         self.of_processors.tick(now, view, &distant, io);
-        let losing_for = self.of_processors.losing_pages_for(now);
+        let losing_for = self.of_processors.losing_pages(now).map(|(_, span)| span).max().unwrap_or_default();
         if self.asking_since.is_some() || losing_for < LOST_PAGES_MAX {
             return;
         }
@@ -169,6 +169,11 @@ impl Stalls {
             .copied()
             .collect();
         self.trials.extend(holders.into_iter().map(|blade| (blade, Lane::Data(PipelineId(0)))));
+    }
+
+    /// The processors that pages have been missing for some time.
+    pub fn missed_by_pages(&self, now: Time) -> impl Iterator<Item = Incarnation> {
+        self.of_processors.losing_pages(now).filter(|(_, span)| *span >= LOST_PAGES_MAX).map(|(processor, _)| processor)
     }
 
     /// Whether the switch asks to be replaced in any case.

@@ -57,9 +57,9 @@ impl Trials {
         self.0.values().map(|trial| now.since(trial.passed)).min().unwrap_or_default()
     }
 
-    /// The longest that any processor has been answering pings, and echoing no page.
-    pub fn losing_pages_for(&self, now: Time) -> Duration {
-        self.0.values().filter_map(|trial| Some(now.since(trial.losing_since?))).max().unwrap_or_default()
+    /// The parts that answer pings and echo no page, each with how long that has lasted.
+    pub fn losing_pages(&self, now: Time) -> impl Iterator<Item = (Incarnation, Duration)> {
+        self.0.iter().filter_map(move |((part, _), trial)| Some((*part, now.since(trial.losing_since?))))
     }
 
     /// Handles `event` if it is on a trial link, and returns whether it was.
