@@ -52,6 +52,12 @@ pub enum Feature {
     /// A blade that has caught up with only some extents of a volume is chosen only with `--mix`.
     #[n(741)]
     UnevenChoices,
+    /// An unmap waits for the task's group and mounts as an end does, and neither passes a failure among those.
+    #[n(780)]
+    StepsAwaitFate,
+    /// A failed task leaves no marks on a region whose class is no longer taintable.
+    #[n(781)]
+    HarmlessMarksGo,
 }
 
 impl Feature {

@@ -1,6 +1,6 @@
 //! Holds back the answer to a clean end or an unmap until the switch has cleared its [marks](fatewire_wire::marks).
 
-use crate::Rack;
+use crate::{Feature, Rack};
 use fatewire_wire::derived::Pending;
 use fatewire_wire::view::{Change, MappingRow, RegionState};
 use fatewire_wire::{MapId, TaskId};
@@ -15,6 +15,18 @@ impl Rack {
         if row.state == RegionState::Sound && row.extents.first().is_some_and(|it| view.groups[&it.group].keeps_marks) {
             self.record(Change::Pending(Pending::Clear(region, mapping), true));
             self.state.clearing.insert(mapping, task);
+        }
+    }
+
+    /// Asks the switch to clear the marks that a failing task has left on regions that it cannot taint. Their class was
+    /// taintable once, and the next switch would take the marks for a reason to taint them.
+    pub(crate) fn clear_harmless_marks(&mut self, task: TaskId) {
+        for mapping in self.index.maps_of_task.list(task) {
+            if self.has(Feature::HarmlessMarksGo) && !self.view().mappings[&mapping].rule.taints {
+                self.begin_clearing(mapping);
+                // A failed task's name is free at once, so nothing waits for this.
+                self.state.clearing.remove(&mapping);
+            }
         }
     }
 

@@ -331,6 +331,9 @@ impl Rack {
         self.drop_pending(Pending::End(id));
         self.state.pending_ends.remove(&id);
         self.drop_past_sources(id);
+        if row.is_some() {
+            self.clear_harmless_marks(id);
+        }
         let info = self.put_task(id, row, None).expect("only a task that has not failed is retired");
         let private = info.private.map(|mapping| self.view().mappings[&mapping].region);
         for mapping in self.index.maps_of_task.list(id) {
