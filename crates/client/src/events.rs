@@ -15,7 +15,7 @@ pub enum Event {
     Ended,
     /// A region that the task maps is tainted or lost, as the text explains, and the task's class lets it keep running.
     Advice(String),
-    /// `fatewire stop` asks a `run` task or an export to close within its stop timeout. A library task just ends.
+    /// `fatewire stop` asks a `run` task or an export to close within its stop timeout. A library task just ends or fails.
     Stop,
     /// The task may be about to fail, and its answers wait. Only a `run` task is woken for this.
     Held(u32),

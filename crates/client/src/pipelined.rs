@@ -9,6 +9,7 @@ use fatewire_wire::{MapId, PAGE_SIZE};
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 pub use fatewire_net::now;
@@ -117,6 +118,12 @@ impl Port {
 
     /// See [`Core::submit_queued`].
     pub fn submit_queued(&mut self, queued: Time, token: u64, mapping: MapId, op: Op<'_>) -> Result<(), Error> {
+        // Another thread may have grown the private region since this port attached it.
+        if self.session.private.get() == Some(&mapping)
+            && let pages @ 1.. = self.session.private_pages.load(SeqCst)
+        {
+            self.core.set_end(mapping, pages);
+        }
         let now = now();
         self.next_tick = self.next_tick.min(now);
         self.core.submit_queued(now, queued, token, mapping, op, &mut self.driver)

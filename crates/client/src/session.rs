@@ -19,6 +19,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::atomic::AtomicU64;
 use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -31,8 +32,12 @@ pub(crate) struct Session {
     /// How long a call waits for its answer. The processor refuses a call sooner than this, unless it is paused.
     call_timeout: Duration,
     control_page: OnceLock<ControlPage>,
+    /// The file of the control page, until the task has been opened. It stays if it is [locked](control_page::lock).
+    pub control_file: Mutex<Option<OwnedFd>>,
     /// The mapping of the task's private region, which alone can grow.
     pub private: OnceLock<MapId>,
+    /// How many pages that has, as of its last growth. It is zero for a `run` task, whose pager keeps within its region itself.
+    pub private_pages: AtomicU64,
     /// The channel of [`FromTask::PrivilegedChannel`].
     privileged_channel: OnceLock<PacketSocket>,
     /// Held by the thread that waits for an answer on that channel.
@@ -67,7 +72,9 @@ impl Session {
             socket,
             processor: processor.into(),
             call_timeout,
+            control_file: Mutex::default(),
             private: OnceLock::new(),
+            private_pages: AtomicU64::new(0),
             control_page,
             privileged_channel,
             inbox: Mutex::new(inbox),
@@ -104,7 +111,7 @@ impl Session {
             let _ = self.await_mail(&waiter, deadline, |inbox| inbox.answer.take())?;
         }
         // The socket is drained first, so that unread rings do not leave the answer without buffer space.
-        self.read()?;
+        self.read();
         *owed = self.socket.send(&packet, None).is_ok();
         let answer = self.await_mail(&waiter, deadline, |inbox| inbox.answer.take())?;
         *owed = false;
@@ -114,7 +121,7 @@ impl Session {
     /// Asks for a channel with [`FromTask::PrivilegedChannel`] or [`FromTask::Porter`].
     pub fn open_channel(&self, request: &FromTask) -> Result<Option<OwnedFd>, Error> {
         let waiter = Waiter::new(self)?;
-        self.read()?;
+        self.read();
         self.socket.send(&encode(request), None)?;
         let done = self.await_mail(&waiter, Instant::now() + self.call_timeout, |inbox| inbox.channel_answer.take())?;
         Ok(done.map_err(Refusal::Invalid)?)
@@ -155,11 +162,16 @@ impl Session {
         }
     }
 
-    fn await_mail<T>(&self, waiter: &Waiter, deadline: Instant, take: fn(&mut Inbox) -> Option<T>) -> Result<T, Error> {
+    fn await_mail<T>(
+        &self,
+        waiter: &Waiter,
+        deadline: Instant,
+        take: impl Fn(&mut Inbox) -> Option<T>,
+    ) -> Result<T, Error> {
         let gone = |how: &str| Error::Unreachable(format!("{} {how}; see `fatewire status`", self.processor));
         loop {
             let late = Instant::now() >= deadline;
-            self.read()?;
+            self.read();
             let mut inbox = lock(&self.inbox);
             match take(&mut inbox) {
                 Some(answer) => return Ok(answer),
@@ -172,6 +184,16 @@ impl Session {
             }
             waiter.wait(Some(deadline.saturating_duration_since(Instant::now())));
         }
+    }
+
+    /// Waits for the notice of a task that is about to be declared dead, and returns whether it has come in time.
+    pub fn await_notice(&self, control_page: &ControlPage, patience: Duration) -> bool {
+        let has_come = |_: &mut Inbox| match control_page.state() {
+            State::Failed => Some(()),
+            State::Ended => control_page.has_had_notice().then_some(()),
+            State::Open | State::Held(_) => None,
+        };
+        Waiter::new(self).is_ok_and(|waiter| self.await_mail(&waiter, Instant::now() + patience, has_come).is_ok())
     }
 
     /// The error for a task that has failed or ended, or `None` for one that is still running.
@@ -199,12 +221,11 @@ impl Session {
     /// waiter, even if another thread has already read that packet. After each wake-up the waiter calls this function,
     /// and then reads the control page.
     pub fn drain_doorbell(&self) {
-        // `read` can fail only while it maps the control page, and every caller has that page already.
-        let _ = self.read();
+        self.read();
     }
 
-    /// Moves the packets that have arrived to the inbox. It fails only if the control page cannot be mapped.
-    fn read(&self) -> io::Result<()> {
+    /// Moves the packets that have arrived to the inbox.
+    fn read(&self) {
         let inbox = &mut *lock(&self.inbox);
         while !inbox.ended {
             let (message, file) = match self.socket.receive(&mut inbox.buffer) {
@@ -217,8 +238,12 @@ impl Session {
                 Some(FromProcessor::PrivilegedChannel(done)) => inbox.channel_answer = Some(done.map(|()| file)),
                 Some(FromProcessor::Answer(answer)) => {
                     match (&answer, self.control_page(), file) {
+                        // If the page cannot be mapped, `Task::open` finds none and closes the task.
                         (Ok(Answer::Welcome(welcome)), None, Some(file)) => {
-                            drop(self.control_page.set(control_page::open(file, &welcome.admission.maps)?));
+                            if let Ok(page) = control_page::open(&file, &welcome.admission.maps) {
+                                _ = self.control_page.set(page);
+                                *lock(&self.control_file) = Some(file);
+                            }
                         }
                         // If the watermarks cannot be mapped, `Task::attach` finds none and unmaps the volume.
                         (Ok(Answer::Attached(volume)), Some(control_page), Some(file)) => {
@@ -247,7 +272,6 @@ impl Session {
                 }
             }
         }
-        Ok(())
     }
 }
 

@@ -7,14 +7,15 @@ use crate::{Error, Events, Options, Port, pipelined};
 use fatewire_config::Config;
 use fatewire_wire::command::lock::{Action, Lock};
 use fatewire_wire::command::{Admission, Attachment, Refusal, TaskKind};
-use fatewire_wire::control_page::ControlPage;
+use fatewire_wire::control_page::{ControlPage, State};
 use fatewire_wire::domain::Cause;
 use fatewire_wire::local::{Answer, Call, FromTask, Welcome};
 use fatewire_wire::page::PORTS_PER_TASK_MAX;
-use fatewire_wire::{PROTOCOL_VERSION, PipelineId, RackId, Timing};
+use fatewire_wire::{PAGE_SIZE, PROTOCOL_VERSION, PipelineId, RackId, Time, Timing};
 use std::collections::BTreeSet;
 use std::os::fd::{BorrowedFd, OwnedFd};
 use std::path::Path;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex};
 
 /// A handle to a task. Clones share it, and any thread may use one.
@@ -28,6 +29,8 @@ struct Shared {
     session: Arc<Session>,
     control_page: ControlPage,
     welcome: Welcome,
+    /// What this process's clock read at [`Welcome::clock`]. The two differ in a time namespace.
+    welcomed: Time,
     kind: TaskKind,
     /// See [`Config::home_cores`].
     lane_cores: Vec<usize>,
@@ -37,7 +40,8 @@ struct Shared {
 
 impl Shared {
     fn make_way(&self) {
-        std::thread::sleep(self.control_page.teardown().since(pipelined::now()));
+        let turn = self.welcomed + self.control_page.teardown().since(self.welcome.clock);
+        std::thread::sleep(turn.since(pipelined::now()));
     }
 }
 
@@ -72,15 +76,27 @@ impl Task {
         let (session, answer) = first_to_accept(config, &options.processors(config)?, |it| it.call(open.clone()))?;
         let during_call = asked..=fatewire_net::now();
         let (Answer::Welcome(welcome), Some(control_page)) = (answer, session.control_page().cloned()) else {
+            // The task has been admitted, and its crash would take its group along.
+            let _ = session.ask(Call::Close(0));
             return Err(unusable_answer(&session));
         };
-        if let Some(private) = &welcome.admission.private {
-            _ = session.private.set(private.mapping);
-        }
+        // A pager says by itself when its program is about to fail, and only a group waits for a task to be well.
+        let is_watched = options.kind != TaskKind::Run && options.group.is_some();
+        lock(&session.control_file)
+            .take_if(|file| !is_watched || fatewire_sys::control_page::lock(&control_page, file).is_err());
         let (session, welcome, port_indexes) = (Arc::new(session), *welcome, Mutex::default());
         let lane_cores = config.home_cores(welcome.rack);
-        let task =
-            Self(Arc::new(Shared { session, control_page, welcome, kind: options.kind, lane_cores, port_indexes }));
+        let welcomed = welcome.clock.clamp(asked, *during_call.end());
+        let task = Self(Arc::new(Shared {
+            session,
+            control_page,
+            welcome,
+            welcomed,
+            kind: options.kind,
+            lane_cores,
+            port_indexes,
+        }));
+        task.private().inspect(|private| task.note_private(private));
         if matches!(options.kind, TaskKind::Run | TaskKind::Mount) && !during_call.contains(&task.0.welcome.clock) {
             // The task has done nothing, so its end must not count as an error.
             task.close(0)?;
@@ -151,7 +167,14 @@ impl Task {
 
     /// Like [`Task::grow`], but spreads the new pages over `lanes` pipelines, which can then serve them in parallel.
     pub fn grow_across(&self, pages: u64, lanes: u16) -> Result<Attachment, Error> {
-        self.attach(Call::Grow { pages, lanes }).inspect(|private| _ = self.session().private.set(private.mapping))
+        self.attach(Call::Grow { pages, lanes }).inspect(|private| self.note_private(private))
+    }
+
+    fn note_private(&self, private: &Attachment) {
+        _ = self.session().private.set(private.mapping);
+        if self.0.kind != TaskKind::Run {
+            self.session().private_pages.fetch_max(private.bytes / PAGE_SIZE as u64, SeqCst);
+        }
     }
 
     /// Gives back the extents of a `run` task's private region that lie within these pages. Only the pager needs this.
@@ -190,15 +213,25 @@ impl Task {
 
     /// Ends the task cleanly, which harms nobody, and waits until that is committed.
     ///
-    /// It fails with [`Error::Failed`] if the task failed first. If it is refused because the controller has no
+    /// It fails with [`Error::Failed`] if the task failed first, or if its class makes `status` a failure. If it is refused because the controller has no
     /// majority, the task has stopped but can still fail. Its processor blade then keeps trying to commit the end, and
     /// calling `close` again returns the result. After [`Error::Unreachable`], only `fatewire status` can tell how the
     /// task ended.
     pub fn close(&self, status: i32) -> Result<(), Error> {
         // The control page shows the task as ended as soon as the call arrives, even if it then fails. So this uses
         // `ask`, which returns the processor's answer without consulting the control page.
-        self.session().ask(Call::Close(status))?.map(drop).map_err(|refusal| match refusal {
-            Refusal::Fenced(cause) => Error::Failed(cause),
+        let (session, control_page) = (self.session(), self.control_page());
+        // The processor answers as soon as the task is bound to fail, but it is over only with its notice. The other kinds
+        // of task wait for that themselves, since they must obey holds meanwhile.
+        let is_over =
+            || self.0.kind != TaskKind::Library || session.await_notice(control_page, self.timing().command_deadline());
+        session.ask(Call::Close(status))?.map(drop).map_err(|refusal| match refusal {
+            Refusal::Fenced(cause) if is_over() => Error::Failed(cause),
+            Refusal::Fenced(cause) => {
+                control_page.set_state(State::Ended);
+                let text = format!("the rack has yet to record the task's failure ({cause}); see `fatewire status`");
+                Refusal::Busy(text).into()
+            }
             other => other.into(),
         })
     }
@@ -354,5 +387,8 @@ impl Task {
 }
 
 pub(crate) fn unusable_answer(session: &Session) -> Error {
-    Error::Unreachable(format!("{} gave no usable answer; is this process out of descriptors?", session.processor))
+    Error::Unreachable(format!(
+        "{} gave no usable answer; is this process out of descriptors or memory?",
+        session.processor
+    ))
 }

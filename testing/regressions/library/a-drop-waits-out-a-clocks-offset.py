@@ -1,5 +1,4 @@
 # id: library-11 at 0ef09670
-# expected to fail: In a time namespace whose clock is behind, dropping a failed task waits for the whole offset.
 """Dropping a failed task's handles waits for at most a second.
 
 The program runs in a time namespace whose monotonic clock is 20 s behind the host's, as a container's may be. Its processor

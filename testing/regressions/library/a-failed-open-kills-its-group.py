@@ -1,5 +1,4 @@
 # id: library-7 at 0ef09670
-# expected to fail: `Task::open` with two free descriptors returns an error, and kills the running tasks of the group that it named.
 """An `open` that fails leaves nothing behind, and a lack of descriptors never costs data.
 
 One process's task has written a taintable region. Another process tries to join its group with 0, 1, 2... free descriptors,

@@ -1,5 +1,4 @@
 # id: library-10 at 0ef09670
-# expected to fail: A pipelined request past the private region's end gives `TimedOut` after 30 s.
 """A range outside the region gives `Invalid`.
 
 A pipelined read is for the first page past the end of the task's private region. CONTROL=1 does the same in a named region."""

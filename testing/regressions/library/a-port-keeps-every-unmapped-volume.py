@@ -1,6 +1,4 @@
 # id: library-5 at 0ef09670
-# expected to fail: A task that maps, reads and unmaps a volume leaks a memory area each time. At round 65,500 (`whole`) `map` says "unmap one first", with nothing mapped, and the process has no areas left.
-# variants: MODE=whole
 """A task may map and unmap for as long as it lives: its limits count only the mappings that it has.
 
 One task maps a volume, reads a page through its port, and unmaps it, 2,000 times. The script counts the process's memory areas,

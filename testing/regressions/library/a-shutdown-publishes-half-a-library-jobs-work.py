@@ -1,5 +1,4 @@
 # id: library-3 at 0ef09670
-# expected to fail: A library job of class `tainted` is cut off half way by `restart --end-tasks`, its blade's SIGTERM (`sigterm`) or `stop` (`stop`).
 # variants: MODE=sigterm MODE=stop
 """A job of class `tainted` that is cut off before its `close` must not leave its half-written output healthy.
 

@@ -1,5 +1,4 @@
 # id: library-4 at 0ef09670
-# expected to fail: `close(1)` returns `Failed`, and the task's next write succeeds (18 of 20 closes). `map` gives `Refused`. Without a majority (`minority`), it overwrites and flushes its successor's data a second later.
 # variants: MODE=minority
 """Once a call has returned `Failed`, every call on the task does, and the task is over.
 

@@ -224,10 +224,17 @@ impl Core {
             if attachment.durable && watermarks.is_none() {
                 return Err(unmapped(attachment.mapping));
             }
+            // An ended mapping's watermarks would keep their memory area.
+            self.mappings.retain(|_, known| self.control_page.is_mapped(known.cell));
             self.home = extents.first().map(|extent| extent.pipeline);
             self.mappings.insert(attachment.mapping, Mapping { cell, end, attached, extents, watermarks });
         }
         Ok(())
+    }
+
+    /// Refuses the requests of a mapping that pass the page `end`, from now on.
+    pub fn set_end(&mut self, mapping: MapId, end: u64) {
+        self.mappings.entry(mapping).and_modify(|known| known.end = end);
     }
 
     /// Forgets a mapping. Its requests in flight still complete.

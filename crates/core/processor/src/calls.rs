@@ -364,8 +364,6 @@ impl<H: Host> Processor<H> {
         let cause = match cause {
             Cause::Quota(text) => Cause::Quota(plain(&text)),
             Cause::Crashed(text) => Cause::Crashed(plain(&text)),
-            // A task that is stopping may end with any status.
-            Cause::Error(_) if task.stop_at.is_some() => return,
             Cause::Error(text) => Cause::Error(plain(&text)),
             _ => Cause::Crashed("it gave up".into()),
         };

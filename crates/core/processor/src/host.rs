@@ -80,6 +80,12 @@ pub trait Host {
     /// The id of the client's process.
     fn pid(&self, client: ClientId) -> u32;
 
+    /// Whether the process of the task with this control page has begun to close its descriptors. Its pipes may then end
+    /// long before its connection does. A host whose processes vanish at once need not say.
+    fn is_exiting(&self, _control_page: &ControlPage) -> bool {
+        false
+    }
+
     /// Sends a message at once. `Ring` and `Advice` may be dropped if the client has left many messages unread.
     fn send(&mut self, client: ClientId, message: FromProcessor);
 

@@ -357,7 +357,7 @@ impl<H: Host> Processor<H> {
         if self.unfrozen.is_empty() {
             self.link.confirm(io);
         }
-        self.link.tick(now, me, heartbeat, &self.tasks, io)
+        self.link.tick(now, me, heartbeat, &self.tasks, &self.host, io)
     }
 }
 

@@ -3,7 +3,9 @@
 use crate::Processor;
 use crate::host::{Host, Signal};
 use crate::task::Stage;
+use fatewire_wire::class::FailsOn;
 use fatewire_wire::command::{Refusal, TaskKind};
+use fatewire_wire::domain::Cause;
 use fatewire_wire::processor::Answer;
 use fatewire_wire::stop::{KILLED_STATUS, LEAVE_WAIT, TIMEOUT_MAX};
 use fatewire_wire::{TaskId, Time};
@@ -11,13 +13,17 @@ use std::time::Duration;
 
 impl<H: Host> Processor<H> {
     /// Asks a program, an export or a mount to close. A library task is ended at once, because its process may have
-    /// other work and need not be listening for events.
+    /// other work and need not be listening for events. Its work may be half done, which is a failure if its class
+    /// counts errors.
     ///
     /// A `timeout` counts from `now`, and replaces the class's timeout and any earlier one.
     pub(crate) fn stop(&mut self, now: Time, id: TaskId, timeout: Option<Duration>) {
         let task = self.task(id);
         if task.kind == TaskKind::Library {
-            return self.close(now, id, 0);
+            return match task.fails_on {
+                FailsOn::Error => self.crash(now, id, Cause::Error("was stopped before it had closed".into())),
+                FailsOn::Crash => self.close(now, id, 0),
+            };
         }
         if task.stage != Stage::Running || (task.stop_at.is_some() && timeout.is_none()) {
             return;

@@ -122,6 +122,7 @@ impl SwitchLink {
         processor: Incarnation,
         heartbeat: Duration,
         tasks: &BTreeMap<TaskId, Task>,
+        host: &impl crate::Host,
         io: &mut impl Io<M>,
     ) -> Time {
         let Some(switch) = &self.switch else { return Time::NEVER };
@@ -131,7 +132,7 @@ impl SwitchLink {
                 let touches = tasks.values().filter(|task| !task.forgotten).flat_map(Task::touches).collect();
                 io.say(link, &ToSwitch::Report { processor, switch: switch.switch_epoch, touches });
             }
-            let failing = tasks.iter().filter(|(_, task)| task.is_failing()).map(|(id, _)| *id).collect();
+            let failing = tasks.iter().filter(|(_, task)| task.is_failing(now, host)).map(|(id, _)| *id).collect();
             let beat = Beat { asked: now, leased: self.leased, failing, hands_over: self.hands_over };
             io.say(self.redial.link().expect("a dial was due"), &ToSwitch::Beat(beat));
             self.beat_at = now + heartbeat;

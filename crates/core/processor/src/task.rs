@@ -1,6 +1,6 @@
 //! The processor's own record of one task.
 
-use crate::host::{ClientId, Signal};
+use crate::host::{ClientId, Host, Signal};
 use crate::resize::CapState;
 use fatewire_wire::class::FailsOn;
 use fatewire_wire::command::{Attachment, TaskKind};
@@ -92,9 +92,13 @@ impl Task {
     }
 
     /// Whether the task has crashed or may be crashing, and has had no notice yet.
-    pub fn is_failing(&self) -> bool {
+    pub fn is_failing(&self, now: Time, host: &impl Host) -> bool {
         match self.stage {
-            Stage::Running => self.control_page.gauge(Gauge::Failing).load(SeqCst) != 0,
+            Stage::Running => {
+                self.control_page.gauge(Gauge::Failing).load(SeqCst) != 0
+                    || self.control_page.mount_lease() <= now
+                    || host.is_exiting(&self.control_page)
+            }
             Stage::Crashed => true,
             Stage::Closing | Stage::Failed(_) | Stage::Ended => false,
         }

@@ -75,8 +75,10 @@ fn any_range_of_bytes_reads_back_as_a_model_says() {
 fn a_crash_taints_what_it_wrote_and_a_close_or_a_stop_harms_nobody() {
     let cluster = Cluster::up();
     cluster.ok(&["region", "create", "shared", "--size", "1MiB", "--fate", "tainted"]);
-    let [closer, stopped, crasher, reader, unmapper] = ["closer", "stopped", "crasher", "reader", "unmapper"]
-        .map(|name| open(&cluster, options(name, "tainted", &["shared"])));
+    let [closer, crasher, reader, unmapper] =
+        ["closer", "crasher", "reader", "unmapper"].map(|name| open(&cluster, options(name, "tainted", &["shared"])));
+    // Under `fails_on = "error"`, a stop before the close is a failure.
+    let stopped = open(&cluster, options("stopped", "process", &["shared"]));
     let outsider = open(&cluster, options("outsider", "independent", &["shared"]));
     for task in [&closer, &stopped, &crasher, &reader, &unmapper, &outsider] {
         write(task).unwrap();

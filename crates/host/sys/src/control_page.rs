@@ -7,7 +7,7 @@ use fatewire_wire::command::Attachment;
 use fatewire_wire::control_page::{ControlPage, Gauge};
 use fatewire_wire::watermarks::Watermarks;
 use std::io;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
@@ -21,6 +21,23 @@ pub fn create(maps: &[Attachment]) -> io::Result<(ControlPage, OwnedFd)> {
 /// Maps the control page that a processor blade sent with an admission that has `maps`.
 pub fn open(file: impl AsFd, maps: &[Attachment]) -> io::Result<ControlPage> {
     Ok(ControlPage::new(Arc::new(SharedWords::open(file, ControlPage::words(maps))?), maps))
+}
+
+/// Locks the file of a control page until it is closed. A process that exits drops such a lock before any of its pipes or
+/// sockets ends, since the kernel puts those off until it has gone through all the descriptors.
+pub fn lock(page: &ControlPage, file: impl AsFd) -> io::Result<()> {
+    rustix::fs::fcntl_lock(file, rustix::fs::FlockOperation::NonBlockingLockExclusive)?;
+    page.set_locked();
+    Ok(())
+}
+
+/// Whether nobody has the [`lock`] of this file.
+pub fn is_abandoned(file: impl AsFd) -> bool {
+    const WRITE: libc::c_short = 1;
+    let mut lock = libc::flock { l_type: WRITE, l_whence: 0, l_start: 0, l_len: 0, l_pid: 0 };
+    // SAFETY: the call reads and writes only `lock`.
+    let result = unsafe { libc::fcntl(file.as_fd().as_raw_fd(), libc::F_OFD_GETLK, &raw mut lock) };
+    result == 0 && i32::from(lock.l_type) == libc::F_UNLCK
 }
 
 /// Opens the file of a control page that this process has mapped, which needs root.

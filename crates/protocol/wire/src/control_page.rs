@@ -38,17 +38,19 @@ const RESERVED: usize = 7;
 const GAUGES: usize = 8;
 const SHORTAGE: usize = 14;
 const PAGING: usize = 16;
+const MOUNT_LEASE: usize = 31;
 const SWITCH: Range<usize> = 32..64;
 const CAUSE: Range<usize> = 64..160;
 const WAITING: Range<usize> = 160..224;
 const CELLS: usize = 224;
-const _: () = assert!(PAGING + Paging::WORDS <= SWITCH.start);
+const _: () = assert!(PAGING + Paging::WORDS <= MOUNT_LEASE);
 const WORDS: usize = CELLS + 2 * MAPPINGS_PER_TASK_MAX;
 
 // The bits of the word `FLAGS`.
 const STOP_ASKED: u64 = 1;
 const KEEP_COVERED: u64 = 2;
 const SHARES_LINKS: u64 = 4;
+const IS_LOCKED: u64 = 8;
 
 // A cell is two words: the mapping's id, and then a tag, a generation and an edge. The tag is the low bits of the id.
 // It keeps a late answer from being recorded in a cell that has since been given to another mapping.
@@ -264,7 +266,27 @@ impl ControlPage {
 
     /// The time until which a `run` task may run, and a mount may answer from its cache.
     pub fn lease(&self) -> Time {
-        Time(self.word(LEASE).load(SeqCst))
+        Time(self.word(LEASE).load(SeqCst)).min(self.mount_lease())
+    }
+
+    /// The earliest lease of the mounts that a `run` task fails with, although its rack has no edge for them.
+    pub fn mount_lease(&self) -> Time {
+        Time(!self.word(MOUNT_LEASE).load(SeqCst))
+    }
+
+    /// Sets [`ControlPage::mount_lease`]. It is stored inverted, so that a new page has [`Time::NEVER`].
+    pub fn set_mount_lease(&self, until: Time) {
+        self.word(MOUNT_LEASE).store(!until.0, SeqCst);
+    }
+
+    /// Whether the task has locked the page's file, for as long as its process lives.
+    pub fn is_locked(&self) -> bool {
+        self.word(FLAGS).load(SeqCst) & IS_LOCKED != 0
+    }
+
+    /// Sets [`ControlPage::is_locked`].
+    pub fn set_locked(&self) {
+        self.word(FLAGS).fetch_or(IS_LOCKED, SeqCst);
     }
 
     /// Renews the lease.

@@ -361,6 +361,10 @@ impl Host for Clients {
         self.clients.get(&client).map_or(0, |client| client.peer.pid.as_raw_pid().cast_unsigned())
     }
 
+    fn is_exiting(&self, page: &ControlPage) -> bool {
+        page.is_locked() && self.shared_files.file_of(page.memory()).is_some_and(control_page::is_abandoned)
+    }
+
     fn send(&mut self, id: ClientId, message: FromProcessor) {
         let Some(client) = self.clients.get_mut(&id) else { return };
         let welcomes = matches!(message, FromProcessor::Answer(Ok(Answer::Welcome(_))));
