@@ -9,11 +9,13 @@ use fatewire_config::Config;
 use fatewire_files::Map;
 use fatewire_pager::{Container, Ending, Exit, Job};
 use fatewire_wire::ServiceId;
+use fatewire_wire::control_page::Gauge;
 use fatewire_wire::service::{Mount, Program, Workload};
 use files::Files;
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::sync::atomic::Ordering::SeqCst;
 
 /// The exit status of `run` when the program was ended because its task failed.
 pub const ENDED_BY_FATE: u8 = 123;
@@ -135,7 +137,7 @@ pub fn until_recorded(
         if let Some(declared) = declared {
             crate::tasks::readiness::watch(task.control_page().clone(), declared.ready)?;
         }
-        let job = Job { command: &command, cap, mapped: &mapped };
+        let job = Job { command: &command, cap, mapped: &mapped, mounts: &files };
         Ok(with_complaints(|say| job.run(&task, container, say))?)
     });
     let (ending, summary) = match ran {
@@ -147,11 +149,18 @@ pub fn until_recorded(
         }
     };
     // A failure is declared at once. A clean end waits until the volumes have what the program wrote.
-    let is_clean = matches!(&ending, Ending::Exit(exit) if exit.crash().is_none());
+    let has_exited = matches!(&ending, Ending::Exit(exit) if exit.crash().is_none());
+    let is_clean = has_exited && task.control_page().gauge(Gauge::Failing).load(SeqCst) == 0;
     let lost = is_clean.then(|| files.release(&task)).and_then(Result::err);
     let ending = lost.inspect(|cause| task.crash(Cause::Crashed(cause.clone()))).map_or(ending, Ending::Fate);
     // The end is recorded before the summary is printed, because printing blocks if standard error is a full pipe.
-    let ending = crate::tasks::ending::record(global, &task, ending)?;
+    let mut ending = crate::tasks::ending::record(global, &task, ending)?;
+    if has_exited
+        && !is_clean
+        && let Err(cause) = files.release_after_error(&task)
+    {
+        ending = Ending::Fate(cause);
+    }
     let _ = files.release(&task);
     if wants_summary {
         crate::tasks::summary::print(global, task.name(), &summary);

@@ -1,5 +1,4 @@
 # id: use-2 at 0ef09670
-# expected to fail: With a class whose `signal` is SIGTERM, a container that a blade's death has failed exits with 0. The script publishes 24 of 2,400 rows first.
 # variants: MODE=redis
 """The manager of a container that its fate has ended must not see the status 0.
 

@@ -1,5 +1,4 @@
 # id: use-6 at 0ef09670
-# expected to fail: If an OCI hook leaves a helper running on the host, the ended container's task stays `running`, and the next `podman start` hangs without a word.
 """A container that has ended must start again, though one of its OCI hooks has left a helper running on the host.
 
 The prestart hook starts a helper in the background if none runs. CONTROL=1 uses runc itself."""

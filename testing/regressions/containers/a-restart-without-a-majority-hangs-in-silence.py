@@ -1,5 +1,4 @@
 # id: use-11 at 0ef09670
-# expected to fail: Without a controller majority, `podman stop` and then `start` hangs for at least 40 s without a word. A container that ended earlier is refused with the reason.
 """Without a controller majority a container's start must be refused with the reason, or say why it waits.
 
 Two of three replicas are killed, and then the container is stopped and started. CONTROL=1 stops it before they are killed."""

@@ -1,5 +1,4 @@
 # id: use-7 at 0ef09670
-# expected to fail: `kill -STOP 0` inside a container stops its pid 1, so a script that pauses its workers hangs. With runc the kernel shields pid 1.
 """The kernel shields a container's pid 1 from a SIGSTOP that comes from inside.
 
 The script pauses its workers with `kill -STOP 0`, reads their files at rest, and lets them go on. CONTROL=1 uses runc itself."""

@@ -1,5 +1,4 @@
 # id: use-1 at 0ef09670
-# expected to fail: `fatewire stop` or `down` makes a container's script publish 28 of 2,400 rows as its result, and Podman sees the status 0.
 # variants: MODE=down
 """A container's script must not go on to its next step because `fatewire stop` has killed the step before.
 

@@ -1,5 +1,4 @@
 # id: use-3 at 0ef09670
-# expected to fail: A container gets SIGQUIT and goes on, as a JVM does. 35 s later the kernel kills it for lack of memory. That is a clean end, and its group lives on.
 """A container that the kernel kills for lack of memory has crashed, even if it once got SIGQUIT and went on, as a JVM does.
 
 After the SIGQUIT the container runs for 35 s, which is longer than the managers' usual time to stop. Then it fills a tmpfs past its

@@ -1,5 +1,4 @@
 # id: use-5 at 0ef09670
-# expected to fail: With runc in `/usr/local/sbin` and not in `/usr/bin`, a container starts, but `podman pause` fails with "cannot run runc".
 """With runc on the caller's PATH, as the manual asks, Podman must be able to start, pause and stop a container.
 
 runc is only in /usr/local/sbin here, where its own `make install` puts it. The script arranges that with overlays in its own mount

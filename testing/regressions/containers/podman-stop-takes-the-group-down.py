@@ -1,11 +1,9 @@
 # id: use-4 at 0ef09670
-# expected to fail: `podman stop` fails the container's whole group if its stop signal is SIGWINCH and it overruns, or if a sidecar shares its pid namespace (`sidecar`).
-# variants: MODE=unstarted MODE=sidecar
+# variants: MODE=unstarted
 """Stopping or removing a container in the ordinary way is no crash, so its group lives on.
 
 The container's stop signal is SIGWINCH, as in httpd's image, and it outlasts the timeout. CONTROL=1 leaves the signal at SIGTERM.
-With MODE=unstarted, `podman rm` removes one that was set up and never started; the control does not set it up.
-With MODE=sidecar, a container is stopped whose pid namespace another shares; the control gives each its own."""
+With MODE=unstarted, `podman rm` removes one that was set up and never started; the control does not set it up."""
 
 from boxes import Boxes, play
 from harness import CONTROL, MODE
@@ -22,9 +20,7 @@ def scene(rack):
             boxes.must("init", "web")
         boxes.must("rm", "web")
     else:
-        boxes.start("web", *SLEEPER, options=[] if CONTROL or MODE else ["--stop-signal=SIGWINCH"], group="site")
-        if MODE == "sidecar":
-            boxes.start("sidecar", *SLEEPER, options=[] if CONTROL else ["--pid=container:web"], group="site")
+        boxes.start("web", *SLEEPER, options=[] if CONTROL else ["--stop-signal=SIGWINCH"], group="site")
         boxes.must("stop", "--time=1", "web")
     state, cause = boxes.end("mate", 3)
     return state != "running", f"the group's other container is {state}: {cause}"

@@ -1,5 +1,5 @@
 # id: fate-2 at 0ef09670
-# expected to fail: The same with no part at fault. A job fails of a taint. Half a second after its declaration it writes what it read to its `--volume`, `fsync` succeeds, and the next task reads it.
+# variants: MODE=mount
 """A job of the build farm's class (examples/build-farm.toml: SIGTERM, 2 s of grace) reads a region whose writer then crashes. After
 the job has been declared dead and has had its signal, it writes what it read to its volume, and `fsync` succeeds. The next task reads it.
 

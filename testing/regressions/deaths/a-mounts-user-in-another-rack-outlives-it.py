@@ -1,5 +1,5 @@
 # id: fate-1 at 0ef09670
-# expected to fail: A mount's processor blade is cut off, and the mount is declared dead. Its user in another rack has writes acknowledged for all 5 s that it tries, exits with 0, and leaves its output healthy.
+# variants: MODE=map
 """A program uses another rack's mount, whose processor blade is cut off. The mount is declared dead. The program, whose own rack is
 well, gets no notice, has its writes acknowledged, and ends cleanly. With CONTROL=1 the mount is in the program's rack.
 

@@ -1,5 +1,4 @@
 # id: fate-4 at 0ef09670
-# expected to fail: A program without `--map` that started before a second rack was added never fails with that rack's mounts, and neither does its group.
 """A program without `--map` starts while the cluster has one rack. A second rack is added, and the program opens a file on a mount of that rack. The
 mount's processor blade is killed. The program is never told and ends cleanly, and so does its group, whose output stays healthy.
 

@@ -1,5 +1,4 @@
 # id: fate-7 at 0ef09670
-# expected to fail: A processor blade pauses for 2 s, and its program is declared dead. A successor takes its lock, and syncs new state to a `volume mount`.
 """A program of the build farm's class holds a lock on a `--map` file, and saves its state to a mounted volume at SIGTERM. Its processor blade
 pauses for 2 s, so it is declared dead. A successor takes the lock, and writes and syncs newer state. The blade returns, and the dead program's
 old state replaces that. With CONTROL=1 both have the default class, whose signal is SIGKILL.

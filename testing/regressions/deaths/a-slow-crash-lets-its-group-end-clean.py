@@ -1,5 +1,4 @@
 # id: fate-5 at 0ef09670
-# expected to fail: A library task with a spill file of 1 or 2 GiB is killed. Its pipe closes at once, but it is declared only 0.35 to 0.9 s later.
 """A library task with a spill file of 2 GiB is killed half-way. Its pipe to a group mate closes at once, and the kernel frees the file before it
 closes the task's older socket. Meanwhile the mate sees the end of its input, exits with 0 and ends cleanly. Its half-written output stays healthy.
 

@@ -1,5 +1,4 @@
 # id: fate-3 at 0ef09670
-# expected to fail: A task that unmapped a source, which was then tainted, fails at its end. A group mate that ends 20 ms later ends cleanly, and its output stays healthy.
 """Two tasks of one group end together. One has unmapped a source that was tainted since, so it fails at its end. Its mate, which
 ends 20 ms later, ends cleanly, and its output stays healthy. With CONTROL=1 the mate ends 2 s later.
 """

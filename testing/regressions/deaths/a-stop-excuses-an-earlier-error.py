@@ -1,5 +1,4 @@
 # id: fate-6 at 0ef09670
-# expected to fail: A `tainted` job with a `--volume` exits with 2. It stays `running`, and its output `healthy`, while the volume's cache is written.
 """A job of class `tainted` with a `--volume` exits with 2, which must fail its group at once. The rack is not told while the volume's cache is
 written, which a slow storage link stretches to 2 s here. A `fatewire stop` in that time makes the end clean: the group lives, and its output stays healthy.
 

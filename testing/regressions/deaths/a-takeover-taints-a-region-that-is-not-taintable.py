@@ -1,5 +1,4 @@
 # id: fate-9 at 0ef09670
-# expected to fail: `fate apply` turns `taintable` off, and a writer later crashes, harmlessly. The next takeover, even by `restart`, taints the region and kills its healthy users.
 """The operator turns `taintable` off for a class while its region is unused, which `fate apply` allows. A writer then crashes, and rightly nothing
 is tainted. At the next takeover the region becomes tainted, and a healthy task that uses it is killed.
 

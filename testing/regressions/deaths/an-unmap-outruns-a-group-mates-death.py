@@ -1,5 +1,4 @@
 # id: fate-8 at 0ef09670
-# expected to fail: A group mate's processor dies and its pipe closes. A library task unmaps its half-written output, and closes. The close fails, but the output stays healthy, although `what-if` had named it.
 """A producer's processor blade is killed, so its pipe closes. A library task of its group takes that for the end of its input, unmaps its
 half-written output and closes. The close fails with the group, as it must. But the unmap did not wait for the group, and the output stays healthy.
 

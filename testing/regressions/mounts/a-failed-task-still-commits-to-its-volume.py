@@ -1,5 +1,4 @@
 # id: mounts-7 at 0ef09670
-# expected to fail: A task that has been declared dead, and has had its notice, still writes to its `--volume`. `fsync` confirms that 0.5 s later, and the volume's next user reads it.
 """After a task has had its notice, no write that it begins is acknowledged, on its `--volume` as on its `--map`.
 
 The task's class has `signal = "SIGTERM"`, and the default grace. Another task of its group crashes. Half a second after the

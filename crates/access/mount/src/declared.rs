@@ -101,7 +101,7 @@ impl Volumes {
         }
         for (service::Mount { volume, path }, answer) in volumes.into_iter().zip(answers) {
             let attach = || -> anyhow::Result<()> {
-                let ready = await_answer(task, &format!("{volume} to be mounted"), &answer)?;
+                let ready = await_answer(task, &format!("{volume} to be mounted"), &answer, false)?;
                 namespace.attach(&ready.source, path.as_ref(), volume)?;
                 Ok(users::record(task, &Need::Declared(ready.task))?)
             };
@@ -111,10 +111,13 @@ impl Volumes {
     }
 
     /// Writes what is cached, and ends the mounts. It returns the cause if that has failed for one.
-    pub fn release(self, task: &Task) -> Result<(), String> {
+    ///
+    /// If the task has failed, it waits only for a moment, unless it `outwaits_failure`.
+    pub fn release(self, task: &Task, outwaits_failure: bool) -> Result<(), String> {
         let ends: Vec<_> = self.0.into_iter().map(|Keeper { volume, end, stdin }| (volume, end, drop(stdin))).collect();
         let outcomes = ends.iter().map(|(volume, end, ())| {
-            await_answer(task, &format!("{volume} to be written"), end).map_err(|error| failure(volume, &error))
+            await_answer(task, &format!("{volume} to be written"), end, outwaits_failure)
+                .map_err(|error| failure(volume, &error))
         });
         outcomes.reduce(Result::and).unwrap_or(Ok(()))
     }
@@ -179,7 +182,12 @@ fn read<T: DeserializeOwned>(line: Option<String>) -> Result<T, String> {
 }
 
 /// Waits for a mount while the task has no program, and so is as good as frozen.
-fn await_answer<T>(task: &Task, what: &str, answer: &Receiver<Result<T, String>>) -> anyhow::Result<T> {
+fn await_answer<T>(
+    task: &Task,
+    what: &str,
+    answer: &Receiver<Result<T, String>>,
+    outwaits_failure: bool,
+) -> anyhow::Result<T> {
     let (mut events, began) = (task.events()?, Instant::now());
     let (mut end, mut explained) = (None, false);
     loop {
@@ -199,7 +207,7 @@ fn await_answer<T>(task: &Task, what: &str, answer: &Receiver<Result<T, String>>
             }
         }
         if began.elapsed() > PATIENCE {
-            end.take().map_or(Ok(()), Err)?;
+            end.take().filter(|_| !outwaits_failure).map_or(Ok(()), Err)?;
             if !std::mem::replace(&mut explained, true) {
                 fatewire_sys::child::let_signals_end_this_process();
                 complain(&format!("task {} is waiting for {what}", task.name()));

@@ -6,8 +6,10 @@ use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType, connec
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::io::{self, Read, Write};
+use std::os::fd::{AsFd, BorrowedFd};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 /// How long a mount holds a program's first `open` for a process that does not answer.
@@ -28,12 +30,38 @@ pub fn send(pid: u32, note: &impl Serialize) -> io::Result<UnixStream> {
     link.write_all(&[&note.len().to_ne_bytes()[..], &note].concat()).map(|()| link)
 }
 
-/// Passes each note that root sends to `hear`, on another thread.
+/// The socket on which notes arrive. Most programs never get one, so its thread starts only with [`Listener::start`].
+pub struct Listener {
+    socket: Arc<UnixListener>,
+    receive: Arc<Mutex<dyn FnMut(UnixStream) -> io::Result<()> + Send>>,
+}
+
+impl Listener {
+    /// Has another thread take the notes from now on.
+    pub fn start(&self) -> io::Result<()> {
+        let (socket, receive) = (self.socket.clone(), self.receive.clone());
+        let serve = move || {
+            let mut receive = receive.lock().unwrap_or_else(PoisonError::into_inner);
+            for error in socket.incoming().flatten().filter_map(|link| receive(link).err()) {
+                complain(&format!("cannot record that the task uses a mount: {error}"));
+            }
+        };
+        fatewire_sys::child::without_signals(|| std::thread::Builder::new().name("notes".into()).spawn(serve)).map(drop)
+    }
+}
+
+impl AsFd for Listener {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
+    }
+}
+
+/// Makes a listener that passes each note that root sends to `hear`.
 pub fn listen<T: DeserializeOwned>(
     mut hear: impl FnMut(T, UnixStream) -> io::Result<()> + Send + 'static,
-) -> io::Result<()> {
-    let listener = UnixListener::bind_addr(&SocketAddr::from_abstract_name(address(std::process::id()))?)?;
-    let mut receive = move |mut link: UnixStream| {
+) -> io::Result<Listener> {
+    let socket = UnixListener::bind_addr(&SocketAddr::from_abstract_name(address(std::process::id()))?)?;
+    let receive = move |mut link: UnixStream| {
         if !fatewire_sys::peer::of(&link)?.uid.is_root() {
             return Ok(());
         }
@@ -42,10 +70,5 @@ pub fn listen<T: DeserializeOwned>(
         (&link).take(usize::from_ne_bytes(length) as u64).read_to_end(&mut note)?;
         decode(&note).map_or(Ok(()), |note| hear(note, link))
     };
-    let serve = move || {
-        for error in listener.incoming().flatten().filter_map(|link| receive(link).err()) {
-            complain(&format!("cannot record that the task uses a mount: {error}"));
-        }
-    };
-    std::thread::Builder::new().name("notes".into()).spawn(serve).map(drop)
+    Ok(Listener { socket: socket.into(), receive: Arc::new(Mutex::new(receive)) })
 }

@@ -43,8 +43,17 @@ impl Address {
         Ok(listener)
     }
 
+    pub fn connect(&self) -> io::Result<UnixStream> {
+        UnixStream::connect(self.socket())
+    }
+
     pub fn tell(&self, request: ContainerRequest) -> io::Result<()> {
-        request.send(UnixStream::connect(self.socket())?)
+        request.send(self.connect()?)
+    }
+
+    /// Says that init is about to get `signal`. It does not wait, since a pager whose container has ended never answers.
+    pub fn announce(&self, signal: i32) {
+        let _ = self.connect().and_then(|pager| ContainerRequest::Signal(signal).post(&pager));
     }
 
     /// Removes those of the pager's files that exist.

@@ -75,6 +75,10 @@ impl Line {
     pub fn runc(&self) -> Command {
         let mut command = Command::new("runc");
         command.args(&self.globals);
+        // Podman gives most calls no `PATH`, and the C library would then look only in /bin and /usr/bin.
+        if std::env::var_os("PATH").is_none() {
+            command.env("PATH", "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin");
+        }
         command
     }
 

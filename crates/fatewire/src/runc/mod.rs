@@ -41,8 +41,9 @@ fn carry_out(line: &Line) -> anyhow::Result<ExitCode> {
                 joined => joined.with_context(|| format!("cannot exec in the container {id}"))?,
             },
             "kill" if let Some(signal) = signal_number(line.operand(2).unwrap_or("TERM")) => {
-                let _ = address()?.tell(ContainerRequest::Signal(signal));
+                address()?.announce(signal);
             }
+            "delete" => address().iter().for_each(|it| it.announce(signal_hook::consts::SIGKILL)),
             "pause" => drop(address()?.tell(ContainerRequest::Pause)),
             "checkpoint" | "restore" => bail!("a container whose memory is paged cannot have a checkpoint"),
             _ => {}

@@ -11,14 +11,27 @@ use rustix::termios::{OptionalActions, tcgetattr, tcsetattr};
 use std::fs::File;
 use std::io::{ErrorKind, PipeWriter, Read, Write};
 use std::process::ExitCode;
+use std::time::Duration;
+
+/// How long a start waits for the container's last task to end.
+const ENDING_WAIT: Duration = Duration::from_secs(20);
 
 pub fn run(line: &Line, id: &str, address: &Address) -> anyhow::Result<ExitCode> {
     let annotations = Annotations::read(line.value(&["bundle", "b"]).unwrap_or_default().as_ref(), id)?;
     kernel::require(&[LINK_CALLS, PAGER_CALLS])?;
     // A manager restarts a container as soon as its init has ended, and its old task keeps the name until that is recorded.
+    let await_ending = || {
+        let pager = address.connect()?;
+        pager.set_read_timeout(Some(ENDING_WAIT))?;
+        ContainerRequest::AwaitEnding.send(pager)
+    };
     loop {
-        match address.tell(ContainerRequest::AwaitEnding).map_err(|error| (error.kind(), error)) {
+        match await_ending().map_err(|error| (error.kind(), error)) {
             Ok(()) => bail!("container with id exists: {id}"),
+            Err((ErrorKind::WouldBlock, _)) => bail!(
+                "the rack has yet to record the last end of {id}, which takes a controller majority and a switch; see `fatewire status`"
+            ),
+            Err((ErrorKind::Interrupted, _)) => {}
             Err((ErrorKind::NotFound, _)) => break,
             Err((ErrorKind::ConnectionRefused, _)) => remove_remains(line, id, address),
             Err((ErrorKind::Other | ErrorKind::ConnectionReset | ErrorKind::BrokenPipe, _)) => {}
@@ -41,7 +54,8 @@ pub fn run(line: &Line, id: &str, address: &Address) -> anyhow::Result<ExitCode>
     let pid_file = line.value(&["pid-file"]).map_or(address.pid_file(), Into::into);
     let _ = std::fs::remove_file(&pid_file);
     let on_detach = caller.as_ref().map(|caller| anyhow::Ok(release(line, caller.try_clone()?))).transpose()?;
-    let container = Container { listener: listener.try_clone()?, pid_file, on_detach, thaw: thaw(line, id) };
+    let (thaw, stop_signal) = (thaw(line, id), annotations.stop_signal);
+    let container = Container { listener: listener.try_clone()?, pid_file, on_detach, thaw, stop_signal };
 
     // A task's failure kills runc too, which in the foreground would have restored the terminal and deleted the container.
     let terminal = File::open("/dev/tty").ok().and_then(|terminal| Some((tcgetattr(&terminal).ok()?, terminal)));
@@ -67,7 +81,7 @@ pub fn run(line: &Line, id: &str, address: &Address) -> anyhow::Result<ExitCode>
 }
 
 fn page(line: &Line, annotations: Annotations, container: Container) -> anyhow::Result<Ending> {
-    let Annotations { global, cap, task, memory_on } = annotations;
+    let Annotations { global, cap, task, memory_on, .. } = annotations;
     let command = line.words(&["--pid-file".into(), container.pid_file.clone().into()]);
     let program = Program { command, cap: cap.cap()?, memory_on, ..Program::default() };
     crate::run::until_recorded(&global, &task, program, None, Some(container))

@@ -41,6 +41,11 @@ impl Tracer {
         self.thread(id).runtime = Some(Runtime::Starting);
     }
 
+    /// The processes that are not the runtime's.
+    pub fn contained_processes(&self) -> impl Iterator<Item = Tid> {
+        self.processes().filter(|id| self.threads[id].runtime.is_none())
+    }
+
     /// Handles an exec by a thread that `was` the runtime's, and returns whether it still is.
     pub(super) fn stays_runtime(&mut self, id: Tid, was: Runtime) -> Result<bool, Unhandled> {
         let is_child = || proc::read(id, "cmdline").is_ok_and(|words| words.split('\0').skip(1).eq(["init", ""]));

@@ -56,6 +56,12 @@ pub(in crate::trace) fn is_unseen(id: Tid, signal: i32) -> bool {
     SignalSets::of(id).ignored >> (signal - 1) & 1 == 1
 }
 
+/// Whether a thread is about to take a SIGSTOP from inside the namespace whose pid 1 it is. The kernel drops that only if it
+/// is untraced. A sender outside has no id there.
+fn is_shielded(id: Tid, signal: i32) -> bool {
+    signal == libc::SIGSTOP && id.signal_sender().is_ok_and(|sender| sender != 0) && proc::leads_namespace(id)
+}
+
 /// Rewinds the registers of a thread that is stopped in a system call, so that it makes the same call again.
 pub(in crate::trace) fn again(registers: Registers) -> Registers {
     Registers { rip: registers.rip - CALL_BYTES, rax: registers.orig_rax, orig_rax: u64::MAX, ..registers }
@@ -112,7 +118,7 @@ impl Tracer {
             registers = if signal == 0 && self.threatened(id, &begun).is_some() { begun } else { registers };
         }
         // The kernel would look at the action again, which another thread may have changed by then.
-        let signal = if signal != 0 && is_unseen(id, signal) { 0 } else { signal };
+        let signal = if signal != 0 && (is_unseen(id, signal) || is_shielded(id, signal)) { 0 } else { signal };
         let (call, result) = (registers.orig_rax.cast_signed(), registers.rax.cast_signed());
         // The `syscall` instruction leaves its return address in rcx. If rip differs, the kernel has already set up a
         // signal handler, and the call is over.

@@ -1,0 +1,13 @@
+# A stopped container published half its work (use-1)
+
+Found by a model tester, and fixed by a model.
+
+**How it showed.** `fatewire stop` killed a script's workers. The script went on from its `wait`, published 28 of 2,400 rows, and exited with 0.
+
+**Cause.** Every process got SIGTERM, but the kernel spares pid 1 from a signal that it does not handle.
+
+**Fix.** Init gets the signal first. If it is spared, it is stopped before it can see a child end, and killed once the others have exited.
+A first version stopped it at once, and a model tester saw that a server which logs through it would block.
+Signalling init alone, as Podman does, would leave a server below a shell no time to save. The test is made as the signal is taken, since an init that uses `sigwait` has no handler either.
+
+**Tests.** `containers/a-stopped-container-publishes-half-its-work.py`, `containers/a-stop-lets-a-wrapped-server-save.py`, `containers/a-stop-blocks-a-server-that-logs-through-its-init.py`.
