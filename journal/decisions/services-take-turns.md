@@ -12,6 +12,6 @@ queues the next start in that same step.
 | A lock that the command holds | An interrupted command would leave it held, or the service removed. |
 | Removing the row, as `stop` does | The next start could begin while the old mount still flushes. |
 | Keeping the id for a new launch | A late process of the old launch could pass for the new attempt. |
-| Having `apply` wait until every other service is ready | The change may be what a broken one needs. It waits only for those that a drain has moved. |
+| Having `apply` wait until every other service is ready | The change may be what a broken one needs. It waits only for those that another command has moved or restarted. |
 
 The controller does not know who is ready. So a replica that hangs between its check and the command is still missed.

@@ -110,7 +110,7 @@ struct Service {
     /// The service that replaces this one once it has left.
     #[n(801)]
     successor: Option<Box<(ServiceId, Service)>>,
-    /// Whether the present attempt follows a move.
+    /// Whether the present attempt follows a move or a replacement.
     #[cbor(n(802), default)]
     is_moved: bool,
 }

@@ -49,8 +49,8 @@ pub enum BlockingJob {
     Launch(ServiceId, ServiceRow, Generation),
     /// Reads a service's output, to answer the question that arrived on this link.
     ReadLog(LinkId, LogRange),
-    /// Opens a service's sealed variables and compares them with these, to answer the question that arrived on this link.
-    CompareVariables(LinkId, ServiceRow, Vec<(std::ffi::OsString, std::ffi::OsString)>),
+    /// Opens a service's sealed variables and compares their digest with this, to answer the question that arrived on this link.
+    CompareVariables(LinkId, ServiceRow, Vec<u8>),
 }
 
 /// A signal that a processor may send to a client's process.

@@ -191,7 +191,7 @@ impl Applier {
     fn match_service(&mut self, name: &str, launch: &Launch) -> anyhow::Result<()> {
         let Workload::Run(_, program) = &launch.workload else { unreachable!("a file has only programs") };
         let old = self.own()?.into_iter().find(|it| it.name == name);
-        let is_same = old.as_ref().is_some_and(|old| pace::is_same(&mut self.session, self.rack, old, launch));
+        let is_same = old.as_ref().map_or(Ok(false), |old| pace::is_same(&mut self.session, self.rack, old, launch))?;
         match old {
             Some(old) if is_same && old.cap == program.cap && old.processor.is_some() => {}
             Some(old) if is_same && old.task.is_some() => {
@@ -218,7 +218,7 @@ impl Applier {
             let Some(old) = own.iter().find(|it| it.name == name) else {
                 return self.await_start(self.submit(name, launch, None)?);
             };
-            if old.id != id && pace::is_same(&mut self.session, self.rack, old, launch) {
+            if old.id != id && pace::is_same(&mut self.session, self.rack, old, launch)? {
                 return Ok(());
             }
             // One that never gets ready may need this very change.

@@ -61,11 +61,11 @@ pub fn await_ready(session: &mut Session, rack: RackId, service: &ServiceStatus,
 
 /// Whether a service needs no restart to match `launch`. Its fingerprint is keyed with the credentials that applied it, so with
 /// any others its processor blade compares the variables.
-pub fn is_same(session: &mut Session, rack: RackId, old: &ServiceStatus, launch: &Launch) -> bool {
+pub fn is_same(session: &mut Session, rack: RackId, old: &ServiceStatus, launch: &Launch) -> anyhow::Result<bool> {
     let (Workload::Run(was, had), Workload::Run(membership, program), Some(declared)) =
         (&old.workload, &launch.workload, launch.declared())
     else {
-        return false;
+        return Ok(false);
     };
     let Declared { port, ready, ready_timeout, .. } = &old.declared;
     let is_alike = (&had.command, &had.volumes, had.shown_memory)
@@ -73,12 +73,13 @@ pub fn is_same(session: &mut Session, rack: RackId, old: &ServiceStatus, launch:
         && (port, ready, ready_timeout) == (&declared.port, &declared.ready, &declared.ready_timeout)
         && (&was.group, &old.folder) == (&membership.group, &launch.folder)
         && was.class == membership.class.clone().or_else(|| tasks::detach::default_class(session).ok());
-    let mut has_variables = |processor: &String| {
-        let question = Question::HasVariables(old.id, launch.environment.clone());
-        matches!(dial(session, rack, processor).and_then(|mut it| it.ask(&question)), Ok(Answer::Same(true)))
+    let has_fingerprint = declared.fingerprint == old.declared.fingerprint;
+    let Some(processor) = old.processor.as_ref().filter(|_| is_alike && !has_fingerprint) else {
+        return Ok(has_fingerprint);
     };
-    declared.fingerprint == old.declared.fingerprint
-        || (is_alike && old.processor.as_ref().is_some_and(&mut has_variables))
+    let question = Question::HasVariables(old.id, fatewire_net::Keyring::digest(&launch.environment));
+    let answer = dial(session, rack, processor).and_then(|mut it| it.ask(&question));
+    Ok(answer.with_context(|| format!("cannot tell whether {} has changed", old.name))? == Answer::Same(true))
 }
 
 /// The declared services of one tenant, once none of them is leaving.

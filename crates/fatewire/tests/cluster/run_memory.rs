@@ -96,7 +96,7 @@ fn a_quota_need_not_cover_the_pages_that_are_local_again() {
     let cluster = Cluster::up_with(SMALL);
     let program = build(&cluster, "fault_time", &[]);
     cluster.ok(&["tenant", "set", "small", "--memory", "52MiB"]);
-    cluster.ok(&["run", "--tenant", "small", "--local", "32MiB", "--", &program, "64", "10000"]);
+    cluster.ok(&["run", "--tenant", "small", "--local", "32MiB", "--", &program, "64", "40000"]);
 }
 
 #[test]

@@ -354,7 +354,7 @@ static void *read_both_blocks(void *stop) {
 static void faults_beside_the_move_of_a_killed_sharer_get_the_right_pages(void) {
     static char stack[16 * PAGE];
     sharer.at[0] = map(3 * BYTES, 0), sharer.at[1] = sharer.at[0] + 2 * BYTES;
-    for (int round = 0; round < 20; round++) {
+    for (int round = 0; round < 60; round++) {
         MUST(!madvise(sharer.at[0], 3 * BYTES, MADV_DONTNEED));
         fill(sharer.at[0], PAGES);
         MUST(!munmap(fill(map(6 * MIB, 0), 6 * MIB / PAGE), 6 * MIB));

@@ -59,6 +59,11 @@ impl Keyring {
         launch.sealed = [&nonce[..], &text].concat();
     }
 
+    /// A digest by which two sets of variables can be compared.
+    pub fn digest(variables: &[(OsString, OsString)]) -> Vec<u8> {
+        ring::digest::digest(&ring::digest::SHA256, &encode(&variables)).as_ref().into()
+    }
+
     /// Seals a service's variables under the present key, which every host of the cluster has.
     pub fn reseal(&self, tenant: &str, launch: &mut Launch) -> io::Result<()> {
         if !launch.sealed.is_empty() {

@@ -9,7 +9,6 @@ use crate::service::{Output, Progress};
 use crate::usage::Paging;
 use crate::{Boot, ServiceId, SwitchEpoch, TaskId, Time};
 use serde::{Deserialize, Serialize};
-use std::ffi::OsString;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -49,8 +48,8 @@ pub enum Question {
     Echo(Vec<u8>),
     /// Has a service pass its check of readiness anew. Answered by `Progress`.
     CheckAgain(ServiceId),
-    /// Asks whether a service runs with exactly these variables. Answered by `Same`.
-    HasVariables(ServiceId, Vec<(OsString, OsString)>),
+    /// Asks whether a service runs with the variables that have this digest. Answered by `Same`.
+    HasVariables(ServiceId, Vec<u8>),
 }
 
 /// Names the part of a detached task's output to read.

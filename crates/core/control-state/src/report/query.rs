@@ -122,7 +122,7 @@ pub struct ServiceStatus {
     pub seen: fatewire_wire::service::Seen,
     /// Whether it is being stopped, to move or to be replaced.
     pub is_leaving: bool,
-    /// Whether the present attempt follows a move.
+    /// Whether the present attempt follows a move or a replacement.
     pub is_moved: bool,
     /// What it runs.
     pub workload: fatewire_wire::service::Workload,

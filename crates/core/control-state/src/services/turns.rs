@@ -46,7 +46,7 @@ impl Rack {
         }
         self.check_room_for_launch(&next.tenant, next.launch_bytes.saturating_sub(old.launch_bytes))?;
         // The service has run before, so a start that fails is repeated.
-        next.attempt = 1;
+        (next.attempt, next.is_moved) = (1, true);
         let part = self.next_place(old, &self.heir(old, next.clone()))?;
         let (id, name) = (ServiceId(self.next_id()), next.name.clone());
         self.state.services.all.get_mut(&turn.service).expect("it was checked").successor = Some(Box::new((id, next)));

@@ -154,8 +154,9 @@ impl ServiceRunner {
                     runner.mailbox.post(HostEvent::Reply(link, answer));
                 });
             }
-            BlockingJob::CompareVariables(link, row, variables) => {
-                let is_same = self.keyring.variables(&row.tenant, &row.launch).is_ok_and(|it| it == variables);
+            BlockingJob::CompareVariables(link, row, digest) => {
+                let is_same =
+                    self.keyring.variables(&row.tenant, &row.launch).is_ok_and(|it| Keyring::digest(&it) == digest);
                 return self.mailbox.post(HostEvent::Reply(link, Answer::Same(is_same)));
             }
             BlockingJob::Launch(service, row, generation) => (service, row, generation),
