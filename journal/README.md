@@ -116,6 +116,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [Scans that the model hid](decisions/scans-that-the-model-hid.md)
 - [Sealed pages](decisions/sealed-pages.md)
 - [Services come back](decisions/services-come-back.md)
+- [Services take turns](decisions/services-take-turns.md)
 - [The shape of the page path](decisions/shape-of-the-page-path.md)
 - [Sharing a host's links](decisions/sharing-a-hosts-links.md)
 - [Sharing a link to a blade](decisions/sharing-a-link.md)
@@ -238,6 +239,8 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [`up` in a copy of a running cluster fenced the original (admin-13)](bugs/commands/a-running-cluster-s-copy-fenced-it.md)
 - [A served region was called unavailable (lease-9)](bugs/commands/a-served-region-was-called-unavailable.md)
 - [`delete` went to the wrong rack after a stale listing (services-3)](bugs/commands/a-stale-listing-picked-the-wrong-rack.md)
+- [`capacity` counted memory where no copy could go (upgrade-6)](bugs/commands/capacity-counted-memory-where-no-copy-could-go.md)
+- [Commands denied what exists while no replica had caught up (commands-deny-what-exists)](bugs/commands/commands-denied-what-exists.md)
 - [Commands left out a rack, and `status` was slow, when a replica was silent](bugs/commands/commands-missed-a-rack-after-a-stall.md)
 - [Copies that passed for their cluster, and other slips of the operator's commands](bugs/commands/copies-that-passed-for-their-cluster.md)
 - [`down` and `up` harmed other hosts, racks and clusters](bugs/commands/down-and-up-across-hosts.md)
@@ -255,6 +258,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [`restart` chose between a volume's copies (twelfth-1, last-1b, last-1)](bugs/commands/restart-chose-between-copies.md)
 - [`restart` undid a drain that was given during it](bugs/commands/restart-undid-a-drain.md)
 - [Root followed a user's link to a mount point](bugs/commands/root-followed-a-users-link.md)
+- [A key below `[tables]` was ignored, and bits were read as bytes (library-9)](bugs/commands/settings-were-misread.md)
 - [Four small faults of the operator's commands](bugs/commands/small-untruths-of-the-operator-s-commands.md)
 - [`status` called a slow volume unavailable, and an unavailable region broken (services-4, K40)](bugs/commands/status-overstated-a-slow-blade.md)
 - [A new rack had a removed one's policy (manage-7)](bugs/commands/the-policy-of-a-removed-rack.md)
@@ -277,6 +281,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A recovery erased a region that was whole](bugs/controller/a-recovery-erased-a-whole-region.md)
 - [A recovery forgot whole blades (steward-9, recover-5, ledger-3)](bugs/controller/a-recovery-forgot-whole-blades.md)
 - [A forced recovery forgot touches and writers (verify-5, manage-8, manage-8b, final-1, final-2)](bugs/controller/a-recovery-that-forgot-touches-and-writers.md)
+- [A service's restart outlived a revocation (control-10)](bugs/controller/a-restart-outlived-a-revocation.md)
 - [A stale copy won after a forced recovery (admin-6, keep-1, keep-2)](bugs/controller/a-stale-copy-won-after-a-forced-recovery.md)
 - [A stale disk wins after the log has gone back (final-3, open)](bugs/controller/a-stale-disk-after-the-log-went-back.md)
 - [A switch reached a blade before the replicas did (recover-7c)](bugs/controller/a-switch-reached-a-blade-before-the-replicas-did.md)
@@ -291,6 +296,8 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [Parts ran on while the log went back (recover-7, recover-2)](bugs/controller/parts-ran-on-while-the-log-went-back.md)
 - [Replacing and moving replicas (tools-10, tools-13, tools-17)](bugs/controller/replacing-and-moving-replicas.md)
 - [Replicas that disagree on who is who (controller-7, operator-10)](bugs/controller/replicas-that-disagree.md)
+- [Revoked keys worked again (backup-8, control-4)](bugs/controller/revoked-keys-worked-again.md)
+- [Snapshots' orders outlived their commands (control-1, 6, 13)](bugs/controller/snapshot-orders-outlived-their-commands.md)
 - [Three finds of the outside check](bugs/controller/three-finds-of-the-outside-check.md)
 - [Two regressions of cold starts (twelfth-2, twelfth-3)](bugs/controller/two-regressions-of-cold-starts.md)
 - [Two wrong choices after a leap (ledger-5, ledger-4, recover-4, fifth-2)](bugs/controller/two-wrong-choices-after-a-leap.md)
@@ -300,8 +307,13 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 ## Bugs: fate
 
 - [A blade that only the standby heard died over and over (late-1)](bugs/fate/a-blade-that-only-the-standby-heard.md)
+- [A container's start hung in silence (use-6, use-11)](bugs/fate/a-containers-start-hung-in-silence.md)
 - [A crash after a takeover left no taint (verify-2, verify-3)](bugs/fate/a-crash-after-a-takeover-left-no-taint.md)
+- [A drop waited out a clock's offset (library-11)](bugs/fate/a-drop-waited-out-a-clocks-offset.md)
 - [A dropped NBD connection's writes landed on newer ones](bugs/fate/a-dropped-connections-writes.md)
+- [A failed container reported success (use-2)](bugs/fate/a-failed-container-reported-success.md)
+- [A failed `open` killed its group (library-7)](bugs/fate/a-failed-open-killed-its-group.md)
+- [A failed program wrote to its mount (fate-7, fate-2, mounts-7)](bugs/fate/a-failed-program-wrote-to-its-mount.md)
 - [A fenced export never replied](bugs/fate/a-fenced-export-never-replied.md)
 - [A firewall's resets counted as crashes (K23, core-K23b, leases-2)](bugs/fate/a-firewall-s-resets-counted-as-crashes.md)
 - [The fix of upkeep-3 cost another bug (fifth-1)](bugs/fate/a-fix-that-cost-another-bug.md)
@@ -313,26 +325,40 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A read that an express link lost held a group's writes](bugs/fate/a-lost-express-read-held-writes.md)
 - [A new mapping tainted a region after a takeover (tenth-1)](bugs/fate/a-new-mapping-tainted-a-region-after-a-takeover.md)
 - [A newcomer blocked a takeover](bugs/fate/a-newcomer-blocked-a-takeover.md)
+- [A page past the private region's end timed out (library-10)](bugs/fate/a-page-past-the-private-end-timed-out.md)
 - [A patient processor blocked every declaration (audit-1)](bugs/fate/a-patient-processor-blocked-every-declaration.md)
 - [A pipelined request past the end timed out (clients-14)](bugs/fate/a-pipelined-request-past-the-end-timed-out.md)
+- [A port kept every unmapped volume (library-5)](bugs/fate/a-port-kept-every-unmapped-volume.md)
+- [A program that was older than a rack missed its mount (fate-4)](bugs/fate/a-program-older-than-a-rack-missed-its-mount.md)
 - [A refused task killed its group (core-7)](bugs/fate/a-refused-task-killed-its-group.md)
 - [A refused write landed later (verify-1, verify-1b)](bugs/fate/a-refused-write-landed-later.md)
 - [A replaced switch kept serving (history-3, controller-3)](bugs/fate/a-replaced-switch-kept-serving.md)
 - [A request was served after `unmap` (trace-18)](bugs/fate/a-request-was-served-after-unmap.md)
 - [A restarted switch leased to a deposed one (history-1, controller-11)](bugs/fate/a-restarted-switch-leased-to-a-deposed-one.md)
+- [A slow crash let its group end cleanly (fate-5)](bugs/fate/a-slow-crash-let-its-group-end-cleanly.md)
 - [A slow link looked like a stuck blade (history-6)](bugs/fate/a-slow-link-looked-like-a-stuck-blade.md)
 - [A source broke before its marks were judged](bugs/fate/a-source-broke-unjudged.md)
+- [A stop excused an earlier error (fate-6)](bugs/fate/a-stop-excused-an-earlier-error.md)
+- [A stop published half a library job's work (library-3)](bugs/fate/a-stop-published-half-a-library-jobs-work.md)
+- [A SIGSTOP from inside halted pid 1 (use-7)](bugs/fate/a-stop-signal-from-inside-halted-pid-1.md)
+- [A stopped container published half its work (use-1)](bugs/fate/a-stopped-container-published-half-its-work.md)
 - [A stricter class killed healthy blades (fate-10)](bugs/fate/a-stricter-class-killed-healthy-blades.md)
 - [A switch without a controller majority was never replaced (core-1, core-8)](bugs/fate/a-switch-without-a-majority-was-never-replaced.md)
+- [A takeover tainted a region that was not taintable (fate-9)](bugs/fate/a-takeover-tainted-a-region-that-was-not-taintable.md)
+- [A task wrote after `close` said `Failed` (library-4)](bugs/fate/a-task-wrote-after-close-said-failed.md)
 - [A tenant could stop a pipeline through its ring's file](bugs/fate/a-tenant-could-stop-a-pipeline-through-its-ring.md)
 - [A tenant put off every declaration](bugs/fate/a-tenant-put-off-every-declaration.md)
+- [A thread dump hid a later crash (use-3)](bugs/fate/a-thread-dump-hid-a-later-crash.md)
 - [A time namespace broke the lease (access-17)](bugs/fate/a-time-namespace-broke-the-lease.md)
 - [A write that had timed out absorbed a later one (record-3)](bugs/fate/a-timed-out-write-absorbed-a-later-one.md)
 - [A write that had timed out landed on a later one](bugs/fate/a-timed-out-write-lands-later.md)
+- [A user outlived another rack's mount (fate-1)](bugs/fate/a-user-outlived-another-racks-mount.md)
 - [A write after a reset failed in a failover (history-2)](bugs/fate/a-write-after-a-reset-failed-in-a-failover.md)
 - [A write could pass on both sides of a reset](bugs/fate/a-write-passed-on-both-sides-of-a-reset.md)
+- [An annotation chose any tenant (use-9)](bugs/fate/an-annotation-chose-any-tenant.md)
 - [An end that a death caused was clean (fate-1, fate-7, operator-k25)](bugs/fate/an-end-that-a-death-caused-was-clean.md)
 - [An unknown edge counted as none (fate-12, fate-15)](bugs/fate/an-unknown-edge-counted-as-none.md)
+- [An unmap outran a group mate's death (fate-8)](bugs/fate/an-unmap-outran-a-group-mates-death.md)
 - [An unreachable blade died over and over (K24, verdict-1)](bugs/fate/an-unreachable-blade-died-over-and-over.md)
 - [An unreachable processor blade died over and over (lease-8)](bugs/fate/an-unreachable-processor-died-over-and-over.md)
 - [A dead export removed its successor's socket](bugs/fate/dead-export-removed-its-successors-socket.md)
@@ -342,6 +368,9 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [No takeover for a switch that could make no link (late-3, lease-1)](bugs/fate/no-takeover-for-a-switch-that-could-not-dial.md)
 - [One class's patience harmed the others](bugs/fate/one-class-s-patience-harmed-the-others.md)
 - [One reset stranded a request (ledger-6)](bugs/fate/one-reset-stranded-a-request.md)
+- [Pending ends vouched for each other (fate-3)](bugs/fate/pending-ends-vouched-for-each-other.md)
+- [Podman could not find runc (use-5)](bugs/fate/podman-could-not-find-runc.md)
+- [`podman stop` took a group down (use-4)](bugs/fate/podman-stop-took-a-group-down.md)
 - [Ports used up a switch's descriptors (lease-10)](bugs/fate/ports-used-up-a-switchs-descriptors.md)
 - [Stalls that caused no takeover (lease-7)](bugs/fate/stalls-that-caused-no-takeover.md)
 - [Suspected hangs of switches and links (lease-5, K36, K37)](bugs/fate/suspected-hangs-of-switches-and-links.md)
@@ -351,11 +380,31 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [The standby skipped a patient processor (leases-3)](bugs/fate/the-standby-skipped-a-patient-processor.md)
 - [Timeouts that ran while nothing could (tracer-10, tracer-8)](bugs/fate/timeouts-that-ran-while-nothing-could.md)
 
+## Bugs: links
+
+- [A blade behind a small MTU kept rejoining (links-2)](bugs/links/a-blade-behind-a-small-mtu-kept-rejoining.md)
+- [A rejected dial spun at real-time priority (links-14)](bugs/links/a-rejected-dial-spun.md)
+- [A switch behind a small MTU gave up the sound mirror (links-7)](bugs/links/a-small-mtu-cost-the-sound-mirror.md)
+- [A takeover forgot a handover (links-4, library-16)](bugs/links/a-takeover-forgot-a-handover.md)
+- [Tasks hung behind a small MTU while `status` said `healthy` (links-3)](bugs/links/lost-pages-under-healthy.md)
+- [One lost packet after a takeover killed a processor (record-2)](bugs/links/one-lost-packet-killed-a-processor.md)
+- [Silent page connections killed sound blades (links-10)](bugs/links/silent-page-connections-killed-blades.md)
+- [Switches took turns over a small MTU (links-9)](bugs/links/switches-took-turns-over-a-small-mtu.md)
+
+## Bugs: memory
+
+- [A cgroup's limit was missed, or its use counted twice (outside-7, memory-9)](bugs/memory/a-cgroup-was-measured-wrongly.md)
+- [A small write zeroed the rest of its page (memory-1)](bugs/memory/a-small-write-zeroed-its-page.md)
+- [One tenant's overwrites got both mirrors killed (memory-2, 3, 4 and 8)](bugs/memory/overwrites-had-no-floor.md)
+
 ## Bugs: mounts
 
 - [A dead mount kept answering](bugs/mounts/a-dead-mount-kept-answering.md)
+- [A file system without a journal was mounted](bugs/mounts/a-file-system-without-a-journal-was-mounted.md)
+- [A flush skipped the room that a resize added](bugs/mounts/a-flush-skipped-added-room.md)
 - [A mount's folder was uncovered under a program](bugs/mounts/a-folder-was-uncovered-under-a-program.md)
 - [A full disk under a mount](bugs/mounts/a-full-disk-under-a-mount.md)
+- [A late close freed the next holder's lock](bugs/mounts/a-late-close-freed-the-next-lock.md)
 - [A mapped file deadlocked its own server](bugs/mounts/a-mapped-file-deadlocked-its-server.md)
 - [A mapped file ignored `O_SYNC`, and began empty](bugs/mounts/a-mapped-file-ignored-o-sync-and-began-empty.md)
 - [A mapped file was uncovered from outside](bugs/mounts/a-mapped-file-was-uncovered.md)
@@ -363,10 +412,15 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A mount deadlocked in reclaim](bugs/mounts/a-mount-deadlocked-in-reclaim.md)
 - [A mount that was killed with its guard kept answering](bugs/mounts/a-mount-killed-with-its-guard.md)
 - [A mount's requests timed out](bugs/mounts/a-mount-timed-out.md)
+- [A resize dropped a volume's locks](bugs/mounts/a-resize-dropped-locks.md)
 - [Restarting a mount's processor failed its user's whole domain (admin-12)](bugs/mounts/a-restart-failed-a-mount-user-s-domain.md)
 - [A service was placed away from its mount](bugs/mounts/a-service-was-placed-away-from-its-mount.md)
+- [A service's `PATH` hid the mount's tools](bugs/mounts/a-services-path-hid-the-tools.md)
 - [One stuck mount hung every cluster on its host](bugs/mounts/a-stuck-mount-hung-every-cluster.md)
 - [An interrupted format left a volume that could not be mounted](bugs/mounts/an-interrupted-format.md)
+- [An old format's mark erased later data](bugs/mounts/an-old-formats-mark-erased-later-data.md)
+- [An old growth's log was replayed over later files](bugs/mounts/an-old-growths-log-was-replayed.md)
+- [An unseen `truncate` erased a volume](bugs/mounts/an-unseen-truncate-erased-a-volume.md)
 - [A bind above nested mounts kept hidden copies](bugs/mounts/bind-above-nested-mounts-kept-hidden-copies.md)
 - [Binds kept or lost inner mounts when the outer one was replaced](bugs/mounts/binds-kept-or-lost-inner-mounts.md)
 - [`cp` of a sparse image left old data in the holes](bugs/mounts/cp-leaves-old-data-in-holes.md)
@@ -410,6 +464,10 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A failed discard kept remote pages (guest-5, eleventh-2, eleventh-3)](bugs/pager/a-failed-discard-kept-remote-pages.md)
 - [A limit on file size killed `run` (trace-13)](bugs/pager/a-file-size-limit-killed-run.md)
 - [A page that was filled beside a killed move was lost](bugs/pager/a-fill-beside-a-killed-move.md)
+- [A full signal queue hung other tasks](bugs/pager/a-full-signal-queue-hung-other-tasks.md)
+- [A killed child's launcher kept its locks](bugs/pager/a-killed-childs-launcher-kept-its-locks.md)
+- [A large reservation stalled its task](bugs/pager/a-large-reservation-stalled-its-task.md)
+- [A late `brk` zeroed the heap](bugs/pager/a-late-brk-zeroed-the-heap.md)
 - [A limit on processor time kills `run` (guest-6, open)](bugs/pager/a-limit-on-processor-time-kills-run.md)
 - [A looped robust list held up the tracer (trace-14)](bugs/pager/a-looped-robust-list-held-up-the-tracer.md)
 - [A reset read as the end of the stream (tracer-1)](bugs/pager/a-reset-read-as-the-end-of-the-stream.md)
@@ -417,17 +475,23 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A process that was killed in a call left its sharers wrong pages](bugs/pager/a-sharer-killed-in-a-call.md)
 - [A stopped `run` left its program running (fate-3, fate-k34, tracer-12)](bugs/pager/a-stopped-run-left-its-program-running.md)
 - [A subreaper's wait failed with ENOSYS (outside-4)](bugs/pager/a-subreapers-wait-failed-with-enosys.md)
+- [A table read another file's pages](bugs/pager/a-table-read-another-files-pages.md)
 - [A local page that had vanished read as zeros](bugs/pager/a-vanished-page-read-as-zeros.md)
 - [A weak digest could skip a store](bugs/pager/a-weak-digest-could-skip-a-store.md)
+- [An automatic cap met the quota](bugs/pager/an-automatic-cap-met-the-quota.md)
 - [An ended child kept its files (tracer-13)](bugs/pager/an-ended-child-kept-its-files.md)
+- [An evictor took a write error](bugs/pager/an-evictor-took-a-write-error.md)
 - [An exec beside borrowed threads](bugs/pager/an-exec-beside-borrowed-threads.md)
+- [An exec or an exit beside a spawn](bugs/pager/an-exec-or-an-exit-beside-a-spawn.md)
 - [An exit gave up on many robust mutexes (fourth-4)](bugs/pager/an-exit-gave-up-on-many-robust-mutexes.md)
+- [An idle epoll server never woke](bugs/pager/an-idle-epoll-server-never-woke.md)
 - [An inherited lock was released, or was not the program's (trace-4, trace-5, rerun-3, guest-1, trace-17)](bugs/pager/an-inherited-lock-was-released.md)
 - [An `mremap` that failed once](bugs/pager/an-mremap-that-failed-once.md)
 - [An old signal excused a crash (access-12)](bugs/pager/an-old-signal-excused-a-crash.md)
 - [A process that opened a task's shared memory read zeros](bugs/pager/an-opener-of-shared-memory-read-zeros.md)
 - [Another thread took the ignored signal (tenant-5; tracer-19 and trace-1 are open)](bugs/pager/another-thread-took-the-ignored-signal.md)
 - [Attaching a marked segment (shmem-5, shmem-5b, shmem-6, shmem-9, shmem-12, shmem-18, shmem-19, K3)](bugs/pager/attaching-a-marked-segment.md)
+- [Borrowing changed a call's result](bugs/pager/borrowing-changed-a-calls-result.md)
 - [Bytes went to another client (tracer-2, tracer-2b)](bugs/pager/bytes-went-to-another-client.md)
 - [Calls that a supervisor hid (tracer-3)](bugs/pager/calls-that-a-supervisor-hid.md)
 - [A fork by clone3 lost writes to shared memory (shmem-1, probably K1)](bugs/pager/clone3-lost-writes-to-shared-memory.md)
@@ -435,7 +499,10 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [Descriptors that crossed the task's edge (K7)](bugs/pager/descriptors-that-crossed-the-tasks-edge.md)
 - [What was left of core dumps, failed discards and the summary](bugs/pager/dumps-discards-and-peaks.md)
 - [Five fixes of the tracer that broke something (resume-1, resume-3, resume-4, resume-7, resume-8)](bugs/pager/five-fixes-of-the-tracer-that-broke-something.md)
+- [Forked workers stored their pages again](bugs/pager/forked-workers-stored-their-pages-again.md)
 - [Forking workers filled the private region](bugs/pager/forking-workers-filled-the-private-region.md)
+- [Former guard pages were freed unseen](bugs/pager/former-guard-pages-were-freed-unseen.md)
+- [Freeing memory cut a grace short](bugs/pager/freeing-memory-cut-a-grace-short.md)
 - [Huge pages of shared memory came back as zeros (shmem-2, shmem-2b, K5)](bugs/pager/huge-shared-pages-came-back-as-zeros.md)
 - [Jobs that stayed stopped, or would not stop (again-1, again-2, trace-8, trace-11, rerun-4, client-3, trace-9)](bugs/pager/jobs-that-stayed-stopped.md)
 - [Eviction by lazy freeing lost pages, and deadlocked](bugs/pager/lazy-freeing-lost-pages-and-deadlocked.md)
@@ -446,12 +513,14 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [Overload fed itself](bugs/pager/overload-fed-itself.md)
 - [A private `mmap` of a mapped file was no copy](bugs/pager/private-mapping-followed-writes.md)
 - [A program that read its own mappings hung](bugs/pager/reading-the-staging-area-hung.md)
+- [Records outlived their threads](bugs/pager/records-outlived-their-threads.md)
 - [`run` exited before its taint (fate-6)](bugs/pager/run-exited-before-its-taint.md)
 - [`run` stopped itself for good (paging-2, paging-6)](bugs/pager/run-stopped-itself-for-good.md)
 - [`shmdt` stopped at a hole](bugs/pager/shmdt-stopped-at-a-hole.md)
 - [Signals stall a thread that faults inside a system call](bugs/pager/signals-stall-a-fault-in-a-system-call.md)
 - [Signals that came twice, or never (tracer-7, tracer-17, tracer-18, record-2, record-4, connect-6, record-6)](bugs/pager/signals-that-came-twice-or-never.md)
 - [Stale table entries, and stale orders, reverted file mappings](bugs/pager/stale-entries-reverted-file-mappings.md)
+- [Syscall user dispatch killed its program](bugs/pager/syscall-user-dispatch-killed-its-program.md)
 - [The evictor mapped over a program's memory (tenant-8)](bugs/pager/the-evictor-mapped-over-a-programs-memory.md)
 - [The guest failed twice](bugs/pager/the-guest-failed-twice.md)
 - [The kernel wrote to evicted pages](bugs/pager/the-kernel-wrote-to-evicted-pages.md)
@@ -464,31 +533,57 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [Three things that were noticed too late](bugs/pager/three-late-looks.md)
 - [Three leftovers of the gate](bugs/pager/three-leftovers-of-the-gate.md)
 - [Three needless waits and failures of the tracer (paging-5, tracer-11, pager-9)](bugs/pager/three-needless-waits-and-failures-of-the-tracer.md)
+- [Two writers on an evictor's channel](bugs/pager/two-writers-on-an-evictors-channel.md)
 - [What `run` and its stub disturbed (tenant-2, tenant-3, tenant-4)](bugs/pager/what-run-and-its-stub-disturbed.md)
 - [What the gate lost against the tracer](bugs/pager/what-the-gate-lost.md)
 - [What the tracer changed or missed (outside-3, tracer-6, tracer-6b, tracer-14, tracer-15, pager-8, K11)](bugs/pager/what-the-tracer-changed-or-missed.md)
 
 ## Bugs: services
 
+- [A backup lacked a service that was moving or restarting (a-backup-beside-apply-lacks-the-service)](bugs/services/a-backup-lacked-a-moving-service.md)
+- [A file with CRLF put data beside its volume (library-2)](bugs/services/a-crlf-file-put-data-beside-its-volume.md)
 - [One `run --detach` ran its job twice, or after it had failed (record-5)](bugs/services/a-detach-ran-twice.md)
 - [A detached task died with a paused processor blade (lease-4)](bugs/services/a-detached-task-died-with-a-paused-processor.md)
+- [A drain beside `apply` stopped both replicas (library-12)](bugs/services/a-drain-beside-apply-stopped-both-replicas.md)
+- [A drain stopped a service that a quota kept down (library-6)](bugs/services/a-drain-stopped-a-service-that-a-quota-kept-down.md)
 - [A failed `run --detach` hid that its program had run](bugs/services/a-failed-detach-hid-that-its-program-ran.md)
 - [A finished service ran again (access-3)](bugs/services/a-finished-service-ran-again.md)
+- [A long variable still restarted an unchanged service (left by the fix of upgrade-1)](bugs/services/a-long-variable-restarted-a-service.md)
+- [A mount moved to a host where its path was taken (library-14)](bugs/services/a-mount-moved-to-a-taken-path.md)
+- [A moved service met a taken port, and was forgotten (library-1)](bugs/services/a-moved-service-met-a-taken-port.md)
 - [A namesake ended a waiting service (access-18)](bugs/services/a-namesake-ended-a-waiting-service.md)
+- [A quota kept a drain from moving a service (upgrade-5)](bugs/services/a-quota-kept-a-drain-from-moving-a-service.md)
 - [A forced recovery forgot tasks and attempts (manage-2, manage-3, manage-6, verify-4, ninth-1)](bugs/services/a-recovery-that-forgot-tasks-and-attempts.md)
+- [A resize to `auto` kept a service from restarting (control-5)](bugs/services/a-resize-to-auto-kept-a-service-from-restarting.md)
+- [A restored service ran as another host's user, or on another volume (backup-22)](bugs/services/a-restored-service-lost-its-past.md)
 - [A service started on a bare folder](bugs/services/a-service-started-on-a-bare-folder.md)
 - [A stopped service's late task ended its successor](bugs/services/a-stopped-service-ended-its-successor.md)
+- [A tenant's output ended the controller (control-8)](bugs/services/a-tenants-output-ended-the-controller.md)
+- [A volume could not pass to an earlier service (upgrade-4)](bugs/services/a-volume-could-not-pass-to-an-earlier-service.md)
+- [`apply` beside a handover lost the service (library-13)](bugs/services/apply-beside-a-restart-lost-the-service.md)
+- [`apply` restarted a service away from its data (library-15)](bugs/services/apply-restarted-a-service-away-from-its-data.md)
+- [`apply` stopped a service that it could not start (upgrade-3)](bugs/services/apply-stopped-a-service-that-it-could-not-start.md)
 - [`/dev/stderr` erased a service's log](bugs/services/dev-stderr-erased-the-log.md)
+- [`down` stranded the tasks of a host with another release (upgrade-10)](bugs/services/down-stranded-another-releases-tasks.md)
+- [`logs --follow` went silent after `apply` (upgrade-9)](bugs/services/follow-went-silent-after-apply.md)
 - [Many jobs erased a running service's log and lock](bugs/services/many-jobs-erased-a-running-service.md)
+- [`apply` with other credentials restarted every service (upgrade-1)](bugs/services/other-credentials-restarted-every-service.md)
+- [Removing a blade under a waiting service killed the controller (a regression from the fix of library-1)](bugs/services/removing-a-blade-killed-the-controller.md)
 - [`status` and `what-if` misled, and a service changed class](bugs/services/status-misled-and-a-service-changed-class.md)
 - [`stop` missed an attempt that was just starting](bugs/services/stop-missed-an-attempt-in-flight.md)
 - [A stopped service kept its name locked](bugs/services/stopped-service-kept-its-name-locked.md)
+- [Two runs of `apply` stopped both replicas (left by the fix of upgrade-2)](bugs/services/two-applies-stopped-both-replicas.md)
+- [Two drains stopped both replicas (upgrade-2)](bugs/services/two-drains-stopped-both-replicas.md)
 
 ## Bugs: storage
 
+- [A backup erased one that it could not read (backup-5)](bugs/storage/a-backup-erased-one-that-it-could-not-read.md)
+- [A backup listed chunks that were not on disk (backup-9)](bugs/storage/a-backup-listed-chunks-that-were-not-on-disk.md)
+- [A catch-up destroyed the only other copy](bugs/storage/a-catch-up-destroyed-the-only-other-copy.md)
 - [A cut-off blade passed for current (keep-1b, copy-4, controller-17)](bugs/storage/a-cut-off-blade-passed-for-current.md)
 - [A deletion stalled both mirrors (storage-12)](bugs/storage/a-deletion-stalled-both-mirrors.md)
 - [A discard starved behind a rebuild (core-4)](bugs/storage/a-discard-starved-behind-a-rebuild.md)
+- [A failed backup filled its disk for good (backup-16)](bugs/storage/a-failed-backup-filled-its-disk.md)
 - [A failed last flush counted as a clean stop](bugs/storage/a-failed-last-flush-was-a-clean-stop.md)
 - [A failing blade blocked the rebuild (storage-14)](bugs/storage/a-failing-blade-blocked-the-rebuild.md)
 - [A flipped bit passed for a torn write (storage-K12)](bugs/storage/a-flipped-bit-passed-for-a-torn-write.md)
@@ -499,10 +594,16 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A longer copy failed a volume's tasks (lease-6)](bugs/storage/a-longer-copy-failed-a-volumes-tasks.md)
 - [A lost leaf and an absent mirror](bugs/storage/a-lost-leaf-and-an-absent-mirror.md)
 - [A partial write was acknowledged and dropped (storage-11)](bugs/storage/a-partial-write-was-acknowledged-and-dropped.md)
+- [A prepared folder was trusted (backup-7)](bugs/storage/a-prepared-backup-folder-was-trusted.md)
 - [A read error taken for zeros (storage-15, storage-K13)](bugs/storage/a-read-error-taken-for-zeros.md)
 - [A blade exited when a rebuild did not fit (ops-2)](bugs/storage/a-rebuild-did-not-fit.md)
 - [A rebuild overwrote the only good page (storage-1, operator-11, storage-13)](bugs/storage/a-rebuild-overwrote-the-only-good-page.md)
+- [A rebuilt cluster erased its only backup (backup-6, cases-4)](bugs/storage/a-rebuilt-cluster-erased-its-backup.md)
 - [A refused write destroyed the good page (copies-5)](bugs/storage/a-refused-write-destroyed-the-good-page.md)
+- [A repair killed a full blade](bugs/storage/a-repair-killed-a-full-blade.md)
+- [A restore after a failed one restored nothing (backup-2, 19)](bugs/storage/a-restore-after-a-failed-one-restored-nothing.md)
+- [A restore went volume by volume (backup-10, 11, 1, 12, 3)](bugs/storage/a-restore-went-volume-by-volume.md)
+- [A snapshot spun on a nearly full disk](bugs/storage/a-snapshot-spun-on-a-nearly-full-disk.md)
 - [A stray copy may be the only one (storage-9, operator-3)](bugs/storage/a-stray-copy-may-be-the-only-one.md)
 - [An abandoned copy beat a restored one (upkeep-3, upkeep-4, audit-4)](bugs/storage/an-abandoned-copy-beat-a-restored-one.md)
 - [An earlier folder beat the current copy (storage-8, operator-9)](bugs/storage/an-earlier-folder-beat-the-current-copy.md)
@@ -510,15 +611,18 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [Breaking links stopped a mirrored region (seventh-3)](bugs/storage/breaking-links-stopped-a-mirrored-region.md)
 - [Checkpoints without end (storage-6)](bugs/storage/checkpoints-without-end.md)
 - [Copies stay on one host while the other is full](bugs/storage/copies-stay-on-one-host.md)
+- [Deleting a clone stalled both mirrors](bugs/storage/deleting-a-clone-stalled-both-mirrors.md)
 - [Freed room was kept (storage-7)](bugs/storage/freed-room-was-kept.md)
 - [No reserve without FIEMAP (copies-3), and no room for other files (admin-11)](bugs/storage/no-reserve-without-fiemap.md)
 - [A lone copy's flushes were not sealed during a rebuild](bugs/storage/no-seal-during-a-rebuild.md)
 - [One bad block erased a store (storage-K13b)](bugs/storage/one-bad-block-erased-a-store.md)
 - [One volume filled the disks (storage-K22)](bugs/storage/one-volume-filled-the-disks.md)
+- [Racks that a backup lacked got no policy (backup-21)](bugs/storage/other-racks-got-no-policy.md)
 - [Repairs were never synced (storage-2, operator-11)](bugs/storage/repairs-were-never-synced.md)
 - [Room for the next checkpoint (storage-5, storage-10, storage-16, tools-19)](bugs/storage/room-for-the-next-checkpoint.md)
 - [Room that no copy could use](bugs/storage/room-that-no-copy-could-use.md)
 - [Scrub read the caches (storage-3)](bugs/storage/scrub-read-the-caches.md)
 - [Stalled page links killed both copies (core-6, leases-4, verdict-4)](bugs/storage/stalled-page-links-killed-both-copies.md)
+- [Tenants' limits and deletions stopped backups and restores (backup-20, 23, 4)](bugs/storage/tenants-limits-stopped-backups.md)
 - [Three flaws in the fixes for bad and full disks (keep-3, keep-4, keep-5)](bugs/storage/three-flaws-in-the-fixes-for-bad-and-full-disks.md)
 - [Three ways to lose a flush unnoticed (storage-K12b, files-1, down-1)](bugs/storage/three-ways-to-lose-a-flush-unnoticed.md)
