@@ -1,5 +1,4 @@
 # id: idle-9 at 0ef09670
-# expected to fail: Lowering the cap of a dozing small process starts its timeout afresh: 20 s took 35 s. It showed for `epoll_wait`, `sigtimedwait`, `semtimedop` and `SO_RCVTIMEO`. 1f194d9 holds.
 """A small process waits in `epoll_wait` with a timeout of 20 s. After 15 s, when it dozes, its cap is lowered from 64 to 16 MiB, so that it must
 be paged. Its timeout starts afresh. With CONTROL=1 it is traced, and so does not doze."""
 import resource

@@ -1,5 +1,5 @@
 # id: pager-8 at 0ef09670
-# expected to fail: An `mremap` that moves and grows locked memory hangs, if that had no access at `mlockall`, or (`MODE=guard`) once had a guard page.
+# variants: MODE=guard
 """An `mremap` that moves and grows locked memory never returns, if that memory had no access when it was locked. With MODE=guard,
 it once had a guard page instead. CONTROL=1 leaves out either."""
 

@@ -29,6 +29,8 @@ use fatewire_sys::proc;
 /// How long after the lease's end the guard acts, so that the tracer usually comes first. A declaration waits longer
 /// than this for the lease.
 const HEAD_START: Duration = Duration::from_millis(2);
+/// The same for the end of a grace, at which the tracer kills the program.
+const GRACE_HEAD_START: Duration = Duration::from_millis(100);
 /// How often the guard looks while the program may not run, and has yet to be frozen.
 const PERIOD: Duration = Duration::from_millis(50);
 /// A signal that the pager has not asked about within this time went to the guard alone, and is discarded.
@@ -53,6 +55,8 @@ const IS_DISMISSED: usize = 1;
 const HAS_ACTED: usize = 2;
 /// A bit for each signal of which the guard is to discard one instance.
 const CLAIMED: usize = 3;
+/// When the grace of a program that has had that signal is over, or zero once it has been killed.
+const GRACE_END: usize = 4;
 /// A word for each page of [`RUNNING`], which is not zero if that was ever used. Reading a page would allocate it.
 const USED: usize = 8;
 /// A bit for each thread that the tracer has let run.
@@ -120,7 +124,8 @@ impl Board {
             let time = now();
             let (left, state) = ((page.lease() + HEAD_START).since(time), page.state());
             let may_run = state == State::Open && !left.is_zero();
-            if !may_run && !self.is_set(IS_FROZEN) && !self.is_set(IS_DISMISSED) {
+            let is_overdue = || (1..time.0).contains(&self.word(GRACE_END).load(SeqCst));
+            if !may_run && !self.is_set(IS_FROZEN) && (!self.is_set(IS_DISMISSED) || is_overdue()) {
                 // The tracer lists a thread and then reads this, so a thread that is missed below is never resumed.
                 self.set(HAS_ACTED, true);
                 for id in self.listed(RUNNING).filter(|id| id.leads_process()) {
@@ -208,11 +213,20 @@ impl Guard {
     /// Sets [`Gauge::Dozing`], and returns whether the task is still open.
     pub(crate) fn set_dozing(&self, is_dozing: bool) -> bool {
         self.page.gauge(Gauge::Dozing).store(is_dozing.into(), SeqCst);
+        self.is_task_open()
+    }
+
+    pub(crate) fn is_task_open(&self) -> bool {
         self.page.state() == State::Open
     }
 
-    pub(crate) fn dismiss(&self) {
+    pub(crate) fn dismiss(&self, grace: Option<Duration>) {
+        self.board.word(GRACE_END).store(grace.map_or(0, |grace| (now() + grace + GRACE_HEAD_START).0), SeqCst);
         self.board.set(IS_DISMISSED, true);
+    }
+
+    pub(crate) fn end_grace(&self) {
+        self.board.set(GRACE_END, false);
     }
 
     pub(crate) fn has_acted(&self) -> bool {

@@ -125,6 +125,8 @@ pub mod action {
     /// Release a shared robust mutex for its dead owner. The command has the lock word's address and the owner's id in
     /// place of pages.
     pub const RELEASE_MUTEX: u32 = 9;
+    /// Like [`MOVE`], for mappings that are not readable.
+    pub const MOVE_WRITE_ONLY: u32 = 10;
 }
 
 /// What happened to a page. The evictor answers with [`BATCH_PAGES`] of these bytes, and puts each page that it took at

@@ -239,7 +239,10 @@ fn obey(channel: u64, scratch: u64) -> Result<()> {
 
     // Empty the buffer even if the pager already has, because the program's `mlockall` may have locked and filled it
     // since.
-    if matches!(action, action::MOVE | action::MOVE_EXECUTABLE | action::REMAP | action::EMPTY) {
+    if matches!(
+        action,
+        action::MOVE | action::MOVE_EXECUTABLE | action::MOVE_WRITE_ONLY | action::REMAP | action::EMPTY
+    ) {
         empty_buffer(buffer)?;
     }
     match action {
@@ -253,8 +256,9 @@ fn obey(channel: u64, scratch: u64) -> Result<()> {
         }
         action::RELEASE_MUTEX => drop(release_mutex(pages)),
         action::MOVE => take(pages, buffer, outcomes),
-        action::MOVE_EXECUTABLE => {
-            if protect_buffer(buffer, READABLE | WRITABLE | EXECUTABLE).is_ok() {
+        action::MOVE_EXECUTABLE | action::MOVE_WRITE_ONLY => {
+            let more = if action == action::MOVE_EXECUTABLE { READABLE | EXECUTABLE } else { 0 };
+            if protect_buffer(buffer, WRITABLE | more).is_ok() {
                 take(pages, buffer, outcomes);
                 protect_buffer(buffer, READABLE | WRITABLE)?;
             }

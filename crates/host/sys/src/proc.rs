@@ -319,6 +319,12 @@ pub fn mappings_with(id: Tid, wanted: &[&str]) -> io::Result<Vec<Range<u64>>> {
     Ok(mapping_flags(id)?.into_iter().filter(|(_, flags)| has_all(flags)).map(|(range, _)| range).collect())
 }
 
+/// Whether an address is in a locked mapping that the kernel fills when it grows.
+pub fn is_locked(id: Tid, address: u64) -> bool {
+    let is_in = |flag| mappings_with(id, &[flag]).is_ok_and(|found| found.iter().any(|it| it.contains(&address)));
+    status_field(id, "VmLck").is_some_and(|size| size != "0") && is_in("lo") && !is_in("lf")
+}
+
 /// The mappings of a forked child, each with whether it is `MADV_WIPEONFORK`.
 pub fn inherited_mappings(id: Tid) -> io::Result<Vec<(Range<u64>, bool)>> {
     let is_wiped = |flags: String| flags.split(' ').any(|flag| flag == "wf");

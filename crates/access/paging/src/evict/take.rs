@@ -51,6 +51,10 @@ impl Reclaimer<'_> {
         while let Some(run) = runs.pop() {
             let Left { busy, refused } = take(action::REMAP, run)?;
             pinned.extend(busy);
+            // `REMAP` refuses whatever is writable.
+            let Left { busy, refused } = take(action::MOVE_WRITE_ONLY, &refused)?;
+            unshare(space, &busy);
+            pinned.extend(take(action::MOVE_WRITE_ONLY, &busy)?.busy);
             // `mremap` refuses a whole run if it crosses from one mapping into another, so try each half.
             match run.split_at(run.len() / 2) {
                 (low @ [_, ..], high) if !refused.is_empty() => runs.extend([low, high]),

@@ -102,6 +102,15 @@ impl Space {
         NotYet::unless(asked.is_empty() && in_files.is_empty())
     }
 
+    /// Waits until none of these pages is remote. Eviction must be paused.
+    pub fn fetch_remote(self: &Arc<Self>, pages: Range<u64>) -> Result<(), NotYet> {
+        let remote: Vec<_> = self.table().remote_pages(pages).take(GATHER_PAGES).collect();
+        for page in &remote {
+            let _ = self.fetch(*page);
+        }
+        NotYet::unless(remote.is_empty())
+    }
+
     /// Whether the kernel has this page in memory. It is false for every page of a non-dumpable process.
     pub fn is_present(&self, page: u64) -> bool {
         self.observe(page..page + 1)[0].is_present()

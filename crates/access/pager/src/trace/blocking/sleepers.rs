@@ -39,6 +39,8 @@ pub struct Sleep {
     file: Option<CallsFile>,
     /// Whether the descriptor was seen to have lost `file` during this very sleep.
     saw_close: bool,
+    /// Whether this is known to be the last sleep before the thread's ptrace stop, though a wait in the gate comes between.
+    pub is_sealed: bool,
 }
 
 /// A call's number, its six arguments, and the thread's stack pointer and instruction pointer.
@@ -57,7 +59,7 @@ impl Sleep {
         let is_same = |former: &Self| (former.call, former.transfers) == (call, transfers) && former.is_counted();
         let current = || call.and_then(|call| CallsFile::of(id, call[0].cast_signed(), call[1]));
         let file = former.filter(is_same).and_then(|former| former.file).or_else(current);
-        Some(Self { seen: Instant::now(), switches, transfers, call, file, saw_close: false })
+        Some(Self { seen: Instant::now(), switches, transfers, call, file, saw_close: false, is_sealed: false })
     }
 
     /// Looks at the descriptor of a thread that is still in this sleep, if the end of its call would not show.
@@ -86,7 +88,7 @@ impl Sleep {
 
     /// Whether the thread has not slept again. The ptrace stop itself adds one context switch.
     fn is_last(&self, id: Tid) -> bool {
-        switches(id).is_some_and(|(switches, _)| switches == self.switches + 1)
+        self.is_sealed || switches(id).is_some_and(|(switches, _)| switches == self.switches + 1)
     }
 }
 
@@ -138,6 +140,7 @@ impl Tracer {
             // the sample.
             let Some((switches, true)) = switches(id) else { continue };
             match &mut thread.sleep {
+                Some(sleep) if sleep.is_sealed => {}
                 Some(sleep) if sleep.switches == switches => sleep.watch_file(id),
                 sleep => *sleep = Sleep::of(id, switches, *sleep).or(*sleep),
             }
@@ -147,6 +150,11 @@ impl Tracer {
         }
         let threads = u32::try_from(self.threads.len()).unwrap_or(u32::MAX);
         *self.sampler.due.insert(Instant::now() + least.max(INTERVAL_PER_THREAD * threads))
+    }
+
+    /// Whether the thread is still in the sleep that was sampled.
+    pub(in crate::trace) fn is_sample_current(&self, id: Tid) -> bool {
+        self.threads.get(&id).and_then(|it| it.sleep).is_some_and(|sleep| switches(id) == Some((sleep.switches, true)))
     }
 
     /// Records that this stopped thread's call had started by `seen`. Running the stub has changed the thread's counts,
@@ -160,6 +168,7 @@ impl Tracer {
             call: None,
             file: None,
             saw_close: false,
+            is_sealed: false,
         });
     }
 

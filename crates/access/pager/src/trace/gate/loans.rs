@@ -76,8 +76,12 @@ impl Tracer {
     /// Makes an untraced thread come to a ptrace stop, once it has left the gate. Returns false if it has gone, if a
     /// debugger has it, or if it forbids inspection.
     pub(in crate::trace) fn seize_untraced(&mut self, id: Tid) -> bool {
+        let keeps_sleep = self.gate().waits.is_summoned(id) && self.is_sample_current(id);
         let is_seized =
             self.gate().errands.contains_key(&id) || self.detain_beside_exec(id) || id.seize_and_interrupt().is_ok();
+        if is_seized && keeps_sleep {
+            self.thread(id).sleep.iter_mut().for_each(|sleep| sleep.is_sealed = true);
+        }
         if is_seized {
             self.gate().errands.entry(id).or_insert(Errand::None);
         }

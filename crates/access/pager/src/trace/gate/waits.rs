@@ -28,6 +28,8 @@ struct Untraced {
     owed: Option<u64>,
     /// Whether it is [detained](super::execs), and the answer that it would otherwise have had.
     detention: Option<Option<Resume>>,
+    /// Whether it has been summoned since its last wait began.
+    is_summoned: bool,
 }
 
 impl Waits {
@@ -68,7 +70,8 @@ impl Waits {
         let pace = pace.filter(|_| stop.former_id == stop.id);
         let (followed, owed) = (stop.passed.or(followed), stop.passed.map(|_| stop.owed));
         let wait = Some((ticket, stop.place, registers_from(&stop.registers)));
-        threads.insert(Tid(stop.id), Untraced { wait, followed, child: None, pace, owed, detention });
+        threads
+            .insert(Tid(stop.id), Untraced { wait, followed, child: None, pace, owed, detention, is_summoned: false });
     }
 
     /// Withholds the thread's answers until [`Waits::end_detention`].
@@ -83,6 +86,11 @@ impl Waits {
 
     pub fn place(&self, id: Tid) -> Option<Place> {
         self.threads.borrow().get(&id)?.wait.map(|(_, place, _)| place)
+    }
+
+    /// Whether the thread must wait before it next runs its own code.
+    pub fn is_summoned(&self, id: Tid) -> bool {
+        self.threads.borrow().get(&id).is_some_and(|thread| thread.is_summoned)
     }
 
     pub fn pace(&self, id: Tid) -> Option<Pace> {
@@ -144,6 +152,8 @@ impl StandIn for Waits {
     }
 
     fn interrupt(&self, id: Tid) -> io::Result<()> {
-        self.pass.steering().summon(id.0)
+        self.pass.steering().summon(id.0)?;
+        self.threads.borrow_mut().entry(id).and_modify(|thread| thread.is_summoned = true);
+        Ok(())
     }
 }

@@ -1,5 +1,7 @@
 //! The calls that make, move or replace private mappings: `mmap`, `brk`, `mremap` and `shmat`.
 
+use std::sync::Arc;
+
 use fatewire_sys::ptrace::{Registers, Resume};
 use fatewire_sys::thread::Tid;
 
@@ -60,12 +62,17 @@ impl Tracer {
     pub(in crate::trace) fn enter_mremap(
         &mut self,
         id: Tid,
-        space: &Space,
+        space: &Arc<Space>,
         registers: &Registers,
     ) -> Result<Call, Unhandled> {
         let (source, in_place) = (span(registers.rdi, registers.rsi), span(registers.rdi, registers.rdx));
         self.pause_eviction(id, space)?;
         self.pause_shared_eviction(id)?;
+        // A locked mapping can grow only once it has no remote page. It may have some if it had no access when it was locked.
+        if in_place.end > source.end && space.remote_pages(source.clone(), 1) > 0 && proc::is_locked(id, registers.rdi)
+        {
+            space.fetch_remote(source.clone())?;
+        }
         // With an old size of zero, the call copies the mapping that has the first address.
         for window in self.windows(id, source.start..source.end.max(source.start + 1))? {
             window.object.forget_address();

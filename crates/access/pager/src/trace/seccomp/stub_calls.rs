@@ -54,6 +54,7 @@ pub const EVICT: &[Call] = &[
     ("madvise", libc::SYS_madvise, &[ADDRESS, PAGE, 18]),
     ("madvise", libc::SYS_madvise, &[ADDRESS, PAGE, 20]),
     ("madvise", libc::SYS_madvise, &[ADDRESS, PAGE, 23]),
+    ("mprotect", libc::SYS_mprotect, &[ADDRESS, area::BUFFER_BYTES, 2]),
     ("pkey_mprotect", libc::SYS_pkey_mprotect, &[ADDRESS, PAGE, 3]),
     ("munlock", libc::SYS_munlock, &[ADDRESS, PAGE]),
     ("getrlimit", libc::SYS_getrlimit, &[2, ADDRESS]),

@@ -65,6 +65,9 @@ impl Update<'_> {
     /// from the pages until then.
     pub fn begin_move(&self, call: Move) -> Moving {
         let Move { ref source, ref in_place, ref fixed, has_other_process, .. } = call;
+        // The table leaves out guard pages, even once their guards have gone.
+        let is_whole = || self.space.registered(source.clone()).is_some_and(|found| found.first() == Some(source));
+        let is_registered = self.space.pages_all(source) || (self.space.pages_any(source) && is_whole());
         let mut table = self.space.table();
         let moves_remote_pages = table.has_remote_pages(source.clone());
         table.unsettle(Unsettled {
@@ -82,7 +85,7 @@ impl Update<'_> {
             && !table.copies.overlaps(source)
             && table.early_move != Some(source.start)
             && !source.is_empty()
-            && table.mapped.gaps(source).next().is_none()
+            && is_registered
             && self.space.uffd.unregister(addresses(source.clone())).is_ok();
         Moving { is_paged: !source.is_empty() && table.mapped.overlaps(source), unregistered, call }
     }
