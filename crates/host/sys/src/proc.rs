@@ -52,6 +52,14 @@ pub fn heap_start(id: Tid) -> io::Result<u64> {
     stat_field(id, 47)
 }
 
+/// Whether the thread runs, sleeps uninterruptibly or waits for a userfaultfd. One that repeats such a fault often looks asleep.
+pub fn is_busy(id: Tid) -> bool {
+    match state(id) {
+        Some('S') => read(id, "wchan").is_ok_and(|place| place == "0" || place.starts_with("handle_userfault")),
+        state => matches!(state, Some('R' | 'D')),
+    }
+}
+
 /// Whether the thread is exiting, or has a SIGKILL pending.
 pub fn is_dying(id: Tid) -> bool {
     // PF_EXITING, and the two flags that come before a thread's exit stop: PF_POSTCOREDUMP and PF_SIGNALED.
