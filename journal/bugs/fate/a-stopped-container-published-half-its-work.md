@@ -6,8 +6,11 @@ Found by a model tester, and fixed by a model.
 
 **Cause.** Every process got SIGTERM, but the kernel spares pid 1 from a signal that it does not handle.
 
-**Fix.** Init gets the signal first. If it is spared, it is stopped before it can see a child end, and killed once the others have exited.
-A first version stopped it at once, and a model tester saw that a server which logs through it would block.
+**Fix.** Init gets the signal first. If it is spared, it is stopped before it can act on a child's end, and killed once the others have exited.
+That is when it reaps one, handles SIGCHLD, or a child with a pipe of its own for output exits. Earlier versions stopped it at once, and then at any child's end.
+Model testers showed that a server which logs through it then blocks.
 Signalling init alone, as Podman does, would leave a server below a shell no time to save. The test is made as the signal is taken, since an init that uses `sigwait` has no handler either.
 
-**Tests.** `containers/a-stopped-container-publishes-half-its-work.py`, `containers/a-stop-lets-a-wrapped-server-save.py`, `containers/a-stop-blocks-a-server-that-logs-through-its-init.py`.
+**Left.** An init that only later polls for a dead child goes on until the last has exited.
+
+**Tests.** `containers/a-stopped-container-publishes-half-its-work.py`, `containers/a-stop-lets-a-wrapped-server-save.py`, `containers/a-stop-blocks-a-server-that-logs-through-its-init.py`, `containers/a-helpers-end-blocks-a-server-that-logs-through-its-init.py`.

@@ -1,6 +1,7 @@
 """At `fatewire stop`, a server below a container's first process has the time to save, and the stop does not wait out its timeout.
 
-The first process is a shell without a trap, one with a trap, one in the host's pid namespace, and an init that takes its signals with `sigwait`."""
+The first process is a shell or a wrapper without a handler, a shell with a trap, one whose trap signals its own group, one in the
+host's pid namespace, and an init that takes its signals with `sigwait`."""
 
 from boxes import Boxes, play
 from harness import expect, until
@@ -20,6 +21,13 @@ server = subprocess.Popen(["/usr/bin/python3", "/share/server.py", "init"])
 signal.sigwait([signal.SIGTERM])
 sys.exit(server.wait() + 4)
 """
+WRAPPER = """
+import subprocess
+subprocess.call(["/usr/bin/python3", "/share/server.py", "python"])
+open("/share/python.next", "w")
+"""
+RESET = """trap 'trap - TERM; kill 0; wait; sleep 0.5; touch /share/reset.saved; exit 6' TERM
+sleep 1000 & echo ready; wait"""
 
 
 def scene(rack):
@@ -29,6 +37,9 @@ def scene(rack):
     for name, command, options, status in [
         ("bare", ["sh", "-c", script, "bare"], [], 137),
         ("trap", ["sh", "-c", f"trap 'exit 3' TERM; {script}", "trap"], [], 3),
+        ("bash", ["bash", "-c", script, "bash"], [], 137),
+        ("python", ["/usr/bin/python3", "-c", WRAPPER], [], 137),
+        ("reset", ["bash", "-c", RESET], [], 6),
         ("init", ["/usr/bin/python3", "-c", INIT], [], 4),
         ("host", ["sh", "-c", f"trap 'exit 5' TERM; {script}", "host"], ["--pid=host"], 5),
     ]:
