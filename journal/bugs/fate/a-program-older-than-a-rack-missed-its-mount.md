@@ -6,6 +6,6 @@ Found by a model tester, and fixed by a model.
 
 **Cause.** `run` listened for mounts only if it had maps, was a service, or had seen several racks at its start.
 
-**Fix.** It always listens.
+**Fix.** It always listens. The socket's name has the pid namespace in it, since a model tester showed that two `run`s with one id then collided.
 
-**Tests.** `deaths/a-program-older-than-a-rack-outlives-its-mount.py`.
+**Tests.** `deaths/a-program-older-than-a-rack-outlives-its-mount.py`, `deaths/a-run-in-a-pid-namespace-loses-its-grace.py`.

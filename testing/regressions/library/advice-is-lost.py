@@ -1,5 +1,5 @@
 # id: library-8 at 0ef09670
-# expected to fail: An idle `independent` task never gets the advice that its region is lost, if the switch dies with the blade while its processor is 0.4 s late.
+# expected to fail: An idle task can miss the advice that its region is lost, if the switch dies with the blade or hundreds of earlier pieces are unread.
 # variants: MODE=many
 """An idle task of class `independent` hears through `Events` that a region which it maps is lost.
 

@@ -5,9 +5,12 @@ use fatewire_wire::{decode, encode};
 use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType, connect, socket_with};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use std::fmt::Display;
+use std::fs;
 use std::io::{self, Read, Write};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::linux::net::SocketAddrExt;
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
@@ -15,8 +18,19 @@ use std::time::Duration;
 /// How long a mount holds a program's first `open` for a process that does not answer.
 const WAIT: Duration = Duration::from_secs(5);
 
-fn address(pid: u32) -> String {
-    format!("fatewire-run-{pid}")
+/// The inode of the kernel's first pid namespace.
+const FIRST_NAMESPACE: u64 = 0xEFFF_FFFC;
+
+/// The address of the process that has this entry in `/proc`, and the id `pid`. It is the same in every pid namespace.
+fn address(entry: impl Display, pid: u32) -> String {
+    let inner = || {
+        let namespace = fs::metadata(format!("/proc/{entry}/ns/pid")).ok().filter(|it| it.ino() != FIRST_NAMESPACE)?;
+        let status = fs::read(format!("/proc/{entry}/status")).ok()?;
+        let status = String::from_utf8_lossy(&status);
+        let id = status.lines().find_map(|line| line.strip_prefix("NStgid:"))?.split_whitespace().last()?;
+        Some(format!("fatewire-run-{id}-{}", namespace.ino()))
+    };
+    inner().unwrap_or_else(|| format!("fatewire-run-{pid}"))
 }
 
 /// Sends a note, and returns the connection on which the answer comes.
@@ -25,7 +39,7 @@ pub fn send(pid: u32, note: &impl Serialize) -> io::Result<UnixStream> {
     let mut link = UnixStream::from(socket_with(AddressFamily::UNIX, SocketType::STREAM, SocketFlags::CLOEXEC, None)?);
     link.set_write_timeout(Some(WAIT))?;
     link.set_read_timeout(Some(WAIT))?;
-    connect(&link, &SocketAddrUnix::new_abstract_name(address(pid).as_bytes())?)?;
+    connect(&link, &SocketAddrUnix::new_abstract_name(address(pid, pid).as_bytes())?)?;
     let note = encode(note);
     link.write_all(&[&note.len().to_ne_bytes()[..], &note].concat()).map(|()| link)
 }
@@ -60,7 +74,7 @@ impl AsFd for Listener {
 pub fn listen<T: DeserializeOwned>(
     mut hear: impl FnMut(T, UnixStream) -> io::Result<()> + Send + 'static,
 ) -> io::Result<Listener> {
-    let socket = UnixListener::bind_addr(&SocketAddr::from_abstract_name(address(std::process::id()))?)?;
+    let socket = UnixListener::bind_addr(&SocketAddr::from_abstract_name(address("self", std::process::id()))?)?;
     let receive = move |mut link: UnixStream| {
         if !fatewire_sys::peer::of(&link)?.uid.is_root() {
             return Ok(());

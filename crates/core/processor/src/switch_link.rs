@@ -132,7 +132,7 @@ impl SwitchLink {
                 let touches = tasks.values().filter(|task| !task.forgotten).flat_map(Task::touches).collect();
                 io.say(link, &ToSwitch::Report { processor, switch: switch.switch_epoch, touches });
             }
-            let failing = tasks.iter().filter(|(_, task)| task.is_failing(now, host)).map(|(id, _)| *id).collect();
+            let failing = tasks.iter().filter(|(_, task)| task.is_failing(host)).map(|(id, _)| *id).collect();
             let beat = Beat { asked: now, leased: self.leased, failing, hands_over: self.hands_over };
             io.say(self.redial.link().expect("a dial was due"), &ToSwitch::Beat(beat));
             self.beat_at = now + heartbeat;

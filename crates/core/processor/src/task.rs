@@ -92,12 +92,10 @@ impl Task {
     }
 
     /// Whether the task has crashed or may be crashing, and has had no notice yet.
-    pub fn is_failing(&self, now: Time, host: &impl Host) -> bool {
+    pub fn is_failing(&self, host: &impl Host) -> bool {
         match self.stage {
             Stage::Running => {
-                self.control_page.gauge(Gauge::Failing).load(SeqCst) != 0
-                    || self.control_page.mount_lease() <= now
-                    || host.is_exiting(&self.control_page)
+                self.control_page.gauge(Gauge::Failing).load(SeqCst) != 0 || host.is_exiting(&self.control_page)
             }
             Stage::Crashed => true,
             Stage::Closing | Stage::Failed(_) | Stage::Ended => false,
