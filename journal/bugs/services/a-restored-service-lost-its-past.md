@@ -6,6 +6,6 @@
 
 **Fix.** `RestoreService` carries the old host and the volumes, and the controller places the service by its usual rules or refuses it.
 
-**Cost.** Backups of 0ef09670 do not name the volumes.
+**Cost.** Backups of 0ef09670 do not name the volumes, so their services that use mounts wait until every saved mount has started.
 
-**Tests.** The script, and `a-restored-service-commits-to-another-volume.py`.
+**Tests.** The script, `a-trial-restore-writes-to-the-live-clusters-volume.py` and `a-restored-service-commits-to-another-volume.py`.

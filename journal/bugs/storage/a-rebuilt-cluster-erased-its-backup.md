@@ -7,7 +7,7 @@
 **Fix.** The manifest records each rack's era and progress. A log that does not follow on is refused, unless the rack's volumes came from that backup.
 Names alone would not do: `apply` makes blank volumes of the same names.
 
-**Cost.** A manifest of 0ef09670 has no such record, and is protected only if the rack has none of its volumes. A log lists eight eras, so one that
+**Cost.** A manifest of 0ef09670 has no such record, and is protected only if the rack has none of its volumes, or its history began later. A log lists eight eras, so one that
 went back may pass after nine more cold starts.
 
 **Tests.** Both scripts, `a-repeated-restore-finishes-or-begins-anew.py`, and `tests/control_state/restores.rs`.

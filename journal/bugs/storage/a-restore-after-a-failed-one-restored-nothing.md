@@ -5,8 +5,9 @@
 **Cause.** The marker stayed for good, and each rack was finished before the next began.
 
 **Fix.** Services start after all racks' volumes. The log records the ones that are missing, and the record counts only until they run, or someone detaches or stops them.
-A repeat names each volume that it leaves. Restoring everything at each repeat was rejected: it would set aside what tenants had written meanwhile.
+A repeat starts only those, since a job that had finished would run twice, and `backup` leaves the folder alone meanwhile.
+It names each volume that it leaves. Restoring everything at each repeat was rejected: it would set aside what tenants had written meanwhile.
 
 **Cost.** While a service cannot start, a volume is restored again only after it has been deleted.
 
-**Tests.** Both scripts, and `a-repeated-restore-finishes-or-begins-anew.py`.
+**Tests.** Both scripts, `a-repeated-restore-runs-a-finished-job-again.py`, `a-backup-after-half-a-restore-drops-a-service.py` and `a-repeated-restore-finishes-or-begins-anew.py`.

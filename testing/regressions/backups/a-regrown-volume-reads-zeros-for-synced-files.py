@@ -1,5 +1,4 @@
 # id: backup-25 at 0ef09670
-# expected to fail: Only the logs go back to before a `resize`. The volume is `healthy`, an unchanged `apply` grows it again, and 34 MiB of a synced file of 60 read as other bytes, without an error.
 """After the controller's logs have gone back, a synced file has its data or gives an error.
 
 A tenant's file grows a volume, and a large file is written and synced. Only the logs are then put back to before the growth; the

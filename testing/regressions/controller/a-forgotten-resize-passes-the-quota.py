@@ -1,5 +1,4 @@
 # id: control-7 at 0ef09670
-# expected to fail: The log forgets a `resize`. The task keeps its larger cap and is charged the old one, so a quota of 128 MiB holds caps of 200, with 166 used.
 """After the log has forgotten a `resize`, the task fails or has its old cap, so the tenant's quota still holds.
 
 A task's cap goes from 16 to 100 MiB, under a quota of 128 MiB. The logs go back, and a second task asks for 100 MiB.

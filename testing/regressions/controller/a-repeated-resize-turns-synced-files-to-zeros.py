@@ -1,5 +1,4 @@
 # id: control-2 at 0ef09670
-# expected to fail: The log forgets a `volume resize`. Applying the unchanged file, or giving the lost command again as the manual advises (`forced`), adds blank extents. 9,681 of a synced file's 24,000 pages then read as zeros, with no error, under `healthy`.
 """After the controller's log has forgotten a `volume resize`, synced files are read as written, or give an error.
 
 A tenant's file grows a volume, and a synced file fills the new room. Only the controller's logs then go back, as

@@ -1,5 +1,4 @@
 # id: control-11 at 0ef09670
-# expected to fail: `logs` shows only a forgotten service's output from another host, and nothing of the running one of that name.
 """`logs` shows the running service's output, also after the log has forgotten an earlier service of its name.
 
 A service runs on host q. The logs go back to before it, and it is detached again, now on host p.

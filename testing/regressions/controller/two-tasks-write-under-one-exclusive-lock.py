@@ -1,5 +1,4 @@
 # id: control-3 at 0ef09670
-# expected to fail: After the log goes back, a second task gets `flock(LOCK_EX)` while the first still has it. The first's writes are acknowledged, and land on the second's.
 """After the controller's log has gone back, no task gets a lock while its earlier holder can still write.
 
 Task a holds `flock(LOCK_EX)` on a mapped volume, and writes. The logs go back to before that, and task b asks for the lock.

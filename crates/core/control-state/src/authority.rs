@@ -95,6 +95,7 @@ impl Rack {
             Command::ReportGoneBack => is_part,
             Command::Promote { switch: incarnation, .. }
             | Command::ReportShortage { blade: incarnation, .. }
+            | Command::ReportCompared { processor: incarnation, .. }
             | Command::AddTask { processor: incarnation, .. }
             | Command::AddAttempt { processor: incarnation, .. }
             | Command::AddService { processor: incarnation, .. } => {

@@ -7,7 +7,7 @@ use crate::{Feature, Rack};
 use fatewire_wire::derived::Pending;
 use fatewire_wire::era::{Era, Progress};
 use fatewire_wire::view::{Change, Update};
-use fatewire_wire::{EraId, SwitchEpoch};
+use fatewire_wire::{EraId, Incarnation, RegionId, SwitchEpoch, TaskId};
 use std::collections::BTreeSet;
 
 /// How many earlier eras the rows list. A part that has missed more assumes that the log has gone back.
@@ -32,9 +32,32 @@ impl Rack {
                 view.era.has_gone_back && (view.era.is_in_doubt || view.groups.values().any(|row| row.inherited));
             self.record(Change::Era(Era { id, origin, past, is_in_doubt, has_gone_back }));
             self.forget_cuts();
+            if self.has(Feature::WitnessedTasks) {
+                self.state.uncompared = self.state.tasks.keys().copied().collect();
+            }
             self.state.view.version.0 += 1;
         }
         self.take_update()
+    }
+
+    pub(crate) fn report_compared(&mut self, processor: Incarnation, era: EraId, ending: &[TaskId]) {
+        let view = &self.state.view;
+        if era == view.era.id && view.alive(processor).is_some() {
+            let is_open = |id: &TaskId| {
+                view.tasks.get(id).is_some_and(|row| row.processor != processor.part || ending.contains(id))
+            };
+            self.state.uncompared.retain(is_open);
+        }
+    }
+
+    /// Whether a task other than `asker` may still use `region` under a lock that the log has forgotten. While the era is in
+    /// doubt, the last switch may even serve mappings that have no row.
+    pub(crate) fn may_lack_locks(&self, region: RegionId, asker: TaskId) -> bool {
+        let mut users = self.index.maps_of_region.of(region).map(|mapping| self.view().mappings[&mapping].task);
+        let is_open =
+            |task| task != asker && self.state.uncompared.contains(&task) && self.state.tasks.contains_key(&task);
+        self.has(Feature::WitnessedTasks)
+            && (self.view().era.is_in_doubt || (!self.state.uncompared.is_empty() && users.any(is_open)))
     }
 
     pub(crate) fn report_gone_back(&mut self) {

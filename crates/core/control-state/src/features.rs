@@ -58,6 +58,9 @@ pub enum Feature {
     /// A failed task leaves no marks on a region whose class is no longer taintable.
     #[n(781)]
     HarmlessMarksGo,
+    /// A new cap raises the version, and after a cold start a lock waits for the tasks whose own the log may have forgotten.
+    #[n(761)]
+    WitnessedTasks,
 }
 
 impl Feature {

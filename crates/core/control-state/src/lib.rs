@@ -231,7 +231,7 @@ impl Rack {
                 self.release_from_restore(tenant, placed.name.clone());
                 return Ok(Some(Reply::Placed(placed)));
             }
-            Command::PutBack { origin, volumes, unfinished } => self.put_back(&origin, &volumes, unfinished)?,
+            Command::PutBack { volumes, record } => self.put_back(&volumes, record)?,
             Command::RestoreService { via, caller, service, past } => {
                 let processor =
                     self.part(&via).map(|(part, row)| fatewire_wire::Incarnation { part, epoch: row.epoch })?;
@@ -240,6 +240,7 @@ impl Rack {
             Command::Promote { switch, replacing, urgent } => self.promote(switch, replacing, urgent)?,
             Command::ChangeLeaseLength { changes, .. } => self.change_lease_length(changes),
             Command::ReportGoneBack => self.report_gone_back(),
+            Command::ReportCompared { processor, era, ending } => self.report_compared(processor, era, &ending),
             Command::Vouch { .. } => _ = self.end_doubt(),
             Command::SetTiming { timing, .. } => self.set_timing(timing),
             Command::Declare { proposal, .. } => self.declare(proposal, notify)?,

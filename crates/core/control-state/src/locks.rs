@@ -58,6 +58,11 @@ impl Rack {
         if lock.first > lock.last {
             return invalid("the lock's range is empty");
         }
+        if action != Action::Release && self.may_lack_locks(region, task) {
+            return Err(Refusal::Busy(
+                "after the controller's cold start, it has yet to hear who else holds locks".into(),
+            ));
+        }
         let all = self.state.locks.entry(region).or_default();
         all.retain(|id, locks| !locks.is_empty() && mappings.get(id).is_some_and(|row| tasks.contains_key(&row.task)));
         let conflicts = |(id, held): &(MapId, Lock)| {

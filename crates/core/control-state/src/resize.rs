@@ -5,6 +5,7 @@ use crate::{CommandResult, Feature, Rack, invalid};
 use bytesize::ByteSize;
 use fatewire_wire::cap::{CAP_BYTES_MIN, Cap};
 use fatewire_wire::command::{Reply, TaskKind};
+use fatewire_wire::view::Change;
 use fatewire_wire::{PartId, TaskId};
 
 impl Rack {
@@ -27,6 +28,9 @@ impl Rack {
             Cap::Auto(_) => {}
         }
         self.state.services.keep_cap(task, cap);
+        if self.has(Feature::WitnessedTasks) {
+            self.record(Change::Locks);
+        }
         Ok(())
     }
 

@@ -4,7 +4,7 @@ use crate::rebuild::present;
 use crate::state::{Origin, RegionInfo, RegionKind};
 use crate::{CommandResult, Feature, Rack, invalid};
 use fatewire_wire::command::{Refusal, RegionName};
-use fatewire_wire::restore::{BACKUP_TENANT, STAGED, Staged, Unfinished, staged_in};
+use fatewire_wire::restore::{BACKUP_TENANT, Record, STAGED, Staged, staged_in};
 use fatewire_wire::view::{GroupRow, RegionRow, RegionState};
 use fatewire_wire::{RegionId, TenantId};
 use std::collections::BTreeSet;
@@ -20,12 +20,7 @@ impl Rack {
         self.holds_copies(tenant) && name.starts_with(STAGED) && !name.starts_with(&staged_in(self.view().era.id))
     }
 
-    pub(crate) fn put_back(
-        &mut self,
-        origin: &str,
-        volumes: &[Staged],
-        unfinished: Option<Unfinished>,
-    ) -> CommandResult {
+    pub(crate) fn put_back(&mut self, volumes: &[Staged], record: Record) -> CommandResult {
         let moves = volumes.iter().map(|it| self.check_staged(it)).collect::<CommandResult<Vec<_>>>()?;
         let names: BTreeSet<_> = volumes.iter().map(|it| &it.name).collect();
         let ids: BTreeSet<_> = moves.iter().flat_map(|(new, old)| [Some(*new), *old]).flatten().collect();
@@ -38,9 +33,9 @@ impl Rack {
                 self.rename_aside(old, &names);
                 self.state.services.replace_volume(old, id);
             }
-            self.hand_over(id, volume, origin);
+            self.hand_over(id, volume, &record.origin);
         }
-        self.state.unfinished_restore = unfinished;
+        self.state.last_restore = Some(record);
         Ok(())
     }
 
@@ -87,8 +82,10 @@ impl Rack {
         self.log_region(id, "was restored from a backup");
     }
 
-    /// Takes a service that has been detached or stopped by hand out of the record of an unfinished restore.
+    /// Takes a service that has been detached or stopped by hand out of the record of the last restore.
     pub(crate) fn release_from_restore(&mut self, tenant: String, name: String) {
-        self.state.unfinished_restore.take_if(|it| it.services.remove(&(tenant, name)) && it.services.is_empty());
+        if let Some(record) = &mut self.state.last_restore {
+            record.has_ended |= record.services.remove(&(tenant, name)) && record.services.is_empty();
+        }
     }
 }

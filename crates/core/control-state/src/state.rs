@@ -90,10 +90,13 @@ pub(crate) struct State {
     #[cbor(n(180), default)]
     pub locks: BTreeMap<RegionId, BTreeMap<MapId, Vec<command::lock::Lock>>>,
     #[n(760)]
-    pub unfinished_restore: Option<restore::Unfinished>,
+    pub last_restore: Option<restore::Record>,
     /// The nonces of the last cuts that were cancelled, or whose volumes were deleted.
     #[cbor(n(761), default)]
     pub undone_cuts: VecDeque<u64>,
+    /// The tasks from before the last cold start that may hold locks which the log has forgotten. Some may have ended.
+    #[cbor(n(762), default)]
+    pub uncompared: BTreeSet<TaskId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -278,8 +281,9 @@ impl State {
             features: Feature::all(),
             clearing: BTreeMap::new(),
             cold_start: None,
-            unfinished_restore: None,
+            last_restore: None,
             undone_cuts: VecDeque::new(),
+            uncompared: BTreeSet::new(),
         }
     }
 

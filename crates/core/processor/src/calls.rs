@@ -249,7 +249,7 @@ impl<H: Host> Processor<H> {
             regions: Default::default(),
             has_private: admission.private.is_some(),
             uses_locks: false,
-            last_unmap: None,
+            last_change: None,
             grown: Vec::new(),
             mounts: Vec::new(),
             stage: Stage::Running,
@@ -311,7 +311,7 @@ impl<H: Host> Processor<H> {
                 Ok(Answer::Attached(attachment))
             }
             (Ok(Reply::Done(version)), Some(mapping)) => {
-                task.last_unmap = Some((self.uplink.view().era.id, version));
+                task.last_change = Some((self.uplink.view().era.id, version));
                 if task.detach(mapping) {
                     self.volumes.end(&task.tenant, mapping);
                 }

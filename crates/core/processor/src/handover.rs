@@ -105,7 +105,7 @@ struct SuspendedTask {
     #[cbor(n(17), default)]
     uses_locks: bool,
     #[cbor(n(300), default)]
-    last_unmap: Option<(EraId, Version)>,
+    last_change: Option<(EraId, Version)>,
 }
 
 impl SuspendedTask {
@@ -123,7 +123,7 @@ impl SuspendedTask {
             regions,
             has_private,
             uses_locks,
-            last_unmap,
+            last_change,
             grown,
             mounts,
             stage,
@@ -148,7 +148,7 @@ impl SuspendedTask {
             regions: regions.clone(),
             has_private: *has_private,
             uses_locks: *uses_locks,
-            last_unmap: *last_unmap,
+            last_change: *last_change,
             grown: grown.clone(),
             mounts: mounts.clone(),
             forgotten: *forgotten,
@@ -173,7 +173,7 @@ impl SuspendedTask {
             regions: self.regions,
             has_private: self.has_private,
             uses_locks: self.uses_locks,
-            last_unmap: self.last_unmap,
+            last_change: self.last_change,
             grown: self.grown,
             mounts: self.mounts,
             stage: if self.forgotten { self.failure.map_or(Stage::Ended, Stage::Failed) } else { Stage::Running },

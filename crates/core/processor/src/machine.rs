@@ -45,6 +45,7 @@ pub(crate) enum Proposal {
     EndAttempts(Vec<AttemptEnd>),
     Resize(TaskId, ResizeRequest),
     ReserveLocal(TaskId),
+    Comparison,
 }
 
 /// One incarnation of a processor blade.
@@ -70,6 +71,8 @@ pub struct Processor<H> {
     pub(crate) crashes: Batch<(TaskId, Cause)>,
     /// Whether a batch from `crashes` is waiting for the controller's answer.
     pub(crate) condemning: bool,
+    /// The era for which the controller has been sent a [`Command::ReportCompared`], or needs none.
+    reported_era: Option<fatewire_wire::EraId>,
     pub(crate) ends: Batch<(TaskId, TaskEnd)>,
     pub(crate) pending: Pending,
 
@@ -125,6 +128,7 @@ impl<H: Host> Processor<H> {
             unclaimed_rows: UnclaimedRows::default(),
             crashes: Batch::new(),
             condemning: false,
+            reported_era: None,
             ends: Batch::new(),
             pending: Pending::new(),
             link: SwitchLink::default(),
@@ -199,6 +203,7 @@ impl<H: Host> Processor<H> {
                 Heard::Lease(..) | Heard::Relayed(..) => {}
             }
         }
+        self.report_comparison(now);
     }
 
     fn on_update(&mut self, now: Time, update: Update, io: &mut impl Io<HostEvent>) {
@@ -258,7 +263,8 @@ impl<H: Host> Processor<H> {
             Some(Proposal::Resize(id, order)) => self.resize_answered(now, id, order, outcome),
             Some(Proposal::ReserveLocal(id)) => self.reserve_answered(now, id, outcome),
             Some(Proposal::End(tasks)) => self.ends_answered(now, tasks, &outcome),
-            Some(Proposal::EndAttempts(_)) | None => {}
+            Some(Proposal::Comparison) if outcome.is_err() => self.reported_era = None,
+            Some(Proposal::EndAttempts(_) | Proposal::Comparison) | None => {}
         }
     }
 

@@ -45,8 +45,8 @@ pub(crate) struct Task {
     pub has_private: bool,
     /// Whether the task has ever asked about a lock.
     pub uses_locks: bool,
-    /// The version of the rows that had the task's last unmap, with its era, unless a later era has been found to have it.
-    pub last_unmap: Option<(EraId, Version)>,
+    /// The version of the rows that had the task's last unmap or resize, with its era, unless a later era has been found to have it.
+    pub last_change: Option<(EraId, Version)>,
     /// The extents that the task relies on, as of its last `Grow` or `Shrink`.
     pub grown: Vec<Extent>,
     /// The mounts that the task depends on, as of its latest row.

@@ -8,7 +8,7 @@ use super::{TENANT, clear, cluster, inventory, operator, origin_of, pages, title
 use crate::cli::{Global, complain};
 use crate::operate::Session;
 use crate::tasks::detach::await_first_attempt;
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use fatewire_control_state::inventory::{Inventory, SavedService};
 use fatewire_control_state::query::{Answer, Listing, Query};
 use fatewire_control_state::status::{PartHealth, RegionStatus};
@@ -16,7 +16,7 @@ use fatewire_net::Keyring;
 use fatewire_wire::RackId;
 use fatewire_wire::class::Spec;
 use fatewire_wire::command::{Command, NewRegion, Quota, QuotaChange, Refusal, RegionName, Reply};
-use fatewire_wire::restore::{Past, STAGED, Staged, Unfinished, staged_in};
+use fatewire_wire::restore::{Past, Record, STAGED, Staged, staged_in};
 use fatewire_wire::service::{NewService, Workload};
 use fatewire_wire::view::PartKind;
 use std::collections::{BTreeMap, BTreeSet};
@@ -56,6 +56,17 @@ type Services = BTreeSet<(String, String)>;
 
 fn key(service: &SavedService) -> (String, String) {
     (service.tenant.clone(), service.name.clone())
+}
+
+fn is_mount(service: &SavedService) -> bool {
+    matches!(service.launch.workload, Workload::Mount(..))
+}
+
+/// Whether the service knows a mount only by its folder, on which another cluster's volume may be.
+fn uses_unnamed_mount(service: &SavedService) -> bool {
+    let has_folders =
+        matches!(&service.launch.workload, Workload::Run(_, it) if it.folders.iter().flatten().next().is_some());
+    has_folders && service.volumes.is_empty()
 }
 
 pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
@@ -124,8 +135,8 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
 }
 
 /// The origin of the volumes of a restore that has left something to do in this rack.
-fn unfinished(rack: &Inventory) -> Option<String> {
-    let record = rack.unfinished_restore.as_ref()?;
+pub(super) fn unfinished(rack: &Inventory) -> Option<String> {
+    let record = rack.last_restore.as_ref()?;
     let running: Services = rack.services.iter().map(key).collect();
     (!record.has_ended || !record.services.is_subset(&running)).then(|| record.origin.clone())
 }
@@ -251,11 +262,13 @@ impl Restore {
         self.put_classes_and_users(rack, &saved)
     }
 
-    /// The backup's services that `rack` lacked.
+    /// The backup's services that `rack` lacked, except those that an unfinished command has started and that have ended since.
     fn missing<'a>(&self, rack: RackId, racks: &'a [SavedRack]) -> Vec<&'a SavedService> {
         let running: Services = self.before[&rack].services.iter().map(key).collect();
         let saved = racks.iter().filter(|it| it.rack == rack).flat_map(|it| &it.inventory.services);
-        saved.filter(|it| !running.contains(&key(it))).collect()
+        let record = self.before[&rack].last_restore.as_ref().filter(|it| it.origin == self.origin);
+        let is_left = |service| record.is_none_or(|it| it.services.contains(&service));
+        saved.filter(|it| !running.contains(&key(it)) && is_left(key(it))).collect()
     }
 
     /// Fills every volume that is not done, and only then puts any in place. What is left under a working name is deleted.
@@ -265,7 +278,7 @@ impl Restore {
         let outcome = self.stage(racks, &run).and_then(|mut staged| {
             targets.iter().try_for_each(|&rack| {
                 let services = self.missing(rack, racks).into_iter().map(key).collect();
-                self.put_back(rack, staged.remove(&rack).unwrap_or_default(), Some((services, false)))
+                self.put_back(rack, staged.remove(&rack).unwrap_or_default(), services, false)
                     .with_context(|| format!("cannot put the volumes of rack {rack} in place"))
             })
         });
@@ -317,25 +330,40 @@ impl Restore {
         Ok(staged)
     }
 
-    /// Puts `volumes` in place, and records which services are `left` and whether the command has ended, or that nothing is.
-    fn put_back(&mut self, rack: RackId, volumes: Vec<Staged>, left: Option<(Services, bool)>) -> anyhow::Result<()> {
-        let unfinished =
-            left.map(|(services, has_ended)| Unfinished { origin: self.origin.clone(), services, has_ended });
-        self.session.commit(rack, Command::PutBack { origin: self.origin.clone(), volumes, unfinished })
+    /// Puts `volumes` in place, and records which `services` are left and whether the command has ended.
+    fn put_back(
+        &mut self,
+        rack: RackId,
+        volumes: Vec<Staged>,
+        services: Services,
+        has_ended: bool,
+    ) -> anyhow::Result<()> {
+        let record = Record { origin: self.origin.clone(), services, has_ended };
+        self.session.commit(rack, Command::PutBack { volumes, record })
     }
 
     /// Starts the services and sets the quotas. Returns whether every service has started.
     fn finish(&mut self, global: &Global, racks: &[SavedRack]) -> anyhow::Result<bool> {
-        let mut unstarted = BTreeMap::<_, Services>::new();
+        let (mut unstarted, mut lacks_mount) = (BTreeMap::<_, Services>::new(), false);
         for rack in targets(racks) {
-            let (mut services, failed) = (self.missing(rack, racks), unstarted.entry(rack).or_default());
-            services.sort_by_key(|it| !matches!(it.launch.workload, Workload::Mount(..)));
+            let mut services = self.missing(rack, racks);
+            let mut left: Services = services.iter().copied().map(key).collect();
+            services.sort_by_key(|it| !is_mount(it));
             for service in services {
-                if let Err(why) = self.start(global, rack, service) {
+                let started = if lacks_mount && uses_unnamed_mount(service) {
+                    Err(anyhow!("it may work on a mount that has not started"))
+                } else {
+                    self.start(global, rack, service)
+                };
+                if let Err(why) = started {
                     complain(&format!("cannot start task {}: {why:#}", service.name));
-                    failed.insert(key(service));
+                    lacks_mount |= is_mount(service);
+                } else {
+                    left.remove(&key(service));
+                    self.put_back(rack, Vec::new(), left.clone(), false)?;
                 }
             }
+            unstarted.insert(rack, left);
         }
         // These come late, because a tenant may have held more than its quota.
         racks.iter().try_for_each(|saved| self.put_quotas(saved.rack, &saved.inventory))?;
@@ -346,7 +374,7 @@ impl Restore {
         }
         let is_finished = unstarted.values().all(Services::is_empty);
         for (rack, failed) in unstarted {
-            self.put_back(rack, Vec::new(), (!failed.is_empty()).then_some((failed, true)))?;
+            self.put_back(rack, Vec::new(), failed, true)?;
         }
         Ok(is_finished)
     }
@@ -376,6 +404,6 @@ impl Restore {
                 outcome => bail!("the controller gave an unexpected answer: {:?}", outcome?),
             }
         };
-        await_first_attempt(&global, placed)?.map(drop).map_err(|status| anyhow::anyhow!("it exited with {status}"))
+        await_first_attempt(&global, placed)?.map(drop).map_err(|status| anyhow!("it exited with {status}"))
     }
 }

@@ -1,18 +1,20 @@
 //! `fatewire backup`.
 
 use super::archive::{Archive, Manifest, SavedRack, hash};
+use super::restore::unfinished;
 use super::{TENANT, clear, cluster, inventory, operator, origin_of, pages, title, working};
 use crate::cli::Global;
 use crate::operate::Session;
 use crate::operate::snapshots::{cut, transfer};
 use crate::units::show_size;
 use anyhow::{Context, bail, ensure};
+use fatewire_control_state::query::{Answer, Query};
 use fatewire_net::Keyring;
 use fatewire_wire::RackId;
 use fatewire_wire::command::{Command, RegionName};
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 /// Save the running cluster's classes, tenants, services and volumes
 ///
@@ -77,8 +79,16 @@ fn check_replaceable(
         let Some(SavedRack { inventory: now, .. }) = racks.iter().find(|it| it.rack == *rack) else {
             bail!("{path:?} has a backup of rack {rack}, which this one would erase; name a new or empty folder");
         };
+        ensure!(
+            unfinished(now).is_none_or(|origin| !origin.starts_with(&origin_of(earlier.id))),
+            "{path:?} has a backup whose restore is unfinished; repeat that first, or name a new or empty folder"
+        );
+        let follows_on = match now.follows_on(old) {
+            None if has_begun_since(session, *rack, earlier.unix_seconds)? => Some(false),
+            known => known,
+        };
         let saved = || old.volumes.iter().map(|(it, _)| &it.name);
-        let is_kept = match now.follows_on(old) {
+        let is_kept = match follows_on {
             Some(true) => true,
             _ if old.volumes.is_empty() => old
                 .services
@@ -101,6 +111,14 @@ fn check_replaceable(
         );
     }
     Ok(())
+}
+
+/// Whether the rack's history shows that its log was begun after this time.
+fn has_begun_since(session: &mut Session, rack: RackId, unix_seconds: u64) -> anyhow::Result<bool> {
+    let Answer::Events(events) = session.client.query_majority(rack, Query::Events { after: 0 })? else {
+        bail!("the controller gave an unexpected answer");
+    };
+    Ok(events.first().is_some_and(|it| it.seq == 1 && Duration::from_nanos(it.unix_ns).as_secs() > unix_seconds))
 }
 
 fn describe(session: &mut Session, rack: RackId) -> anyhow::Result<SavedRack> {

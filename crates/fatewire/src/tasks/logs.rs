@@ -4,12 +4,12 @@ use super::{ClusterSnapshot, Processor};
 use crate::cli::{self, Global};
 use anyhow::{bail, ensure};
 use fatewire_control_state::query::Listing;
-use fatewire_control_state::status::{PartHealth, PartStatus};
+use fatewire_control_state::status::{PartHealth, PartStatus, TaskHealth};
 use fatewire_wire::pass::REVOKED;
 use fatewire_wire::processor::{Answer, LogRange, Question};
 use fatewire_wire::view::PartKind;
 use fatewire_wire::{RackId, ServiceId};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 use std::time::{Duration, Instant};
 
@@ -48,10 +48,17 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
         snapshot.status.parts.iter().find(|it| target.task.as_ref().is_some_and(|task| task.processor == it.name));
     logs.sort_by_key(|(host, _)| latest.is_some_and(|it| it.host == *host));
 
-    let newest = logs.iter_mut().filter_map(|(_, log)| log.service().inspect_err(complain).ok()?).max();
+    // Ids rise only while the controller's log does not go back, so the host on which the task runs has the last word.
+    let is_running = target.task.as_ref().is_some_and(|task| task.state == TaskHealth::Running);
+    let services = logs.iter_mut().filter_map(|(host, log)| {
+        let runs_here = is_running && latest.is_some_and(|it| it.host == *host);
+        Some((runs_here, log.service().inspect_err(complain).ok()??))
+    });
+    let newest = services.max().map(|(_, service)| service);
     let Some(mut newest) = newest else {
         bail!("no live host has output of a task named {:?}; only `fatewire run --detach` keeps it", args.name);
     };
+    let mut seen: BTreeSet<_> = logs.iter().filter_map(|(_, log)| log.latest).collect();
     let mut looked = Instant::now();
     loop {
         for (_, log) in &mut logs {
@@ -64,7 +71,9 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
         }
         std::thread::sleep(FOLLOW_INTERVAL);
         // `apply` replaces a service with one of the same name.
-        if let Some(later) = logs.iter().filter_map(|(_, log)| log.latest).max().filter(|it| *it > newest) {
+        if let Some(later) =
+            logs.iter().filter_map(|(_, log)| log.latest).filter(|it| seen.insert(*it) && *it > newest).max()
+        {
             newest = later;
             logs.iter_mut().for_each(|(_, log)| log.range.from = 0);
         }

@@ -527,6 +527,9 @@ pub enum Command {
     #[n(39)] Rejoin { #[n(0)] join: Join, #[n(1)] epoch: Epoch },
     /// The active switch has held its lease through a cold start of the log, and the log has all that the switch knew.
     #[n(120)] Vouch { #[n(0)] switch: SwitchEpoch },
+    /// A processor blade has compared its tasks with the rows of `era`. The rows have all the locks of its tasks, except of
+    /// those that are `ending`.
+    #[n(761)] ReportCompared { #[n(0)] processor: Incarnation, #[n(1)] era: EraId, #[n(2)] ending: Vec<TaskId> },
     /// A memory blade has heard of entries that the log has lost.
     #[n(300)] ReportGoneBack,
     /// Sets a memory blade's [`slow_by`](crate::view::PartRow::slow_by).
@@ -572,12 +575,11 @@ pub enum Command {
         #[n(2)] service: Box<NewService>,
         #[cbor(n(760), default)] past: restore::Past,
     },
-    /// Gives all these volumes their own names and this `origin`, or none. A volume that has such a name is renamed. It also
-    /// replaces the rack's record of an `unfinished` restore.
+    /// Gives all these volumes their own names, or none. A volume that has such a name is renamed. It also
+    /// replaces the rack's `record` of the last restore.
     #[n(760)] PutBack {
-        #[n(0)] origin: String,
         #[n(1)] volumes: Vec<restore::Staged>,
-        #[n(2)] unfinished: Option<restore::Unfinished>,
+        #[n(2)] record: restore::Record,
     },
     /// Stops a service so that it starts elsewhere, if it can. It is refused with [`Refusal::Stale`] if the turn is out of date.
     #[n(800)] MoveService { #[n(0)] tenant: String, #[n(1)] turn: Turn },

@@ -32,15 +32,15 @@ pub struct Staged {
     pub is_read_only: bool,
 }
 
-/// A restore that has put volumes in place, and has more to do.
+/// How far the last restore that has put volumes in place has come.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 #[cbor(map)]
-pub struct Unfinished {
+pub struct Record {
     /// The origin of those volumes.
     #[n(0)]
     pub origin: String,
     /// The tenants and names of the services that it has to start. Whoever detaches or stops one has taken it over, so it
-    /// leaves this set, and the record goes with the last.
+    /// leaves this set, and the command counts as ended with the last.
     #[n(1)]
     pub services: BTreeSet<(String, String)>,
     /// Whether the command has ended, and only those services are left.

@@ -509,7 +509,7 @@ pub enum Change {
     Meter(TenantId, Option<u64>),
     Tombstone(GroupId, Option<Tombstone>),
     Era(Era),
-    /// Some locks have changed. They have no rows, but a version of their own shows whether a log has forgotten them.
+    /// Some locks have changed, or a task's cap. They have no rows, but a version of their own shows whether a log has forgotten them.
     Locks,
     Cut(RegionId, Option<CutRow>),
     Generations(BTreeMap<String, crate::pass::Generation>),

@@ -8,7 +8,7 @@ use fatewire_wire::class::Spec;
 use fatewire_wire::command::{NewRegion, Quota, RegionName};
 use fatewire_wire::era::{Era, Progress};
 use fatewire_wire::pass::Generation;
-use fatewire_wire::restore::Unfinished;
+use fatewire_wire::restore::Record;
 use fatewire_wire::service::{Account, Launch};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
@@ -39,9 +39,9 @@ pub struct Inventory {
     /// How far the rack's log had come. Early backups lack this.
     #[n(761)]
     pub log: Option<(Era, Progress)>,
-    /// The restore that a repeated one would finish.
+    /// How far the last restore has come.
     #[n(762)]
-    pub unfinished_restore: Option<Unfinished>,
+    pub last_restore: Option<Record>,
 }
 
 /// All that it takes to start a service in another cluster.
@@ -101,7 +101,7 @@ impl Rack {
             volumes: volumes.collect(),
             generations: view.generations.clone(),
             log: Some((view.era.clone(), Progress { version: view.version, last_id: view.last_id })),
-            unfinished_restore: self.state.unfinished_restore.clone(),
+            last_restore: self.state.last_restore.clone(),
         })
     }
 }

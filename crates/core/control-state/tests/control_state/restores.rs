@@ -5,7 +5,7 @@ use fatewire_control_state::Rack;
 use fatewire_control_state::inventory::Inventory;
 use fatewire_control_state::query::{Answer, Query};
 use fatewire_wire::command::*;
-use fatewire_wire::restore::{BACKUP_TENANT, Staged, staged_in};
+use fatewire_wire::restore::{BACKUP_TENANT, Record, Staged, staged_in};
 use fatewire_wire::*;
 
 fn volume(rig: &mut Rig, name: RegionName) {
@@ -38,7 +38,8 @@ fn all_volumes_are_put_in_place_or_none() {
     volume(&mut rig, named("a"));
     volume(&mut rig, named("b"));
     let volumes = ["a", "a@replaced-1", "b"].map(|name| stage(&mut rig, name)).to_vec();
-    let put_back = |volumes| Command::PutBack { origin: "backup".into(), volumes, unfinished: None };
+    let record = Record { origin: "backup".into(), services: Default::default(), has_ended: true };
+    let put_back = |volumes| Command::PutBack { volumes, record: record.clone() };
     let user = rig.add(task("user", "mirrored", &["b"]));
     rig.refused(put_back(volumes.clone()), "is mapped");
     rig.ok(Command::Unmap { task: user.task, mapping: user.maps[0].mapping });

@@ -5,7 +5,9 @@
 use crate::Processor;
 use crate::growth::{FORGOTTEN, is_among};
 use crate::host::Host;
+use crate::machine::Proposal;
 use crate::task::{Stage, Task};
+use fatewire_wire::command::Command;
 use fatewire_wire::control_page::Cell;
 use fatewire_wire::domain::Cause;
 use fatewire_wire::era::Progress;
@@ -16,6 +18,20 @@ use std::collections::{BTreeMap, BTreeSet};
 const FORGOTTEN_RESET: &str = "a recovery of the controller forgot that a region of it was reset or untainted";
 
 impl<H: Host> Processor<H> {
+    /// Tells the controller, once in each era, that the tasks have been compared with its rows. Locks wait for that.
+    pub(crate) fn report_comparison(&mut self, now: Time) {
+        let (view, Some(processor)) = (self.uplink.view(), self.uplink.me()) else { return };
+        let era = view.era.id;
+        if view.alive(processor).is_some()
+            && self.reported_era.replace(era) != Some(era)
+            && view.tasks.values().any(|row| row.processor == processor.part)
+        {
+            let ending =
+                self.tasks.iter().filter(|(_, task)| task.stage != Stage::Running).map(|(id, _)| *id).collect();
+            self.propose(now, Command::ReportCompared { processor, era, ending }, Proposal::Comparison);
+        }
+    }
+
     /// Decides on the tasks that had a later generation than the era's first rows. If the switch that told them has
     /// vouched, those rows were only late.
     pub(crate) fn judge_generations(&mut self, now: Time) {
@@ -52,7 +68,7 @@ impl<H: Host> Processor<H> {
                 changed.push((*id, why));
             }
         }
-        self.tasks.values_mut().for_each(|task| task.last_unmap = None);
+        self.tasks.values_mut().for_each(|task| task.last_change = None);
         for (id, why) in changed {
             self.crash(now, id, Cause::Crashed(why.into()));
         }
@@ -82,8 +98,9 @@ fn difference(task: &Task, mappings: &BTreeSet<MapId>, view: &View) -> Option<&'
         return Some("a recovery of the controller may have forgotten its locks");
     }
     // A mapping that began and ended within the lost entries leaves no difference, but output may be derived from it.
-    let has_last_unmap =
-        task.last_unmap.is_none_or(|(era, version)| view.era.follows_on(era, Progress { version, last_id: 0 }));
-    (!has_last_unmap || !task.regions.keys().eq(mappings))
-        .then_some("a recovery of the controller forgot what it has mapped or unmapped")
+    // Nor does a cap, which has no row.
+    let has_last_change =
+        task.last_change.is_none_or(|(era, version)| view.era.follows_on(era, Progress { version, last_id: 0 }));
+    (!has_last_change || !task.regions.keys().eq(mappings))
+        .then_some("a recovery of the controller forgot what it has mapped or unmapped, or its cap")
 }
