@@ -8,4 +8,4 @@
 
 **Cost.** Backups of 0ef09670 do not name the volumes, so their services that use mounts wait until every saved mount has started.
 
-**Tests.** The script, `a-trial-restore-writes-to-the-live-clusters-volume.py` and `a-restored-service-commits-to-another-volume.py`.
+**Tests.** The script, both `a-trial-restore-*` scripts and `a-restored-service-commits-to-another-volume.py`.

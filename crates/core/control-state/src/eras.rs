@@ -11,7 +11,10 @@ use fatewire_wire::{EraId, Incarnation, RegionId, SwitchEpoch, TaskId};
 use std::collections::BTreeSet;
 
 /// How many earlier eras the rows list. A part that has missed more assumes that the log has gone back.
-pub(crate) const PAST_MAX: usize = 8;
+const PAST_MAX: usize = 8;
+
+/// How many eras before those the state keeps, for backups. A log that has had more since a backup counts as gone back.
+const DISTANT_PAST_MAX: usize = 4096;
 
 impl Rack {
     /// The number of the last cold start that has begun an era.
@@ -25,13 +28,18 @@ impl Rack {
             let view = self.view();
             let mut past = view.era.past.clone();
             past.push((view.era.id, Progress { version: view.version, last_id: view.last_id }));
-            past.drain(..past.len().saturating_sub(PAST_MAX));
+            let dropped: Vec<_> = past.drain(..past.len().saturating_sub(PAST_MAX)).collect();
             let (origin, is_in_doubt) =
                 (self.origin().unwrap_or_default(), view.active.is_some() || !view.groups.is_empty());
             let has_gone_back =
                 view.era.has_gone_back && (view.era.is_in_doubt || view.groups.values().any(|row| row.inherited));
             self.record(Change::Era(Era { id, origin, past, is_in_doubt, has_gone_back }));
             self.forget_cuts();
+            if self.has(Feature::UnhinderedBackups) {
+                let distant = &mut self.state.distant_past;
+                distant.extend(dropped);
+                distant.drain(..distant.len().saturating_sub(DISTANT_PAST_MAX));
+            }
             if self.has(Feature::WitnessedTasks) {
                 self.state.uncompared = self.state.tasks.keys().copied().collect();
             }

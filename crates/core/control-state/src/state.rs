@@ -97,6 +97,9 @@ pub(crate) struct State {
     /// The tasks from before the last cold start that may hold locks which the log has forgotten. Some may have ended.
     #[cbor(n(762), default)]
     pub uncompared: BTreeSet<TaskId>,
+    /// The eras before those that the rows list, oldest first.
+    #[cbor(n(763), default)]
+    pub distant_past: Vec<(EraId, era::Progress)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -284,6 +287,7 @@ impl State {
             last_restore: None,
             undone_cuts: VecDeque::new(),
             uncompared: BTreeSet::new(),
+            distant_past: Vec::new(),
         }
     }
 

@@ -344,26 +344,26 @@ impl Restore {
 
     /// Starts the services and sets the quotas. Returns whether every service has started.
     fn finish(&mut self, global: &Global, racks: &[SavedRack]) -> anyhow::Result<bool> {
-        let (mut unstarted, mut lacks_mount) = (BTreeMap::<_, Services>::new(), false);
+        let (mut unstarted, mut services, mut lacks_mount) = (BTreeMap::<_, Services>::new(), Vec::new(), false);
         for rack in targets(racks) {
-            let mut services = self.missing(rack, racks);
-            let mut left: Services = services.iter().copied().map(key).collect();
-            services.sort_by_key(|it| !is_mount(it));
-            for service in services {
-                let started = if lacks_mount && uses_unnamed_mount(service) {
-                    Err(anyhow!("it may work on a mount that has not started"))
-                } else {
-                    self.start(global, rack, service)
-                };
-                if let Err(why) = started {
-                    complain(&format!("cannot start task {}: {why:#}", service.name));
-                    lacks_mount |= is_mount(service);
-                } else {
-                    left.remove(&key(service));
-                    self.put_back(rack, Vec::new(), left.clone(), false)?;
-                }
+            let missing = self.missing(rack, racks);
+            unstarted.insert(rack, missing.iter().copied().map(key).collect());
+            services.extend(missing.into_iter().map(|it| (rack, it)));
+        }
+        services.sort_by_key(|(_, it)| !is_mount(it));
+        for (rack, service) in services {
+            let started = if lacks_mount && uses_unnamed_mount(service) {
+                Err(anyhow!("it may work on a mount that has not started"))
+            } else {
+                self.start(global, rack, service)
+            };
+            if let Err(why) = started {
+                complain(&format!("cannot start task {}: {why:#}", service.name));
+                lacks_mount |= is_mount(service);
+            } else if let Some(left) = unstarted.get_mut(&rack) {
+                left.remove(&key(service));
+                self.put_back(rack, Vec::new(), left.clone(), false)?;
             }
-            unstarted.insert(rack, left);
         }
         // These come late, because a tenant may have held more than its quota.
         racks.iter().try_for_each(|saved| self.put_quotas(saved.rack, &saved.inventory))?;

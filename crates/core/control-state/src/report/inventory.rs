@@ -1,7 +1,6 @@
 //! What a backup records of a rack, besides its volumes' pages. Backups store these types, so their numbers never change.
 
 use crate::Rack;
-use crate::eras::PAST_MAX;
 use crate::state::{RegionKind, bytes};
 use fatewire_wire::Identity;
 use fatewire_wire::class::Spec;
@@ -69,14 +68,8 @@ impl Inventory {
     /// Whether the log of this inventory has all that the log of `earlier` had, if both say how far they had come.
     pub fn follows_on(&self, earlier: &Self) -> Option<bool> {
         let ((era, progress), (old, reached)) = (self.log.as_ref()?, earlier.log.as_ref()?);
-        let covers = |end: &Progress| reached.version <= end.version && reached.last_id <= end.last_id;
-        // Only the last few eras are listed. A log that has outlived the old one lists nothing that led up to it.
-        let is_shared = |(id, _): &(_, _)| *id == old.id || old.past.iter().any(|(other, _)| other == id);
-        let has_outlived = era.origin == old.origin
-            && era.past.len() == PAST_MAX
-            && !era.past.iter().any(is_shared)
-            && covers(&era.past[0].1);
-        Some(if era.id == old.id { covers(progress) } else { era.follows_on(old.id, *reached) || has_outlived })
+        let covers = reached.version <= progress.version && reached.last_id <= progress.last_id;
+        Some(if era.id == old.id { covers } else { era.follows_on(old.id, *reached) })
     }
 }
 
@@ -93,6 +86,7 @@ impl Rack {
                 )
             });
         let view = self.view();
+        let era = Era { past: [&self.state.distant_past[..], &view.era.past].concat(), ..view.era.clone() };
         (*asker == Identity::Operator).then(|| Inventory {
             spec: self.state.spec.clone(),
             quotas: self.state.quotas.clone(),
@@ -100,7 +94,7 @@ impl Rack {
             services: self.saved_services(),
             volumes: volumes.collect(),
             generations: view.generations.clone(),
-            log: Some((view.era.clone(), Progress { version: view.version, last_id: view.last_id })),
+            log: Some((era, Progress { version: view.version, last_id: view.last_id })),
             last_restore: self.state.last_restore.clone(),
         })
     }

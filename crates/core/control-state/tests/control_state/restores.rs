@@ -76,7 +76,7 @@ fn a_log_follows_on_from_a_backup_unless_it_has_gone_back() {
         assert_eq!(inventory(&rig.rack).follows_on(&saved), Some(true));
         cold_start(&mut rig, era);
     }
-    for era in 30..38 {
+    for era in 30..60 {
         for old in [&mut early, &mut same_era] {
             cold_start(old, era);
             assert_eq!(inventory(&old.rack).follows_on(&saved), Some(false));
