@@ -7,6 +7,7 @@ Id: mounts-4 at 0ef09670. A model tester found it, and a model fixed it.
 **Cause.** The kernel reports a file's last close after `close` has returned, and the next `open` can get the same lock owner. The new file was listed
 for that owner only when the clerk came to its request, so the late release freed the owner's locks behind it.
 
-**Fix.** A file is listed as its request arrives, and every job is queued while the list is locked. That covers open file description locks too.
+**Fix.** The clerk records through which open file each range was locked last, and a release frees only that file's ranges, in the clerk's order.
+A first fix only listed the new file sooner. A tester saw that it left the closed file's description locks on other ranges with the new one.
 
-**Test.** The script.
+**Tests.** The script, `mounts/a-closed-files-lock-passes-to-the-next-open.py`, and `fuse::locks::tests`.

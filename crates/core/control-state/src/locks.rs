@@ -12,22 +12,6 @@ use fatewire_wire::{MapId, TaskId};
 /// The most locks of one mapping.
 const LOCKS_MAX: usize = 1024;
 
-fn overlap(one: &Lock, other: &Lock) -> bool {
-    one.first <= other.last && other.first <= one.last
-}
-
-/// The locks that remain once the range of `change` is taken from its owner.
-fn without(locks: &[Lock], change: &Lock) -> Vec<Lock> {
-    let pieces = |held: &Lock| {
-        if held.owner != change.owner || !overlap(held, change) {
-            return [Some(*held), None];
-        }
-        let before = (held.first < change.first).then(|| Lock { last: change.first - 1, ..*held });
-        [before, (held.last > change.last).then(|| Lock { first: change.last + 1, ..*held })]
-    };
-    locks.iter().flat_map(pieces).flatten().collect()
-}
-
 /// Adds a lock whose range its owner does not hold, and joins it to the like ones that it touches.
 fn add(locks: &mut Vec<Lock>, mut new: Lock) {
     locks.retain(|held| {
@@ -69,14 +53,14 @@ impl Rack {
             (*id, held.owner) != (mapping, lock.owner)
                 && held.owner.is_flock == lock.owner.is_flock
                 && (held.is_exclusive || lock.is_exclusive)
-                && overlap(held, &lock)
+                && held.overlaps(&lock)
         };
         let mut held = all.iter().flat_map(|(id, locks)| locks.iter().map(|held| (*id, *held)));
         let rival = held.find(conflicts).filter(|_| action != Action::Release);
         let mut outcome = Ok(rival.map(|(id, held)| if id == mapping { held } else { Lock { pid: 0, ..held } }));
         if rival.is_none() && action != Action::Test {
             let own = all.entry(mapping).or_default();
-            let mut next = without(own, &lock);
+            let mut next: Vec<_> = own.iter().flat_map(|held| held.without(&lock)).collect();
             if action == Action::Take {
                 add(&mut next, lock);
             }

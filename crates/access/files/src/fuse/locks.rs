@@ -5,7 +5,6 @@
 use fatewire_client::lock::{Action, Lock, Owner};
 use fatewire_client::{Error, Refusal};
 use fuser::{Errno, FileHandle, LockType, ReplyEmpty, ReplyLock, RequestId};
-use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -34,43 +33,68 @@ enum Job {
     Take(Claim),
     Test(Lock, ReplyLock),
     Unlock(Lock, ReplyEmpty),
-    /// Frees everything that these owners have.
-    Close(Vec<Owner>, ReplyEmpty),
+    Flush(Owner, ReplyEmpty),
+    Release(FileHandle, ReplyEmpty),
     Interrupt(RequestId),
 }
 
 /// The locks of one file.
 pub struct Locks {
     jobs: Sender<Job>,
-    owners: Owners,
+    /// Only the clerk changes it.
+    held: Arc<Mutex<Held>>,
 }
 
-/// The owners that may have locks, and the open files through which each has asked for them.
+/// The ranges that owners may have locked, each with the open file through which it was locked last.
 ///
-/// A file that has just been opened can be the same owner as one whose release the kernel has yet to report. So a job that
-/// follows from this list is queued before the list is unlocked.
-#[derive(Clone, Default)]
-struct Owners(Arc<Mutex<BTreeMap<Owner, BTreeSet<u64>>>>);
+/// A file that has just been opened can be the same owner as one whose release the kernel has yet to report. Only this tells
+/// their locks apart.
+#[derive(Default)]
+struct Held(Vec<(FileHandle, Lock)>);
 
-impl Owners {
-    fn get(&self) -> MutexGuard<'_, BTreeMap<Owner, BTreeSet<u64>>> {
-        self.0.lock().expect("a panic ends the process")
+impl Held {
+    fn add(&mut self, file: FileHandle, mut new: Lock) {
+        self.remove(new);
+        self.0.retain(|(through, old)| {
+            let touches = old.last.checked_add(1) == Some(new.first) || new.last.checked_add(1) == Some(old.first);
+            let joins = touches && (*through, old.owner) == (file, new.owner);
+            if joins {
+                (new.first, new.last) = (new.first.min(old.first), new.last.max(old.last));
+            }
+            !joins
+        });
+        self.0.push((file, new));
     }
 
-    fn list(&self, claim: &Claim) -> MutexGuard<'_, BTreeMap<Owner, BTreeSet<u64>>> {
-        let mut owners = self.get();
-        owners.entry(claim.lock.owner).or_default().insert(claim.file.0);
-        owners
+    fn remove(&mut self, range: Lock) {
+        self.0 = self.0.iter().flat_map(|(file, held)| held.without(&range).map(|rest| (*file, rest))).collect();
     }
+
+    /// Forgets an open file, and returns what must be unlocked for it.
+    fn release(&mut self, file: FileHandle) -> Vec<Lock> {
+        let ranges: Vec<_> = self.0.extract_if(.., |(through, _)| *through == file).map(|(_, lock)| lock).collect();
+        let widen = |lock: Lock| if self.has(lock.owner) { lock } else { everything(lock.owner) };
+        let mut locks: Vec<_> = ranges.into_iter().map(widen).collect();
+        locks.dedup();
+        locks
+    }
+
+    fn has(&self, owner: Owner) -> bool {
+        self.0.iter().any(|(_, lock)| lock.owner == owner)
+    }
+}
+
+fn look(held: &Mutex<Held>) -> MutexGuard<'_, Held> {
+    held.lock().expect("a panic ends the process")
 }
 
 impl Locks {
     pub fn start(arbiter: Arbiter) -> io::Result<Self> {
         let (jobs, queue) = mpsc::channel();
-        let owners = Owners::default();
-        let clerk = Clerk { arbiter, owners: owners.clone(), waiting: Vec::new(), owed: Vec::new() };
+        let held = Arc::<Mutex<Held>>::default();
+        let clerk = Clerk { arbiter, held: held.clone(), waiting: Vec::new(), owed: Vec::new() };
         std::thread::Builder::new().name("locks".into()).spawn(move || clerk.run(&queue))?;
-        Ok(Self { jobs, owners })
+        Ok(Self { jobs, held })
     }
 
     fn send(&self, job: Job) {
@@ -78,11 +102,7 @@ impl Locks {
     }
 
     pub fn set(&self, claim: Claim, kind: LockType) {
-        if kind == LockType::Unlock {
-            return self.send(Job::Unlock(claim.lock, claim.reply));
-        }
-        let _listed = self.owners.list(&claim);
-        self.send(Job::Take(claim));
+        self.send(if kind == LockType::Unlock { Job::Unlock(claim.lock, claim.reply) } else { Job::Take(claim) });
     }
 
     pub fn test(&self, lock: Lock, reply: ReplyLock) {
@@ -95,21 +115,13 @@ impl Locks {
 
     /// A process has closed a descriptor, which ends all its record locks on the file.
     pub fn flush(&self, process: Owner, reply: ReplyEmpty) {
-        let mut owners = self.owners.get();
-        let has_locks = owners.remove(&process).is_some();
-        self.close(Vec::from_iter(has_locks.then_some(process)), reply);
+        if look(&self.held).has(process) { self.send(Job::Flush(process, reply)) } else { reply.ok() }
     }
 
-    /// An open file has lost its last descriptor. The owners that remain on it alone are the open file itself.
+    /// An open file has lost its last descriptor. Each process has flushed it, so the locks that remain on it are its own.
     pub fn release(&self, file: FileHandle, reply: ReplyEmpty) {
-        let is_left = |_: &Owner, files: &mut BTreeSet<u64>| files.remove(&file.0) && files.is_empty();
-        let mut owners = self.owners.get();
-        let left = owners.extract_if(.., is_left).map(|(owner, _)| owner).collect();
-        self.close(left, reply);
-    }
-
-    fn close(&self, owners: Vec<Owner>, reply: ReplyEmpty) {
-        if owners.is_empty() { reply.ok() } else { self.send(Job::Close(owners, reply)) }
+        let has_locks = look(&self.held).0.iter().any(|(through, _)| *through == file);
+        if has_locks { self.send(Job::Release(file, reply)) } else { reply.ok() }
     }
 }
 
@@ -131,7 +143,7 @@ struct Waiter {
 
 struct Clerk {
     arbiter: Arbiter,
-    owners: Owners,
+    held: Arc<Mutex<Held>>,
     waiting: Vec<Waiter>,
     /// Releases that the controller has yet to confirm. A program cannot repeat one that its exit has made.
     owed: Vec<Lock>,
@@ -171,7 +183,11 @@ impl Clerk {
                 Err(_) => reply.error(Errno::ENOLCK),
             },
             Job::Unlock(lock, reply) => self.release([lock], reply),
-            Job::Close(owners, reply) => self.release(owners.into_iter().map(everything), reply),
+            Job::Flush(process, reply) => self.release([everything(process)], reply),
+            Job::Release(file, reply) => {
+                let locks = look(&self.held).release(file);
+                self.release(locks, reply);
+            }
             Job::Interrupt(request) => {
                 for waiter in self.waiting.extract_if(.., |it| it.claim.id == request && it.claim.waits) {
                     waiter.claim.reply.error(Errno::EINTR);
@@ -185,9 +201,11 @@ impl Clerk {
 
     /// `paused` is the last pause, if this is not the first try.
     fn take(&mut self, claim: Claim, paused: Option<Duration>) {
-        // Another thread of the process may have closed a descriptor since the claim was listed.
-        drop(self.owners.list(&claim));
-        match self.ask(Action::Take, claim.lock) {
+        let outcome = self.ask(Action::Take, claim.lock);
+        if outcome.as_ref().map_or_else(is_passing, Option::is_none) {
+            look(&self.held).add(claim.file, claim.lock);
+        }
+        match outcome {
             Ok(None) => claim.reply.ok(),
             // As on Linux, a conversion that must wait gives up its shared lock, or two would wait for each other.
             Ok(Some(_)) if claim.waits && claim.lock.owner.is_flock && paused.is_none() => {
@@ -204,7 +222,7 @@ impl Clerk {
     }
 
     fn release(&mut self, locks: impl IntoIterator<Item = Lock>, reply: ReplyEmpty) {
-        self.owed.extend(locks);
+        self.owed.extend(locks.into_iter().inspect(|lock| look(&self.held).remove(*lock)));
         match self.settle() {
             Err(Error::Refused(Refusal::Full(_))) => reply.error(Errno::ENOLCK),
             _ => reply.ok(),
@@ -227,5 +245,27 @@ impl Clerk {
             outcome?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_late_release_frees_its_own_ranges_and_not_those_of_the_next_file_with_its_owner() {
+        let (owner, old, new) = (Owner { id: 7, is_flock: false }, FileHandle(1), FileHandle(2));
+        let range = |first, last| Lock { first, last, ..everything(owner) };
+        let mut held = Held::default();
+        held.add(old, range(0, 9));
+        held.add(new, range(3, 4));
+        held.add(new, range(5, 6));
+        assert_eq!(held.release(old), [range(0, 2), range(7, 9)]);
+        assert_eq!(held.0, [(new, range(3, 6))]);
+        assert_eq!(held.release(new), [everything(owner)]);
+
+        held.add(old, everything(owner));
+        held.add(new, everything(owner));
+        assert_eq!(held.release(old), []);
     }
 }

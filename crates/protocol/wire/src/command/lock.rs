@@ -50,3 +50,21 @@ pub enum Action {
     #[n(2)]
     Release,
 }
+
+impl Lock {
+    /// Whether the two ranges have a byte in common.
+    pub fn overlaps(&self, other: &Self) -> bool {
+        self.first <= other.last && other.first <= self.last
+    }
+
+    /// The pieces that remain once the range of `change` is taken from its owner.
+    pub fn without(self, change: &Self) -> impl Iterator<Item = Self> + use<> {
+        let pieces = if self.owner == change.owner && self.overlaps(change) {
+            let before = (self.first < change.first).then(|| Self { last: change.first - 1, ..self });
+            [before, (self.last > change.last).then(|| Self { first: change.last + 1, ..self })]
+        } else {
+            [Some(self), None]
+        };
+        pieces.into_iter().flatten()
+    }
+}
