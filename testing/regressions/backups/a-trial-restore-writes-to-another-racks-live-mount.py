@@ -15,7 +15,7 @@ def test():
         script = f"echo $FATEWIRE_DIR >> {data}/writers; sync -f {data}; exec sleep 1000"
         service = "--detach", "--rack", 1, "--name", "db", "--fate", "svc"
         live("run", *service, "--local", "16MiB", "--", "sh", "-c", script)
-        need(wait(lambda: (data / "writers").exists()), "the service's first commit")
+        need(wait(lambda: (data / "writers").exists() and (data / "writers").read_text()), "the service's first commit")
         live("backup", saved)
         if CONTROL:
             live("down")

@@ -14,7 +14,7 @@ def test():
         live("volume", "mount", "v", data, "--name", "mount", "--fate", "svc")
         script = f"echo $FATEWIRE_DIR >> {data}/writers; sync -f {data}; exec sleep 1000"
         live("run", "--detach", "--name", "db", "--fate", "svc", "--local", "16MiB", "--", "sh", "-c", script)
-        need(wait(lambda: (data / "writers").exists()), "the service's first commit")
+        need(wait(lambda: (data / "writers").exists() and (data / "writers").read_text()), "the service's first commit")
         live("backup", saved)
         if CONTROL:
             live("down")
