@@ -456,9 +456,6 @@ impl Rack {
     pub(crate) fn end_attempt(&mut self, id: ServiceId, attempt: u32, ending: Ending) {
         let Some(row) = self.view().services.get(&id).filter(|row| row.attempt == attempt) else { return };
         let last = Some(row.processor.part);
-        // A server that finds its port taken exits, which would pass for a clean end.
-        let met_rival = attempt > 0 && self.is_port_taken(&self.state.services.all[&id], row.processor.part);
-        let ending = if met_rival && ending == Ending::Finished { Ending::FailedEarly } else { ending };
         self.record(Change::Service(id, None));
         let service = self.state.services.all.remove(&id).expect("a row has its service");
         if service.is_leaving {
@@ -482,9 +479,12 @@ impl Rack {
 
     /// Ends the service whose attempt is `task`. It must end in the same command as the task, or the death of the processor
     /// blade in between would start it again.
-    pub(crate) fn finish_service(&mut self, task: TaskId) {
+    pub(crate) fn finish_service(&mut self, task: TaskId, status: i32) {
         if let Some((id, service)) = self.state.services.all.iter().find(|(_, service)| service.task == Some(task)) {
-            self.end_attempt(*id, service.attempt, Ending::Finished);
+            // A server that finds its port taken exits with an error, which would pass for a clean end.
+            let met_rival =
+                status != 0 && service.attempt > 0 && self.is_port_taken(service, self.view().tasks[&task].processor);
+            self.end_attempt(*id, service.attempt, if met_rival { Ending::FailedEarly } else { Ending::Finished });
         }
     }
 

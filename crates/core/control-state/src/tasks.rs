@@ -315,7 +315,7 @@ impl Rack {
             TaskEnd::Exited { status, cause } => (*status, cause.as_deref().map(one_line)),
             TaskEnd::Confirmed => (FAILED_STATUS, None),
             TaskEnd::Finished(status) => {
-                self.finish_service(task);
+                self.finish_service(task, *status);
                 (*status, None)
             }
         };

@@ -6,9 +6,9 @@
 use super::Service;
 use crate::{CommandResult, Feature, Rack, invalid};
 use fatewire_wire::command::Refusal;
-use fatewire_wire::service::{Ending, Folder, Placed, Seen, ServiceRow, Turn};
+use fatewire_wire::service::{Ending, Placed, Seen, ServiceRow, Turn};
 use fatewire_wire::view::Change;
-use fatewire_wire::{PartId, ServiceId};
+use fatewire_wire::{PartId, RegionId, ServiceId};
 
 impl Service {
     fn port(&self) -> Option<u16> {
@@ -76,7 +76,7 @@ impl Rack {
         let host = task.map(|task| self.host_of(self.view().tasks[&task].processor));
         match self.pick_processor_instead_of(next, task) {
             None => invalid(format!(
-                "no other processor blade can take {name} of {tenant}, so it runs on; if it were stopped, {}",
+                "no other processor blade can take {name} of {tenant}, so it runs on; after a restart {}; `fatewire stop {name}` ends it all the same",
                 self.why_unplaced(next)
             )),
             Some(part) if self.is_port_taken(next, part) && host != Some(self.host_of(part)) => invalid(format!(
@@ -126,14 +126,16 @@ impl Rack {
         self.state.services.unsettled = true;
     }
 
-    /// Gives `next` the record of the hosts' mounts that `old` has used, but for the volumes that `next` mounts itself.
+    /// Gives `next` the record of the hosts' mounts that `old` has used, but for volumes that are gone or that `next` mounts itself.
     fn heir(&self, old: &Service, mut next: Service) -> Service {
         let own = next.program().map(|it| it.volumes.clone()).unwrap_or_default();
         let is_own = |volume| own.iter().any(|it| self.index.region_names.get(&old.tenant, &it.volume) == Some(volume));
-        next.volumes.extend(old.volumes.iter().copied().filter(|volume| !is_own(*volume)));
+        let is_needed = |volume: &RegionId| self.state.regions.contains_key(volume) && !is_own(*volume);
+        next.volumes.extend(old.volumes.iter().copied().filter(is_needed));
         next.is_tied = old.is_tied;
-        let is_needed = |folder: &&Folder| own.iter().all(|it| it.path != folder.0);
-        for folder in old.folders().iter().filter(is_needed) {
+        // Nothing says which folder was a volume's, so once one is no longer needed, the others are known only as volumes.
+        let keeps_folders = old.volumes.iter().all(is_needed);
+        for folder in old.folders().iter().filter(|folder| keeps_folders && own.iter().all(|it| it.path != folder.0)) {
             if !next.folders().contains(folder) {
                 next.launch_bytes += fatewire_wire::encode(folder).len();
                 next.folders_mut().into_iter().for_each(|folders| folders.push(folder.clone()));
