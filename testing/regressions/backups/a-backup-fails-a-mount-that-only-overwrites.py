@@ -1,5 +1,4 @@
 # id: backup-24 at 0ef09670
-# expected to fail: After an interrupted backup, a mount that only overwrites its file fills the disk and fails. Its tenant has no snapshot to delete.
 """A backup, even an interrupted one, does not fail a tenant's mount that only overwrites its own file.
 
 A database's file takes a little over half of the blades' disks. A backup is interrupted with Ctrl-C, and the database rewrites its

@@ -1,8 +1,9 @@
 # id: backup-13 at 0ef09670
-# expected to fail: After an interrupted backup, or during one (`MODE=slow`), a dead blade's copies are not rebuilt, and a new volume of 1 MiB is refused.
+# expected to fail: While a backup runs, or after it was killed, its snapshots can take the room for rebuilding a dead blade's copies and for new volumes.
+# race: The backup can end before the script has seen it read.
 """A backup does not use the room that the rack keeps for rebuilding a dead blade's copies.
 
-Three blades of 1 GiB hold nine volumes of 100 MiB, which leaves that room. A backup is interrupted with Ctrl-C, and later one
+Three blades of 1 GiB hold nine volumes of 100 MiB, which leaves that room. A backup is killed, and later one
 blade dies. A backup that is still running has the same effect for as long as it runs: MODE=slow pauses it instead.
 CONTROL=1 lets the backup finish.
 """
@@ -32,7 +33,7 @@ def test(rack):
     if not CONTROL:
         is_reading = lambda: count(lambda it: it["tenant"] == "fatewire.backup" and it["tasks"] > 0)
         rack.wait(lambda: backup.poll() is not None or is_reading(), 20, 0.002)
-        backup.send_signal(signal.SIGSTOP if MODE == "slow" else signal.SIGINT)
+        backup.send_signal(signal.SIGSTOP if MODE == "slow" else signal.SIGKILL)
     if CONTROL or MODE != "slow":
         backup.wait(30)
 

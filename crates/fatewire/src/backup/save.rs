@@ -12,8 +12,11 @@ use fatewire_control_state::query::{Answer, Query};
 use fatewire_net::Keyring;
 use fatewire_wire::RackId;
 use fatewire_wire::command::{Command, RegionName};
+use signal_hook::consts::{SIGINT, SIGTERM};
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
 
 /// Save the running cluster's classes, tenants, services and volumes
@@ -48,12 +51,19 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     save_keys(&session, &archive, &racks)?;
     let unix_seconds = SystemTime::UNIX_EPOCH.elapsed()?.as_secs();
 
-    // The next backup into this folder deletes the snapshots that an interrupted one has left.
+    let interruption = Interruption::catch()?;
+    // The next backup into this folder deletes the snapshots that a killed one has left.
     let prefix = format!("{}.", hex::encode(&hash(archive.path.as_os_str().as_encoded_bytes())[..4]));
     let mut written = 0;
     for saved in &mut racks {
         clear(&mut session, saved.rack, |name| name.starts_with(&prefix))?;
-        let copied = save_volumes(&mut session, &archive, saved, &format!("{prefix}{:08x}", rand::random::<u32>()));
+        let copied = save_volumes(
+            &mut session,
+            &archive,
+            saved,
+            &format!("{prefix}{:08x}", rand::random::<u32>()),
+            &interruption,
+        );
         let cleared = clear(&mut session, saved.rack, |name| name.starts_with(&prefix));
         written += copied?;
         cleared?;
@@ -65,6 +75,25 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     global.print(&result, || {
         format!("saved to {:?}: volumes {volumes}, services {services}, new data {}", archive.path, show_size(written))
     })
+}
+
+/// Turns the first SIGINT or SIGTERM into an error, so that the snapshots are deleted. They take their tenants' room.
+struct Interruption(Arc<AtomicBool>);
+
+impl Interruption {
+    fn catch() -> std::io::Result<Self> {
+        let has_come = Arc::new(AtomicBool::new(false));
+        for signal in [SIGINT, SIGTERM] {
+            signal_hook::flag::register_conditional_default(signal, has_come.clone())?;
+            signal_hook::flag::register(signal, has_come.clone())?;
+        }
+        Ok(Self(has_come))
+    }
+
+    fn check(&self) -> anyhow::Result<()> {
+        ensure!(!self.0.load(Ordering::Relaxed), "the backup was interrupted");
+        Ok(())
+    }
 }
 
 /// Fails if the `earlier` backup may have something that these `racks` have lost, and not given up.
@@ -143,10 +172,17 @@ fn save_keys(session: &Session, archive: &Archive, racks: &[SavedRack]) -> anyho
 }
 
 /// Returns the number of bytes written. The snapshots are all taken first, so that their moments are close.
-fn save_volumes(session: &mut Session, archive: &Archive, saved: &mut SavedRack, prefix: &str) -> anyhow::Result<u64> {
+fn save_volumes(
+    session: &mut Session,
+    archive: &Archive,
+    saved: &mut SavedRack,
+    prefix: &str,
+    interruption: &Interruption,
+) -> anyhow::Result<u64> {
     let failure = |name: &RegionName| format!("cannot save {}", title(name));
     let mut snapshots = Vec::new();
     for (nth, volume) in std::mem::take(&mut saved.inventory.volumes).into_iter().enumerate() {
+        interruption.check()?;
         let (name, snapshot) = (&volume.0.name, working(format!("{prefix}.{nth}")));
         match cut(session, saved.rack, transfer(name.clone(), snapshot.clone(), true)) {
             Ok(()) => snapshots.push((volume, snapshot)),
@@ -160,8 +196,9 @@ fn save_volumes(session: &mut Session, archive: &Archive, saved: &mut SavedRack,
     for ((mut volume, is_read_only), snapshot) in snapshots {
         let status = taken.iter().find(|it| it.tenant == TENANT && it.name == snapshot.name);
         volume.bytes = status.context("one of this backup's snapshots has been deleted")?.bytes;
-        let (chunks, bytes) = pages::save(&session.config, (saved.rack, &snapshot.name), archive)
-            .with_context(|| failure(&volume.name))?;
+        let (chunks, bytes) =
+            pages::save(&session.config, (saved.rack, &snapshot.name), archive, || interruption.check())
+                .with_context(|| failure(&volume.name))?;
         session.commit(saved.rack, Command::Delete { name: snapshot, durable: true })?;
         saved.inventory.volumes.push((volume, is_read_only));
         saved.contents.push(chunks);
