@@ -19,4 +19,7 @@ caught up with only some extents.
 
 **Cost.** One more sync for each extent that catches up, and room for the pages that differ until it has.
 
+This is the scene of [the audit's 47 missing writes](../../checks/the-last-outside-check.md#the-restore-that-failed), which the script plays with `MODE=restore`. With the fix, that audit's seeds 43000 to 43003 found
+all 26,330 flushed writes. A seed does not fix the timing, so that run may not have met a catch-up.
+
 **Test.** The script, and the scenarios `lineage::a_mirror_keeps_its_flushed_writes_if_its_source_is_lost_at_any_step_of_its_catch_up` and `lineage::a_choice_erases_no_copy_that_was_catching_up`.

@@ -57,18 +57,26 @@ fn put_header(device: &impl Device, mark: &[u8], fields: [u64; 3]) -> io::Result
 }
 
 /// Completes or undoes a growth that was interrupted. This must precede every use of the file system.
-pub fn settle_growth(device: &impl Device) -> io::Result<()> {
-    let first = first_page(device)?;
+pub fn settle_growth(device: &Arc<impl Device>) -> Result<(), Error> {
+    let first = first_page(&**device).map_err(Error::Device)?;
     let Some((header, end)) = first.strip_prefix(MARK).zip(file_system_bytes(&first)) else { return Ok(()) };
     let [log, entries, found] = [0, 8, 16].map(|at| number(&header[at..at + 8]));
-    // Something else has used the file system since, so the log would undo that work.
-    if found != 0 && found != fingerprint(&first) {
-        return put_header(device, &[0; MARK.len()], [0; 3]);
+    if entries > 0 {
+        if found == 0 || found == fingerprint(&first) {
+            return replay(&**device, log, entries).map_err(Error::Device);
+        }
+        // Something else has used the file system since. The log would undo that work, but part of it may have been replayed.
+        let draft = Arc::new(Draft { device: device.clone(), pages: Mutex::default() });
+        match Image::serve(draft, |path| run(Command::new("e2fsck").arg("-fn").arg(path)))?.1 {
+            Err(Error::Tool(..)) => return Err(Error::HalfGrown),
+            other => other?,
+        }
     }
-    if entries == 0 {
-        device.zero(end, device.bytes().saturating_sub(end))?;
-        return put_header(device, &[0; MARK.len()], [0; 3]);
-    }
+    let undo = device.zero(end, device.bytes().saturating_sub(end));
+    undo.and_then(|()| put_header(&**device, &[0; MARK.len()], [0; 3])).map_err(Error::Device)
+}
+
+fn replay(device: &impl Device, log: u64, entries: u64) -> io::Result<()> {
     let mut entry = [0; ENTRY_BYTES];
     for nth in (0..entries).rev() {
         device.read(log + nth * ENTRY_BYTES as u64, &mut entry)?;
@@ -118,8 +126,9 @@ fn commit(device: &impl Device, pages: &BTreeMap<u64, Box<Page>>, end: u64) -> R
         put_header(device, MARK, [0, 0, found])?;
         pages.range(end..).try_for_each(|(page, image)| device.write(page * PAGE, &image[..]))?;
         device.write(offset, &log)?;
-        put_header(device, MARK, [offset, (log.len() / ENTRY_BYTES) as u64, found])?;
-        settle_growth(device)
+        let entries = (log.len() / ENTRY_BYTES) as u64;
+        put_header(device, MARK, [offset, entries, found])?;
+        replay(device, offset, entries)
     };
     write().map_err(Error::Device)
 }
@@ -226,8 +235,8 @@ pub(crate) mod tests {
         }
     }
 
-    #[test]
-    fn a_growth_that_is_cut_off_after_any_write_leaves_a_sound_file_system() {
+    /// Cuts a growth off after each write in turn, and then calls `meanwhile` with the volume and its path.
+    fn cut_off_at_each_write(mut meanwhile: impl FnMut(&Arc<Mortal>, &str)) {
         let content = tempfile::tempdir().unwrap();
         std::fs::write(content.path().join("kept"), "intact").unwrap();
         for changes in 0.. {
@@ -237,7 +246,8 @@ pub(crate) mod tests {
             let device = Arc::new(Mortal(file, changes.into()));
             let is_whole = grow(&device).is_ok();
             device.1.store(i64::MAX, SeqCst);
-            settle_growth(&*device).unwrap();
+            meanwhile(&device, &path);
+            settle_growth(&device).unwrap();
             run(Command::new("e2fsck").arg("-fn").arg(&path)).unwrap();
             grow(&device).unwrap();
             assert_eq!(file_system_bytes(&first_page(&*device).unwrap()), Some(BYTES), "after {changes} changes");
@@ -246,5 +256,23 @@ pub(crate) mod tests {
                 return assert!(changes > 5);
             }
         }
+    }
+
+    #[test]
+    fn a_growth_that_is_cut_off_after_any_write_leaves_a_sound_file_system() {
+        cut_off_at_each_write(|_, _| {});
+    }
+
+    #[test]
+    fn a_half_grown_file_system_that_was_changed_since_is_refused_until_it_is_repaired_and_then_grows() {
+        let mut refusals = 0;
+        cut_off_at_each_write(|device, path| {
+            run(Command::new("tune2fs").args(["-L", "changed", path])).unwrap();
+            if matches!(settle_growth(device), Err(Error::HalfGrown)) {
+                refusals += 1;
+                run_accepting(Command::new("e2fsck").args(["-fy", path]), 1).unwrap();
+            }
+        });
+        assert!(refusals > 0);
     }
 }

@@ -105,6 +105,11 @@ pub enum Error {
          `fatewire run --local 256MiB --map NAME:disk -- sh -c 'e2fsck -f disk; tune2fs -j disk'`"
     )]
     NoJournal,
+    #[error(
+        "its file system was changed after its growth had been interrupted, and is not sound; repair it with \
+         `fatewire run --local 256MiB --map NAME:disk -- e2fsck -fy disk`"
+    )]
+    HalfGrown,
     #[error("cannot see which programs use it ({0}); that needs fanotify, with CONFIG_FANOTIFY_ACCESS_PERMISSIONS")]
     Watch(io::Error),
     #[error("cannot get a loop device: {0}; that needs /dev/loop-control and /dev/loop*")]

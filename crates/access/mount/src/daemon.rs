@@ -88,7 +88,7 @@ impl Mount {
         let device = Remote::without_deadline(task, volume);
         watch_for_fence(task.clone(), device.clone())?;
         if !format {
-            settle_growth(&*device)?;
+            settle_growth(&device)?;
             match grow(&device) {
                 Err(Error::Device(error)) => return Err(error.into()),
                 Err(error) => {
