@@ -23,6 +23,8 @@ pub struct JobControl {
     had_terminal: bool,
     /// Whether the pager was woken from a SIGSTOP to the whole job, and has yet to stop again.
     was_woken: bool,
+    /// Whether the first process has taken SIGSTOP, and has yet to stop. Meanwhile `/proc` shows neither.
+    is_stopping: bool,
 }
 
 /// Whether the pager has stopped itself with its job, and nobody has continued the job since.
@@ -70,6 +72,7 @@ impl JobControl {
             suspension,
             had_terminal: false,
             was_woken: false,
+            is_stopping: false,
         }
     }
 
@@ -81,6 +84,7 @@ impl JobControl {
     /// Records that the first process has stopped with a signal, or with `None` that it runs.
     pub fn set_stopped(&mut self, signal: Option<i32>) {
         self.stopped = signal;
+        self.is_stopping &= signal.is_none();
         if signal.is_none() {
             self.suspension = Suspension::None;
         }
@@ -98,6 +102,7 @@ impl JobControl {
 
     /// Records that a thread of the first process is about to take a signal.
     pub fn note_delivery(&mut self, thread: Tid, signal: i32, sender: u32) {
+        self.is_stopping = signal == libc::SIGSTOP || (self.is_stopping && signal != libc::SIGCONT);
         match signal {
             // After `bg`, a suspended shell stops again when it wants the terminal, and only its own group gets that signal.
             libc::SIGTTIN | libc::SIGTTOU
@@ -206,7 +211,8 @@ impl JobControl {
     /// Records that SIGSTOP went to the whole job, and that only the pager has been continued.
     pub fn note_waking(&mut self) {
         // The program may have been continued alone.
-        self.was_woken = proc::is_pending_for_process(self.first, libc::SIGSTOP)
+        self.was_woken = self.is_stopping
+            || proc::is_pending_for_process(self.first, libc::SIGSTOP)
             || proc::threads(self.first).into_iter().any(is_stopped);
     }
 
