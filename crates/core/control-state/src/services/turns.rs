@@ -79,9 +79,9 @@ impl Rack {
                 "no other processor blade can take {name} of {tenant}, so it runs on; after a restart {}; `fatewire stop {name}` ends it all the same",
                 self.why_unplaced(next)
             )),
-            Some(part) if self.is_port_taken(next, part) && host != Some(self.host_of(part)) => invalid(format!(
-                "the port of {name} of {tenant} is taken on every host that has room for it, so it runs on"
-            )),
+            Some(part) if self.is_port_taken(next, part) && host.is_some_and(|it| it != self.host_of(part)) => invalid(
+                format!("the port of {name} of {tenant} is taken on every host that has room for it, so it runs on"),
+            ),
             Some(part) => Ok(part),
         }
     }
