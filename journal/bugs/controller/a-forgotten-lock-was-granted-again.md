@@ -5,7 +5,8 @@
 **Cause.** The first one's blade fails it on hearing of the new era, but nothing waited for that.
 
 **Fix.** A lock is busy while the era is in doubt, and until the blade of each other task that maps the region has reported, or that task is fenced.
+At first a blade reported only if its rows had tasks, but it keeps no such rows, so locks hung after an ordinary cold start. A tester found that.
 
 **Cost.** One command for each processor blade with tasks at a cold start. Locks wait for a slow blade until it is declared dead.
 
-**Tests.** The script, and `tests/control_state/locks.rs`.
+**Tests.** The script, `locks-hang-after-a-cold-start.py` and `tests/control_state/locks.rs`.

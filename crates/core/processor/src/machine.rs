@@ -71,7 +71,8 @@ pub struct Processor<H> {
     pub(crate) crashes: Batch<(TaskId, Cause)>,
     /// Whether a batch from `crashes` is waiting for the controller's answer.
     pub(crate) condemning: bool,
-    /// The era for which the controller has been sent a [`Command::ReportCompared`], or needs none.
+    /// The era for which the controller has been sent a [`Command::ReportCompared`], or needs none. It is zero
+    /// if that has to be sent again.
     reported_era: Option<fatewire_wire::EraId>,
     pub(crate) ends: Batch<(TaskId, TaskEnd)>,
     pub(crate) pending: Pending,
@@ -263,7 +264,7 @@ impl<H: Host> Processor<H> {
             Some(Proposal::Resize(id, order)) => self.resize_answered(now, id, order, outcome),
             Some(Proposal::ReserveLocal(id)) => self.reserve_answered(now, id, outcome),
             Some(Proposal::End(tasks)) => self.ends_answered(now, tasks, &outcome),
-            Some(Proposal::Comparison) if outcome.is_err() => self.reported_era = None,
+            Some(Proposal::Comparison) if outcome.is_err() => self.reported_era = Some(Default::default()),
             Some(Proposal::EndAttempts(_) | Proposal::Comparison) | None => {}
         }
     }

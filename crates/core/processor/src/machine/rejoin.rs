@@ -12,7 +12,7 @@ use fatewire_wire::control_page::Cell;
 use fatewire_wire::domain::Cause;
 use fatewire_wire::era::Progress;
 use fatewire_wire::view::View;
-use fatewire_wire::{MapId, TaskId, Time};
+use fatewire_wire::{EraId, MapId, TaskId, Time};
 use std::collections::{BTreeMap, BTreeSet};
 
 const FORGOTTEN_RESET: &str = "a recovery of the controller forgot that a region of it was reset or untainted";
@@ -22,10 +22,9 @@ impl<H: Host> Processor<H> {
     pub(crate) fn report_comparison(&mut self, now: Time) {
         let (view, Some(processor)) = (self.uplink.view(), self.uplink.me()) else { return };
         let era = view.era.id;
-        if view.alive(processor).is_some()
-            && self.reported_era.replace(era) != Some(era)
-            && view.tasks.values().any(|row| row.processor == processor.part)
-        {
+        // A new incarnation has no task from an earlier era, unless those were handed over to it.
+        let is_due = |last: Option<EraId>| last.map_or(!self.tasks.is_empty(), |last| last != era);
+        if view.alive(processor).is_some() && is_due(self.reported_era.replace(era)) {
             let ending =
                 self.tasks.iter().filter(|(_, task)| task.stage != Stage::Running).map(|(id, _)| *id).collect();
             self.propose(now, Command::ReportCompared { processor, era, ending }, Proposal::Comparison);
