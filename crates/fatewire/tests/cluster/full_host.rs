@@ -64,7 +64,8 @@ fn only_the_task_that_keeps_growing_is_refused_and_its_write_is_on_neither_copy(
     write(&grower, 0, 2).unwrap();
     write(&bystander, 0, 3).unwrap();
     assert!(write(&grower, filled + 1, 4).is_err());
-    assert!(holds(&grower, 0, 2) && holds(&grower, 1, 1) && holds(&bystander, 0, 3) && holds(&grower, filled + 1, 0));
+    assert!(holds(&grower, 0, 2) && holds(&grower, 1, 1) && holds(&bystander, 0, 3));
+    assert!(holds(&grower, filled + 1, 0));
     cluster.ok(&["scrub"]);
     cluster.ok(&["region", "create", "later", "--size", "1GiB"]);
     assert!(!cluster.wait_region("later", RegionHealth::Healthy).blades.contains(&"r0-mem1".into()));
