@@ -273,7 +273,9 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A dead task's write appeared at a cold start (ledger-2)](bugs/controller/a-dead-tasks-write-appeared-at-a-cold-start.md)
 - [A floor ran an era ahead (manage-1)](bugs/controller/a-floor-ran-an-era-ahead.md)
 - [A forgotten growth (controller-13)](bugs/controller/a-forgotten-growth.md)
+- [A forgotten lock was granted again (control-3)](bugs/controller/a-forgotten-lock-was-granted-again.md)
 - [A forgotten move of a switch](bugs/controller/a-forgotten-move-of-a-switch.md)
+- [A forgotten resize passed the quota (control-7)](bugs/controller/a-forgotten-resize-passed-the-quota.md)
 - [A forgotten vote (K15)](bugs/controller/a-forgotten-vote.md)
 - [A late leap (controller-1, controller-14, K15)](bugs/controller/a-late-leap.md)
 - [A left-out rack lost its log (recover-8, fifth-3)](bugs/controller/a-left-out-rack-lost-its-log.md)
@@ -465,19 +467,23 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A limit on file size killed `run` (trace-13)](bugs/pager/a-file-size-limit-killed-run.md)
 - [A page that was filled beside a killed move was lost](bugs/pager/a-fill-beside-a-killed-move.md)
 - [A full signal queue hung other tasks](bugs/pager/a-full-signal-queue-hung-other-tasks.md)
+- [A held pager prolonged a grace](bugs/pager/a-held-pager-prolonged-a-grace.md)
 - [A killed child's launcher kept its locks](bugs/pager/a-killed-childs-launcher-kept-its-locks.md)
 - [A large reservation stalled its task](bugs/pager/a-large-reservation-stalled-its-task.md)
 - [A late `brk` zeroed the heap](bugs/pager/a-late-brk-zeroed-the-heap.md)
 - [A limit on processor time kills `run` (guest-6, open)](bugs/pager/a-limit-on-processor-time-kills-run.md)
 - [A looped robust list held up the tracer (trace-14)](bugs/pager/a-looped-robust-list-held-up-the-tracer.md)
 - [A reset read as the end of the stream (tracer-1)](bugs/pager/a-reset-read-as-the-end-of-the-stream.md)
+- [A resize restarted a dozing program's timeout](bugs/pager/a-resize-restarted-a-dozing-timeout.md)
 - [A session without an id](bugs/pager/a-session-without-an-id.md)
 - [A process that was killed in a call left its sharers wrong pages](bugs/pager/a-sharer-killed-in-a-call.md)
 - [A stopped `run` left its program running (fate-3, fate-k34, tracer-12)](bugs/pager/a-stopped-run-left-its-program-running.md)
 - [A subreaper's wait failed with ENOSYS (outside-4)](bugs/pager/a-subreapers-wait-failed-with-enosys.md)
+- [A suspended job kept its terminal locked](bugs/pager/a-suspended-job-kept-its-terminal-locked.md)
 - [A table read another file's pages](bugs/pager/a-table-read-another-files-pages.md)
 - [A local page that had vanished read as zeros](bugs/pager/a-vanished-page-read-as-zeros.md)
 - [A weak digest could skip a store](bugs/pager/a-weak-digest-could-skip-a-store.md)
+- [A woken `run` missed its job's stop](bugs/pager/a-woken-run-missed-its-jobs-stop.md)
 - [An automatic cap met the quota](bugs/pager/an-automatic-cap-met-the-quota.md)
 - [An ended child kept its files (tracer-13)](bugs/pager/an-ended-child-kept-its-files.md)
 - [An evictor took a write error](bugs/pager/an-evictor-took-a-write-error.md)
@@ -503,6 +509,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [Forking workers filled the private region](bugs/pager/forking-workers-filled-the-private-region.md)
 - [Former guard pages were freed unseen](bugs/pager/former-guard-pages-were-freed-unseen.md)
 - [Freeing memory cut a grace short](bugs/pager/freeing-memory-cut-a-grace-short.md)
+- [Growing locked memory hung](bugs/pager/growing-locked-memory-hung.md)
 - [Huge pages of shared memory came back as zeros (shmem-2, shmem-2b, K5)](bugs/pager/huge-shared-pages-came-back-as-zeros.md)
 - [Jobs that stayed stopped, or would not stop (again-1, again-2, trace-8, trace-11, rerun-4, client-3, trace-9)](bugs/pager/jobs-that-stayed-stopped.md)
 - [Eviction by lazy freeing lost pages, and deadlocked](bugs/pager/lazy-freeing-lost-pages-and-deadlocked.md)
@@ -537,6 +544,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [What `run` and its stub disturbed (tenant-2, tenant-3, tenant-4)](bugs/pager/what-run-and-its-stub-disturbed.md)
 - [What the gate lost against the tracer](bugs/pager/what-the-gate-lost.md)
 - [What the tracer changed or missed (outside-3, tracer-6, tracer-6b, tracer-14, tracer-15, pager-8, K11)](bugs/pager/what-the-tracer-changed-or-missed.md)
+- [Write-only memory stayed local](bugs/pager/write-only-memory-stayed-local.md)
 
 ## Bugs: services
 
@@ -547,6 +555,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A drain beside `apply` stopped both replicas (library-12)](bugs/services/a-drain-beside-apply-stopped-both-replicas.md)
 - [A drain stopped a service that a quota kept down (library-6)](bugs/services/a-drain-stopped-a-service-that-a-quota-kept-down.md)
 - [A failed `run --detach` hid that its program had run](bugs/services/a-failed-detach-hid-that-its-program-ran.md)
+- [A finished service ran again beside its port's namesake (a regression from the fix of library-1)](bugs/services/a-finished-service-ran-again-beside-its-ports-namesake.md)
 - [A finished service ran again (access-3)](bugs/services/a-finished-service-ran-again.md)
 - [A long variable still restarted an unchanged service (left by the fix of upgrade-1)](bugs/services/a-long-variable-restarted-a-service.md)
 - [A mount moved to a host where its path was taken (library-14)](bugs/services/a-mount-moved-to-a-taken-path.md)
@@ -558,14 +567,17 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A restored service ran as another host's user, or on another volume (backup-22)](bugs/services/a-restored-service-lost-its-past.md)
 - [A service started on a bare folder](bugs/services/a-service-started-on-a-bare-folder.md)
 - [A stopped service's late task ended its successor](bugs/services/a-stopped-service-ended-its-successor.md)
+- [A successor waited for a folder that it had left (a regression from the fix of library-15)](bugs/services/a-successor-waited-for-a-folder-that-it-had-left.md)
 - [A tenant's output ended the controller (control-8)](bugs/services/a-tenants-output-ended-the-controller.md)
 - [A volume could not pass to an earlier service (upgrade-4)](bugs/services/a-volume-could-not-pass-to-an-earlier-service.md)
 - [`apply` beside a handover lost the service (library-13)](bugs/services/apply-beside-a-restart-lost-the-service.md)
+- [`apply` could not mend a failing service beside its port's namesake (a regression from the fix of library-1)](bugs/services/apply-could-not-mend-a-failing-service.md)
 - [`apply` restarted a service away from its data (library-15)](bugs/services/apply-restarted-a-service-away-from-its-data.md)
 - [`apply` stopped a service that it could not start (upgrade-3)](bugs/services/apply-stopped-a-service-that-it-could-not-start.md)
 - [`/dev/stderr` erased a service's log](bugs/services/dev-stderr-erased-the-log.md)
 - [`down` stranded the tasks of a host with another release (upgrade-10)](bugs/services/down-stranded-another-releases-tasks.md)
 - [`logs --follow` went silent after `apply` (upgrade-9)](bugs/services/follow-went-silent-after-apply.md)
+- [`logs` showed a forgotten service (control-11)](bugs/services/logs-showed-a-forgotten-service.md)
 - [Many jobs erased a running service's log and lock](bugs/services/many-jobs-erased-a-running-service.md)
 - [`apply` with other credentials restarted every service (upgrade-1)](bugs/services/other-credentials-restarted-every-service.md)
 - [Removing a blade under a waiting service killed the controller (a regression from the fix of library-1)](bugs/services/removing-a-blade-killed-the-controller.md)
@@ -600,6 +612,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A rebuild overwrote the only good page (storage-1, operator-11, storage-13)](bugs/storage/a-rebuild-overwrote-the-only-good-page.md)
 - [A rebuilt cluster erased its only backup (backup-6, cases-4)](bugs/storage/a-rebuilt-cluster-erased-its-backup.md)
 - [A refused write destroyed the good page (copies-5)](bugs/storage/a-refused-write-destroyed-the-good-page.md)
+- [A regrown volume read as zeros (control-2, backup-25)](bugs/storage/a-regrown-volume-read-as-zeros.md)
 - [A repair killed a full blade](bugs/storage/a-repair-killed-a-full-blade.md)
 - [A restore after a failed one restored nothing (backup-2, 19)](bugs/storage/a-restore-after-a-failed-one-restored-nothing.md)
 - [A restore went volume by volume (backup-10, 11, 1, 12, 3)](bugs/storage/a-restore-went-volume-by-volume.md)
@@ -608,6 +621,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [An abandoned copy beat a restored one (upkeep-3, upkeep-4, audit-4)](bugs/storage/an-abandoned-copy-beat-a-restored-one.md)
 - [An earlier folder beat the current copy (storage-8, operator-9)](bugs/storage/an-earlier-folder-beat-the-current-copy.md)
 - [An idle volume waited for a lost blade (tools-15, copies-1)](bugs/storage/an-idle-volume-waited-for-a-lost-blade.md)
+- [An interrupted backup left its snapshots](bugs/storage/an-interrupted-backup-left-its-snapshots.md)
 - [Breaking links stopped a mirrored region (seventh-3)](bugs/storage/breaking-links-stopped-a-mirrored-region.md)
 - [Checkpoints without end (storage-6)](bugs/storage/checkpoints-without-end.md)
 - [Copies stay on one host while the other is full](bugs/storage/copies-stay-on-one-host.md)
