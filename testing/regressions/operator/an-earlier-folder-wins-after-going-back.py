@@ -12,7 +12,7 @@ import shutil
 import subprocess
 import time
 
-from harness import CONTROL, need, verdict
+from harness import CONTROL, need, verdict, wait
 from regressions.operator.area import ROOT, Cluster
 
 c, mode = Cluster(), os.environ.get("MODE", "disk")
@@ -46,6 +46,8 @@ time.sleep(4)
 print(c.attempt("status").stdout.split("\n")[0], *c.panics(), sep="\n")
 if mode == "running":
     c.show("controller", "list"), c.attempt("down"), c.attempt("up", "--detach", "--wait", "15s")
+    # `up` returns once the rack serves, which is before its volumes have been opened.
+    wait(lambda: all(it["state"] != "unavailable" for it in c.status()["volumes"]), 15)
 c.show("volume", "list")
 states = {it["name"]: it["state"] for it in c.status()["volumes"]}
 got = {
