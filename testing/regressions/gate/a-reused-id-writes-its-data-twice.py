@@ -5,4 +5,4 @@ continued in a `write`. The bytes that it had written arrive twice. With CONTROL
 from scene import own_ids, play
 
 own_ids()
-play("ids.c", "write-twice", 240, cap="64MiB")
+play("ids.c", "write-twice", 100, cap="64MiB")

@@ -6,4 +6,4 @@ With CONTROL=1 the first thread stays."""
 from harness import MODE
 from scene import play
 
-play("threads.c", MODE or "discard", 240, cap="32MiB")
+play("threads.c", MODE or "discard", 80, cap="32MiB")

@@ -4,4 +4,4 @@ has a call fail with ENOSYS, with no debugger and no message. With CONTROL=1 the
 
 from scene import play
 
-play("reuse-thread-ids", 240)
+play("reuse-thread-ids", 90)
