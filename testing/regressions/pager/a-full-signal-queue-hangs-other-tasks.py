@@ -1,11 +1,11 @@
 # id: pager-3 at 0ef09670
 # alone: it queues thousands of signals, which count against all of root's processes
-# untraced only: only the gate reports by signals
 """One task queues real-time signals to itself until the kernel refuses more, keeps them for 2 s, and ends. Another task makes
 threads meanwhile. Neither may hang: a porter that may not lift its limit ends its task with the cause. With CONTROL=1 the first task queues ten signals.
 
 The limit is `ulimit -i`, against which all of root's processes count. This lowers it for its own processes, to spare the machine."""
 
+import os
 import resource
 
 from harness import CONTROL, PagingRack, main, need, until
@@ -13,7 +13,7 @@ from scene import RIGHT, WAY, end_of, start
 
 
 def is_told(end):
-    return not CONTROL and end[0] == 123 and "queue of signals" in end[1]
+    return not CONTROL and "MUST_LIVE" not in os.environ and end[0] == 123 and "queue of signals" in end[1]
 
 
 def test():
@@ -23,8 +23,8 @@ def test():
         for cap in None, "8MiB":
             bystander = start(rack, cap, program, "make-threads", WAY)
             until("the bystander's start", lambda bystander=bystander: "ready" in bystander.said())
-            flood = end_of(start(rack, cap, program, "queue-signals", WAY), 40)
-            end = end_of(bystander, 40)
+            flood = end_of(start(rack, cap, program, "queue-signals", WAY), 15)
+            end = end_of(bystander, 25)
             is_right = (flood, end) == (RIGHT, (0, "ready right"))
             need(cap or is_right, f"natively they give {flood} and {end}")
         health = rack.fw("status", check=False).stdout.splitlines()[0]

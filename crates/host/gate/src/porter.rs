@@ -35,9 +35,9 @@ pub const ENTRY_WAIT_MAX: Duration = Duration::from_secs(10);
 /// How often sleepers are looked at. One that has been killed is woken then, if not sooner.
 const ROUND: Duration = Duration::from_millis(500);
 /// The longest time between rounds while no thread waits.
-const IDLE_ROUND: Duration = Duration::from_secs(10);
+const IDLE_ROUND: Duration = Duration::from_secs(5);
 /// A notice is sent just after it is counted, so one that has not come within this time never will.
-const NOTICE_WAIT_MAX: Duration = Duration::from_secs(5);
+const NOTICE_WAIT_MAX: Duration = Duration::from_secs(3);
 const LOST_NOTICE: &str =
     "root's queue of signals (`ulimit -i`) was full, so the birth or end of one of its threads went unheard";
 /// With time slices this short, the porter gets a busy core as soon as it is woken.
