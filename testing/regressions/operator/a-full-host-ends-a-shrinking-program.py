@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# timing: the program must finish before its pager's first sweep, after 5 s, gives up the stale slots
 """A paged program frees most of its memory, so its pager would move the rest down and shrink the private region. A small
 cgroup around one blade stands for a host that has no room.
 
