@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 # id: storage-6
-# timing: it has the least time to spare
+# alone: it takes half of its time limit, and twice as long beside other tests
 """A blade whose volumes hold about 3.3 TiB (1.7 million index leaves) takes checkpoints for ever, and no restart helps.
 
 No fault is injected. To fit on a test machine, the script writes one page in each 2 MiB, which gives the index that
