@@ -169,6 +169,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [What is left of the tenants' targets](measurements/what-is-left-of-the-tenants-targets.md)
 - [What light paging costs](measurements/what-light-paging-costs.md)
 - [What the fixes cost](measurements/what-the-fixes-cost.md)
+- [What the fixes of the known bugs cost](measurements/what-the-known-bugs-fixes-cost.md)
 
 ## Checks
 
@@ -211,6 +212,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A second reading of the changes to fifth-1 and recover-1](checks/second-reading-of-the-storage-tests.md)
 - [A second reading of the tracer's tests](checks/second-reading-of-the-tracers-tests.md)
 - [A second review](checks/second-review.md)
+- [Testers of the fixes of the known bugs](checks/testers-of-the-known-bugs-fixes.md)
 - [The gate and the tracer against their goals](checks/the-gate-and-the-tracer-against-their-goals.md)
 - [The last outside check](checks/the-last-outside-check.md)
 - [The Linux Test Project under `run`](checks/the-linux-test-project.md)
@@ -271,6 +273,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 ## Bugs: controller
 
 - [A dead task's write appeared at a cold start (ledger-2)](bugs/controller/a-dead-tasks-write-appeared-at-a-cold-start.md)
+- [A drain refuses jobs that other blades could take (control-9)](bugs/controller/a-drain-refuses-jobs-that-other-blades-could-take.md)
 - [A floor ran an era ahead (manage-1)](bugs/controller/a-floor-ran-an-era-ahead.md)
 - [A forgotten growth (controller-13)](bugs/controller/a-forgotten-growth.md)
 - [A forgotten lock was granted again (control-3)](bugs/controller/a-forgotten-lock-was-granted-again.md)
@@ -283,6 +286,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A recovery erased a region that was whole](bugs/controller/a-recovery-erased-a-whole-region.md)
 - [A recovery forgot whole blades (steward-9, recover-5, ledger-3)](bugs/controller/a-recovery-forgot-whole-blades.md)
 - [A forced recovery forgot touches and writers (verify-5, manage-8, manage-8b, final-1, final-2)](bugs/controller/a-recovery-that-forgot-touches-and-writers.md)
+- [A replica behind a thin link never catches up (control-12)](bugs/controller/a-replica-behind-a-thin-link-never-catches-up.md)
 - [A service's restart outlived a revocation (control-10)](bugs/controller/a-restart-outlived-a-revocation.md)
 - [A stale copy won after a forced recovery (admin-6, keep-1, keep-2)](bugs/controller/a-stale-copy-won-after-a-forced-recovery.md)
 - [A stale disk wins after the log has gone back (final-3, open)](bugs/controller/a-stale-disk-after-the-log-went-back.md)
@@ -309,12 +313,14 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 ## Bugs: fate
 
 - [A blade that only the standby heard died over and over (late-1)](bugs/fate/a-blade-that-only-the-standby-heard.md)
+- [A container exits before its groups death](bugs/fate/a-container-exits-before-its-groups-death.md)
 - [A container's start hung in silence (use-6, use-11)](bugs/fate/a-containers-start-hung-in-silence.md)
 - [A crash after a takeover left no taint (verify-2, verify-3)](bugs/fate/a-crash-after-a-takeover-left-no-taint.md)
 - [A drop waited out a clock's offset (library-11)](bugs/fate/a-drop-waited-out-a-clocks-offset.md)
 - [A dropped NBD connection's writes landed on newer ones](bugs/fate/a-dropped-connections-writes.md)
 - [A failed container reported success (use-2)](bugs/fate/a-failed-container-reported-success.md)
 - [A failed `open` killed its group (library-7)](bugs/fate/a-failed-open-killed-its-group.md)
+- [A failed program renames on a mount](bugs/fate/a-failed-program-renames-on-a-mount.md)
 - [A failed program wrote to its mount (fate-7, fate-2, mounts-7)](bugs/fate/a-failed-program-wrote-to-its-mount.md)
 - [A fenced export never replied](bugs/fate/a-fenced-export-never-replied.md)
 - [A firewall's resets counted as crashes (K23, core-K23b, leases-2)](bugs/fate/a-firewall-s-resets-counted-as-crashes.md)
@@ -322,6 +328,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A flood of resets delayed declarations (fate-14)](bugs/fate/a-flood-of-resets-delayed-declarations.md)
 - [A group's end waited for an unrelated processor (leases-5)](bugs/fate/a-groups-end-waited-for-an-unrelated-processor.md)
 - [A lack of descriptors or threads killed healthy blades (core-5, core-9, leases-1, verdict-2, verdict-3, verdict-5, verdict-6)](bugs/fate/a-lack-of-descriptors-or-threads-killed-blades.md)
+- [A lock outlives its process (use-10)](bugs/fate/a-lock-outlives-its-process.md)
 - [A long network outage killed every blade (core-10)](bugs/fate/a-long-outage-killed-every-blade.md)
 - [Any client's disconnect failed an NBD write that was over 30 s old (connect-8)](bugs/fate/a-long-write-failed-at-the-barrier.md)
 - [A read that an express link lost held a group's writes](bugs/fate/a-lost-express-read-held-writes.md)
@@ -337,12 +344,14 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A replaced switch kept serving (history-3, controller-3)](bugs/fate/a-replaced-switch-kept-serving.md)
 - [A request was served after `unmap` (trace-18)](bugs/fate/a-request-was-served-after-unmap.md)
 - [A restarted switch leased to a deposed one (history-1, controller-11)](bugs/fate/a-restarted-switch-leased-to-a-deposed-one.md)
+- [A sidecars evictor holds up a wait (use-12)](bugs/fate/a-sidecars-evictor-holds-up-a-wait.md)
 - [A slow crash let its group end cleanly (fate-5)](bugs/fate/a-slow-crash-let-its-group-end-cleanly.md)
 - [A slow link looked like a stuck blade (history-6)](bugs/fate/a-slow-link-looked-like-a-stuck-blade.md)
 - [A source broke before its marks were judged](bugs/fate/a-source-broke-unjudged.md)
 - [A stop excused an earlier error (fate-6)](bugs/fate/a-stop-excused-an-earlier-error.md)
 - [A stop published half a library job's work (library-3)](bugs/fate/a-stop-published-half-a-library-jobs-work.md)
 - [A SIGSTOP from inside halted pid 1 (use-7)](bugs/fate/a-stop-signal-from-inside-halted-pid-1.md)
+- [A stop takes a sidecars group down](bugs/fate/a-stop-takes-a-sidecars-group-down.md)
 - [A stopped container published half its work (use-1)](bugs/fate/a-stopped-container-published-half-its-work.md)
 - [A stricter class killed healthy blades (fate-10)](bugs/fate/a-stricter-class-killed-healthy-blades.md)
 - [A switch without a controller majority was never replaced (core-1, core-8)](bugs/fate/a-switch-without-a-majority-was-never-replaced.md)
@@ -357,8 +366,10 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A user outlived another rack's mount (fate-1)](bugs/fate/a-user-outlived-another-racks-mount.md)
 - [A write after a reset failed in a failover (history-2)](bugs/fate/a-write-after-a-reset-failed-in-a-failover.md)
 - [A write could pass on both sides of a reset](bugs/fate/a-write-passed-on-both-sides-of-a-reset.md)
+- [Advice is lost (library-8)](bugs/fate/advice-is-lost.md)
 - [An annotation chose any tenant (use-9)](bugs/fate/an-annotation-chose-any-tenant.md)
 - [An end that a death caused was clean (fate-1, fate-7, operator-k25)](bugs/fate/an-end-that-a-death-caused-was-clean.md)
+- [An image picks its group](bugs/fate/an-image-picks-its-group.md)
 - [An unknown edge counted as none (fate-12, fate-15)](bugs/fate/an-unknown-edge-counted-as-none.md)
 - [An unmap outran a group mate's death (fate-8)](bugs/fate/an-unmap-outran-a-group-mates-death.md)
 - [An unreachable blade died over and over (K24, verdict-1)](bugs/fate/an-unreachable-blade-died-over-and-over.md)
@@ -374,6 +385,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [Podman could not find runc (use-5)](bugs/fate/podman-could-not-find-runc.md)
 - [`podman stop` took a group down (use-4)](bugs/fate/podman-stop-took-a-group-down.md)
 - [Ports used up a switch's descriptors (lease-10)](bugs/fate/ports-used-up-a-switchs-descriptors.md)
+- [Socket activation is lost (use-8)](bugs/fate/socket-activation-is-lost.md)
 - [Stalls that caused no takeover (lease-7)](bugs/fate/stalls-that-caused-no-takeover.md)
 - [Suspected hangs of switches and links (lease-5, K36, K37)](bugs/fate/suspected-hangs-of-switches-and-links.md)
 - [Switches that disagreed on the round trip (controller-5)](bugs/fate/switches-that-disagreed-on-the-round-trip.md)
@@ -385,19 +397,29 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 ## Bugs: links
 
 - [A blade behind a small MTU kept rejoining (links-2)](bugs/links/a-blade-behind-a-small-mtu-kept-rejoining.md)
+- [A cut shorter than silence kills a hosts blades](bugs/links/a-cut-shorter-than-silence-kills-a-hosts-blades.md)
+- [A drain that only just fits never ends (links-6)](bugs/links/a-drain-that-only-just-fits-never-ends.md)
+- [A firewall on the standbys host stops the rack (links-12)](bugs/links/a-firewall-on-the-standbys-host-stops-the-rack.md)
+- [A power cut stalls a crowded rack for ten seconds (links-8)](bugs/links/a-power-cut-stalls-a-crowded-rack-for-ten-seconds.md)
 - [A rejected dial spun at real-time priority (links-14)](bugs/links/a-rejected-dial-spun.md)
 - [A switch behind a small MTU gave up the sound mirror (links-7)](bugs/links/a-small-mtu-cost-the-sound-mirror.md)
 - [A takeover forgot a handover (links-4, library-16)](bugs/links/a-takeover-forgot-a-handover.md)
 - [Tasks hung behind a small MTU while `status` said `healthy` (links-3)](bugs/links/lost-pages-under-healthy.md)
+- [No takeover from a switch that tasks cannot dial (links-13)](bugs/links/no-takeover-from-a-switch-that-tasks-cannot-dial.md)
+- [One cut kills a blade twice (links-5)](bugs/links/one-cut-kills-a-blade-twice.md)
 - [One lost packet after a takeover killed a processor (record-2)](bugs/links/one-lost-packet-killed-a-processor.md)
+- [One tenants load on full links replaces the switch (links-11)](bugs/links/one-tenants-load-on-full-links-replaces-the-switch.md)
 - [Silent page connections killed sound blades (links-10)](bugs/links/silent-page-connections-killed-blades.md)
 - [Switches took turns over a small MTU (links-9)](bugs/links/switches-took-turns-over-a-small-mtu.md)
 
 ## Bugs: memory
 
 - [A cgroup's limit was missed, or its use counted twice (outside-7, memory-9)](bugs/memory/a-cgroup-was-measured-wrongly.md)
+- [A drain that does not fit ends a program (memory-5)](bugs/memory/a-drain-that-does-not-fit-ends-a-program.md)
+- [A move off a slow blade adds a way to die (memory-7)](bugs/memory/a-move-off-a-slow-blade-adds-a-way-to-die.md)
 - [A small write zeroed the rest of its page (memory-1)](bugs/memory/a-small-write-zeroed-its-page.md)
 - [One tenant's overwrites got both mirrors killed (memory-2, 3, 4 and 8)](bugs/memory/overwrites-had-no-floor.md)
+- [Trims of holes renew a share (memory-6)](bugs/memory/trims-of-holes-renew-a-share.md)
 
 ## Bugs: mounts
 
@@ -473,6 +495,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A late `brk` zeroed the heap](bugs/pager/a-late-brk-zeroed-the-heap.md)
 - [A limit on processor time kills `run` (guest-6, open)](bugs/pager/a-limit-on-processor-time-kills-run.md)
 - [A looped robust list held up the tracer (trace-14)](bugs/pager/a-looped-robust-list-held-up-the-tracer.md)
+- [A process that has forked waits for a turn (gate-7)](bugs/pager/a-process-that-has-forked-waits-for-a-turn.md)
 - [A reset read as the end of the stream (tracer-1)](bugs/pager/a-reset-read-as-the-end-of-the-stream.md)
 - [A resize restarted a dozing program's timeout](bugs/pager/a-resize-restarted-a-dozing-timeout.md)
 - [A session without an id](bugs/pager/a-session-without-an-id.md)
@@ -480,6 +503,8 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A stopped `run` left its program running (fate-3, fate-k34, tracer-12)](bugs/pager/a-stopped-run-left-its-program-running.md)
 - [A subreaper's wait failed with ENOSYS (outside-4)](bugs/pager/a-subreapers-wait-failed-with-enosys.md)
 - [A suspended job kept its terminal locked](bugs/pager/a-suspended-job-kept-its-terminal-locked.md)
+- [A table grown past its file ends the task (gate-6)](bugs/pager/a-table-grown-past-its-file-ends-the-task.md)
+- [A table misses a write to its file (gate-5)](bugs/pager/a-table-misses-a-write-to-its-file.md)
 - [A table read another file's pages](bugs/pager/a-table-read-another-files-pages.md)
 - [A local page that had vanished read as zeros](bugs/pager/a-vanished-page-read-as-zeros.md)
 - [A weak digest could skip a store](bugs/pager/a-weak-digest-could-skip-a-store.md)
@@ -531,6 +556,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [The evictor mapped over a program's memory (tenant-8)](bugs/pager/the-evictor-mapped-over-a-programs-memory.md)
 - [The guest failed twice](bugs/pager/the-guest-failed-twice.md)
 - [The kernel wrote to evicted pages](bugs/pager/the-kernel-wrote-to-evicted-pages.md)
+- [The kernel's kill of a worker takes its parent](bugs/pager/the-kernels-kill-of-a-worker-takes-its-parent.md)
 - [Reaching the limit on mappings ended the task](bugs/pager/the-limit-on-mappings-ended-the-task.md)
 - [The stub borrowed a program's numbers (tenant-6, client-1, client-2, client-4, tenant-6b)](bugs/pager/the-stub-borrowed-a-programs-numbers.md)
 - [The tracer slept with stops pending (leases-6)](bugs/pager/the-tracer-slept-with-stops-pending.md)
@@ -553,6 +579,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [One `run --detach` ran its job twice, or after it had failed (record-5)](bugs/services/a-detach-ran-twice.md)
 - [A detached task died with a paused processor blade (lease-4)](bugs/services/a-detached-task-died-with-a-paused-processor.md)
 - [A drain beside `apply` stopped both replicas (library-12)](bugs/services/a-drain-beside-apply-stopped-both-replicas.md)
+- [A drain ignores a files new order](bugs/services/a-drain-ignores-a-files-new-order.md)
 - [A drain stopped a service that a quota kept down (library-6)](bugs/services/a-drain-stopped-a-service-that-a-quota-kept-down.md)
 - [A failed `run --detach` hid that its program had run](bugs/services/a-failed-detach-hid-that-its-program-ran.md)
 - [A finished service ran again beside its port's namesake (a regression from the fix of library-1)](bugs/services/a-finished-service-ran-again-beside-its-ports-namesake.md)
@@ -576,6 +603,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [`apply` stopped a service that it could not start (upgrade-3)](bugs/services/apply-stopped-a-service-that-it-could-not-start.md)
 - [`/dev/stderr` erased a service's log](bugs/services/dev-stderr-erased-the-log.md)
 - [`down` stranded the tasks of a host with another release (upgrade-10)](bugs/services/down-stranded-another-releases-tasks.md)
+- [Ended jobs bar a handover (upgrade-7)](bugs/services/ended-jobs-bar-a-handover.md)
 - [`logs --follow` went silent after `apply` (upgrade-9)](bugs/services/follow-went-silent-after-apply.md)
 - [`logs` showed a forgotten service (control-11)](bugs/services/logs-showed-a-forgotten-service.md)
 - [Many jobs erased a running service's log and lock](bugs/services/many-jobs-erased-a-running-service.md)
@@ -592,6 +620,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A backup erased one that it could not read (backup-5)](bugs/storage/a-backup-erased-one-that-it-could-not-read.md)
 - [A backup listed chunks that were not on disk (backup-9)](bugs/storage/a-backup-listed-chunks-that-were-not-on-disk.md)
 - [A catch-up destroyed the only other copy](bugs/storage/a-catch-up-destroyed-the-only-other-copy.md)
+- [A copy on xfs takes the room for overwrites (outside-12)](bugs/storage/a-copy-on-xfs-takes-the-room-for-overwrites.md)
 - [A cut-off blade passed for current (keep-1b, copy-4, controller-17)](bugs/storage/a-cut-off-blade-passed-for-current.md)
 - [A deletion stalled both mirrors (storage-12)](bugs/storage/a-deletion-stalled-both-mirrors.md)
 - [A discard starved behind a rebuild (core-4)](bugs/storage/a-discard-starved-behind-a-rebuild.md)
@@ -600,9 +629,11 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A failing blade blocked the rebuild (storage-14)](bugs/storage/a-failing-blade-blocked-the-rebuild.md)
 - [A flipped bit passed for a torn write (storage-K12)](bugs/storage/a-flipped-bit-passed-for-a-torn-write.md)
 - [A flushed volume fails its tasks (K21)](bugs/storage/a-flushed-volume-fails-its-tasks.md)
+- [A forgotten restore serves old data (cases-3)](bugs/storage/a-forgotten-restore-serves-old-data.md)
 - [A forgotten volume was erased (K14, operator-K14b)](bugs/storage/a-forgotten-volume-was-erased.md)
 - [A kept copy was forgotten, overwritten or stuck (copies-6, copies-7, copies-2)](bugs/storage/a-kept-copy-was-forgotten-overwritten-or-stuck.md)
 - [A kept copy was never used (storage-4)](bugs/storage/a-kept-copy-was-never-used.md)
+- [A killed backup fails a mount that only overwrites](bugs/storage/a-killed-backup-fails-a-mount-that-only-overwrites.md)
 - [A longer copy failed a volume's tasks (lease-6)](bugs/storage/a-longer-copy-failed-a-volumes-tasks.md)
 - [A lost leaf and an absent mirror](bugs/storage/a-lost-leaf-and-an-absent-mirror.md)
 - [A partial write was acknowledged and dropped (storage-11)](bugs/storage/a-partial-write-was-acknowledged-and-dropped.md)
@@ -622,6 +653,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [An earlier folder beat the current copy (storage-8, operator-9)](bugs/storage/an-earlier-folder-beat-the-current-copy.md)
 - [An idle volume waited for a lost blade (tools-15, copies-1)](bugs/storage/an-idle-volume-waited-for-a-lost-blade.md)
 - [An interrupted backup left its snapshots](bugs/storage/an-interrupted-backup-left-its-snapshots.md)
+- [An interrupted restore bars growth after down and up](bugs/storage/an-interrupted-restore-bars-growth-after-down-and-up.md)
 - [Breaking links stopped a mirrored region (seventh-3)](bugs/storage/breaking-links-stopped-a-mirrored-region.md)
 - [Checkpoints without end (storage-6)](bugs/storage/checkpoints-without-end.md)
 - [Copies stay on one host while the other is full](bugs/storage/copies-stay-on-one-host.md)
@@ -630,6 +662,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [No reserve without FIEMAP (copies-3), and no room for other files (admin-11)](bugs/storage/no-reserve-without-fiemap.md)
 - [A lone copy's flushes were not sealed during a rebuild](bugs/storage/no-seal-during-a-rebuild.md)
 - [One bad block erased a store (storage-K13b)](bugs/storage/one-bad-block-erased-a-store.md)
+- [One full disk prevents every backup (backup-15)](bugs/storage/one-full-disk-prevents-every-backup.md)
 - [One volume filled the disks (storage-K22)](bugs/storage/one-volume-filled-the-disks.md)
 - [Racks that a backup lacked got no policy (backup-21)](bugs/storage/other-racks-got-no-policy.md)
 - [Repairs were never synced (storage-2, operator-11)](bugs/storage/repairs-were-never-synced.md)
@@ -638,5 +671,6 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [Scrub read the caches (storage-3)](bugs/storage/scrub-read-the-caches.md)
 - [Stalled page links killed both copies (core-6, leases-4, verdict-4)](bugs/storage/stalled-page-links-killed-both-copies.md)
 - [Tenants' limits and deletions stopped backups and restores (backup-20, 23, 4)](bugs/storage/tenants-limits-stopped-backups.md)
+- [The kernel cannot pin paged memory (outside-8)](bugs/storage/the-kernel-cannot-pin-paged-memory.md)
 - [Three flaws in the fixes for bad and full disks (keep-3, keep-4, keep-5)](bugs/storage/three-flaws-in-the-fixes-for-bad-and-full-disks.md)
 - [Three ways to lose a flush unnoticed (storage-K12b, files-1, down-1)](bugs/storage/three-ways-to-lose-a-flush-unnoticed.md)

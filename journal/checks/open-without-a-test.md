@@ -48,6 +48,6 @@ Each fix's own entry has the smaller gaps that it leaves, and the files named `l
 - `check_damaged` accepts a store that refuses to open, and the room for sparse copies in the disk's `files.rs` rose from 8 to 14 MiB.
 - `folders::a_move_that_the_controller_has_forgotten_…` does not assert `holds_data` for volumes.
 - A new wait for dead blades was cut from 5 s to 2 s after it failed a scenario, which was left as it was.
-- The test of a sharer that is killed while threads read was cut from 60 rounds to 20 before it landed, after one unexplained run of 130 s. A rare stall is not ruled out.
+- The test of a sharer that is killed while threads read once took 130 s, for no known reason. A rare stall is not ruled out.
 - Several new unit tests of the disk and of mounts were not run without their fixes.
 - By reading, `chaos` may raise a false alarm, since it takes a replica's role from the start of a round, and never counts a slow blade as unheard.
