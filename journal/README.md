@@ -217,6 +217,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [The last outside check](checks/the-last-outside-check.md)
 - [The Linux Test Project under `run`](checks/the-linux-test-project.md)
 - [The manual disagreed with itself](checks/the-manual-disagreed-with-itself.md)
+- [The record after the known bugs were fixed](checks/the-record-after-the-known-bugs-were-fixed.md)
 - [The record of requests after the last fixes](checks/the-record-after-the-last-fixes.md)
 
 ## Bugs: commands
@@ -288,6 +289,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A forced recovery forgot touches and writers (verify-5, manage-8, manage-8b, final-1, final-2)](bugs/controller/a-recovery-that-forgot-touches-and-writers.md)
 - [A replica behind a thin link never catches up (control-12)](bugs/controller/a-replica-behind-a-thin-link-never-catches-up.md)
 - [A service's restart outlived a revocation (control-10)](bugs/controller/a-restart-outlived-a-revocation.md)
+- [A revoked key acted through a replica that had been cut off (a-revoked-key-acts-through-a-cut-off-replica)](bugs/controller/a-revoked-key-acted-through-a-cut-off-replica.md)
 - [A stale copy won after a forced recovery (admin-6, keep-1, keep-2)](bugs/controller/a-stale-copy-won-after-a-forced-recovery.md)
 - [A stale disk wins after the log has gone back (final-3, open)](bugs/controller/a-stale-disk-after-the-log-went-back.md)
 - [A switch reached a blade before the replicas did (recover-7c)](bugs/controller/a-switch-reached-a-blade-before-the-replicas-did.md)

@@ -26,7 +26,7 @@ A tester who had not written them read these. The rest are as strict as before, 
 | backup-13, memory-5, 6, 7, links-6, 11, gate-7, use-10 | They are open, and marked as races, so they may pass without showing their bugs. |
 | upgrade-10 | It uses a stand-in for the older release, and checks only the refusal. The original script held once, with 0ef09670 as the older release. |
 | mounts-4 | It now runs its whole workload of 90 s, so its watchdog is the area's 240 s and not 115 s. |
-| `an-earlier-log-wins-after-going-back` | It read the volumes' states before they had opened, as 1 of 60 starts of the release also showed. It now waits for that, and checks the same data. |
+| `an-earlier-log-wins-after-going-back` | It read the volumes' states before they had opened, as 1 of 60 starts of the release also showed. It now waits up to 15 s for that, and checks the same data. |
 | The killed sharer, the full quota | They have their 60 rounds and 40,000 faults again. |
 
 ## Tests that failed now and then

@@ -97,7 +97,7 @@ pub trait Backend {
     /// Commits a command, and posts the answer.
     fn propose(&self, submission: Submission);
     /// Handles the call in `frame`, and posts the answer.
-    fn call(&self, link: LinkId, caller: Identity, frame: Vec<u8>);
+    fn call(&self, link: LinkId, claim: Identity, frame: Vec<u8>);
     /// Handles a frame with which another replica has answered a call.
     fn answered(&self, peer: ReplicaId, frame: &[u8]);
     /// Handles the closing of the link to another replica. `crashed` is set if that replica was alive and now refuses
@@ -164,18 +164,15 @@ impl<B: Backend> Front<B> {
         };
         client.heard_at = now;
         if frame.first() == Some(&CALL_TAG) {
-            let caller = match pass::admit(&client.identity, self.feeds.values().filter_map(Feed::view)) {
-                Ok(caller) => caller,
-                Err(why) => {
-                    io.send(link, &calls::frame(calls::split(frame)?.0, &Err::<(), _>(why)), &[]);
-                    return Ok(());
-                }
-            };
+            if let Err(why) = pass::admit(&client.identity, self.feeds.values().filter_map(Feed::view)) {
+                io.send(link, &calls::frame(calls::split(frame)?.0, &Err::<(), _>(why)), &[]);
+                return Ok(());
+            }
             client.owed += 1;
             if client.owed > CALLS_MAX && !matches!(client.identity, Identity::Part(_)) {
                 return Err(Malformed);
             }
-            self.backend.call(link, caller, frame.to_vec());
+            self.backend.call(link, client.identity.clone(), frame.to_vec());
             return Ok(());
         }
         match (decode(frame)?, client.rack) {

@@ -19,6 +19,7 @@ use fatewire_net::Credentials;
 use fatewire_wire::command::{Command, Join, Outcome, Refusal, Reply};
 use fatewire_wire::controller::{FromController, NotLeader, RequestId};
 use fatewire_wire::domain::Seeds;
+use fatewire_wire::pass::REVOKED;
 use fatewire_wire::switch::{self as to_switch, Question};
 use fatewire_wire::timeouts::RAFT_HEARTBEAT;
 use fatewire_wire::{Identity, LinkId, Malformed, RackId, Time, Version, encode};
@@ -390,7 +391,7 @@ impl Replica {
         if let Some(leader) = group.relays_to(id).filter(|_| refusal.is_none()) {
             return group.relay(leader, sender, id, command, expires, era).await;
         }
-        let outcome = group.propose(sender, id, command, expires, era, refusal).await?;
+        let outcome = group.propose(sender.acts_as(), id, command, expires, era, refusal).await?;
         self.commit_seconds.observe(start.elapsed().as_secs_f64());
         Ok(outcome)
     }
@@ -415,8 +416,8 @@ impl Replica {
         Ok(())
     }
 
-    async fn answer(self: &Arc<Self>, link: LinkId, caller: Identity, frame: &[u8]) -> Result<Vec<u8>, Malformed> {
-        let (serial, body) = calls::split(frame)?;
+    async fn answer(self: &Arc<Self>, link: LinkId, claim: Identity, frame: &[u8]) -> Result<Vec<u8>, Malformed> {
+        let (caller, (serial, body)) = (claim.acts_as(), calls::split(frame)?);
         let from_peer = matches!(&caller, Identity::Part(name) if self.peers.named(name).is_some());
         let words = |hint: NotLeader| hint.into_trouble().unwrap_or_default();
         Ok(match postcard::from_bytes(body).map_err(|_| Malformed)? {
@@ -429,7 +430,12 @@ impl Replica {
                     let (group, (reply, refusal)) = (self.group(rack)?, oneshot::channel());
                     (self.outbox)(Mail::Screen(rack, Box::new(command.clone()), reply));
                     let refusal = refusal.await.map_err(|error| error.to_string())?;
-                    let outcome = group.propose(sender, id, command, expires, era, refusal).await.map_err(words)?;
+                    // The follower may have been cut off while the sender's credentials were revoked.
+                    let outcome = match self.admit(sender).await {
+                        Ok(sender) => group.propose(sender, id, command, expires, era, refusal).await.map_err(words)?,
+                        Err(REVOKED) => Err(Refusal::Invalid(REVOKED.into())),
+                        Err(why) => return Err(why.into()),
+                    };
                     Ok::<_, String>(group.for_follower(outcome))
                 };
                 calls::frame(serial, &answer.await)
@@ -455,7 +461,7 @@ impl Replica {
             }
             Call::Propose(rack, id, command, expires) => {
                 let submission =
-                    Submission { link, rack, sender: caller, id, command, expires, era: None, refusal: None };
+                    Submission { link, rack, sender: claim, id, command, expires, era: None, refusal: None };
                 calls::frame(serial, &self.commit(submission).await.map_err(words))
             }
             // `Describe` trusts the domain that it is given, so clients may not send it. Only a domain from a switch is
@@ -516,10 +522,10 @@ impl Backend for Arc<Replica> {
         });
     }
 
-    fn call(&self, link: LinkId, caller: Identity, frame: Vec<u8>) {
+    fn call(&self, link: LinkId, claim: Identity, frame: Vec<u8>) {
         let replica = self.clone();
         tokio::spawn(async move {
-            let answer = replica.answer(link, caller, &frame).await;
+            let answer = replica.answer(link, claim, &frame).await;
             (replica.outbox)(answer.map_or(Mail::Close(link), |frame| Mail::Send(link, frame)));
         });
     }
