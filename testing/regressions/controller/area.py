@@ -9,6 +9,10 @@ PATIENCE = Patience(step=0.1)
 wait, until = PATIENCE.wait, PATIENCE.until
 
 
+def serves(status):
+    return not status["stale"] and status["racks"] and all(rack["serving"] for rack in status["racks"])
+
+
 class Host(Cluster):
     grace, stop_timeout = "1s", 20
 
@@ -48,8 +52,7 @@ class Host(Cluster):
         )
 
     def serving(self):
-        status = self.status()
-        return not status["stale"] and status["racks"] and all(rack["serving"] for rack in status["racks"])
+        return serves(self.status())
 
     def log_file(self, name):
         return self.dir / "parts" / name / "raft.redb"

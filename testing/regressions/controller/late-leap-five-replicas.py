@@ -12,7 +12,7 @@ import subprocess
 import time
 
 from harness import CONTROL, main, say, slow_disk
-from regressions.controller.area import OneHost, until, wait
+from regressions.controller.area import OneHost, serves, until, wait
 
 BEGAN = time.monotonic()
 NAMES, RACKS, SLOW = [f"ctl{n}" for n in range(5)], 8, float(os.environ.get("SLOW", "2"))
@@ -35,8 +35,9 @@ def attempt():
         tracer and (tracer.terminate(), tracer.wait())
         child.wait(30)
         time.sleep(2)
-        wait(c.serving, 20)
-        status = c.status()
+        seen = []
+        wait(lambda: seen.append(c.status()) or serves(seen[-1]), 20)
+        status = seen[-1]
         if status["stale"]:
             return True, "no majority"
         lost = sorted(confirmed - {it["rack"] for it in status["regions"]})
