@@ -36,7 +36,8 @@ A tester who had not written them read these. The rest are as strict as before, 
 | `sigstop_to_the_whole_job_lasts_beyond_the_lease` | A race in `run`, in 2 to 4 of 100 stops of the release. It is fixed, and 6,600 stops passed. |
 | `large-store-checkpoints-for-ever` | It takes over half of its 600 s, and twice ran out of time beside builds. The release was no faster side by side. It now runs alone. |
 | `a-full-host-ends-a-shrinking-program` | With eight at once on four cores it failed 2 of 160 runs, and 3 of 160 on the release. A slow run probably meets the pager's sweep. It has cores of its own, and the README lists the bug. |
-| `late-leap-five-replicas` | Once, at a load of 120, it said that five racks did not serve 20 s later, though at most 16 s had passed. So its wait had seen all eight serve, and it then judged a second status. It now judges the one on which the wait ended. **Why that second status differed is unknown:** a switch that does not answer within 700 ms counts as not serving, but a needless takeover is not ruled out. 48 further tries held. |
+| `late-leap-five-replicas` | Once, at a load of 120, it said that five racks did not serve 20 s later, though at most 16 s had passed. So its wait had seen all eight serve, and it then judged a second status. It now judges the one on which the wait ended. With 24 at once, at loads of 400 to 800, that happened twice more, and each time the next status called every rack healthy. The likely cause is that a switch which does not answer within 700 ms counts as not serving. |
+| `starved-storage-blade-is-replaced-late` | It failed once, with an `EIO` after 31 s, in a full run that was abandoned while those 24 overloaded the machine. It was not looked into. |
 | `only_the_task_that_keeps_growing_is_refused_…` | **Unknown.** It failed 1 of 102 runs under heavy load, and none of 300 later. The allowance may have risen during the refused write. |
 | `supervisors_and_confined_programs_…` | **Unknown.** It hung once, before the pager's fixes were merged. |
 
