@@ -13,9 +13,9 @@ DURATIONS = Path(__file__).with_name("durations.tsv")
 LANE_CORES = 4
 
 # A test reserves this many times the cores that it keeps busy on average, since its load comes in bursts.
-HEADROOM = 1.5
+HEADROOM = 2
 # The fewest cores that a test reserves.
-LEAST = 0.5
+LEAST = 1
 
 
 @dataclass(frozen=True)

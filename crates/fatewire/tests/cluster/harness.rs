@@ -54,7 +54,17 @@ pub fn signal(pid: u32, signal: Signal) {
 /// A process's state letter, as `ps` shows it, unless it has ended.
 pub fn process_state(pid: u32) -> Option<char> {
     let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
-    stat.rsplit_once(") ")?.1.chars().next().filter(|state| !"ZX".contains(*state))
+    stat.rsplit_once(") ")?.1.chars().next().filter(|state| !"ZX".contains(*state) && !is_another_tests(pid))
+}
+
+/// Whether `pid` is in the cgroup that the runner has made for another test. Under the whole suite, ids repeat every 20 s.
+fn is_another_tests(pid: u32) -> bool {
+    let test_of = |pid: u32| {
+        let cgroups = std::fs::read_to_string(format!("/proc/{pid}/cgroup")).ok()?;
+        let path = cgroups.lines().find_map(|line| line.strip_prefix("0::"))?;
+        path.split('/').find(|name| name.starts_with("fatewire-test-")).map(String::from)
+    };
+    test_of(pid).zip(test_of(std::process::id())).is_some_and(|(its, own)| its != own)
 }
 
 /// How a command ended.
