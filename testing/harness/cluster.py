@@ -1,16 +1,16 @@
 """One host's cluster folder: the commands that are run on it, what they report, and its parts' processes."""
 
 import json
-import os
 import re
 import subprocess
 import threading
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from pathlib import Path
 from signal import SIGCONT, SIGKILL
 from typing import Any
 
-from harness.driver import Json, has_exited, send
+from harness.driver import Json
+from harness.held import Held
 from harness.processes import Done, command_lines, read_proc, sh, succeeded
 from harness.settings import FATEWIRE
 from harness.verdicts import need
@@ -134,30 +134,34 @@ class Cluster:
         parts = ((pid, argv) for pid, argv in command_lines() if str(self.dir) in argv and "part" in argv)
         return {argv[argv.index("part") + 1]: pid for pid, argv in parts}
 
+    def hold(self, *parts: str) -> dict[str, Held]:
+        """The processes of those of these parts that are running."""
+        running = self.pids()
+        return {part: Held(running[part]) for part in parts if part in running}
+
     def signal(self, number: int, *parts: str) -> list[int]:
         """Signals parts that must be running, and returns their processes."""
-        running = self.pids()
-        pids = [need(running.get(part), f"{part} is not running") for part in parts]
-        for pid in pids:
-            os.kill(pid, number)
-        return pids
+        running = self.hold(*parts)
+        return [it.pid for it in send(number, [need(running.get(part), f"{part} is not running") for part in parts])]
 
     def send(self, number: int, *parts: str) -> list[int]:
         """Signals those of these parts that are running, and returns their processes."""
-        running = self.pids()
-        pids = [running[part] for part in parts if part in running]
-        for pid in pids:
-            send(pid, number)
-        return pids
+        return [it.pid for it in send(number, self.hold(*parts).values())]
 
     def kill(self, *parts: str, sig: int = SIGKILL) -> None:
         """Ends parts, and waits until they have gone."""
-        pids = self.send(sig, *parts)
-        until(f"{parts} to end", lambda: all(map(has_exited, pids)), 30, 0.005)
+        ending = send(sig, self.hold(*parts).values())
+        until(f"{parts} to end", lambda: all(map(Held.has_exited, ending)), 30, 0.005)
 
     def stop(self) -> None:
         """Ends the cluster, whatever state the script has left it in."""
         self.send(SIGCONT, *self.pids())
         self.attempt("down", "--timeout", self.grace, timeout=self.stop_timeout)
-        pids = self.send(SIGKILL, *self.pids())
-        wait(lambda: all(map(has_exited, pids)), 10, 0.02)
+        ending = send(SIGKILL, self.hold(*self.pids()).values())
+        wait(lambda: all(map(Held.has_exited, ending)), 10, 0.02)
+
+
+def send(number: int, processes: Collection[Held]) -> Collection[Held]:
+    for process in processes:
+        process.send(number)
+    return processes

@@ -1,15 +1,15 @@
 """The one driver through which the scripts run `fatewire` commands on a rack, and pause, kill and restart its parts."""
 
-import contextlib
 import json
 import os
-import select
 import signal
 import subprocess
 import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
+
+from harness.held import Held
 
 Json = dict[str, Any]
 
@@ -24,17 +24,11 @@ def wait_for(condition: Callable[[], object], seconds: float = 60) -> bool:
 
 
 def send(pid: int, number: int) -> None:
-    with contextlib.suppress(ProcessLookupError):
-        os.kill(pid, number)
+    Held(pid).send(number)
 
 
 def has_exited(pid: int) -> bool:
-    """Whether a process has exited. A killed one lingers until its last thread leaves the kernel, as on a busy disk."""
-    try:
-        status = Path(f"/proc/{pid}/status").read_text()
-    except OSError:
-        return True
-    return "State:\tZ" in status and "Threads:\t1\n" in status
+    return Held(pid).has_exited()
 
 
 class Rack:
@@ -47,7 +41,7 @@ class Rack:
         self.pids: dict[str, int] = {}  # Each part's pid, as `heal` last saw it.
         self.paused: set[str] = set()
         self.killed: set[str] = set()
-        self.pidfds: dict[int, int] = {}  # For each process that `kill` has ended, since its pid can be reused in seconds.
+        self.held: dict[str, Held] = {}  # The process of each part that has been paused or killed, until it starts again.
 
     def log(self, text: str) -> None:
         """Is called for each command and fault. A subclass may keep the lines."""
@@ -87,11 +81,12 @@ class Rack:
         self.log(f"pause {parts}")
         for part in parts:
             self.paused.add(part)
-            send(self.pids[part], signal.SIGSTOP)
+            self.held[part] = Held(self.pids[part])
+            self.held[part].send(signal.SIGSTOP)
 
     def resume(self) -> None:
         while self.paused:
-            send(self.pids[self.paused.pop()], signal.SIGCONT)
+            self.held.pop(self.paused.pop()).send(signal.SIGCONT)
             self.log("resume")
 
     def kill(self, *parts: str, settle: float = 0.2) -> None:
@@ -101,29 +96,21 @@ class Rack:
         for part in parts:
             self.paused.remove(part)
             self.killed.add(part)
-            with contextlib.suppress(ProcessLookupError):
-                self.pidfds[self.pids[part]] = os.pidfd_open(self.pids[part])
-            send(self.pids[part], signal.SIGKILL)
+            self.held[part].send(signal.SIGKILL)
         if settle:
             time.sleep(settle)
             self.await_exits()
 
     def await_exits(self) -> None:
-        def is_over(pid: int) -> bool:
-            if pid not in self.pidfds:
-                return has_exited(pid)
-            poller = select.poll()
-            poller.register(self.pidfds[pid])
-            return bool(poller.poll(0))
-
-        wait_for(lambda: all(is_over(self.pids[part]) for part in self.killed))
+        held = {it.pid: it for it in self.held.values()}
+        ending = [held.get(self.pids[part]) or Held(self.pids[part]) for part in self.killed]
+        wait_for(lambda: all(map(Held.has_exited, ending)))
 
     def start(self, *parts: str) -> None:
         self.await_exits()
         self.must("start", *parts)
         self.killed -= set(parts)
-        for pid in self.pidfds.keys() - {self.pids[part] for part in self.killed}:
-            os.close(self.pidfds.pop(pid))
+        self.held = {part: it for part, it in self.held.items() if part in self.killed | self.paused}
 
     def heal(self) -> None:
         """Starts what was killed, and waits until every part is live and no copy is missing."""

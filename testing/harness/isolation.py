@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from harness.processes import sh
-from harness.settings import KEEP
+from harness.settings import KEEP, KEEP_LOGS
 from harness.verdicts import SetUpFailed, clean_up, on_exit
 
 
@@ -26,8 +26,11 @@ def remove(folder: Path) -> None:
     unmount_beneath(folder)
     if KEEP:
         print("kept", folder)
-    else:
-        shutil.rmtree(folder, ignore_errors=True)
+        return
+    for logs in [*folder.glob("*/logs"), *folder.glob("*/*/logs")] if KEEP_LOGS else []:
+        with contextlib.suppress(OSError):
+            logs.rename(Path(tempfile.mkdtemp(prefix=f"{folder.name}-{logs.parent.name}-")) / "logs")
+    shutil.rmtree(folder, ignore_errors=True)
 
 
 def unmount_beneath(folder: Path) -> None:

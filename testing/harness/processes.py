@@ -10,7 +10,8 @@ from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
-from harness.verdicts import SetUpFailed
+from harness.held import Held
+from harness.verdicts import SetUpFailed, need
 from harness.waiting import until
 
 Done = subprocess.CompletedProcess[str]
@@ -79,14 +80,16 @@ def tracer_of(pid: int) -> int:
 
 def pause(pids: Sequence[int], seconds: float, meanwhile: Callable[[], object] = lambda: None) -> None:
     """Stops processes until `seconds` after `meanwhile` has returned."""
-    for pid in pids:
-        os.kill(pid, signal.SIGSTOP)
+    processes = [Held(pid) for pid in pids]
+    for process in processes:
+        need(process.pidfd is not None, f"process {process.pid} has ended")
+        process.send(signal.SIGSTOP)
     try:
         meanwhile()
         time.sleep(seconds)
     finally:
-        for pid in pids:
-            os.kill(pid, signal.SIGCONT)
+        for process in processes:
+            process.send(signal.SIGCONT)
 
 
 def hold(pid: int) -> Callable[[], object]:

@@ -10,6 +10,8 @@ FATEWIRE = os.environ.get("FATEWIRE") or shutil.which("fatewire") or "fatewire"
 CONTROL = os.environ.get("CONTROL") == "1"
 # Keep the scratch folders, for their logs.
 KEEP = os.environ.get("KEEP") == "1"
+# Keep only the racks' logs. The runner sets this, and removes them unless the test has failed.
+KEEP_LOGS = os.environ.get("KEEP_LOGS") == "1"
 # The variant, in a script that has some.
 MODE = os.environ.get("MODE")
 # The script's folder, which has its C programs.

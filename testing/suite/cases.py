@@ -26,6 +26,11 @@ class Case:
     marks: dict[str, str] = field(default_factory=dict)
     seconds_max: int = 600
 
+    @property
+    def is_unit(self) -> bool:
+        """Whether it runs within one process, and starts no rack."""
+        return self.kind == "rust" and not self.name.startswith(("fatewire/cluster::", "cargo/"))
+
 
 def find(build: Path, profile: str) -> tuple[str, list[Case]]:
     """The binary and the tests. `build` holds the JSON messages of Cargo's build of the workspace and its tests."""
@@ -80,6 +85,8 @@ def rust_tests(executable: str, package: Path, target: str, source: Path) -> Ite
 def cargo_cases(profile: str, target: Path) -> Iterator[Case]:
     """The tests that need Cargo, which runs as the checkout's owner so that root leaves no file in `target`."""
     cargo = ["setpriv", f"--reuid={ROOT.stat().st_uid}", f"--regid={ROOT.stat().st_gid}", "--clear-groups", "cargo"]
-    yield Case("cargo/doc-tests", "rust", [*cargo, "test", "--workspace", "--locked", "--doc", "--profile", profile])
+    marks = {"first": "a build would starve other tests, and hold up their syncs"}
+    examples = [*cargo, "test", "--workspace", "--locked", "--doc", "--profile", profile]
+    yield Case("cargo/doc-tests", "rust", examples, marks=marks)
     first_command = ["sh", "-c", '"$@" build --release --locked && "$0" demo', str(target / "release/fatewire")]
-    yield Case("cargo/release-build-runs-the-demo", "rust", [*first_command, *cargo], seconds_max=3600)
+    yield Case("cargo/release-build-runs-the-demo", "rust", [*first_command, *cargo], marks=marks, seconds_max=3600)

@@ -1,10 +1,11 @@
 """Decides which test runs next, and on which cores.
 
 The cores are split into lanes of four. A test sees all the cores of its lane, so that its threads really run at once.
-Tests that mostly wait share a lane, and the others have one to themselves.
+A test of real processes has a lane to itself, unless a denser packing is asked for.
 """
 
 from dataclasses import dataclass, field
+from enum import Enum, auto
 from pathlib import Path
 
 from cases import Case
@@ -49,27 +50,42 @@ class Lane:
         return len(self.cores) - sum(self.reserved.values())
 
 
-class Queue:
-    """Hands out the longest test for which some lane has room. Tests that are marked `alone` come last."""
+class Packing(Enum):
+    """Which tests of real processes share a lane. Those marked `timing` never do."""
 
-    def __init__(self, cases: list[Case], costs: dict[str, Cost], cores: list[int]) -> None:
-        self.costs = {case: costs.get(case.name, UNKNOWN) for case in cases}
-        self.waiting = sorted(cases, key=lambda case: ("alone" in case.marks, -self.costs[case].seconds))
-        self.cores = cores
+    APART = auto()  # None do, and one lane's cores stay free for the kernel and the runner.
+    DENSE = auto()  # Those that mostly wait do.
+    CROWDED = auto()  # All do, so that each is the others' load.
+
+
+class Queue:
+    """Hands out the longest test for which some lane has room. Tests marked `first` or `alone` have every core."""
+
+    def __init__(self, cases: list[Case], costs: dict[str, Cost], cores: list[int], packing: Packing) -> None:
+        self.costs, self.cores, self.packing = costs, cores, packing
+        self.waiting = sorted(
+            cases, key=lambda case: ("first" not in case.marks, "alone" in case.marks, -self.cost(case).seconds)
+        )
         count = max(1, len(cores) // LANE_CORES)
         self.lanes = [Lane(cores[n * len(cores) // count : (n + 1) * len(cores) // count]) for n in range(count)]
+        if packing is Packing.APART and count > 2:
+            del self.lanes[0]
+
+    def cost(self, case: Case) -> Cost:
+        return self.costs.get(case.name, UNKNOWN)
 
     def need(self, case: Case, lane: Lane) -> float:
-        if "timing" in case.marks:
+        if "timing" in case.marks or (self.packing is Packing.APART and not case.is_unit):
             return len(lane.cores)
-        return min(len(lane.cores), max(LEAST, HEADROOM * self.costs[case].cores))
+        most = len(lane.cores) / 2 if self.packing is Packing.CROWDED else len(lane.cores)
+        return min(most, max(LEAST, HEADROOM * self.cost(case).cores))
 
     def take(self) -> tuple[Case, list[int]] | None:
         """The next test and its cores, if one can start now."""
         # The fullest lane comes first, which keeps others empty for the tests that need a whole one.
         lanes = sorted((lane for lane in self.lanes if lane.room() >= LEAST), key=Lane.room)
         for case in self.waiting:
-            if "alone" in case.marks:
+            if case.marks.keys() & {"first", "alone"}:
                 if any(lane.reserved for lane in self.lanes):
                     return None
                 self.waiting.remove(case)
@@ -86,3 +102,16 @@ class Queue:
     def release(self, case: Case) -> None:
         for lane in self.lanes:
             lane.reserved.pop(case, None)
+
+
+def forecast(queue: Queue) -> float:
+    """The seconds that the queue would take, if each test took its recorded time."""
+    now = 0.0
+    ends: dict[Case, float] = {}
+    while queue.waiting or ends:
+        while taken := queue.take():
+            ends[taken[0]] = now + queue.cost(taken[0]).seconds
+        case = min(ends, key=ends.__getitem__)
+        now = ends.pop(case)
+        queue.release(case)
+    return now

@@ -1,10 +1,13 @@
 """Runs one test apart from the others."""
 
 import os
+import re
+import shutil
 import signal
 import subprocess
 import tempfile
 import time
+from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import cache
 from pathlib import Path
@@ -18,12 +21,13 @@ ENTER = 'echo 0 > "$0/cgroup.procs" && ip link set lo up && ulimit -S -c 0 && ex
 
 @dataclass
 class Outcome:
-    """How a test ended. `busy` is the processor time of all its processes."""
+    """How a test ended. `busy` is the processor time of all its processes, and `pressure` says how long they waited."""
 
     status: int
     output: str
     seconds: float
     busy: float
+    pressure: str = ""
 
 
 @cache
@@ -47,7 +51,7 @@ class Sandbox:
         self.process = subprocess.Popen(
             command,
             cwd=case.folder,
-            env={**os.environ, **case.env, "TMPDIR": self.folder.name},
+            env={**os.environ, **case.env, "TMPDIR": self.folder.name, "KEEP_LOGS": "1"},
             stdin=subprocess.DEVNULL,
             stdout=self.log,
             stderr=self.log,
@@ -57,7 +61,7 @@ class Sandbox:
         self.process.send_signal(signal.SIGINT)
 
     def finish(self) -> Outcome:
-        """Waits for the test, and then removes all that it has left behind."""
+        """Waits for the test, and then ends all that it has left running."""
         status = self.process.wait()
         seconds = time.monotonic() - self.began
         (self.cgroup / "cgroup.kill").write_text("1")
@@ -65,12 +69,27 @@ class Sandbox:
         while (stuck := "populated 1" in (self.cgroup / "cgroup.events").read_text()) and time.monotonic() < deadline:
             time.sleep(0.01)
         busy = int((self.cgroup / "cpu.stat").read_text().split()[1]) / 1e6
+        pressure = ", ".join(self.waits())
         with self.log:
             self.log.seek(0)
             output = self.log.read().decode(errors="replace")
         if stuck:
-            return Outcome(-1, f"{output}\nprocesses in {self.cgroup} outlive SIGKILL", seconds, busy)
+            return Outcome(-1, f"{output}\nprocesses in {self.cgroup} outlive SIGKILL", seconds, busy, pressure)
         for cgroup, _, _ in os.walk(self.cgroup, topdown=False):
             os.rmdir(cgroup)
+        return Outcome(status, output, seconds, busy, pressure)
+
+    def waits(self) -> Iterator[str]:
+        """For each resource, the time in which some of the test's threads waited for it, and in which all did."""
+        for file in sorted(set(self.cgroup.glob("*.pressure")) - {self.cgroup / "cgroup.pressure"}):
+            totals = re.findall(r"(some|full) .* total=(\d+)", file.read_text())
+            yield file.stem + "".join(f" {who} {int(total) / 1e6:.1f} s" for who, total in totals)
+
+    def keep_logs(self, folder: Path) -> None:
+        """Moves the logs of the test's racks there."""
+        for logs in [it for it in Path(self.folder.name).glob("**/logs") if it.is_dir() and not it.is_symlink()]:
+            if logs.exists():
+                shutil.move(logs, folder / "-".join(logs.relative_to(self.folder.name).parts))
+
+    def remove(self) -> None:
         self.folder.cleanup()
-        return Outcome(status, output, seconds, busy)

@@ -28,7 +28,9 @@ def gate_obstacle(binary: str) -> str | None:
     if os.environ.get(VARIABLE) == "off":
         return f"{VARIABLE} is off"
     probe = Case("probe", "script", ["sh", "-c", PROBE, binary], env={VARIABLE: "on"})
-    outcome = Sandbox(probe, sorted(os.sched_getaffinity(0))).finish()
+    sandbox = Sandbox(probe, sorted(os.sched_getaffinity(0)))
+    outcome = sandbox.finish()
+    sandbox.remove()
     return None if "TracerPid:\t0\n" in outcome.output else outcome.output.strip() or f"status {outcome.status}"
 
 

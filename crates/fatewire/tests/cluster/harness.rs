@@ -2,7 +2,7 @@
 
 use fatewire_control_state::status::{PartHealth, PartStatus, RegionHealth, RegionStatus, Role, Status, TaskStatus};
 use fatewire_wire::view::PartKind;
-use rustix::process::{Pid, Signal};
+use rustix::process::{Pid, PidfdFlags, Signal};
 use std::ffi::OsStr;
 use std::fs::File;
 use std::io::{Read, Seek};
@@ -48,7 +48,9 @@ pub fn wait_until(what: &str, mut holds: impl FnMut() -> bool) {
 #[track_caller]
 pub fn signal(pid: u32, signal: Signal) {
     let target = Pid::from_raw(pid.cast_signed()).expect("a process has a pid above zero");
-    rustix::process::kill_process(target, signal).expect("the process exists");
+    let held = rustix::process::pidfd_open(target, PidfdFlags::empty()).expect("the process exists");
+    assert!(!is_another_tests(pid), "process {pid} has ended, and another test has its id");
+    rustix::process::pidfd_send_signal(held, signal).expect("the process exists");
 }
 
 /// A process's state letter, as `ps` shows it, unless it has ended.
@@ -441,6 +443,7 @@ impl Drop for Cluster {
     fn drop(&mut self) {
         if std::thread::panicking() {
             self.print_logs();
+            self.scratch.disable_cleanup(std::env::var_os("KEEP_LOGS").is_some());
         }
         let excuses = self.excuses_for_killed_tasks();
         let down = self.command(&["down"]).output();
