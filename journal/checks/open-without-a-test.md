@@ -1,6 +1,6 @@
 # Open bugs and suspicions that have no test
 
-The README lists the open bugs that have a script. These have none. Model testers and the models that made the fixes found them, most by reading.
+[The known issues](../../docs/known-issues.md) list the open bugs that have a script. These have none. Model testers and the models that made the fixes found them, most by reading.
 Each fix's own entry has the smaller gaps that it leaves, and the files named `leads-*.md` have the latest testers' suspicions.
 
 ## Known

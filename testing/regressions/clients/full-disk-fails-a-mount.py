@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# expected to fail: ext4 accepts writes for which the blades have no room
+# expected to fail: A full disk fails a mount. The `fsync` that meets it gives `ENOSPC`, and later calls `EIO`.
 """A storage blade's disk fills up under a mount. The mount fails, so even what was synced before gives EIO."""
 
 import sys

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 # id: folder-3
-# expected to fail: the guard's own open of the file waits for the lease
+# expected to fail: On a `volume mount`, an `open` with `O_NONBLOCK` waits for a lease.
 """On a mount, an open with O_NONBLOCK waits for another process's lease, where it should fail with EWOULDBLOCK.
 
 CONTROL=1 has the file outside the mount."""

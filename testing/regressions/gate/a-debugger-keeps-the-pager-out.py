@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# expected to fail: the pager needs ptrace to change a call or to set up paging, and a thread has only one tracer
+# expected to fail: An untraced process that grows under strace or gdb passes its cap, and a few of its calls fail with `ENOSYS`. `run` says so.
 # variants: SCENE=grows
 """Under strace, an untraced program's large `mmap` with MAP_POPULATE fails. With SCENE=grows, a program that strace
 starts passes its cap. CONTROL=1 leaves out strace."""

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# expected to fail: a thread that is killed at the gate makes its call, and nothing reports the result
+# expected to fail: If an untraced child of `vfork` is killed in a discard or an `mremap`, which POSIX forbids it, the task is ended.
 """A child of vfork is killed as it enters madvise. Its parent should go on."""
 
 import os

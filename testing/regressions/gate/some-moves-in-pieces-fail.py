@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# expected to fail: the kernel moves only one paged mapping at a time, and here `run` cannot move each for it
+# expected to fail: An `mremap` of a range that paging has left in pieces fails under a debugger, and in four rarer cases. The memory stays as it was.
 # variants: OBSTACLE=hole OBSTACLE=filter OBSTACLE=hidden OBSTACLE=limit
 """An `mremap` that works natively fails on a range that paging has left in pieces: under strace, across a hole, under a filter
 that forbids MREMAP_FIXED, in an ordinary user's process that forbids inspection, or near `ulimit -v`. CONTROL=1 has no obstacle."""

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# expected to fail: the events of two overdue moves do not show which came first
+# expected to fail: If a debugger holds `run` for 10 s while two threads of one untraced process fork or call `mremap`, the task is ended.
 # race: on a busy machine a thread may reach its call too late
 """Two threads call mremap while a debugger holds their pager for longer than a call may wait to begin. The task should go on."""
 

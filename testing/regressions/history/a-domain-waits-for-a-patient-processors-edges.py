@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 # id: audit-1b
-# expected to fail: a new switch waits for a missing processor's `silence` if its tasks' touches could change a domain
+# expected to fail: After a takeover, declarations wait for a missing processor blade's whole `silence` if one of its tasks may be in the domain.
 """Runs audit-1 with a patient task that may or may not be in the blade's domain."""
 
 import os

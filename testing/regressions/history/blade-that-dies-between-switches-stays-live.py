@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 # id: lease-5
-# expected to fail: a new switch cannot tell a blade's earlier crash from a firewall, and waits for its whole `silence`
+# expected to fail: A blade that crashes while no switch runs stays live for its whole `silence`.
 """A memory blade crashes while no switch runs. It stays live for its class's whole `silence`, and its region's writes wait.
 
 CONTROL=1 kills it once the switches are back.

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 # id: core-K35
-# expected to fail: if the leader is cut off as it rules on a death, the notices wait for an election
+# expected to fail: If the controller's leader is cut off as it rules on a death, the notices wait about 350 ms for an election.
 # race: the cut must fall between the ruling and the notice
 # timing: it times a notice
 """The controller's leader applies a declaration, and can tell nobody. The notice comes only after an election.

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 # id: lease-2
-# expected to fail: a write that meets a takeover fails, if its processor blade has yet to hear of an earlier reset
+# expected to fail: A write can fail if it meets a takeover just after a `region reset`.
 """`region reset` returns while a processor blade is paused for a moment. A write then begins, meets a takeover, and fails.
 
 A takeover is promised to show only as delay. CONTROL=1 leaves out the reset.

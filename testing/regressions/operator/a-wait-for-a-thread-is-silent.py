@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# expected to fail: the thread that prints reasons and forwards signals is the one that waits
+# expected to fail: While a waking program waits for a process id, for up to 30 s, `run` prints no reason and forwards no signal.
 # race: the pager may have just started its threads for a chore
 """A resting program wakes while its pager's cgroup has no process id left. `run` must say why it waits, and obey SIGTERM.
 

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 # id: operator-K41
-# expected to fail: copies that share a host stay there while the other host is full, though other data could make way
+# expected to fail: Copies stay on one host while the other is full, though a move would make room.
 """An unmirrored region fills host b's memory blade, so both copies of a mirrored region go to host a. Host a has room for
 the unmirrored region too, but nothing moves, and the mirrored region would not survive the loss of that host.
 

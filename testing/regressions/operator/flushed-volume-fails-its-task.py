@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 # id: operator-K21
-# expected to fail: a volume's tasks fail though nothing was lost, if a processor dies with its copies and the switch
+# expected to fail: If a volume's copies, the switch and one user's processor crash together, its other tasks fail though nothing was lost.
 """Two exports share a volume, and every write is flushed. Both storage blades, the active switch and the first export's
 processor crash together. The second export is ended, though its processor lives and the volume has lost nothing.
 

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 # id: operator-K33
-# expected to fail: any local user can take a stopped part's port, and so keep it from starting
+# expected to fail: A local user who takes a stopped part's port keeps it from starting.
 """While a memory blade is down, a program of another user listens on its port. The blade cannot start again.
 
 With CONTROL=1 that program listens on another port. Needs root.

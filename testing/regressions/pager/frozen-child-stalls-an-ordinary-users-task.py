@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# expected to fail: an ordinary user's `run` may not move an evictor out of a cgroup that root has put its program in
+# expected to fail: A frozen child stalls its task if an ordinary user's `run` may not move processes out of its cgroup.
 """Root moves a job of an ordinary user's task into a cgroup, as systemd does for a container, and later freezes that. The
 job's evictor is frozen too, and the rest of the task waits for it. CONTROL=1 freezes nothing."""
 

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # id: pager-K30
-# expected to fail: a program with thousands of shared mappings is very slow
+# expected to fail: Thousands of shared mappings take seconds.
 # timing: it compares the speeds of two runs
 """4,000 shared mappings take many times as long as 4,000 private ones. With CONTROL=1 they are private both times."""
 

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # id: guest-6
-# expected to fail: without CAP_SYS_RESOURCE `run` keeps the caller's limit on processor time, and the kernel charges the pager's work to it
+# expected to fail: Under a hard `ulimit -t`, the kernel kills a `run` that lacks `CAP_SYS_RESOURCE` once the pager itself has used that much time.
 """A job has `ulimit -t 1`, and each of its processes stays far below that. The kernel kills `run` for its own
 processor time, and the program with it. With CONTROL=1 the limit is 100 s. With PRIVILEGED=1 `run` keeps any
 CAP_SYS_RESOURCE that the script has, and the bug must not show."""
