@@ -10,6 +10,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::os::unix::net::UnixStream;
 use std::time::{Duration, Instant};
 
+use fatewire_sys::proc;
 use fatewire_sys::ptrace::STATE_BYTES;
 use fatewire_sys::thread::Tid as Thread;
 use gdbstub::arch::{Arch, Registers};
@@ -30,9 +31,8 @@ use gdbstub::target::{Target, TargetError, TargetResult};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::{self, AddressFamily, RecvFlags, SendFlags, SocketFlags, SocketType};
 
+use crate::calls::passing::send_descriptor;
 use crate::trace::debug::{MESSAGE_BYTES_MAX, Report, Request, address, listeners};
-use crate::trace::send_descriptor;
-use fatewire_sys::proc;
 
 /// How long to wait for all threads to stop. A thread that takes longer, as in a `vfork`, is not shown to gdb, but
 /// still stops before it runs any more user code.

@@ -4,11 +4,10 @@
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
 use fatewire_client::{Error, Task};
+use fatewire_paging::Failure;
 use fatewire_paging::shmem::PinCheck;
 use fatewire_sys::pins;
 use fatewire_sys::uffd::{self, MemoryKind, Uffd};
-
-use crate::Failure;
 
 /// A source of userfaultfds that also handle faults in kernel mode and report forks, which needs privilege.
 pub trait Privilege {

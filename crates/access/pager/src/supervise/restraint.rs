@@ -4,13 +4,14 @@
 //! what the task had when the shortage began, and further growth goes remote. Memory that cannot be paged passes any cap,
 //! so a task that goes on adding that is ended.
 
+use fatewire_paging::Failure;
 use fatewire_paging::abi::PAGE;
 use fatewire_sys::host_memory::{Ceiling, HostMemory, Resident};
 use fatewire_sys::thread::Tid;
 use fatewire_wire::control_page::Shortage;
 use foldhash::HashMap;
 
-use crate::{Failure, ProcessTree};
+use crate::ProcessTree;
 
 /// A task's paged memory may grow by what is available beyond the slack, divided by this.
 const LEFT_PER_SHARE: u64 = 4;

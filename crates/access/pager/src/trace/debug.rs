@@ -7,18 +7,18 @@ use std::os::unix::fs::MetadataExt;
 
 use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
 use fatewire_sys::thread::Tid;
-use fatewire_sys::untrusted;
+use fatewire_sys::{proc, untrusted};
 use foldhash::HashMap;
 use rustix::fs::OFlags;
 use rustix::net::{self, AddressFamily, RecvFlags, SendFlags, SocketAddrUnix, SocketFlags, SocketType};
 use serde::{Deserialize, Serialize};
 
-use super::attach::inject::receive_descriptor;
-use super::blocking::signals::dumps_core;
+use super::blocking::finish::interrupt;
 use super::gate::Handover;
-use super::{Handled, Phase, Tracer};
-use crate::trace::blocking::finish::interrupt;
-use fatewire_sys::proc;
+use super::{Phase, Tracer};
+use crate::calls::outcome::Handled;
+use crate::calls::passing::receive_descriptor;
+use crate::calls::signals::dumps_core;
 
 /// Enough for the ids of 60,000 threads.
 pub const MESSAGE_BYTES_MAX: usize = 1 << 18;

@@ -4,12 +4,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicI64;
 
+use fatewire_paging::Space;
 use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
 use fatewire_sys::thread::Tid;
 
-use super::memory::calls::{Call, has, may_inspect, refuse};
-use super::{Handled, Phase, Thread, Tracer, Unhandled, to};
-use fatewire_paging::Space;
+use super::memory::calls::Call;
+use super::{Phase, Thread, Tracer};
+use crate::calls::inspect::may_inspect;
+use crate::calls::outcome::{Handled, Unhandled, to};
+use crate::calls::registers::{has, refuse};
 
 impl Tracer {
     /// One thread of each address space, with the space's count of charged pages, keyed by place. It prefers any thread

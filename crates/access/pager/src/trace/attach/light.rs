@@ -18,13 +18,15 @@ use rustix::process::Pid;
 use rustix::thread::{CapabilitySet, CapabilitySets, capabilities};
 use zerocopy::IntoBytes;
 
-use super::inject::{BOOTSTRAP, take_descriptor};
-use crate::trace::blocking::descriptor::Closable;
-use crate::trace::blocking::signals::again;
-use crate::trace::file_io::direct::descriptors;
-use crate::trace::seccomp::confinement::{evaluate_call, place_filter};
-use crate::trace::seccomp::{bpf, filter};
-use crate::trace::{Handled, Phase, Tracer};
+use super::inject::BOOTSTRAP;
+use crate::calls::confinement::{evaluate_call, place_filter};
+use crate::calls::descriptor::Closable;
+use crate::calls::inspect::descriptors;
+use crate::calls::outcome::Handled;
+use crate::calls::passing::take_descriptor;
+use crate::calls::registers::again;
+use crate::calls::{bpf, filter};
+use crate::trace::{Phase, Tracer};
 
 /// What the tracer needs for a task that starts with the light filter.
 pub struct LightFilter {

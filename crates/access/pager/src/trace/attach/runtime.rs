@@ -8,9 +8,10 @@ use fatewire_sys::proc;
 use fatewire_sys::ptrace::{Registers, Resume, Tracee};
 use fatewire_sys::thread::Tid;
 
-use crate::trace::blocking::signals::again;
-use crate::trace::seccomp::confinement::installs_filter;
-use crate::trace::{Handled, Tracer, Unhandled};
+use crate::calls::confinement::installs_filter;
+use crate::calls::outcome::{Handled, Unhandled};
+use crate::calls::registers::again;
+use crate::trace::Tracer;
 
 /// Where the runtime's child gets room for a copy of the container's seccomp filter. Nothing else is mapped near it.
 const FILTER_ADDRESS: u64 = 1 << 46;

@@ -2,6 +2,7 @@
 //! call's own thread makes that descriptor, and closes it when the call ends.
 #![allow(non_upper_case_globals, reason = "libc names the calls so")]
 
+use fatewire_sys::proc;
 use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
 use fatewire_sys::thread::Tid;
 use libc::{SYS_close, SYS_epoll_pwait, SYS_epoll_pwait2, SYS_epoll_wait, SYS_fcntl, SYS_splice};
@@ -9,10 +10,9 @@ use libc::{SYS_close, SYS_epoll_pwait, SYS_epoll_pwait2, SYS_epoll_wait, SYS_fcn
 use super::closed::CALLS;
 use super::closing::Descriptors;
 use super::shield::Shielded;
-use super::signals::again;
-use crate::trace::entry::int;
-use crate::trace::{Handled, Phase, Tracer};
-use fatewire_sys::proc;
+use crate::calls::outcome::Handled;
+use crate::calls::registers::{again, int};
+use crate::trace::{Phase, Tracer};
 
 /// An alias gets no lower number than this, or than half of the limit on open files, because a program may count on
 /// getting the lowest free number.

@@ -10,10 +10,11 @@ use fatewire_sys::ptrace::{Registers, Tracee};
 use fatewire_sys::thread::Tid;
 use libc::*;
 
-use super::descriptor::{FileId, file_id, has_lost};
-use super::remainder::{Cursor, INTERRUPTED, is_interruption};
-use crate::trace::entry::int;
-use crate::trace::{Handled, Tracer, Unhandled};
+use crate::calls::descriptor::{FileId, file_id, has_lost};
+use crate::calls::outcome::{Handled, Unhandled};
+use crate::calls::registers::int;
+use crate::calls::remainder::{Cursor, INTERRUPTED, is_interruption};
+use crate::trace::Tracer;
 
 /// The calls that can block on the descriptor in their first argument.
 pub const CALLS: [i64; 17] = [

@@ -10,16 +10,17 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use fatewire_sys::proc;
 use fatewire_sys::ptrace::{Registers, Resume, Tracee};
 use fatewire_sys::thread::Tid;
 use libc::{SYS_close, SYS_close_range, SYS_dup2, SYS_dup3};
 
 use super::alias::Argument;
-use super::descriptor::Closable;
-use super::sleepers::parse_call;
-use crate::trace::entry::int;
-use crate::trace::{Handled, Phase, Tracer, Unhandled};
-use fatewire_sys::proc;
+use crate::calls::descriptor::Closable;
+use crate::calls::inspect::parse_call;
+use crate::calls::outcome::{Handled, Unhandled};
+use crate::calls::registers::int;
+use crate::trace::{Phase, Tracer};
 
 /// The most threads that are looked at in one attempt, since the tracer must stay ready to freeze.
 const BATCH: usize = 32;

@@ -10,8 +10,10 @@ use fatewire_sys::proc;
 use fatewire_sys::ptrace::{Resume, Tracee};
 use fatewire_sys::thread::Tid;
 
-use super::signals::{SignalSets, again};
-use crate::trace::{Handled, Tracer, Unhandled};
+use crate::calls::outcome::{Handled, Unhandled};
+use crate::calls::registers::again;
+use crate::calls::signals::SignalSets;
+use crate::trace::Tracer;
 
 /// The longest that a `sigaction` waits. The thread that has the signal may be in a call that waits for this one.
 const WAIT_MAX: Duration = Duration::from_secs(10);

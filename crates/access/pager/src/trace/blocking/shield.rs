@@ -4,11 +4,12 @@
 use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
 use fatewire_sys::thread::Tid;
 
-use super::descriptor::wants_credentials;
-use super::remainder::is_interruption;
-use super::signals::{SignalSets, again};
-use crate::trace::memory::calls::has;
-use crate::trace::{Handled, Phase, Tracer};
+use crate::calls::descriptor::wants_credentials;
+use crate::calls::outcome::Handled;
+use crate::calls::registers::{again, has};
+use crate::calls::remainder::is_interruption;
+use crate::calls::signals::SignalSets;
+use crate::trace::{Phase, Tracer};
 
 pub struct Shielded {
     /// The thread's own signal mask.

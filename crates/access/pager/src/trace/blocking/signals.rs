@@ -5,76 +5,22 @@
 
 use std::sync::Arc;
 
+use fatewire_paging::abi::PAGE;
+use fatewire_sys::proc;
 use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
 use fatewire_sys::thread::Tid;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
-use super::remainder::{INTERRUPTED, RESTART_AS_HANDLER_SAYS, RESTART_UNLESS_HANDLED};
-use crate::trace::memory::calls::ALL;
-use crate::trace::{Handled, Phase, Tracer, Unhandled};
-use fatewire_paging::abi::PAGE;
-use fatewire_sys::proc;
-
-/// The length of the `syscall` instruction.
-pub(super) const CALL_BYTES: u64 = 2;
-
-/// A thread's signals, as sets with a bit for each.
-pub(in crate::trace) struct SignalSets {
-    /// The signals that would be discarded if the process were not traced.
-    pub ignored: u64,
-    /// The pending, unblocked signals of the thread (`own`) and of its process (`shared`).
-    own: u64,
-    shared: u64,
-    pub is_alone: bool,
-}
-
-impl SignalSets {
-    pub fn of(id: Tid) -> Self {
-        let status = proc::read(id, "status").unwrap_or_default();
-        let field = |name| proc::word_after(&status, name);
-        let set = |name| field(name).and_then(|bits| u64::from_str_radix(bits, 16).ok()).unwrap_or(0);
-        let harmless = [libc::SIGCHLD, libc::SIGCONT, libc::SIGURG, libc::SIGWINCH].map(|signal| 1 << (signal - 1));
-        Self {
-            ignored: set("SigIgn:") | harmless.iter().sum::<u64>() & !set("SigCgt:"),
-            own: set("SigPnd:") & !set("SigBlk:"),
-            shared: set("ShdPnd:") & !set("SigBlk:"),
-            is_alone: field("Threads:") == Some("1"),
-        }
-    }
-
-    pub fn pending(&self) -> u64 {
-        self.own | self.shared
-    }
-
-    pub fn is_any_pending(&self) -> bool {
-        self.pending() != 0
-    }
-}
-
-/// Whether `signal` is ignored, so that an untraced thread would never have seen it.
-pub(in crate::trace) fn is_unseen(id: Tid, signal: i32) -> bool {
-    SignalSets::of(id).ignored >> (signal - 1) & 1 == 1
-}
+use crate::calls::outcome::{Handled, Unhandled};
+use crate::calls::registers::{ALL, CALL_BYTES};
+use crate::calls::remainder::{INTERRUPTED, RESTART_AS_HANDLER_SAYS, RESTART_UNLESS_HANDLED};
+use crate::calls::signals::{SignalSets, dumps_core, is_unseen};
+use crate::trace::{Phase, Tracer};
 
 /// Whether a thread is about to take a SIGSTOP from inside the namespace whose pid 1 it is. The kernel drops that only if it
 /// is untraced. A sender outside has no id there.
 fn is_shielded(id: Tid, signal: i32) -> bool {
     signal == libc::SIGSTOP && id.signal_sender().is_ok_and(|sender| sender != 0) && proc::leads_namespace(id)
-}
-
-/// Rewinds the registers of a thread that is stopped in a system call, so that it makes the same call again.
-pub(in crate::trace) fn again(registers: Registers) -> Registers {
-    Registers { rip: registers.rip - CALL_BYTES, rax: registers.orig_rax, orig_rax: u64::MAX, ..registers }
-}
-
-/// Whether the thread's call was interrupted, and the kernel will restart it on the way through its signal handling.
-pub(in crate::trace) fn is_restarting(registers: &Registers) -> bool {
-    (-516..=-512).contains(&registers.rax.cast_signed())
-}
-
-pub(in crate::trace) fn dumps_core(signal: i32) -> bool {
-    use libc::{SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGQUIT, SIGSEGV, SIGSYS, SIGTRAP, SIGXCPU, SIGXFSZ};
-    [SIGQUIT, SIGILL, SIGTRAP, SIGABRT, SIGBUS, SIGFPE, SIGSEGV, SIGXCPU, SIGXFSZ, SIGSYS].contains(&signal)
 }
 
 fn forbid_dump(id: Tid) -> rustix::io::Result<Rlimit> {

@@ -7,12 +7,13 @@
 
 use std::time::{Duration, Instant};
 
+use fatewire_sys::proc::{self, word_after};
 use fatewire_sys::ptrace::Registers;
 use fatewire_sys::thread::Tid;
 
 use super::closed::CallsFile;
+use crate::calls::inspect::parse_call;
 use crate::trace::Tracer;
-use fatewire_sys::proc::{self, word_after};
 
 /// The shortest time between sampling rounds. An interrupted timeout expires late by at most about this much.
 const INTERVAL: Duration = Duration::from_millis(50);
@@ -188,14 +189,6 @@ impl Tracer {
         file.is_sure = sleep.is_counted();
         (file.is_sure || (sleep.saw_close && sleep.is_last(id))).then_some(file)
     }
-}
-
-/// Parses `/proc/PID/syscall`.
-pub fn parse_call(text: &str) -> Option<Call> {
-    let mut words = text.split_whitespace();
-    let number = words.next()?.parse().ok();
-    let others = words.map(|word| u64::from_str_radix(word.strip_prefix("0x")?, 16).ok());
-    std::iter::once(number).chain(others).collect::<Option<Vec<_>>>()?.try_into().ok()
 }
 
 /// How much a call with this number adds to a thread's [`transfers`].

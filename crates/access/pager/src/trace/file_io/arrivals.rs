@@ -14,14 +14,13 @@ use fatewire_gate::calls::{OPENS, RECEIVES};
 use fatewire_paging::inhibit;
 use fatewire_sys::ptrace::{Registers, Resume, Tracee};
 use fatewire_sys::thread::Tid;
-use rustix::net::{AddressFamily, sockopt};
 
-use crate::trace::attach::inject::take_descriptor;
-use crate::trace::attach::small::read_if_present;
-use crate::trace::blocking::remainder::is_interruption;
-use crate::trace::entry::int;
-use crate::trace::memory::calls::has;
-use crate::trace::{Handled, Phase, Tracer};
+use crate::calls::inspect::read_if_present;
+use crate::calls::outcome::Handled;
+use crate::calls::passing::may_pass_descriptors;
+use crate::calls::registers::{has, int};
+use crate::calls::remainder::is_interruption;
+use crate::trace::{Phase, Tracer};
 
 static HAS_NETWORK_FILES: LazyLock<bool> = LazyLock::new(|| must_watch() || may_be_unseen());
 
@@ -134,12 +133,6 @@ fn received(id: Tid, call: &Registers) -> Option<Vec<u64>> {
         start += length.next_multiple_of(8);
     }
     Some(Vec::new())
-}
-
-/// Whether `socket` could deliver descriptors: it is a Unix socket, or it cannot be inspected.
-pub(in crate::trace) fn may_pass_descriptors(id: Tid, socket: u64) -> bool {
-    let family = take_descriptor(id, socket).and_then(|socket| Ok(sockopt::socket_domain(socket)?));
-    family.map_or(true, |family| family == AddressFamily::UNIX)
 }
 
 /// Whether a send, or a receive that has succeeded, may carry a descriptor.

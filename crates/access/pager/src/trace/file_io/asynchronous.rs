@@ -11,15 +11,18 @@
 use std::io::ErrorKind;
 use std::sync::Arc;
 
+use fatewire_paging::abi::PAGE;
 use fatewire_sys::mount::device_number;
 use fatewire_sys::ptrace::{Registers, Resume, Tracee};
 use fatewire_sys::thread::Tid;
 use foldhash::HashMap;
 
-use crate::trace::memory::calls::{Call, has, may_inspect, span};
-use crate::trace::seccomp::filter::{ARCHITECTURE_X86_64, X32_CALLS};
-use crate::trace::{Handled, Phase, Tracer, Unhandled};
-use fatewire_paging::abi::PAGE;
+use crate::calls::filter::{ARCHITECTURE_X86_64, X32_CALLS};
+use crate::calls::inspect::may_inspect;
+use crate::calls::outcome::{Handled, Unhandled};
+use crate::calls::registers::{has, span};
+use crate::trace::memory::calls::Call;
+use crate::trace::{Phase, Tracer};
 
 /// The pages of the caller's memory in a full FUSE request.
 const REQUEST_PAGES: u64 = 256;

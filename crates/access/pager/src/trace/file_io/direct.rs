@@ -10,18 +10,20 @@ use std::fs;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
+use fatewire_paging::inhibit;
 use fatewire_sys::kernel;
+use fatewire_sys::proc::{self, descriptor_field};
 use fatewire_sys::thread::Tid;
 use foldhash::HashSet;
 use rustix::fs::{AtFlags, CWD, FileType, StatxFlags, makedev, statx};
 use rustix::time::{ClockId, clock_gettime};
 
-use super::arrivals::may_pass_descriptors;
 use super::references::{Held, has_writer};
-use crate::trace::memory::calls::{has, may_inspect};
-use crate::trace::{Handled, Tracer, Unhandled};
-use fatewire_paging::inhibit;
-use fatewire_sys::proc::{self, descriptor_field};
+use crate::calls::inspect::{descriptors, file_system_of, may_inspect};
+use crate::calls::outcome::{Handled, Unhandled};
+use crate::calls::passing::may_pass_descriptors;
+use crate::calls::registers::has;
+use crate::trace::Tracer;
 
 /// The file systems that are known to pin the buffers of direct I/O, and to mark them dirty after a read. Any other is assumed not to.
 const PINNING: &[&str] = &[
@@ -267,11 +269,6 @@ impl Search {
     }
 }
 
-pub(in crate::trace) fn descriptors(id: Tid) -> impl Iterator<Item = String> {
-    let entries = fs::read_dir(format!("/proc/{}/fdinfo", id.0)).into_iter().flatten().flatten();
-    entries.filter_map(|entry| entry.file_name().into_string().ok())
-}
-
 /// The regular file that a descriptor can read.
 fn readable_file(id: Tid, fd: &str) -> Option<FileId> {
     descriptor_field(id, fd, "flags:", 8).filter(|flags| !has(*flags, libc::O_WRONLY | libc::O_PATH))?;
@@ -305,31 +302,4 @@ fn pins_buffers(id: Tid, fd: &str) -> bool {
     }
     let Some(kind) = file_system_of(id, fd) else { return false };
     PINNING.contains(&&*kind) || (FUSE.contains(&&*kind) && kernel::is_at_least((6, 9)))
-}
-
-/// The type of the file system that a descriptor is on, if that is mounted where its process can see it.
-pub(in crate::trace) fn file_system_of(id: Tid, fd: &str) -> Option<String> {
-    let mount = descriptor_field(id, fd, "mnt_id:", 10)?;
-    let mounts = fs::read(format!("/proc/{}/mountinfo", id.0)).ok()?;
-    file_system(&String::from_utf8_lossy(&mounts), mount).map(String::from)
-}
-
-/// The type of a mount's file system, without its subtype.
-fn file_system(mount_info: &str, mount: u64) -> Option<&str> {
-    let line = mount_info.lines().find(|line| line.split(' ').next().and_then(|id| id.parse().ok()) == Some(mount))?;
-    inhibit::file_system(line)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::file_system;
-
-    #[test]
-    fn a_mount_is_found_by_its_whole_number() {
-        let mounts = "31 1 8:1 / / rw shared:1 - ext4 /dev/vda rw\n\
-                      3 31 0:50 / /a\\040-\\040b rw - nfs4 server:/ rw\n\
-                      310 31 0:51 / /c rw master:2 - fuse.sshfs host: rw\n";
-        let found = [31, 3, 310, 1].map(|mount| file_system(mounts, mount));
-        assert_eq!(found, [Some("ext4"), Some("nfs4"), Some("fuse"), None]);
-    }
 }

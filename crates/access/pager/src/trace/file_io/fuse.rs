@@ -5,15 +5,15 @@
 
 use std::fs;
 
+use fatewire_sys::proc;
 use fatewire_sys::ptrace::Registers;
 use fatewire_sys::thread::Tid;
 
-use super::direct::file_system_of;
-use crate::trace::entry::int;
+use crate::calls::inspect::file_system_of;
+use crate::calls::outcome::Handled;
+use crate::calls::registers::{has, int};
+use crate::trace::Tracer;
 use crate::trace::gate::Errand;
-use crate::trace::memory::calls::has;
-use crate::trace::{Handled, Tracer};
-use fatewire_sys::proc;
 
 impl Tracer {
     /// Handles a writable shared mapping of a file. If the file is on FUSE and the task contains a FUSE server, the

@@ -5,14 +5,14 @@
 
 use std::time::{Duration, Instant};
 
+use fatewire_paging::Failure;
+use fatewire_sys::proc;
 use fatewire_sys::thread::Tid;
 use foldhash::HashMap;
 
-use crate::Failure;
+use crate::calls::descriptor::Descriptor;
+use crate::calls::inspect::parse_call;
 use crate::trace::Tracer;
-use crate::trace::blocking::descriptor::Descriptor;
-use crate::trace::blocking::sleepers::parse_call;
-use fatewire_sys::proc;
 
 /// How long an evictor may wait with no I/O to be seen. It is longer than the kernel's timeout for a disk request, which
 /// may have been asynchronous.

@@ -12,10 +12,11 @@ use fatewire_sys::thread::Tid;
 use fatewire_sys::{proc, tcp};
 use foldhash::{HashMap, HashSet};
 
-use super::direct::{CLEAN_SCANS, descriptors};
-use crate::trace::attach::inject::take_descriptor;
-use crate::trace::memory::calls::may_inspect;
-use crate::trace::{Handled, Tracer};
+use super::direct::CLEAN_SCANS;
+use crate::calls::inspect::{descriptors, may_inspect};
+use crate::calls::outcome::Handled;
+use crate::calls::passing::take_descriptor;
+use crate::trace::Tracer;
 
 /// How the names of those devices begin, besides `/dev/fuse`.
 const DEVICES: [&str; 3] = ["cuse", "ublkc", "vhost-scsi"];

@@ -6,20 +6,19 @@
 //! Unrestricted rings are kept away from paged memory: a program that inherits one is not paged, `pidfd_getfd` is
 //! refused for rings, and the kernel does not pass rings over sockets.
 
-use std::fs;
-use std::path::Path;
 use std::sync::Arc;
 
-use fatewire_sys::ptrace::{Registers, Tracee};
-use fatewire_sys::ring;
-use fatewire_sys::thread::Tid;
-
-use crate::trace::attach::inject::take_descriptor;
-use crate::trace::entry::int;
-use crate::trace::memory::calls::{Call, may_inspect, refuse, span};
-use crate::trace::{Handled, Tracer, Unhandled};
 use fatewire_paging::Space;
-use fatewire_sys::proc;
+use fatewire_sys::ptrace::{Registers, Tracee};
+use fatewire_sys::thread::Tid;
+use fatewire_sys::{proc, ring};
+
+use crate::calls::inspect::{is_ring, may_inspect};
+use crate::calls::outcome::{Handled, Unhandled};
+use crate::calls::passing::take_descriptor;
+use crate::calls::registers::{int, refuse, span};
+use crate::trace::Tracer;
+use crate::trace::memory::calls::Call;
 
 /// Where `io_uring_params` has its flags.
 const FLAGS_OFFSET: u64 = 8;
@@ -97,13 +96,4 @@ pub(in crate::trace) fn enter_taking_descriptor(id: Tid, call: &Registers) -> Re
         return refuse(id, call, libc::EPERM).map(|()| None);
     }
     Ok(Some(Call::Receive))
-}
-
-/// Whether the process has a descriptor of any ring.
-pub(in crate::trace) fn has_ring(id: Tid) -> bool {
-    fs::read_dir(format!("/proc/{}/fd", id.0)).into_iter().flatten().flatten().any(|entry| is_ring(entry.path()))
-}
-
-fn is_ring(link: impl AsRef<Path>) -> bool {
-    fs::read_link(link).is_ok_and(|name| name.as_os_str() == "anon_inode:[io_uring]")
 }

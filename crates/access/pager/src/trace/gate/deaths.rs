@@ -7,7 +7,8 @@ use fatewire_sys::proc;
 use fatewire_sys::ptrace::Tracee;
 use fatewire_sys::thread::Tid;
 
-use crate::trace::{Handled, Tracer, Unhandled};
+use crate::calls::outcome::{Handled, Unhandled};
+use crate::trace::Tracer;
 
 impl Tracer {
     /// Gives each untraced process of a frozen program an exit stop, as a traced one has. It then keeps its memory when it is

@@ -4,9 +4,9 @@
 
 use std::thread::JoinHandle;
 
+use fatewire_paging::Failure;
 use fatewire_sys::thread::Tid;
 
-use crate::Failure;
 use crate::trace::Tracer;
 
 /// The releases that are under way, each with its space's place.

@@ -21,10 +21,11 @@ use fatewire_sys::thread::Tid;
 use foldhash::{HashMap, HashSet};
 
 use super::Errand;
-use crate::trace::attach::small::read_if_present;
-use crate::trace::blocking::signals::again;
-use crate::trace::memory::calls::{Call, has};
-use crate::trace::{Handled, Phase, Tracer};
+use crate::calls::inspect::read_if_present;
+use crate::calls::outcome::Handled;
+use crate::calls::registers::{again, has};
+use crate::trace::memory::calls::Call;
+use crate::trace::{Phase, Tracer};
 
 #[derive(Default)]
 pub struct Overdue {

@@ -13,9 +13,10 @@ use fatewire_paging::abi::PAGE;
 use fatewire_sys::ptrace::{Registers, Resume, Tracee};
 use fatewire_sys::thread::Tid;
 
+use crate::calls::outcome::{Handled, Unhandled};
 use crate::trace::attach::small::Small;
 use crate::trace::memory::calls::Call;
-use crate::trace::{Handled, Phase, Thread, Tracer, Unhandled};
+use crate::trace::{Phase, Thread, Tracer};
 
 /// The least time between two routine looks at the tally.
 const PERIOD: Duration = Duration::from_millis(100);

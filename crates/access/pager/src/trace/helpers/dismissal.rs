@@ -5,7 +5,8 @@
 
 use fatewire_sys::thread::Tid;
 
-use crate::trace::{Handled, Phase, Thread, Tracer, Unhandled};
+use crate::calls::outcome::{Handled, Unhandled};
+use crate::trace::{Phase, Thread, Tracer};
 
 impl Tracer {
     /// Records that a thread needs no more pages of its address space.

@@ -3,14 +3,14 @@
 //! A helper blocks every signal, and the tracer discards SIGSTOP for it, so only SIGKILL could harm it. However,
 //! `kill(-1)` with any signal would reveal that a helper exists by succeeding.
 
+use fatewire_sys::proc;
 use fatewire_sys::ptrace::{Registers, Resume, Tracee};
 use fatewire_sys::thread::Tid;
 use foldhash::HashSet;
 
-use crate::trace::blocking::signals::again;
-use crate::trace::entry::int;
-use crate::trace::{Handled, Tracer};
-use fatewire_sys::proc;
+use crate::calls::outcome::Handled;
+use crate::calls::registers::{again, int};
+use crate::trace::Tracer;
 
 /// A `kill(-1, SIGKILL)` that the tracer has turned into one `kill` for each process, so as to skip the helpers. The
 /// program's thread makes those calls, so the kernel still checks its permissions.

@@ -14,14 +14,14 @@ pub mod reapers;
 
 use std::collections::VecDeque;
 
+use fatewire_sys::proc;
 use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
 use fatewire_sys::thread::Tid;
 use foldhash::{HashMap, HashSet};
 
-use super::blocking::signals::again;
-use super::memory::calls::has;
-use super::{Handled, Phase, Tracer, Unhandled};
-use fatewire_sys::proc;
+use super::{Phase, Tracer};
+use crate::calls::outcome::{Handled, Unhandled};
+use crate::calls::registers::{again, has, int};
 
 /// How many SIGCHLDs from helpers are remembered. The bound is needed because a signal that merged with another is
 /// never delivered.
@@ -253,7 +253,7 @@ fn is_wait4(registers: &Registers) -> bool {
 
 /// A wait's options and target.
 fn read_wait(registers: &Registers) -> (u64, Target) {
-    let [first, second] = [registers.rdi, registers.rsi].map(super::entry::int);
+    let [first, second] = [registers.rdi, registers.rsi].map(int);
     match (is_wait4(registers), first) {
         (true, -1) => (registers.rdx, Target::Any),
         (true, 1..) => (registers.rdx, Target::Process(first.cast_unsigned())),

@@ -7,14 +7,15 @@
 
 use std::time::Duration;
 
+use fatewire_sys::proc;
 use fatewire_sys::ptrace::{Resume, Stop, Tracee};
 use fatewire_sys::thread::Tid;
 
+use crate::calls::outcome::{Handled, Unhandled};
+use crate::calls::registers::again;
 use crate::trace::blocking::finish::interrupt;
-use crate::trace::blocking::signals::again;
 use crate::trace::clock::Moment;
-use crate::trace::{Handled, Phase, Tracer, Unhandled};
-use fatewire_sys::proc;
+use crate::trace::{Phase, Tracer};
 
 /// The longest that a reaper is kept stopped. It is generous because the evictor's exit may have to free all of a
 /// process's memory.

@@ -5,14 +5,15 @@
 
 use std::sync::Arc;
 
+use fatewire_paging::Space;
 use fatewire_sys::ptrace::Registers;
 use fatewire_sys::thread::Tid;
 
-use super::calls::{Call, refuse, span};
-use crate::trace::entry::int;
-use crate::trace::seccomp::filter::MADV_GUARD_INSTALL;
-use crate::trace::{Tracer, Unhandled};
-use fatewire_paging::Space;
+use super::calls::Call;
+use crate::calls::filter::MADV_GUARD_INSTALL;
+use crate::calls::outcome::Unhandled;
+use crate::calls::registers::{int, refuse, span};
+use crate::trace::Tracer;
 
 impl Tracer {
     pub(in crate::trace) fn enter_madvise(

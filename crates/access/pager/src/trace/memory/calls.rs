@@ -1,23 +1,20 @@
 //! Handles the entry to and exit from system calls that create, move or copy memory. Only one such call runs at a time
 //! in each address space.
 
-use std::fs::File;
-use std::ops::Range;
 use std::sync::Arc;
 
+use fatewire_paging::abi::PAGE;
+use fatewire_paging::{Backing, Gathering, Moving, Space, Update};
 use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
 use fatewire_sys::thread::Tid;
 use foldhash::HashMap;
 
 use super::discard::Discard;
+use crate::calls::inspect::may_inspect;
+use crate::calls::outcome::{Handled, Unhandled, to};
+use crate::calls::registers::{ALL, has, result_of, span};
 use crate::trace::file_io::rings::enter_taking_descriptor;
-use crate::trace::{Handled, Image, Phase, Tracer, Unhandled, to};
-use fatewire_paging::abi::PAGE;
-use fatewire_paging::{Backing, Gathering, Moving, Update};
-use fatewire_paging::{Space, pages};
-
-/// Every page of an address space.
-pub(in crate::trace) const ALL: Range<u64> = 0..u64::MAX;
+use crate::trace::{Image, Phase, Tracer};
 
 /// What the tracer remembers about a system call between its entry and its exit.
 #[derive(Clone)]
@@ -68,24 +65,6 @@ pub enum Call {
     Clone {
         exit_word: u64,
     },
-}
-
-pub(in crate::trace) fn has(bits: u64, flag: i32) -> bool {
-    bits & u64::from(flag.cast_unsigned()) != 0
-}
-
-pub(in crate::trace) fn span(address: u64, bytes: u64) -> Range<u64> {
-    pages(address..address.saturating_add(bytes))
-}
-
-/// Makes the system call that the thread is about to enter fail with `error`.
-pub(in crate::trace) fn refuse(id: Tid, registers: &Registers, error: i32) -> Handled {
-    Ok(id.set_registers(&Registers { orig_rax: u64::MAX, rax: i64::from(-error).cast_unsigned(), ..*registers })?)
-}
-
-/// What a system call returns, unless that is an error.
-pub(super) fn result_of(registers: &Registers) -> Option<u64> {
-    (registers.rax.wrapping_neg().wrapping_sub(1) >= 4095).then_some(registers.rax)
 }
 
 impl Call {
@@ -327,8 +306,4 @@ impl Image {
     fn backing(&self) -> Backing {
         if self.locks_new_mappings { Backing::MaybeLocked } else { Backing::Anonymous }
     }
-}
-
-pub(in crate::trace) fn may_inspect(id: Tid) -> bool {
-    File::open(format!("/proc/{}/smaps", id.0)).is_ok()
 }

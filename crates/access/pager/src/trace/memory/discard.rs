@@ -3,18 +3,17 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use fatewire_sys::kernel;
+use fatewire_paging::abi::PAGE;
+use fatewire_paging::{Failure, Space, Update, pages};
 use fatewire_sys::ptrace::{Registers, Tracee};
 use fatewire_sys::thread::Tid;
+use fatewire_sys::{kernel, proc};
 
-use super::calls::{Call, may_inspect, refuse, span};
-use crate::Failure;
-use crate::trace::entry::int;
-use crate::trace::{Handled, Tracer, Unhandled};
-use fatewire_paging::Update;
-use fatewire_paging::abi::PAGE;
-use fatewire_paging::{Space, pages};
-use fatewire_sys::proc;
+use super::calls::Call;
+use crate::calls::inspect::may_inspect;
+use crate::calls::outcome::{Handled, Unhandled};
+use crate::calls::registers::{int, refuse, span};
+use crate::trace::Tracer;
 
 /// The kernel refuses a longer vector.
 const RANGES_MAX: u64 = 1024;

@@ -7,35 +7,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fatewire_gate::calls::FUTEX_OPERATION;
-use fatewire_sys::ptrace::{Registers, Resume, Tracee};
+use fatewire_paging::abi::PAGE;
+use fatewire_paging::shmem::EvictionGuard;
+use fatewire_paging::{Kept, ROBUST_LIST_MAX, Space, SparedList};
+use fatewire_sys::ptrace::{Resume, Tracee};
 use fatewire_sys::thread::Tid;
 use foldhash::HashSet;
 
-use super::calls::span;
-use crate::trace::entry::int;
-use crate::trace::{Handled, Phase, Thread, Tracer, Unhandled};
-use fatewire_paging::Space;
-use fatewire_paging::abi::PAGE;
-use fatewire_paging::shmem::EvictionGuard;
-use fatewire_paging::{Kept, ROBUST_LIST_MAX, SparedList};
+use crate::calls::filter::FUTEX_WRITES;
+use crate::calls::outcome::{Handled, Unhandled};
+use crate::calls::registers::{int, span};
+use crate::trace::{Phase, Thread, Tracer};
 
 /// A list with more robust mutexes than this is not walked at every stop. It stays local from then on.
 const WALKED_MAX: usize = 16;
 /// The longest wait for a page that may never come, such as a guard page, or one whose evictor has been killed.
 const WAIT_MAX: Duration = Duration::from_secs(10);
-
-/// The futex operations in which the kernel writes to a futex word, each with a function that returns the word's
-/// address.
-pub const FUTEX_WRITES: [(i32, Argument); 7] = [
-    (libc::FUTEX_LOCK_PI, |call| call.rdi),
-    (libc::FUTEX_LOCK_PI2, |call| call.rdi),
-    (libc::FUTEX_TRYLOCK_PI, |call| call.rdi),
-    (libc::FUTEX_UNLOCK_PI, |call| call.rdi),
-    (libc::FUTEX_WAKE_OP, |call| call.r8),
-    (libc::FUTEX_WAIT_REQUEUE_PI, |call| call.r8),
-    (libc::FUTEX_CMP_REQUEUE_PI, |call| call.r8),
-];
-type Argument = fn(&Registers) -> u64;
 
 /// How far a thread's robust list has been followed during its present stop.
 #[derive(Default)]

@@ -2,14 +2,15 @@
 
 use std::sync::Arc;
 
+use fatewire_paging::{Move, Space};
+use fatewire_sys::proc;
 use fatewire_sys::ptrace::{Registers, Resume};
 use fatewire_sys::thread::Tid;
 
-use super::calls::{Call, has, span};
-use crate::trace::{Handled, Phase, Tracer, Unhandled};
-use fatewire_paging::Move;
-use fatewire_paging::Space;
-use fatewire_sys::proc;
+use super::calls::Call;
+use crate::calls::outcome::{Handled, Unhandled};
+use crate::calls::registers::{has, span};
+use crate::trace::{Phase, Tracer};
 
 impl Tracer {
     pub(in crate::trace) fn enter_mmap(

@@ -7,15 +7,17 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use fatewire_paging::abi::PAGE;
+use fatewire_paging::shmem::EvictionGuard;
+use fatewire_paging::{Kept, Space};
 use fatewire_sys::ptrace::Registers;
 use fatewire_sys::thread::Tid;
 
-use super::calls::{Call, span};
-use crate::trace::{Handled, Tracer, Unhandled};
-use fatewire_paging::Kept;
-use fatewire_paging::Space;
-use fatewire_paging::abi::PAGE;
-use fatewire_paging::shmem::EvictionGuard;
+use super::calls::Call;
+use crate::calls::inspect::memory_owner;
+use crate::calls::outcome::{Handled, Unhandled};
+use crate::calls::registers::span;
+use crate::trace::Tracer;
 
 /// The most that is brought in for one call. A longer call may return a short count, as any `read` may.
 const BYTES_MAX: u64 = 16 << 20;
@@ -56,10 +58,4 @@ impl Tracer {
         let owner = if self.threads.contains_key(&owner) { owner } else { id };
         self.image(owner).map(|image| Arc::clone(&image.space))
     }
-}
-
-/// The id in the path of a descriptor's file, if that is a `/proc/PID/mem`.
-pub(in crate::trace) fn memory_owner(id: Tid, fd: u64) -> Option<Tid> {
-    let path = std::fs::read_link(format!("/proc/{}/fd/{fd}", id.0)).ok().filter(|path| path.ends_with("mem"))?;
-    path.parent()?.file_name()?.to_str()?.parse().ok().map(Tid)
 }

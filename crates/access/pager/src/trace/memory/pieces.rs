@@ -13,12 +13,12 @@ use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
 use fatewire_sys::thread::Tid;
 use fatewire_sys::{kernel, proc};
 
-use super::calls::{Call, has, result_of, span};
-use crate::trace::blocking::signals::again;
-use crate::trace::entry::int;
+use super::calls::Call;
+use crate::calls::confinement::Confinement;
+use crate::calls::outcome::{Handled, to};
+use crate::calls::registers::{again, has, int, result_of, span};
 use crate::trace::gate::Errand;
-use crate::trace::seccomp::confinement::Confinement;
-use crate::trace::{Handled, Phase, Tracer, to};
+use crate::trace::{Phase, Tracer};
 
 /// A thread that is making the calls which stand for its `mremap`. It owns its space, and takes no signal.
 pub struct Piecing {

@@ -15,10 +15,10 @@ use fatewire_sys::thread::Tid;
 use foldhash::HashMap;
 use rustix::fs::{Mode, OFlags, ResolveFlags, open, openat2};
 
-use crate::trace::blocking::signals::is_restarting;
-use crate::trace::entry::int;
+use crate::calls::outcome::{Handled, Unhandled, to};
+use crate::calls::registers::{int, is_restarting, span};
+use crate::trace::Tracer;
 use crate::trace::gate::Errand;
-use crate::trace::{Handled, Tracer, Unhandled, to};
 
 /// A table is worth its copy if it has this many written pages, and either the task has had to evict, or the table takes
 /// `1 / CAP_SHARE` of the cap.
@@ -88,7 +88,7 @@ impl Tracer {
         if int(call.rdx) == libc::PROT_READ
             && self.thread(id).tables.is_empty()
             && self.is_worth_copying(call.rsi / PAGE)
-            && self.image(id).is_some_and(|it| !it.space.pages_any(&super::calls::span(call.rdi, 1)))
+            && self.image(id).is_some_and(|it| !it.space.pages_any(&span(call.rdi, 1)))
             && (is_alone || proc::is_in_loader(id, call.rip))
             && let Ok(Layout { mut tables, .. }) = proc::layout(id)
         {

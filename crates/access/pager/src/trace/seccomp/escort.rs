@@ -10,10 +10,11 @@ use fatewire_sys::thread::Tid;
 use fatewire_sys::{proc, ring};
 use foldhash::HashSet;
 
-use crate::trace::attach::inject::take_descriptor;
-use crate::trace::entry::int;
-use crate::trace::file_io::direct::descriptors;
-use crate::trace::{Handled, Phase, Tracer};
+use crate::calls::inspect::descriptors;
+use crate::calls::outcome::Handled;
+use crate::calls::passing::take_descriptor;
+use crate::calls::registers::int;
+use crate::trace::{Phase, Tracer};
 
 pub struct Escort {
     /// The descriptors that the process had before the job.

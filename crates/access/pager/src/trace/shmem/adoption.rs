@@ -16,7 +16,11 @@ use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 
+use fatewire_paging::abi::{PAGE, trap};
+use fatewire_paging::shmem::Object;
+use fatewire_paging::{Backing, Space};
 use fatewire_sys::maps::Maps;
+use fatewire_sys::proc;
 use fatewire_sys::ptrace::{Registers, Resume, Tracee};
 use fatewire_sys::segment::Attachment;
 use fatewire_sys::thread::Tid;
@@ -24,17 +28,13 @@ use fatewire_sys::uffd::{MemoryKind, Uffd};
 use rustix::fs::{MemfdFlags, OFlags};
 use rustix::process::{Resource, getrlimit};
 
-use super::{PAGED_BYTES_MIN, Reason, allows_huge_pages};
-use crate::trace::attach::inject::{receive_descriptor, send_descriptor, take_descriptor};
-use crate::trace::blocking::signals::{SignalSets, again};
-use crate::trace::entry::int;
-use crate::trace::memory::calls::{has, span};
-use crate::trace::{Handled, Tracer, Unhandled, to};
-use fatewire_paging::Backing;
-use fatewire_paging::Space;
-use fatewire_paging::abi::{PAGE, trap};
-use fatewire_paging::shmem::Object;
-use fatewire_sys::proc;
+use super::{Reason, allows_huge_pages};
+use crate::calls::filter::PAGED_BYTES_MIN;
+use crate::calls::outcome::{Handled, Unhandled, to};
+use crate::calls::passing::{receive_descriptor, send_descriptor, take_descriptor};
+use crate::calls::registers::{again, has, int, span};
+use crate::calls::signals::SignalSets;
+use crate::trace::Tracer;
 
 /// The name of a memfd that replaces a shared anonymous mapping.
 pub const MEMFD_NAME: &str = "fatewire-shared";

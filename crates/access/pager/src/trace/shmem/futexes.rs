@@ -8,14 +8,15 @@
 use std::sync::Arc;
 
 use fatewire_gate::calls::FUTEX_OPERATION;
+use fatewire_paging::abi::PAGE;
+use fatewire_paging::shmem::EvictionGuard;
 use fatewire_sys::ptrace::{Resume, Tracee};
 use fatewire_sys::thread::Tid;
 
-use crate::trace::entry::int;
-use crate::trace::memory::kept::FUTEX_WRITES;
-use crate::trace::{Handled, Tracer, Unhandled};
-use fatewire_paging::abi::PAGE;
-use fatewire_paging::shmem::EvictionGuard;
+use crate::calls::filter::FUTEX_WRITES;
+use crate::calls::outcome::{Handled, Unhandled};
+use crate::calls::registers::int;
+use crate::trace::Tracer;
 
 /// The operations whose fifth argument is another futex.
 const TWO_FUTEXES: [i32; 5] = [

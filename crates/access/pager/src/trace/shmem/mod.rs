@@ -13,21 +13,20 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use fatewire_gate::calls::FUTEX2_CALLS;
+use fatewire_paging::shmem::{EvictionGuard, Object, Window};
+use fatewire_paging::{Failure, Space};
 use fatewire_sys::maps::Maps;
+use fatewire_sys::proc;
 use fatewire_sys::ptrace::{Registers, Resume, Tracee};
 use fatewire_sys::thread::Tid;
 use foldhash::{HashMap, HashSet};
 
-use super::entry::int;
-use super::memory::calls::{has, may_inspect, span};
-use super::seccomp::filter::MADV_GUARD_INSTALL;
-use super::{Handled, Tracer, Unhandled, to};
-use fatewire_paging::Space;
-use fatewire_paging::shmem::{EvictionGuard, Object, Window};
-use fatewire_sys::proc;
+use super::Tracer;
+use crate::calls::filter::MADV_GUARD_INSTALL;
+use crate::calls::inspect::may_inspect;
+use crate::calls::outcome::{Handled, Unhandled, to};
+use crate::calls::registers::{has, int, span};
 
-/// The smallest shared mapping that is paged. A smaller one is not worth two descriptors and a table.
-pub const PAGED_BYTES_MIN: u64 = 256 << 10;
 const EVERYTHING: Range<u64> = 0..u64::MAX;
 
 /// Why shared memory stays local.
@@ -170,7 +169,7 @@ impl Tracer {
                 // The child's faults could not be served. Closing its userfaultfd leaves them to the kernel.
                 Err(_) if self.has_nothing_to_page(parent) => return Ok(()),
                 Err(_) if proc::is_dying(child) => {}
-                Err(error) => return Err(Unhandled::Fatal(crate::Failure::step("read a child's mappings")(error))),
+                Err(error) => return Err(Unhandled::Fatal(Failure::step("read a child's mappings")(error))),
             }
         }
         let Some(uffd) = uffd else { return Ok(()) };

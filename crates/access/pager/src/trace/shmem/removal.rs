@@ -4,13 +4,14 @@
 //! result does not say which that was. So a call on several mappings runs with all of its pages local, and the files
 //! then show what it has removed.
 
+use fatewire_paging::shmem::{EvictionGuard, Window};
 use fatewire_sys::ptrace::{Registers, Resume, Tracee};
 use fatewire_sys::thread::Tid;
 
-use crate::trace::entry::int;
-use crate::trace::memory::calls::{Call, span};
-use crate::trace::{Handled, Phase, Tracer, to};
-use fatewire_paging::shmem::{EvictionGuard, Window};
+use crate::calls::outcome::{Handled, to};
+use crate::calls::registers::{int, span};
+use crate::trace::memory::calls::Call;
+use crate::trace::{Phase, Tracer};
 
 impl Tracer {
     /// Handles the call's entry. The affected objects are neither filled nor evicted until it ends.

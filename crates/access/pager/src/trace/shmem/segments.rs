@@ -16,20 +16,20 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use fatewire_paging::abi::PAGE;
+use fatewire_paging::shmem::{EvictionGuard, Object, file_of, segment_of, shared_mappings};
 use fatewire_sys::maps::{Mapping, Maps};
+use fatewire_sys::proc;
 use fatewire_sys::ptrace::{Registers, Resume, Tracee};
 use fatewire_sys::segment::{self, Attachment};
 use fatewire_sys::thread::Tid;
 
+use super::Reason;
 use super::adoption::Purpose;
-use super::{PAGED_BYTES_MIN, Reason};
-use crate::trace::blocking::signals::again;
-use crate::trace::entry::int;
-use crate::trace::memory::calls::has;
-use crate::trace::{Handled, Tracer, Unhandled, to};
-use fatewire_paging::abi::PAGE;
-use fatewire_paging::shmem::{EvictionGuard, Object, file_of, segment_of, shared_mappings};
-use fatewire_sys::proc;
+use crate::calls::filter::PAGED_BYTES_MIN;
+use crate::calls::outcome::{Handled, Unhandled, to};
+use crate::calls::registers::{again, has, int};
+use crate::trace::Tracer;
 
 /// The least time for which a process outside the task can still attach a marked segment.
 const GRACE: Duration = Duration::from_secs(1);

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use fatewire_sys::thread::Tid;
-
-use super::adoption::MEMFD_NAME;
-use super::{PAGED_BYTES_MIN, Reason};
 use fatewire_paging::shmem::SEGMENT;
 use fatewire_sys::proc;
+use fatewire_sys::thread::Tid;
+
+use super::Reason;
+use super::adoption::MEMFD_NAME;
+use crate::calls::filter::PAGED_BYTES_MIN;
 
 /// What the kernel calls the file behind a shared anonymous mapping.
 const ANONYMOUS: &str = "/dev/zero (deleted)";

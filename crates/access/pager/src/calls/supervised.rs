@@ -3,15 +3,10 @@
 //! `SECCOMP_RET_USER_NOTIF` outranks `SECCOMP_RET_TRACE`, so a call that the supervisor lets through never stops for the
 //! tracer.
 
-use std::sync::Arc;
-
 use fatewire_sys::ptrace::Registers;
-use fatewire_sys::thread::Tid;
 
 use super::bpf;
 use super::filter::ARCHITECTURE_X86_64;
-use crate::trace::{Tracer, Unhandled};
-use fatewire_paging::Space;
 
 macro_rules! named {
     ($($call:ident)*) => { [$((stringify!($call), libc::$call)),*] };
@@ -36,21 +31,4 @@ pub fn hidden_call(filter: &[bpf::Instruction]) -> Option<&'static str> {
 /// Whether a call that installs a filter gives it a supervisor. Without one, `SECCOMP_RET_USER_NOTIF` only fails a call.
 pub fn has_supervisor(call: &Registers) -> bool {
     call.orig_rax.cast_signed() == libc::SYS_seccomp && call.rsi & libc::SECCOMP_FILTER_FLAG_NEW_LISTENER != 0
-}
-
-impl Tracer {
-    /// Reads the filter that a thread is about to install. Returns `None` if it cannot be read without blocking.
-    pub(super) fn read_new_filter(
-        &mut self,
-        id: Tid,
-        space: &Arc<Space>,
-        address: u64,
-    ) -> Result<Option<Vec<bpf::Instruction>>, Unhandled> {
-        // This is laid out as `sock_fprog`.
-        let (length, start) =
-            (self.read_kept(id, space, address)?, self.read_kept(id, space, address.wrapping_add(8))?);
-        let Some((length, start)) = length.zip(start) else { return Ok(None) };
-        let length = (length & u64::from(u16::MAX)).min(libc::BPF_MAXINSNS.cast_unsigned().into());
-        (0..length).map(|index| self.read_kept(id, space, start.wrapping_add(8 * index))).collect()
-    }
 }

@@ -11,10 +11,10 @@ use fatewire_sys::ptrace::{Registers, Tracee};
 use fatewire_sys::thread::Tid;
 use libc::*;
 
+use super::confinement::Confinement;
 use super::descriptor::{Awaited, Descriptor, Readiness, Socket, has_bytes, plain_bytes, take_error};
-use crate::trace::Unhandled;
-use crate::trace::memory::calls::has;
-use crate::trace::seccomp::confinement::Confinement;
+use super::outcome::Unhandled;
+use super::registers::has;
 
 pub const INTERRUPTED: i64 = -4;
 pub const RESTART_AS_HANDLER_SAYS: i64 = -512;

@@ -4,6 +4,7 @@ use std::io::IoSliceMut;
 use std::os::fd::OwnedFd;
 use std::time::Duration;
 
+use fatewire_sys::proc;
 use fatewire_sys::thread::Tid;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{AtFlags, CWD, FileType, OFlags, Statx, StatxFlags};
@@ -11,9 +12,8 @@ use rustix::net::sockopt::{self, Timeout};
 use rustix::net::{AddressFamily, RecvAncillaryBuffer, RecvFlags, ReturnFlags, SocketType};
 use rustix::termios::{LocalModes, SpecialCodeIndex, tcgetattr};
 
-use crate::trace::attach::inject::take_descriptor;
-use crate::trace::memory::calls::has;
-use fatewire_sys::proc;
+use super::passing::take_descriptor;
+use super::registers::has;
 
 const PEEK_BYTES_MAX: u64 = 1 << 18;
 

@@ -1,13 +1,12 @@
 //! Builds the seccomp filter that stops the program for the few system calls that the tracer must see.
 
-pub(super) use fatewire_gate::calls::argument;
 use fatewire_gate::calls::{FUTEX_OPERATION, ON_PATHS, Row, Test, UNIX_SOCKETS, WATCHED};
-use fatewire_sys::child::Instruction;
-
-use crate::MappedFiles;
-use crate::trace::memory::kept::FUTEX_WRITES;
-use crate::trace::shmem::PAGED_BYTES_MIN;
 use fatewire_paging::abi::UNTRACED;
+use fatewire_sys::child::Instruction;
+use fatewire_sys::ptrace::Registers;
+
+use crate::mapped::MappedFiles;
+pub(super) use fatewire_gate::calls::argument;
 
 pub const MADV_GUARD_INSTALL: i32 = 102;
 pub const ARCHITECTURE_X86_64: u32 = 0xC000_003E;
@@ -17,8 +16,8 @@ pub const X32_CALLS: u32 = 0x4000_0000;
 pub const TAG: u32 = 0xFA7E;
 
 // Offsets in `seccomp_data`.
-pub(super) const NUMBER: u32 = 0;
-pub(super) const ARCHITECTURE: u32 = 4;
+pub const NUMBER: u32 = 0;
+pub const ARCHITECTURE: u32 = 4;
 
 /// The calls that the tracer may have to change, skip or prepare for in ways that the gate cannot. A call stops if it passes
 /// all the tests in any row that has its number.
@@ -354,3 +353,20 @@ fn verdicts(rows: impl Iterator<Item = &'static Row>, more: &[Test], verdict: u3
     }
     program
 }
+
+/// The futex operations in which the kernel writes to a futex word, each with a function that returns the word's
+/// address.
+pub const FUTEX_WRITES: [(i32, Argument); 7] = [
+    (libc::FUTEX_LOCK_PI, |call| call.rdi),
+    (libc::FUTEX_LOCK_PI2, |call| call.rdi),
+    (libc::FUTEX_TRYLOCK_PI, |call| call.rdi),
+    (libc::FUTEX_UNLOCK_PI, |call| call.rdi),
+    (libc::FUTEX_WAKE_OP, |call| call.r8),
+    (libc::FUTEX_WAIT_REQUEUE_PI, |call| call.r8),
+    (libc::FUTEX_CMP_REQUEUE_PI, |call| call.r8),
+];
+
+pub type Argument = fn(&Registers) -> u64;
+
+/// The smallest shared mapping that is paged. A smaller one is not worth two descriptors and a table.
+pub const PAGED_BYTES_MIN: u64 = 256 << 10;

@@ -1,0 +1,74 @@
+//! Looks at a process through `/proc`, without waiting for any file system.
+
+use std::fs::{self, File};
+use std::path::Path;
+
+use fatewire_paging::inhibit;
+use fatewire_sys::proc::{self, descriptor_field};
+use fatewire_sys::ptrace::Tracee;
+use fatewire_sys::thread::Tid;
+
+pub fn may_inspect(id: Tid) -> bool {
+    File::open(format!("/proc/{}/smaps", id.0)).is_ok()
+}
+
+/// Reads a word from a process that is not paged, unless the read could block on a file system.
+pub fn read_if_present(id: Tid, address: u64) -> Option<u64> {
+    (proc::is_present(id, address) && proc::is_present(id, address.saturating_add(7)))
+        .then(|| id.read_word(address).ok())?
+}
+
+/// The id in the path of a descriptor's file, if that is a `/proc/PID/mem`.
+pub fn memory_owner(id: Tid, fd: u64) -> Option<Tid> {
+    let path = std::fs::read_link(format!("/proc/{}/fd/{fd}", id.0)).ok().filter(|path| path.ends_with("mem"))?;
+    path.parent()?.file_name()?.to_str()?.parse().ok().map(Tid)
+}
+
+pub fn descriptors(id: Tid) -> impl Iterator<Item = String> {
+    let entries = fs::read_dir(format!("/proc/{}/fdinfo", id.0)).into_iter().flatten().flatten();
+    entries.filter_map(|entry| entry.file_name().into_string().ok())
+}
+
+/// The type of the file system that a descriptor is on, if that is mounted where its process can see it.
+pub fn file_system_of(id: Tid, fd: &str) -> Option<String> {
+    let mount = descriptor_field(id, fd, "mnt_id:", 10)?;
+    let mounts = fs::read(format!("/proc/{}/mountinfo", id.0)).ok()?;
+    file_system(&String::from_utf8_lossy(&mounts), mount).map(String::from)
+}
+
+/// The type of a mount's file system, without its subtype.
+fn file_system(mount_info: &str, mount: u64) -> Option<&str> {
+    let line = mount_info.lines().find(|line| line.split(' ').next().and_then(|id| id.parse().ok()) == Some(mount))?;
+    inhibit::file_system(line)
+}
+
+/// Whether the process has a descriptor of any ring.
+pub fn has_ring(id: Tid) -> bool {
+    fs::read_dir(format!("/proc/{}/fd", id.0)).into_iter().flatten().flatten().any(|entry| is_ring(entry.path()))
+}
+
+pub fn is_ring(link: impl AsRef<Path>) -> bool {
+    fs::read_link(link).is_ok_and(|name| name.as_os_str() == "anon_inode:[io_uring]")
+}
+
+/// Parses `/proc/PID/syscall`.
+pub fn parse_call(text: &str) -> Option<[u64; 9]> {
+    let mut words = text.split_whitespace();
+    let number = words.next()?.parse().ok();
+    let others = words.map(|word| u64::from_str_radix(word.strip_prefix("0x")?, 16).ok());
+    std::iter::once(number).chain(others).collect::<Option<Vec<_>>>()?.try_into().ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::file_system;
+
+    #[test]
+    fn a_mount_is_found_by_its_whole_number() {
+        let mounts = "31 1 8:1 / / rw shared:1 - ext4 /dev/vda rw\n\
+                      3 31 0:50 / /a\\040-\\040b rw - nfs4 server:/ rw\n\
+                      310 31 0:51 / /c rw master:2 - fuse.sshfs host: rw\n";
+        let found = [31, 3, 310, 1].map(|mount| file_system(mounts, mount));
+        assert_eq!(found, [Some("ext4"), Some("nfs4"), Some("fuse"), None]);
+    }
+}
