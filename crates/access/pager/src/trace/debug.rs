@@ -13,9 +13,10 @@ use rustix::fs::OFlags;
 use rustix::net::{self, AddressFamily, RecvFlags, SendFlags, SocketAddrUnix, SocketFlags, SocketType};
 use serde::{Deserialize, Serialize};
 
+use super::Tracer;
 use super::blocking::finish::interrupt;
 use super::gate::Handover;
-use super::{Phase, Tracer};
+use super::thread::{Phase, Thread};
 use crate::calls::outcome::Handled;
 use crate::calls::passing::receive_descriptor;
 use crate::calls::signals::dumps_core;
@@ -137,7 +138,7 @@ impl Tracer {
     fn check_caller(&self, socket: OwnedFd) -> Option<OwnedFd> {
         let owns = |user: u32, id: &Tid| std::fs::metadata(format!("/proc/{}", id.0)).is_ok_and(|it| it.uid() == user);
         let user = fatewire_sys::peer::of(&socket).map(|caller| caller.uid);
-        if user.is_ok_and(|user| user.is_root() || self.threads.keys().any(|id| owns(user.as_raw(), id))) {
+        if user.is_ok_and(|user| user.is_root() || self.census.threads.keys().any(|id| owns(user.as_raw(), id))) {
             return Some(socket);
         }
         untrusted::close(socket);
@@ -149,7 +150,7 @@ impl Tracer {
         if session.process.is_none() {
             let memory = receive_descriptor(&session.socket);
             if !memory.as_ref().is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock) {
-                session.process = memory.ok().and_then(|memory| owner(memory, &session.socket, &self.threads));
+                session.process = memory.ok().and_then(|memory| owner(memory, &session.socket, &self.census.threads));
                 self.session.take_if(|session| session.process.is_none());
             }
             return;
@@ -198,8 +199,9 @@ impl Tracer {
         let Some(session) = &mut self.session else { return 0 };
         session.suspending = true;
         session.step = None;
-        let others = self.threads.keys().filter(|id| !session.suspended.contains_key(id) && session.covers(**id));
-        others.filter(|id| !proc::is_dying(**id) && interrupt(&self.threads, **id).is_ok()).count()
+        let others =
+            self.census.threads.keys().filter(|id| !session.suspended.contains_key(id) && session.covers(**id));
+        others.filter(|id| !proc::is_dying(**id) && interrupt(&self.census.threads, **id).is_ok()).count()
     }
 
     fn end_session(&mut self) {
@@ -211,8 +213,8 @@ impl Tracer {
     fn end_suspension(&mut self, id: Tid, how: Resume) {
         match how {
             // Handle the signal as without a debugger, which brings the pages back for the dump.
-            Resume::Run(signal) if dumps_core(signal) && self.threads.contains_key(&id) => {
-                self.thread(id).has_reported_signal = true;
+            Resume::Run(signal) if dumps_core(signal) && self.census.threads.contains_key(&id) => {
+                self.census.thread(id).has_reported_signal = true;
                 self.waiting.push_back((id, Stop::Signal(signal)));
             }
             // Resuming fails only for a thread that has been killed.
@@ -244,7 +246,7 @@ impl Tracer {
     pub(super) fn adjust_resume_for_debugger(&mut self, id: Tid, how: Resume) -> Option<Resume> {
         let Some(session) = self.session.as_mut().filter(|session| session.covers(id)) else { return Some(how) };
         // Let a traced call finish first, because the space's other threads may be waiting for it.
-        if !matches!(self.threads[&id].phase, Phase::Running | Phase::Finishing(_)) {
+        if !matches!(self.census.threads[&id].phase, Phase::Running | Phase::Finishing(_)) {
             return Some(how);
         }
         match how {
@@ -264,7 +266,7 @@ impl Tracer {
     /// SIGTRAP is delivered when the thread resumes.
     pub(super) fn trap(&mut self, id: Tid, signal: i32) -> Option<Handled> {
         let session = self.session.as_mut().filter(|session| dumps_core(signal) && session.covers(id))?;
-        if !matches!(self.threads[&id].phase, Phase::Running) || self.threads[&id].has_reported_signal {
+        if !matches!(self.census.threads[&id].phase, Phase::Running) || self.census.threads[&id].has_reported_signal {
             return None;
         }
         let is_late = session.suspending;
@@ -284,7 +286,7 @@ impl Tracer {
 /// proves that the caller passed the kernel's ptrace check.
 ///
 /// The check may predate an exec that gave the process more privilege, so the caller must also still own the file.
-fn owner(memory: OwnedFd, socket: &OwnedFd, threads: &HashMap<Tid, super::Thread>) -> Option<Tid> {
+fn owner(memory: OwnedFd, socket: &OwnedFd, threads: &HashMap<Tid, Thread>) -> Option<Tid> {
     let is_writable = rustix::fs::fcntl_getfl(&memory).ok()? & OFlags::RWMODE == OFlags::RDWR;
     // Check the path before anything else, because `fstat` on a file from another file system could block.
     let path = std::fs::read_link(format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&memory))).ok()?;

@@ -7,12 +7,12 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
+use fatewire_paging::WAITERS_MAX;
 use fatewire_sys::ptrace::{Resume, Tracee};
 use fatewire_sys::thread::Tid;
 use foldhash::HashSet;
 
-use super::{Phase, Tracer};
-use fatewire_paging::WAITERS_MAX;
+use super::Tracer;
 
 /// How many waiters keep the servers busy.
 const WAITERS_ENOUGH: usize = WAITERS_MAX / 4;
@@ -50,14 +50,14 @@ impl Tracer {
             return TICK;
         }
         let mut waiters = 0;
-        for image in self.images.values().filter(|image| image.users > WAITERS_MAX) {
+        for image in self.census.images.values().filter(|image| image.users > WAITERS_MAX) {
             let faulters = image.space.take_faulters();
             if faulters.is_empty() && self.load_control.queue.is_empty() {
                 continue;
             }
             let count = image.space.waiters();
             waiters += count;
-            let is_running = |id: &Tid| self.threads.get(id).is_some_and(|it| matches!(it.phase, Phase::Running));
+            let is_running = |id: &Tid| self.census.is_running(*id);
             for id in faulters.into_iter().map(Tid).filter(|id| count > WAITERS_MAX && is_running(id)) {
                 if !self.load_control.stopped.contains(&id) && self.load_control.asked.insert(id) {
                     // It fails only for a thread that has gone.

@@ -61,6 +61,6 @@ impl Tracer {
 
     pub(super) fn are_all_untraced(&self) -> bool {
         self.gate_socket().is_some()
-            && self.program_threads().all(|(id, _)| self.is_untraced(*id) && !self.is_seized(*id))
+            && self.census.program_threads().all(|(id, _)| self.is_untraced(*id) && !self.is_seized(*id))
     }
 }

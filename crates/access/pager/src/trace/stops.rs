@@ -79,7 +79,7 @@ impl Stops {
             if self.active.saturating_duration_since(began) > Self::TURN {
                 self.has_more = true;
                 if named.is_none() && self.round.is_empty() {
-                    self.round.extend(tracer.threads().filter(|id| !tracer.is_untraced(*id)));
+                    self.round.extend(tracer.census.all_threads().filter(|id| !tracer.is_untraced(*id)));
                 }
                 return true;
             }

@@ -8,8 +8,9 @@ use fatewire_paging::Space;
 use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
 use fatewire_sys::thread::Tid;
 
+use super::Tracer;
 use super::memory::calls::Call;
-use super::{Phase, Thread, Tracer};
+use super::thread::{Phase, Thread};
 use crate::calls::inspect::may_inspect;
 use crate::calls::outcome::{Handled, Unhandled, to};
 use crate::calls::registers::{has, refuse};
@@ -19,8 +20,8 @@ impl Tracer {
     /// to the main one, which may have exited long before its process.
     pub fn spaces(&self) -> BTreeMap<u32, (Tid, &AtomicI64)> {
         let mut spaces = BTreeMap::new();
-        for (id, thread) in &self.threads {
-            if let Some(image) = thread.image.and_then(|place| self.images.get(&place))
+        for (id, thread) in &self.census.threads {
+            if let Some(image) = thread.image.and_then(|place| self.census.images.get(&place))
                 && !(thread.leads_process && spaces.contains_key(&image.space.place))
             {
                 spaces.insert(image.space.place, (*id, image.space.local_pages()));
@@ -31,29 +32,24 @@ impl Tracer {
         spaces
     }
 
-    /// Whether the thread is known to be the only one of its process.
-    pub(super) fn is_alone(&mut self, id: Tid) -> bool {
-        self.thread(id).small.is_some() || self.image(id).is_some_and(|image| image.users == 1)
-    }
-
     /// Starts to trace a process from outside, which will install the task's filter and become runc, as the first one does.
     pub fn take_in(&mut self, id: Tid) -> std::io::Result<()> {
         id.seize()?;
-        self.threads.insert(id, Thread::new(id, Phase::Running));
-        self.expect_runtime(id);
+        self.census.threads.insert(id, Thread::new(id, Phase::Running));
+        self.census.expect_runtime(id);
         // At that stop it is frozen or killed with the others, or listed with the guard.
         id.interrupt()
     }
 
     /// Checks the descriptors that such a process has brought, and returns whether it may go on.
     pub fn has_checked_newcomer(&mut self, id: Tid) -> bool {
-        !self.threads.contains_key(&id) || !matches!(self.check_foreign_descriptors(id), Err(Unhandled::Wait))
+        !self.census.threads.contains_key(&id) || !matches!(self.check_foreign_descriptors(id), Err(Unhandled::Wait))
     }
 
     /// The traced thread that made this process, if it shares its address space with others.
     pub(super) fn threaded_creator(&self, id: Tid) -> Option<Tid> {
-        let creator = self.threads.get(&id)?.creator.filter(|creator| !self.is_untraced(*creator))?;
-        (self.images.get(&self.threads.get(&creator)?.image?)?.users > 1).then_some(creator)
+        let creator = self.census.threads.get(&id)?.creator.filter(|creator| !self.is_untraced(*creator))?;
+        (self.census.images.get(&self.census.threads.get(&creator)?.image?)?.users > 1).then_some(creator)
     }
 
     pub(super) fn enter_clone3(
@@ -102,14 +98,14 @@ impl Tracer {
             return Err(unhandled);
         }
         // A call that has been refused makes no further stop.
-        let thread = self.thread(id);
+        let thread = self.census.thread(id);
         thread.clone_flags = (thread.is_unpaged() || matches!(thread.phase, Phase::Calling(_))).then_some(call.rdi);
         Ok(())
     }
 
     /// Gives a thread back the flags of its `clone`, since a system call keeps the registers of its arguments.
     pub(super) fn restore_clone_flags(&mut self, id: Tid) -> Handled {
-        let Some(rdi) = self.thread(id).clone_flags.take() else { return Ok(()) };
+        let Some(rdi) = self.census.thread(id).clone_flags.take() else { return Ok(()) };
         Ok(id.set_registers(&Registers { rdi, ..id.registers()? })?)
     }
 
@@ -117,42 +113,42 @@ impl Tracer {
     /// of robust mutexes, which the kernel must be able to read even when the task has failed and no page can be
     /// fetched.
     pub(super) fn set_exit_word(&mut self, id: Tid, address: u64) {
-        self.thread(id).exit_word = address;
+        self.census.thread(id).exit_word = address;
         self.keep_only_exit_word(id);
     }
 
     /// Registers the thread or process that `id` has just created.
     pub(super) fn claim_child(&mut self, id: Tid) -> Handled {
         let child = id.other()?;
-        let (mut place, mut forked) = (self.thread(id).image, false);
+        let (mut place, mut forked) = (self.census.thread(id).image, false);
         let (small, small_exit_word) = self.small_child(id).unzip();
-        let exit_word = match self.thread(id).phase {
+        let exit_word = match self.census.thread(id).phase {
             Phase::Calling(Call::Clone { exit_word }) => exit_word,
             Phase::Calling(Call::Fork) => {
                 place = self.adopt_forked_space(id);
                 forked = true;
-                self.thread(id).exit_word
+                self.census.thread(id).exit_word
             }
             _ => small_exit_word.unwrap_or(0),
         };
         let phase = Phase::Starting { forked };
         // The child may have been killed and reaped already.
         let exists = child.exists();
-        let confinement = self.thread(id).confinement.clone();
+        let confinement = self.census.thread(id).confinement.clone();
         let mut new = Thread::new(child, phase);
         if !new.leads_process {
-            new.process = self.thread(id).process;
+            new.process = self.census.thread(id).process;
             self.note_runtimes_thread(id);
         }
-        let &mut Thread { clone_flags, runtime, .. } = self.thread(id);
-        let signalled = std::mem::take(&mut self.thread(id).signalled);
-        self.threads.insert(child, Thread { confinement, small, runtime, clone_flags, ..new });
-        if self.thread(child).leads_process {
-            self.thread(child).creator = Some(id);
-            self.thread(child).is_guest = place.is_some() && !forked && self.is_untraced(id);
+        let &mut Thread { clone_flags, runtime, .. } = self.census.thread(id);
+        let signalled = std::mem::take(&mut self.census.thread(id).signalled);
+        self.census.threads.insert(child, Thread { confinement, small, runtime, clone_flags, ..new });
+        if self.census.thread(child).leads_process {
+            self.census.thread(child).creator = Some(id);
+            self.census.thread(child).is_guest = place.is_some() && !forked && self.is_untraced(id);
             self.helpers.add_process(child);
             // Its parent's process is exiting, and the evictor may have gone. So it is as if that had exited a moment sooner.
-            if exists && self.thread(child).is_guest && self.thread(id).has_finished {
+            if exists && self.census.thread(child).is_guest && self.census.thread(id).has_finished {
                 let _ = child.signal_process(libc::SIGKILL);
             }
             for signal in signalled.iter().filter(|_| exists) {

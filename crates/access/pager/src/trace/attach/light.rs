@@ -26,7 +26,7 @@ use crate::calls::outcome::Handled;
 use crate::calls::passing::take_descriptor;
 use crate::calls::registers::again;
 use crate::calls::{bpf, filter};
-use crate::trace::{Phase, Tracer};
+use crate::trace::Tracer;
 
 /// What the tracer needs for a task that starts with the light filter.
 pub struct LightFilter {
@@ -137,7 +137,7 @@ pub(super) fn has_network_socket(id: Tid) -> bool {
 impl Tracer {
     /// Records that the first process has been given the light filter.
     pub fn begin_light(&mut self, first: Tid, filter: LightFilter) {
-        self.thread(first).confinement.is_light = true;
+        self.census.thread(first).confinement.is_light = true;
         self.light = Some(filter);
     }
 
@@ -147,7 +147,7 @@ impl Tracer {
         let call = id.registers().ok()?;
         let selects = |filter| evaluate_call(filter, &call) == libc::SECCOMP_RET_TRACE;
         let (widens, has_handler) = (selects(&light.widening), selects(&light.whole));
-        if widens && self.thread(id).confinement.is_light && self.thread(id).small.is_some() {
+        if widens && self.census.thread(id).confinement.is_light && self.census.thread(id).small.is_some() {
             return Some(self.widen_before(id, call));
         }
         (!has_handler).then(|| self.resume(id, Resume::Run(0)))
@@ -158,17 +158,10 @@ impl Tracer {
         if self.begin_widening(id, again(call), false)? { Ok(()) } else { self.route_call(id) }
     }
 
-    /// Whether a thread may not run its own code before it has widened its filter. That happens to the parent of a `vfork`,
-    /// if the child has had their memory paged.
-    pub(in crate::trace) fn must_widen(&self, id: Tid) -> bool {
-        let thread = self.threads.get(&id);
-        thread.is_some_and(|it| it.confinement.is_light && it.image.is_some() && matches!(it.phase, Phase::Running))
-    }
-
     /// Has such a thread widen its filter, if it can at this stop.
     pub(in crate::trace) fn widen_if_due(&mut self, id: Tid, stop: Stop) -> Option<Handled> {
-        (self.must_widen(id) && matches!(stop, Stop::Paused | Stop::GroupStop(_))).then(|| {
-            self.wait_for_owner(id)?;
+        (self.census.must_widen(id) && matches!(stop, Stop::Paused | Stop::GroupStop(_))).then(|| {
+            self.census.wait_for_owner(id)?;
             if stop != Stop::Paused {
                 // It then reports its group stop again.
                 id.interrupt()?;

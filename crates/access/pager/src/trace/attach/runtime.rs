@@ -37,16 +37,6 @@ impl Runtime {
 }
 
 impl Tracer {
-    /// Declares that this process's next program is runc.
-    pub fn expect_runtime(&mut self, id: Tid) {
-        self.thread(id).runtime = Some(Runtime::Starting);
-    }
-
-    /// The processes that are not the runtime's.
-    pub fn contained_processes(&self) -> impl Iterator<Item = Tid> {
-        self.processes().filter(|id| self.threads[id].runtime.is_none())
-    }
-
     /// Handles an exec by a thread that `was` the runtime's, and returns whether it still is.
     pub(super) fn stays_runtime(&mut self, id: Tid, was: Runtime) -> Result<bool, Unhandled> {
         let is_child = || proc::read(id, "cmdline").is_ok_and(|words| words.split('\0').skip(1).eq(["init", ""]));
@@ -56,24 +46,24 @@ impl Tracer {
             // The container's program can have any arguments, and even the host's root.
             Runtime::Child | Runtime::Confining => None,
         };
-        self.thread(id).runtime = now;
+        self.census.thread(id).runtime = now;
         Ok(now.is_some())
     }
 
     /// Call it when a thread has made another, before that is registered.
     pub(in crate::trace) fn note_runtimes_thread(&mut self, id: Tid) {
-        if let Some(runtime @ Runtime::Newborn) = &mut self.thread(id).runtime {
+        if let Some(runtime @ Runtime::Newborn) = &mut self.census.thread(id).runtime {
             *runtime = Runtime::Child;
         }
     }
 
     /// Handles the entry to a call of the runtime's. Returns `None` if the usual handler must.
     pub(in crate::trace) fn enter_runtimes_call(&mut self, id: Tid, number: i64) -> Option<Handled> {
-        let runtime = self.thread(id).runtime?;
+        let runtime = self.census.thread(id).runtime?;
         match number {
             libc::SYS_seccomp | libc::SYS_prctl if runtime == Runtime::Child => {
                 let call = id.registers().ok().filter(|call| installs_filter(call) && call.rdx != 0)?;
-                self.thread(id).runtime = Some(Runtime::Confining);
+                self.census.thread(id).runtime = Some(Runtime::Confining);
                 Some(self.substitute(id, mapping_room(call), again(call)))
             }
             libc::SYS_rt_sigaction | libc::SYS_close | libc::SYS_clone3 | libc::SYS_memfd_create => {

@@ -12,9 +12,9 @@ use foldhash::HashSet;
 use crate::calls::filter::{ARCHITECTURE_X86_64, X32_CALLS};
 use crate::calls::obstacle::Obstacle;
 use crate::calls::outcome::{Handled, Unhandled};
-use crate::calls::registers::{ALL, CODE_SEGMENT_64_BIT, has, int, refuse};
+use crate::calls::registers::{ALL, has, int, refuse};
+use crate::trace::Tracer;
 use crate::trace::gate::Errand;
-use crate::trace::{Thread, Tracer};
 
 /// How often the memory of unpaged processes is measured.
 const COUNT_PERIOD: Duration = Duration::from_millis(500);
@@ -49,10 +49,10 @@ impl Tracer {
     /// Gives up on paging the thread's process, and any process that it forks, and tells the user why.
     pub(in crate::trace) fn leave_unpaged(&mut self, id: Tid, obstacle: &Obstacle) {
         self.explain(id, obstacle);
-        let sharers = self.thread(id).small.take().map_or(Vec::new(), |small| self.sharers(&small));
+        let sharers = self.census.thread(id).small.take().map_or(Vec::new(), |small| self.census.sharers(&small));
         // The parent of a `vfork` gets another chance, unless there are threads that could have it paged beside its child.
-        if sharers.iter().chain([&id]).any(|sharer| !self.threads[sharer].leads_process) {
-            sharers.into_iter().for_each(|sharer| self.thread(sharer).small = None);
+        if sharers.iter().chain([&id]).any(|sharer| !self.census.threads[sharer].leads_process) {
+            sharers.into_iter().for_each(|sharer| self.census.thread(sharer).small = None);
         }
         self.unpaged.due.get_or_insert_with(Instant::now);
         self.started = true;
@@ -63,16 +63,16 @@ impl Tracer {
         if self.unpaged.due.is_none_or(|due| due > Instant::now()) {
             return;
         }
-        let processes = self.program_threads().filter(|(_, thread)| thread.leads_process && thread.is_unpaged());
+        let processes = self.census.program_threads().filter(|(_, thread)| thread.leads_process && thread.is_unpaged());
         self.pager.count_unpaged_processes(processes.map(|(id, _)| proc::anonymous_pages(*id)).sum());
         self.unpaged.due = Some(Instant::now() + COUNT_PERIOD);
     }
 
     /// Looks at a thread that is exiting, for what no later measurement could find.
     pub(in crate::trace) fn note_last_state(&mut self, id: Tid) {
-        let Some(thread) = self.threads.get(&id).filter(|thread| !thread.has_finished) else { return };
+        let Some(thread) = self.census.threads.get(&id).filter(|thread| !thread.has_finished) else { return };
         if thread.is_unpaged() && thread.leads_process && self.unpaged.due.is_some() && !self.is_helper(id) {
-            let others = self.program_threads().filter(|(it, thread)| **it != id && thread.leads_process);
+            let others = self.census.program_threads().filter(|(it, thread)| **it != id && thread.leads_process);
             let others = others.filter(|(_, thread)| thread.is_unpaged()).map(|(id, _)| proc::anonymous_pages(*id));
             self.pager.note_unpaged_peak(others.sum::<i64>() + proc::most_anonymous_pages(id));
         }
@@ -121,12 +121,6 @@ impl Tracer {
         self.resume(id, Resume::Run(0))
     }
 
-    /// Whether the thread runs 32-bit code, whose calls have other numbers than the tracer knows.
-    pub(in crate::trace) fn is_32_bit(&self, id: Tid) -> bool {
-        self.threads.get(&id).is_some_and(Thread::is_unpaged)
-            && id.registers().is_ok_and(|now| now.cs != CODE_SEGMENT_64_BIT)
-    }
-
     /// Resumes a 32-bit thread after a signal or a freeze. A call that was interrupted is restarted, unless a signal
     /// handler runs.
     pub(in crate::trace) fn resume_32_bit(&mut self, id: Tid, signal: i32) -> Handled {
@@ -155,7 +149,7 @@ impl Tracer {
             return Ok(false);
         }
         self.share_with_unpaged_child(id)?;
-        space.gather(&mut self.thread(id).gathering)?;
+        space.gather(&mut self.census.thread(id).gathering)?;
         self.say_once(obstacle.to_string(), "a new child keeps its memory local, past the cap: ");
         self.unpaged.due.get_or_insert_with(Instant::now);
         Ok(true)
@@ -165,8 +159,9 @@ impl Tracer {
     /// progress is forking.
     pub(in crate::trace) fn is_full(&self) -> bool {
         // A space with shared memory has two more descriptors, so it counts as one and a half.
-        let spaces = self.images.len() + self.pager.objects.mapper_count().div_ceil(2);
+        let spaces = self.census.images.len() + self.pager.objects.mapper_count().div_ceil(2);
         let places = self.pager.places as usize;
-        2 * spaces >= places && spaces + self.images.values().filter(|image| image.owner.is_some()).count() >= places
+        2 * spaces >= places
+            && spaces + self.census.images.values().filter(|image| image.owner.is_some()).count() >= places
     }
 }

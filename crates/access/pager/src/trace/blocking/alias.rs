@@ -12,7 +12,8 @@ use super::closing::Descriptors;
 use super::shield::Shielded;
 use crate::calls::outcome::Handled;
 use crate::calls::registers::{again, int};
-use crate::trace::{Phase, Tracer};
+use crate::trace::Tracer;
+use crate::trace::thread::Phase;
 
 /// An alias gets no lower number than this, or than half of the limit on open files, because a program may count on
 /// getting the lowest free number.
@@ -75,13 +76,13 @@ impl Tracer {
         let rdx = if avoided.start() == avoided.end() { usual } else { usual.max(u64::from(*avoided.end()) + 1) };
         let rsi = libc::F_DUPFD_CLOEXEC.cast_unsigned().into();
         let duplication = Registers { orig_rax: SYS_fcntl.cast_unsigned(), rdi: fd, rsi, rdx, ..call };
-        let allows = |other| self.threads[&id].confinement.allows_instead(other, &call);
+        let allows = |other| self.census.threads[&id].confinement.allows_instead(other, &call);
         (rdx < limit && allows(&duplication) && allows(&closing(rdx, call))).then_some(duplication)
     }
 
     /// The number of the alias that a thread's call is using.
     pub(super) fn alias_of(&self, id: Tid) -> Option<u32> {
-        let Phase::Finishing(rest) = &self.threads.get(&id)?.phase else { return None };
+        let Phase::Finishing(rest) = &self.census.threads.get(&id)?.phase else { return None };
         Some(int(*rest.alias?.argument.of(&mut { rest.registers })).cast_unsigned())
     }
 
@@ -91,8 +92,8 @@ impl Tracer {
         let fd = std::mem::replace(alias.argument.of(&mut after), alias.given);
         id.set_registers(&again(closing(fd, after)))?;
         let shielded = Shielded { mask: id.swap_signal_mask(u64::MAX)?, for_call: None, after: Some(after) };
-        self.thread(id).phase = Phase::Shielded(Box::new(shielded));
-        self.thread(id).sleep = None;
+        self.census.thread(id).phase = Phase::Shielded(Box::new(shielded));
+        self.census.thread(id).sleep = None;
         if stop == Stop::CallExit { self.resume(id, Resume::UntilCallExit) } else { self.follow_shielded(id, stop) }
     }
 }

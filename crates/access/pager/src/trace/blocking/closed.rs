@@ -83,7 +83,7 @@ impl Tracer {
     pub(in crate::trace) fn note_files(&mut self, id: Tid) -> Handled {
         let call = id.registers()?;
         let files = descriptors(&call).map(|fd| file_id(id, fd?));
-        self.thread(id).noted_files = Some(NotedFiles { call: (call.orig_rax, call.rsi), files });
+        self.census.thread(id).noted_files = Some(NotedFiles { call: (call.orig_rax, call.rsi), files });
         Ok(())
     }
 
@@ -95,7 +95,8 @@ impl Tracer {
         call: Registers,
         file: Option<CallsFile>,
     ) -> Result<Option<Registers>, Unhandled> {
-        if let Some(noted) = self.thread(id).noted_files.filter(|noted| noted.call == (call.orig_rax, call.rsi)) {
+        if let Some(noted) = self.census.thread(id).noted_files.filter(|noted| noted.call == (call.orig_rax, call.rsi))
+        {
             let mut files = descriptors(&call).into_iter().zip(noted.files).filter_map(|(fd, file)| fd.zip(file));
             return files.any(|(fd, file)| has_lost(id, fd, file)).then(|| self.cut_off(id, call, true)).transpose();
         }

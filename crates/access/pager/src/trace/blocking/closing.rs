@@ -20,7 +20,8 @@ use crate::calls::descriptor::Closable;
 use crate::calls::inspect::parse_call;
 use crate::calls::outcome::{Handled, Unhandled};
 use crate::calls::registers::int;
-use crate::trace::{Phase, Tracer};
+use crate::trace::Tracer;
+use crate::trace::thread::Phase;
 
 /// The most threads that are looked at in one attempt, since the tracer must stay ready to freeze.
 const BATCH: usize = 32;
@@ -53,7 +54,7 @@ fn closed_by(call: &Registers) -> Option<Descriptors> {
 impl Tracer {
     /// Whether an evictor's launcher may have copies of the thread's descriptors, which would keep a closed file open.
     pub(in crate::trace) fn has_launcher_copies(&mut self, id: Tid) -> bool {
-        let launched = self.image(id).and_then(|image| image.launched);
+        let launched = self.census.image(id).and_then(|image| image.launched);
         launched.is_some_and(|when| self.clock.since(when) < LAUNCHER_WAIT)
     }
 
@@ -72,7 +73,7 @@ impl Tracer {
             self.closes.remove(&id);
             return self.resume(id, Resume::Run(0));
         };
-        if !self.closes.contains_key(&id) && !self.is_alone(id) && kind.may_block(id, *descriptors.start()) {
+        if !self.closes.contains_key(&id) && !self.census.is_alone(id) && kind.may_block(id, *descriptors.start()) {
             let left = proc::threads(id).into_iter().filter(|other| *other != id).collect();
             self.closes.insert(id, Close { descriptors: descriptors.clone(), left, awaited: Vec::new() });
         }
@@ -95,12 +96,12 @@ impl Tracer {
 
     /// Interrupts a thread that may be in a call on one of these descriptors, and returns whether a close must wait for it.
     fn interrupt_user(&self, id: Tid, descriptors: &Descriptors) -> bool {
-        match self.threads.get(&id).map(|thread| &thread.phase) {
+        match self.census.threads.get(&id).map(|thread| &thread.phase) {
             Some(Phase::Finishing(rest)) if Argument::among(&rest.registers, descriptors).is_some() => {
                 !rest.is_in_remainder() || id.interrupt().is_ok()
             }
             Some(Phase::Shielded(shielded)) => shielded.after.is_some(),
-            Some(Phase::Running) if !self.is_execing(id) => {
+            Some(Phase::Running) if !self.census.is_execing(id) => {
                 // The kernel does not show the call of a thread that is running.
                 let uses = |call: [u64; 9]| Argument::find(call[0], call[1], call[3], descriptors).is_some();
                 let may_use = |text: String| text.starts_with("running") || parse_call(&text).is_some_and(uses);

@@ -21,7 +21,7 @@ const WAIT_MAX: Duration = Duration::from_secs(10);
 impl Tracer {
     /// Handles the entry to a call that sets the action of `signal`.
     pub(in crate::trace) fn enter_new_action(&mut self, id: Tid, signal: i32) -> Handled {
-        if !(1..=64).contains(&signal) || self.is_alone(id) {
+        if !(1..=64).contains(&signal) || self.census.is_alone(id) {
             return self.resume(id, Resume::Run(0));
         }
         let (own, bit, now) = (SignalSets::of(id), 1 << (signal - 1), self.clock.now());
@@ -34,12 +34,12 @@ impl Tracer {
             // It takes them on its way back to the call.
             id.set_registers(&again(id.registers()?))?;
         } else if own.ignored & bit != 0 && has_any(proc::threads(id)) {
-            let since = *self.thread(id).waits_since.get_or_insert(now);
+            let since = *self.census.thread(id).waits_since.get_or_insert(now);
             if self.clock.since(since) < WAIT_MAX {
                 return Err(Unhandled::Wait);
             }
         }
-        self.thread(id).waits_since = None;
+        self.census.thread(id).waits_since = None;
         self.resume(id, Resume::Run(0))
     }
 }

@@ -9,7 +9,8 @@ use crate::calls::outcome::Handled;
 use crate::calls::registers::{again, has};
 use crate::calls::remainder::is_interruption;
 use crate::calls::signals::SignalSets;
-use crate::trace::{Phase, Tracer};
+use crate::trace::Tracer;
+use crate::trace::thread::Phase;
 
 pub struct Shielded {
     /// The thread's own signal mask.
@@ -27,7 +28,7 @@ impl Tracer {
         let ignored = SignalSets::of(id).ignored;
         let mask = id.swap_signal_mask(u64::MAX)?;
         id.set_registers(&again(id.registers()?))?;
-        self.thread(id).phase =
+        self.census.thread(id).phase =
             Phase::Shielded(Box::new(Shielded { mask, for_call: Some(mask | ignored), after: None }));
         self.resume(id, Resume::UntilCallExit)
     }
@@ -41,7 +42,7 @@ impl Tracer {
     }
 
     pub(in crate::trace) fn follow_shielded(&mut self, id: Tid, stop: Stop) -> Handled {
-        let Phase::Shielded(shielded) = &mut self.thread(id).phase else { return Ok(()) };
+        let Phase::Shielded(shielded) = &mut self.census.thread(id).phase else { return Ok(()) };
         match stop {
             Stop::CallExit if id.is_entering_call() => {
                 shielded.for_call.take().map(|mask| id.swap_signal_mask(mask)).transpose()?;
@@ -55,7 +56,7 @@ impl Tracer {
         }
         let now = id.registers()?;
         self.check_arrivals(id, &now)?;
-        if let Phase::Shielded(shielded) = std::mem::replace(&mut self.thread(id).phase, Phase::Running) {
+        if let Phase::Shielded(shielded) = std::mem::replace(&mut self.census.thread(id).phase, Phase::Running) {
             id.swap_signal_mask(shielded.mask)?;
             let after = shielded.after.unwrap_or(now);
             id.set_registers(&after)?;

@@ -15,7 +15,8 @@ use crate::calls::outcome::{Handled, Unhandled};
 use crate::calls::registers::{ALL, CALL_BYTES};
 use crate::calls::remainder::{INTERRUPTED, RESTART_AS_HANDLER_SAYS, RESTART_UNLESS_HANDLED};
 use crate::calls::signals::{SignalSets, dumps_core, is_unseen};
-use crate::trace::{Phase, Tracer};
+use crate::trace::Tracer;
+use crate::trace::thread::Phase;
 
 /// Whether a thread is about to take a SIGSTOP from inside the namespace whose pid 1 it is. The kernel drops that only if it
 /// is untraced. A sender outside has no id there.
@@ -53,7 +54,7 @@ impl Tracer {
                 _ => {}
             }
         }
-        if let Phase::Dumping = self.thread(id).phase {
+        if let Phase::Dumping = self.census.thread(id).phase {
             self.release(id);
         }
         let mut registers = id.registers()?;
@@ -113,7 +114,7 @@ impl Tracer {
         }
         let signals = SignalSets::of(id);
         if !signals.is_alone && signals.shared & signals.ignored != 0 {
-            let is_running = |id: &Tid| self.threads.get(id).is_some_and(|it| matches!(it.phase, Phase::Running));
+            let is_running = |id: &Tid| self.census.is_running(*id);
             for other in proc::threads(id).into_iter().filter(|other| *other != id && is_running(other)) {
                 if matches!(proc::state(other), Some('R' | 'D')) {
                     // It fails only for a thread that has gone.
@@ -127,12 +128,12 @@ impl Tracer {
     /// and every page is fetched first, beyond the cap. If the pages exceed half of the host's
     /// available memory, there is no dump, since it would have zeros in their place.
     pub(in crate::trace) fn dump_core(&mut self, id: Tid, signal: i32) -> Handled {
-        let Some(image) = self.image(id) else { return self.resume(id, Resume::Run(signal)) };
+        let Some(image) = self.census.image(id) else { return self.resume(id, Resume::Run(signal)) };
         if image.owner.is_some_and(|owner| owner != id) {
             return Err(Unhandled::Wait);
         }
         let space = Arc::clone(&image.space);
-        if !matches!(self.thread(id).phase, Phase::Dumping) {
+        if !matches!(self.census.thread(id).phase, Phase::Dumping) {
             let private = space.remote_pages(ALL, usize::MAX);
             let bytes = (private + self.remote_shared_pages(id)) as u64 * PAGE;
             if bytes > proc::available_bytes() / 2 {
@@ -144,37 +145,29 @@ impl Tracer {
                 return self.resume(id, Resume::Run(signal));
             }
             let sharers =
-                self.threads.iter().filter(|(other, thread)| **other != id && thread.image == Some(space.place));
+                self.census.threads.iter().filter(|(other, thread)| **other != id && thread.image == Some(space.place));
             for (other, _) in sharers {
                 let _ = other.interrupt();
             }
-            self.thread(id).phase = Phase::Dumping;
+            self.census.thread(id).phase = Phase::Dumping;
         }
-        self.pause_eviction(id, &space)?;
+        self.census.pause_eviction(id, &space)?;
         self.guard_all_shared(id)?;
-        let gathered = space.gather(&mut self.thread(id).gathering);
-        self.progressed |= self.thread(id).gathering.has_advanced;
+        let gathered = space.gather(&mut self.census.thread(id).gathering);
+        self.progressed |= self.census.thread(id).gathering.has_advanced;
         gathered?;
         self.resume(id, Resume::Run(signal))
     }
 
     /// Tells the user if an exiting thread has dumped core with no stop at which to fetch its pages.
     pub(in crate::trace) fn check_dump(&mut self, id: Tid) {
-        let Some(space) = self.image(id).map(|image| Arc::clone(&image.space)) else { return };
-        if self.thread(id).confinement.is_any()
+        let Some(space) = self.census.space(id) else { return };
+        if self.census.thread(id).confinement.is_any()
             && proc::has_dumped_core(id)
             && space.remote_pages(ALL, 1) + self.remote_shared_pages(id) > 0
         {
             let reason = "a seccomp filter killed its process before its remote pages could be fetched";
             self.say_once(reason.into(), "a core dump has zeros: ");
         }
-    }
-
-    /// Whether another thread of this one's address space is about to dump core.
-    pub(in crate::trace) fn waits_for_dump(&self, id: Tid) -> bool {
-        let owner = self.threads[&id].image.and_then(|place| self.images.get(&place)?.owner);
-        owner.is_some_and(|owner| {
-            owner != id && self.threads.get(&owner).is_some_and(|thread| matches!(thread.phase, Phase::Dumping))
-        })
     }
 }

@@ -124,10 +124,10 @@ impl Tracer {
         }
         let least = if self.pager.is_resting() && self.are_all_untraced() { UNTRACED_INTERVAL } else { INTERVAL };
         if self.sampler.left.is_empty() {
-            let spent = self.processes().filter_map(|id| id.process_time().ok()).sum();
+            let spent = self.census.processes().filter_map(|id| id.process_time().ok()).sum();
             // If the task has used no CPU time, no thread has woken, so skip the round.
             if std::mem::replace(&mut self.sampler.spent, spent) != spent {
-                self.sampler.left = self.program_threads().map(|(id, _)| *id).collect();
+                self.sampler.left = self.census.program_threads().map(|(id, _)| *id).collect();
                 self.sampler.idle_since = None;
             } else {
                 let idle = self.sampler.idle_since.get_or_insert(began).elapsed();
@@ -135,8 +135,8 @@ impl Tracer {
             }
         }
         for id in self.sampler.left.split_off(self.sampler.left.len().saturating_sub(BATCH)) {
-            let is_execing = self.is_execing(id);
-            let Some(thread) = self.threads.get_mut(&id).filter(|_| !is_execing) else { continue };
+            let is_execing = self.census.is_execing(id);
+            let Some(thread) = self.census.threads.get_mut(&id).filter(|_| !is_execing) else { continue };
             // Keep the old sample of a thread that is awake. It may have been woken by the very interruption that needs
             // the sample.
             let Some((switches, true)) = switches(id) else { continue };
@@ -149,20 +149,24 @@ impl Tracer {
         if !self.sampler.left.is_empty() {
             return began;
         }
-        let threads = u32::try_from(self.threads.len()).unwrap_or(u32::MAX);
+        let threads = u32::try_from(self.census.threads.len()).unwrap_or(u32::MAX);
         *self.sampler.due.insert(Instant::now() + least.max(INTERVAL_PER_THREAD * threads))
     }
 
     /// Whether the thread is still in the sleep that was sampled.
     pub(in crate::trace) fn is_sample_current(&self, id: Tid) -> bool {
-        self.threads.get(&id).and_then(|it| it.sleep).is_some_and(|sleep| switches(id) == Some((sleep.switches, true)))
+        self.census
+            .threads
+            .get(&id)
+            .and_then(|it| it.sleep)
+            .is_some_and(|sleep| switches(id) == Some((sleep.switches, true)))
     }
 
     /// Records that this stopped thread's call had started by `seen`. Running the stub has changed the thread's counts,
     /// which would otherwise invalidate its sample.
     pub(in crate::trace) fn backdate_sleep(&mut self, id: Tid, seen: Instant) {
         let before_this_stop = |(switches, _): (u64, bool)| switches.saturating_sub(1);
-        self.thread(id).sleep = switches(id).map(before_this_stop).map(|switches| Sleep {
+        self.census.thread(id).sleep = switches(id).map(before_this_stop).map(|switches| Sleep {
             seen,
             switches,
             transfers: transfers(id),
@@ -175,7 +179,7 @@ impl Tracer {
 
     /// The earliest time at which this stopped thread is known to have been in its current call.
     pub(in crate::trace) fn asleep_since(&self, id: Tid, call: &Registers) -> Instant {
-        let sleep = self.threads[&id].sleep.filter(|sleep| sleep.is_last(id) && sleep.fits(id, call));
+        let sleep = self.census.threads[&id].sleep.filter(|sleep| sleep.is_last(id) && sleep.fits(id, call));
         sleep.map_or_else(Instant::now, |sleep| sleep.seen)
     }
 
@@ -184,7 +188,7 @@ impl Tracer {
     /// An uncounted call that has not slept yet looks just like the one before it, whose descriptor the thread itself may
     /// have closed. So its sample counts only if the close was seen during the sleep.
     pub(super) fn sampled_file(&self, id: Tid, call: &Registers) -> Option<CallsFile> {
-        let sleep = self.threads[&id].sleep?;
+        let sleep = self.census.threads[&id].sleep?;
         let mut file = sleep.file.filter(|_| sleep.fits(id, call))?;
         file.is_sure = sleep.is_counted();
         (file.is_sure || (sleep.saw_close && sleep.is_last(id))).then_some(file)

@@ -20,7 +20,7 @@ use crate::calls::outcome::Handled;
 use crate::calls::passing::may_pass_descriptors;
 use crate::calls::registers::{has, int};
 use crate::calls::remainder::is_interruption;
-use crate::trace::{Phase, Tracer};
+use crate::trace::Tracer;
 
 static HAS_NETWORK_FILES: LazyLock<bool> = LazyLock::new(|| must_watch() || may_be_unseen());
 
@@ -51,9 +51,9 @@ impl Tracer {
     pub(in crate::trace) fn enter_arrival(&mut self, id: Tid, number: i64) -> Option<Handled> {
         let call = (RECEIVES.contains(&number) || OPENS.contains(&number)).then(|| id.registers().ok())??;
         // A small process is checked when it is paged.
-        let is_paged = self.image(id).is_some();
+        let is_paged = self.census.image(id).is_some();
         let follows = if RECEIVES.contains(&number) {
-            let is_small = self.thread(id).small.is_some();
+            let is_small = self.census.thread(id).small.is_some();
             (is_paged || (is_small && *HAS_NETWORK_FILES)) && may_pass_descriptors(id, call.rdi)
         } else {
             let flags = if number == libc::SYS_open { call.rsi } else { call.rdx };
@@ -72,10 +72,10 @@ impl Tracer {
             let number = call.orig_rax.cast_signed();
             (RECEIVES.contains(&number) || OPENS.contains(&number)) && is_interruption(call.rax.cast_signed())
         };
-        let is_running = self.threads.get(&id).is_some_and(|thread| matches!(thread.phase, Phase::Running));
+        let is_running = self.census.is_running(id);
         let passes = is_running && !self.is_untraced(id) && id.registers().is_ok_and(is_it);
         if passes {
-            self.thread(id).sleep.iter_mut().for_each(|sleep| sleep.overlook_stop());
+            self.census.thread(id).sleep.iter_mut().for_each(|sleep| sleep.overlook_stop());
             // These fail only for a thread that has been killed.
             let _ = id.interrupt().and_then(|()| id.resume_unless_killed(Resume::Run(0)));
         }
@@ -92,7 +92,7 @@ impl Tracer {
         };
         if may_be_short && call.rax.cast_signed() > 0 && !self.is_untraced(id) {
             // If tracing has cut it short, it is resumed from the stop that this brings.
-            self.thread(id).sleep.iter_mut().for_each(|sleep| sleep.overlook_stop());
+            self.census.thread(id).sleep.iter_mut().for_each(|sleep| sleep.overlook_stop());
             id.interrupt()?;
         }
         self.resume(id, Resume::Run(0))

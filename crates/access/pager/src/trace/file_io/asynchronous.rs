@@ -21,8 +21,9 @@ use crate::calls::filter::{ARCHITECTURE_X86_64, X32_CALLS};
 use crate::calls::inspect::may_inspect;
 use crate::calls::outcome::{Handled, Unhandled};
 use crate::calls::registers::{has, span};
+use crate::trace::Tracer;
 use crate::trace::memory::calls::Call;
-use crate::trace::{Phase, Tracer};
+use crate::trace::thread::Phase;
 
 /// The pages of the caller's memory in a full FUSE request.
 const REQUEST_PAGES: u64 = 256;
@@ -71,7 +72,7 @@ impl Tracer {
             return self.resume(id, Resume::Run(0));
         }
         id.set_registers(&Registers { rsi: taken, ..call })?;
-        self.thread(id).phase = Phase::Calling(Call::Submit { count });
+        self.census.thread(id).phase = Phase::Calling(Call::Submit { count });
         self.resume(id, Resume::UntilCallExit)
     }
 
@@ -157,17 +158,17 @@ impl Tracer {
     /// progress even if their pages have been evicted again.
     fn peek(&mut self, id: Tid, array: u64, index: u64) -> Result<u64, Rejection> {
         let address = array.wrapping_add(8 * index);
-        if let Some(word) = self.thread(id).peeked.get(&address) {
+        if let Some(word) = self.census.thread(id).peeked.get(&address) {
             return Ok(*word);
         }
         let mut word = id.read_word(address);
-        if let (Err(_), Some(image)) = (&word, self.image(id)) {
+        if let (Err(_), Some(image)) = (&word, self.census.image(id)) {
             let space = Arc::clone(&image.space);
             self.bring_in(id, space, span(address, 8)).map_err(Rejection::Unhandled)?;
             word = id.read_word(address);
         }
         let word = word.map_err(|_| Rejection::Refused(if may_inspect(id) { libc::EFAULT } else { libc::EPERM }))?;
-        self.thread(id).peeked.insert(address, word);
+        self.census.thread(id).peeked.insert(address, word);
         Ok(word)
     }
 }

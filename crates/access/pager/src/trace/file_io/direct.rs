@@ -131,7 +131,7 @@ impl Tracer {
     /// host has a file system that does not pin.
     fn check_hidden(&mut self, id: Tid) -> Handled {
         let may_be_mounted = self.watches_arrivals || self.pager.inhibitor.has_late_mount();
-        if !may_be_mounted || self.image(id).is_none() || may_inspect(id) || proc::is_dying(id) {
+        if !may_be_mounted || self.census.image(id).is_none() || may_inspect(id) || proc::is_dying(id) {
             return Ok(());
         }
         self.direct_scans.has_hidden = true;
@@ -185,7 +185,7 @@ impl Tracer {
     }
 
     fn prepare_scan(&self, may_be_reading: bool) -> impl FnOnce() -> Findings + use<> {
-        let (processes, search): (Vec<Tid>, _) = (self.processes().collect(), self.search());
+        let (processes, search): (Vec<Tid>, _) = (self.census.processes().collect(), self.search());
         move || {
             let spent = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
             let reading = |id| (may_be_reading && waits_in_read(id)).then_some(Risk::Read);

@@ -21,7 +21,7 @@ impl Tracer {
     pub(in crate::trace) fn enter_shared_mmap(&mut self, id: Tid, call: Registers) -> Handled {
         self.meet_newcomers();
         let is_on_fuse = || file_system_of(id, &int(call.r8).to_string()).is_some_and(|kind| kind.starts_with("fuse"));
-        let mut processes = self.program_threads().filter(|(_, thread)| thread.leads_process);
+        let mut processes = self.census.program_threads().filter(|(_, thread)| thread.leads_process);
         let must_fail =
             !has(call.r10, libc::MAP_ANONYMOUS) && is_on_fuse() && processes.any(|(id, _)| serves_fuse(*id));
         drop(processes);
@@ -31,23 +31,6 @@ impl Tracer {
             self.reserve(id, Errand::FailMapping(libc::ENODEV));
         }
         self.resume(id, fatewire_sys::ptrace::Resume::Run(0))
-    }
-
-    /// Takes note that a thread is about to begin an exec. The note lasts until its next stop.
-    pub(in crate::trace) fn note_exec(&mut self, id: Tid) {
-        let leader = if self.thread(id).leads_process { id } else { proc::process_of(id) };
-        self.execing.insert(id, leader);
-    }
-
-    /// Whether `id` may belong to a thread that is inside an exec. Reading its `stat`, `io` or `syscall` in `/proc`
-    /// could then block.
-    pub(in crate::trace) fn is_execing(&self, id: Tid) -> bool {
-        self.execing.iter().any(|(thread, leader)| [*thread, *leader].contains(&id))
-    }
-
-    /// Whether the thread is dying, or may be leaving its address space by an exec.
-    pub(in crate::trace) fn is_leaving(&self, id: Tid) -> bool {
-        self.is_execing(id) || proc::is_dying(id)
     }
 }
 

@@ -33,11 +33,11 @@ impl Tracer {
         }
         let former =
             std::mem::replace(&mut self.pins, Watch { due: Some(Instant::now() + PERIOD), ..Watch::default() });
-        for (place, image) in &self.images {
+        for (place, image) in &self.census.images {
             let since = image.space.evictor_busy_since();
             let Some(since) = since.filter(|since| since.elapsed() > PERIOD) else { continue };
-            let mut users = self.threads.iter().filter(|(_, thread)| thread.image == Some(*place));
-            if !users.any(|(id, _)| !self.is_execing(*id) && may_be_in_io(*id)) {
+            let mut users = self.census.threads.iter().filter(|(_, thread)| thread.image == Some(*place));
+            if !users.any(|(id, _)| !self.census.is_execing(*id) && may_be_in_io(*id)) {
                 let before = former.waits.get(place).filter(|(began, _)| *began == since);
                 let waited = before.map_or(PERIOD, |(_, waited)| *waited + PERIOD);
                 self.pins.waits.insert(*place, (since, waited));

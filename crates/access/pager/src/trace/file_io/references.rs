@@ -80,13 +80,17 @@ impl Tracer {
     }
 
     fn keep_thread_local(&mut self, id: Tid) -> Handled {
-        self.threads.get(&id).and_then(|thread| thread.image).map_or(Ok(()), |place| self.keep_space_local(place))
+        self.census
+            .threads
+            .get(&id)
+            .and_then(|thread| thread.image)
+            .map_or(Ok(()), |place| self.keep_space_local(place))
     }
 
     /// Stops eviction from a space until scans find no reason, and waits for the evictions that are under way.
     pub(in crate::trace) fn keep_space_local(&mut self, place: u32) -> Handled {
         self.direct_scans.held.0.insert(place, 0);
-        Ok(self.images.get(&place).map_or(Ok(()), |image| image.space.keep_local())?)
+        Ok(self.census.images.get(&place).map_or(Ok(()), |image| image.space.keep_local())?)
     }
 
     /// Makes a forked child's space stay local if its parent's does.
@@ -100,10 +104,11 @@ impl Tracer {
 
     /// Acts on a scan, which has found such descriptors in the `writing` processes, and could not look at the `hidden`.
     pub(super) fn follow_writers(&mut self, writing: &[Tid], hidden: &[Tid]) {
-        let places = |ids: &[Tid]| ids.iter().filter_map(|id| self.threads.get(id)?.image).collect::<HashSet<_>>();
+        let places =
+            |ids: &[Tid]| ids.iter().filter_map(|id| self.census.threads.get(id)?.image).collect::<HashSet<_>>();
         let (writing, hidden) = (places(writing), places(hidden));
         self.direct_scans.held.0.retain(|place, clean| {
-            let Some(image) = self.images.get(place) else { return false };
+            let Some(image) = self.census.images.get(place) else { return false };
             *clean = if writing.contains(place) || hidden.contains(place) { 0 } else { *clean + 1 };
             if *clean > CLEAN_SCANS {
                 image.space.allow_eviction();
@@ -113,7 +118,7 @@ impl Tracer {
         for place in writing {
             // No system call is waiting here, so there is no need to wait for the evictions in progress.
             let _ = self.keep_space_local(place);
-            let pages = self.images[&place].space.local_pages().load(std::sync::atomic::Ordering::Relaxed);
+            let pages = self.census.images[&place].space.local_pages().load(std::sync::atomic::Ordering::Relaxed);
             if pages > self.pager.budget.cap() / NOTICE_SHARE {
                 let reason = "it serves FUSE or a device, or has a socket with kernel TLS, whose reads could be lost";
                 self.say_once(reason.into(), "a process keeps its memory local, past the cap: ");

@@ -84,8 +84,8 @@ impl Tracer {
     /// Records that a ring is about to pin pages, which rules out the eviction of read-only pages. It waits for any such
     /// eviction that has begun.
     fn note_pins(&mut self, id: Tid) -> Handled {
-        self.own(id);
-        Ok(self.image(id).map_or(Ok(()), |image| image.space.begin_pinning())?)
+        self.census.own(id);
+        Ok(self.census.image(id).map_or(Ok(()), |image| image.space.begin_pinning())?)
     }
 }
 

@@ -15,12 +15,12 @@ impl Tracer {
     /// killed, until the tracer next takes stops. Call it just before killing them.
     pub fn delay_exits(&mut self) {
         // Seizing a thread would wait for an exec in its process, and that may wait for the tracer.
-        if !self.frozen || !self.execing.is_empty() {
+        if !self.frozen || !self.census.execing.is_empty() {
             return;
         }
-        for id in self.processes().filter(|id| !self.is_seized(*id)).collect::<Vec<_>>() {
+        for id in self.census.processes().filter(|id| !self.is_seized(*id)).collect::<Vec<_>>() {
             // A small process begins an exec unseen. One that cannot be seized only exits sooner.
-            if self.thread(id).small.is_none() || self.set_pace(id).is_some_and(|it| !it.is_in_call) {
+            if self.census.thread(id).small.is_none() || self.set_pace(id).is_some_and(|it| !it.is_in_call) {
                 let _ = id.seize();
             }
         }
@@ -28,7 +28,7 @@ impl Tracer {
 
     /// Kills the evictor of an untraced thread that has ended, if no other is left in its address space.
     pub(super) fn dismiss_evictor(&mut self, id: Tid) {
-        if let Some(image) = self.image(id).filter(|image| image.users == 1) {
+        if let Some(image) = self.census.image(id).filter(|image| image.users == 1) {
             image.space.stop_evicting();
             let place = image.space.place;
             let (killed, outliving) = (self.kill_evictor(place), &mut self.gate().outliving);
@@ -39,7 +39,7 @@ impl Tracer {
 
     /// The paged, untraced processes that this thread's process has made.
     pub(in crate::trace) fn untraced_children(&self, id: Tid) -> impl Iterator<Item = Tid> {
-        let paged = self.gate.iter().flat_map(|_| &self.threads).filter(|(_, thread)| thread.image.is_some());
+        let paged = self.gate.iter().flat_map(|_| &self.census.threads).filter(|(_, thread)| thread.image.is_some());
         paged.filter_map(move |(child, thread)| {
             let creator = thread.creator.filter(|_| self.is_untraced(*child))?;
             proc::is_thread_of(creator, id).then_some(*child)

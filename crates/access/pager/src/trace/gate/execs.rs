@@ -36,7 +36,8 @@ impl Tracer {
         let Some(Gate { waits, .. }) = &self.gate else { return false };
         let is_held =
             |thread: Tid| self.waiting.iter().any(|(waiter, _)| *waiter == thread) || waits.place(thread).is_some();
-        self.execing
+        self.census
+            .execing
             .iter()
             .any(|(thread, first)| !is_held(*thread) && (id == *thread || proc::is_thread_of(id, *first)))
     }
@@ -74,7 +75,7 @@ impl Tracer {
 
     /// Gives the records of an untraced thread the id that it has after its exec.
     pub(super) fn succeed_first_thread(&mut self, former: Tid, id: Tid) {
-        if self.threads.contains_key(&id) {
+        if self.census.threads.contains_key(&id) {
             self.handle(id, Stop::Killed(libc::SIGKILL));
         }
         let gate = self.gate();
@@ -86,10 +87,10 @@ impl Tracer {
         gate.execs.detained.iter_mut().filter(|other| **other == former).for_each(|other| *other = id);
         gate.overdue.forget(former);
         gate.leaving.retain(|(other, ..)| *other != id);
-        self.execing.remove(&former);
+        self.census.execing.remove(&former);
         self.guard.iter().for_each(|guard| guard.set_running(former, false));
-        if let Some(thread) = self.threads.remove(&former) {
-            self.threads.insert(id, thread);
+        if let Some(thread) = self.census.threads.remove(&former) {
+            self.census.threads.insert(id, thread);
         }
     }
 

@@ -15,8 +15,9 @@ pub type Releases = Vec<(u32, JoinHandle<Option<()>>)>;
 impl Tracer {
     /// Begins the release for a thread that has ended, if the gate has reported a list and its exit was not prepared.
     pub(super) fn release_mutexes(&mut self, id: Tid) {
-        let head = self.threads.get(&id).filter(|it| !it.has_finished && !self.dying).map_or(0, |it| it.last_list);
-        let Some(image) = self.image(id).filter(|_| head != 0) else { return };
+        let head =
+            self.census.threads.get(&id).filter(|it| !it.has_finished && !self.dying).map_or(0, |it| it.last_list);
+        let Some(image) = self.census.image(id).filter(|_| head != 0) else { return };
         match image.space.release_mutexes(id, head) {
             Ok(None) => {}
             Ok(Some(release)) => {

@@ -11,7 +11,6 @@
 //! | Two forks or `mremap`s in one paged address space | Their events do not show which came first. | The task is ended. |
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 
 use fatewire_gate::Notice;
 use fatewire_gate::porter::ENTRY_WAIT_MAX;
@@ -24,8 +23,9 @@ use super::Errand;
 use crate::calls::inspect::read_if_present;
 use crate::calls::outcome::Handled;
 use crate::calls::registers::{again, has};
+use crate::trace::Tracer;
 use crate::trace::memory::calls::Call;
-use crate::trace::{Phase, Tracer};
+use crate::trace::thread::Phase;
 
 #[derive(Default)]
 pub struct Overdue {
@@ -102,8 +102,9 @@ impl Tracer {
         let Some(overdue) = self.gate.as_ref().map(|gate| &gate.overdue.calls).filter(|it| !it.is_empty()) else {
             return;
         };
-        let Some(place) = self.threads.get(&id).and_then(|thread| thread.image) else { return };
-        let mut others = self.threads.iter().filter(|(other, thread)| **other != id && thread.image == Some(place));
+        let Some(place) = self.census.threads.get(&id).and_then(|thread| thread.image) else { return };
+        let mut others =
+            self.census.threads.iter().filter(|(other, thread)| **other != id && thread.image == Some(place));
         if others.any(|(other, thread)| {
             matches!(thread.phase.call(), Some(Call::Fork | Call::Remap(_)))
                 || overdue.get(other).is_some_and(|call| call.reshapes)
@@ -117,8 +118,8 @@ impl Tracer {
         if !self.gate().overdue.calls.contains_key(&parent) {
             return;
         }
-        let Some(has_copy) = self.image(parent).map(|image| image.space.has_child()) else { return };
-        match self.thread(parent).phase {
+        let Some(has_copy) = self.census.image(parent).map(|image| image.space.has_child()) else { return };
+        match self.census.thread(parent).phase {
             Phase::Calling(Call::Clone { .. }) => {}
             Phase::Calling(Call::Fork) if has_copy => {}
             _ => self.give_up("a process made a child that cannot be paged"),
@@ -130,7 +131,7 @@ impl Tracer {
         let number = self.gate().overdue.calls.remove(&id)?.number;
         let has_missed =
             number == libc::SYS_futex && id.registers().ok()?.rax.cast_signed() == -i64::from(libc::EFAULT);
-        if !has_missed && !matches!(self.thread(id).phase, Phase::Calling(Call::Discard(_) | Call::MemoryFile)) {
+        if !has_missed && !matches!(self.census.thread(id).phase, Phase::Calling(Call::Discard(_) | Call::MemoryFile)) {
             return None;
         }
         if !self.borrow(id, Errand::Restart) && !proc::is_dying(id) {
@@ -141,8 +142,8 @@ impl Tracer {
 
     /// Gives a borrowed thread back at the start of the call that it has just made.
     pub(super) fn restart_call(&mut self, id: Tid, mut registers: Registers) -> Handled {
-        if let Some(space) = self.image(id).map(|image| Arc::clone(&image.space))
-            && let Phase::Calling(call) = &self.thread(id).phase
+        if let Some(space) = self.census.space(id)
+            && let Phase::Calling(call) = &self.census.thread(id).phase
         {
             call.record(id, &space.update()?, &mut registers);
         }

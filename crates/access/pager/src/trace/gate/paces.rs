@@ -14,9 +14,9 @@ use fatewire_sys::ptrace::{Registers, Resume, Tracee};
 use fatewire_sys::thread::Tid;
 
 use crate::calls::outcome::{Handled, Unhandled};
-use crate::trace::attach::small::Small;
+use crate::trace::Tracer;
 use crate::trace::memory::calls::Call;
-use crate::trace::{Phase, Thread, Tracer};
+use crate::trace::thread::{Phase, Thread};
 
 /// The least time between two routine looks at the tally.
 const PERIOD: Duration = Duration::from_millis(100);
@@ -46,7 +46,8 @@ impl Tracer {
             paces.last_look = Some(Instant::now());
             self.meet_newcomers();
             if steering.tally().drawn() > 0 {
-                let small = self.threads.iter().filter(|(_, thread)| thread.small.is_some() && thread.leads_process);
+                let small =
+                    self.census.threads.iter().filter(|(_, thread)| thread.small.is_some() && thread.leads_process);
                 small.map(|(id, _)| *id).collect::<Vec<_>>().into_iter().for_each(|id| self.collect(id));
             }
         }
@@ -91,7 +92,9 @@ impl Tracer {
         let (tally, mut taken, mut births) = (steering.tally(), Vec::new(), None);
         while births.replace(tally.births()) != births {
             // An id may have been reused while the pager was held. The end of its former owner must be read first.
-            for newcomer in tally.newcomers().filter(|it| is_wanted(it) && !self.threads.contains_key(&Tid(it.id()))) {
+            for newcomer in
+                tally.newcomers().filter(|it| is_wanted(it) && !self.census.threads.contains_key(&Tid(it.id())))
+            {
                 // The guard looks at the tally before its own list.
                 self.guard.iter().for_each(|guard| guard.set_running_untraced(Tid(newcomer.id())));
                 if tally.take(newcomer) {
@@ -113,7 +116,10 @@ impl Tracer {
     pub(super) fn meet(&mut self, newcomer: Newcomer) {
         let id = Tid(newcomer.id());
         let host = newcomer.host().map(Tid).and_then(|host| {
-            self.threads.get(&host).or_else(|| self.threads.values().find(|it| it.process == host && it.leads_process))
+            self.census
+                .threads
+                .get(&host)
+                .or_else(|| self.census.threads.values().find(|it| it.process == host && it.leads_process))
         });
         let (small, place) = match host {
             Some(host) => (host.small.clone(), host.image),
@@ -123,7 +129,8 @@ impl Tracer {
         let process = newcomer.host().filter(|_| newcomer.is_thread()).map_or(id, Tid);
         // If every known thread of its process has ended, it becomes their deputy.
         let leads_process = !newcomer.is_thread() || host.is_none();
-        self.threads
+        self.census
+            .threads
             .insert(id, Thread { process, small, leads_process, confinement, ..Thread::new(id, Phase::Running) });
         self.gate().waits.add(id);
         // Its host has been paged only if it still waits at its birth.
@@ -141,9 +148,9 @@ impl Tracer {
     }
 
     fn pace_for(&self, id: Tid) -> Pace {
-        match self.threads.get(&id) {
+        match self.census.threads.get(&id) {
             Some(thread) if thread.confinement.is_handed_over => Pace::Strict,
-            Some(Thread { small: Some(_), .. }) if !self.is_beside_attaching(id) => Pace::Small,
+            Some(Thread { small: Some(_), .. }) if !self.census.is_beside_attaching(id) => Pace::Small,
             Some(Thread { image: Some(_), .. }) => Pace::Paged,
             _ => Pace::Strict,
         }
@@ -153,7 +160,7 @@ impl Tracer {
     pub(super) fn set_pace(&mut self, id: Tid) -> Option<Standing> {
         let pace = self.pace_for(id);
         let standing = self.gate().waits.set_pace(id, pace).ok()?;
-        let thread = self.threads.get_mut(&id)?;
+        let thread = self.census.threads.get_mut(&id)?;
         if let Some(small) = &thread.small {
             thread.exit_word = standing.exit_word;
             if standing.drawn != 0 {
@@ -176,52 +183,40 @@ impl Tracer {
 
     /// Brings the record of a small process's thread up to date.
     pub(super) fn collect(&mut self, id: Tid) {
-        if self.threads.get(&id).is_some_and(|it| it.small.is_some() && !it.confinement.is_handed_over) {
+        if self.census.threads.get(&id).is_some_and(|it| it.small.is_some() && !it.confinement.is_handed_over) {
             self.set_pace(id);
         }
     }
 
     /// Handles the exit from a call that began without a wait. Returns `None` if the usual handler must.
     pub(super) fn exit_passed_call(&mut self, id: Tid, call: Registers, owed: u64) -> Option<Handled> {
-        let Some(small) = self.thread(id).small.clone() else { return self.announce_late(id, call).err().map(Err) };
+        let Some(small) = self.census.thread(id).small.clone() else {
+            return self.announce_late(id, call).err().map(Err);
+        };
         let is_attaching = if self.claim(&small, owed * PAGE) { Ok(false) } else { self.begin_attaching(id, call) };
         Some(is_attaching.and_then(|is_attaching| if is_attaching { Ok(()) } else { self.resume(id, Resume::Run(0)) }))
     }
 
     /// Does for a paged process's `mmap` or `brk` what a wait at its entry would have.
     fn announce_late(&mut self, id: Tid, mut registers: Registers) -> Handled {
-        let Some(space) = self.image(id).map(|image| Arc::clone(&image.space)) else { return Ok(()) };
-        self.wait_for_owner(id)?;
+        let Some(space) = self.census.space(id) else { return Ok(()) };
+        self.census.wait_for_owner(id)?;
         let call = match registers.orig_rax.cast_signed() {
             libc::SYS_mmap => self.enter_mmap(id, &space, &mut registers)?,
             libc::SYS_brk => Call::Break,
             _ => return Ok(()),
         };
-        self.own(id);
-        self.thread(id).phase = Phase::Calling(call);
+        self.census.own(id);
+        self.census.thread(id).phase = Phase::Calling(call);
         Ok(())
-    }
-
-    /// The known threads that have this memory.
-    pub(in crate::trace) fn sharers(&self, small: &Arc<Small>) -> Vec<Tid> {
-        let shares = |thread: &Thread| thread.small.as_ref().is_some_and(|other| Arc::ptr_eq(small, other));
-        self.threads.iter().filter(|(_, thread)| shares(thread)).map(|(id, _)| *id).collect()
-    }
-
-    /// Whether another thread is having this one's small process paged.
-    pub(super) fn is_beside_attaching(&self, id: Tid) -> bool {
-        let Some(small) = self.threads.get(&id).and_then(|thread| thread.small.as_ref()) else { return false };
-        let attacher = Tid(small.attacher.load(Relaxed));
-        let shares = |thread: &Thread| thread.small.as_ref().is_some_and(|other| Arc::ptr_eq(small, other));
-        attacher != id && self.threads.get(&attacher).is_some_and(shares)
     }
 
     /// Prepares for a borrowed thread to have its small process paged. It holds the process's other threads, and waits until
     /// none is in a call that changes its memory.
     pub(in crate::trace) fn hold_sharers(&mut self, id: Tid) -> Handled {
-        let is_gated = self.gate.is_some() && !self.thread(id).confinement.is_handed_over;
-        let Some(small) = self.thread(id).small.clone().filter(|_| is_gated) else { return Ok(()) };
-        if self.is_beside_attaching(id) {
+        let is_gated = self.gate.is_some() && !self.census.thread(id).confinement.is_handed_over;
+        let Some(small) = self.census.thread(id).small.clone().filter(|_| is_gated) else { return Ok(()) };
+        if self.census.is_beside_attaching(id) {
             return Err(Unhandled::Wait);
         }
         small.attacher.store(id.0, Relaxed);
@@ -230,7 +225,8 @@ impl Tracer {
         loop {
             // A thread that has come to rest may just have made another.
             self.meet_newcomers();
-            let others: Vec<_> = self.sharers(&small).into_iter().filter(|other| !held.contains(other)).collect();
+            let others: Vec<_> =
+                self.census.sharers(&small).into_iter().filter(|other| !held.contains(other)).collect();
             if others.is_empty() {
                 return Ok(());
             } else if others.iter().filter(|other| !self.bring_to_rest(**other)).count() > 0 {
@@ -257,7 +253,7 @@ impl Tracer {
 
     /// Ends [`Tracer::hold_sharers`] for a thread that is being given back.
     pub(super) fn release_sharers(&mut self, id: Tid) {
-        if let Some(small) = &self.thread(id).small {
+        if let Some(small) = &self.census.thread(id).small {
             let _ = small.attacher.compare_exchange(id.0, 0, Relaxed, Relaxed);
         }
     }

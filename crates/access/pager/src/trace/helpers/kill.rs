@@ -27,12 +27,12 @@ impl Tracer {
         let registers = id.registers()?;
         let (target, signal) = (int(registers.rdi), int(registers.rsi));
         let caller = proc::PidView::of(id);
-        let broadcast = self.thread(id).broadcast.take();
+        let broadcast = self.census.thread(id).broadcast.take();
         if target != -1 {
             // A helper leads its own process group, so a negative target can name it too.
             let is_target =
                 |helper: &Tid| self.is_helper(*helper) && caller.id_of(*helper) == Some(target.unsigned_abs());
-            if self.threads.keys().any(is_target) {
+            if self.census.threads.keys().any(is_target) {
                 return self.answer(id, registers, -libc::ESRCH);
             }
         } else if signal == libc::SIGKILL {
@@ -51,7 +51,7 @@ impl Tracer {
         let Some(pid) = state.left.pop() else {
             return self.answer(id, call, if state.found.is_empty() { -libc::ESRCH } else { 0 });
         };
-        self.thread(id).broadcast = Some(state);
+        self.census.thread(id).broadcast = Some(state);
         self.substitute(id, Registers { rdi: pid.into(), ..call }, again(call))
     }
 

@@ -19,7 +19,8 @@ use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
 use fatewire_sys::thread::Tid;
 use foldhash::{HashMap, HashSet};
 
-use super::{Phase, Tracer};
+use super::Tracer;
+use super::thread::Phase;
 use crate::calls::outcome::{Handled, Unhandled};
 use crate::calls::registers::{again, has, int};
 
@@ -79,7 +80,7 @@ impl Helpers {
 
 impl Tracer {
     pub(in crate::trace) fn is_helper(&self, id: Tid) -> bool {
-        match self.threads.get(&id) {
+        match self.census.threads.get(&id) {
             Some(thread) => matches!(thread.phase, Phase::Evictor(_) | Phase::Launcher),
             None => self.helpers.children.contains_key(&id),
         }
@@ -124,18 +125,18 @@ impl Tracer {
         let Some(parent) = self.adopter(helper) else { return false };
         let is_its_thread = |id: &&Tid| {
             **id == parent
-                || (self.threads.get(id).is_some_and(|thread| !thread.leads_process)
+                || (self.census.threads.get(id).is_some_and(|thread| !thread.leads_process)
                     && proc::is_thread_of(**id, parent))
         };
         // Skip threads that are exiting. Pid 1 of a namespace does not report its exit until every helper in it has
         // gone, so waiting for it would deadlock.
-        let waiters = self.helpers.waiters.keys().filter(is_its_thread).filter(|id| !self.is_leaving(**id));
+        let waiters = self.helpers.waiters.keys().filter(is_its_thread).filter(|id| !self.census.is_leaving(**id));
         waiters.filter(|id| id.interrupt().is_ok()).count() > 0
     }
 
     /// The helper's parent, if that is a process of the program.
     fn adopter(&self, helper: Tid) -> Option<Tid> {
-        proc::parent(helper).filter(|parent| self.threads.contains_key(parent))
+        proc::parent(helper).filter(|parent| self.census.threads.contains_key(parent))
     }
 
     fn note_end_of_helper(&mut self, id: Tid) {
@@ -161,7 +162,8 @@ impl Tracer {
     fn has_own_child(&self, children: &[Tid], options: u64) -> bool {
         // A clone child that has been reparented signals SIGCHLD like any other, so check again.
         let is_clone = |child: &Tid| {
-            self.helpers.clone_children.contains(child) && (self.is_execing(*child) || proc::is_clone_child(*child))
+            self.helpers.clone_children.contains(child)
+                && (self.census.is_execing(*child) || proc::is_clone_child(*child))
         };
         let is_eligible = |child: &Tid| has(options, libc::__WALL) || is_clone(child) == has(options, libc::__WCLONE);
         children.iter().any(|child| !self.is_helper(*child) && is_eligible(child))
@@ -172,7 +174,7 @@ impl Tracer {
         // A parent cannot reap a child until the tracer has, though the child's pidfd is already readable. A wait that
         // can block is not held up, since the child's SIGCHLD would then wake another thread.
         let may_not_block = |(options, target)| has(options, libc::WNOHANG) || target == Target::Other;
-        if self.threads.iter().any(|(id, thread)| thread.has_finished && thread.leads_process && id.has_ended())
+        if self.census.threads.iter().any(|(id, thread)| thread.has_finished && thread.leads_process && id.has_ended())
             && may_not_block(read_wait(&id.registers()?))
         {
             return Err(Unhandled::Wait);
@@ -193,7 +195,7 @@ impl Tracer {
         if let Some(zombie) = first_that_is(HelperState::Zombie) {
             // Wait while the stub is starting an evictor. It must reap the launcher itself, because it needs the exit
             // status.
-            if self.is_launching(id) {
+            if self.census.is_launching(id) {
                 return Err(Unhandled::Wait);
             }
             if let Some(known_as) = proc::namespace_ids(*zombie).pop() {

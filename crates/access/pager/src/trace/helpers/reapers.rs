@@ -13,9 +13,10 @@ use fatewire_sys::thread::Tid;
 
 use crate::calls::outcome::{Handled, Unhandled};
 use crate::calls::registers::again;
+use crate::trace::Tracer;
 use crate::trace::blocking::finish::interrupt;
 use crate::trace::clock::Moment;
-use crate::trace::{Phase, Tracer};
+use crate::trace::thread::Phase;
 
 /// The longest that a reaper is kept stopped. It is generous because the evictor's exit may have to free all of a
 /// process's memory.
@@ -53,12 +54,12 @@ impl Tracer {
     /// stop.
     pub(in crate::trace) fn pause_reaper(&mut self, reaper: Tid, evictor: Tid) -> Handled {
         self.reaper_pause.take_if(|pause| self.clock.since(pause.since) > PAUSE_MAX && pause.evictor != evictor);
-        if self.dying || self.is_leaving(reaper) {
+        if self.dying || self.census.is_leaving(reaper) {
             return Ok(());
         }
         let pause = self.reaper_pause.get_or_insert_with(|| {
             let threads =
-                proc::threads(reaper).into_iter().filter(|id| interrupt(&self.threads, *id).is_ok()).collect();
+                proc::threads(reaper).into_iter().filter(|id| interrupt(&self.census.threads, *id).is_ok()).collect();
             ReaperPause { evictor, reaper, threads, since: self.clock.now(), stage: Stage::Ending, has_news: false }
         });
         let is_awake = |id: &Tid| matches!(proc::state(*id), Some('R' | 'S')) || id.is_entering_call();
@@ -121,8 +122,9 @@ impl Tracer {
     }
 
     fn approach_signal(&mut self, id: Tid, stop: Stop) -> Result<bool, Unhandled> {
-        let is_running = self.threads.get(&id).is_some_and(|it| matches!(it.phase, Phase::Running));
-        let is_free = self.threads.get(&id).is_some_and(|it| matches!(it.phase, Phase::Running | Phase::Finishing(_)));
+        let is_running = self.census.is_running(id);
+        let is_free =
+            self.census.threads.get(&id).is_some_and(|it| matches!(it.phase, Phase::Running | Phase::Finishing(_)));
         if matches!(stop, Stop::GroupStop(_)) || !proc::is_pending_for_process(id, libc::SIGCHLD) {
             self.reaper_pause = None;
         } else if stop == Stop::CallEntry && is_running && MAY_WAIT.contains(&id.registers()?.orig_rax.cast_signed()) {

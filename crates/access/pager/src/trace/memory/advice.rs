@@ -42,7 +42,7 @@ impl Tracer {
                 Ok(Some(Call::Advise { advice: given }))
             }
             MADV_GUARD_INSTALL => {
-                self.pause_eviction(id, space)?;
+                self.census.pause_eviction(id, space)?;
                 space.begin_discard(pages)?;
                 Ok(Some(Call::Guard))
             }
@@ -75,7 +75,7 @@ impl Tracer {
     }
 
     fn note_hiding_from_forks(&mut self, id: Tid) {
-        if let Some(image) = self.image(id) {
+        if let Some(image) = self.census.image(id) {
             image.hides_from_forks = true;
         }
     }

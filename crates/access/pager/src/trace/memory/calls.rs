@@ -13,8 +13,9 @@ use super::discard::Discard;
 use crate::calls::inspect::may_inspect;
 use crate::calls::outcome::{Handled, Unhandled, to};
 use crate::calls::registers::{ALL, has, result_of, span};
+use crate::trace::Tracer;
 use crate::trace::file_io::rings::enter_taking_descriptor;
-use crate::trace::{Image, Phase, Tracer};
+use crate::trace::thread::Phase;
 
 /// What the tracer remembers about a system call between its entry and its exit.
 #[derive(Clone)]
@@ -99,7 +100,7 @@ impl Call {
 
 impl Tracer {
     pub(in crate::trace) fn enter_call(&mut self, id: Tid) -> Handled {
-        let Some(image) = self.image(id) else { return self.resume(id, Resume::Run(0)) };
+        let Some(image) = self.census.image(id) else { return self.resume(id, Resume::Run(0)) };
         if image.owner.is_some_and(|owner| owner != id) {
             return Err(Unhandled::Wait);
         }
@@ -113,7 +114,7 @@ impl Tracer {
             // Wait for evictions in progress. One that was ordered for an earlier mapping at these addresses could take
             // pages from this one once it is read-only.
             libc::SYS_mprotect | libc::SYS_pkey_mprotect => {
-                self.pause_eviction(id, &space)?;
+                self.census.pause_eviction(id, &space)?;
                 space.update().map(|_| Some(Call::Protect))?
             }
             libc::SYS_madvise => self.enter_madvise(id, &space, &mut registers)?,
@@ -142,7 +143,7 @@ impl Tracer {
             }
             libc::SYS_clone3 => self.enter_clone3(id, &space, &registers)?,
             libc::SYS_mlockall => {
-                if let Some(image) = self.image(id) {
+                if let Some(image) = self.census.image(id) {
                     image.locks_new_mappings |= has(registers.rdi, libc::MCL_FUTURE);
                 }
                 None
@@ -163,17 +164,17 @@ impl Tracer {
             return self.resume(id, Resume::Run(0));
         };
         if call.is_exclusive() {
-            self.own(id);
+            self.census.own(id);
         }
         if let Call::Fork | Call::Remap(_) = call {
             self.require_sole_reshaper(id);
         }
-        self.thread(id).phase = Phase::Calling(call);
+        self.census.thread(id).phase = Phase::Calling(call);
         self.resume(id, Resume::UntilCallExit)
     }
 
     pub(in crate::trace) fn enter_fork(&mut self, id: Tid, space: &Arc<Space>) -> Result<Option<Call>, Unhandled> {
-        self.pause_eviction(id, space)?;
+        self.census.pause_eviction(id, space)?;
         self.pause_shared_eviction(id)?;
         let is_full = self.is_full();
         if is_full && !self.prepare_unpaged_fork(id, space)? {
@@ -181,20 +182,20 @@ impl Tracer {
         }
         // Only the child's `smaps` shows which pages the fork wiped or left out. If that cannot be read, make every
         // page local first.
-        if self.image(id).is_some_and(|image| image.hides_from_forks) && !may_inspect(id) {
-            space.gather(&mut self.thread(id).gathering)?;
+        if self.census.image(id).is_some_and(|image| image.hides_from_forks) && !may_inspect(id) {
+            space.gather(&mut self.census.thread(id).gathering)?;
         }
         space.begin_fork(is_full);
         Ok(Some(Call::Fork))
     }
 
     pub(in crate::trace) fn exit_call(&mut self, id: Tid) -> Handled {
-        let Phase::Calling(call) = &self.thread(id).phase else { return self.exit_arrival(id) };
+        let Phase::Calling(call) = &self.census.thread(id).phase else { return self.exit_arrival(id) };
         let call = call.clone();
         if let Call::Submit { count } = call {
             return self.exit_submit(id, count);
         }
-        let Some(image) = self.image(id) else { return self.resume(id, Resume::Run(0)) };
+        let Some(image) = self.census.image(id) else { return self.resume(id, Resume::Run(0)) };
         let space = Arc::clone(&image.space);
         let mut registers = id.registers()?;
         let given = (registers.rdx, registers.r10);
@@ -220,7 +221,7 @@ impl Tracer {
             (Call::Open, Some(fd)) => self.check_opened_descriptor(id, fd)?,
             _ => {}
         }
-        let Some(image) = self.image(id) else { return Ok(()) };
+        let Some(image) = self.census.image(id) else { return Ok(()) };
         let update = space.update()?;
         match (&call, result) {
             (&Call::Map { flags }, _) => {
@@ -249,11 +250,11 @@ impl Tracer {
 
     /// Creates an [`Image`] for the address space that this thread's fork has made, and returns its place.
     pub(in crate::trace) fn adopt_forked_space(&mut self, id: Tid) -> Option<u32> {
-        let parent = self.image(id)?;
+        let parent = self.census.image(id)?;
         let (heap_end, hides_from_forks) = (parent.heap_end, parent.hides_from_forks);
         let (parent, space) = (Arc::clone(&parent.space), parent.space.take_child()?);
         let place = space.place;
-        self.add_image(space, heap_end).hides_from_forks = hides_from_forks;
+        self.census.add_image(space, heap_end).hides_from_forks = hides_from_forks;
         self.inherit_writers(&parent, place);
         Some(place)
     }
@@ -261,8 +262,8 @@ impl Tracer {
     /// Deals with a new thread's first stop.
     pub(in crate::trace) fn admit(&mut self, id: Tid, stop: Stop, forked: bool) -> Handled {
         let group_stopped = matches!(stop, Stop::GroupStop(_));
-        self.thread(id).phase = Phase::Running;
-        let Some(image) = self.image(id).filter(|_| forked) else {
+        self.census.thread(id).phase = Phase::Running;
+        let Some(image) = self.census.image(id).filter(|_| forked) else {
             return self.resume(id, if group_stopped { Resume::Listen } else { Resume::Run(0) });
         };
         // The fork of a process that forbids inspection has made every page local.
@@ -271,26 +272,14 @@ impl Tracer {
         self.go_on(id, group_stopped)
     }
 
-    /// Stops evictions in the space until [`Tracer::release`], and waits for those in progress to finish.
-    pub(in crate::trace) fn pause_eviction(&mut self, id: Tid, space: &Space) -> Handled {
-        self.own(id);
-        Ok(space.pause_eviction()?)
-    }
-
-    pub(in crate::trace) fn own(&mut self, id: Tid) {
-        if let Some(image) = self.image(id) {
-            image.owner = Some(id);
-        }
-    }
-
     /// Ends the thread's traced call, so that eviction and the traced calls of the space's other threads can continue.
     pub(in crate::trace) fn release(&mut self, id: Tid) {
-        let was = std::mem::replace(&mut self.thread(id).phase, Phase::Running);
+        let was = std::mem::replace(&mut self.census.thread(id).phase, Phase::Running);
         self.accesses.remove(&id);
         self.release_shared(id);
-        self.thread(id).peeked = HashMap::default();
-        self.thread(id).gathering = Gathering::default();
-        let Some(image) = self.image(id) else { return };
+        self.census.thread(id).peeked = HashMap::default();
+        self.census.thread(id).gathering = Gathering::default();
+        let Some(image) = self.census.image(id) else { return };
         if image.owner.take_if(|owner| *owner == id).is_none() {
             return;
         }
@@ -298,12 +287,5 @@ impl Tracer {
         if let Phase::Calling(Call::Fork) = was {
             image.space.end_fork();
         }
-    }
-}
-
-impl Image {
-    /// What is behind its next anonymous mapping.
-    fn backing(&self) -> Backing {
-        if self.locks_new_mappings { Backing::MaybeLocked } else { Backing::Anonymous }
     }
 }

@@ -68,7 +68,7 @@ impl Tracer {
         let spans = discard.ranges.iter().map(|[address, bytes]| span(*address, *bytes));
         let all = spans.filter(|pages| !pages.is_empty()).reduce(|a, b| a.start.min(b.start)..a.end.max(b.end));
         let Some(pages) = all else { return Ok(None) };
-        self.own(id);
+        self.census.own(id);
         space.begin_discard(pages)?;
         Ok(Some(Call::Discard(discard)))
     }
@@ -101,7 +101,7 @@ impl Tracer {
 
     /// An advice that the stub may give, that fails where this discard did, and that cannot erase a later write.
     fn harmless_probe(&mut self, id: Tid, call: &Registers) -> Option<u64> {
-        let probe = if self.image(id).is_some_and(|image| image.users == 1) {
+        let probe = if self.census.image(id).is_some_and(|image| image.users == 1) {
             call.rdx
         } else if int(call.rdx) == libc::MADV_DONTNEED && call.rax.cast_signed() == -i64::from(libc::EINVAL) {
             // It too stops at locked and device mappings, but does not see seals.
@@ -109,7 +109,7 @@ impl Tracer {
         } else {
             return None;
         };
-        self.thread(id).confinement.allows_probing(probe).then_some(probe)
+        self.census.thread(id).confinement.allows_probing(probe).then_some(probe)
     }
 }
 

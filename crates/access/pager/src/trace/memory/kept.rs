@@ -17,7 +17,8 @@ use foldhash::HashSet;
 use crate::calls::filter::FUTEX_WRITES;
 use crate::calls::outcome::{Handled, Unhandled};
 use crate::calls::registers::{int, span};
-use crate::trace::{Phase, Thread, Tracer};
+use crate::trace::Tracer;
+use crate::trace::thread::{Phase, Thread};
 
 /// A list with more robust mutexes than this is not walked at every stop. It stays local from then on.
 const WALKED_MAX: usize = 16;
@@ -39,7 +40,7 @@ impl Tracer {
         let call = id.registers().ok().filter(|call| call.orig_rax.cast_signed() == libc::SYS_futex)?;
         let is_asked = |operation: i32| int(call.rsi) & FUTEX_OPERATION == operation;
         let page = FUTEX_WRITES.iter().find(|(operation, _)| is_asked(*operation))?.1(&call) / PAGE;
-        let space = Arc::clone(&self.image(id)?.space);
+        let space = Arc::clone(&self.census.image(id)?.space);
         self.keep_only(id, Some(page));
         match self.keep(id, &space, page) {
             Err(unhandled) => return Some(Err(unhandled)),
@@ -47,7 +48,7 @@ impl Tracer {
                 space.request(page);
                 return Some(Err(Unhandled::Wait));
             }
-            Ok(_) => self.thread(id).waits_since = None,
+            Ok(_) => self.census.thread(id).waits_since = None,
         }
         Some(self.resume(id, Resume::Run(0)))
     }
@@ -55,7 +56,7 @@ impl Tracer {
     /// Resumes a thread from its exit stop, once the pages are local that the kernel needs to wake the thread's joiner
     /// and the waiters on its robust mutexes.
     pub(in crate::trace) fn finish_exit(&mut self, id: Tid) -> Handled {
-        if let Some(thread) = self.threads.get_mut(&id) {
+        if let Some(thread) = self.census.threads.get_mut(&id) {
             thread.parked = None;
         }
         self.await_exit_pages(id)?;
@@ -67,23 +68,23 @@ impl Tracer {
     /// in that call skips its exit stop.
     pub(in crate::trace) fn await_exit_pages(&mut self, id: Tid) -> Handled {
         // A task that is being killed may have lost its remote pages, so it must not wait for them.
-        let space = self.image(id).map(|image| Arc::clone(&image.space)).filter(|_| !self.dying);
+        let space = self.census.space(id).filter(|_| !self.dying);
         let Some(space) = space else { return Ok(()) };
-        let kept = self.thread(id).kept.len();
+        let kept = self.census.thread(id).kept.len();
         let waits = self.prepare_exit(id, &space).is_err();
         // Each page gets the whole wait.
-        if self.thread(id).kept.len() > kept {
-            self.thread(id).waits_since = None;
+        if self.census.thread(id).kept.len() > kept {
+            self.census.thread(id).waits_since = None;
         }
         if waits && self.is_patient(id) { Err(Unhandled::Wait) } else { Ok(()) }
     }
 
     /// Waits for the robust mutexes of the untraced threads that this one's `exit_group` will kill.
     pub(in crate::trace) fn await_spared_lists(&mut self, id: Tid) -> Handled {
-        let is_due = !self.dying && !self.thread(id).has_finished;
-        let waits = is_due && self.image(id).is_some_and(|image| image.space.fetch_spared_lists().is_err());
+        let is_due = !self.dying && !self.census.thread(id).has_finished;
+        let waits = is_due && self.census.image(id).is_some_and(|image| image.space.fetch_spared_lists().is_err());
         let now = self.clock.now();
-        let since = *self.thread(id).exits_since.get_or_insert(now);
+        let since = *self.census.thread(id).exits_since.get_or_insert(now);
         if waits && self.clock.since(since) < WAIT_MAX { Err(Unhandled::Wait) } else { Ok(()) }
     }
 
@@ -95,39 +96,39 @@ impl Tracer {
                 && it.until_resumed.is_none()
                 && matches!(it.phase, Phase::Running | Phase::Calling(_))
         };
-        let image = self.threads.get(&id).filter(is_due).and_then(|it| self.images.get(&it.image?));
+        let image = self.census.threads.get(&id).filter(is_due).and_then(|it| self.census.images.get(&it.image?));
         let Some(space) = image.filter(|it| it.has_had_evictor).map(|it| Arc::clone(&it.space)) else { return Ok(()) };
         let (head, mut pages) = (id.robust_list().unwrap_or(0), Vec::new());
         if head != 0 && space.is_present(head / PAGE) && id.read_word(head).is_ok_and(|first| first != head) {
             self.await_exit_pages(id)?;
-            let thread = self.thread(id);
+            let thread = self.census.thread(id);
             thread.waits_since = None;
             thread.robust_list = (thread.walk.seen.len() > WALKED_MAX).then(|| SparedList::new(&space, id));
             pages.extend(thread.kept.keys().map(|page| Kept::new(&space, *page..page + 1)));
             self.keep_only_exit_word(id);
         }
-        self.thread(id).until_resumed = Some(pages);
+        self.census.thread(id).until_resumed = Some(pages);
         Ok(())
     }
 
     /// Ends [`Tracer::keep_robust_list`] for a thread that has just been resumed, unless it is dying.
     pub(in crate::trace) fn release_robust_list(&mut self, id: Tid) {
         let has_pages = |it: &Thread| it.until_resumed.as_ref().is_some_and(|pages| !pages.is_empty());
-        if self.threads.get(&id).is_some_and(has_pages) && !self.is_leaving(id) {
-            self.thread(id).until_resumed = None;
+        if self.census.threads.get(&id).is_some_and(has_pages) && !self.census.is_leaving(id) {
+            self.census.thread(id).until_resumed = None;
         }
     }
 
     fn is_patient(&mut self, id: Tid) -> bool {
         let now = self.clock.now();
-        let since = *self.thread(id).waits_since.get_or_insert(now);
+        let since = *self.census.thread(id).waits_since.get_or_insert(now);
         self.clock.since(since) < WAIT_MAX
     }
 
     /// Brings in the pages that the kernel accesses when a thread exits or calls exec: its `clear_child_tid` word and
     /// its list of robust mutexes.
     pub(in crate::trace) fn prepare_exit(&mut self, id: Tid, space: &Arc<Space>) -> Handled {
-        let exit_word = self.thread(id).exit_word;
+        let exit_word = self.census.thread(id).exit_word;
         self.keep(id, space, exit_word / PAGE)?;
         let head = id.robust_list().unwrap_or(0);
         let Some(lock_offset) = self.read_kept(id, space, head.saturating_add(8))? else { return Ok(()) };
@@ -136,14 +137,15 @@ impl Tracer {
         if let Some(pending @ 1..) = self.read_kept(id, space, head.saturating_add(16))? {
             self.keep(id, space, lock_page(pending))?;
         }
-        while self.thread(id).walk.seen.len() < ROBUST_LIST_MAX {
-            let link = self.thread(id).walk.last.unwrap_or(head);
+        while self.census.thread(id).walk.seen.len() < ROBUST_LIST_MAX {
+            let link = self.census.thread(id).walk.last.unwrap_or(head);
             let next = self.read_kept(id, space, link)?.map(|next| next & !1);
-            let Some(next) = next.filter(|next| *next != head && !self.thread(id).walk.seen.contains(next)) else {
+            let Some(next) = next.filter(|next| *next != head && !self.census.thread(id).walk.seen.contains(next))
+            else {
                 break;
             };
             self.keep(id, space, lock_page(next))?;
-            let walk = &mut self.thread(id).walk;
+            let walk = &mut self.census.thread(id).walk;
             walk.seen.insert(next);
             walk.last = Some(next);
             self.progressed = true;
@@ -176,7 +178,7 @@ impl Tracer {
     /// has never touched the page.
     fn keep(&mut self, id: Tid, space: &Arc<Space>, page: u64) -> Result<bool, Unhandled> {
         self.guard_shared_of(id, space, page..page + 1, EvictionGuard::pages)?;
-        self.thread(id).kept.entry(page).or_insert_with(|| Kept::new(space, page..page + 1));
+        self.census.thread(id).kept.entry(page).or_insert_with(|| Kept::new(space, page..page + 1));
         Ok(space.fetch(page)?)
     }
 
@@ -187,8 +189,8 @@ impl Tracer {
     /// Stops keeping the thread's pages local, except for the page of its exit word and the page `also`.
     fn keep_only(&mut self, id: Tid, also: Option<u64>) {
         self.release_shared_pages(id);
-        let Some(space) = self.image(id).map(|image| Arc::clone(&image.space)) else { return };
-        let thread = self.thread(id);
+        let Some(space) = self.census.space(id) else { return };
+        let thread = self.census.thread(id);
         thread.walk = Walk::default();
         let pages = std::iter::once(thread.exit_word / PAGE).chain(also);
         thread.kept = pages.map(|page| (page, Kept::new(&space, page..page + 1))).collect();

@@ -10,7 +10,8 @@ use fatewire_sys::thread::Tid;
 use super::calls::Call;
 use crate::calls::outcome::{Handled, Unhandled};
 use crate::calls::registers::{has, span};
-use crate::trace::{Phase, Tracer};
+use crate::trace::Tracer;
+use crate::trace::thread::Phase;
 
 impl Tracer {
     pub(in crate::trace) fn enter_mmap(
@@ -31,7 +32,7 @@ impl Tracer {
             self.say_once("a debugger had it as it mapped /dev/zero".into(), "a process keeps some memory local: ");
         }
         if has(flags, libc::MAP_GROWSDOWN) || stays_on_device {
-            self.own(id);
+            self.census.own(id);
             space.begin_unpaged_mapping()?;
             return Ok(Call::MapUnpaged);
         }
@@ -50,12 +51,12 @@ impl Tracer {
 
     /// Lets a thread make its `shmat`. With `SHM_REMAP` the call may replace paged memory, and sends no unmap event.
     pub(in crate::trace) fn run_shmat(&mut self, id: Tid, call: &Registers) -> Handled {
-        if self.image(id).is_none() || !has(call.rdx, libc::SHM_REMAP) {
+        if self.census.image(id).is_none() || !has(call.rdx, libc::SHM_REMAP) {
             return self.resume(id, Resume::Run(0));
         }
-        self.wait_for_owner(id)?;
-        self.own(id);
-        self.thread(id).phase = Phase::Calling(Call::Replace);
+        self.census.wait_for_owner(id)?;
+        self.census.own(id);
+        self.census.thread(id).phase = Phase::Calling(Call::Replace);
         self.resume(id, Resume::UntilCallExit)
     }
 
@@ -67,7 +68,7 @@ impl Tracer {
         registers: &Registers,
     ) -> Result<Call, Unhandled> {
         let (source, in_place) = (span(registers.rdi, registers.rsi), span(registers.rdi, registers.rdx));
-        self.pause_eviction(id, space)?;
+        self.census.pause_eviction(id, space)?;
         self.pause_shared_eviction(id)?;
         // A locked mapping can grow only once it has no remote page. It may have some if it had no access when it was locked.
         if in_place.end > source.end && space.remote_pages(source.clone(), 1) > 0 && proc::is_locked(id, registers.rdi)
@@ -82,7 +83,8 @@ impl Tracer {
             in_place,
             fixed: has(registers.r10, libc::MREMAP_FIXED).then(|| span(registers.r8, registers.rdx)),
             keeps_source: has(registers.r10, libc::MREMAP_DONTUNMAP),
-            has_other_process: self.image(id).is_some_and(|image| image.users > 1) && self.processes_sharing(id) > 1,
+            has_other_process: self.census.image(id).is_some_and(|image| image.users > 1)
+                && self.census.processes_sharing(id) > 1,
             is_object: !self.windows(id, source.start..source.start + 1)?.is_empty(),
             source,
         };
@@ -91,12 +93,5 @@ impl Tracer {
             space.unblock_move(id, &call);
         }
         Ok(Call::Remap(update?.begin_move(call)))
-    }
-
-    /// How many of the program's processes use the thread's address space.
-    pub(in crate::trace) fn processes_sharing(&self, id: Tid) -> usize {
-        let place = self.threads[&id].image;
-        let users = self.threads.values().filter(|thread| thread.image == place && thread.leads_process);
-        users.filter(|thread| !matches!(thread.phase, crate::trace::Phase::Launcher)).count()
     }
 }

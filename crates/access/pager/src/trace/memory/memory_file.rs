@@ -55,7 +55,7 @@ impl Tracer {
         let owner = memory_owner(id, fd)?;
         // If the pid is unknown, it may be from another pid namespace. Assume the caller's own memory, which is what
         // most programs open.
-        let owner = if self.threads.contains_key(&owner) { owner } else { id };
-        self.image(owner).map(|image| Arc::clone(&image.space))
+        let owner = if self.census.threads.contains_key(&owner) { owner } else { id };
+        self.census.space(owner)
     }
 }

@@ -5,7 +5,6 @@
 //! was meant for the mapping before it. See `journal/bugs/pager/an-mremap-that-failed-once.md`.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use fatewire_paging::abi::PAGE;
 use fatewire_paging::{Space, pages};
@@ -17,8 +16,9 @@ use super::calls::Call;
 use crate::calls::confinement::Confinement;
 use crate::calls::outcome::{Handled, to};
 use crate::calls::registers::{again, has, int, result_of, span};
+use crate::trace::Tracer;
 use crate::trace::gate::Errand;
-use crate::trace::{Phase, Tracer};
+use crate::trace::thread::Phase;
 
 /// A thread that is making the calls which stand for its `mremap`. It owns its space, and takes no signal.
 pub struct Piecing {
@@ -156,8 +156,8 @@ fn traits(flags: &str) -> impl Iterator<Item = &str> {
 impl Tracer {
     /// Lets a thread go on that returns from an `mremap` with `call`, unless it must make that in pieces.
     pub(in crate::trace) fn finish_move(&mut self, id: Tid, call: Registers, group_stopped: bool) -> Handled {
-        let plan = self.image(id).and_then(|image| Plan::of(id, &image.space, call));
-        let Some(plan) = plan.filter(|plan| plan.is_allowed(&self.threads[&id].confinement)) else {
+        let plan = self.census.image(id).and_then(|image| Plan::of(id, &image.space, call));
+        let Some(plan) = plan.filter(|plan| plan.is_allowed(&self.census.threads[&id].confinement)) else {
             return self.go_on(id, group_stopped);
         };
         if self.is_untraced(id) {
@@ -165,14 +165,14 @@ impl Tracer {
         }
         let (step, signal_mask) = (plan.first(), id.swap_signal_mask(u64::MAX)?);
         id.set_registers(&again(plan.registers(step)))?;
-        self.own(id);
+        self.census.own(id);
         let piecing = Piecing { plan, step, announced: None, signal_mask, group_stopped };
-        self.thread(id).phase = Phase::Piecing(piecing.into());
+        self.census.thread(id).phase = Phase::Piecing(piecing.into());
         self.resume(id, Resume::UntilCallExit)
     }
 
     pub(in crate::trace) fn follow_pieces(&mut self, id: Tid, stop: Stop) -> Handled {
-        let Some(space) = self.image(id).map(|image| Arc::clone(&image.space)) else { return Ok(()) };
+        let Some(space) = self.census.space(id) else { return Ok(()) };
         let mut now = id.registers()?;
         let is_entry = stop == Stop::CallExit && id.is_entering_call();
         let is_moving = is_entry && now.orig_rax.cast_signed() == libc::SYS_mremap;
@@ -180,7 +180,7 @@ impl Tracer {
         if is_moving {
             self.require_sole_reshaper(id);
         }
-        let Phase::Piecing(piecing) = &mut self.thread(id).phase else { return Ok(()) };
+        let Phase::Piecing(piecing) = &mut self.census.thread(id).phase else { return Ok(()) };
         match stop {
             _ if is_entry => piecing.announced = announced,
             Stop::CallExit => {

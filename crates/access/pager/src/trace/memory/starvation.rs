@@ -6,11 +6,12 @@
 
 use std::time::{Duration, Instant};
 
+use fatewire_sys::proc;
 use fatewire_sys::ptrace::Tracee;
 use fatewire_sys::thread::Tid;
 
-use crate::trace::{Phase, Tracer};
-use fatewire_sys::proc;
+use crate::trace::Tracer;
+use crate::trace::thread::Phase;
 
 /// The longest that threads are paused at a time. The step that the pager deferred may no longer be needed, and then
 /// nothing else would end the pause.
@@ -22,7 +23,7 @@ impl Tracer {
     pub(in crate::trace) fn relieve_starvation(&mut self) {
         let before = self.starved.len();
         self.starved.retain(|place, since| {
-            let Some(image) = self.images.get(place) else { return false };
+            let Some(image) = self.census.images.get(place) else { return false };
             if since.elapsed() > PAUSE_MAX {
                 image.space.set_deferred(false);
             }
@@ -34,12 +35,12 @@ impl Tracer {
         if !self.pager.take_starvation() && self.starved.is_empty() {
             return;
         }
-        for (place, _) in self.images.iter().filter(|(_, image)| image.space.is_starved()) {
+        for (place, _) in self.census.images.iter().filter(|(_, image)| image.space.is_starved()) {
             self.starved.entry(*place).or_insert_with(Instant::now);
-            for (id, thread) in &self.threads {
+            for (id, thread) in &self.census.threads {
                 if thread.image == Some(*place)
                     && matches!(thread.phase, Phase::Running)
-                    && !self.is_execing(*id)
+                    && !self.census.is_execing(*id)
                     && proc::is_changing_mappings(*id)
                 {
                     // That fails only for a thread that has gone.
@@ -51,6 +52,10 @@ impl Tracer {
 
     /// Whether this interrupted thread must stay stopped because its space is starved.
     pub(in crate::trace) fn is_throttled(&self, id: Tid) -> bool {
-        self.threads.get(&id).and_then(|thread| thread.image).is_some_and(|place| self.starved.contains_key(&place))
+        self.census
+            .threads
+            .get(&id)
+            .and_then(|thread| thread.image)
+            .is_some_and(|place| self.starved.contains_key(&place))
     }
 }

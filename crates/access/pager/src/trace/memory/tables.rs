@@ -76,19 +76,21 @@ impl Tracer {
 
     /// Chooses which of a process's `tables` it is to copy before it goes on.
     pub(in crate::trace) fn choose_tables(&mut self, id: Tid, mut tables: Vec<RelocatedTable>) {
-        tables.retain(|it| self.is_worth_copying(it.written_pages) && self.threads[&id].confinement.allows_copying());
+        tables.retain(|it| {
+            self.is_worth_copying(it.written_pages) && self.census.threads[&id].confinement.allows_copying()
+        });
         let wanted =
             tables.into_iter().filter_map(|table| Some(Wanted { file: self.originals.of(id, &table)?, table }));
-        self.thread(id).tables = wanted.collect();
+        self.census.thread(id).tables = wanted.collect();
     }
 
     /// Looks for tables after an `mprotect` that may have been a loader's.
     pub(super) fn find_tables(&mut self, id: Tid, call: &Registers) {
-        let is_alone = self.is_alone(id);
+        let is_alone = self.census.is_alone(id);
         if int(call.rdx) == libc::PROT_READ
-            && self.thread(id).tables.is_empty()
+            && self.census.thread(id).tables.is_empty()
             && self.is_worth_copying(call.rsi / PAGE)
-            && self.image(id).is_some_and(|it| !it.space.pages_any(&span(call.rdi, 1)))
+            && self.census.image(id).is_some_and(|it| !it.space.pages_any(&span(call.rdi, 1)))
             && (is_alone || proc::is_in_loader(id, call.rip))
             && let Ok(Layout { mut tables, .. }) = proc::layout(id)
         {
@@ -101,8 +103,8 @@ impl Tracer {
     /// Has a thread that is between calls copy the chosen tables, and returns whether it does. It waits only if the space
     /// has other threads, or has an evictor and eviction has not been paused.
     pub(in crate::trace) fn copy_tables(&mut self, id: Tid, group_stopped: bool) -> Result<bool, Unhandled> {
-        let has_tables = !self.thread(id).tables.is_empty();
-        let image = self.image(id).filter(|it| has_tables && !it.locks_new_mappings);
+        let has_tables = !self.census.thread(id).tables.is_empty();
+        let image = self.census.image(id).filter(|it| has_tables && !it.locks_new_mappings);
         let Some(space) = image.map(|image| Arc::clone(&image.space)) else { return Ok(false) };
         let registers = id.registers()?;
         if is_restarting(&registers) {
@@ -111,15 +113,15 @@ impl Tracer {
             self.release(id);
             return Ok(self.borrow(id, Errand::GoOn));
         }
-        self.wait_for_owner(id)?;
+        self.census.wait_for_owner(id)?;
         // A copy may land on addresses that an eviction has been ordered for.
-        self.pause_eviction(id, &space)?;
+        self.census.pause_eviction(id, &space)?;
         self.begin_copying(id, registers, group_stopped).map(|()| true)
     }
 
     /// Starts paging the copy that a thread has made.
     pub(in crate::trace) fn adopt_table(&mut self, id: Tid, Wanted { table, file }: Wanted) -> Handled {
-        let Some(image) = self.image(id) else { return Ok(()) };
+        let Some(image) = self.census.image(id) else { return Ok(()) };
         let copied = image.space.update()?.copied(pages(table.addresses), file, table.offset / PAGE);
         self.pager.make_room();
         copied.map_err(to("page a copy of a program's tables"))

@@ -14,7 +14,8 @@ use crate::calls::inspect::descriptors;
 use crate::calls::outcome::Handled;
 use crate::calls::passing::take_descriptor;
 use crate::calls::registers::int;
-use crate::trace::{Phase, Tracer};
+use crate::trace::Tracer;
+use crate::trace::thread::Phase;
 
 pub struct Escort {
     /// The descriptors that the process had before the job.
@@ -37,17 +38,9 @@ impl Escort {
 }
 
 impl Tracer {
-    /// Whether the stub may be given `/dev/userfaultfd` on this thread, if a job should need it.
-    pub(in crate::trace) fn may_lend_device(&self, id: Tid) -> bool {
-        let shares = |other: &Tid| *other != id && proc::may_share_descriptors(id, *other);
-        let thread = &self.threads[&id];
-        let needs_none = thread.image.is_some_and(|place| self.images[&place].space.has_shared_uffd());
-        !thread.confinement.has_permits || needs_none || !self.threads.keys().any(shares)
-    }
-
     /// Begins or ends a thread's escort as it is about to go on, and returns how it must do so.
     pub(in crate::trace) fn escort(&mut self, id: Tid, how: Resume) -> Resume {
-        let Some(thread) = self.threads.get_mut(&id).filter(|thread| thread.confinement.has_permits) else {
+        let Some(thread) = self.census.threads.get_mut(&id).filter(|thread| thread.confinement.has_permits) else {
             return how;
         };
         if matches!(&thread.phase, Phase::InStub(injection) if injection.gets_device) {
@@ -63,7 +56,7 @@ impl Tracer {
 
     /// Checks a stop of an escorted thread. Returns `None` if it is to be handled as usual.
     pub(super) fn check_escorted(&mut self, id: Tid, stop: Stop) -> Option<Handled> {
-        let escort = self.threads.get(&id)?.escort.as_ref().filter(|_| stop == Stop::CallExit)?;
+        let escort = self.census.threads.get(&id)?.escort.as_ref().filter(|_| stop == Stop::CallExit)?;
         let call = id.registers().ok()?;
         let is_right = if id.is_entering_call() {
             escort.allows(&call)

@@ -5,7 +5,8 @@ use fatewire_sys::thread::Tid;
 
 use crate::calls::outcome::Handled;
 use crate::calls::permits::TAG;
-use crate::trace::{Phase, Tracer};
+use crate::trace::Tracer;
+use crate::trace::thread::Phase;
 
 impl Tracer {
     /// Handles a call that a copy has left to the tracer, or that breaks the rules of [`super::escort`], on a thread that
@@ -16,7 +17,7 @@ impl Tracer {
             return self.check_escorted(id, stop);
         }
         const USER_MODE_ONLY: u64 = 1;
-        let phase = &self.threads.get(&id)?.phase;
+        let phase = &self.census.threads.get(&id)?.phase;
         if !matches!(phase, Phase::InStub(_) | Phase::Launcher | Phase::Evictor(_)) || id.call().ok()?.2 != TAG {
             return None;
         }

@@ -122,9 +122,9 @@ impl Tracer {
         if is_retry || self.is_untraced(id) || !is_anonymous || !is_plain || call.rsi < PAGED_BYTES_MIN || call.r9 != 0
         {
             return Some(self.resume(id, Resume::Run(0)));
-        } else if self.thread(id).small.is_some() {
+        } else if self.census.thread(id).small.is_some() {
             return Some(self.attach_before(id, call));
-        } else if let Err(unhandled) = self.wait_for_owner(id) {
+        } else if let Err(unhandled) = self.census.wait_for_owner(id) {
             return Some(Err(unhandled));
         }
         // Drop `MAP_POPULATE`. The kernel would otherwise allocate the whole mapping, however large, before the pager
@@ -159,13 +159,13 @@ impl Tracer {
             self.shared.refusal = Some(Reason::Threads);
             return if job.object().is_some() { self.run_shmat(id, &call) } else { self.resume(id, Resume::Run(0)) };
         };
-        self.own(id);
+        self.census.own(id);
         self.shared.jobs.insert(id, Job { evictor: Some(ByEvictor::Asked(asked)), ..job });
         Err(Unhandled::Wait)
     }
 
     fn ask_evictor(&mut self, id: Tid, job: &Job) -> Option<Asking> {
-        let space = Arc::clone(&self.image(id).filter(|image| image.space.has_evictor())?.space);
+        let space = Arc::clone(&self.census.image(id).filter(|image| image.space.has_evictor())?.space);
         // The evictor has limits of its own, so a mapping that would pass the program's is left to the kernel.
         let limit = proc::limits(id, ["Max address space"])[0].map(|[soft, _]| soft)?;
         let kib: u64 = proc::status_field(id, "VmSize")?.parse().ok()?;
@@ -179,7 +179,7 @@ impl Tracer {
 
     /// Handles the entry to a call for which the evictor has been asked to make a mapping.
     pub(super) fn follow_evictor(&mut self, id: Tid) -> Handled {
-        let Some(space) = self.image(id).map(|image| Arc::clone(&image.space)) else { return Ok(()) };
+        let Some(space) = self.census.space(id) else { return Ok(()) };
         let Some(job) = self.shared.jobs.get_mut(&id) else { return Ok(()) };
         let is_done = |it: &mut ByEvictor| matches!(it, ByEvictor::Asked(thread) if thread.is_finished());
         if let Some(ByEvictor::Asked(thread)) = job.evictor.take_if(is_done) {
@@ -201,8 +201,8 @@ impl Tracer {
 
     /// Checks that a new shared mapping of this thread's could be paged.
     pub(super) fn prepare_mapping(&mut self, id: Tid) -> Result<(), Reason> {
-        let may_run_stub = self.thread(id).confinement.against_attaching().is_none();
-        let image = self.image(id).filter(|_| may_run_stub).ok_or(Reason::UnpagedProcess)?;
+        let may_run_stub = self.census.thread(id).confinement.against_attaching().is_none();
+        let image = self.census.image(id).filter(|_| may_run_stub).ok_or(Reason::UnpagedProcess)?;
         if image.locks_new_mappings {
             return Err(Reason::Locked);
         }
@@ -216,7 +216,7 @@ impl Tracer {
             maps.at(0)?;
             let _ = space.maps.set(maps);
         }
-        if self.may_lend_device(id) { Ok(()) } else { Err(Reason::Threads) }
+        if self.census.may_lend_device(id) { Ok(()) } else { Err(Reason::Threads) }
     }
 
     fn file_to_map(&mut self, id: Tid, call: &Registers) -> Result<(Arc<File>, Purpose), Reason> {
@@ -262,7 +262,7 @@ impl Tracer {
         let Some((map, file)) = self.shared.jobs.get(&id).map(|job| (job.map, Arc::clone(&job.file))) else {
             return Ok(());
         };
-        let Some(space) = self.image(id).map(|image| Arc::clone(&image.space)) else { return Ok(()) };
+        let Some(space) = self.census.space(id) else { return Ok(()) };
         if now.rdi == trap::CHANNEL {
             // If this fails, the stub finds its channel closed and gives up.
             let _ = self.send_descriptors(id, &space, now.rsi, &file);

@@ -5,8 +5,6 @@
 //! or loses a wake-up. So every `futex` call without `FUTEX_PRIVATE_FLAG` is traced, and its pages stay local until the
 //! thread's next such call.
 
-use std::sync::Arc;
-
 use fatewire_gate::calls::FUTEX_OPERATION;
 use fatewire_paging::abi::PAGE;
 use fatewire_paging::shmem::EvictionGuard;
@@ -45,7 +43,7 @@ impl Tracer {
     }
 
     fn guard_futexes(&mut self, id: Tid, pages: Vec<u64>) -> Handled {
-        let Some(space) = self.image(id).map(|image| Arc::clone(&image.space)) else { return Ok(()) };
+        let Some(space) = self.census.space(id) else { return Ok(()) };
         let mut guards = Vec::new();
         for page in pages {
             let windows = self.windows(id, page..page + 1)?;

@@ -152,20 +152,13 @@ impl Tracer {
         Some(entered.and_then(|()| self.resume(id, Resume::Run(0))))
     }
 
-    /// Returns [`Unhandled::Wait`] while another thread of the same address space is in an exclusive traced call or in
-    /// the stub.
-    pub(super) fn wait_for_owner(&mut self, id: Tid) -> Handled {
-        let is_taken = self.image(id).is_some_and(|image| image.owner.is_some_and(|owner| owner != id));
-        if is_taken { Err(Unhandled::Wait) } else { Ok(()) }
-    }
-
     /// Gives a forked child's space the userfaultfd for shared memory that the fork created. Opens the child's
     /// `/proc/PID/maps` if it may have inherited an object.
     pub(super) fn inherit_shared(&mut self, parent: Tid, child: Tid, place: u32) -> Handled {
-        let uffd = self.image(parent).and_then(|image| image.space.take_child_shared_uffd());
+        let uffd = self.census.image(parent).and_then(|image| image.space.take_child_shared_uffd());
         if self.maps_objects(parent) {
             match Maps::open(child.0) {
-                Ok(maps) => drop(self.images[&place].space.maps.set(maps)),
+                Ok(maps) => drop(self.census.images[&place].space.maps.set(maps)),
                 // The child's faults could not be served. Closing its userfaultfd leaves them to the kernel.
                 Err(_) if self.has_nothing_to_page(parent) => return Ok(()),
                 Err(_) if proc::is_dying(child) => {}
@@ -173,7 +166,9 @@ impl Tracer {
             }
         }
         let Some(uffd) = uffd else { return Ok(()) };
-        self.pager.add_shared_uffd(&self.images[&place].space, uffd).map_err(to("add a userfaultfd for shared memory"))
+        self.pager
+            .add_shared_uffd(&self.census.images[&place].space, uffd)
+            .map_err(to("add a userfaultfd for shared memory"))
     }
 
     /// Whether all the shared memory that the thread maps is local for good.
@@ -185,12 +180,12 @@ impl Tracer {
 
     /// Whether the thread's address space may map an object.
     fn maps_objects(&mut self, id: Tid) -> bool {
-        self.pager.objects.is_any() && self.image(id).is_some_and(|image| image.space.maps.get().is_some())
+        self.pager.objects.is_any() && self.census.image(id).is_some_and(|image| image.space.maps.get().is_some())
     }
 
     /// The parts of objects that the thread's address space maps within `pages`.
     pub(super) fn windows(&mut self, id: Tid, pages: Range<u64>) -> Result<Vec<Window>, Unhandled> {
-        let Some(space) = self.image(id).map(|image| Arc::clone(&image.space)) else { return Ok(Vec::new()) };
+        let Some(space) = self.census.space(id) else { return Ok(Vec::new()) };
         self.pager.objects.within(&space, pages).map_err(to("read a program's mappings"))
     }
 
@@ -202,7 +197,7 @@ impl Tracer {
         pages: Range<u64>,
         guard: impl Fn(Arc<Object>, Range<u64>) -> EvictionGuard,
     ) -> Handled {
-        let Some(space) = self.image(id).map(|image| Arc::clone(&image.space)) else { return Ok(()) };
+        let Some(space) = self.census.space(id) else { return Ok(()) };
         self.guard_shared_of(id, &space, pages, guard)
     }
 

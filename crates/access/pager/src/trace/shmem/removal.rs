@@ -10,8 +10,9 @@ use fatewire_sys::thread::Tid;
 
 use crate::calls::outcome::{Handled, to};
 use crate::calls::registers::{int, span};
+use crate::trace::Tracer;
 use crate::trace::memory::calls::Call;
-use crate::trace::{Phase, Tracer};
+use crate::trace::thread::Phase;
 
 impl Tracer {
     /// Handles the call's entry. The affected objects are neither filled nor evicted until it ends.
@@ -19,22 +20,22 @@ impl Tracer {
         if !self.maps_objects(id) {
             return self.resume(id, Resume::Run(0));
         }
-        self.wait_for_owner(id)?;
-        self.own(id);
+        self.census.wait_for_owner(id)?;
+        self.census.own(id);
         let range = span(call.rdi, call.rsi);
         let is_all = |window: &Window| window.pages.end - window.pages.start == range.end - range.start;
         if !self.windows(id, range.clone())?.iter().all(is_all) {
             self.guard_shared(id, range.clone(), EvictionGuard::part)?;
         }
         self.guard_shared(id, range, EvictionGuard::for_removal)?;
-        self.thread(id).phase = Phase::Calling(Call::Remove);
+        self.census.thread(id).phase = Phase::Calling(Call::Remove);
         self.resume(id, Resume::UntilCallExit)
     }
 
     /// Records what the call has removed, if the thread is in one. The thread is stopped at the call's exit, or at its
     /// own.
     pub(in crate::trace) fn end_removal(&mut self, id: Tid) -> Handled {
-        if !self.threads.get(&id).is_some_and(|thread| matches!(thread.phase, Phase::Calling(Call::Remove))) {
+        if !self.census.threads.get(&id).is_some_and(|thread| matches!(thread.phase, Phase::Calling(Call::Remove))) {
             return Ok(());
         }
         // `ENOMEM` means that the range has gaps, and that the rest of it was removed.

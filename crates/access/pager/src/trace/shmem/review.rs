@@ -7,14 +7,15 @@ use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
+use fatewire_paging::Space;
+use fatewire_paging::shmem::{EvictionGuard, Object};
 use fatewire_sys::thread::Tid;
 
 use super::survey::Survey;
 use super::{EVERYTHING, Reason, allows_huge_pages};
+use crate::trace::Tracer;
 use crate::trace::memory::calls::Call;
-use crate::trace::{Phase, Tracer};
-use fatewire_paging::Space;
-use fatewire_paging::shmem::{EvictionGuard, Object};
+use crate::trace::thread::Phase;
 
 const PERIOD: Duration = Duration::from_millis(100);
 /// The pause after a [`Survey`] is at least `SURVEY_PERIOD`, and at least `SURVEY_PAUSE_FACTOR` times as long as that survey
@@ -60,7 +61,7 @@ impl Tracer {
             self.shared.review.due = Some(Instant::now() + PERIOD);
         }
         let returning = &mut self.shared.review.returning;
-        if let Some(image) = self.images.values().next() {
+        if let Some(image) = self.census.images.values().next() {
             for guard in returning.extract_if(.., |guard| guard.is_ready(&image.space)) {
                 guard.object().memory.end_lease();
             }
@@ -76,7 +77,7 @@ impl Tracer {
             lingering.push((Arc::clone(space), Instant::now()));
         }
         lingering.retain(|(space, _)| exists(space));
-        if self.images.is_empty() {
+        if self.census.images.is_empty() {
             self.forget_unmapped_objects();
         }
     }
@@ -127,8 +128,8 @@ impl Tracer {
                 unseen.remove(&object.file);
             }
         }
-        for image in self.images.values().filter(|image| image.space.maps.get().is_some()) {
-            let phase = image.owner.and_then(|owner| self.threads.get(&owner)).map(|thread| &thread.phase);
+        for image in self.census.images.values().filter(|image| image.space.maps.get().is_some()) {
+            let phase = image.owner.and_then(|owner| self.census.threads.get(&owner)).map(|thread| &thread.phase);
             if unseen.is_empty() || matches!(phase, Some(Phase::Calling(Call::Fork | Call::Remap(_)))) {
                 return;
             }
@@ -144,7 +145,7 @@ impl Tracer {
         }
         let is_returning = |object: &Arc<Object>| {
             self.shared.review.returning.iter().any(|guard| Arc::ptr_eq(guard.object(), object))
-                && !self.images.is_empty()
+                && !self.census.images.is_empty()
         };
         for object in self.pager.objects.all().iter().filter(|it| unseen.contains(&it.file) && !is_returning(it)) {
             self.pager.objects.remove(object);
@@ -166,7 +167,7 @@ impl Tracer {
             }
         } else if review.running.is_none() && review.survey_due.is_none_or(|due| due <= Instant::now()) {
             let objects: Vec<u64> = self.pager.objects.all().iter().map(|object| object.file.1).collect();
-            let leaders = self.program_threads().filter(|(_, thread)| thread.leads_process);
+            let leaders = self.census.program_threads().filter(|(_, thread)| thread.leads_process);
             let processes: Vec<Tid> = leaders.map(|(id, _)| *id).filter(|id| !self.is_helper(*id)).collect();
             let survey = move || {
                 let began = Instant::now();

@@ -59,12 +59,12 @@ impl Tracer {
         let Some(mapping) = sole_attachment(id, int(call.rdi)).filter(|mapping| is_fit && is_new(mapping)) else {
             return self.resume(id, Resume::Run(0));
         };
-        if self.thread(id).small.is_some() {
+        if self.census.thread(id).small.is_some() {
             return self.attach_before(id, call);
         }
-        self.wait_for_owner(id)?;
+        self.census.wait_for_owner(id)?;
         // Only a lone thread is safe. Another could detach the segment meanwhile, and reuse its addresses.
-        let is_alone = self.image(id).is_some_and(|image| image.users == 1);
+        let is_alone = self.census.image(id).is_some_and(|image| image.users == 1);
         let open = |tracer: &Self| {
             let path = format!("/proc/{}/map_files/{:x}-{:x}", id.0, mapping.addresses.start, mapping.addresses.end);
             let file = File::options().read(true).write(true).custom_flags(libc::O_NONBLOCK).open(path)?;
@@ -131,18 +131,19 @@ impl Tracer {
         let is_same = proc::shares_ipc_namespace(id) && !(segment.is_forgotten && segment::exists(segment.id));
         // If the caller has other user ids, leave the call to the kernel, which checks its permission.
         let is_same = is_same && proc::users(id) == segment.users;
-        if is_same && self.thread(id).small.is_some() {
+        if is_same && self.census.thread(id).small.is_some() {
             return self.attach_before(id, call);
         }
-        self.wait_for_owner(id)?;
+        self.census.wait_for_owner(id)?;
         // This holds for a different segment with the same id too, whose mapping would be mistaken for the object.
         self.keep_objects(vec![Arc::clone(&object)], &Reason::AttachedAgain)?;
-        let space = self.images.values().next().map(|image| Arc::clone(&image.space));
+        let space = self.census.images.values().next().map(|image| Arc::clone(&image.space));
         if space.is_some_and(|space| !EvictionGuard::whole(Arc::clone(&object)).is_ready(&space)) {
             return Err(Unhandled::Wait);
         }
-        let may_run_stub = self.thread(id).confinement.against_attaching().is_none() && self.may_lend_device(id);
-        let Some(image) = self.image(id).filter(|_| !has_id && is_same && may_run_stub) else {
+        let may_run_stub =
+            self.census.thread(id).confinement.against_attaching().is_none() && self.census.may_lend_device(id);
+        let Some(image) = self.census.image(id).filter(|_| !has_id && is_same && may_run_stub) else {
             return self.run_shmat(id, &call);
         };
         // The object is remembered for as long as some space is seen to map it.
