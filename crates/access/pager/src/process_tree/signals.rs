@@ -20,7 +20,7 @@ pub fn forward(received: Received, first: &mut First, tracer: &mut Tracer, stops
     if signal == libc::SIGCHLD || sender == Some(std::process::id()) {
         return;
     }
-    let guard = tracer.guard.as_ref();
+    let guard = tracer.control.guard.as_ref();
     let is_for_hold = signal == libc::SIGCONT && guard.zip(sender).is_some_and(|(it, by)| it.is_for_hold(by));
     let is_to_group = !is_wake_up && !is_for_hold && guard.is_some_and(|guard| guard.has_got(signal));
     if signal == libc::SIGCONT {

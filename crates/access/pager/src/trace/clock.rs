@@ -18,11 +18,13 @@ pub struct Clock {
 #[derive(Clone, Copy)]
 pub struct Moment(Duration);
 
-impl Clock {
-    pub fn new() -> Self {
+impl Default for Clock {
+    fn default() -> Self {
         Self { ticked: Instant::now(), now: Moment(Duration::ZERO) }
     }
+}
 
+impl Clock {
     /// Adds the time since the last tick, unless `is_halted`.
     pub fn tick(&mut self, time: Instant, is_halted: bool) {
         let step = time.saturating_duration_since(std::mem::replace(&mut self.ticked, time));
@@ -46,7 +48,7 @@ mod tests {
 
     #[test]
     fn neither_a_gap_nor_a_halt_counts() {
-        let mut clock = Clock::new();
+        let mut clock = Clock::default();
         let (began, start) = (clock.now(), clock.ticked);
         for (millis, is_halted) in [(10, false), (20, true), (30, false), (60_000, false)] {
             clock.tick(start + Duration::from_millis(millis), is_halted);

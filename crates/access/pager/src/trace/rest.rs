@@ -29,7 +29,7 @@ impl Tracer {
             self.end_rest();
             self.calm = Calm(faults.map(|faults| (faults, Instant::now())));
         } else if self.calm.0.is_some_and(|(_, since)| since.elapsed() >= REST_AFTER)
-            && !self.dying
+            && !self.control.dying
             && self.are_scans_settled()
         {
             self.pager.rest();
@@ -42,7 +42,7 @@ impl Tracer {
         if self.pager.is_resting() {
             // An outsider may have changed a descriptor meanwhile, which must be seen before anything is evicted.
             Arc::clone(&self.pager).end_rest(|| {
-                if !self.dying {
+                if !self.control.dying {
                     self.scan_at_once();
                 }
             });
@@ -52,15 +52,10 @@ impl Tracer {
 
     /// Whether a freeze would disturb no thread, and nothing but the porter's next notice can need the tracer.
     pub fn can_doze(&self) -> bool {
-        !self.frozen
-            && !self.dying
+        !self.control.frozen
+            && !self.control.dying
             && !self.pager.objects.is_any()
             && self.sampler.idle_time() >= REST_AFTER
-            && self.are_all_untraced()
-    }
-
-    pub(super) fn are_all_untraced(&self) -> bool {
-        self.gate_socket().is_some()
-            && self.census.program_threads().all(|(id, _)| self.is_untraced(*id) && !self.is_seized(*id))
+            && self.control.are_all_untraced(&self.census)
     }
 }

@@ -68,18 +68,18 @@ impl Stops {
                 Wait::Stopped(thread, stop) => self.take_one(tracer, observer, thread, stop),
                 _ if has_noticed => self.active = Instant::now(),
                 _ if !self.has_first_ended
-                    && !tracer.is_seized(self.first)
+                    && !tracer.control.is_seized(&tracer.census, self.first)
                     && let Some(change) = ptrace::next_change(self.first) =>
                 {
                     self.note(tracer, observer, self.first, change);
                 }
-                Wait::NoneLeft if tracer.gate.is_none() => return false,
+                Wait::NoneLeft if tracer.control.gate.is_none() => return false,
                 _ => return !self.has_first_ended || ptrace::has_tracees() || tracer.has_untraced(),
             }
             if self.active.saturating_duration_since(began) > Self::TURN {
                 self.has_more = true;
                 if named.is_none() && self.round.is_empty() {
-                    self.round.extend(tracer.census.all_threads().filter(|id| !tracer.is_untraced(*id)));
+                    self.round.extend(tracer.census.all_threads().filter(|id| !tracer.control.is_untraced(*id)));
                 }
                 return true;
             }
@@ -90,7 +90,11 @@ impl Stops {
     pub fn catch_up_with_first(&mut self, tracer: &mut Tracer, observer: &mut impl Observer) {
         self.round.push(self.first);
         self.take(tracer, observer);
-        tracer.take_sent_signal(self.first).into_iter().for_each(|sent| observer.note_sending(sent));
+        tracer
+            .control
+            .take_sent_signal(&tracer.census, self.first)
+            .into_iter()
+            .for_each(|sent| observer.note_sending(sent));
         // It may have stopped while the others were served.
         if let Some(Wait::Stopped(thread, stop)) = self.first.next_stop() {
             self.take_one(tracer, observer, thread, stop);
@@ -126,7 +130,11 @@ impl Stops {
         }
         self.has_first_ended |= thread == self.first && matches!(stop, Stop::Exited(_) | Stop::Killed(_));
         if thread == self.first {
-            tracer.take_sent_signal(thread).into_iter().for_each(|sent| observer.note_sending(sent));
+            tracer
+                .control
+                .take_sent_signal(&tracer.census, thread)
+                .into_iter()
+                .for_each(|sent| observer.note_sending(sent));
         }
         observer.observe(thread, stop);
     }

@@ -48,7 +48,7 @@ impl Tracer {
 
     /// The traced thread that made this process, if it shares its address space with others.
     pub(super) fn threaded_creator(&self, id: Tid) -> Option<Tid> {
-        let creator = self.census.threads.get(&id)?.creator.filter(|creator| !self.is_untraced(*creator))?;
+        let creator = self.census.threads.get(&id)?.creator.filter(|creator| !self.control.is_untraced(*creator))?;
         (self.census.images.get(&self.census.threads.get(&creator)?.image?)?.users > 1).then_some(creator)
     }
 
@@ -61,7 +61,7 @@ impl Tracer {
         let flags = self.read_kept(id, space, registers.rdi)?;
         let exit_word = self.read_kept(id, space, registers.rdi.saturating_add(16))?;
         // An untraced thread's call cannot be refused. If these cannot be read at all, it makes no child.
-        let is_untraced = self.is_untraced(id);
+        let is_untraced = self.control.is_untraced(id);
         let read = |offset: u64| id.read_word(registers.rdi.saturating_add(offset)).ok().filter(|_| is_untraced);
         let call = match (flags.or_else(|| read(0)), exit_word.or_else(|| read(16))) {
             // Either the arguments cannot be read, or the child would be untraced. `ENOSYS` makes the C library fall
@@ -89,7 +89,7 @@ impl Tracer {
         call: Registers,
         enter: impl FnOnce(&mut Self) -> Handled,
     ) -> Handled {
-        if self.is_untraced(id) {
+        if self.control.is_untraced(id) {
             return enter(self);
         }
         id.set_registers(&Registers { rdi: call.rdi & !u64::from(libc::CLONE_UNTRACED.cast_unsigned()), ..call })?;
@@ -145,7 +145,7 @@ impl Tracer {
         self.census.threads.insert(child, Thread { confinement, small, runtime, clone_flags, ..new });
         if self.census.thread(child).leads_process {
             self.census.thread(child).creator = Some(id);
-            self.census.thread(child).is_guest = place.is_some() && !forked && self.is_untraced(id);
+            self.census.thread(child).is_guest = place.is_some() && !forked && self.control.is_untraced(id);
             self.helpers.add_process(child);
             // Its parent's process is exiting, and the evictor may have gone. So it is as if that had exited a moment sooner.
             if exists && self.census.thread(child).is_guest && self.census.thread(id).has_finished {

@@ -138,12 +138,12 @@ impl Tracer {
     /// Records that the first process has been given the light filter.
     pub fn begin_light(&mut self, first: Tid, filter: LightFilter) {
         self.census.thread(first).confinement.is_light = true;
-        self.light = Some(filter);
+        self.control.light = Some(filter);
     }
 
     /// Handles the entry to a call before which a light filter is widened. Returns `None` if the usual handler must.
     pub(in crate::trace) fn enter_widening_call(&mut self, id: Tid, number: i64) -> Option<Handled> {
-        let light = self.light.as_ref().filter(|_| filter::may_widen(number))?;
+        let light = self.control.light.as_ref().filter(|_| filter::may_widen(number))?;
         let call = id.registers().ok()?;
         let selects = |filter| evaluate_call(filter, &call) == libc::SECCOMP_RET_TRACE;
         let (widens, has_handler) = (selects(&light.widening), selects(&light.whole));

@@ -55,7 +55,7 @@ impl Tracer {
             sharers.into_iter().for_each(|sharer| self.census.thread(sharer).small = None);
         }
         self.unpaged.due.get_or_insert_with(Instant::now);
-        self.started = true;
+        self.control.started = true;
     }
 
     /// Measures the memory of unpaged processes and counts it as pinned, if that is due.
@@ -138,7 +138,7 @@ impl Tracer {
     pub(in crate::trace) fn prepare_unpaged_fork(&mut self, id: Tid, space: &Arc<Space>) -> Result<bool, Unhandled> {
         let (cap, obstacle) = (self.pager.budget.cap().cast_unsigned(), Obstacle::TooManyProcesses(self.pager.places));
         let room = usize::try_from(cap).unwrap_or(0).checked_sub(self.remote_shared_pages(id));
-        let is_untraced = self.is_untraced(id);
+        let is_untraced = self.control.is_untraced(id);
         if room.is_none_or(|room| space.remote_pages(ALL, room + 1) > room)
             && (!is_untraced || self.reserve(id, Errand::FailClone(libc::EAGAIN)))
         {

@@ -55,7 +55,7 @@ impl Tracer {
     /// Whether an evictor's launcher may have copies of the thread's descriptors, which would keep a closed file open.
     pub(in crate::trace) fn has_launcher_copies(&mut self, id: Tid) -> bool {
         let launched = self.census.image(id).and_then(|image| image.launched);
-        launched.is_some_and(|when| self.clock.since(when) < LAUNCHER_WAIT)
+        launched.is_some_and(|when| self.control.clock.since(when) < LAUNCHER_WAIT)
     }
 
     pub(in crate::trace) fn enter_close(&mut self, id: Tid) -> Handled {

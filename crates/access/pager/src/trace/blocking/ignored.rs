@@ -24,7 +24,7 @@ impl Tracer {
         if !(1..=64).contains(&signal) || self.census.is_alone(id) {
             return self.resume(id, Resume::Run(0));
         }
-        let (own, bit, now) = (SignalSets::of(id), 1 << (signal - 1), self.clock.now());
+        let (own, bit, now) = (SignalSets::of(id), 1 << (signal - 1), self.control.clock.now());
         // In this order, because a thread stops as it takes the signal.
         let has_any = |threads: Vec<Tid>| {
             threads.iter().any(|it| SignalSets::of(*it).pending() & bit != 0)
@@ -35,7 +35,7 @@ impl Tracer {
             id.set_registers(&again(id.registers()?))?;
         } else if own.ignored & bit != 0 && has_any(proc::threads(id)) {
             let since = *self.census.thread(id).waits_since.get_or_insert(now);
-            if self.clock.since(since) < WAIT_MAX {
+            if self.control.clock.since(since) < WAIT_MAX {
                 return Err(Unhandled::Wait);
             }
         }

@@ -122,7 +122,11 @@ impl Tracer {
         if let Some(due) = self.sampler.due.filter(|due| *due > began) {
             return due;
         }
-        let least = if self.pager.is_resting() && self.are_all_untraced() { UNTRACED_INTERVAL } else { INTERVAL };
+        let least = if self.pager.is_resting() && self.control.are_all_untraced(&self.census) {
+            UNTRACED_INTERVAL
+        } else {
+            INTERVAL
+        };
         if self.sampler.left.is_empty() {
             let spent = self.census.processes().filter_map(|id| id.process_time().ok()).sum();
             // If the task has used no CPU time, no thread has woken, so skip the round.

@@ -60,7 +60,7 @@ impl Tracer {
             if number == libc::SYS_openat2 || has(flags, libc::O_DIRECT) {
                 return None;
             }
-            is_paged && has(flags, libc::O_RDWR) && !self.is_untraced(id)
+            is_paged && has(flags, libc::O_RDWR) && !self.control.is_untraced(id)
         };
         Some(self.resume(id, if follows { Resume::UntilCallExit } else { Resume::Run(0) }))
     }
@@ -73,7 +73,7 @@ impl Tracer {
             (RECEIVES.contains(&number) || OPENS.contains(&number)) && is_interruption(call.rax.cast_signed())
         };
         let is_running = self.census.is_running(id);
-        let passes = is_running && !self.is_untraced(id) && id.registers().is_ok_and(is_it);
+        let passes = is_running && !self.control.is_untraced(id) && id.registers().is_ok_and(is_it);
         if passes {
             self.census.thread(id).sleep.iter_mut().for_each(|sleep| sleep.overlook_stop());
             // These fail only for a thread that has been killed.
@@ -90,7 +90,7 @@ impl Tracer {
             libc::SYS_recvmsg => has(call.rdx, libc::MSG_WAITALL),
             number => number == libc::SYS_recvmmsg,
         };
-        if may_be_short && call.rax.cast_signed() > 0 && !self.is_untraced(id) {
+        if may_be_short && call.rax.cast_signed() > 0 && !self.control.is_untraced(id) {
             // If tracing has cut it short, it is resumed from the stop that this brings.
             self.census.thread(id).sleep.iter_mut().for_each(|sleep| sleep.overlook_stop());
             id.interrupt()?;

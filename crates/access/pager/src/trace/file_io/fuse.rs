@@ -25,7 +25,7 @@ impl Tracer {
         let must_fail =
             !has(call.r10, libc::MAP_ANONYMOUS) && is_on_fuse() && processes.any(|(id, _)| serves_fuse(*id));
         drop(processes);
-        if must_fail && !self.is_untraced(id) {
+        if must_fail && !self.control.is_untraced(id) {
             return self.answer(id, call, -libc::ENODEV);
         } else if must_fail {
             self.reserve(id, Errand::FailMapping(libc::ENODEV));

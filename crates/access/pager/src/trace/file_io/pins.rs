@@ -28,7 +28,7 @@ pub(in crate::trace) struct Watch {
 
 impl Tracer {
     pub(in crate::trace) fn watch_pins(&mut self) {
-        if self.frozen || self.waits_for_rack || self.pins.due.is_some_and(|due| due > Instant::now()) {
+        if self.control.frozen || self.control.waits_for_rack || self.pins.due.is_some_and(|due| due > Instant::now()) {
             return;
         }
         let former =

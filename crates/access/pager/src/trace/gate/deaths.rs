@@ -15,10 +15,10 @@ impl Tracer {
     /// killed, until the tracer next takes stops. Call it just before killing them.
     pub fn delay_exits(&mut self) {
         // Seizing a thread would wait for an exec in its process, and that may wait for the tracer.
-        if !self.frozen || !self.census.execing.is_empty() {
+        if !self.control.frozen || !self.census.execing.is_empty() {
             return;
         }
-        for id in self.census.processes().filter(|id| !self.is_seized(*id)).collect::<Vec<_>>() {
+        for id in self.census.processes().filter(|id| !self.control.is_seized(&self.census, *id)).collect::<Vec<_>>() {
             // A small process begins an exec unseen. One that cannot be seized only exits sooner.
             if self.census.thread(id).small.is_none() || self.set_pace(id).is_some_and(|it| !it.is_in_call) {
                 let _ = id.seize();
@@ -31,19 +31,10 @@ impl Tracer {
         if let Some(image) = self.census.image(id).filter(|image| image.users == 1) {
             image.space.stop_evicting();
             let place = image.space.place;
-            let (killed, outliving) = (self.kill_evictor(place), &mut self.gate().outliving);
+            let (killed, outliving) = (self.kill_evictor(place), &mut self.control.gate().outliving);
             outliving.retain(|evictor| evictor.exists());
             outliving.extend(killed);
         }
-    }
-
-    /// The paged, untraced processes that this thread's process has made.
-    pub(in crate::trace) fn untraced_children(&self, id: Tid) -> impl Iterator<Item = Tid> {
-        let paged = self.gate.iter().flat_map(|_| &self.census.threads).filter(|(_, thread)| thread.image.is_some());
-        paged.filter_map(move |(child, thread)| {
-            let creator = thread.creator.filter(|_| self.is_untraced(*child))?;
-            proc::is_thread_of(creator, id).then_some(*child)
-        })
     }
 
     /// If the thread is returning from a wait for a child, waits until the evictors of all dead processes have gone.
@@ -52,8 +43,9 @@ impl Tracer {
             return Ok(());
         }
         // A traced thread's stop can overtake the porter's notice of the end.
-        let is_early = !self.is_untraced(id) && self.untraced_children(id).any(|child| proc::state(child).is_none());
-        let outliving = &mut self.gate().outliving;
+        let is_early = !self.control.is_untraced(id)
+            && self.control.untraced_children(&self.census, id).any(|child| proc::state(child).is_none());
+        let outliving = &mut self.control.gate().outliving;
         outliving.retain(|evictor| evictor.exists() && proc::is_dying(*evictor));
         if is_early || !outliving.is_empty() || !self.releases.is_empty() { Err(Unhandled::Wait) } else { Ok(()) }
     }

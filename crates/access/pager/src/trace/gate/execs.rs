@@ -17,7 +17,7 @@ use crate::trace::Tracer;
 
 #[derive(Default)]
 pub struct Execs {
-    detained: Vec<Tid>,
+    pub(super) detained: Vec<Tid>,
     early_reports: Vec<(Tid, Stop)>,
 }
 
@@ -33,7 +33,7 @@ impl Execs {
 impl Tracer {
     /// Whether any thread of this one's process has been let into an exec.
     fn is_beside_exec(&self, id: Tid) -> bool {
-        let Some(Gate { waits, .. }) = &self.gate else { return false };
+        let Some(Gate { waits, .. }) = &self.control.gate else { return false };
         let is_held =
             |thread: Tid| self.waiting.iter().any(|(waiter, _)| *waiter == thread) || waits.place(thread).is_some();
         self.census
@@ -45,31 +45,23 @@ impl Tracer {
     /// Detains a thread if it must not be seized now, and returns whether it does.
     pub(super) fn detain_beside_exec(&mut self, id: Tid) -> bool {
         let must_wait = self.is_beside_exec(id);
-        self.gate().execs.detained.extend(must_wait.then_some(id));
+        self.control.gate().execs.detained.extend(must_wait.then_some(id));
         must_wait
-    }
-
-    /// Keeps a thread in its present wait for as long as it is detained. Only an errand needs that. At another wait, the thread
-    /// could hold up the exec.
-    pub(super) fn hold_if_detained(&mut self, id: Tid) {
-        if self.gate().execs.detained.contains(&id) {
-            self.gate().waits.detain(id);
-        }
     }
 
     /// Seizes the detained threads whose processes are out of their execs. One that cannot be seized goes on as it would have.
     pub(super) fn seize_detained(&mut self) {
-        let Some(gate) = &mut self.gate else { return };
+        let Some(gate) = &mut self.control.gate else { return };
         for id in std::mem::take(&mut gate.execs.detained) {
-            if !self.gate().errands.contains_key(&id) {
+            if !self.control.gate().errands.contains_key(&id) {
                 continue;
             } else if self.is_beside_exec(id) {
-                self.gate().execs.detained.push(id);
+                self.control.gate().execs.detained.push(id);
                 continue;
             } else if id.seize_and_interrupt().is_err() {
-                self.gate().errands.remove(&id);
+                self.control.gate().errands.remove(&id);
             }
-            self.gate().waits.end_detention(id);
+            self.control.gate().waits.end_detention(id);
         }
     }
 
@@ -78,7 +70,7 @@ impl Tracer {
         if self.census.threads.contains_key(&id) {
             self.handle(id, Stop::Killed(libc::SIGKILL));
         }
-        let gate = self.gate();
+        let gate = self.control.gate();
         gate.errands.remove(&id);
         if let Some(errand) = gate.errands.remove(&former) {
             gate.errands.insert(id, errand);
@@ -88,7 +80,7 @@ impl Tracer {
         gate.overdue.forget(former);
         gate.leaving.retain(|(other, ..)| *other != id);
         self.census.execing.remove(&former);
-        self.guard.iter().for_each(|guard| guard.set_running(former, false));
+        self.control.guard.iter().for_each(|guard| guard.set_running(former, false));
         if let Some(thread) = self.census.threads.remove(&former) {
             self.census.threads.insert(id, thread);
         }
@@ -96,7 +88,7 @@ impl Tracer {
 
     /// Handles what [`Execs::put_off`] has kept for the id of a thread that has ended.
     pub(super) fn take_successors_reports(&mut self, id: Tid) {
-        let due: Vec<_> = self.gate().execs.early_reports.extract_if(.., |(other, _)| *other == id).collect();
+        let due: Vec<_> = self.control.gate().execs.early_reports.extract_if(.., |(other, _)| *other == id).collect();
         for (id, stop) in due {
             if self.accept_report(id, stop) {
                 self.handle(id, stop);

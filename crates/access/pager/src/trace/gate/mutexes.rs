@@ -15,8 +15,12 @@ pub type Releases = Vec<(u32, JoinHandle<Option<()>>)>;
 impl Tracer {
     /// Begins the release for a thread that has ended, if the gate has reported a list and its exit was not prepared.
     pub(super) fn release_mutexes(&mut self, id: Tid) {
-        let head =
-            self.census.threads.get(&id).filter(|it| !it.has_finished && !self.dying).map_or(0, |it| it.last_list);
+        let head = self
+            .census
+            .threads
+            .get(&id)
+            .filter(|it| !it.has_finished && !self.control.dying)
+            .map_or(0, |it| it.last_list);
         let Some(image) = self.census.image(id).filter(|_| head != 0) else { return };
         match image.space.release_mutexes(id, head) {
             Ok(None) => {}
@@ -31,10 +35,10 @@ impl Tracer {
 
     /// Lets go of the spaces whose releases have ended. A task that is being killed waits for none.
     pub(in crate::trace) fn end_releases(&mut self) {
-        let ended = self.releases.extract_if(.., |(_, release)| self.dying || release.is_finished());
+        let ended = self.releases.extract_if(.., |(_, release)| self.control.dying || release.is_finished());
         for (place, _) in ended.collect::<Vec<_>>() {
             let killed = self.remove_user(place);
-            self.gate().outliving.extend(killed);
+            self.control.gate().outliving.extend(killed);
         }
     }
 }

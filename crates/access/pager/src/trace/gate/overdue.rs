@@ -30,12 +30,12 @@ use crate::trace::thread::Phase;
 #[derive(Default)]
 pub struct Overdue {
     /// Each stays until its exit is handled.
-    calls: HashMap<Tid, OverdueCall>,
+    pub(super) calls: HashMap<Tid, OverdueCall>,
     /// Notices that have been read, and not handled.
     put_off: VecDeque<Notice>,
 }
 
-struct OverdueCall {
+pub struct OverdueCall {
     number: i64,
     /// Whether it is a fork or an `mremap`.
     reshapes: bool,
@@ -63,7 +63,7 @@ impl Overdue {
 impl Tracer {
     /// The next notice that can be handled.
     pub(super) fn next_notice(&mut self) -> Option<Notice> {
-        let gate = self.gate.as_mut().filter(|gate| !gate.is_closed)?;
+        let gate = self.control.gate.as_mut().filter(|gate| !gate.is_closed)?;
         let overdue = &mut gate.overdue;
         if overdue.calls.is_empty() && overdue.put_off.is_empty() {
             return gate.waits.pass.next_notice();
@@ -79,10 +79,6 @@ impl Tracer {
         }
     }
 
-    pub(in crate::trace) fn is_overdue(&self, id: Tid) -> bool {
-        self.gate.as_ref().is_some_and(|gate| gate.overdue.calls.contains_key(&id))
-    }
-
     /// Records that the call with these registers is overdue.
     pub(super) fn take_overdue(&mut self, id: Tid, call: &Registers) {
         let number = call.orig_rax.cast_signed();
@@ -91,7 +87,7 @@ impl Tracer {
             libc::SYS_clone3 => read_if_present(id, call.rdi).is_none_or(|flags| !has(flags, libc::CLONE_VM)),
             _ => matches!(number, libc::SYS_fork | libc::SYS_mremap),
         };
-        self.gate().overdue.calls.insert(id, OverdueCall { number, reshapes });
+        self.control.gate().overdue.calls.insert(id, OverdueCall { number, reshapes });
         if reshapes {
             self.require_sole_reshaper(id);
         }
@@ -99,7 +95,8 @@ impl Tracer {
 
     /// Ends the task if this thread's fork or `mremap` overlaps another in its address space.
     pub(in crate::trace) fn require_sole_reshaper(&mut self, id: Tid) {
-        let Some(overdue) = self.gate.as_ref().map(|gate| &gate.overdue.calls).filter(|it| !it.is_empty()) else {
+        let Some(overdue) = self.control.gate.as_ref().map(|gate| &gate.overdue.calls).filter(|it| !it.is_empty())
+        else {
             return;
         };
         let Some(place) = self.census.threads.get(&id).and_then(|thread| thread.image) else { return };
@@ -115,7 +112,7 @@ impl Tracer {
 
     /// Ends the task if an overdue call has made a child whose memory the pager does not know. Call it before the child is claimed.
     pub(super) fn require_known_child(&mut self, parent: Tid) {
-        if !self.gate().overdue.calls.contains_key(&parent) {
+        if !self.control.gate().overdue.calls.contains_key(&parent) {
             return;
         }
         let Some(has_copy) = self.census.image(parent).map(|image| image.space.has_child()) else { return };
@@ -128,7 +125,7 @@ impl Tracer {
 
     /// Handles the exit from an overdue call that must be made again. Returns `None` for any other exit.
     pub(super) fn exit_overdue_call(&mut self, id: Tid) -> Option<Handled> {
-        let number = self.gate().overdue.calls.remove(&id)?.number;
+        let number = self.control.gate().overdue.calls.remove(&id)?.number;
         let has_missed =
             number == libc::SYS_futex && id.registers().ok()?.rax.cast_signed() == -i64::from(libc::EFAULT);
         if !has_missed && !matches!(self.census.thread(id).phase, Phase::Calling(Call::Discard(_) | Call::MemoryFile)) {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use fatewire_gate::{Holder, Newcomer, Pace, Standing, Steering};
+use fatewire_gate::{Holder, Newcomer, Pace, Standing};
 use fatewire_paging::abi::PAGE;
 use fatewire_sys::ptrace::{Registers, Resume, Tracee};
 use fatewire_sys::thread::Tid;
@@ -33,14 +33,10 @@ pub struct Paces {
 }
 
 impl Tracer {
-    fn steering(&self) -> Option<Arc<Steering>> {
-        self.gate.as_ref().map(|gate| Arc::clone(gate.waits.pass.steering()))
-    }
-
     /// Keeps the tally and the cap in step, and takes a routine look if one is due.
     pub(in crate::trace) fn keep_tally(&mut self) {
-        let Some(steering) = self.steering() else { return };
-        let paces = &mut self.gate().paces;
+        let Some(steering) = self.control.steering() else { return };
+        let paces = &mut self.control.gate().paces;
         paces.broadcasts.retain(|(_, when)| when.elapsed() < BROADCAST_LASTS);
         if paces.last_look.is_none_or(|when| when.elapsed() > PERIOD) {
             paces.last_look = Some(Instant::now());
@@ -51,16 +47,16 @@ impl Tracer {
                 small.map(|(id, _)| *id).collect::<Vec<_>>().into_iter().for_each(|id| self.collect(id));
             }
         }
-        let is_held = self.frozen || self.dying || !self.gate().paces.broadcasts.is_empty();
+        let is_held = self.control.frozen || self.control.dying || !self.control.gate().paces.broadcasts.is_empty();
         steering.tally().hold(Holder::Pager, is_held);
         self.renew_allowance();
     }
 
     /// Charges what has been drawn, and lets small processes draw the rest of their share.
     fn renew_allowance(&mut self) {
-        let Some(steering) = self.steering() else { return };
+        let Some(steering) = self.control.steering() else { return };
         let drawn = steering.tally().drawn();
-        let change = drawn - std::mem::replace(&mut self.gate().paces.drawn, drawn);
+        let change = drawn - std::mem::replace(&mut self.control.gate().paces.drawn, drawn);
         if change != 0 {
             self.pager.charge_small(change);
             self.pager.make_room();
@@ -70,11 +66,11 @@ impl Tracer {
 
     /// Makes every thread known, and holds any that is being made. One of those also gets `signal`.
     pub(in crate::trace) fn hold_newcomers(&mut self, signal: Option<i32>) {
-        let Some(steering) = self.steering() else { return };
+        let Some(steering) = self.control.steering() else { return };
         steering.tally().hold(Holder::Pager, true);
         steering.tally().hold(Holder::Guard, false);
         self.meet_newcomers();
-        self.gate().paces.broadcasts.extend(signal.map(|signal| (signal, Instant::now())));
+        self.control.gate().paces.broadcasts.extend(signal.map(|signal| (signal, Instant::now())));
     }
 
     /// Makes every thread known that has begun to run.
@@ -88,7 +84,7 @@ impl Tracer {
     }
 
     fn meet_those(&mut self, is_wanted: impl Fn(&Newcomer) -> bool) {
-        let Some(steering) = self.steering() else { return };
+        let Some(steering) = self.control.steering() else { return };
         let (tally, mut taken, mut births) = (steering.tally(), Vec::new(), None);
         while births.replace(tally.births()) != births {
             // An id may have been reused while the pager was held. The end of its former owner must be read first.
@@ -96,11 +92,11 @@ impl Tracer {
                 tally.newcomers().filter(|it| is_wanted(it) && !self.census.threads.contains_key(&Tid(it.id())))
             {
                 // The guard looks at the tally before its own list.
-                self.guard.iter().for_each(|guard| guard.set_running_untraced(Tid(newcomer.id())));
+                self.control.guard.iter().for_each(|guard| guard.set_running_untraced(Tid(newcomer.id())));
                 if tally.take(newcomer) {
                     taken.push(newcomer);
                 } else {
-                    self.guard.iter().for_each(|guard| guard.set_running(Tid(newcomer.id()), false));
+                    self.control.guard.iter().for_each(|guard| guard.set_running(Tid(newcomer.id()), false));
                     births = None;
                 }
             }
@@ -132,7 +128,7 @@ impl Tracer {
         self.census
             .threads
             .insert(id, Thread { process, small, leads_process, confinement, ..Thread::new(id, Phase::Running) });
-        self.gate().waits.add(id);
+        self.control.gate().waits.add(id);
         // Its host has been paged only if it still waits at its birth.
         if let Some(place) = place {
             self.join_image(id, place);
@@ -140,8 +136,8 @@ impl Tracer {
         if let Some(standing) = self.set_pace(id) {
             self.set_exit_word(id, standing.exit_word);
         }
-        let late = self.gate.iter().flat_map(|gate| &gate.paces.broadcasts).map(|(signal, _)| *signal);
-        for signal in late.filter(|_| !newcomer.is_thread()).chain(self.dying.then_some(libc::SIGKILL)) {
+        let late = self.control.gate.iter().flat_map(|gate| &gate.paces.broadcasts).map(|(signal, _)| *signal);
+        for signal in late.filter(|_| !newcomer.is_thread()).chain(self.control.dying.then_some(libc::SIGKILL)) {
             // It fails only for a process that has gone.
             let _ = id.signal_process(signal);
         }
@@ -159,7 +155,7 @@ impl Tracer {
     /// Gives a thread the pace that suits it, and charges what it has drawn to its process. Returns `None` if it has gone.
     pub(super) fn set_pace(&mut self, id: Tid) -> Option<Standing> {
         let pace = self.pace_for(id);
-        let standing = self.gate().waits.set_pace(id, pace).ok()?;
+        let standing = self.control.gate().waits.set_pace(id, pace).ok()?;
         let thread = self.census.threads.get_mut(&id)?;
         if let Some(small) = &thread.small {
             thread.exit_word = standing.exit_word;
@@ -176,7 +172,7 @@ impl Tracer {
 
     /// Call it before an untraced thread goes on.
     pub(super) fn adjust_pace(&mut self, id: Tid) {
-        if self.gate().waits.pace(id) != Some(self.pace_for(id)) {
+        if self.control.gate().waits.pace(id) != Some(self.pace_for(id)) {
             self.set_pace(id);
         }
     }
@@ -214,7 +210,7 @@ impl Tracer {
     /// Prepares for a borrowed thread to have its small process paged. It holds the process's other threads, and waits until
     /// none is in a call that changes its memory.
     pub(in crate::trace) fn hold_sharers(&mut self, id: Tid) -> Handled {
-        let is_gated = self.gate.is_some() && !self.census.thread(id).confinement.is_handed_over;
+        let is_gated = self.control.gate.is_some() && !self.census.thread(id).confinement.is_handed_over;
         let Some(small) = self.census.thread(id).small.clone().filter(|_| is_gated) else { return Ok(()) };
         if self.census.is_beside_attaching(id) {
             return Err(Unhandled::Wait);
@@ -238,11 +234,11 @@ impl Tracer {
 
     /// Returns whether the thread can no longer change its memory without the pager's knowledge.
     fn bring_to_rest(&mut self, id: Tid) -> bool {
-        if !self.is_untraced(id) {
+        if !self.control.is_untraced(id) {
             return self.waiting.iter().any(|(waiter, _)| *waiter == id);
         }
         let is_in_call = self.set_pace(id).is_some_and(|standing| standing.is_in_call);
-        let waits = &self.gate().waits;
+        let waits = &self.control.gate().waits;
         if waits.place(id).is_some() {
             return true;
         }

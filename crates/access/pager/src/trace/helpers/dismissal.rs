@@ -28,8 +28,8 @@ impl Tracer {
         }
         // The evictor's SIGCHLD must have been removed too, or the one for this process would merge with it.
         let is_there = |evictor: &Tid| evictor.exists() || self.is_pausing_for(*evictor, id);
-        let waits =
-            !self.dying && self.census.threads.get(&id).is_some_and(|thread| thread.outlasts.iter().any(is_there));
+        let waits = !self.control.dying
+            && self.census.threads.get(&id).is_some_and(|thread| thread.outlasts.iter().any(is_there));
         if waits { Err(Unhandled::Wait) } else { Ok(()) }
     }
 

@@ -179,7 +179,11 @@ impl Tracer {
         {
             return Err(Unhandled::Wait);
         }
-        let usual = if self.untraced_children(id).next().is_some() { Resume::UntilCallExit } else { Resume::Run(0) };
+        let usual = if self.control.untraced_children(&self.census, id).next().is_some() {
+            Resume::UntilCallExit
+        } else {
+            Resume::Run(0)
+        };
         if self.helpers.children.is_empty() {
             self.helpers.waiters.insert(id, None);
             return self.resume(id, usual);

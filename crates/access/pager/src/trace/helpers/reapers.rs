@@ -53,17 +53,26 @@ impl Tracer {
     /// Stops the reaper's threads, and waits until none of them can read a signal. The evictor may then leave its exit
     /// stop.
     pub(in crate::trace) fn pause_reaper(&mut self, reaper: Tid, evictor: Tid) -> Handled {
-        self.reaper_pause.take_if(|pause| self.clock.since(pause.since) > PAUSE_MAX && pause.evictor != evictor);
-        if self.dying || self.census.is_leaving(reaper) {
+        self.reaper_pause
+            .take_if(|pause| self.control.clock.since(pause.since) > PAUSE_MAX && pause.evictor != evictor);
+        if self.control.dying || self.census.is_leaving(reaper) {
             return Ok(());
         }
         let pause = self.reaper_pause.get_or_insert_with(|| {
             let threads =
                 proc::threads(reaper).into_iter().filter(|id| interrupt(&self.census.threads, *id).is_ok()).collect();
-            ReaperPause { evictor, reaper, threads, since: self.clock.now(), stage: Stage::Ending, has_news: false }
+            ReaperPause {
+                evictor,
+                reaper,
+                threads,
+                since: self.control.clock.now(),
+                stage: Stage::Ending,
+                has_news: false,
+            }
         });
         let is_awake = |id: &Tid| matches!(proc::state(*id), Some('R' | 'S')) || id.is_entering_call();
-        if pause.evictor != evictor || (self.clock.since(pause.since) < PAUSE_MAX && pause.threads.iter().any(is_awake))
+        if pause.evictor != evictor
+            || (self.control.clock.since(pause.since) < PAUSE_MAX && pause.threads.iter().any(is_awake))
         {
             return Err(Unhandled::Wait);
         }
@@ -73,7 +82,9 @@ impl Tracer {
     /// Whether the SIGCHLD of this evictor has yet to be removed, and that can happen while `waiter` stays stopped.
     pub(super) fn is_pausing_for(&self, evictor: Tid, waiter: Tid) -> bool {
         self.reaper_pause.as_ref().is_some_and(|pause| {
-            pause.evictor == evictor && !pause.threads.contains(&waiter) && self.clock.since(pause.since) < PAUSE_MAX
+            pause.evictor == evictor
+                && !pause.threads.contains(&waiter)
+                && self.control.clock.since(pause.since) < PAUSE_MAX
         })
     }
 
@@ -107,7 +118,7 @@ impl Tracer {
             }
             Stage::Taking(..) if !is_gone => return Err(Unhandled::Wait),
             _ if is_gone => pause.threads.retain(|thread| *thread != id),
-            _ if self.dying || self.clock.since(pause.since) > PAUSE_MAX => pause.threads.clear(),
+            _ if self.control.dying || self.control.clock.since(pause.since) > PAUSE_MAX => pause.threads.clear(),
             // The thread is entering a resumed blocking call, which could read the signal. It makes that call now, before
             // the signal is sent, and the interrupt cuts the call short again.
             Stage::Ending if id.is_entering_call() => id.interrupt()?,

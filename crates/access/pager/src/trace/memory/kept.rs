@@ -68,7 +68,7 @@ impl Tracer {
     /// in that call skips its exit stop.
     pub(in crate::trace) fn await_exit_pages(&mut self, id: Tid) -> Handled {
         // A task that is being killed may have lost its remote pages, so it must not wait for them.
-        let space = self.census.space(id).filter(|_| !self.dying);
+        let space = self.census.space(id).filter(|_| !self.control.dying);
         let Some(space) = space else { return Ok(()) };
         let kept = self.census.thread(id).kept.len();
         let waits = self.prepare_exit(id, &space).is_err();
@@ -81,11 +81,11 @@ impl Tracer {
 
     /// Waits for the robust mutexes of the untraced threads that this one's `exit_group` will kill.
     pub(in crate::trace) fn await_spared_lists(&mut self, id: Tid) -> Handled {
-        let is_due = !self.dying && !self.census.thread(id).has_finished;
+        let is_due = !self.control.dying && !self.census.thread(id).has_finished;
         let waits = is_due && self.census.image(id).is_some_and(|image| image.space.fetch_spared_lists().is_err());
-        let now = self.clock.now();
+        let now = self.control.clock.now();
         let since = *self.census.thread(id).exits_since.get_or_insert(now);
-        if waits && self.clock.since(since) < WAIT_MAX { Err(Unhandled::Wait) } else { Ok(()) }
+        if waits && self.control.clock.since(since) < WAIT_MAX { Err(Unhandled::Wait) } else { Ok(()) }
     }
 
     /// Makes a traced thread's robust mutexes local until it has been resumed. If it is killed just then, it passes its exit
@@ -120,9 +120,9 @@ impl Tracer {
     }
 
     fn is_patient(&mut self, id: Tid) -> bool {
-        let now = self.clock.now();
+        let now = self.control.clock.now();
         let since = *self.census.thread(id).waits_since.get_or_insert(now);
-        self.clock.since(since) < WAIT_MAX
+        self.control.clock.since(since) < WAIT_MAX
     }
 
     /// Brings in the pages that the kernel accesses when a thread exits or calls exec: its `clear_child_tid` word and

@@ -27,7 +27,7 @@ impl Tracer {
         // A `MAP_GROWSDOWN` mapping grows without a system call or an event, so the table could not follow it. It is
         // not paged.
         // Nor is a mapping of /dev/zero by an untraced thread that could not be borrowed.
-        let stays_on_device = self.is_untraced(id) && !has(flags, libc::MAP_ANONYMOUS);
+        let stays_on_device = self.control.is_untraced(id) && !has(flags, libc::MAP_ANONYMOUS);
         if stays_on_device {
             self.say_once("a debugger had it as it mapped /dev/zero".into(), "a process keeps some memory local: ");
         }
@@ -37,7 +37,7 @@ impl Tracer {
             return Ok(Call::MapUnpaged);
         }
         // An untraced thread gets here with `MAP_POPULATE` only if a debugger has it, and the mapping is small.
-        if self.is_untraced(id) {
+        if self.control.is_untraced(id) {
             return Ok(Call::Map { flags });
         }
         // With `MAP_POPULATE`, the kernel would fill the whole mapping before it could be registered, however large it
@@ -89,7 +89,7 @@ impl Tracer {
             source,
         };
         let update = space.update();
-        if update.is_err() && self.is_overdue(id) {
+        if update.is_err() && self.control.is_overdue(id) {
             space.unblock_move(id, &call);
         }
         Ok(Call::Remap(update?.begin_move(call)))

@@ -160,7 +160,7 @@ impl Tracer {
         let Some(plan) = plan.filter(|plan| plan.is_allowed(&self.census.threads[&id].confinement)) else {
             return self.go_on(id, group_stopped);
         };
-        if self.is_untraced(id) {
+        if self.control.is_untraced(id) {
             return if self.borrow(id, Errand::MoveInPieces) { Ok(()) } else { self.go_on(id, group_stopped) };
         }
         let (step, signal_mask) = (plan.first(), id.swap_signal_mask(u64::MAX)?);

@@ -109,7 +109,7 @@ impl Tracer {
         let registers = id.registers()?;
         if is_restarting(&registers) {
             return Ok(false);
-        } else if self.is_untraced(id) {
+        } else if self.control.is_untraced(id) {
             self.release(id);
             return Ok(self.borrow(id, Errand::GoOn));
         }

@@ -119,7 +119,12 @@ impl Tracer {
         let is_plain = int(call.r10) & (libc::MAP_TYPE | libc::MAP_HUGETLB) == libc::MAP_SHARED;
         let is_retry = self.shared.jobs.remove(&id).is_some();
         // An untraced thread gets here only with /dev/zero, and its call cannot be changed.
-        if is_retry || self.is_untraced(id) || !is_anonymous || !is_plain || call.rsi < PAGED_BYTES_MIN || call.r9 != 0
+        if is_retry
+            || self.control.is_untraced(id)
+            || !is_anonymous
+            || !is_plain
+            || call.rsi < PAGED_BYTES_MIN
+            || call.r9 != 0
         {
             return Some(self.resume(id, Resume::Run(0)));
         } else if self.census.thread(id).small.is_some() {

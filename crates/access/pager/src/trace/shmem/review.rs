@@ -52,7 +52,7 @@ impl Review {
 impl Tracer {
     /// Reviews the shared memory if that is due. Returns whether pages are still being fetched for an outsider.
     pub(in crate::trace) fn review_shared(&mut self) -> bool {
-        if self.shared.review.due.is_some_and(|due| due <= Instant::now()) && !self.dying {
+        if self.shared.review.due.is_some_and(|due| due <= Instant::now()) && !self.control.dying {
             self.notice_outsiders();
             self.review_segments();
             self.forget_unmapped_objects();
@@ -66,7 +66,7 @@ impl Tracer {
                 guard.object().memory.end_lease();
             }
         }
-        self.progressed |= !returning.is_empty() && !self.frozen;
+        self.progressed |= !returning.is_empty() && !self.control.frozen;
         !returning.is_empty()
     }
 
