@@ -35,7 +35,7 @@ pub struct Confinement {
     pub forbids_threads: bool,
     /// Whether a thread of a task that uses the gate has the tracer's whole filter too.
     pub is_handed_over: bool,
-    /// Whether a traced thread has only the [light](crate::trace::attach::light) filter.
+    /// Whether a traced thread has only the light filter.
     pub is_light: bool,
 }
 

@@ -156,7 +156,7 @@ const SENDING: &[Row] = &[(libc::SYS_sendmsg, &[]), (libc::SYS_sendmmsg, &[])];
 const SUBMITTING: &[Row] =
     &[(libc::SYS_io_submit, &[]), (libc::SYS_io_uring_enter, &[]), (libc::SYS_sync, &[]), (libc::SYS_syncfs, &[])];
 
-/// The calls that the [light](crate::trace::attach::light) filter lets through, whatever other row they fit.
+/// The calls that the light filter lets through, whatever other row they fit.
 const FREE_IF_LIGHT: &[Row] = {
     use Test::Is;
     use libc::*;

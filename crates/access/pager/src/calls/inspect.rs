@@ -59,6 +59,12 @@ pub fn parse_call(text: &str) -> Option<[u64; 9]> {
     std::iter::once(number).chain(others).collect::<Option<Vec<_>>>()?.try_into().ok()
 }
 
+/// Whether another tracer has a thread of this one's process.
+pub fn is_debugged_elsewhere(id: Tid) -> bool {
+    let own = rustix::thread::gettid().as_raw_pid();
+    proc::threads(id).into_iter().any(|other| proc::tracer(other).is_some_and(|tracer| ![0, own].contains(&tracer)))
+}
+
 #[cfg(test)]
 mod tests {
     use super::file_system;

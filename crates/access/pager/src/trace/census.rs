@@ -3,16 +3,15 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use fatewire_paging::{Backing, Space};
+use fatewire_paging::{Backing, Pager, Space};
 use fatewire_sys::proc;
 use fatewire_sys::ptrace::Tracee;
 use fatewire_sys::thread::Tid;
 use foldhash::HashMap;
 
-use super::attach::runtime::Runtime;
-use super::attach::small::Small;
+use super::attach::state::{Runtime, Small};
 use super::clock::Moment;
-use super::memory::calls::Call;
+use super::memory::call::Call;
 use super::thread::{Phase, Thread};
 use crate::calls::outcome::{Handled, Unhandled};
 use crate::calls::registers::CODE_SEGMENT_64_BIT;
@@ -168,7 +167,7 @@ impl Census {
         if is_taken { Err(Unhandled::Wait) } else { Ok(()) }
     }
 
-    /// Stops evictions in the space until [`Tracer::release`], and waits for those in progress to finish.
+    /// Stops evictions in the space until `Tracer::release`, and waits for those in progress to finish.
     pub fn pause_eviction(&mut self, id: Tid, space: &Space) -> Handled {
         self.own(id);
         Ok(space.pause_eviction()?)
@@ -245,4 +244,13 @@ impl Census {
     pub fn all_threads(&self) -> impl Iterator<Item = Tid> {
         self.threads.iter().flat_map(|(id, thread)| thread.outlasts.iter().chain([id])).copied()
     }
+}
+
+/// Whether the task may have no place for another address space. It assumes that every space with a call in
+/// progress is forking.
+pub fn is_full(census: &Census, pager: &Pager) -> bool {
+    // A space with shared memory has two more descriptors, so it counts as one and a half.
+    let spaces = census.images.len() + pager.objects.mapper_count().div_ceil(2);
+    let places = pager.places as usize;
+    2 * spaces >= places && spaces + census.images.values().filter(|image| image.owner.is_some()).count() >= places
 }

@@ -3,7 +3,7 @@
 use fatewire_sys::ptrace::Tracee;
 use fatewire_sys::thread::Tid;
 
-use super::attach::light::LightFilter;
+use super::attach::widening::LightFilter;
 use super::census::Census;
 use super::clock::Clock;
 use super::gate::Gate;

@@ -8,11 +8,11 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use fatewire_paging::WAITERS_MAX;
-use fatewire_sys::ptrace::{Resume, Tracee};
+use fatewire_sys::ptrace::Tracee;
 use fatewire_sys::thread::Tid;
 use foldhash::HashSet;
 
-use super::Tracer;
+use super::census::Census;
 
 /// How many waiters keep the servers busy.
 const WAITERS_ENOUGH: usize = WAITERS_MAX / 4;
@@ -41,37 +41,42 @@ impl LoadControl {
         self.stopped.insert(id);
         self.queue.push_back(id);
     }
-}
 
-impl Tracer {
-    /// Stops or resumes threads according to how many are waiting, and returns how soon to call again.
-    pub(super) fn control_load(&mut self) -> Duration {
-        if self.load_control.counted.is_some_and(|counted| counted.elapsed() < TICK) {
-            return TICK;
-        }
+    /// Interrupts the threads that wait for pages in crowded spaces, and returns how many wait there.
+    fn hold_faulters(&mut self, census: &Census) -> usize {
         let mut waiters = 0;
-        for image in self.census.images.values().filter(|image| image.users > WAITERS_MAX) {
+        for image in census.images.values().filter(|image| image.users > WAITERS_MAX) {
             let faulters = image.space.take_faulters();
-            if faulters.is_empty() && self.load_control.queue.is_empty() {
+            if faulters.is_empty() && self.queue.is_empty() {
                 continue;
             }
             let count = image.space.waiters();
             waiters += count;
-            let is_running = |id: &Tid| self.census.is_running(*id);
+            let is_running = |id: &Tid| census.is_running(*id);
             for id in faulters.into_iter().map(Tid).filter(|id| count > WAITERS_MAX && is_running(id)) {
-                if !self.load_control.stopped.contains(&id) && self.load_control.asked.insert(id) {
+                if !self.stopped.contains(&id) && self.asked.insert(id) {
                     // It fails only for a thread that has gone.
                     let _ = id.interrupt();
                 }
             }
         }
-        for _ in 0..(WAITERS_ENOUGH.saturating_sub(waiters) / 2).max(1) {
-            if let Some(id) = self.load_control.queue.pop_front().filter(|id| self.load_control.stopped.remove(id)) {
-                // It fails only for a thread that has been killed.
-                let _ = self.resume(id, Resume::Run(0));
-            }
+        waiters
+    }
+
+    /// Stops threads, or chooses some to be resumed, according to how many are waiting.
+    pub fn tick(&mut self, census: &Census) -> Vec<Tid> {
+        if self.counted.is_some_and(|counted| counted.elapsed() < TICK) {
+            return Vec::new();
         }
-        self.load_control.counted = (waiters > 0 || !self.load_control.queue.is_empty()).then(Instant::now);
-        if self.load_control.counted.is_some() { TICK } else { Duration::MAX }
+        let waiters = self.hold_faulters(census);
+        let turns = (WAITERS_ENOUGH.saturating_sub(waiters) / 2).max(1).min(self.queue.len());
+        let resumed = self.queue.drain(..turns).filter(|id| self.stopped.remove(id)).collect();
+        self.counted = (waiters > 0 || !self.queue.is_empty()).then(Instant::now);
+        resumed
+    }
+
+    /// How soon to call [`LoadControl::tick`] again.
+    pub fn period(&self) -> Duration {
+        if self.counted.is_some() { TICK } else { Duration::MAX }
     }
 }

@@ -11,26 +11,23 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use super::Tracer;
+use super::{Calm, Tracer};
 
 /// Most programs that tick do so at least every second.
 const REST_AFTER: Duration = Duration::from_secs(2);
 
-/// The count of faults, and since when there has been no other fault and no stop.
-#[derive(Default)]
-pub struct Calm(Option<(u64, Instant)>);
-
 impl Tracer {
     /// Begins or ends the rest, as the program's activity warrants. `is_waiting` is what [`Tracer::retry`] has returned.
     pub fn keep_rest(&mut self, is_waiting: bool) {
-        let is_occupied = is_waiting || self.session.is_some() || self.shrink.is_some() || !self.waiting.is_empty();
+        let is_occupied =
+            is_waiting || self.debugging.session.is_some() || self.attaching.is_shrinking() || !self.waiting.is_empty();
         let faults = (!is_occupied).then(|| self.pager.faults_if_calm()).flatten();
         if faults.is_none() || faults != self.calm.0.map(|(faults, _)| faults) {
             self.end_rest();
             self.calm = Calm(faults.map(|faults| (faults, Instant::now())));
         } else if self.calm.0.is_some_and(|(_, since)| since.elapsed() >= REST_AFTER)
             && !self.control.dying
-            && self.are_scans_settled()
+            && self.scans.are_scans_settled(&self.pager)
         {
             self.pager.rest();
         }
@@ -43,7 +40,7 @@ impl Tracer {
             // An outsider may have changed a descriptor meanwhile, which must be seen before anything is evicted.
             Arc::clone(&self.pager).end_rest(|| {
                 if !self.control.dying {
-                    self.scan_at_once();
+                    self.scans.scan_at_once(&self.census, &self.pager, &mut self.notices);
                 }
             });
             self.sampler.hasten();

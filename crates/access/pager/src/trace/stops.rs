@@ -126,7 +126,7 @@ impl Stops {
     fn note(&mut self, tracer: &mut Tracer, observer: &mut impl Observer, thread: Tid, stop: Stop) {
         tracer.end_rest();
         if stop == Stop::Killed(libc::SIGKILL) {
-            tracer.check_gate();
+            tracer.control.check_gate(&tracer.pager);
         }
         self.has_first_ended |= thread == self.first && matches!(stop, Stop::Exited(_) | Stop::Killed(_));
         if thread == self.first {

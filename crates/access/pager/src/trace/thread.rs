@@ -1,28 +1,23 @@
 //! What the tracer knows of one thread.
 
-use std::io;
 use std::sync::Arc;
 
-use fatewire_paging::{Gathering, Kept, SparedList};
+use fatewire_paging::{Gathering, SparedList};
 use fatewire_sys::ptrace::{Registers, Resume};
 use fatewire_sys::thread::Tid;
-use foldhash::HashMap;
 
-use super::attach::inject::Injection;
-use super::attach::lower_cap::ForcedAttach;
-use super::attach::runtime::Runtime;
-use super::attach::small::{Cloning, Small};
-use super::blocking::closed::NotedFiles;
-use super::blocking::finish::Rest;
-use super::blocking::shield::Shielded;
-use super::blocking::sleepers::Sleep;
+use super::attach::injection::Injection;
+use super::attach::state::{Cloning, ForcedAttach, Runtime, Small};
+use super::blocking::sleep::Sleep;
+use super::blocking::state::{NotedFiles, Rest, Shielded};
 use super::clock::Moment;
-use super::helpers::kill::Broadcast;
-use super::memory::calls::Call;
-use super::memory::kept::Walk;
-use super::memory::pieces::Piecing;
-use super::memory::tables::Wanted;
-use super::seccomp::escort::Escort;
+use super::file_io::Checking;
+use super::helpers::broadcast::Broadcast;
+use super::memory::Keeping;
+use super::memory::call::Call;
+use super::memory::originals::Wanted;
+use super::memory::plan::Piecing;
+use super::seccomp::Escort;
 use crate::calls::bpf;
 use crate::calls::confinement::Confinement;
 
@@ -48,24 +43,15 @@ pub struct Thread {
     pub parked: Option<Resume>,
     /// The thread's `clear_child_tid` address, which the kernel writes when the thread exits, or zero.
     pub exit_word: u64,
-    /// The pages kept local on its behalf.
-    pub kept: HashMap<u64, Kept>,
     /// It has this if it may end with no exit stop.
     pub robust_list: Option<SparedList>,
     /// The address of its robust list, if the gate has found that in use at its end.
     pub last_list: u64,
-    /// When it entered `exit_group`.
-    pub exits_since: Option<Moment>,
     /// The progress of a stop that needs every page to be local.
     pub gathering: Gathering,
-    pub walk: Walk,
-    /// The pages of its robust mutexes, once they have been made local during its present stop.
-    pub until_resumed: Option<Vec<Kept>>,
-    /// The words that have been read from its memory while its call is being checked, by their addresses.
-    pub peeked: HashMap<u64, u64>,
-    /// The flush for which its `sync` waits.
-    pub flushing: Option<std::thread::JoinHandle<io::Result<()>>>,
     pub confinement: Confinement,
+    pub checking: Checking,
+    pub keeping: Keeping,
     pub escort: Option<Escort>,
     pub broadcast: Option<Box<Broadcast>>,
     /// When the thread's current stop started waiting for something that may never come.
@@ -142,16 +128,12 @@ impl Thread {
             phase,
             parked: None,
             exit_word: 0,
-            kept: HashMap::default(),
             robust_list: None,
             last_list: 0,
-            exits_since: None,
             gathering: Gathering::default(),
-            walk: Walk::default(),
-            until_resumed: None,
-            peeked: HashMap::default(),
-            flushing: None,
             confinement: Confinement::default(),
+            checking: Checking::default(),
+            keeping: Keeping::default(),
             escort: None,
             broadcast: None,
             waits_since: None,

@@ -8,33 +8,11 @@ use fatewire_sys::proc;
 use fatewire_sys::ptrace::{Registers, Resume, Tracee};
 use fatewire_sys::thread::Tid;
 
+use super::state::{FILTER_ADDRESS, Runtime};
 use crate::calls::confinement::installs_filter;
 use crate::calls::outcome::{Handled, Unhandled};
 use crate::calls::registers::again;
 use crate::trace::Tracer;
-
-/// Where the runtime's child gets room for a copy of the container's seccomp filter. Nothing else is mapped near it.
-const FILTER_ADDRESS: u64 = 1 << 46;
-
-/// How far a thread of the runtime has come.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Runtime {
-    /// Its next program is runc.
-    Starting,
-    Parent,
-    /// It is runc's child and has made no thread, so it may still execute a sealed copy of itself.
-    Newborn,
-    Child,
-    /// It is the child, and has asked for the room at [`FILTER_ADDRESS`].
-    Confining,
-}
-
-impl Runtime {
-    /// Where a copy of its new seccomp filter can go.
-    pub fn filter_address(self) -> Option<u64> {
-        (self == Self::Confining).then_some(FILTER_ADDRESS)
-    }
-}
 
 impl Tracer {
     /// Handles an exec by a thread that `was` the runtime's, and returns whether it still is.

@@ -1,15 +1,12 @@
 //! Moves a resumed call to a second descriptor of its file, because another thread is about to close the first. The
 //! call's own thread makes that descriptor, and closes it when the call ends.
-#![allow(non_upper_case_globals, reason = "libc names the calls so")]
 
 use fatewire_sys::proc;
 use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
 use fatewire_sys::thread::Tid;
-use libc::{SYS_close, SYS_epoll_pwait, SYS_epoll_pwait2, SYS_epoll_wait, SYS_fcntl, SYS_splice};
+use libc::{SYS_close, SYS_fcntl};
 
-use super::closed::CALLS;
-use super::closing::Descriptors;
-use super::shield::Shielded;
+use super::state::{Alias, Argument, Descriptors, Shielded};
 use crate::calls::outcome::Handled;
 use crate::calls::registers::{again, int};
 use crate::trace::Tracer;
@@ -18,44 +15,6 @@ use crate::trace::thread::Phase;
 /// An alias gets no lower number than this, or than half of the limit on open files, because a program may count on
 /// getting the lowest free number.
 const NUMBER_MIN: u64 = 512;
-
-/// An argument that names a descriptor on which its call can block.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Argument {
-    First,
-    Third,
-}
-
-impl Argument {
-    /// The argument of a call that is one of `descriptors`.
-    pub fn among(call: &Registers, descriptors: &Descriptors) -> Option<Self> {
-        Self::find(call.orig_rax, call.rdi, call.rdx, descriptors)
-    }
-
-    pub fn find(number: u64, first: u64, third: u64, descriptors: &Descriptors) -> Option<Self> {
-        let (number, is_among) = (number.cast_signed(), |fd| descriptors.contains(&int(fd).cast_unsigned()));
-        let is_wait = matches!(number, SYS_epoll_wait | SYS_epoll_pwait | SYS_epoll_pwait2);
-        if (is_wait || CALLS.contains(&number)) && is_among(first) {
-            Some(Self::First)
-        } else {
-            (number == SYS_splice && is_among(third)).then_some(Self::Third)
-        }
-    }
-
-    pub fn of(self, call: &mut Registers) -> &mut u64 {
-        match self {
-            Self::First => &mut call.rdi,
-            Self::Third => &mut call.rdx,
-        }
-    }
-}
-
-/// An argument that has been replaced, and what the program gave.
-#[derive(Clone, Copy)]
-pub struct Alias {
-    pub argument: Argument,
-    pub given: u64,
-}
 
 fn closing(fd: u64, call: Registers) -> Registers {
     Registers { orig_rax: SYS_close.cast_unsigned(), rdi: fd, ..call }

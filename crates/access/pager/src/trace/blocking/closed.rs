@@ -10,60 +10,12 @@ use fatewire_sys::ptrace::{Registers, Tracee};
 use fatewire_sys::thread::Tid;
 use libc::*;
 
-use crate::calls::descriptor::{FileId, file_id, has_lost};
+use super::state::{CallsFile, NotedFiles};
+use crate::calls::descriptor::{file_id, has_lost};
 use crate::calls::outcome::{Handled, Unhandled};
 use crate::calls::registers::int;
 use crate::calls::remainder::{Cursor, INTERRUPTED, is_interruption};
 use crate::trace::Tracer;
-
-/// The calls that can block on the descriptor in their first argument.
-pub const CALLS: [i64; 17] = [
-    SYS_write,
-    SYS_writev,
-    SYS_pwritev2,
-    SYS_sendto,
-    SYS_sendmsg,
-    SYS_sendmmsg,
-    SYS_sendfile,
-    SYS_splice,
-    SYS_read,
-    SYS_readv,
-    SYS_preadv2,
-    SYS_recvfrom,
-    SYS_recvmsg,
-    SYS_recvmmsg,
-    SYS_accept,
-    SYS_accept4,
-    SYS_connect,
-];
-
-/// The file on which a call was blocked.
-#[derive(Clone, Copy)]
-pub struct CallsFile {
-    id: FileId,
-    /// Whether it cannot have been the file of an earlier call with the same arguments.
-    pub is_sure: bool,
-}
-
-impl CallsFile {
-    /// The file of a call that is in progress, and whose first argument is `fd`.
-    pub fn of(id: Tid, number: i64, fd: u64) -> Option<Self> {
-        CALLS.contains(&number).then(|| file_id(id, fd))?.map(|id| Self { id, is_sure: true })
-    }
-
-    /// Whether `fd` is known not to refer to this file any more.
-    pub fn is_lost(&self, id: Tid, fd: u64) -> bool {
-        has_lost(id, fd, self.id)
-    }
-}
-
-/// The files with which a thread last entered a wait for a lock, or a copy between two descriptors.
-#[derive(Clone, Copy)]
-pub struct NotedFiles {
-    /// The call's number and second argument, which no alias replaces.
-    call: (u64, u64),
-    files: [Option<FileId>; 2],
-}
 
 pub fn waits_for_lock(call: &Registers) -> bool {
     call.orig_rax.cast_signed() == SYS_flock || matches!(int(call.rsi), F_SETLKW | F_OFD_SETLKW)

@@ -2,43 +2,27 @@
 //!
 //! A blocked call keeps its file when another thread closes the descriptor. But an interruption drops the file, and a
 //! restart or a remainder looks up the number again. So a close first interrupts each call on its descriptor, and waits
-//! until that call has moved to an [`Alias`](super::alias::Alias).
+//! until that call has moved to an [`Alias`](super::state::Alias).
 //!
 //! A `close` that lingers cannot be resumed at all, so it gets a [shield](super::shield).
 #![allow(non_upper_case_globals, reason = "libc names the calls so")]
-
-use std::ops::RangeInclusive;
-use std::time::Duration;
 
 use fatewire_sys::proc;
 use fatewire_sys::ptrace::{Registers, Resume, Tracee};
 use fatewire_sys::thread::Tid;
 use libc::{SYS_close, SYS_close_range, SYS_dup2, SYS_dup3};
 
-use super::alias::Argument;
+use super::state::{Argument, Close, Descriptors};
 use crate::calls::descriptor::Closable;
 use crate::calls::inspect::parse_call;
 use crate::calls::outcome::{Handled, Unhandled};
 use crate::calls::registers::int;
 use crate::trace::Tracer;
+use crate::trace::attach::evictor::has_launcher_copies;
 use crate::trace::thread::Phase;
 
 /// The most threads that are looked at in one attempt, since the tracer must stay ready to freeze.
 const BATCH: usize = 32;
-/// The longest that a close waits for an evictor's launcher, which holds some of the files for a moment as it drops them.
-/// The launcher may in turn be waiting for a FUSE server that has to close a file.
-const LAUNCHER_WAIT: Duration = Duration::from_millis(500);
-
-pub type Descriptors = RangeInclusive<u32>;
-
-/// A close that waits for the other threads of its process.
-pub struct Close {
-    descriptors: Descriptors,
-    /// The threads that have yet to be looked at.
-    left: Vec<Tid>,
-    /// The threads that may be in a call on one of the descriptors.
-    awaited: Vec<Tid>,
-}
 
 /// The descriptors that a call would close for all the threads of its process.
 fn closed_by(call: &Registers) -> Option<Descriptors> {
@@ -52,14 +36,8 @@ fn closed_by(call: &Registers) -> Option<Descriptors> {
 }
 
 impl Tracer {
-    /// Whether an evictor's launcher may have copies of the thread's descriptors, which would keep a closed file open.
-    pub(in crate::trace) fn has_launcher_copies(&mut self, id: Tid) -> bool {
-        let launched = self.census.image(id).and_then(|image| image.launched);
-        launched.is_some_and(|when| self.control.clock.since(when) < LAUNCHER_WAIT)
-    }
-
     pub(in crate::trace) fn enter_close(&mut self, id: Tid) -> Handled {
-        if self.has_launcher_copies(id) {
+        if has_launcher_copies(&mut self.census, &self.control, id) {
             return Err(Unhandled::Wait);
         }
         let call = id.registers()?;
@@ -70,14 +48,17 @@ impl Tracer {
             Some(Closable::Unknown)
         };
         let Some(kind) = kind else {
-            self.closes.remove(&id);
+            self.blocking.closes.remove(&id);
             return self.resume(id, Resume::Run(0));
         };
-        if !self.closes.contains_key(&id) && !self.census.is_alone(id) && kind.may_block(id, *descriptors.start()) {
+        if !self.blocking.closes.contains_key(&id)
+            && !self.census.is_alone(id)
+            && kind.may_block(id, *descriptors.start())
+        {
             let left = proc::threads(id).into_iter().filter(|other| *other != id).collect();
-            self.closes.insert(id, Close { descriptors: descriptors.clone(), left, awaited: Vec::new() });
+            self.blocking.closes.insert(id, Close { descriptors: descriptors.clone(), left, awaited: Vec::new() });
         }
-        if let Some(mut close) = self.closes.remove(&id) {
+        if let Some(mut close) = self.blocking.closes.remove(&id) {
             self.progressed |= !close.left.is_empty();
             close.awaited.extend(close.left.drain(close.left.len().saturating_sub(BATCH)..));
             // The program does not know of an alias, so for it that number is not open.
@@ -87,7 +68,7 @@ impl Tracer {
             }
             close.awaited.retain(|other| self.interrupt_user(*other, &descriptors));
             if !close.left.is_empty() || !close.awaited.is_empty() {
-                self.closes.insert(id, close);
+                self.blocking.closes.insert(id, close);
                 return Err(Unhandled::Wait);
             }
         }
@@ -108,19 +89,6 @@ impl Tracer {
                 proc::read(id, "syscall").is_ok_and(may_use) && id.interrupt().is_ok()
             }
             _ => false,
-        }
-    }
-
-    /// The argument of a thread's call that a waiting close is about to take away, and all that it takes.
-    pub(super) fn threatened(&self, id: Tid, call: &Registers) -> Option<(Argument, Descriptors)> {
-        let mut closes = self.closes.values().filter(|close| close.awaited.contains(&id));
-        closes.find_map(|close| Some((Argument::among(call, &close.descriptors)?, close.descriptors.clone())))
-    }
-
-    /// Tells the waiting closes that this stopped thread is in no call that will go on.
-    pub(in crate::trace) fn clear_for_closes(&mut self, id: Tid) {
-        for close in self.closes.values_mut() {
-            close.awaited.retain(|other| *other != id);
         }
     }
 }

@@ -1,9 +1,10 @@
 //! Shields the calls that an interruption would spoil for good. Such a call runs with the ignored signals blocked, and
 //! stops when it returns, so a freeze need not interrupt it either.
 
-use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
+use fatewire_sys::ptrace::{Resume, Stop, Tracee};
 use fatewire_sys::thread::Tid;
 
+use super::state::Shielded;
 use crate::calls::descriptor::wants_credentials;
 use crate::calls::outcome::Handled;
 use crate::calls::registers::{again, has};
@@ -11,15 +12,6 @@ use crate::calls::remainder::is_interruption;
 use crate::calls::signals::SignalSets;
 use crate::trace::Tracer;
 use crate::trace::thread::Phase;
-
-pub struct Shielded {
-    /// The thread's own signal mask.
-    pub mask: u64,
-    /// The mask for its call, until it has entered that. Meanwhile it blocks every signal.
-    pub for_call: Option<u64>,
-    /// The registers with which it goes on, if the call is the tracer's.
-    pub after: Option<Registers>,
-}
 
 impl Tracer {
     /// Has a thread make the call that it is entering. It backs out first, which uses up any interrupt that was sent to it

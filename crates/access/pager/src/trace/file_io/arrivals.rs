@@ -12,10 +12,12 @@ use std::sync::LazyLock;
 
 use fatewire_gate::calls::{OPENS, RECEIVES};
 use fatewire_paging::inhibit;
+use fatewire_sys::proc;
 use fatewire_sys::ptrace::{Registers, Resume, Tracee};
 use fatewire_sys::thread::Tid;
 
-use crate::calls::inspect::read_if_present;
+use super::references::has_writer;
+use crate::calls::inspect::{may_inspect, read_if_present};
 use crate::calls::outcome::Handled;
 use crate::calls::passing::may_pass_descriptors;
 use crate::calls::registers::{has, int};
@@ -40,14 +42,14 @@ impl Tracer {
     pub(in crate::trace) fn enter_send(&mut self, id: Tid) -> Handled {
         let call = id.registers()?;
         if may_pass_descriptors(id, call.rdi) && may_have_control_data(id, &call) {
-            self.check_foreign_descriptors(id)?;
+            self.scans.check_foreign_descriptors(&mut self.census, &self.pager, id)?;
         }
         self.resume(id, Resume::Run(0))
     }
 
     /// Handles the entry to a receive, or to an `open` that cannot be for direct I/O. Returns `None` for any other call.
     ///
-    /// The thread stays [`Phase::Running`], since the call may block for good, and must be interrupted like any other.
+    /// The thread stays `Phase::Running`, since the call may block for good, and must be interrupted like any other.
     pub(in crate::trace) fn enter_arrival(&mut self, id: Tid, number: i64) -> Option<Handled> {
         let call = (RECEIVES.contains(&number) || OPENS.contains(&number)).then(|| id.registers().ok())??;
         // A small process is checked when it is paged.
@@ -104,15 +106,35 @@ impl Tracer {
         if call.rax.cast_signed() < 0 {
             Ok(())
         } else if OPENS.contains(&number) {
-            self.check_new_writers(id, &[call.rax])
+            self.scans.check_new_writers(&self.census, id, &[call.rax])
         } else if RECEIVES.contains(&number) && may_have_control_data(id, call) && may_pass_descriptors(id, call.rdi) {
             match received(id, call) {
-                Some(new) if new.is_empty() || !*HAS_NETWORK_FILES => self.check_new_writers(id, &new),
-                _ => self.check_foreign_descriptors(id),
+                Some(new) if new.is_empty() || !*HAS_NETWORK_FILES => {
+                    self.scans.check_new_writers(&self.census, id, &new)
+                }
+                _ => self.scans.check_foreign_descriptors(&mut self.census, &self.pager, id),
             }
         } else {
             Ok(())
         }
+    }
+
+    /// Handles the entry to a `setsockopt` that would have the kernel decrypt.
+    pub(in crate::trace) fn enter_decryption(&mut self, id: Tid) -> Handled {
+        self.answer(id, id.registers()?, -libc::ENOPROTOOPT)
+    }
+
+    /// Handles the entry to a call that may mount FUSE, before which its device gives no request. The caller may be
+    /// `fusermount`, which then sends the device to its parent.
+    pub(in crate::trace) fn enter_mount(&mut self, id: Tid) -> Handled {
+        if has_writer(id) {
+            for thread in [Some(id), proc::parent(id)].into_iter().flatten() {
+                self.scans.keep_thread_local(&self.census, thread)?;
+            }
+        } else if !may_inspect(id) {
+            self.scans.keep_thread_local(&self.census, id)?;
+        }
+        self.resume(id, Resume::Run(0))
     }
 }
 

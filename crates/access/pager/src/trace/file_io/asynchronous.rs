@@ -22,7 +22,7 @@ use crate::calls::inspect::may_inspect;
 use crate::calls::outcome::{Handled, Unhandled};
 use crate::calls::registers::{has, span};
 use crate::trace::Tracer;
-use crate::trace::memory::calls::Call;
+use crate::trace::memory::call::Call;
 use crate::trace::thread::Phase;
 
 /// The pages of the caller's memory in a full FUSE request.
@@ -158,7 +158,7 @@ impl Tracer {
     /// progress even if their pages have been evicted again.
     fn peek(&mut self, id: Tid, array: u64, index: u64) -> Result<u64, Rejection> {
         let address = array.wrapping_add(8 * index);
-        if let Some(word) = self.census.thread(id).peeked.get(&address) {
+        if let Some(word) = self.census.thread(id).checking.peeked.get(&address) {
             return Ok(*word);
         }
         let mut word = id.read_word(address);
@@ -168,7 +168,7 @@ impl Tracer {
             word = id.read_word(address);
         }
         let word = word.map_err(|_| Rejection::Refused(if may_inspect(id) { libc::EFAULT } else { libc::EPERM }))?;
-        self.census.thread(id).peeked.insert(address, word);
+        self.census.thread(id).checking.peeked.insert(address, word);
         Ok(word)
     }
 }

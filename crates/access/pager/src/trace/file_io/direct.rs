@@ -10,7 +10,7 @@ use std::fs;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use fatewire_paging::inhibit;
+use fatewire_paging::{Pager, inhibit};
 use fatewire_sys::kernel;
 use fatewire_sys::proc::{self, descriptor_field};
 use fatewire_sys::thread::Tid;
@@ -23,7 +23,8 @@ use crate::calls::inspect::{descriptors, file_system_of, may_inspect};
 use crate::calls::outcome::{Handled, Unhandled};
 use crate::calls::passing::may_pass_descriptors;
 use crate::calls::registers::has;
-use crate::trace::Tracer;
+use crate::trace::census::Census;
+use crate::trace::notices::Notices;
 
 /// The file systems that are known to pin the buffers of direct I/O, and to mark them dirty after a read. Any other is assumed not to.
 const PINNING: &[&str] = &[
@@ -55,7 +56,9 @@ enum Risk {
 /// The state of the periodic descriptor scans. They detect that a risk has ended, or that one has arisen by a route
 /// that is not traced.
 #[derive(Default)]
-pub(in crate::trace) struct Scans {
+pub struct Scans {
+    /// Whether received descriptors are checked. See [`super::arrivals`].
+    pub watches_arrivals: bool,
     /// The scan in progress, if there is one.
     running: Option<JoinHandle<Findings>>,
     due: Option<Instant>,
@@ -73,7 +76,7 @@ pub(in crate::trace) struct Scans {
     pub has_ring: bool,
     /// Whether a non-dumpable process, which scans cannot inspect, may have a risky descriptor.
     has_hidden: bool,
-    pub held: Held,
+    pub(super) held: Held,
 }
 
 /// The result of a scan.
@@ -84,148 +87,6 @@ struct Findings {
     writing: Vec<Tid>,
     hidden: Vec<Tid>,
     took: Duration,
-}
-
-impl Tracer {
-    /// Stops eviction if `fd`, which has or is about to get `O_DIRECT`, is on a file system that does not pin its
-    /// buffers.
-    pub(in crate::trace) fn check_direct_descriptor(&mut self, id: Tid, fd: u64) -> Handled {
-        if pins_buffers(id, &fd.to_string()) { Ok(()) } else { self.inhibit_and_await_evictions(Risk::Read) }
-    }
-
-    /// Checks a descriptor that has just been opened, with or without `O_DIRECT`.
-    pub(in crate::trace) fn check_opened_descriptor(&mut self, id: Tid, fd: u64) -> Handled {
-        self.check_new_writers(id, &[fd])?;
-        if is_direct(id, &fd.to_string()) { self.check_direct_descriptor(id, fd) } else { self.check_hidden(id) }
-    }
-
-    /// Checks every descriptor of a thread that may just have got some from outside the task.
-    pub(in crate::trace) fn check_foreign_descriptors(&mut self, id: Tid) -> Handled {
-        let devices = inhibit::unpinned_devices();
-        let shared = descriptors(id).filter(|_| !devices.is_empty()).filter_map(|fd| readable_file(id, &fd));
-        self.direct_scans.shared.extend(shared.filter(|(device, _)| devices.contains(device)));
-        self.check_writers(id)?;
-        self.check_all_descriptors(id)
-    }
-
-    /// Checks every descriptor of a thread that may have opened some without being traced.
-    pub(in crate::trace) fn check_all_descriptors(&mut self, id: Tid) -> Handled {
-        match self.search().in_process(id) {
-            Some(risk) => self.inhibit_and_await_evictions(risk),
-            None => self.check_hidden(id),
-        }
-    }
-
-    /// Deals with the entry to a call that makes a Unix socket.
-    pub(in crate::trace) fn check_new_socket(&mut self) -> Handled {
-        if self.pager.inhibitor.has_late_mount() { self.inhibit_and_await_evictions(Risk::Arrival) } else { Ok(()) }
-    }
-
-    /// Takes note that the task is about to make a ring.
-    pub(in crate::trace) fn check_new_ring(&mut self) -> Handled {
-        self.direct_scans.has_ring = true;
-        self.check_new_socket()
-    }
-
-    /// Stops eviction for good if a paged process is non-dumpable, so that its descriptors cannot be checked, and the
-    /// host has a file system that does not pin.
-    fn check_hidden(&mut self, id: Tid) -> Handled {
-        let may_be_mounted = self.watches_arrivals || self.pager.inhibitor.has_late_mount();
-        if !may_be_mounted || self.census.image(id).is_none() || may_inspect(id) || proc::is_dying(id) {
-            return Ok(());
-        }
-        self.direct_scans.has_hidden = true;
-        self.inhibit_and_await_evictions(Risk::Read)
-    }
-
-    fn inhibit_and_await_evictions(&mut self, risk: Risk) -> Handled {
-        self.pager.inhibitor.set();
-        self.direct_scans.may_have_read |= risk == Risk::Read;
-        if self.pager.is_evicting() { Err(Unhandled::Wait) } else { Ok(()) }
-    }
-
-    fn search(&self) -> Search {
-        let late_devices = if self.pager.inhibitor.has_late_mount() { inhibit::unpinned_devices() } else { Vec::new() };
-        Search { shared: self.direct_scans.shared.clone(), late_devices }
-    }
-
-    /// Starts a descriptor scan if one is due, or collects its result. Scans run on their own thread, because a task
-    /// may have a million descriptors.
-    pub(in crate::trace) fn scan_descriptors(&mut self) {
-        let (scans, times_set) = (&mut self.direct_scans, self.pager.inhibitor.times_set());
-        if let Some(scan) = scans.running.take_if(|scan| scan.is_finished()) {
-            self.follow_findings(scan.join().unwrap_or(Findings { risk: Some(Risk::Read), ..Findings::default() }));
-        } else if scans.running.is_none()
-            && (times_set > 0
-                || !scans.held.is_empty()
-                || (self.pager.budget.has_evicted() && !self.pager.is_resting()))
-            && scans.due.is_none_or(|due| due <= Instant::now())
-        {
-            if std::mem::replace(&mut scans.times_set, times_set) != times_set {
-                scans.clean_in_a_row = 0;
-            }
-            let may_be_reading = times_set > 0 && scans.may_have_read;
-            let scan = self.prepare_scan(may_be_reading);
-            self.direct_scans.due = Some(Instant::now() + SCAN_INTERVAL);
-            self.direct_scans.running = std::thread::Builder::new().name("descriptors".into()).spawn(scan).ok();
-        }
-    }
-
-    /// Whether scans may cease for as long as nothing is evicted.
-    pub(in crate::trace) fn are_scans_settled(&self) -> bool {
-        let scans = &self.direct_scans;
-        scans.running.is_none() && !scans.is_slow && scans.held.is_empty() && self.pager.inhibitor.times_set() == 0
-    }
-
-    /// Makes up for the scans that have been left out since [`Tracer::are_scans_settled`].
-    pub(in crate::trace) fn scan_at_once(&mut self) {
-        if self.pager.budget.has_evicted() && self.are_scans_settled() {
-            self.follow_findings(self.prepare_scan(false)());
-        }
-    }
-
-    fn prepare_scan(&self, may_be_reading: bool) -> impl FnOnce() -> Findings + use<> {
-        let (processes, search): (Vec<Tid>, _) = (self.census.processes().collect(), self.search());
-        move || {
-            let spent = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
-            let reading = |id| (may_be_reading && waits_in_read(id)).then_some(Risk::Read);
-            let (before, mut found) = (spent(), Findings::default());
-            for (id, thread) in processes.into_iter().map(|id| (id, proc::live_thread(id))) {
-                found.risk = found.risk.max(search.in_process(thread)).max(reading(id));
-                found.writing.extend(has_writer(thread).then_some(id));
-                found.hidden.extend((!may_inspect(thread)).then_some(id));
-            }
-            Findings { took: spent() - before, ..found }
-        }
-    }
-
-    fn follow_findings(&mut self, Findings { risk, writing, hidden, took }: Findings) {
-        self.direct_scans.due = Some(Instant::now() + SCAN_INTERVAL.max(200 * took));
-        self.direct_scans.is_slow = took > QUICK_SCAN;
-        self.follow_scan(risk);
-        self.follow_writers(&writing, &hidden);
-    }
-
-    fn follow_scan(&mut self, found: Option<Risk>) {
-        let (scans, inhibitor) = (&mut self.direct_scans, &self.pager.inhibitor);
-        // A ring may have opened such a file and closed it again between two scans.
-        scans.may_have_read |= scans.has_ring && inhibitor.has_late_mount();
-        let lasts = scans.has_hidden || (scans.may_have_read && (scans.has_aio || scans.has_ring));
-        let Some(risk) = found.or((lasts && inhibitor.times_set() > 0).then_some(Risk::Read)) else {
-            scans.clean_in_a_row = scans.clean_in_a_row.saturating_add(1);
-            if scans.clean_in_a_row > CLEAN_SCANS && inhibitor.clear(scans.times_set) {
-                scans.may_have_read = false;
-                scans.times_set = 0;
-                scans.clean_in_a_row = 0;
-            }
-            return;
-        };
-        // No system call is waiting here, so there is no need to wait for the evictions in progress.
-        let _ = self.inhibit_and_await_evictions(risk);
-        if self.pager.budget.pinned() > 0 {
-            self.say_once(risk.explanation().into(), "its memory stays local, past the cap, since ");
-        }
-    }
 }
 
 impl Risk {
@@ -302,4 +163,162 @@ fn pins_buffers(id: Tid, fd: &str) -> bool {
     }
     let Some(kind) = file_system_of(id, fd) else { return false };
     PINNING.contains(&&*kind) || (FUSE.contains(&&*kind) && kernel::is_at_least((6, 9)))
+}
+
+impl Scans {
+    pub fn new(watches_arrivals: bool) -> Self {
+        Self { watches_arrivals, ..Self::default() }
+    }
+
+    /// Stops eviction if `fd`, which has or is about to get `O_DIRECT`, is on a file system that does not pin its
+    /// buffers.
+    pub fn check_direct_descriptor(&mut self, pager: &Pager, id: Tid, fd: u64) -> Handled {
+        if pins_buffers(id, &fd.to_string()) { Ok(()) } else { self.inhibit_and_await_evictions(pager, Risk::Read) }
+    }
+
+    /// Checks a descriptor that has just been opened, with or without `O_DIRECT`.
+    pub fn check_opened_descriptor(&mut self, census: &mut Census, pager: &Pager, id: Tid, fd: u64) -> Handled {
+        self.check_new_writers(census, id, &[fd])?;
+        if is_direct(id, &fd.to_string()) {
+            self.check_direct_descriptor(pager, id, fd)
+        } else {
+            self.check_hidden(census, pager, id)
+        }
+    }
+
+    /// Checks every descriptor of a thread that may just have got some from outside the task.
+    pub fn check_foreign_descriptors(&mut self, census: &mut Census, pager: &Pager, id: Tid) -> Handled {
+        let devices = inhibit::unpinned_devices();
+        let shared = descriptors(id).filter(|_| !devices.is_empty()).filter_map(|fd| readable_file(id, &fd));
+        self.shared.extend(shared.filter(|(device, _)| devices.contains(device)));
+        self.check_writers(census, id)?;
+        self.check_all_descriptors(census, pager, id)
+    }
+
+    /// Checks every descriptor of a thread that may have opened some without being traced.
+    pub fn check_all_descriptors(&mut self, census: &mut Census, pager: &Pager, id: Tid) -> Handled {
+        match self.search(pager).in_process(id) {
+            Some(risk) => self.inhibit_and_await_evictions(pager, risk),
+            None => self.check_hidden(census, pager, id),
+        }
+    }
+
+    /// Deals with the entry to a call that makes a Unix socket.
+    pub fn check_new_socket(&mut self, pager: &Pager) -> Handled {
+        if pager.inhibitor.has_late_mount() { self.inhibit_and_await_evictions(pager, Risk::Arrival) } else { Ok(()) }
+    }
+
+    /// Takes note that the task is about to make a ring.
+    pub fn check_new_ring(&mut self, pager: &Pager) -> Handled {
+        self.has_ring = true;
+        self.check_new_socket(pager)
+    }
+
+    /// Stops eviction for good if a paged process is non-dumpable, so that its descriptors cannot be checked, and the
+    /// host has a file system that does not pin.
+    fn check_hidden(&mut self, census: &mut Census, pager: &Pager, id: Tid) -> Handled {
+        let may_be_mounted = self.watches_arrivals || pager.inhibitor.has_late_mount();
+        if !may_be_mounted || census.image(id).is_none() || may_inspect(id) || proc::is_dying(id) {
+            return Ok(());
+        }
+        self.has_hidden = true;
+        self.inhibit_and_await_evictions(pager, Risk::Read)
+    }
+
+    fn inhibit_and_await_evictions(&mut self, pager: &Pager, risk: Risk) -> Handled {
+        pager.inhibitor.set();
+        self.may_have_read |= risk == Risk::Read;
+        if pager.is_evicting() { Err(Unhandled::Wait) } else { Ok(()) }
+    }
+
+    fn search(&self, pager: &Pager) -> Search {
+        let late_devices = if pager.inhibitor.has_late_mount() { inhibit::unpinned_devices() } else { Vec::new() };
+        Search { shared: self.shared.clone(), late_devices }
+    }
+
+    /// Starts a descriptor scan if one is due, or collects its result. Scans run on their own thread, because a task
+    /// may have a million descriptors.
+    pub fn scan_descriptors(&mut self, census: &Census, pager: &Pager, notices: &mut Notices) {
+        let times_set = pager.inhibitor.times_set();
+        if let Some(scan) = self.running.take_if(|scan| scan.is_finished()) {
+            self.follow_findings(
+                census,
+                pager,
+                notices,
+                scan.join().unwrap_or(Findings { risk: Some(Risk::Read), ..Findings::default() }),
+            );
+        } else if self.running.is_none()
+            && (times_set > 0 || !self.held.is_empty() || (pager.budget.has_evicted() && !pager.is_resting()))
+            && self.due.is_none_or(|due| due <= Instant::now())
+        {
+            if std::mem::replace(&mut self.times_set, times_set) != times_set {
+                self.clean_in_a_row = 0;
+            }
+            let may_be_reading = times_set > 0 && self.may_have_read;
+            let scan = self.prepare_scan(census, pager, may_be_reading);
+            self.due = Some(Instant::now() + SCAN_INTERVAL);
+            self.running = std::thread::Builder::new().name("descriptors".into()).spawn(scan).ok();
+        }
+    }
+
+    /// Whether scans may cease for as long as nothing is evicted.
+    pub fn are_scans_settled(&self, pager: &Pager) -> bool {
+        self.running.is_none() && !self.is_slow && self.held.is_empty() && pager.inhibitor.times_set() == 0
+    }
+
+    /// Makes up for the scans that have been left out since [`Scans::are_scans_settled`].
+    pub fn scan_at_once(&mut self, census: &Census, pager: &Pager, notices: &mut Notices) {
+        if pager.budget.has_evicted() && self.are_scans_settled(pager) {
+            self.follow_findings(census, pager, notices, self.prepare_scan(census, pager, false)());
+        }
+    }
+
+    fn prepare_scan(&self, census: &Census, pager: &Pager, may_be_reading: bool) -> impl FnOnce() -> Findings + use<> {
+        let (processes, search): (Vec<Tid>, _) = (census.processes().collect(), self.search(pager));
+        move || {
+            let spent = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+            let reading = |id| (may_be_reading && waits_in_read(id)).then_some(Risk::Read);
+            let (before, mut found) = (spent(), Findings::default());
+            for (id, thread) in processes.into_iter().map(|id| (id, proc::live_thread(id))) {
+                found.risk = found.risk.max(search.in_process(thread)).max(reading(id));
+                found.writing.extend(has_writer(thread).then_some(id));
+                found.hidden.extend((!may_inspect(thread)).then_some(id));
+            }
+            Findings { took: spent() - before, ..found }
+        }
+    }
+
+    fn follow_findings(
+        &mut self,
+        census: &Census,
+        pager: &Pager,
+        notices: &mut Notices,
+        Findings { risk, writing, hidden, took }: Findings,
+    ) {
+        self.due = Some(Instant::now() + SCAN_INTERVAL.max(200 * took));
+        self.is_slow = took > QUICK_SCAN;
+        self.follow_scan(pager, notices, risk);
+        self.follow_writers(census, pager, notices, &writing, &hidden);
+    }
+
+    fn follow_scan(&mut self, pager: &Pager, notices: &mut Notices, found: Option<Risk>) {
+        let inhibitor = &pager.inhibitor;
+        // A ring may have opened such a file and closed it again between two scans.
+        self.may_have_read |= self.has_ring && inhibitor.has_late_mount();
+        let lasts = self.has_hidden || (self.may_have_read && (self.has_aio || self.has_ring));
+        let Some(risk) = found.or((lasts && inhibitor.times_set() > 0).then_some(Risk::Read)) else {
+            self.clean_in_a_row = self.clean_in_a_row.saturating_add(1);
+            if self.clean_in_a_row > CLEAN_SCANS && inhibitor.clear(self.times_set) {
+                self.may_have_read = false;
+                self.times_set = 0;
+                self.clean_in_a_row = 0;
+            }
+            return;
+        };
+        // No system call is waiting here, so there is no need to wait for the evictions in progress.
+        let _ = self.inhibit_and_await_evictions(pager, risk);
+        if pager.budget.pinned() > 0 {
+            notices.say_once(risk.explanation().into(), "its memory stays local, past the cap, since ");
+        }
+    }
 }

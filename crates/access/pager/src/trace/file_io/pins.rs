@@ -5,14 +5,15 @@
 
 use std::time::{Duration, Instant};
 
-use fatewire_paging::Failure;
+use fatewire_paging::{Failure, Pager};
 use fatewire_sys::proc;
 use fatewire_sys::thread::Tid;
 use foldhash::HashMap;
 
 use crate::calls::descriptor::Descriptor;
 use crate::calls::inspect::parse_call;
-use crate::trace::Tracer;
+use crate::trace::census::Census;
+use crate::trace::control::Control;
 
 /// How long an evictor may wait with no I/O to be seen. It is longer than the kernel's timeout for a disk request, which
 /// may have been asynchronous.
@@ -24,29 +25,6 @@ pub(in crate::trace) struct Watch {
     due: Option<Instant>,
     /// For each space, the start of its evictor's command, and how long that has been seen to wait in vain.
     waits: HashMap<u32, (Instant, Duration)>,
-}
-
-impl Tracer {
-    pub(in crate::trace) fn watch_pins(&mut self) {
-        if self.control.frozen || self.control.waits_for_rack || self.pins.due.is_some_and(|due| due > Instant::now()) {
-            return;
-        }
-        let former =
-            std::mem::replace(&mut self.pins, Watch { due: Some(Instant::now() + PERIOD), ..Watch::default() });
-        for (place, image) in &self.census.images {
-            let since = image.space.evictor_busy_since();
-            let Some(since) = since.filter(|since| since.elapsed() > PERIOD) else { continue };
-            let mut users = self.census.threads.iter().filter(|(_, thread)| thread.image == Some(*place));
-            if !users.any(|(id, _)| !self.census.is_execing(*id) && may_be_in_io(*id)) {
-                let before = former.waits.get(place).filter(|(began, _)| *began == since);
-                let waited = before.map_or(PERIOD, |(_, waited)| *waited + PERIOD);
-                self.pins.waits.insert(*place, (since, waited));
-                if waited > WAIT_MAX {
-                    self.pager.fail(Failure::StrandedPage);
-                }
-            }
-        }
-    }
 }
 
 /// Whether a thread is reading or writing a file or a block device, or is waiting for asynchronous I/O.
@@ -61,4 +39,26 @@ fn may_be_in_io(id: Tid) -> bool {
             || positioned.contains(&number)
             || (plain.contains(&number) && matches!(Descriptor::of(id, fd), Descriptor::File))
     })
+}
+
+impl Watch {
+    pub fn watch_pins(&mut self, census: &Census, control: &Control, pager: &Pager) {
+        if control.frozen || control.waits_for_rack || self.due.is_some_and(|due| due > Instant::now()) {
+            return;
+        }
+        let former = std::mem::replace(self, Watch { due: Some(Instant::now() + PERIOD), ..Watch::default() });
+        for (place, image) in &census.images {
+            let since = image.space.evictor_busy_since();
+            let Some(since) = since.filter(|since| since.elapsed() > PERIOD) else { continue };
+            let mut users = census.threads.iter().filter(|(_, thread)| thread.image == Some(*place));
+            if !users.any(|(id, _)| !census.is_execing(*id) && may_be_in_io(*id)) {
+                let before = former.waits.get(place).filter(|(began, _)| *began == since);
+                let waited = before.map_or(PERIOD, |(_, waited)| *waited + PERIOD);
+                self.waits.insert(*place, (since, waited));
+                if waited > WAIT_MAX {
+                    pager.fail(Failure::StrandedPage);
+                }
+            }
+        }
+    }
 }

@@ -6,17 +6,17 @@
 
 use std::sync::Arc;
 
-use fatewire_paging::Space;
-use fatewire_sys::ptrace::{Resume, Tracee};
+use fatewire_paging::{Pager, Space};
 use fatewire_sys::thread::Tid;
 use fatewire_sys::{proc, tcp};
 use foldhash::{HashMap, HashSet};
 
-use super::direct::CLEAN_SCANS;
-use crate::calls::inspect::{descriptors, may_inspect};
+use super::direct::{CLEAN_SCANS, Scans};
+use crate::calls::inspect::descriptors;
 use crate::calls::outcome::Handled;
 use crate::calls::passing::take_descriptor;
-use crate::trace::Tracer;
+use crate::trace::census::Census;
+use crate::trace::notices::Notices;
 
 /// How the names of those devices begin, besides `/dev/fuse`.
 const DEVICES: [&str; 3] = ["cuse", "ublkc", "vhost-scsi"];
@@ -50,65 +50,53 @@ fn is_writer(id: Tid, fd: u64, may_decrypt: bool) -> bool {
         || (may_decrypt && proc::is_socket(id, fd) && take_descriptor(id, fd).is_ok_and(tcp::decrypts))
 }
 
-impl Tracer {
-    /// Handles the entry to a `setsockopt` that would have the kernel decrypt.
-    pub(in crate::trace) fn enter_decryption(&mut self, id: Tid) -> Handled {
-        self.answer(id, id.registers()?, -libc::ENOPROTOOPT)
-    }
-
-    /// Handles the entry to a call that may mount FUSE, before which its device gives no request. The caller may be
-    /// `fusermount`, which then sends the device to its parent.
-    pub(in crate::trace) fn enter_mount(&mut self, id: Tid) -> Handled {
-        if has_writer(id) {
-            for thread in [Some(id), proc::parent(id)].into_iter().flatten() {
-                self.keep_thread_local(thread)?;
-            }
-        } else if !may_inspect(id) {
-            self.keep_thread_local(id)?;
-        }
-        self.resume(id, Resume::Run(0))
-    }
-
+impl Scans {
     /// Checks a thread that is about to make an io_uring, as a server of `ublk` does for each disk.
-    pub(in crate::trace) fn check_writers(&mut self, id: Tid) -> Handled {
-        if has_writer(id) { self.keep_thread_local(id) } else { Ok(()) }
+    pub fn check_writers(&mut self, census: &Census, id: Tid) -> Handled {
+        if has_writer(id) { self.keep_thread_local(census, id) } else { Ok(()) }
     }
 
     /// Checks the descriptors that a thread has just opened or received, before it can read from them.
-    pub(super) fn check_new_writers(&mut self, id: Tid, new: &[u64]) -> Handled {
-        if new.iter().any(|fd| is_writer(id, *fd, true)) { self.keep_thread_local(id) } else { Ok(()) }
+    pub(super) fn check_new_writers(&mut self, census: &Census, id: Tid, new: &[u64]) -> Handled {
+        if new.iter().any(|fd| is_writer(id, *fd, true)) { self.keep_thread_local(census, id) } else { Ok(()) }
     }
 
-    fn keep_thread_local(&mut self, id: Tid) -> Handled {
-        self.census
+    pub(super) fn keep_thread_local(&mut self, census: &Census, id: Tid) -> Handled {
+        census
             .threads
             .get(&id)
             .and_then(|thread| thread.image)
-            .map_or(Ok(()), |place| self.keep_space_local(place))
+            .map_or(Ok(()), |place| self.keep_space_local(census, place))
     }
 
     /// Stops eviction from a space until scans find no reason, and waits for the evictions that are under way.
-    pub(in crate::trace) fn keep_space_local(&mut self, place: u32) -> Handled {
-        self.direct_scans.held.0.insert(place, 0);
-        Ok(self.census.images.get(&place).map_or(Ok(()), |image| image.space.keep_local())?)
+    pub fn keep_space_local(&mut self, census: &Census, place: u32) -> Handled {
+        self.held.0.insert(place, 0);
+        Ok(census.images.get(&place).map_or(Ok(()), |image| image.space.keep_local())?)
     }
 
     /// Makes a forked child's space stay local if its parent's does.
-    pub(in crate::trace) fn inherit_writers(&mut self, parent: &Arc<Space>, child: u32) {
-        self.direct_scans.held.0.remove(&child);
+    pub fn inherit_writers(&mut self, census: &Census, parent: &Arc<Space>, child: u32) {
+        self.held.0.remove(&child);
         if parent.stays_local() {
             // The child has no evictor yet, so there is no need to wait.
-            let _ = self.keep_space_local(child);
+            let _ = self.keep_space_local(census, child);
         }
     }
 
     /// Acts on a scan, which has found such descriptors in the `writing` processes, and could not look at the `hidden`.
-    pub(super) fn follow_writers(&mut self, writing: &[Tid], hidden: &[Tid]) {
-        let places =
-            |ids: &[Tid]| ids.iter().filter_map(|id| self.census.threads.get(id)?.image).collect::<HashSet<_>>();
+    pub(super) fn follow_writers(
+        &mut self,
+        census: &Census,
+        pager: &Pager,
+        notices: &mut Notices,
+        writing: &[Tid],
+        hidden: &[Tid],
+    ) {
+        let places = |ids: &[Tid]| ids.iter().filter_map(|id| census.threads.get(id)?.image).collect::<HashSet<_>>();
         let (writing, hidden) = (places(writing), places(hidden));
-        self.direct_scans.held.0.retain(|place, clean| {
-            let Some(image) = self.census.images.get(place) else { return false };
+        self.held.0.retain(|place, clean| {
+            let Some(image) = census.images.get(place) else { return false };
             *clean = if writing.contains(place) || hidden.contains(place) { 0 } else { *clean + 1 };
             if *clean > CLEAN_SCANS {
                 image.space.allow_eviction();
@@ -117,11 +105,11 @@ impl Tracer {
         });
         for place in writing {
             // No system call is waiting here, so there is no need to wait for the evictions in progress.
-            let _ = self.keep_space_local(place);
-            let pages = self.census.images[&place].space.local_pages().load(std::sync::atomic::Ordering::Relaxed);
-            if pages > self.pager.budget.cap() / NOTICE_SHARE {
+            let _ = self.keep_space_local(census, place);
+            let pages = census.images[&place].space.local_pages().load(std::sync::atomic::Ordering::Relaxed);
+            if pages > pager.budget.cap() / NOTICE_SHARE {
                 let reason = "it serves FUSE or a device, or has a socket with kernel TLS, whose reads could be lost";
-                self.say_once(reason.into(), "a process keeps its memory local, past the cap: ");
+                notices.say_once(reason.into(), "a process keeps its memory local, past the cap: ");
             }
         }
     }

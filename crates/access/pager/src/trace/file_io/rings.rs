@@ -18,7 +18,7 @@ use crate::calls::outcome::{Handled, Unhandled};
 use crate::calls::passing::take_descriptor;
 use crate::calls::registers::{int, refuse, span};
 use crate::trace::Tracer;
-use crate::trace::memory::calls::Call;
+use crate::trace::memory::call::Call;
 
 /// Where `io_uring_params` has its flags.
 const FLAGS_OFFSET: u64 = 8;
@@ -33,8 +33,8 @@ impl Tracer {
         space: &Arc<Space>,
         registers: &Registers,
     ) -> Result<Option<Call>, Unhandled> {
-        self.check_new_ring()?;
-        self.check_writers(id)?;
+        self.scans.check_new_ring(&self.pager)?;
+        self.scans.check_writers(&self.census, id)?;
         let address = registers.rsi.saturating_add(FLAGS_OFFSET);
         self.bring_in(id, Arc::clone(space), span(address, 8))?;
         let flags = id.read_word(address);
@@ -77,7 +77,7 @@ impl Tracer {
     /// Forbids the unsafe requests on a ring. Returns false if the ring is already enabled, or already has
     /// restrictions.
     fn restrict(&self, id: Tid, fd: u64) -> bool {
-        let arrivals = if self.watches_arrivals { ring::ARRIVALS } else { &[] };
+        let arrivals = if self.scans.watches_arrivals { ring::ARRIVALS } else { &[] };
         take_descriptor(id, fd).and_then(|ring| ring::forbid(&ring, &[ring::ADVICE, arrivals].concat())).is_ok()
     }
 

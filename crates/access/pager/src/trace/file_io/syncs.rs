@@ -31,14 +31,14 @@ impl Tracer {
         let call = id.registers()?;
         let is_syncfs = sync_kind(architecture, call.orig_rax.cast_signed()) == Some(Scope::FileSystem);
         let descriptor = if architecture == ARCHITECTURE_X86_64 { call.rdi } else { call.rbx };
-        let Some(flushing) = self.census.thread(id).flushing.take_if(|it| it.is_finished()) else {
-            if self.census.thread(id).flushing.is_none() {
+        let Some(flushing) = self.census.thread(id).checking.flushing.take_if(|it| it.is_finished()) else {
+            if self.census.thread(id).checking.flushing.is_none() {
                 let is_elsewhere = is_syncfs && self.is_other_file(id, descriptor);
                 let Some(flush) = self.mapped.flush.clone().filter(|_| !is_elsewhere) else {
                     return self.resume(id, Resume::Run(0));
                 };
                 // If there is no thread to be had, the next try asks again.
-                self.census.thread(id).flushing =
+                self.census.thread(id).checking.flushing =
                     thread::Builder::new().name("sync".into()).spawn(move || flush()).ok();
             }
             return Err(Unhandled::Wait);

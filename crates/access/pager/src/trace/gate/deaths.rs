@@ -31,7 +31,8 @@ impl Tracer {
         if let Some(image) = self.census.image(id).filter(|image| image.users == 1) {
             image.space.stop_evicting();
             let place = image.space.place;
-            let (killed, outliving) = (self.kill_evictor(place), &mut self.control.gate().outliving);
+            let (killed, outliving) =
+                (self.helpers.kill_evictor(&mut self.census, place), &mut self.control.gate().outliving);
             outliving.retain(|evictor| evictor.exists());
             outliving.extend(killed);
         }

@@ -8,47 +8,12 @@
 //! | Nothing reports the end of a traced first thread. | Its successor's wait stands for that report. |
 //! | A traced successor's stops can overtake the porter's notice that the first thread has ended. | They are put off until then. |
 
-use fatewire_sys::proc;
 use fatewire_sys::ptrace::{Stop, Tracee};
 use fatewire_sys::thread::Tid;
 
-use super::Gate;
 use crate::trace::Tracer;
 
-#[derive(Default)]
-pub struct Execs {
-    pub(super) detained: Vec<Tid>,
-    early_reports: Vec<(Tid, Stop)>,
-}
-
-impl Execs {
-    /// Keeps a report under an untraced thread's id if it is that thread's successor's, and returns whether it is.
-    pub fn put_off(&mut self, id: Tid, stop: Stop) -> bool {
-        let is_early = stop == Stop::Exec || self.early_reports.iter().any(|(other, _)| *other == id);
-        self.early_reports.extend(is_early.then_some((id, stop)));
-        is_early
-    }
-}
-
 impl Tracer {
-    /// Whether any thread of this one's process has been let into an exec.
-    fn is_beside_exec(&self, id: Tid) -> bool {
-        let Some(Gate { waits, .. }) = &self.control.gate else { return false };
-        let is_held =
-            |thread: Tid| self.waiting.iter().any(|(waiter, _)| *waiter == thread) || waits.place(thread).is_some();
-        self.census
-            .execing
-            .iter()
-            .any(|(thread, first)| !is_held(*thread) && (id == *thread || proc::is_thread_of(id, *first)))
-    }
-
-    /// Detains a thread if it must not be seized now, and returns whether it does.
-    pub(super) fn detain_beside_exec(&mut self, id: Tid) -> bool {
-        let must_wait = self.is_beside_exec(id);
-        self.control.gate().execs.detained.extend(must_wait.then_some(id));
-        must_wait
-    }
-
     /// Seizes the detained threads whose processes are out of their execs. One that cannot be seized goes on as it would have.
     pub(super) fn seize_detained(&mut self) {
         let Some(gate) = &mut self.control.gate else { return };
@@ -86,7 +51,7 @@ impl Tracer {
         }
     }
 
-    /// Handles what [`Execs::put_off`] has kept for the id of a thread that has ended.
+    /// Handles what `Execs::put_off` has kept for the id of a thread that has ended.
     pub(super) fn take_successors_reports(&mut self, id: Tid) {
         let due: Vec<_> = self.control.gate().execs.early_reports.extract_if(.., |(other, _)| *other == id).collect();
         for (id, stop) in due {

@@ -2,15 +2,10 @@
 //!
 //! An untraced thread has no exit stop at which to fetch their pages for the kernel. Each release counts as a user of the space.
 
-use std::thread::JoinHandle;
-
 use fatewire_paging::Failure;
 use fatewire_sys::thread::Tid;
 
 use crate::trace::Tracer;
-
-/// The releases that are under way, each with its space's place.
-pub type Releases = Vec<(u32, JoinHandle<Option<()>>)>;
 
 impl Tracer {
     /// Begins the release for a thread that has ended, if the gate has reported a list and its exit was not prepared.

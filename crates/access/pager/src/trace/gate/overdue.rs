@@ -10,55 +10,20 @@
 //! | An `mremap` that grows locked memory | It waits for fills that the kernel refuses. | The new part is unregistered meanwhile. |
 //! | Two forks or `mremap`s in one paged address space | Their events do not show which came first. | The task is ended. |
 
-use std::collections::VecDeque;
-
 use fatewire_gate::Notice;
 use fatewire_gate::porter::ENTRY_WAIT_MAX;
 use fatewire_sys::proc;
-use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
+use fatewire_sys::ptrace::{Registers, Stop, Tracee};
 use fatewire_sys::thread::Tid;
-use foldhash::{HashMap, HashSet};
 
 use super::Errand;
+use super::state::OverdueCall;
 use crate::calls::inspect::read_if_present;
 use crate::calls::outcome::Handled;
-use crate::calls::registers::{again, has};
+use crate::calls::registers::has;
 use crate::trace::Tracer;
-use crate::trace::memory::calls::Call;
+use crate::trace::memory::call::Call;
 use crate::trace::thread::Phase;
-
-#[derive(Default)]
-pub struct Overdue {
-    /// Each stays until its exit is handled.
-    pub(super) calls: HashMap<Tid, OverdueCall>,
-    /// Notices that have been read, and not handled.
-    put_off: VecDeque<Notice>,
-}
-
-pub struct OverdueCall {
-    number: i64,
-    /// Whether it is a fork or an `mremap`.
-    reshapes: bool,
-}
-
-impl Overdue {
-    pub fn forget(&mut self, id: Tid) {
-        self.calls.remove(&id);
-    }
-
-    /// Takes the first notice that neither concerns one of the `unhandled` entries, nor follows another that does. A thread
-    /// that has ended in its call needs that entry no longer.
-    fn take_due(&mut self, unhandled: &HashSet<Tid>) -> Option<Notice> {
-        let mut behind = HashSet::default();
-        let index = self.put_off.iter().position(|notice| {
-            let (threads, is_end) = (notice.threads().map(Tid), matches!(notice, Notice::Ended(..)));
-            let waits = threads.iter().any(|id| behind.contains(id) || (unhandled.contains(id) && !is_end));
-            behind.extend(threads.into_iter().filter(|_| waits));
-            !waits
-        })?;
-        self.put_off.remove(index)
-    }
-}
 
 impl Tracer {
     /// The next notice that can be handled.
@@ -137,21 +102,10 @@ impl Tracer {
         Some(Ok(()))
     }
 
-    /// Gives a borrowed thread back at the start of the call that it has just made.
-    pub(super) fn restart_call(&mut self, id: Tid, mut registers: Registers) -> Handled {
-        if let Some(space) = self.census.space(id)
-            && let Phase::Calling(call) = &self.census.thread(id).phase
-        {
-            call.record(id, &space.update()?, &mut registers);
-        }
-        self.release(id);
-        id.set_registers(&again(registers))?;
-        self.resume(id, Resume::Run(0))
-    }
-
     /// No thread that waits is answered after this.
     fn give_up(&mut self, what: &str) {
-        self.close_gate(format!("its pager did not answer for {ENTRY_WAIT_MAX:?}, and meanwhile {what}"));
+        self.control
+            .close_gate(&self.pager, format!("its pager did not answer for {ENTRY_WAIT_MAX:?}, and meanwhile {what}"));
         self.signal_all(libc::SIGKILL);
     }
 }

@@ -9,28 +9,18 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use fatewire_gate::{Holder, Newcomer, Pace, Standing};
-use fatewire_paging::abi::PAGE;
-use fatewire_sys::ptrace::{Registers, Resume, Tracee};
+use fatewire_sys::ptrace::Tracee;
 use fatewire_sys::thread::Tid;
 
 use crate::calls::outcome::{Handled, Unhandled};
 use crate::trace::Tracer;
-use crate::trace::memory::calls::Call;
+use crate::trace::memory::kept::join_image;
 use crate::trace::thread::{Phase, Thread};
 
 /// The least time between two routine looks at the tally.
 const PERIOD: Duration = Duration::from_millis(100);
 /// How long after a signal to every process a newcomer may still turn up that was being made then.
 const BROADCAST_LASTS: Duration = Duration::from_secs(1);
-
-#[derive(Default)]
-pub struct Paces {
-    /// The pages that were drawn at the last look, which are charged to the cap.
-    drawn: i64,
-    last_look: Option<Instant>,
-    /// The signals that have lately been sent to every process, and when.
-    broadcasts: Vec<(i32, Instant)>,
-}
 
 impl Tracer {
     /// Keeps the tally and the cap in step, and takes a routine look if one is due.
@@ -131,7 +121,7 @@ impl Tracer {
         self.control.gate().waits.add(id);
         // Its host has been paged only if it still waits at its birth.
         if let Some(place) = place {
-            self.join_image(id, place);
+            join_image(&mut self.census, &self.control, id, place);
         }
         if let Some(standing) = self.set_pace(id) {
             self.set_exit_word(id, standing.exit_word);
@@ -171,7 +161,7 @@ impl Tracer {
     }
 
     /// Call it before an untraced thread goes on.
-    pub(super) fn adjust_pace(&mut self, id: Tid) {
+    pub(in crate::trace) fn adjust_pace(&mut self, id: Tid) {
         if self.control.gate().waits.pace(id) != Some(self.pace_for(id)) {
             self.set_pace(id);
         }
@@ -182,29 +172,6 @@ impl Tracer {
         if self.census.threads.get(&id).is_some_and(|it| it.small.is_some() && !it.confinement.is_handed_over) {
             self.set_pace(id);
         }
-    }
-
-    /// Handles the exit from a call that began without a wait. Returns `None` if the usual handler must.
-    pub(super) fn exit_passed_call(&mut self, id: Tid, call: Registers, owed: u64) -> Option<Handled> {
-        let Some(small) = self.census.thread(id).small.clone() else {
-            return self.announce_late(id, call).err().map(Err);
-        };
-        let is_attaching = if self.claim(&small, owed * PAGE) { Ok(false) } else { self.begin_attaching(id, call) };
-        Some(is_attaching.and_then(|is_attaching| if is_attaching { Ok(()) } else { self.resume(id, Resume::Run(0)) }))
-    }
-
-    /// Does for a paged process's `mmap` or `brk` what a wait at its entry would have.
-    fn announce_late(&mut self, id: Tid, mut registers: Registers) -> Handled {
-        let Some(space) = self.census.space(id) else { return Ok(()) };
-        self.census.wait_for_owner(id)?;
-        let call = match registers.orig_rax.cast_signed() {
-            libc::SYS_mmap => self.enter_mmap(id, &space, &mut registers)?,
-            libc::SYS_brk => Call::Break,
-            _ => return Ok(()),
-        };
-        self.census.own(id);
-        self.census.thread(id).phase = Phase::Calling(call);
-        Ok(())
     }
 
     /// Prepares for a borrowed thread to have its small process paged. It holds the process's other threads, and waits until
@@ -252,5 +219,13 @@ impl Tracer {
         if let Some(small) = &self.census.thread(id).small {
             let _ = small.attacher.compare_exchange(id.0, 0, Relaxed, Relaxed);
         }
+    }
+
+    /// Whether any untraced thread is left.
+    pub(in crate::trace) fn has_untraced(&mut self) -> bool {
+        if self.control.gate.as_ref().is_some_and(|gate| gate.waits.is_empty()) {
+            self.meet_newcomers();
+        }
+        self.control.gate.as_ref().is_some_and(|gate| !gate.waits.is_empty()) || !self.releases.is_empty()
     }
 }

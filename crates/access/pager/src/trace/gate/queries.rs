@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fatewire_gate::{Place, SentSignal, Steering};
+use fatewire_paging::{Failure, Pager};
 use fatewire_sys::proc;
 use fatewire_sys::ptrace::Tracee;
 use fatewire_sys::thread::Tid;
@@ -19,7 +20,7 @@ impl Control {
         self.gate.as_ref().filter(|gate| !gate.is_closed).map(|gate| gate.waits.pass.as_fd())
     }
 
-    /// See [`Pass::poll_for`].
+    /// See `Pass::poll_for`.
     pub fn poll_gate_for(&self, window: Duration) {
         self.gate.iter().for_each(|gate| gate.waits.pass.poll_for(window));
     }
@@ -56,7 +57,7 @@ impl Control {
     }
 
     /// Whether a thread of a frozen program waits at the entry to a call, or may yet come to one. Its call would become
-    /// [overdue](overdue) if the pager were suspended now.
+    /// [overdue](super::overdue) if the pager were suspended now.
     pub fn may_have_entries(&self) -> bool {
         let Some(Gate { waits, .. }) = &self.gate else { return false };
         waits.all().into_iter().any(|id| match waits.place(id) {
@@ -91,6 +92,19 @@ impl Control {
     pub fn hold_if_detained(&mut self, id: Tid) {
         if self.gate().execs.detained.contains(&id) {
             self.gate().waits.detain(id);
+        }
+    }
+
+    pub fn close_gate(&mut self, pager: &Pager, why: String) {
+        self.gate().is_closed = true;
+        pager.fail(Failure::LostGate(why));
+    }
+
+    /// Fails the task if a thread that has been killed may have been so for the loss of the gate.
+    pub fn check_gate(&mut self, pager: &Pager) {
+        if let Some(why) = self.gate.as_ref().filter(|gate| !gate.is_closed).and_then(|gate| gate.waits.pass.closure())
+        {
+            self.close_gate(pager, why);
         }
     }
 }

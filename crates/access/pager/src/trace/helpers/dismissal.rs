@@ -3,45 +3,77 @@
 //! The evictor keeps that space alive, and with it every mapped file and its locks. They must be gone by the time that
 //! the parent's wait returns, or that an exec's new program runs.
 
+use std::time::Duration;
+
+use fatewire_paging::abi::STRANDED;
+use fatewire_paging::{Failure, Pager};
+use fatewire_sys::ptrace::Stop;
 use fatewire_sys::thread::Tid;
 
-use crate::calls::outcome::{Handled, Unhandled};
-use crate::trace::Tracer;
+use super::Helpers;
+use crate::trace::census::Census;
+use crate::trace::control::Control;
 use crate::trace::thread::{Phase, Thread};
 
-impl Tracer {
-    /// Handles a thread that is stopped at its exit or after an exec. If it is the last in its address space, this kills
-    /// the evictor, and returns [`Unhandled::Wait`] until that has gone.
-    pub(in crate::trace) fn outlast_evictor(&mut self, id: Tid) -> Handled {
-        self.census.note_finished(id);
-        let place = self.census.threads.get(&id).and_then(|thread| thread.image);
-        if self.releases.iter().any(|(its, _)| Some(*its) == place) {
-            return Err(Unhandled::Wait);
-        }
-        if let Some(image) =
-            self.census.image(id).filter(|image| image.has_had_evictor && image.finished == image.users)
-        {
-            image.space.stop_evicting();
-            let place = image.space.place;
-            let killed = self.kill_evictor(place);
-            self.census.thread(id).outlasts.extend(killed);
-        }
-        // The evictor's SIGCHLD must have been removed too, or the one for this process would merge with it.
-        let is_there = |evictor: &Tid| evictor.exists() || self.is_pausing_for(*evictor, id);
-        let waits = !self.control.dying
-            && self.census.threads.get(&id).is_some_and(|thread| thread.outlasts.iter().any(is_there));
-        if waits { Err(Unhandled::Wait) } else { Ok(()) }
+/// How long a process may outlive its evictor before the task fails. A command such as `pkill -f` matches both, and may
+/// kill the evictor first.
+const LOST_EVICTOR_WAIT: Duration = Duration::from_millis(200);
+
+impl Helpers {
+    pub fn has_lost_evictor(&self) -> bool {
+        !self.lost_evictors.is_empty()
+    }
+
+    /// Whether an exiting thread must wait for the evictors that [`Helpers::begin_teardown`] has killed.
+    pub fn must_go_later(&self, id: Tid) -> bool {
+        !self.first_to_go.is_empty() && !self.first_to_go.contains(&id)
+    }
+
+    /// Records that a thread has ended.
+    pub fn note_gone(&mut self, id: Tid) {
+        self.first_to_go.remove(&id);
     }
 
     /// Kills and forgets the evictor of the space with this place, and returns its threads.
-    pub(in crate::trace) fn kill_evictor(&mut self, place: u32) -> Vec<Tid> {
+    pub fn kill_evictor(&mut self, census: &mut Census, place: u32) -> Vec<Tid> {
         self.lost_evictors.retain(|(lost, _)| *lost != place);
         let is_its = |_: &Tid, thread: &mut Thread| matches!(thread.phase, Phase::Evictor(its) if its == place);
-        let threads: Vec<Tid> = self.census.threads.extract_if(is_its).map(|(id, _)| id).collect();
+        let threads: Vec<Tid> = census.threads.extract_if(is_its).map(|(id, _)| id).collect();
         for id in &threads {
             // It fails only for a thread that has gone.
             let _ = id.signal_process(libc::SIGKILL);
         }
         threads
+    }
+
+    /// Fails the task if a process has outlived its evictor for too long.
+    pub fn check_lost_evictors(&mut self, census: &Census, control: &Control, pager: &Pager) {
+        let overdue: Vec<_> =
+            self.lost_evictors.extract_if(.., |(_, when)| control.clock.since(*when) > LOST_EVICTOR_WAIT).collect();
+        for (place, _) in overdue {
+            let mut users = census.threads.iter().filter(|(_, thread)| thread.image == Some(place));
+            if users.any(|(id, _)| !census.is_leaving(*id)) {
+                pager.fail(Failure::LostEvictor);
+            }
+        }
+    }
+
+    /// Acts on the end of a thread, if that was an evictor's.
+    pub fn judge_evictors_end(&mut self, census: &Census, control: &Control, pager: &Pager, id: Tid, stop: Stop) {
+        if let Some(&Thread { phase: Phase::Evictor(place), .. }) = census.threads.get(&id) {
+            match stop {
+                _ if self.first_to_go.contains(&id) => {}
+                Stop::Exited(STRANDED) => pager.fail(Failure::StrandedPage),
+                Stop::Exited(_) if census.images.get(&place).is_some_and(|image| image.space.forget_evictor()) => {}
+                _ => self.lost_evictors.push((place, control.clock.now())),
+            }
+        }
+    }
+
+    /// Kills the evictors of a program that has been killed. The program's threads are kept in their exit stops until
+    /// the evictors have gone.
+    pub fn begin_teardown(&mut self, census: &Census) {
+        let evictors = census.threads.iter().filter(|(_, thread)| matches!(thread.phase, Phase::Evictor(_)));
+        self.first_to_go.extend(evictors.map(|(id, _)| *id).filter(|id| id.signal_process(libc::SIGKILL).is_ok()));
     }
 }

@@ -6,21 +6,11 @@
 use fatewire_sys::proc;
 use fatewire_sys::ptrace::{Registers, Resume, Tracee};
 use fatewire_sys::thread::Tid;
-use foldhash::HashSet;
 
+use super::broadcast::Broadcast;
 use crate::calls::outcome::Handled;
 use crate::calls::registers::{again, int};
 use crate::trace::Tracer;
-
-/// A `kill(-1, SIGKILL)` that the tracer has turned into one `kill` for each process, so as to skip the helpers. The
-/// program's thread makes those calls, so the kernel still checks its permissions.
-#[derive(Default)]
-pub struct Broadcast {
-    /// The processes that have been found, by their ids in the caller's namespace.
-    found: HashSet<u32>,
-    /// The processes in `found` that have not been killed yet.
-    left: Vec<u32>,
-}
 
 impl Tracer {
     pub(in crate::trace) fn enter_kill(&mut self, id: Tid) -> Handled {
@@ -30,8 +20,9 @@ impl Tracer {
         let broadcast = self.census.thread(id).broadcast.take();
         if target != -1 {
             // A helper leads its own process group, so a negative target can name it too.
-            let is_target =
-                |helper: &Tid| self.is_helper(*helper) && caller.id_of(*helper) == Some(target.unsigned_abs());
+            let is_target = |helper: &Tid| {
+                self.helpers.is_helper(&self.census, *helper) && caller.id_of(*helper) == Some(target.unsigned_abs())
+            };
             if self.census.threads.keys().any(is_target) {
                 return self.answer(id, registers, -libc::ESRCH);
             }
@@ -57,7 +48,8 @@ impl Tracer {
 
     /// The processes that `kill(-1)` is meant for.
     fn others(&self, caller: &proc::PidView) -> impl Iterator<Item = u32> {
-        let visible = proc::processes().filter(|id| !self.is_helper(*id)).filter_map(|id| caller.id_of(id));
+        let visible =
+            proc::processes().filter(|id| !self.helpers.is_helper(&self.census, *id)).filter_map(|id| caller.id_of(id));
         visible.filter(|pid| *pid != 1 && Some(*pid) != caller.own_id())
     }
 }

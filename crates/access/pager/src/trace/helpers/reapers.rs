@@ -11,11 +11,13 @@ use fatewire_sys::proc;
 use fatewire_sys::ptrace::{Resume, Stop, Tracee};
 use fatewire_sys::thread::Tid;
 
+use super::Helpers;
 use crate::calls::outcome::{Handled, Unhandled};
 use crate::calls::registers::again;
-use crate::trace::Tracer;
-use crate::trace::blocking::finish::interrupt;
+use crate::trace::blocking::interrupt;
+use crate::trace::census::Census;
 use crate::trace::clock::Moment;
+use crate::trace::control::Control;
 use crate::trace::thread::Phase;
 
 /// The longest that a reaper is kept stopped. It is generous because the evictor's exit may have to free all of a
@@ -49,30 +51,21 @@ enum Stage {
     Taking(Tid, u64),
 }
 
-impl Tracer {
+impl Helpers {
     /// Stops the reaper's threads, and waits until none of them can read a signal. The evictor may then leave its exit
     /// stop.
-    pub(in crate::trace) fn pause_reaper(&mut self, reaper: Tid, evictor: Tid) -> Handled {
-        self.reaper_pause
-            .take_if(|pause| self.control.clock.since(pause.since) > PAUSE_MAX && pause.evictor != evictor);
-        if self.control.dying || self.census.is_leaving(reaper) {
+    pub fn pause_reaper(&mut self, census: &Census, control: &Control, reaper: Tid, evictor: Tid) -> Handled {
+        self.reaper_pause.take_if(|pause| control.clock.since(pause.since) > PAUSE_MAX && pause.evictor != evictor);
+        if control.dying || census.is_leaving(reaper) {
             return Ok(());
         }
         let pause = self.reaper_pause.get_or_insert_with(|| {
-            let threads =
-                proc::threads(reaper).into_iter().filter(|id| interrupt(&self.census.threads, *id).is_ok()).collect();
-            ReaperPause {
-                evictor,
-                reaper,
-                threads,
-                since: self.control.clock.now(),
-                stage: Stage::Ending,
-                has_news: false,
-            }
+            let threads = proc::threads(reaper).into_iter().filter(|id| interrupt(census, *id).is_ok()).collect();
+            ReaperPause { evictor, reaper, threads, since: control.clock.now(), stage: Stage::Ending, has_news: false }
         });
         let is_awake = |id: &Tid| matches!(proc::state(*id), Some('R' | 'S')) || id.is_entering_call();
         if pause.evictor != evictor
-            || (self.control.clock.since(pause.since) < PAUSE_MAX && pause.threads.iter().any(is_awake))
+            || (control.clock.since(pause.since) < PAUSE_MAX && pause.threads.iter().any(is_awake))
         {
             return Err(Unhandled::Wait);
         }
@@ -80,22 +73,27 @@ impl Tracer {
     }
 
     /// Whether the SIGCHLD of this evictor has yet to be removed, and that can happen while `waiter` stays stopped.
-    pub(super) fn is_pausing_for(&self, evictor: Tid, waiter: Tid) -> bool {
+    pub(in crate::trace) fn is_pausing_for(&self, control: &Control, evictor: Tid, waiter: Tid) -> bool {
         self.reaper_pause.as_ref().is_some_and(|pause| {
-            pause.evictor == evictor
-                && !pause.threads.contains(&waiter)
-                && self.control.clock.since(pause.since) < PAUSE_MAX
+            pause.evictor == evictor && !pause.threads.contains(&waiter) && control.clock.since(pause.since) < PAUSE_MAX
         })
     }
 
     /// Examines any thread's stop while a reaper is paused, and returns whether it has handled that stop.
-    pub(in crate::trace) fn follow_reaper(&mut self, id: Tid, stop: Stop) -> Result<bool, Unhandled> {
+    pub fn follow_reaper(
+        &mut self,
+        census: &Census,
+        control: &Control,
+        id: Tid,
+        stop: Stop,
+    ) -> Result<bool, Unhandled> {
+        let is_evictor = self.reaper_pause.is_some() && self.is_evictor(id);
         let Some(pause) = &mut self.reaper_pause else { return Ok(false) };
         let has_ended = matches!(stop, Stop::Exited(_) | Stop::Killed(_));
         if has_ended && id == pause.evictor {
             pause.stage = Stage::Sent(None);
         } else if has_ended && proc::parent(id) == Some(pause.reaper) {
-            pause.has_news |= !self.helpers.is_evictor(id);
+            pause.has_news |= !is_evictor;
         }
         if !pause.threads.contains(&id) {
             return Ok(false);
@@ -114,17 +112,17 @@ impl Tracer {
             }
             Stage::Taking(taker, mask) if taker == id => {
                 let has_news = self.reaper_pause.take().is_some_and(|pause| pause.has_news);
-                return if has_ended { Ok(false) } else { self.take_signal(id, stop, mask, has_news) };
+                return if has_ended { Ok(false) } else { self.take_signal(census, id, stop, mask, has_news) };
             }
             Stage::Taking(..) if !is_gone => return Err(Unhandled::Wait),
             _ if is_gone => pause.threads.retain(|thread| *thread != id),
-            _ if self.control.dying || self.control.clock.since(pause.since) > PAUSE_MAX => pause.threads.clear(),
+            _ if control.dying || control.clock.since(pause.since) > PAUSE_MAX => pause.threads.clear(),
             // The thread is entering a resumed blocking call, which could read the signal. It makes that call now, before
             // the signal is sent, and the interrupt cuts the call short again.
             Stage::Ending if id.is_entering_call() => id.interrupt()?,
             Stage::Sent(chosen) if chosen.is_none_or(|chosen| chosen == id || !pause.threads.contains(&chosen)) => {
                 pause.stage = Stage::Sent(Some(id));
-                return self.approach_signal(id, stop);
+                return self.approach_signal(census, id, stop);
             }
             _ => return Err(Unhandled::Wait),
         }
@@ -132,10 +130,10 @@ impl Tracer {
         Ok(false)
     }
 
-    fn approach_signal(&mut self, id: Tid, stop: Stop) -> Result<bool, Unhandled> {
-        let is_running = self.census.is_running(id);
+    fn approach_signal(&mut self, census: &Census, id: Tid, stop: Stop) -> Result<bool, Unhandled> {
+        let is_running = census.is_running(id);
         let is_free =
-            self.census.threads.get(&id).is_some_and(|it| matches!(it.phase, Phase::Running | Phase::Finishing(_)));
+            census.threads.get(&id).is_some_and(|it| matches!(it.phase, Phase::Running | Phase::Finishing(_)));
         if matches!(stop, Stop::GroupStop(_)) || !proc::is_pending_for_process(id, libc::SIGCHLD) {
             self.reaper_pause = None;
         } else if stop == Stop::CallEntry && is_running && MAY_WAIT.contains(&id.registers()?.orig_rax.cast_signed()) {
@@ -156,12 +154,19 @@ impl Tracer {
 
     /// Restores the signal mask, and discards the SIGCHLD if it is only about the evictor. Otherwise the signal is
     /// delivered, or queued again if the mask blocks it.
-    fn take_signal(&mut self, id: Tid, stop: Stop, mask: u64, has_news: bool) -> Result<bool, Unhandled> {
+    fn take_signal(
+        &mut self,
+        census: &Census,
+        id: Tid,
+        stop: Stop,
+        mask: u64,
+        has_news: bool,
+    ) -> Result<bool, Unhandled> {
         id.swap_signal_mask(mask)?;
         if stop != Stop::Signal(libc::SIGCHLD) {
             return Ok(false);
         }
-        let is_dropped = self.was_sent_by_helper(id) && !has_news && !self.has_own_child_in(id, &['T', 't']);
+        let is_dropped = self.was_sent_by_helper(id) && !has_news && !self.has_own_child_in(census, id, &['T', 't']);
         if !is_dropped && mask >> (libc::SIGCHLD - 1) & 1 == 0 {
             return Ok(false);
         }

@@ -9,7 +9,7 @@ use fatewire_paging::Space;
 use fatewire_sys::ptrace::Registers;
 use fatewire_sys::thread::Tid;
 
-use super::calls::Call;
+use super::call::Call;
 use crate::calls::filter::MADV_GUARD_INSTALL;
 use crate::calls::outcome::Unhandled;
 use crate::calls::registers::{int, refuse, span};

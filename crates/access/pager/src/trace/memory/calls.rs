@@ -3,100 +3,22 @@
 
 use std::sync::Arc;
 
+use fatewire_gate::calls::FUTEX_OPERATION;
 use fatewire_paging::abi::PAGE;
-use fatewire_paging::{Backing, Gathering, Moving, Space, Update};
-use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
+use fatewire_paging::{Backing, Space};
+use fatewire_sys::ptrace::{Registers, Resume, Tracee};
 use fatewire_sys::thread::Tid;
-use foldhash::HashMap;
 
-use super::discard::Discard;
+use super::call::Call;
+use crate::calls::filter::FUTEX_WRITES;
 use crate::calls::inspect::may_inspect;
 use crate::calls::outcome::{Handled, Unhandled, to};
-use crate::calls::registers::{ALL, has, result_of, span};
+use crate::calls::registers::{has, int, refuse, result_of, span};
 use crate::trace::Tracer;
+use crate::trace::attach::evictor::keep_exec_from_launch;
+use crate::trace::census::is_full;
 use crate::trace::file_io::rings::enter_taking_descriptor;
 use crate::trace::thread::Phase;
-
-/// What the tracer remembers about a system call between its entry and its exit.
-#[derive(Clone)]
-pub enum Call {
-    /// An `mmap` of memory to be paged, with the flags that the program gave.
-    Map {
-        flags: u64,
-    },
-    /// An `mmap` of private memory that is not paged. It may wait for a file system that another thread serves.
-    MapUnpaged,
-    /// A `shmat` that may replace other mappings.
-    Replace,
-    /// An `mprotect` that may make pages unwritable.
-    Protect,
-    /// A `madvise` that makes holes in shared memory.
-    Remove,
-    Break,
-    Remap(Moving),
-    /// A `madvise` whose advice has been replaced, with the advice that the program gave.
-    Advise {
-        advice: u64,
-    },
-    /// A `process_madvise` whose advice has been replaced, with the advice that the program gave.
-    AdviseProcess {
-        advice: u64,
-    },
-    Discard(Discard),
-    /// A `madvise` that installs guard pages.
-    Guard,
-    /// An `io_uring_setup`, with the word of flags that the program gave.
-    SetUpRing {
-        flags: u64,
-    },
-    /// A call that may open a file for direct I/O.
-    Open,
-    /// A `pidfd_getfd`.
-    Receive,
-    /// A call that reads or writes through `/proc/PID/mem`.
-    MemoryFile,
-    /// An `io_submit` whose batch has been shortened, with the count that the program gave.
-    Submit {
-        count: u64,
-    },
-    Fork,
-    /// An `execve`, which comes back only if it fails.
-    Exec,
-    /// A clone that shares the address space. `exit_word` is the new thread's `clear_child_tid` address.
-    Clone {
-        exit_word: u64,
-    },
-}
-
-impl Call {
-    /// Whether the space's other threads must wait with their traced calls until this one ends.
-    fn is_exclusive(&self) -> bool {
-        !matches!(
-            self,
-            Self::Clone { .. } | Self::Exec | Self::MapUnpaged | Self::Open | Self::Receive | Self::MemoryFile
-        )
-    }
-
-    /// Whether the call drops or moves pages that the table lists. Its effect must be recorded however it ends.
-    pub(super) fn changes_pages(&self) -> bool {
-        matches!(self, Self::Discard(_) | Self::Remap(_) | Self::Guard | Self::Replace)
-    }
-
-    /// Records the effect of a call that [`Call::changes_pages`], given the registers with which it returns.
-    pub(in crate::trace) fn record(&self, id: Tid, update: &Update<'_>, registers: &mut Registers) {
-        match self {
-            Self::Discard(discard) => discard.finish(id, update, registers),
-            Self::Remap(moving) => update.moved(moving, result_of(registers).map(|to| span(to, registers.rdx))),
-            // `ENOMEM` means that the range has holes, and that the advice was applied to the rest.
-            Self::Guard => {
-                let is_complete = [0, -i64::from(libc::ENOMEM)].contains(&registers.rax.cast_signed());
-                update.guarded(span(registers.rdi, registers.rsi), is_complete);
-            }
-            Self::Replace => update.replaced(),
-            _ => {}
-        }
-    }
-}
 
 impl Tracer {
     pub(in crate::trace) fn enter_call(&mut self, id: Tid) -> Handled {
@@ -121,7 +43,7 @@ impl Tracer {
             libc::SYS_process_madvise => self.enter_process_madvise(id, &space, &mut registers)?,
             libc::SYS_open | libc::SYS_openat | libc::SYS_openat2 | libc::SYS_open_by_handle_at => Some(Call::Open),
             libc::SYS_pidfd_getfd => enter_taking_descriptor(id, &registers)?,
-            libc::SYS_fcntl => self.check_direct_descriptor(id, registers.rdi).map(|()| None)?,
+            libc::SYS_fcntl => self.scans.check_direct_descriptor(&self.pager, id, registers.rdi).map(|()| None)?,
             libc::SYS_lseek | libc::SYS_pread64 | libc::SYS_pwrite64 => self.enter_memory_file(id, &registers)?,
             libc::SYS_preadv | libc::SYS_pwritev | libc::SYS_preadv2 | libc::SYS_pwritev2 => {
                 self.enter_memory_file(id, &registers)?
@@ -138,7 +60,7 @@ impl Tracer {
             }
             libc::SYS_vfork => Some(Call::Clone { exit_word: 0 }),
             libc::SYS_execve | libc::SYS_execveat => {
-                self.keep_exec_from_launch(id)?;
+                keep_exec_from_launch(&self.census, &self.control, id)?;
                 self.prepare_exit(id, &space).map(|()| Some(Call::Exec))?
             }
             libc::SYS_clone3 => self.enter_clone3(id, &space, &registers)?,
@@ -175,8 +97,8 @@ impl Tracer {
 
     pub(in crate::trace) fn enter_fork(&mut self, id: Tid, space: &Arc<Space>) -> Result<Option<Call>, Unhandled> {
         self.census.pause_eviction(id, space)?;
-        self.pause_shared_eviction(id)?;
-        let is_full = self.is_full();
+        self.shared.pause_shared_eviction(&self.census, &self.pager, id)?;
+        let is_full = is_full(&self.census, &self.pager);
         if is_full && !self.prepare_unpaged_fork(id, space)? {
             return Ok(None);
         }
@@ -204,7 +126,7 @@ impl Tracer {
         match (&call, result) {
             (&Call::SetUpRing { flags }, _) => return self.exit_ring_setup(id, registers, flags),
             (Call::Remove, _) => return self.end_removal(id).and_then(|()| self.resume(id, Resume::Run(0))),
-            (Call::Receive, Some(_)) => self.check_foreign_descriptors(id)?,
+            (Call::Receive, Some(_)) => self.scans.check_foreign_descriptors(&mut self.census, &self.pager, id)?,
             (Call::Protect, _) => {
                 self.find_tables(id, &registers);
                 if self.copy_tables(id, false)? {
@@ -218,7 +140,7 @@ impl Tracer {
             {
                 return handled;
             }
-            (Call::Open, Some(fd)) => self.check_opened_descriptor(id, fd)?,
+            (Call::Open, Some(fd)) => self.scans.check_opened_descriptor(&mut self.census, &self.pager, id, fd)?,
             _ => {}
         }
         let Some(image) = self.census.image(id) else { return Ok(()) };
@@ -248,44 +170,51 @@ impl Tracer {
         if let Call::Remap(_) = call { self.finish_move(id, registers, false) } else { self.go_on(id, false) }
     }
 
-    /// Creates an [`Image`] for the address space that this thread's fork has made, and returns its place.
-    pub(in crate::trace) fn adopt_forked_space(&mut self, id: Tid) -> Option<u32> {
-        let parent = self.census.image(id)?;
-        let (heap_end, hides_from_forks) = (parent.heap_end, parent.hides_from_forks);
-        let (parent, space) = (Arc::clone(&parent.space), parent.space.take_child()?);
-        let place = space.place;
-        self.census.add_image(space, heap_end).hides_from_forks = hides_from_forks;
-        self.inherit_writers(&parent, place);
-        Some(place)
+    /// Handles the entry to a `futex` call that writes to its word, and returns `None` for any other call. The page
+    /// stays local until the thread needs another one, which saves a second stop when the call returns.
+    pub(in crate::trace) fn enter_futex(&mut self, id: Tid) -> Option<Handled> {
+        let call = id.registers().ok().filter(|call| call.orig_rax.cast_signed() == libc::SYS_futex)?;
+        let is_asked = |operation: i32| int(call.rsi) & FUTEX_OPERATION == operation;
+        let page = FUTEX_WRITES.iter().find(|(operation, _)| is_asked(*operation))?.1(&call) / PAGE;
+        let space = Arc::clone(&self.census.image(id)?.space);
+        self.keep_only(id, Some(page));
+        match self.keep(id, &space, page) {
+            Err(unhandled) => return Some(Err(unhandled)),
+            Ok(false) if self.is_patient(id) => {
+                space.request(page);
+                return Some(Err(Unhandled::Wait));
+            }
+            Ok(_) => self.census.thread(id).waits_since = None,
+        }
+        Some(self.resume(id, Resume::Run(0)))
     }
 
-    /// Deals with a new thread's first stop.
-    pub(in crate::trace) fn admit(&mut self, id: Tid, stop: Stop, forked: bool) -> Handled {
-        let group_stopped = matches!(stop, Stop::GroupStop(_));
-        self.census.thread(id).phase = Phase::Running;
-        let Some(image) = self.census.image(id).filter(|_| forked) else {
-            return self.resume(id, if group_stopped { Resume::Listen } else { Resume::Run(0) });
+    pub(in crate::trace) fn enter_clone3(
+        &mut self,
+        id: Tid,
+        space: &Arc<Space>,
+        registers: &Registers,
+    ) -> Result<Option<Call>, Unhandled> {
+        let flags = self.read_kept(id, space, registers.rdi)?;
+        let exit_word = self.read_kept(id, space, registers.rdi.saturating_add(16))?;
+        // An untraced thread's call cannot be refused. If these cannot be read at all, it makes no child.
+        let is_untraced = self.control.is_untraced(id);
+        let read = |offset: u64| id.read_word(registers.rdi.saturating_add(offset)).ok().filter(|_| is_untraced);
+        let call = match (flags.or_else(|| read(0)), exit_word.or_else(|| read(16))) {
+            // Either the arguments cannot be read, or the child would be untraced. `ENOSYS` makes the C library fall
+            // back to `clone`, whose arguments are in registers.
+            (flags, _) if !is_untraced && flags.is_none_or(|flags| has(flags, libc::CLONE_UNTRACED)) => {
+                refuse(id, registers, libc::ENOSYS).map(|()| None)?
+            }
+            (None, _) if !may_inspect(id) => return Err(to("read a clone's flags")(rustix::io::Errno::PERM)),
+            (Some(flags), _) if self.hand_over_before_clone(id, flags) => None,
+            (Some(flags), _) if !has(flags, libc::CLONE_VM) => self.enter_fork(id, space)?,
+            (Some(flags), Some(word)) if has(flags, libc::CLONE_CHILD_CLEARTID) => {
+                Some(Call::Clone { exit_word: word })
+            }
+            _ => Some(Call::Clone { exit_word: 0 }),
         };
-        // The fork of a process that forbids inspection has made every page local.
-        let may_lack_memory = image.hides_from_forks && (may_inspect(id) || image.space.remote_pages(ALL, 1) > 0);
-        image.space.born(id, may_lack_memory).map_err(to("read a child's mappings"))?;
-        self.go_on(id, group_stopped)
-    }
-
-    /// Ends the thread's traced call, so that eviction and the traced calls of the space's other threads can continue.
-    pub(in crate::trace) fn release(&mut self, id: Tid) {
-        let was = std::mem::replace(&mut self.census.thread(id).phase, Phase::Running);
-        self.accesses.remove(&id);
-        self.release_shared(id);
-        self.census.thread(id).peeked = HashMap::default();
-        self.census.thread(id).gathering = Gathering::default();
-        let Some(image) = self.census.image(id) else { return };
-        if image.owner.take_if(|owner| *owner == id).is_none() {
-            return;
-        }
-        image.space.settle();
-        if let Phase::Calling(Call::Fork) = was {
-            image.space.end_fork();
-        }
+        self.keep_only_exit_word(id);
+        Ok(call)
     }
 }

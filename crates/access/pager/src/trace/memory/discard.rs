@@ -1,15 +1,12 @@
 //! Follows discards: `MADV_DONTNEED`, through `madvise` or `process_madvise`.
 
-use std::ops::Range;
 use std::sync::Arc;
 
-use fatewire_paging::abi::PAGE;
-use fatewire_paging::{Failure, Space, Update, pages};
+use fatewire_paging::{Failure, Space};
 use fatewire_sys::ptrace::{Registers, Tracee};
 use fatewire_sys::thread::Tid;
-use fatewire_sys::{kernel, proc};
 
-use super::calls::Call;
+use super::call::{Call, Discard, has_stopped_partway, is_valid};
 use crate::calls::inspect::may_inspect;
 use crate::calls::outcome::{Handled, Unhandled};
 use crate::calls::registers::{int, refuse, span};
@@ -18,16 +15,6 @@ use crate::trace::Tracer;
 /// The kernel refuses a longer vector.
 const RANGES_MAX: u64 = 1024;
 const RANGE_BYTES: u64 = 16;
-
-/// A discard between its entry and its exit.
-#[derive(Clone)]
-pub struct Discard {
-    /// The address and the length of each range.
-    ranges: Vec<[u64; 2]>,
-    /// The advice that the program gave, which the tracer may have replaced.
-    advice: u64,
-    is_vector: bool,
-}
 
 impl Tracer {
     pub(in crate::trace) fn enter_discard(
@@ -111,57 +98,4 @@ impl Tracer {
         };
         self.census.thread(id).confinement.allows_probing(probe).then_some(probe)
     }
-}
-
-impl Discard {
-    /// Removes the discarded pages from the table, and restores the register that held the program's advice.
-    pub(in crate::trace) fn finish(&self, id: Tid, update: &Update<'_>, registers: &mut Registers) {
-        *(if self.is_vector { &mut registers.r10 } else { &mut registers.rdx }) = self.advice;
-        let result = registers.rax.cast_signed();
-        let mut bytes_done = if self.is_vector || result < 0 { result.max(0).cast_unsigned() } else { u64::MAX };
-        for &[address, bytes] in &self.ranges {
-            let range = span(address, bytes);
-            if let Some(left) = bytes_done.checked_sub(bytes) {
-                bytes_done = left;
-                update.discarded(range);
-                continue;
-            }
-            // The call stopped in this range, so work out how much of it was discarded. `ENOMEM` means that the range
-            // has holes and that all its mapped parts were discarded. `process_madvise` hides the error if it completed
-            // any earlier range.
-            let end = match result {
-                _ if !is_valid(address, bytes) => None,
-                _ if result == -i64::from(libc::ENOMEM) => Some(range.end),
-                _ if has_stopped_partway(result) => first_refusal(id, &range, self.advice),
-                1.. => first_refusal(id, &range, self.advice).or(Some(range.end)),
-                _ => None,
-            };
-            return update.discarded_up_to(end.unwrap_or(range.start), range);
-        }
-    }
-}
-
-/// Whether the kernel looks at this range's mappings at all.
-fn is_valid(address: u64, bytes: u64) -> bool {
-    address.is_multiple_of(PAGE)
-        && bytes.checked_next_multiple_of(PAGE).and_then(|it| it.checked_add(address)).is_some()
-}
-
-/// Whether this result for a valid range means that the pages before some mapping were discarded. Until Linux 6.12, a
-/// sealed mapping failed the call before it had done anything.
-fn has_stopped_partway(result: i64) -> bool {
-    result == -i64::from(libc::EINVAL) || (result == -i64::from(libc::EPERM) && kernel::is_at_least((6, 12)))
-}
-
-/// The first page in `range` whose mapping refuses the discard. The kernel stops there, having discarded the pages
-/// before it.
-fn first_refusal(id: Tid, range: &Range<u64>, advice: u64) -> Option<u64> {
-    let spares_locked = int(advice) != libc::MADV_DONTNEED_LOCKED;
-    let mut mappings = proc::mapping_flags(id).ok()?.into_iter().map(|(addresses, flags)| (pages(addresses), flags));
-    let refusing = mappings.find(|(mapping, flags)| {
-        let has = |flag| flags.split(' ').any(|other| other == flag);
-        let refuses = (has("lo") && spares_locked) || has("pf") || (has("sl") && !has("wr") && !has("sh"));
-        refuses && mapping.start < range.end && range.start < mapping.end
-    });
-    refusing.map(|(mapping, _)| mapping.start.max(range.start))
 }

@@ -6,18 +6,20 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use fatewire_gate::calls::FUTEX_OPERATION;
 use fatewire_paging::abi::PAGE;
 use fatewire_paging::shmem::EvictionGuard;
-use fatewire_paging::{Kept, ROBUST_LIST_MAX, Space, SparedList};
+use fatewire_paging::{Gathering, Kept, ROBUST_LIST_MAX, Space, SparedList};
 use fatewire_sys::ptrace::{Resume, Tracee};
 use fatewire_sys::thread::Tid;
-use foldhash::HashSet;
 
-use crate::calls::filter::FUTEX_WRITES;
+use super::Walk;
+use super::call::Call;
 use crate::calls::outcome::{Handled, Unhandled};
-use crate::calls::registers::{int, span};
+use crate::calls::registers::span;
 use crate::trace::Tracer;
+use crate::trace::census::Census;
+use crate::trace::control::Control;
+use crate::trace::shmem::windows;
 use crate::trace::thread::{Phase, Thread};
 
 /// A list with more robust mutexes than this is not walked at every stop. It stays local from then on.
@@ -25,34 +27,7 @@ const WALKED_MAX: usize = 16;
 /// The longest wait for a page that may never come, such as a guard page, or one whose evictor has been killed.
 const WAIT_MAX: Duration = Duration::from_secs(10);
 
-/// How far a thread's robust list has been followed during its present stop.
-#[derive(Default)]
-pub struct Walk {
-    last: Option<u64>,
-    /// A damaged list may loop without coming back to its head.
-    seen: HashSet<u64>,
-}
-
 impl Tracer {
-    /// Handles the entry to a `futex` call that writes to its word, and returns `None` for any other call. The page
-    /// stays local until the thread needs another one, which saves a second stop when the call returns.
-    pub(in crate::trace) fn enter_futex(&mut self, id: Tid) -> Option<Handled> {
-        let call = id.registers().ok().filter(|call| call.orig_rax.cast_signed() == libc::SYS_futex)?;
-        let is_asked = |operation: i32| int(call.rsi) & FUTEX_OPERATION == operation;
-        let page = FUTEX_WRITES.iter().find(|(operation, _)| is_asked(*operation))?.1(&call) / PAGE;
-        let space = Arc::clone(&self.census.image(id)?.space);
-        self.keep_only(id, Some(page));
-        match self.keep(id, &space, page) {
-            Err(unhandled) => return Some(Err(unhandled)),
-            Ok(false) if self.is_patient(id) => {
-                space.request(page);
-                return Some(Err(Unhandled::Wait));
-            }
-            Ok(_) => self.census.thread(id).waits_since = None,
-        }
-        Some(self.resume(id, Resume::Run(0)))
-    }
-
     /// Resumes a thread from its exit stop, once the pages are local that the kernel needs to wake the thread's joiner
     /// and the waiters on its robust mutexes.
     pub(in crate::trace) fn finish_exit(&mut self, id: Tid) -> Handled {
@@ -70,10 +45,10 @@ impl Tracer {
         // A task that is being killed may have lost its remote pages, so it must not wait for them.
         let space = self.census.space(id).filter(|_| !self.control.dying);
         let Some(space) = space else { return Ok(()) };
-        let kept = self.census.thread(id).kept.len();
+        let kept = self.census.thread(id).keeping.kept.len();
         let waits = self.prepare_exit(id, &space).is_err();
         // Each page gets the whole wait.
-        if self.census.thread(id).kept.len() > kept {
+        if self.census.thread(id).keeping.kept.len() > kept {
             self.census.thread(id).waits_since = None;
         }
         if waits && self.is_patient(id) { Err(Unhandled::Wait) } else { Ok(()) }
@@ -84,7 +59,7 @@ impl Tracer {
         let is_due = !self.control.dying && !self.census.thread(id).has_finished;
         let waits = is_due && self.census.image(id).is_some_and(|image| image.space.fetch_spared_lists().is_err());
         let now = self.control.clock.now();
-        let since = *self.census.thread(id).exits_since.get_or_insert(now);
+        let since = *self.census.thread(id).keeping.exits_since.get_or_insert(now);
         if waits && self.control.clock.since(since) < WAIT_MAX { Err(Unhandled::Wait) } else { Ok(()) }
     }
 
@@ -93,7 +68,7 @@ impl Tracer {
     pub(in crate::trace) fn keep_robust_list(&mut self, id: Tid) -> Handled {
         let is_due = |it: &&Thread| {
             it.robust_list.is_none()
-                && it.until_resumed.is_none()
+                && it.keeping.until_resumed.is_none()
                 && matches!(it.phase, Phase::Running | Phase::Calling(_))
         };
         let image = self.census.threads.get(&id).filter(is_due).and_then(|it| self.census.images.get(&it.image?));
@@ -103,23 +78,23 @@ impl Tracer {
             self.await_exit_pages(id)?;
             let thread = self.census.thread(id);
             thread.waits_since = None;
-            thread.robust_list = (thread.walk.seen.len() > WALKED_MAX).then(|| SparedList::new(&space, id));
-            pages.extend(thread.kept.keys().map(|page| Kept::new(&space, *page..page + 1)));
+            thread.robust_list = (thread.keeping.walk.seen.len() > WALKED_MAX).then(|| SparedList::new(&space, id));
+            pages.extend(thread.keeping.kept.keys().map(|page| Kept::new(&space, *page..page + 1)));
             self.keep_only_exit_word(id);
         }
-        self.census.thread(id).until_resumed = Some(pages);
+        self.census.thread(id).keeping.until_resumed = Some(pages);
         Ok(())
     }
 
     /// Ends [`Tracer::keep_robust_list`] for a thread that has just been resumed, unless it is dying.
     pub(in crate::trace) fn release_robust_list(&mut self, id: Tid) {
-        let has_pages = |it: &Thread| it.until_resumed.as_ref().is_some_and(|pages| !pages.is_empty());
+        let has_pages = |it: &Thread| it.keeping.until_resumed.as_ref().is_some_and(|pages| !pages.is_empty());
         if self.census.threads.get(&id).is_some_and(has_pages) && !self.census.is_leaving(id) {
-            self.census.thread(id).until_resumed = None;
+            self.census.thread(id).keeping.until_resumed = None;
         }
     }
 
-    fn is_patient(&mut self, id: Tid) -> bool {
+    pub(super) fn is_patient(&mut self, id: Tid) -> bool {
         let now = self.control.clock.now();
         let since = *self.census.thread(id).waits_since.get_or_insert(now);
         self.control.clock.since(since) < WAIT_MAX
@@ -137,15 +112,16 @@ impl Tracer {
         if let Some(pending @ 1..) = self.read_kept(id, space, head.saturating_add(16))? {
             self.keep(id, space, lock_page(pending))?;
         }
-        while self.census.thread(id).walk.seen.len() < ROBUST_LIST_MAX {
-            let link = self.census.thread(id).walk.last.unwrap_or(head);
+        while self.census.thread(id).keeping.walk.seen.len() < ROBUST_LIST_MAX {
+            let link = self.census.thread(id).keeping.walk.last.unwrap_or(head);
             let next = self.read_kept(id, space, link)?.map(|next| next & !1);
-            let Some(next) = next.filter(|next| *next != head && !self.census.thread(id).walk.seen.contains(next))
+            let Some(next) =
+                next.filter(|next| *next != head && !self.census.thread(id).keeping.walk.seen.contains(next))
             else {
                 break;
             };
             self.keep(id, space, lock_page(next))?;
-            let walk = &mut self.census.thread(id).walk;
+            let walk = &mut self.census.thread(id).keeping.walk;
             walk.seen.insert(next);
             walk.last = Some(next);
             self.progressed = true;
@@ -167,7 +143,7 @@ impl Tracer {
             }
             // This is a file page that is not resident. Reading it would wait for a file system, whose server may be a
             // process that the tracer has stopped.
-            if !space.is_present(page) && self.windows(id, page..page + 1)?.is_empty() {
+            if !space.is_present(page) && windows(&self.census, &self.pager, id, page..page + 1)?.is_empty() {
                 return Ok(None);
             }
         }
@@ -176,9 +152,9 @@ impl Tracer {
 
     /// Keeps a page local for this thread, and waits until its contents have been fetched. Returns false if the program
     /// has never touched the page.
-    fn keep(&mut self, id: Tid, space: &Arc<Space>, page: u64) -> Result<bool, Unhandled> {
-        self.guard_shared_of(id, space, page..page + 1, EvictionGuard::pages)?;
-        self.census.thread(id).kept.entry(page).or_insert_with(|| Kept::new(space, page..page + 1));
+    pub(super) fn keep(&mut self, id: Tid, space: &Arc<Space>, page: u64) -> Result<bool, Unhandled> {
+        self.shared.guard_shared_of(&self.pager, id, space, page..page + 1, EvictionGuard::pages)?;
+        self.census.thread(id).keeping.kept.entry(page).or_insert_with(|| Kept::new(space, page..page + 1));
         Ok(space.fetch(page)?)
     }
 
@@ -187,12 +163,73 @@ impl Tracer {
     }
 
     /// Stops keeping the thread's pages local, except for the page of its exit word and the page `also`.
-    fn keep_only(&mut self, id: Tid, also: Option<u64>) {
-        self.release_shared_pages(id);
+    pub(super) fn keep_only(&mut self, id: Tid, also: Option<u64>) {
+        self.shared.release_shared_pages(id);
         let Some(space) = self.census.space(id) else { return };
         let thread = self.census.thread(id);
-        thread.walk = Walk::default();
+        thread.keeping.walk = Walk::default();
         let pages = std::iter::once(thread.exit_word / PAGE).chain(also);
-        thread.kept = pages.map(|page| (page, Kept::new(&space, page..page + 1))).collect();
+        thread.keeping.kept = pages.map(|page| (page, Kept::new(&space, page..page + 1))).collect();
+    }
+
+    /// Handles a thread that is stopped at its exit or after an exec. If it is the last in its address space, this kills
+    /// the evictor, and returns [`Unhandled::Wait`] until that has gone.
+    pub(in crate::trace) fn outlast_evictor(&mut self, id: Tid) -> Handled {
+        self.census.note_finished(id);
+        let place = self.census.threads.get(&id).and_then(|thread| thread.image);
+        if self.releases.iter().any(|(its, _)| Some(*its) == place) {
+            return Err(Unhandled::Wait);
+        }
+        if let Some(image) =
+            self.census.image(id).filter(|image| image.has_had_evictor && image.finished == image.users)
+        {
+            image.space.stop_evicting();
+            let place = image.space.place;
+            let killed = self.helpers.kill_evictor(&mut self.census, place);
+            self.census.thread(id).outlasts.extend(killed);
+        }
+        // The evictor's SIGCHLD must have been removed too, or the one for this process would merge with it.
+        let is_there = |evictor: &Tid| evictor.exists() || self.helpers.is_pausing_for(&self.control, *evictor, id);
+        let waits = !self.control.dying
+            && self.census.threads.get(&id).is_some_and(|thread| thread.outlasts.iter().any(is_there));
+        if waits { Err(Unhandled::Wait) } else { Ok(()) }
+    }
+
+    /// Ends the thread's traced call, so that eviction and the traced calls of the space's other threads can continue.
+    pub(in crate::trace) fn release(&mut self, id: Tid) {
+        let was = std::mem::replace(&mut self.census.thread(id).phase, Phase::Running);
+        self.accesses.remove(&id);
+        self.shared.release_shared(id);
+        self.census.thread(id).checking.end_call();
+        self.census.thread(id).gathering = Gathering::default();
+        let Some(image) = self.census.image(id) else { return };
+        if image.owner.take_if(|owner| *owner == id).is_none() {
+            return;
+        }
+        image.space.settle();
+        if let Phase::Calling(Call::Fork) = was {
+            image.space.end_fork();
+        }
+    }
+
+    /// Records a thread's `clear_child_tid` address, and keeps its page local. With glibc that page also holds the list
+    /// of robust mutexes, which the kernel must be able to read even when the task has failed and no page can be
+    /// fetched.
+    pub(in crate::trace) fn set_exit_word(&mut self, id: Tid, address: u64) {
+        self.census.thread(id).exit_word = address;
+        self.keep_only_exit_word(id);
+    }
+}
+
+pub fn join_image(census: &mut Census, control: &Control, id: Tid, place: u32) {
+    census.thread(id).image = Some(place);
+    if control.gate.is_some() && !census.thread(id).confinement.is_handed_over {
+        census.thread(id).robust_list = census.image(id).map(|image| SparedList::new(&image.space, id));
+    }
+    let has_finished = census.thread(id).has_finished;
+    if let Some(image) = census.image(id) {
+        image.finished += usize::from(has_finished);
+        image.users += 1;
+        image.space.set_users(image.users, Some(id));
     }
 }

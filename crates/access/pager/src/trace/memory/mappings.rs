@@ -7,10 +7,11 @@ use fatewire_sys::proc;
 use fatewire_sys::ptrace::{Registers, Resume};
 use fatewire_sys::thread::Tid;
 
-use super::calls::Call;
+use super::call::Call;
 use crate::calls::outcome::{Handled, Unhandled};
 use crate::calls::registers::{has, span};
 use crate::trace::Tracer;
+use crate::trace::shmem::windows;
 use crate::trace::thread::Phase;
 
 impl Tracer {
@@ -29,7 +30,8 @@ impl Tracer {
         // Nor is a mapping of /dev/zero by an untraced thread that could not be borrowed.
         let stays_on_device = self.control.is_untraced(id) && !has(flags, libc::MAP_ANONYMOUS);
         if stays_on_device {
-            self.say_once("a debugger had it as it mapped /dev/zero".into(), "a process keeps some memory local: ");
+            self.notices
+                .say_once("a debugger had it as it mapped /dev/zero".into(), "a process keeps some memory local: ");
         }
         if has(flags, libc::MAP_GROWSDOWN) || stays_on_device {
             self.census.own(id);
@@ -69,14 +71,14 @@ impl Tracer {
     ) -> Result<Call, Unhandled> {
         let (source, in_place) = (span(registers.rdi, registers.rsi), span(registers.rdi, registers.rdx));
         self.census.pause_eviction(id, space)?;
-        self.pause_shared_eviction(id)?;
+        self.shared.pause_shared_eviction(&self.census, &self.pager, id)?;
         // A locked mapping can grow only once it has no remote page. It may have some if it had no access when it was locked.
         if in_place.end > source.end && space.remote_pages(source.clone(), 1) > 0 && proc::is_locked(id, registers.rdi)
         {
             space.fetch_remote(source.clone())?;
         }
         // With an old size of zero, the call copies the mapping that has the first address.
-        for window in self.windows(id, source.start..source.end.max(source.start + 1))? {
+        for window in windows(&self.census, &self.pager, id, source.start..source.end.max(source.start + 1))? {
             window.object.forget_address();
         }
         let call = Move {
@@ -85,7 +87,7 @@ impl Tracer {
             keeps_source: has(registers.r10, libc::MREMAP_DONTUNMAP),
             has_other_process: self.census.image(id).is_some_and(|image| image.users > 1)
                 && self.census.processes_sharing(id) > 1,
-            is_object: !self.windows(id, source.start..source.start + 1)?.is_empty(),
+            is_object: !windows(&self.census, &self.pager, id, source.start..source.start + 1)?.is_empty(),
             source,
         };
         let update = space.update();

@@ -13,7 +13,7 @@ use fatewire_paging::{Kept, Space};
 use fatewire_sys::ptrace::Registers;
 use fatewire_sys::thread::Tid;
 
-use super::calls::Call;
+use super::call::Call;
 use crate::calls::inspect::memory_owner;
 use crate::calls::outcome::{Handled, Unhandled};
 use crate::calls::registers::span;
@@ -42,7 +42,7 @@ impl Tracer {
 
     /// Waits until these pages are local, and keeps them so until the thread's call ends.
     pub(in crate::trace) fn bring_in(&mut self, id: Tid, space: Arc<Space>, pages: Range<u64>) -> Handled {
-        self.guard_shared_of(id, &space, pages.clone(), EvictionGuard::pages)?;
+        self.shared.guard_shared_of(&self.pager, id, &space, pages.clone(), EvictionGuard::pages)?;
         let access = match self.accesses.remove(&id) {
             Some(access) if access.is(&space, &pages) => access,
             _ => Kept::new(&space, pages),

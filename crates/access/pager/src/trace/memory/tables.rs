@@ -3,70 +3,28 @@
 //! They are written pages of a private file mapping, where a userfaultfd hears of no missing page. So the stub puts an anonymous
 //! copy in their place, while no other thread could change them. `journal/decisions/relocated-tables.md` has the reasons.
 
-use std::fs::File;
-use std::os::unix::fs::MetadataExt;
-use std::sync::{Arc, Weak};
+use std::ops::Range;
+use std::sync::Arc;
 
-use fatewire_paging::abi::PAGE;
+use fatewire_paging::abi::{PAGE, job};
 use fatewire_paging::pages;
 use fatewire_sys::proc::{self, Layout, RelocatedTable};
 use fatewire_sys::ptrace::{Registers, Tracee};
 use fatewire_sys::thread::Tid;
-use foldhash::HashMap;
-use rustix::fs::{Mode, OFlags, ResolveFlags, open, openat2};
 
+use super::originals::Wanted;
 use crate::calls::outcome::{Handled, Unhandled, to};
 use crate::calls::registers::{int, is_restarting, span};
 use crate::trace::Tracer;
+use crate::trace::attach::injection::Step;
+use crate::trace::attach::jobs::entering;
 use crate::trace::gate::Errand;
+use crate::trace::thread::Phase;
 
 /// A table is worth its copy if it has this many written pages, and either the task has had to evict, or the table takes
 /// `1 / CAP_SHARE` of the cap.
 const PAGES_MIN: u64 = 64;
 const CAP_SHARE: u64 = 128;
-/// The most files that the pager keeps open for copies.
-const FILES_MAX: usize = 48;
-/// The file systems that a fault server may read, since they wait for no process and no network.
-const LOCAL: [&str; 10] = ["ext4", "ext3", "xfs", "btrfs", "f2fs", "zfs", "erofs", "squashfs", "tmpfs", "overlay"];
-
-/// The files behind the task's copies, by device and inode.
-#[derive(Default)]
-pub struct Originals(HashMap<(u64, u64), Weak<File>>);
-
-/// A table that is to be copied.
-#[derive(Clone)]
-pub struct Wanted {
-    pub table: RelocatedTable,
-    file: Arc<File>,
-}
-
-impl Originals {
-    fn of(&mut self, id: Tid, table: &RelocatedTable) -> Option<Arc<File>> {
-        self.0.retain(|_, file| file.strong_count() > 0);
-        let file = open_original(id, table)?;
-        // The numbers in `maps` are not unique across a btrfs's subvolumes or an overlay's layers. Those of `stat` are.
-        let key = file.metadata().map(|it| (it.dev(), it.ino())).ok()?;
-        self.0.get(&key).and_then(Weak::upgrade).or_else(|| {
-            let file = Arc::new((self.0.len() < FILES_MAX).then_some(file)?);
-            self.0.insert(key, Arc::downgrade(&file));
-            Some(file)
-        })
-    }
-}
-
-/// Opens a table's file by its path, without waiting for any file system on the way.
-fn open_original(id: Tid, table: &RelocatedTable) -> Option<File> {
-    let root = open(format!("/proc/{}/root", id.0), OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
-    let how = ResolveFlags::CACHED | ResolveFlags::IN_ROOT | ResolveFlags::NO_SYMLINKS;
-    // A mount anywhere on the host makes such a look-up give up.
-    let found =
-        (0..4).find_map(|_| openat2(&root, &table.path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty(), how).ok())?;
-    let (device, kind) = proc::mount_of(id, &found)?;
-    let found = (device == table.file.0 && LOCAL.contains(&&*kind)).then(|| File::from(found))?;
-    found.metadata().ok().filter(|it| it.is_file() && it.ino() == table.file.1)?;
-    let path = format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&found));
-    open(path, OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty()).ok().map(File::from)
-}
 
 impl Tracer {
     fn is_worth_copying(&self, pages: u64) -> bool {
@@ -125,5 +83,22 @@ impl Tracer {
         let copied = image.space.update()?.copied(pages(table.addresses), file, table.offset / PAGE);
         self.pager.make_room();
         copied.map_err(to("page a copy of a program's tables"))
+    }
+
+    /// Has a thread copy each of its process's chosen tables, and then go on with `registers`.
+    pub(in crate::trace) fn begin_copying(&mut self, id: Tid, registers: Registers, group_stopped: bool) -> Handled {
+        self.begin_injection(id, registers, group_stopped, Step::Done)?;
+        self.copy_next(id)
+    }
+
+    pub(in crate::trace) fn copy_next(&mut self, id: Tid) -> Handled {
+        let next = self.census.image(id).map(|image| image.space.origin.stub).zip(self.census.thread(id).tables.pop());
+        let (Some((stub, wanted)), Phase::InStub(injection)) = (next, &mut self.census.thread(id).phase) else {
+            return self.restore_thread(id, true);
+        };
+        let (Range { start, end }, entry) =
+            (wanted.table.addresses.clone(), entering(stub, job::COPY, injection.registers));
+        injection.step = Step::Copy(wanted);
+        self.redirect(id, Registers { rdx: start, rcx: end - start, ..entry })
     }
 }

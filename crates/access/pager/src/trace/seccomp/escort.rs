@@ -4,38 +4,16 @@
 //! the thread must have its table of descriptors to itself, may use only those that it makes during the job, and must have
 //! closed them by the end. A process that breaks these rules is killed.
 
-use fatewire_paging::abi::trap;
-use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
+use fatewire_sys::ptrace::{Resume, Stop, Tracee};
 use fatewire_sys::thread::Tid;
 use fatewire_sys::{proc, ring};
-use foldhash::HashSet;
 
+use super::Escort;
 use crate::calls::inspect::descriptors;
 use crate::calls::outcome::Handled;
 use crate::calls::passing::take_descriptor;
-use crate::calls::registers::int;
 use crate::trace::Tracer;
 use crate::trace::thread::Phase;
-
-pub struct Escort {
-    /// The descriptors that the process had before the job.
-    former: HashSet<String>,
-}
-
-impl Escort {
-    fn allows(&self, call: &Registers) -> bool {
-        const NEW_USERFAULTFD: i32 = 0xAA00;
-        let is_new = |fd: u64| !self.former.contains(&int(fd).to_string());
-        match call.orig_rax.cast_signed() {
-            libc::SYS_mmap | libc::SYS_mprotect | libc::SYS_io_uring_setup => true,
-            libc::SYS_mremap => call.rdi != trap::CHANNEL || is_new(call.rsi),
-            libc::SYS_socketpair => [int(call.rdi), int(call.rsi)] == [libc::AF_UNIX, libc::SOCK_STREAM],
-            libc::SYS_ioctl => is_new(call.rdi) && int(call.rsi) == NEW_USERFAULTFD,
-            libc::SYS_close | libc::SYS_recvmsg | libc::SYS_sendmsg => is_new(call.rdi),
-            _ => false,
-        }
-    }
-}
 
 impl Tracer {
     /// Begins or ends a thread's escort as it is about to go on, and returns how it must do so.
@@ -71,7 +49,7 @@ impl Tracer {
     fn punish(&mut self, id: Tid) -> Handled {
         if !proc::is_dying(id) {
             let subject = format!("{} (pid {}) is killed: ", proc::name(id), id.0);
-            self.say_once("the pager's code in it was overwritten".into(), &subject);
+            self.notices.say_once("the pager's code in it was overwritten".into(), &subject);
         }
         Ok(id.signal_process(libc::SIGKILL)?)
     }

@@ -11,10 +11,10 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
-use std::thread::JoinHandle;
+use std::time::Instant;
 
 use fatewire_paging::abi::{PAGE, trap};
 use fatewire_paging::shmem::Object;
@@ -24,10 +24,11 @@ use fatewire_sys::proc;
 use fatewire_sys::ptrace::{Registers, Resume, Tracee};
 use fatewire_sys::segment::Attachment;
 use fatewire_sys::thread::Tid;
-use fatewire_sys::uffd::{MemoryKind, Uffd};
+use fatewire_sys::uffd::MemoryKind;
 use rustix::fs::{MemfdFlags, OFlags};
 use rustix::process::{Resource, getrlimit};
 
+use super::job::{Asking, ByEvictor, Handover, Job, MEMFD_NAME, Purpose, Segment};
 use super::{Reason, allows_huge_pages};
 use crate::calls::filter::PAGED_BYTES_MIN;
 use crate::calls::outcome::{Handled, Unhandled, to};
@@ -35,76 +36,7 @@ use crate::calls::passing::{receive_descriptor, send_descriptor, take_descriptor
 use crate::calls::registers::{again, has, int, span};
 use crate::calls::signals::SignalSets;
 use crate::trace::Tracer;
-
-/// The name of a memfd that replaces a shared anonymous mapping.
-pub const MEMFD_NAME: &str = "fatewire-shared";
-
-/// An `mmap` that the stub is making for a thread. If the stub gives up, the thread repeats its original call, and the
-/// tracer lets that one run unchanged.
-pub struct Job {
-    /// The program's original call, and the `mmap` that replaces it.
-    call: Registers,
-    map: Registers,
-    file: Arc<File>,
-    purpose: Purpose,
-    handover: Handover,
-    evictor: Option<ByEvictor>,
-}
-
-/// A thread that runs [`Space::map_by_evictor`].
-type Asking = JoinHandle<io::Result<(Option<OwnedFd>, u64)>>;
-
-/// The progress of a job that the evictor does.
-enum ByEvictor {
-    Asked(Asking),
-    /// The `mmap` has given this address, or this error number.
-    Answered(Result<u64, i32>),
-}
-
-/// The progress of a job in obtaining a userfaultfd for shared memory, if its address space has none yet.
-enum Handover {
-    None,
-    /// The stub will send one on this socket.
-    Awaited(OwnedFd),
-    /// The pager has received the userfaultfd. `is_asked` says that it has asked to have it enabled, which the
-    /// processor blade may have yet to do.
-    Received {
-        uffd: Uffd,
-        is_asked: bool,
-    },
-}
-
-impl Job {
-    pub fn is_with_evictor(&self) -> bool {
-        self.evictor.is_some()
-    }
-
-    /// The existing object that this job is about to map again, if any.
-    pub fn object(&self) -> Option<&Object> {
-        if let Purpose::Attach(object) = &self.purpose { Some(object) } else { None }
-    }
-}
-
-/// What a job maps.
-#[derive(Clone)]
-pub enum Purpose {
-    /// New anonymous memory.
-    Anonymous(Arc<Object>),
-    /// The file behind a System V segment that is about to be marked for removal, in place of its attachment.
-    Replace(Arc<Object>, Arc<Attachment>),
-    /// A segment that is already marked and local for good, to emulate `shmat`.
-    Attach(Arc<Object>),
-}
-
-impl From<io::Error> for Reason {
-    fn from(error: io::Error) -> Self {
-        match error.raw_os_error() {
-            Some(libc::ENOTTY) => Self::OldKernel,
-            Some(libc::EPERM | libc::EACCES) => Self::UnpagedProcess,
-            _ => Self::Failed(error.to_string()),
-        }
-    }
-}
+use crate::trace::attach::evictor::may_start_evictor;
 
 impl Tracer {
     /// Handles the entry of a shared `mmap` of anonymous memory or of a memfd. Returns `None` for any other file.
@@ -157,7 +89,7 @@ impl Tracer {
         if SignalSets::of(id).is_alone {
             self.shared.jobs.insert(id, job);
             return self.begin_mapping(id, again(call));
-        } else if self.may_start_evictor(id)? {
+        } else if may_start_evictor(&mut self.census, id)? {
             return self.start_evictor(id, again(call), false);
         }
         let Some(asked) = self.ask_evictor(id, &job) else {
@@ -365,6 +297,20 @@ impl Tracer {
         let Some(reason) = reason else { return true };
         self.shared.reasons.insert(object.file, reason);
         false
+    }
+
+    /// Records a segment whose attachment the thread `marker` has replaced. It stays local until its id has been freed.
+    fn add_segment(&mut self, marker: Tid, object: Arc<Object>, file: Arc<File>, attachment: Arc<Attachment>) {
+        let (id, marked, users) = (attachment.id(), Instant::now(), proc::users(marker));
+        self.shared.segments.push(Segment {
+            object,
+            id,
+            file,
+            marked,
+            users,
+            attachment: Some(attachment),
+            is_forgotten: false,
+        });
     }
 }
 

@@ -11,6 +11,7 @@ use fatewire_paging::shmem::EvictionGuard;
 use fatewire_sys::ptrace::{Resume, Tracee};
 use fatewire_sys::thread::Tid;
 
+use super::{maps_objects, windows};
 use crate::calls::filter::FUTEX_WRITES;
 use crate::calls::outcome::{Handled, Unhandled};
 use crate::calls::registers::int;
@@ -31,7 +32,7 @@ impl Tracer {
     pub(super) fn enter_shared_futex(&mut self, id: Tid) -> Option<Handled> {
         let call = id.registers().ok()?;
         let operation = int(call.rsi) & FUTEX_OPERATION;
-        if self.maps_objects(id) {
+        if maps_objects(&mut self.census, &self.pager, id) {
             let second = TWO_FUTEXES.contains(&operation).then_some(call.r8);
             if let Err(unhandled) =
                 self.guard_futexes(id, [call.rdi].into_iter().chain(second).map(|at| at / PAGE).collect())
@@ -46,19 +47,11 @@ impl Tracer {
         let Some(space) = self.census.space(id) else { return Ok(()) };
         let mut guards = Vec::new();
         for page in pages {
-            let windows = self.windows(id, page..page + 1)?;
+            let windows = windows(&self.census, &self.pager, id, page..page + 1)?;
             guards.extend(windows.into_iter().map(|window| EvictionGuard::pages(window.object, window.pages)));
         }
         let missing = guards.iter_mut().map(|guard| guard.is_ready(&space)).filter(|is_ready| !is_ready).count();
         self.shared.futexes.insert(id, guards);
         if missing == 0 { Ok(()) } else { Err(Unhandled::Wait) }
-    }
-
-    /// Drops the guards and the mapping job of a thread that has left its address space.
-    pub(in crate::trace) fn forget_shared_guards(&mut self, id: Tid) {
-        self.release_shared(id);
-        self.shared.futexes.remove(&id);
-        self.shared.jobs.remove(&id);
-        self.shared.detached_up_to.remove(&id);
     }
 }

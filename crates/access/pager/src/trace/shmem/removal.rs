@@ -8,26 +8,27 @@ use fatewire_paging::shmem::{EvictionGuard, Window};
 use fatewire_sys::ptrace::{Registers, Resume, Tracee};
 use fatewire_sys::thread::Tid;
 
+use super::{maps_objects, windows};
 use crate::calls::outcome::{Handled, to};
 use crate::calls::registers::{int, span};
 use crate::trace::Tracer;
-use crate::trace::memory::calls::Call;
+use crate::trace::memory::call::Call;
 use crate::trace::thread::Phase;
 
 impl Tracer {
     /// Handles the call's entry. The affected objects are neither filled nor evicted until it ends.
     pub(super) fn enter_removal(&mut self, id: Tid, call: &Registers) -> Handled {
-        if !self.maps_objects(id) {
+        if !maps_objects(&mut self.census, &self.pager, id) {
             return self.resume(id, Resume::Run(0));
         }
         self.census.wait_for_owner(id)?;
         self.census.own(id);
         let range = span(call.rdi, call.rsi);
         let is_all = |window: &Window| window.pages.end - window.pages.start == range.end - range.start;
-        if !self.windows(id, range.clone())?.iter().all(is_all) {
-            self.guard_shared(id, range.clone(), EvictionGuard::part)?;
+        if !windows(&self.census, &self.pager, id, range.clone())?.iter().all(is_all) {
+            self.shared.guard_shared(&self.census, &self.pager, id, range.clone(), EvictionGuard::part)?;
         }
-        self.guard_shared(id, range, EvictionGuard::for_removal)?;
+        self.shared.guard_shared(&self.census, &self.pager, id, range, EvictionGuard::for_removal)?;
         self.census.thread(id).phase = Phase::Calling(Call::Remove);
         self.resume(id, Resume::UntilCallExit)
     }

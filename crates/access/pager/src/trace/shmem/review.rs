@@ -4,17 +4,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use fatewire_paging::Space;
 use fatewire_paging::shmem::{EvictionGuard, Object};
+use fatewire_sys::segment;
 use fatewire_sys::thread::Tid;
 
 use super::survey::Survey;
 use super::{EVERYTHING, Reason, allows_huge_pages};
 use crate::trace::Tracer;
-use crate::trace::memory::calls::Call;
+use crate::trace::memory::call::Call;
 use crate::trace::thread::Phase;
 
 const PERIOD: Duration = Duration::from_millis(100);
@@ -27,27 +27,6 @@ const SURVEY_PAUSE_FACTOR: u32 = 50;
 const LINGERING_MAX: Duration = Duration::from_secs(10);
 /// A [`Reason`] is printed on stderr once the memory that it keeps local exceeds the cap divided by this.
 const NOTICE_SHARE: i64 = 8;
-
-#[derive(Default)]
-pub struct Review {
-    /// When the next review is due. It is `None` until the task first creates shared memory.
-    due: Option<Instant>,
-    /// The survey under way. It runs on a thread of its own, since it may take long.
-    running: Option<JoinHandle<(Survey, Duration)>>,
-    survey_due: Option<Instant>,
-    survey: Survey,
-    /// The guards of the objects whose pages are all being fetched, because an outsider is waiting for them.
-    returning: Vec<EvictionGuard>,
-    /// The address spaces that still exist after their last thread has gone, and since when. Their userfaultfds must
-    /// stay open, or an outsider's access to such a space would fill an object's holes with zeros.
-    lingering: Vec<(Arc<Space>, Instant)>,
-}
-
-impl Review {
-    pub fn begin(&mut self) {
-        self.due.get_or_insert_with(Instant::now);
-    }
-}
 
 impl Tracer {
     /// Reviews the shared memory if that is due. Returns whether pages are still being fetched for an outsider.
@@ -87,7 +66,7 @@ impl Tracer {
     fn notice_outsiders(&mut self) {
         if self.pager.objects.cannot_check_pins() {
             // The result is ignored, because no thread has to wait for the evictions that are under way.
-            let _ = self.inhibit_shared_eviction(Reason::NoPinCheck);
+            let _ = self.shared.inhibit_shared_eviction(&self.pager, Reason::NoPinCheck);
         }
         for object in self.pager.objects.all() {
             if self.shared.reasons.get(&object.file) != Some(&Reason::Outsider) && object.memory.is_lease_broken() {
@@ -163,12 +142,13 @@ impl Tracer {
             review.survey = survey;
             // The result is ignored, because no thread has to wait for the evictions that are under way.
             if self.pager.objects.is_any() && allows_huge_pages() {
-                let _ = self.inhibit_shared_eviction(Reason::HugePages);
+                let _ = self.shared.inhibit_shared_eviction(&self.pager, Reason::HugePages);
             }
         } else if review.running.is_none() && review.survey_due.is_none_or(|due| due <= Instant::now()) {
             let objects: Vec<u64> = self.pager.objects.all().iter().map(|object| object.file.1).collect();
             let leaders = self.census.program_threads().filter(|(_, thread)| thread.leads_process);
-            let processes: Vec<Tid> = leaders.map(|(id, _)| *id).filter(|id| !self.is_helper(*id)).collect();
+            let processes: Vec<Tid> =
+                leaders.map(|(id, _)| *id).filter(|id| !self.helpers.is_helper(&self.census, *id)).collect();
             let survey = move || {
                 let began = Instant::now();
                 (Survey::take(&processes, &objects), began.elapsed())
@@ -194,7 +174,22 @@ impl Tracer {
         let pager = Arc::clone(&self.pager);
         pager.count_local_shared(pages.values().sum());
         for (reason, _) in pages.into_iter().filter(|(_, pages)| *pages > pager.budget.cap() / NOTICE_SHARE) {
-            self.say_once(reason.to_string(), "shared memory stays local: ");
+            self.notices.say_once(reason.to_string(), "shared memory stays local: ");
+        }
+    }
+
+    /// Drops the pager's own attachments of marked segments if memory is short, so that the kernel frees their ids.
+    /// Starts to page the segments whose ids have been freed.
+    fn review_segments(&mut self) {
+        let is_short = self.pager.budget.has_evicted() || self.pager.budget.pinned() > self.pager.budget.cap() / 2;
+        for segment in self.shared.segments.iter_mut().filter(|segment| !segment.is_forgotten) {
+            let may_page = !self.shared.reasons.contains_key(&segment.object.file);
+            segment.attachment.take_if(|_| may_page && is_short && segment.marked.elapsed() > GRACE);
+            segment.is_forgotten = segment.attachment.is_none() && !segment::exists(segment.id);
+            // Scan the file again, because other attachments may have added pages to it.
+            if segment.is_forgotten && may_page && segment.object.find_pages().is_ok() {
+                segment.object.allow_eviction();
+            }
         }
     }
 }
@@ -203,3 +198,6 @@ impl Tracer {
 fn exists(space: &Space) -> bool {
     space.maps.get().is_some_and(|maps| maps.at(0).is_ok())
 }
+
+/// The least time for which a process outside the task can still attach a marked segment.
+const GRACE: Duration = Duration::from_secs(1);

@@ -14,10 +14,9 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::OpenOptionsExt;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use fatewire_paging::abi::PAGE;
-use fatewire_paging::shmem::{EvictionGuard, Object, file_of, segment_of, shared_mappings};
+use fatewire_paging::shmem::{EvictionGuard, file_of, segment_of, shared_mappings};
 use fatewire_sys::maps::{Mapping, Maps};
 use fatewire_sys::proc;
 use fatewire_sys::ptrace::{Registers, Resume, Tracee};
@@ -25,28 +24,11 @@ use fatewire_sys::segment::{self, Attachment};
 use fatewire_sys::thread::Tid;
 
 use super::Reason;
-use super::adoption::Purpose;
+use super::job::Purpose;
 use crate::calls::filter::PAGED_BYTES_MIN;
 use crate::calls::outcome::{Handled, Unhandled, to};
 use crate::calls::registers::{again, has, int};
 use crate::trace::Tracer;
-
-/// The least time for which a process outside the task can still attach a marked segment.
-const GRACE: Duration = Duration::from_secs(1);
-
-/// A segment that is marked for removal, and that the pager has as an [`Object`].
-pub struct Segment {
-    pub object: Arc<Object>,
-    id: i32,
-    file: Arc<File>,
-    marked: Instant,
-    /// The user ids of the process that marked it.
-    users: Option<String>,
-    /// The pager's own attachment, which keeps the id alive.
-    attachment: Option<Arc<Attachment>>,
-    /// Whether the kernel has freed the id.
-    is_forgotten: bool,
-}
 
 impl Tracer {
     /// Handles the entry of `shmctl` with `IPC_RMID`. If the segment can be paged, the stub first replaces its
@@ -80,41 +62,6 @@ impl Tracer {
         self.begin_job(id, call, map, file.into(), purpose)
     }
 
-    /// Records a segment whose attachment the thread `marker` has replaced. It stays local until its id has been freed.
-    pub(super) fn add_segment(
-        &mut self,
-        marker: Tid,
-        object: Arc<Object>,
-        file: Arc<File>,
-        attachment: Arc<Attachment>,
-    ) {
-        let (id, marked, users) = (attachment.id(), Instant::now(), proc::users(marker));
-        self.shared.segments.push(Segment {
-            object,
-            id,
-            file,
-            marked,
-            users,
-            attachment: Some(attachment),
-            is_forgotten: false,
-        });
-    }
-
-    /// Drops the pager's own attachments of marked segments if memory is short, so that the kernel frees their ids.
-    /// Starts to page the segments whose ids have been freed.
-    pub(super) fn review_segments(&mut self) {
-        let is_short = self.pager.budget.has_evicted() || self.pager.budget.pinned() > self.pager.budget.cap() / 2;
-        for segment in self.shared.segments.iter_mut().filter(|segment| !segment.is_forgotten) {
-            let may_page = !self.shared.reasons.contains_key(&segment.object.file);
-            segment.attachment.take_if(|_| may_page && is_short && segment.marked.elapsed() > GRACE);
-            segment.is_forgotten = segment.attachment.is_none() && !segment::exists(segment.id);
-            // Scan the file again, because other attachments may have added pages to it.
-            if segment.is_forgotten && may_page && segment.object.find_pages().is_ok() {
-                segment.object.allow_eviction();
-            }
-        }
-    }
-
     /// Handles the entry of `shmat`. For a segment that the pager has taken over, the stub emulates the call with
     /// `mmap`.
     pub(super) fn enter_segment_attachment(&mut self, id: Tid) -> Handled {
@@ -136,7 +83,7 @@ impl Tracer {
         }
         self.census.wait_for_owner(id)?;
         // This holds for a different segment with the same id too, whose mapping would be mistaken for the object.
-        self.keep_objects(vec![Arc::clone(&object)], &Reason::AttachedAgain)?;
+        self.shared.keep_objects(vec![Arc::clone(&object)], &Reason::AttachedAgain)?;
         let space = self.census.images.values().next().map(|image| Arc::clone(&image.space));
         if space.is_some_and(|space| !EvictionGuard::whole(Arc::clone(&object)).is_ready(&space)) {
             return Err(Unhandled::Wait);

@@ -7,7 +7,7 @@ use fatewire_sys::proc;
 use fatewire_sys::thread::Tid;
 
 use super::Reason;
-use super::adoption::MEMFD_NAME;
+use super::job::MEMFD_NAME;
 use crate::calls::filter::PAGED_BYTES_MIN;
 
 /// What the kernel calls the file behind a shared anonymous mapping.
