@@ -56,6 +56,7 @@ impl Options {
             maps: self.maps.clone(),
             local_bytes: self.local_bytes,
             pid: 0,
+            claim: None,
         }
     }
 

@@ -19,8 +19,10 @@ pub fn detach(config: &Config, options: &Options, launch: Launch, replaces: Opti
     let Options { name, class, on, .. } = options.clone();
     let rack = on.as_ref().map(|name| config.part(name)).transpose()?.map(|part| part.rack);
     let near = Options { rack: options.rack.or(rack), ..Options::default() }.processors(config)?;
-    let (credential, service) =
-        (credentials.token().into_bytes(), Box::new(NewService { name, tenant, class, on, launch, replaces }));
+    let (credential, service) = (
+        credentials.token().into_bytes(),
+        Box::new(NewService { name, tenant, class, on, launch, replaces, claim: None }),
+    );
     let call = |expiry| Call::Detach {
         version: PROTOCOL_VERSION,
         credential: credential.clone(),

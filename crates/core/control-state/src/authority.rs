@@ -1,7 +1,7 @@
 //! Decides who may send which command. The operator may send any command. A part may act only for itself and its tasks,
 //! and a tenant only on its own regions, volumes and services.
 
-use crate::{CommandResult, Rack, invalid};
+use crate::{CommandResult, Feature, Rack, invalid};
 use fatewire_wire::command::{Command, NewRegion, Refusal, Retired};
 use fatewire_wire::*;
 
@@ -82,6 +82,20 @@ impl Rack {
         self.state.tasks.get(&task).map(|info| info.tenant.clone())
     }
 
+    /// Refuses a command that revoked credentials have sent, directly or through a processor blade.
+    pub(crate) fn check_claims(&self, sender: &Identity, command: &Command) -> CommandResult {
+        let forwarded = match command {
+            Command::AddTask { task, .. } | Command::AddAttempt { task, .. } => task.claim.clone(),
+            // A service that outlasts a revocation may not start others, or stopping it would not end its credentials.
+            Command::AddService { service, .. } => service.claim.as_ref().map(Identity::as_issued),
+            _ => None,
+        };
+        for claim in forwarded.iter().chain(self.has(Feature::CheckedKeys).then_some(sender)) {
+            pass::admit(claim, [self.view()].into_iter()).or_else(invalid)?;
+        }
+        Ok(())
+    }
+
     pub(crate) fn authorise(&self, sender: &Identity, command: &Command) -> CommandResult {
         screen_sender(sender, command)?;
         let view = self.view();
@@ -159,6 +173,7 @@ impl Rack {
             | Command::Retired(Retired::SetQuota { .. })
             | Command::ChangeQuota { .. }
             | Command::SetUser { .. }
+            | Command::SealService { .. }
             | Command::Revoke { .. }
             | Command::ChangeFabric(_)
             | Command::Drain(_)

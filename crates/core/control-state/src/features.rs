@@ -61,6 +61,12 @@ pub enum Feature {
     /// A new cap raises the version, and after a cold start a lock waits for the tasks whose own the log may have forgotten.
     #[n(761)]
     WitnessedTasks,
+    /// A tenant's command is refused if its sender's credentials were revoked by an earlier entry.
+    #[n(1500)]
+    CheckedKeys,
+    /// A tenant's locks are bounded over all its tasks.
+    #[n(1501)]
+    BoundedLocks,
 }
 
 impl Feature {

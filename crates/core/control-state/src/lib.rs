@@ -139,7 +139,7 @@ impl Rack {
         self.state.settings
     }
 
-    /// Applies one committed command. `unix_ns` is the leader's wall clock, and `sender` is the authenticated sender.
+    /// Applies one committed command. `unix_ns` is the leader's wall clock, and `sender` is what the sender has proved.
     ///
     /// The version rises if the update has changes, and otherwise stays the same. A repeated request gets its
     /// first outcome and changes nothing, unless that outcome was `Busy` or `Stale`.
@@ -154,10 +154,11 @@ impl Rack {
         &mut self,
         unix_ns: u64,
         id: RequestId,
-        sender: &Identity,
+        claim: &Identity,
         command: Command,
         mut notify: impl FnMut(EarlyVerdict),
     ) -> (Outcome, Update) {
+        let sender = &claim.acts_as();
         if let Command::EndTasks { tasks } = &command
             && self.authorise(sender, &command).is_ok()
             && let Some(notices) = self.missed_notices(tasks)
@@ -172,7 +173,7 @@ impl Rack {
             None => {
                 self.state.history.set_clock(unix_ns);
                 let declared = Some((id, Version(self.view().version.0 + 1)));
-                let outcome = self.commit(sender, command, |notices| notify(EarlyVerdict { notices, declared }));
+                let outcome = self.commit(claim, command, |notices| notify(EarlyVerdict { notices, declared }));
                 if promotes && !self.changes.is_empty() {
                     self.replay_clock(unix_ns);
                 }
@@ -195,8 +196,9 @@ impl Rack {
         (Request { id, sender }, account)
     }
 
-    fn commit(&mut self, sender: &Identity, command: Command, notify: impl FnOnce(Notices)) -> Outcome {
-        self.authorise(sender, &command)?;
+    fn commit(&mut self, claim: &Identity, command: Command, notify: impl FnOnce(Notices)) -> Outcome {
+        self.check_claims(claim, &command)?;
+        self.authorise(&claim.acts_as(), &command)?;
         let reply = self.execute(command, notify);
         self.begin_pins();
         self.start_rebuilds();
@@ -284,6 +286,7 @@ impl Rack {
             }
             Command::Revoke { tenant, generation } => self.revoke(tenant, generation)?,
             Command::SetUser { tenant, user } => self.set_user(tenant, user)?,
+            Command::SealService { service, sealed } => self.seal_service(service, sealed),
             Command::Resize { task, cap } => self.resize(task, cap)?,
             Command::ReserveLocal { task, bytes } => return self.reserve_local(task, bytes).map(Some),
             Command::SetMounted { task, mounted } => self.set_mounted(task, mounted)?,

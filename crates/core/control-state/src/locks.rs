@@ -3,14 +3,17 @@
 //! A lock belongs to a mapping, and counts for as long as its task may use that mapping. So a task that is only paused
 //! or cut off keeps its locks, and one that is declared dead loses them as it is fenced.
 
-use crate::{CommandResult, Rack, invalid};
+use crate::{CommandResult, Feature, Rack, invalid};
 use fatewire_wire::command::Refusal;
 use fatewire_wire::command::lock::{Action, Lock};
 use fatewire_wire::view::Change;
-use fatewire_wire::{MapId, TaskId};
+use fatewire_wire::{MapId, RegionId, TaskId};
 
 /// The most locks of one mapping.
 const LOCKS_MAX: usize = 1024;
+
+/// The most locks of one tenant in a rack. Every snapshot contains them.
+const LOCKS_PER_TENANT_MAX: usize = 16 * LOCKS_MAX;
 
 /// Adds a lock whose range its owner does not hold, and joins it to the like ones that it touches.
 fn add(locks: &mut Vec<Lock>, mut new: Lock) {
@@ -26,6 +29,21 @@ fn add(locks: &mut Vec<Lock>, mut new: Lock) {
 }
 
 impl Rack {
+    /// Forgets the locks on `region` whose mappings or tasks have ended, and returns how many are left.
+    fn forget_ended_locks(&mut self, region: RegionId) -> usize {
+        let (tasks, mappings) = (&self.state.tasks, &self.state.view.mappings);
+        let Some(all) = self.state.locks.get_mut(&region) else { return 0 };
+        all.retain(|id, locks| !locks.is_empty() && mappings.get(id).is_some_and(|row| tasks.contains_key(&row.task)));
+        all.values().map(Vec::len).sum()
+    }
+
+    /// Whether the tenant of `region` may hold one more lock.
+    fn has_room_for_lock(&mut self, region: RegionId) -> bool {
+        let tenant = |region| self.state.regions.get(region).map(|it| &it.tenant);
+        let own = Vec::from_iter(self.state.locks.keys().filter(|it| tenant(it) == tenant(&region)).copied());
+        own.into_iter().map(|it| self.forget_ended_locks(it)).sum::<usize>() < LOCKS_PER_TENANT_MAX
+    }
+
     /// Carries out a task's request, or returns a lock that is in its way.
     pub(crate) fn lock(
         &mut self,
@@ -35,8 +53,8 @@ impl Rack {
         lock: Lock,
     ) -> CommandResult<Option<Lock>> {
         self.running(task)?;
-        let (tasks, mappings) = (&self.state.tasks, &self.state.view.mappings);
-        let Some(region) = mappings.get(&mapping).filter(|row| row.task == task).map(|row| row.region) else {
+        let Some(region) = self.view().mappings.get(&mapping).filter(|row| row.task == task).map(|row| row.region)
+        else {
             return invalid(format!("the task has no mapping {mapping}"));
         };
         if lock.first > lock.last {
@@ -47,8 +65,9 @@ impl Rack {
                 "after the controller's cold start, it has yet to hear who else holds locks".into(),
             ));
         }
+        let has_room = action == Action::Test || !self.has(Feature::BoundedLocks) || self.has_room_for_lock(region);
+        self.forget_ended_locks(region);
         let all = self.state.locks.entry(region).or_default();
-        all.retain(|id, locks| !locks.is_empty() && mappings.get(id).is_some_and(|row| tasks.contains_key(&row.task)));
         let conflicts = |(id, held): &(MapId, Lock)| {
             (*id, held.owner) != (mapping, lock.owner)
                 && held.owner.is_flock == lock.owner.is_flock
@@ -64,10 +83,12 @@ impl Rack {
             if action == Action::Take {
                 add(&mut next, lock);
             }
-            if next.len() <= LOCKS_MAX {
-                *own = next;
-            } else {
+            if next.len() > LOCKS_MAX {
                 outcome = Err(Refusal::Full(format!("a task holds at most {LOCKS_MAX} locks on one file")));
+            } else if next.len() > own.len() && !has_room {
+                outcome = Err(Refusal::Full(format!("a tenant holds at most {LOCKS_PER_TENANT_MAX} locks in a rack")));
+            } else {
+                *own = next;
             }
         }
         if all.values().all(Vec::is_empty) {

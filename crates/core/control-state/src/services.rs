@@ -4,6 +4,7 @@
 mod declared;
 mod down;
 mod hosts;
+mod sealing;
 mod turns;
 
 use crate::migrate::{RULES_OF_PROTOCOL_2, RULES_OF_PROTOCOL_3};
@@ -177,7 +178,7 @@ impl Rack {
         new: NewService,
         past: Past,
     ) -> CommandResult<Placed> {
-        let NewService { name, tenant, class, on, mut launch, replaces } = new;
+        let NewService { name, tenant, class, on, mut launch, replaces, claim: _ } = new;
         self.check_processor(via)?;
         check_name("tenant", &tenant)?;
         let name = match name {

@@ -38,7 +38,7 @@ pub enum HostEvent {
         /// The exit status of the attempt's `fatewire run`.
         status: i32,
     },
-    /// The result of a [`BlockingJob::ReadLog`] or a [`BlockingJob::CompareVariables`].
+    /// The result of a [`BlockingJob::ReadLog`] or a [`BlockingJob::CompareSecrets`].
     Reply(LinkId, Answer),
 }
 
@@ -49,8 +49,8 @@ pub enum BlockingJob {
     Launch(ServiceId, ServiceRow, Generation),
     /// Reads a service's output, to answer the question that arrived on this link.
     ReadLog(LinkId, LogRange),
-    /// Opens a service's sealed variables and compares their digest with this, to answer the question that arrived on this link.
-    CompareVariables(LinkId, ServiceRow, Vec<u8>),
+    /// Opens a service's secrets and compares their digest with this, to answer the question that arrived on this link.
+    CompareSecrets(LinkId, ServiceRow, Vec<u8>),
 }
 
 /// A signal that a processor may send to a client's process.

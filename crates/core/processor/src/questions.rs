@@ -42,9 +42,9 @@ impl<H: Host> Processor<H> {
                 self.check_again(service, peer);
                 Answer::Progress(self.progress(service, peer))
             }
-            Question::HasVariables(service, digest) => match self.services.row(service, peer) {
+            Question::HasSecrets(service, digest) => match self.services.row(service, peer) {
                 Some(row) => {
-                    return self.blocking_jobs.push(BlockingJob::CompareVariables(link, row.clone(), digest));
+                    return self.blocking_jobs.push(BlockingJob::CompareSecrets(link, row.clone(), digest));
                 }
                 None => Answer::Same(false),
             },

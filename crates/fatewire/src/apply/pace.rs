@@ -60,7 +60,7 @@ pub fn await_ready(session: &mut Session, rack: RackId, service: &ServiceStatus,
 }
 
 /// Whether a service needs no restart to match `launch`. Its fingerprint is keyed with the credentials that applied it, so with
-/// any others its processor blade compares the variables.
+/// any others its processor blade compares what is sealed.
 pub fn is_same(session: &mut Session, rack: RackId, old: &ServiceStatus, launch: &Launch) -> anyhow::Result<bool> {
     let (Workload::Run(was, had), Workload::Run(membership, program), Some(declared)) =
         (&old.workload, &launch.workload, launch.declared())
@@ -68,16 +68,16 @@ pub fn is_same(session: &mut Session, rack: RackId, old: &ServiceStatus, launch:
         return Ok(false);
     };
     let Declared { port, ready, ready_timeout, .. } = &old.declared;
-    let is_alike = (&had.command, &had.volumes, had.shown_memory)
-        == (&program.command, &program.volumes, program.shown_memory)
-        && (port, ready, ready_timeout) == (&declared.port, &declared.ready, &declared.ready_timeout)
+    let is_alike = (had.command.first(), &had.volumes, had.shown_memory)
+        == (program.command.first(), &program.volumes, program.shown_memory)
+        && (port, ready.first(), ready_timeout) == (&declared.port, declared.ready.first(), &declared.ready_timeout)
         && (&was.group, &old.folder) == (&membership.group, &launch.folder)
         && was.class == membership.class.clone().or_else(|| tasks::detach::default_class(session).ok());
     let has_fingerprint = declared.fingerprint == old.declared.fingerprint;
     let Some(processor) = old.processor.as_ref().filter(|_| is_alike && !has_fingerprint) else {
         return Ok(has_fingerprint);
     };
-    let question = Question::HasVariables(old.id, fatewire_net::Keyring::digest(&launch.environment));
+    let question = Question::HasSecrets(old.id, fatewire_net::Keyring::digest(launch.clone()));
     let answer = dial(session, rack, processor).and_then(|mut it| it.ask(&question));
     Ok(answer.with_context(|| format!("cannot tell whether {} has changed", old.name))? == Answer::Same(true))
 }

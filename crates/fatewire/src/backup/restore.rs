@@ -395,7 +395,7 @@ impl Restore {
             Workload::OldCommandLine(_) => None,
         };
         let global = Global { tenant: Some(tenant.clone()), ..global.clone() };
-        let service = Box::new(NewService { name: Some(name), tenant, class, on: None, launch, replaces: None });
+        let service = Box::new(NewService { name: Some(name), tenant, class, launch, ..NewService::default() });
         let (command, began) = (Command::RestoreService { via, caller, service, past }, Instant::now());
         let placed = loop {
             match self.session.client.propose(rack, command.clone()) {

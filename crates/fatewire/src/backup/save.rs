@@ -165,7 +165,7 @@ fn save_keys(session: &Session, archive: &Archive, racks: &[SavedRack]) -> anyho
     let keyring = Keyring::open(&session.config.folder.environment_keys(), &session.config.authority()?)?;
     for service in racks.iter().flat_map(|it| &it.inventory.services) {
         keyring
-            .variables(&service.tenant, &service.launch)
+            .unseal(&service.tenant, &service.launch)
             .with_context(|| format!("cannot save task {}", service.name))?;
     }
     Ok(keyring.copy_to(&archive.keys())?)

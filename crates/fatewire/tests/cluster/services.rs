@@ -41,7 +41,7 @@ fn an_environment_stays_out_of_the_controller_s_files_and_outlives_the_cluster_s
         let mut grep = std::process::Command::new("grep");
         grep.args(["-rqa", text]).arg(cluster.dir().join("parts")).status().unwrap().success()
     };
-    assert!(is_stored("exec sleep 1000") && !is_stored("open-sesame"));
+    assert_eq!(["job", "exec sleep 1000", "open-sesame"].map(is_stored), [true, false, false]);
 
     std::fs::remove_file(cluster.dir().join("secrets/authority")).unwrap();
     cluster.ok(&["up", "--detach"]);

@@ -34,7 +34,7 @@ pub enum Record {
     /// A command, with what the leader knew when it proposed it.
     #[n(0)]
     Command {
-        /// The authenticated sender.
+        /// What the sender has proved, which the rack checks against its revocations.
         #[n(0)]
         sender: Identity,
         /// The id by which a repeated command is recognized.

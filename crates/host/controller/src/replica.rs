@@ -15,11 +15,10 @@ use fatewire_config::{Config, Part};
 use fatewire_control_state::Rack;
 use fatewire_control_state::capacity::Capacity;
 use fatewire_control_state::query::{Answer, Description, Query};
-use fatewire_net::Credentials;
+use fatewire_net::{Credentials, Keyring};
 use fatewire_wire::command::{Command, Join, Outcome, Refusal, Reply};
 use fatewire_wire::controller::{FromController, NotLeader, RequestId};
 use fatewire_wire::domain::Seeds;
-use fatewire_wire::pass::REVOKED;
 use fatewire_wire::switch::{self as to_switch, Question};
 use fatewire_wire::timeouts::RAFT_HEARTBEAT;
 use fatewire_wire::{Identity, LinkId, Malformed, RackId, Time, Version, encode};
@@ -237,6 +236,7 @@ impl Replica {
                 Some(Ok(_)) => break,
             }
         }
+        tokio::spawn(self.clone().seal_old_services(group.clone()));
         for serial in id.serial + 1.. {
             sleep(fatewire_control_state::TICK).await;
             group.compact().await;
@@ -249,6 +249,21 @@ impl Replica {
                         .await,
                 );
             }
+        }
+    }
+
+    /// Until no service has secrets in plain text, has the rack encrypt them whenever this replica leads.
+    async fn seal_old_services(self: Arc<Self>, group: Arc<Group>) {
+        let keyring = Keyring::new(self.credentials.authority().expect("a part has the secret"));
+        while let unsealed @ (Err(_) | Ok([_, ..])) = group.read(Rack::unsealed_services).await.as_deref() {
+            for (service, tenant, secrets) in unsealed.unwrap_or_default() {
+                let command = Command::SealService { service: *service, sealed: keyring.encrypt(tenant, secrets) };
+                let id = RequestId { client: rand::random(), serial: 1 };
+                if group.propose(Identity::Operator, id, command, Time::NEVER, None, None).await.is_err() {
+                    break;
+                }
+            }
+            sleep(fatewire_control_state::TICK).await;
         }
     }
 
@@ -391,7 +406,7 @@ impl Replica {
         if let Some(leader) = group.relays_to(id).filter(|_| refusal.is_none()) {
             return group.relay(leader, sender, id, command, expires, era).await;
         }
-        let outcome = group.propose(sender.acts_as(), id, command, expires, era, refusal).await?;
+        let outcome = group.propose(sender, id, command, expires, era, refusal).await?;
         self.commit_seconds.observe(start.elapsed().as_secs_f64());
         Ok(outcome)
     }
@@ -430,12 +445,7 @@ impl Replica {
                     let (group, (reply, refusal)) = (self.group(rack)?, oneshot::channel());
                     (self.outbox)(Mail::Screen(rack, Box::new(command.clone()), reply));
                     let refusal = refusal.await.map_err(|error| error.to_string())?;
-                    // The follower may have been cut off while the sender's credentials were revoked.
-                    let outcome = match self.admit(sender).await {
-                        Ok(sender) => group.propose(sender, id, command, expires, era, refusal).await.map_err(words)?,
-                        Err(REVOKED) => Err(Refusal::Invalid(REVOKED.into())),
-                        Err(why) => return Err(why.into()),
-                    };
+                    let outcome = group.propose(sender, id, command, expires, era, refusal).await.map_err(words)?;
                     Ok::<_, String>(group.for_follower(outcome))
                 };
                 calls::frame(serial, &answer.await)

@@ -1,10 +1,10 @@
-//! Encrypts the environments of services, so that the controller's log and its copies hold none of their secrets.
+//! Encrypts the environments and arguments of services, so that the controller's log and its copies hold none of their secrets.
 
 use crate::credentials::{Authority, CredentialsError, Key, Purpose, load, save};
-use fatewire_wire::service::Launch;
+use fatewire_wire::service::{Launch, Secrets};
 use fatewire_wire::{decode, encode};
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
-use std::ffi::OsString;
+use serde::de::DeserializeOwned;
 use std::path::Path;
 use std::{fs, io};
 
@@ -28,6 +28,11 @@ fn add(folder: &Path, key: &Key) -> Result<(), CredentialsError> {
 }
 
 impl Keyring {
+    /// A keyring with only the key of `authority`.
+    pub fn new(authority: &Authority) -> Self {
+        Self { present: authority.environment_key(), all: vec![authority.environment_key()] }
+    }
+
     /// Adds the key of `authority` to `folder`, and reads all the keys in it.
     pub fn open(folder: &Path, authority: &Authority) -> Result<Self, CredentialsError> {
         fs::create_dir_all(folder).map_err(|error| CredentialsError::File(folder.to_owned(), error))?;
@@ -48,36 +53,43 @@ impl Keyring {
         Ok(Self { present, all: all.collect() })
     }
 
-    /// Moves the variables of a new service of `tenant` into [`Launch::sealed`].
+    /// Moves the secrets of a new service of `tenant` into [`Launch::sealed`].
     pub fn seal(&self, tenant: &str, launch: &mut Launch) {
-        let variables: Vec<_> = launch.environment.extract_if(.., |(name, _)| !name.is_empty()).collect();
+        launch.sealed = self.encrypt(tenant, &launch.take_secrets());
+    }
+
+    /// What [`Launch::sealed`] holds for these secrets.
+    pub fn encrypt(&self, tenant: &str, secrets: &Secrets) -> Vec<u8> {
         let nonce: [u8; NONCE_LEN] = *Key::random().0.first_chunk().expect("a key is longer than a nonce");
-        let mut text = encode(&variables);
+        let mut text = encode(secrets);
         cipher(&self.present)
             .seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::from(tenant), &mut text)
             .expect("an environment is far below the cipher's limit");
-        launch.sealed = [&nonce[..], &text].concat();
+        [&nonce[..], &text].concat()
     }
 
-    /// A digest by which two sets of variables can be compared.
-    pub fn digest(variables: &[(OsString, OsString)]) -> Vec<u8> {
-        ring::digest::digest(&ring::digest::SHA256, &encode(&variables)).as_ref().into()
+    /// A digest by which the secrets of two launches that are not sealed can be compared.
+    pub fn digest(mut launch: Launch) -> Vec<u8> {
+        ring::digest::digest(&ring::digest::SHA256, &encode(&launch.take_secrets())).as_ref().into()
     }
 
-    /// Seals a service's variables under the present key, which every host of the cluster has.
+    /// Seals a service's secrets under the present key, which every host of the cluster has.
     pub fn reseal(&self, tenant: &str, launch: &mut Launch) -> io::Result<()> {
-        if !launch.sealed.is_empty() {
-            launch.environment.extend(self.variables(tenant, launch)?);
-        }
+        *launch = self.unseal(tenant, launch)?;
         self.seal(tenant, launch);
         Ok(())
     }
 
-    /// The variables of a service of `tenant`, whether or not they are sealed.
-    pub fn variables(&self, tenant: &str, launch: &Launch) -> io::Result<Vec<(OsString, OsString)>> {
-        let Some((nonce, text)) = launch.sealed.split_first_chunk() else {
-            return Ok(launch.variables().map(|(name, value)| (name.clone(), value.clone())).collect());
-        };
+    /// The launch of a service of `tenant`, with all its secrets in their places.
+    pub fn unseal(&self, tenant: &str, launch: &Launch) -> io::Result<Launch> {
+        let mut plain = Launch { sealed: Vec::new(), sealed_variables: Vec::new(), ..launch.clone() };
+        plain.environment.extend(self.decrypt::<Vec<_>>(tenant, &launch.sealed_variables)?);
+        plain.put_back(self.decrypt(tenant, &launch.sealed)?);
+        Ok(plain)
+    }
+
+    fn decrypt<T: Default + DeserializeOwned>(&self, tenant: &str, sealed: &[u8]) -> io::Result<T> {
+        let Some((nonce, text)) = sealed.split_first_chunk() else { return Ok(T::default()) };
         let open = |key| {
             let (nonce, mut text) = (Nonce::assume_unique_for_key(*nonce), text.to_vec());
             decode(cipher(key).open_in_place(nonce, Aad::from(tenant), &mut text).ok()?).ok()
@@ -94,21 +106,24 @@ impl Keyring {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use fatewire_wire::service::{Membership, Program, Workload};
 
     #[test]
     fn an_environment_opens_for_its_own_tenant_on_hosts_that_have_had_its_secret() {
         let hosts = tempfile::TempDir::new().unwrap();
         let keyring = |host: &str, authority| Keyring::open(&hosts.path().join(host), authority).unwrap();
         let (first, second) = (Authority::generate(), Authority::generate());
-        let variables = vec![(OsString::from("TOKEN"), OsString::from("hunter2"))];
-        let mut launch = Launch { environment: variables.clone(), ..Launch::default() };
-        assert_eq!(keyring("a", &first).variables("ann", &launch).unwrap(), variables);
+        let program = Program { command: vec!["serve".into(), "swordfish".into()], ..Program::default() };
+        let workload = Workload::Run(Membership::default(), program);
+        let plain = Launch { workload, environment: vec![("TOKEN".into(), "hunter2".into())], ..Launch::default() };
+        let mut launch = plain.clone();
+        assert_eq!(keyring("a", &first).unseal("ann", &launch).unwrap(), plain);
 
         keyring("a", &first).seal("ann", &mut launch);
-        assert!(!encode(&launch).windows(5).any(|it| it == b"TOKEN" || it == b"hunte"));
-        assert_eq!(keyring("b", &first).variables("ann", &launch).unwrap(), variables);
-        assert_eq!(keyring("b", &second).variables("ann", &launch).unwrap(), variables);
-        assert!(keyring("b", &second).variables("bob", &launch).is_err());
-        assert!(keyring("c", &second).variables("ann", &launch).is_err());
+        assert!(!encode(&launch).windows(5).any(|it| it == b"TOKEN" || it == b"hunte" || it == b"sword"));
+        assert_eq!(keyring("b", &first).unseal("ann", &launch).unwrap(), plain);
+        assert_eq!(keyring("b", &second).unseal("ann", &launch).unwrap(), plain);
+        assert!(keyring("b", &second).unseal("bob", &launch).is_err());
+        assert!(keyring("c", &second).unseal("ann", &launch).is_err());
     }
 }

@@ -1,7 +1,8 @@
 //! Which of a tenant's credentials still count.
 //!
 //! Keys derive from what their holders claim to be, so a revoked key still completes a handshake. Each part that serves
-//! tenants therefore passes every request's claim through [`admit`].
+//! tenants therefore passes every request's claim through [`admit`]. Its rows may be old, so a claim also goes into the log
+//! with its command, and the rack checks it again as it applies that.
 
 use crate::view::View;
 use crate::{Identity, ServiceId, Version};
@@ -66,6 +67,25 @@ pub fn admit<'a>(claim: &Identity, racks: impl Iterator<Item = &'a View> + Clone
 }
 
 impl Identity {
+    /// Whether a revocation can end this claim.
+    pub fn is_revocable(&self) -> bool {
+        match self {
+            Self::Tenant(_) => true,
+            Self::Holder(_, pass) => **pass != Pass::Operator,
+            Self::Operator | Self::Part(_) | Self::Port(..) => false,
+        }
+    }
+
+    /// The claim without what it owes to being a running service's, so that it ends with the next revocation.
+    pub fn as_issued(&self) -> Self {
+        match self {
+            Self::Holder(tenant, pass) if let Pass::Attempt { generation, .. } = **pass => {
+                Self::Holder(tenant.clone(), Pass::Issued(generation).into())
+            }
+            other => other.clone(),
+        }
+    }
+
     /// The last generation of credentials that the holder of this claim may pass on to a service.
     pub fn last_generation(&self) -> Generation {
         match self {

@@ -48,8 +48,8 @@ pub enum Question {
     Echo(Vec<u8>),
     /// Has a service pass its check of readiness anew. Answered by `Progress`.
     CheckAgain(ServiceId),
-    /// Asks whether a service runs with the variables that have this digest. Answered by `Same`.
-    HasVariables(ServiceId, Vec<u8>),
+    /// Asks whether a service runs with the variables and arguments that have this digest. Answered by `Same`.
+    HasSecrets(ServiceId, Vec<u8>),
 }
 
 /// Names the part of a detached task's output to read.

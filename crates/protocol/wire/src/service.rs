@@ -3,7 +3,7 @@
 
 use crate::cap::{CAP_BYTES_MIN, Cap};
 use crate::command::Refusal;
-use crate::{Incarnation, RackId, TaskId, stored};
+use crate::{Identity, Incarnation, RackId, TaskId, stored};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use std::ffi::OsString;
@@ -174,21 +174,40 @@ pub struct Launch {
     /// That command's file mode creation mask.
     #[n(3)]
     pub umask: u32,
-    /// The variables, which the processor blade takes out of `environment` and encrypts before the controller sees
-    /// them. It is empty for a service of an earlier release.
+    /// The encrypted variables of a service from a release that sealed nothing else.
     #[cbor(n(200), default, with = "minicbor::bytes")]
     #[serde(with = "serde_bytes")]
-    pub sealed: Vec<u8>,
+    pub sealed_variables: Vec<u8>,
     /// That of the credentials which detached the service, and so of its attempts' own. The processor blade sets it.
     #[cbor(n(760), default)]
     pub generation: crate::pass::Generation,
+    /// The [`Secrets`], which the processor blade takes out and encrypts before the controller sees them.
+    #[cbor(n(1500), default, with = "minicbor::bytes")]
+    #[serde(with = "serde_bytes")]
+    pub sealed: Vec<u8>,
+    /// Whether its tenant's user also applies on the host where it was detached. The processor blade sets it. A service of
+    /// an earlier release lacks it, and stays with the user who owns its files there.
+    #[cbor(n(1501), default)]
+    pub follows_tenant: bool,
+}
+
+/// The parts of a [`Launch`] that may hold passwords and keys.
+#[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Secrets {
+    /// The environment.
+    pub variables: Vec<(OsString, OsString)>,
+    /// What follows the program's name.
+    pub arguments: Vec<OsString>,
+    /// What follows the first word of the check of readiness.
+    pub check_arguments: Vec<String>,
 }
 
 impl Launch {
     /// The size that counts against the limits on services. A log must replay with the same refusals, so the size of a
     /// stored launch never changes: a new field may add to it only when it is not empty.
     pub fn bytes(&self) -> usize {
-        let Self { workload, environment, folder, umask, sealed, generation: _ } = self;
+        let Self { workload, environment, folder, umask, sealed_variables, sealed, generation: _, follows_tenant: _ } =
+            self;
         let workload = match workload {
             Workload::Run(Membership { class, group }, program) => {
                 let Program { command, cap, maps, memory_on, summary, volumes, folders, shown_memory: _, declared } =
@@ -202,7 +221,7 @@ impl Launch {
             }
             Workload::OldCommandLine(arguments) => crate::encode(arguments).len() - 1,
         };
-        workload + crate::encode(&(environment, folder, umask)).len() + sealed.len()
+        workload + crate::encode(&(environment, folder, umask)).len() + sealed_variables.len() + sealed.len()
     }
 
     /// What a tenant's file has said of the service, if it came from one.
@@ -210,9 +229,25 @@ impl Launch {
         if let Workload::Run(_, program) = &self.workload { program.declared.as_deref() } else { None }
     }
 
-    /// The variables that are not sealed.
-    pub fn variables(&self) -> impl Iterator<Item = (&OsString, &OsString)> {
-        self.environment.iter().filter(|(name, _)| !name.is_empty()).map(|(name, value)| (name, value))
+    /// Removes the secrets that are not sealed, and returns them.
+    pub fn take_secrets(&mut self) -> Secrets {
+        fn tail<T>(words: &mut Vec<T>) -> Vec<T> {
+            words.split_off(words.len().min(1))
+        }
+        let variables = self.environment.extract_if(.., |(name, _)| !name.is_empty()).collect();
+        let Workload::Run(_, program) = &mut self.workload else { return Secrets { variables, ..Secrets::default() } };
+        let check_arguments = program.declared.as_mut().map(|it| tail(&mut it.ready)).unwrap_or_default();
+        Secrets { variables, arguments: tail(&mut program.command), check_arguments }
+    }
+
+    /// Undoes [`Launch::take_secrets`].
+    pub fn put_back(&mut self, Secrets { variables, arguments, check_arguments }: Secrets) {
+        self.environment.extend(variables);
+        let Workload::Run(_, program) = &mut self.workload else { return };
+        program.command.extend(arguments);
+        if let Some(declared) = &mut program.declared {
+            declared.ready.extend(check_arguments);
+        }
     }
 
     /// Where the volume was mounted that held the working folder, in a service from before [`Program::folders`].
@@ -243,6 +278,9 @@ pub struct NewService {
     /// The service of the same name that is stopped to make way for this one, if this one can start.
     #[n(800)]
     pub replaces: Option<Turn>,
+    /// What the caller's credentials prove, for the rack to check as it adds the service. The processor blade sets it.
+    #[n(1500)]
+    pub claim: Option<Identity>,
 }
 
 /// Names a service from a tenant's file that is to be stopped.

@@ -86,3 +86,27 @@ fn after_a_cold_start_a_lock_waits_for_those_who_may_hold_it() {
     rig.crash(other.task);
     rig.ok(take);
 }
+
+#[test]
+fn a_tenants_locks_are_bounded_over_all_its_tasks_and_regions() {
+    let mut rig = Rig::new();
+    let mut holder = |tenant: &str, name: String| {
+        let new = region(&name, "mirrored", &[]);
+        rig.create(NewRegion { name: RegionName { tenant: tenant.into(), name: name.clone() }, ..new });
+        rig.add(NewTask { tenant: tenant.into(), ..task(&name, "mirrored", &[&name]) })
+    };
+    let full = Vec::from_iter((0..16).map(|number| holder("ann", format!("r{number}"))));
+    let [late, other] = ["ann", "bob"].map(|tenant| holder(tenant, "late".into()));
+    for (who, number) in full.iter().flat_map(|who| (0..1024).map(move |number| (who, number))) {
+        assert_eq!(ask(&mut rig, who, Action::Take, exclusive(2 * number)), None);
+    }
+    let take =
+        Command::Lock { task: late.task, mapping: late.maps[0].mapping, action: Action::Take, lock: exclusive(0) };
+    rig.refused(take.clone(), "at most 16384 locks");
+    assert_eq!(ask(&mut rig, &other, Action::Take, exclusive(0)), None);
+    assert_eq!(ask(&mut rig, &full[0], Action::Take, exclusive(1)), None, "it joins two locks");
+    assert_eq!(ask(&mut rig, &full[0], Action::Take, exclusive(5000)), None);
+    rig.refused(take.clone(), "at most 16384 locks");
+    rig.crash(full[1].task);
+    rig.ok(take);
+}

@@ -7,6 +7,7 @@ mod derived;
 mod hosts;
 mod ids;
 mod incarnations;
+mod keys;
 mod local_memory;
 mod locks;
 mod mounts;

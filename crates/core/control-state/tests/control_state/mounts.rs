@@ -79,7 +79,8 @@ fn with_service(program: Program, user: &str) -> (Rig, ServiceId) {
     rig.ok(Command::SetUser { tenant: DEFAULT_TENANT.into(), user: Some(user.into()) });
     let launch = Launch { workload: Workload::Run(Default::default(), program), ..Launch::default() };
     let [name, class, on] = ["db", "daemon", "p0"].map(|it| Some(it.into()));
-    let service = Box::new(NewService { name, tenant: DEFAULT_TENANT.into(), class, on, launch, replaces: None });
+    let service =
+        Box::new(NewService { name, tenant: DEFAULT_TENANT.into(), class, on, launch, ..NewService::default() });
     let caller = Account { uid: 0, gid: 0, groups: Vec::new() };
     let added = rig.ok(Command::AddService { processor: rig.incarnation("p0"), caller, service });
     let Reply::Placed(placed) = added else { panic!("it was not placed") };

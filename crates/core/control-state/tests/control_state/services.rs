@@ -2,7 +2,7 @@
 
 use crate::rig::*;
 use fatewire_wire::command::*;
-use fatewire_wire::service::{Account, Ending, Launch, NewService};
+use fatewire_wire::service::{Account, Ending, Launch, Membership, NewService, Program, Workload};
 use fatewire_wire::*;
 
 fn detach(rig: &mut Rig, service: NewService) -> Outcome {
@@ -116,4 +116,23 @@ fn a_service_that_does_not_restart_moves_only_if_it_has_not_started_and_named_no
         assert_eq!(row.map(|row| row.processor != processor), moves.then_some(true));
         rig.send(admit).unwrap_err();
     }
+}
+
+#[test]
+fn sealing_leaves_no_secret_of_an_old_service_in_the_state() {
+    let mut rig = Rig::new();
+    let program = Program { command: vec!["serve".into(), "swordfish".into()], ..Program::default() };
+    let (workload, environment) = (Workload::Run(Membership::default(), program), vec![("A".into(), "hunter2".into())]);
+    detach(&mut rig, NewService { launch: Launch { workload, environment, ..Launch::default() }, ..service("ann") })
+        .unwrap();
+    let holds = |rig: &Rig| ["swordfish", "hunter2"].map(|it| String::from_utf8_lossy(&rig.rack.encode()).contains(it));
+    assert_eq!(holds(&rig), [true; 2]);
+
+    let [(service, ..)] = rig.rack.unsealed_services()[..] else { panic!("one service is not sealed") };
+    for sealed in [vec![1], vec![2]] {
+        rig.ok(Command::SealService { service, sealed });
+    }
+    assert_eq!(holds(&rig), [false; 2]);
+    assert!(rig.rack.unsealed_services().is_empty());
+    assert_eq!(rig.follower.services[&service].launch.sealed, [1]);
 }

@@ -270,7 +270,7 @@ impl Group {
     /// passes a `refusal`, the leader returns that instead, and a follower still returns [`NotLeader`].
     pub async fn propose(
         &self,
-        sender: Identity,
+        claim: Identity,
         id: RequestId,
         command: Command,
         expires: Time,
@@ -278,6 +278,7 @@ impl Group {
         refusal: Option<Refusal>,
     ) -> Result<Outcome, NotLeader> {
         self.leading()?;
+        let sender = claim.acts_as();
         if let Some(refusal) = refusal.or_else(|| fatewire_control_state::screen(&sender, &command).err()) {
             return Ok(Err(refusal));
         }
@@ -308,7 +309,7 @@ impl Group {
             let me = self.peers.name(self.peers.me);
             return Err(NotLeader::NoLeader(format!("{}, {me}, too late", calls::LATE)));
         }
-        self.commit(raft, Record::Command { sender, id, command, unix_ns }).await?.ok_or_else(|| self.deposed())
+        self.commit(raft, Record::Command { sender: claim, id, command, unix_ns }).await?.ok_or_else(|| self.deposed())
     }
 
     /// Commits the records that must precede a leader's first command, unless that is done.

@@ -235,11 +235,16 @@ impl Clients {
             Call::Detach { service, credential, .. } => match self.clients[&id].account() {
                 Ok(account) => {
                     self.keyring.seal(&service.tenant, &mut service.launch);
-                    service.launch.generation = self.identify(credential).map_or(0, |claim| claim.last_generation());
+                    service.claim = self.identify(credential);
+                    service.launch.generation = service.claim.as_ref().map_or(0, Identity::last_generation);
                     events.push(HostEvent::Detach(id, account, call));
                 }
                 Err(_) => self.remove(id, events),
             },
+            Call::Open { task, credential, .. } => {
+                task.claim = self.identify(credential);
+                events.push(HostEvent::Message(id, FromTask::Call(call)));
+            }
             _ => events.push(HostEvent::Message(id, FromTask::Call(call))),
         }
     }

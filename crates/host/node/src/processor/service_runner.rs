@@ -154,9 +154,9 @@ impl ServiceRunner {
                     runner.mailbox.post(HostEvent::Reply(link, answer));
                 });
             }
-            BlockingJob::CompareVariables(link, row, digest) => {
+            BlockingJob::CompareSecrets(link, row, digest) => {
                 let is_same =
-                    self.keyring.variables(&row.tenant, &row.launch).is_ok_and(|it| Keyring::digest(&it) == digest);
+                    self.keyring.unseal(&row.tenant, &row.launch).is_ok_and(|it| Keyring::digest(it) == digest);
                 return self.mailbox.post(HostEvent::Reply(link, Answer::Same(is_same)));
             }
             BlockingJob::Launch(service, row, generation) => (service, row, generation),
@@ -239,7 +239,8 @@ impl ServiceRunner {
             pass::Pass::Attempt { generation, processor: self.processor.clone(), service, attempt: row.attempt };
         self.authority.holder(&row.tenant, terms).save(key).map_err(io::Error::other)?;
         let mut workload = File::options().write(true).create_new(true).mode(0o600).open(workload_file(key))?;
-        let (job, folder) = job_and_folder(&row.launch);
+        let mut launch = self.keyring.unseal(&row.tenant, &row.launch)?;
+        let (job, folder) = job_and_folder(&launch);
         workload.write_all(&fatewire_wire::encode(&job))?;
         // `/proc/self/exe` is the release that the cluster runs. Any user can execute it, even if the file is in a
         // private folder or has been replaced.
@@ -248,7 +249,7 @@ impl ServiceRunner {
         command.args([format!("--service={}", service.0), format!("--attempt={}", row.attempt)]);
         command.arg(format!("--grace={}ms", row.grace.as_millis()));
         command.args(["--tenant", &row.tenant, "--rack", &self.rack.to_string(), &row.name, &self.processor]);
-        command.arg(workload_file(key)).env_clear().envs(self.keyring.variables(&row.tenant, &row.launch)?);
+        command.arg(workload_file(key)).env_clear().envs(launch.take_secrets().variables);
         command.env("FATEWIRE_DIR", &self.cluster).env(CREDENTIALS_VARIABLE, key);
         if matches!(job, Workload::Mount(..)) {
             // The caller's may be gone by now.
@@ -277,11 +278,11 @@ impl ServiceRunner {
 
 /// What an attempt does, and its working folder. A mount's is `/`, because changing into the caller's folder would follow
 /// whatever links a user has put in its path since.
-fn job_and_folder(launch: &Launch) -> (Workload, &Path) {
-    let (mut job, folder) = (launch.workload.clone(), Path::new(&launch.folder));
+fn job_and_folder(launch: &Launch) -> (Workload, PathBuf) {
+    let (mut job, folder) = (launch.workload.clone(), PathBuf::from(&launch.folder));
     let Workload::Mount(_, mount) = &mut job else { return (job, folder) };
     mount.path = folder.join(&mount.path).into();
-    (job, Path::new("/"))
+    (job, "/".into())
 }
 
 /// The file from which an attempt reads what to do. It lies beside the attempt's credentials.
