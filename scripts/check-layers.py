@@ -45,7 +45,7 @@ LIBRARIES = {
 TEST_LIBRARIES = {"lzma-rs", "proptest", "rand"}
 
 # For each crate, the most files that a cycle may have.
-CYCLE_FILES_MAX = {"crates/access/pager": 8}
+CYCLE_FILES_MAX = {"crates/access/pager": 8, "crates/access/paging": 8}
 
 # A module's path within its crate.
 Module = tuple[str, ...]

@@ -11,7 +11,7 @@ use fatewire_sys::thread::Tid;
 use rustix::process::{Pid, getpid};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
-use crate::pager::Pager;
+use crate::remote::Remote;
 
 const THIS_THREAD: Tid = Tid(0);
 
@@ -20,13 +20,13 @@ thread_local! {
 }
 
 /// The core on which the pager's threads should be now, if any.
-pub fn of(pager: &Pager) -> Option<usize> {
-    cores::are_scarce().then(|| pager.remote.home()).flatten()
+pub fn of(remote: &dyn Remote) -> Option<usize> {
+    cores::are_scarce().then(|| remote.home()).flatten()
 }
 
 /// Moves the calling thread to the core that [`of`] names, or frees it. Returns that core.
-pub fn follow(pager: &Pager) -> Option<usize> {
-    let home = of(pager);
+pub fn follow(remote: &dyn Remote) -> Option<usize> {
+    let home = of(remote);
     if HOME.replace(home) != home {
         confine(THIS_THREAD, home);
     }

@@ -1,5 +1,6 @@
 //! The cap on local memory: what counts against it, and the figures that the pager publishes about it.
 
 pub mod budget;
+pub mod gauges;
 pub mod overhead;
 pub mod usage;

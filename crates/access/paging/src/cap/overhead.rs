@@ -6,13 +6,14 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::sync::atomic::AtomicI64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use fatewire_sys::thread::Tid;
+use fatewire_sys::{heap, proc};
 
 use crate::pager::Pager;
-use fatewire_sys::{heap, proc};
 
 /// The time between measurements while the task pages, and while it does not.
 const BUSY_PERIOD: Duration = Duration::from_millis(20);
@@ -55,7 +56,7 @@ impl Meter {
         pager: &Arc<Pager>,
         spaces: impl FnOnce() -> BTreeMap<u32, (Tid, &'a AtomicI64)>,
     ) -> Duration {
-        let is_busy = pager.budget.awaits_measurement();
+        let is_busy = pager.ledger.budget.awaits_measurement();
         let left = if is_busy { BUSY_PERIOD } else { IDLE_PERIOD }.saturating_sub(self.last.elapsed());
         if !left.is_zero() {
             return if is_busy { left } else { Duration::MAX };
@@ -74,14 +75,15 @@ impl Meter {
             self.spaces.insert(place, unpaged + kernel_pages(&status) + SPACE_PAGES);
             self.next = place + 1;
         }
-        let (cached, status) = (pager.budget.cached(), fs::read_to_string("/proc/self/status").unwrap_or_default());
+        let (cached, status) =
+            (pager.ledger.budget.cached(), fs::read_to_string("/proc/self/status").unwrap_or_default());
         // The pager also maps the task's shared memory, which is charged elsewhere, so subtract it.
         let rings = (pages(&status, "RssShmem:") - pager.objects.local_pages()).max(0);
         let own = (pages(&status, "RssAnon:") - cached).max(0) + rings + kernel_pages(&status);
         let now = own + self.spaces.values().sum::<i64>();
         self.estimate = now + (self.estimate - now).max(0) * (DECAY_SHARE - 1) / DECAY_SHARE;
         self.last = Instant::now();
-        pager.budget.set_overhead(self.estimate);
+        pager.ledger.budget.set_overhead(self.estimate);
         pager.make_room();
         pager.report();
         Duration::MAX

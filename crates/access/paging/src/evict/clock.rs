@@ -4,10 +4,6 @@
 //! it was evicted, and a fault nearby renews that lifetime. The hand moves slowly and takes many pages from each chunk,
 //! because eviction is cheap only when victims lie close together.
 
-use std::ops::Range;
-
-use crate::memory::table::{CHUNK_PAGES, State, Table, index};
-
 /// A [`Moment`] advances by this much while one cap's worth of pages is evicted.
 pub const MOMENTS_PER_CAP: u16 = 256;
 const RANKS_PER_DOUBLING: u8 = 4;
@@ -24,7 +20,7 @@ pub struct Recency {
     /// ranks.
     pub rank: u8,
     /// The remaining lifetime.
-    lifetime: u8,
+    pub(super) lifetime: u8,
 }
 
 /// The rank of a page that a long sequential read brought in.
@@ -40,9 +36,7 @@ pub const UNWRITABLE: u8 = 28;
 const RANK_AT_ONCE: u8 = 40;
 const RANK_MAX: u8 = 24;
 /// How much each pass of the hand subtracts from a page's lifetime.
-const STEPS_PER_TURN: u8 = 4;
-/// A page with at most this lifetime left goes with the victim before it, because each run of victims costs a TLB flush.
-const FOLLOWER_LIFETIME_MAX: u8 = 2 * STEPS_PER_TURN;
+pub const STEPS_PER_TURN: u8 = 4;
 
 impl Recency {
     /// The new rank of a page that faults back in at `now`. Being absent for half as long earns twice the
@@ -81,7 +75,7 @@ impl Recency {
     }
 
     /// Subtracts one pass from the page's lifetime. Returns true if the lifetime had already run out.
-    fn age(&mut self) -> bool {
+    pub(super) fn age(&mut self) -> bool {
         let left = self.lifetime;
         self.lifetime -= left.min(STEPS_PER_TURN);
         left == 0
@@ -127,41 +121,11 @@ pub struct Victim {
     pub seen: Observation,
 }
 
-/// Moves the hand from `page` to the end of its chunk, or until `victims` has `most` entries. It ages each local page,
-/// and appends those whose lifetime has run out. Returns the page where the hand stopped, and how many local pages it
-/// passed.
-pub fn pass(table: &mut Table, page: u64, victims: &mut Vec<u64>, most: usize) -> (u64, u64) {
-    let (number, mut local) = (page / CHUNK_PAGES, 0);
-    let end = (number + 1) * CHUNK_PAGES;
-    // Pages under [`Table::keep`] cannot be evicted. Renew their lifetime, or they would be chosen on every pass and
-    // displace real victims from each batch.
-    for page in table.kept_among(page..end) {
-        if table.get(page).is_local() {
-            table.set(page, State::Pinned).recency.lifetime = 1;
-        }
-    }
-    let entries = table.chunk_mut(number).into_iter().flat_map(|chunk| &mut chunk.entries[index(page)..]);
-    for (page, entry) in (page..).zip(entries).filter(|(_, entry)| entry.is_local()) {
-        if victims.len() == most {
-            return (page, local);
-        }
-        local += 1;
-        let follows = victims.last().is_some_and(|last| last + 1 == page) && entry.state() == State::Resident;
-        if entry.recency.age() || (follows && entry.recency.lifetime <= FOLLOWER_LIFETIME_MAX) {
-            victims.push(page);
-        }
-    }
-    (end, local)
-}
-
-/// The pages in `run` that a sequential scan brought in and that are still local.
-pub fn scanned(table: &Table, run: Range<u64>) -> impl Iterator<Item = u64> {
-    run.filter(|page| table.get(*page).state() == State::Resident && table.get(*page).recency.rank == SCANNED)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::evict::hand::pass;
+    use crate::memory::table::{CHUNK_PAGES, State, Table};
 
     fn turn(table: &mut Table) -> Vec<u64> {
         let mut victims = Vec::new();

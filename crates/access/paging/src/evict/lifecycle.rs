@@ -2,16 +2,17 @@
 
 use std::io;
 use std::os::fd::{BorrowedFd, OwnedFd};
+use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Instant;
 
 use fatewire_sys::cgroup;
 use fatewire_sys::thread::Tid;
 
-use crate::NotYet;
-use crate::evict::evictor::Evictor;
+use super::evictor::Evictor;
 use crate::memory::space::Space;
-use crate::threads;
+use crate::pager::Pager;
+use crate::{NotYet, threads};
 
 impl Space {
     /// Says whether a seccomp filter of the program would keep the evictor from starting threads.
@@ -41,11 +42,11 @@ impl Space {
 
     /// Ends an attempt to start an evictor, and puts the space under the clock. If the attempt failed, its cold pages then
     /// become `Pinned`, and stop counting against the cap.
-    pub fn begin_evicting(&self) {
+    pub fn begin_evicting(&self, pager: &Arc<Pager>) {
         // The launcher may have failed after handing over its channel, on which nobody would ever answer.
         threads::write(&self.evictor).take_if(|evictor| !evictor.has_process());
         self.under_clock.store(true, SeqCst);
-        self.pager.make_room();
+        pager.make_room();
     }
 
     /// Takes the space from under the clock, before its evictor is killed.

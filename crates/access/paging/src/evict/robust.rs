@@ -19,16 +19,6 @@ pub const ROBUST_LIST_MAX: usize = 2048;
 /// While no list has been seen in use, each batch pays for reading this many.
 const LISTS_PER_BATCH: usize = 2;
 
-/// The threads of one space that have a [`SparedList`], and what the last look at their lists found.
-#[derive(Default)]
-pub struct SparedLists {
-    threads: Vec<Tid>,
-    pages: Arc<BTreeSet<u64>>,
-    has_seen_mutex: bool,
-    /// How many more batches go by `pages`. A mutex that one of them evicts is [released by the pager](super::abandoned).
-    batches_left: usize,
-}
-
 /// A thread's list, which is spared for as long as this value lives.
 pub struct SparedList {
     space: Arc<Space>,
@@ -54,7 +44,7 @@ impl Drop for SparedList {
 
 impl Space {
     /// Stops eviction for good, and waits until the spared lists are local. Call it before all of their threads are killed.
-    pub fn fetch_spared_lists(&self) -> Result<(), NotYet> {
+    pub fn fetch_spared_lists(self: &Arc<Self>) -> Result<(), NotYet> {
         self.keep_local()?;
         let mut was_cut = false;
         let pages = look(self, |unread| was_cut |= !self.table().get(unread / PAGE).is_blank());
@@ -63,7 +53,7 @@ impl Space {
 }
 
 /// The pages that the spared lists pass through. Any that is remote is fetched: its mutex was locked just as it was evicted.
-pub(super) fn spared_pages(space: &Space) -> Arc<BTreeSet<u64>> {
+pub(super) fn spared_pages(space: &Arc<Space>) -> Arc<BTreeSet<u64>> {
     let mut lists = lock(&space.spared_lists);
     if !lists.has_seen_mutex && lists.batches_left > 0 {
         lists.batches_left -= 1;
@@ -77,14 +67,14 @@ pub(super) fn spared_pages(space: &Space) -> Arc<BTreeSet<u64>> {
 }
 
 /// Fetches the page of any mutex that was locked during a batch, in a space that is known to use some.
-pub(super) fn look_again(space: &Space) {
+pub(super) fn look_again(space: &Arc<Space>) {
     if lock(&space.spared_lists).has_seen_mutex {
         look(space, drop);
     }
 }
 
 /// `note_cut` gets each address at which a list cannot be read.
-fn look(space: &Space, mut note_cut: impl FnMut(u64)) -> BTreeSet<u64> {
+fn look(space: &Arc<Space>, mut note_cut: impl FnMut(u64)) -> BTreeSet<u64> {
     let (threads, evictor) = (lock(&space.spared_lists).threads.clone(), space.evictor().clone());
     let mut pages = BTreeSet::new();
     let Some(evictor) = evictor else { return pages };
@@ -113,10 +103,7 @@ fn look(space: &Space, mut note_cut: impl FnMut(u64)) -> BTreeSet<u64> {
     }
     for &page in &pages {
         let entry = space.table().get(page);
-        if entry.state() == State::Absent
-            && entry.slot.is_some()
-            && let Some(space) = space.pager.space(space.place)
-        {
+        if entry.state() == State::Absent && entry.slot.is_some() {
             space.request(page);
         }
     }

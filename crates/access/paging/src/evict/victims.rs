@@ -5,7 +5,8 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use crate::evict::clock::{self, Observation, Victim};
+use super::clock::{Observation, Victim};
+use super::hand::{pass, scanned};
 use crate::memory::fork::Relatives;
 use crate::memory::space::Space;
 use crate::memory::table::{CHUNK_PAGES, State};
@@ -37,7 +38,7 @@ pub struct Choice {
 
 /// Chooses about a batch. `None` if no space can give up pages at present.
 pub fn choose(pager: &Pager) -> Option<Choice> {
-    let (budget, batch) = (&pager.budget, pager.budget.batch());
+    let (budget, batch) = (&pager.ledger.budget, pager.ledger.budget.batch());
     let cap = budget.cap().cast_unsigned();
     let (new_zeros, new_scans) = ((cap / ZEROS_SHARE).min(NEW_ZEROS_MAX), cap / SCANS_SHARE);
     // A batch has a fixed cost, and a draw from a queue may give few victims, so it draws until it has half a batch.
@@ -52,7 +53,7 @@ pub fn choose(pager: &Pager) -> Option<Choice> {
         } else if let Some((space, runs)) = streams.scans.take(wanted, new_scans, from.as_ref()) {
             drop(streams);
             let table = from.insert(space).table();
-            pages.extend(runs.into_iter().flat_map(|run| clock::scanned(&table, run)));
+            pages.extend(runs.into_iter().flat_map(|run| scanned(&table, run)));
         } else {
             break;
         }
@@ -112,7 +113,7 @@ fn advance(pager: &Pager, space: &Space, batch: usize, speedup: u64) -> Vec<u64>
     let (mut victims, mut hand) = (Vec::with_capacity(batch), lock(&space.hand));
     // If this space's clock has fallen behind the task's, as it does during a pause, skip it forward. Otherwise it
     // would be picked again and again.
-    space.clock.fetch_max(pager.clock.fetch_max(space.clock.load(Relaxed), Relaxed), Relaxed);
+    space.clock.fetch_max(pager.ledger.clock.fetch_max(space.clock.load(Relaxed), Relaxed), Relaxed);
     for _ in 0..CHUNKS_PER_BATCH_MAX {
         let mut table = space.table();
         let Some(number) = table.next_chunk(*hand / CHUNK_PAGES) else {
@@ -121,7 +122,7 @@ fn advance(pager: &Pager, space: &Space, batch: usize, speedup: u64) -> Vec<u64>
             break;
         };
         let local;
-        (*hand, local) = clock::pass(&mut table, (*hand).max(number * CHUNK_PAGES), &mut victims, batch);
+        (*hand, local) = pass(&mut table, (*hand).max(number * CHUNK_PAGES), &mut victims, batch);
         drop(table);
         space.clock.fetch_add(local * TURN / speedup / space.local_pages.load(Relaxed).max(1).cast_unsigned(), Relaxed);
         if victims.len() * 2 >= batch {
@@ -133,14 +134,14 @@ fn advance(pager: &Pager, space: &Space, batch: usize, speedup: u64) -> Vec<u64>
 
 impl Choice {
     fn new(pager: &Pager, space: Arc<Space>, is_worth_caching: bool) -> Self {
-        Self { relatives: Relatives::of(&space, &pager.budget), space, victims: Vec::new(), is_worth_caching }
+        Self { relatives: Relatives::of(&space, &pager.ledger.budget), space, victims: Vec::new(), is_worth_caching }
     }
 
     /// Adds `pages` to the victims, except those shared with an older space, whose own clock decides about them.
     fn with(mut self, mut pages: Vec<u64>) -> Self {
         pages.sort_unstable();
         // Only a fork makes it worth asking which are shared. The evictor refuses any that is, which is then unshared.
-        let mut victims = if self.space.family.get().is_some() && self.space.pager.budget.shared() > 0 {
+        let mut victims = if self.space.family.get().is_some() && self.space.ledger.budget.shared() > 0 {
             self.space.observe_each(&pages)
         } else {
             pages.into_iter().map(|page| Victim { page, seen: Observation(0) }).collect()

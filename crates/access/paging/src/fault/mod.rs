@@ -1,5 +1,6 @@
 //! The fault path: receiving a page fault, choosing which pages to bring in, fetching them and mapping them.
 
+pub mod events;
 pub mod fetch;
 pub mod fill;
 pub mod linger;
@@ -8,6 +9,7 @@ pub mod polling;
 pub mod queue;
 pub mod readahead;
 pub mod repeaters;
+pub mod run;
 pub mod server;
 pub mod spin_wait;
 pub mod stalls;

@@ -6,8 +6,6 @@
 
 use std::time::{Duration, Instant};
 
-use crate::memory::space::Fault;
-
 /// While eviction is blocked, a fault that has waited this long gets its one page over the cap.
 const FAULT_WAIT: Duration = Duration::from_millis(20);
 /// Once eviction has been blocked for this long, a busy host is unlikely to be the cause, so a fault that has
@@ -30,14 +28,6 @@ impl Overcommit {
         let mut waits = self.paused.iter().chain(self.command.as_ref().map(|(since, _)| since));
         waits.any(|since| now - heard >= FAULT_WAIT || (has_credit && now - *since >= EVICTION_WAIT))
             || self.command.as_ref().is_some_and(|(_, pages)| pages.contains(&page))
-    }
-}
-
-impl Fault {
-    /// Whether it may go further past the cap while eviction is stuck. The front end's own requests always may, as before
-    /// a core dump.
-    pub fn has_credit(&self) -> bool {
-        (self.thread == 0 && !self.is_spinning) || self.space.pager.budget.has_credit()
     }
 }
 

@@ -4,7 +4,8 @@
 //! its fault again and again, faster than a server can answer. The front end also repeats its requests until they are met.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::os::fd::OwnedFd;
+use std::sync::{Arc, Mutex};
 
 use foldhash::HashSet;
 
@@ -59,4 +60,11 @@ impl FaultQueue {
     pub fn is_empty(&self) -> bool {
         self.faults.is_empty()
     }
+}
+
+/// Pages that the front end needs to be local. Servers handle them like faults.
+pub struct Requests {
+    pub queue: Mutex<FaultQueue>,
+    /// An eventfd that wakes a server when `queue` has grown.
+    pub doorbell: OwnedFd,
 }

@@ -4,16 +4,11 @@
 
 use std::fs::File;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
-use fatewire_sys::uffd::FillError;
 use rangemap::RangeMap;
 
-use crate::abi::PAGE;
-use crate::memory::space::{Space, TableGuard};
-use crate::memory::table::{State, Table};
-use crate::{Failure, PAGE_BYTES};
+use super::table::Table;
 
 /// The files behind the copies of one address space.
 #[derive(Clone, Default)]
@@ -70,6 +65,11 @@ impl Copies {
             self.0.insert(growth, original.clone());
         }
     }
+
+    /// The file that a page stands for, and the page's number in it.
+    pub fn original(&self, page: u64) -> Option<(Arc<File>, u64)> {
+        self.0.get(&page).map(|Original { file, shift }| (Arc::clone(file), page.wrapping_add(*shift)))
+    }
 }
 
 impl Table {
@@ -92,30 +92,5 @@ impl Table {
             .iter()
             .flat_map(|(pages, _)| pages.clone())
             .filter(|page| self.get(*page).is_blank() && self.mapped.contains(page))
-    }
-}
-
-impl Space {
-    /// Whether any of these pages belongs to a copy of a file's mapping.
-    pub fn copies_any(&self, pages: &Range<u64>) -> bool {
-        self.table().copies.overlaps(pages)
-    }
-
-    /// Answers a fault on a page of a copy that has lost its contents, or may just have. The space must be steady.
-    pub(crate) fn fill_from_file(&self, mut table: TableGuard<'_>, page: u64) -> Result<(), Failure> {
-        let Some(Original { file, shift }) = table.copies.0.get(&page).cloned() else { return Ok(()) };
-        let (former, mut data) = (table.get(page).state(), [0; PAGE_BYTES]);
-        table.set(page, State::Filling);
-        drop(table);
-        let read = file.read_at(&mut data, page.wrapping_add(shift) * PAGE);
-        // Natively the thread would get SIGBUS.
-        let read =
-            read.and_then(|bytes| if bytes > 0 { Ok(()) } else { Err(std::io::ErrorKind::UnexpectedEof.into()) });
-        read.map_err(Failure::step("read a discarded page of a program's file"))?;
-        let result = self.uffd.fill(page * PAGE, &data);
-        self.table().set(page, if result.is_ok() { State::Resident } else { former });
-        self.set_deferred(result == Err(FillError::Later));
-        self.wake(page..page + 1);
-        Ok(())
     }
 }

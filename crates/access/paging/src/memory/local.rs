@@ -2,11 +2,15 @@
 //! for a fault.
 
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
-use crate::NotYet;
-use crate::memory::space::Space;
-use crate::memory::table::State;
+use fatewire_sys::uffd::FillError;
+
+use super::space::{Space, TableGuard};
+use super::table::State;
+use crate::abi::PAGE;
+use crate::{Failure, NotYet, PAGE_BYTES};
 
 /// How many pages [`Space::gather`] asks for at a time.
 const GATHER_PAGES: usize = 256;
@@ -126,5 +130,30 @@ impl Space {
         let table = self.table();
         let mut used = table.used_pages(pages).peekable();
         (used.peek().is_some(), used.any(|(_, entry)| !entry.is_local()))
+    }
+}
+
+impl Space {
+    /// Whether any of these pages belongs to a copy of a file's mapping.
+    pub fn copies_any(&self, pages: &Range<u64>) -> bool {
+        self.table().copies.overlaps(pages)
+    }
+
+    /// Answers a fault on a page of a copy that has lost its contents, or may just have. The space must be steady.
+    pub(crate) fn fill_from_file(&self, mut table: TableGuard<'_>, page: u64) -> Result<(), Failure> {
+        let Some((file, number)) = table.copies.original(page) else { return Ok(()) };
+        let (former, mut data) = (table.get(page).state(), [0; PAGE_BYTES]);
+        table.set(page, State::Filling);
+        drop(table);
+        let read = file.read_at(&mut data, number * PAGE);
+        // Natively the thread would get SIGBUS.
+        let read =
+            read.and_then(|bytes| if bytes > 0 { Ok(()) } else { Err(std::io::ErrorKind::UnexpectedEof.into()) });
+        read.map_err(Failure::step("read a discarded page of a program's file"))?;
+        let result = self.uffd.fill(page * PAGE, &data);
+        self.table().set(page, if result.is_ok() { State::Resident } else { former });
+        self.set_deferred(result == Err(FillError::Later));
+        self.wake(page..page + 1);
+        Ok(())
     }
 }

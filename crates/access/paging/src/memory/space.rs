@@ -6,38 +6,31 @@ use std::fs::File;
 use std::ops::{Deref, DerefMut, Range};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::fs::FileExt;
-use std::sync::atomic::{
-    AtomicBool, AtomicI64, AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed, Ordering::SeqCst,
-};
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU32, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, RwLock, RwLockReadGuard, RwLockWriteGuard};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use fatewire_sys::keep_alive::KeepAliveRing;
 use fatewire_sys::maps::Maps;
 use fatewire_sys::thread::Tid;
-use fatewire_sys::uffd::{Message, Uffd};
+use fatewire_sys::uffd::Uffd;
 use fatewire_sys::{page_map, proc};
-
 use zerocopy::IntoBytes;
 
-use crate::Failure;
+use super::fork::family::Family;
+use super::table::{CHUNK_PAGES, PageCounts, Table, index};
 use crate::abi::{PAGE, area};
 use crate::evict::clock::{Observation, Victim};
 use crate::evict::evictor::Evictor;
 use crate::evict::lull::Lull;
-use crate::evict::robust::SparedLists;
-use crate::fault::queue::FaultQueue;
-use crate::fault::repeaters::{self, Batch};
-use crate::memory::fork::Family;
-use crate::memory::table::{CHUNK_PAGES, PageCounts, Table, index};
-use crate::pager::{Pager, ring};
+use crate::evict::spared::SparedLists;
+use crate::fault::queue::Requests;
+use crate::ledger::{Ledger, ring};
 use crate::threads::{self, lock};
 
 /// A space is *starved* when [`Space::overtaken`] reaches this value.
 const STARVED: u32 = 16;
-
-/// The longest that an event waits for evictions. These wait for no blade, so only a fault in the evictor takes so long.
-const EVICTION_WAIT_MAX: Duration = Duration::from_secs(20);
 
 /// When more threads than this are waiting for pages, the front end should hold some of them.
 pub const WAITERS_MAX: usize = 128;
@@ -52,7 +45,8 @@ pub struct Origin {
 
 /// An address space that is paged.
 pub struct Space {
-    pub(crate) pager: Arc<Pager>,
+    pub(crate) ledger: Arc<Ledger>,
+    requests: Arc<Requests>,
     /// The space's id, which is also the index of its userfaultfd in the keep-alive ring's file table. It is reused
     /// once the space has gone.
     pub place: u32,
@@ -110,7 +104,7 @@ pub struct Space {
     pub(crate) under_clock: AtomicBool,
     /// The next page for the clock's hand.
     pub(crate) hand: Mutex<u64>,
-    /// How far this space's hand has turned, in the units of [`Pager::clock`].
+    /// How far this space's hand has turned, in the units of [`Ledger::clock`].
     pub(crate) clock: AtomicU64,
 }
 
@@ -155,10 +149,17 @@ pub struct Events {
 }
 
 impl Space {
-    pub(crate) fn new(pager: Arc<Pager>, place: u32, uffd: Uffd, origin: Arc<Origin>, table: Table) -> Self {
+    pub(crate) fn new(
+        ledger: Arc<Ledger>,
+        requests: Arc<Requests>,
+        place: u32,
+        uffd: Uffd,
+        origin: Arc<Origin>,
+        table: Table,
+    ) -> Self {
         let counts = table.counts();
-        pager.budget.share(counts.charged);
-        pager.budget.record(PageCounts::default(), counts);
+        ledger.budget.share(counts.charged);
+        ledger.budget.record(PageCounts::default(), counts);
         Self {
             place,
             uffd,
@@ -189,8 +190,9 @@ impl Space {
             lull: Lull::default(),
             under_clock: false.into(),
             hand: Mutex::default(),
-            clock: pager.clock().into(),
-            pager,
+            clock: ledger.clock().into(),
+            ledger,
+            requests,
         }
     }
 
@@ -220,8 +222,8 @@ impl Space {
 
     /// Asks a server to bring in a page, as if a thread had faulted on it.
     pub fn request(self: &Arc<Self>, page: u64) {
-        lock(&self.pager.requests).push(Fault::new(self, page * PAGE, false, Instant::now()));
-        ring(&self.pager.request_doorbell);
+        lock(&self.requests.queue).push(Fault::new(self, page * PAGE, false, Instant::now()));
+        ring(&self.requests.doorbell);
     }
 
     pub(crate) fn table(&self) -> TableGuard<'_> {
@@ -263,11 +265,11 @@ impl Space {
         self.overtaken.load(SeqCst) == STARVED
     }
 
-    fn count_change(&self) {
+    pub(crate) fn count_change(&self) {
         let next = |count| (1..STARVED).contains(&count).then_some(count + 1);
         if self.overtaken.fetch_update(SeqCst, SeqCst, next) == Ok(STARVED - 1) {
-            self.pager.has_starved.store(true, SeqCst);
-            ring(&self.pager.alarm);
+            self.ledger.has_starved.store(true, SeqCst);
+            ring(&self.ledger.alarm);
         }
     }
 
@@ -341,7 +343,7 @@ impl Space {
 
     /// Releases the threads that are spinning on these pages.
     pub(crate) fn release(&self, pages: Range<u64>) {
-        if let Some(spin_table) = self.pager.spin_table() {
+        if let Some(spin_table) = self.ledger.spin_table() {
             spin_table.release(self.place, addresses(pages));
         }
     }
@@ -364,118 +366,6 @@ impl Space {
         self.origin.stub + area::SENTINEL..self.origin.stub + area::SENTINEL + PAGE
     }
 
-    /// Reads one of the two userfaultfds, applies its events to the table, and appends its faults to `faults`.
-    /// Returns whether a thread repeated its fault.
-    pub(crate) fn receive(
-        self: &Arc<Self>,
-        faults: &mut FaultQueue,
-        is_shared: bool,
-        now: Instant,
-    ) -> Result<bool, Failure> {
-        let mut events = self.exclusive();
-        let uffd = if is_shared { self.shared_uffd.get() } else { Some(&self.uffd) };
-        let Some(uffd) = uffd.filter(|_| !events.closed) else { return Ok(false) };
-        let Batch { mut messages, has_repeats } =
-            repeaters::read(self, uffd).map_err(Failure::step("read a userfaultfd"))?;
-        if is_shared {
-            self.receive_shared(messages, &mut events, faults, now);
-            return Ok(has_repeats);
-        }
-        messages.reverse();
-        while let Some(message) = messages.pop() {
-            match message {
-                Message::Fault { address, write, thread } => {
-                    faults.push(Fault { thread, ..Fault::new(self, address, write, now) });
-                    if self.threads.load(Relaxed) > WAITERS_MAX {
-                        lock(&self.faulters).insert(thread);
-                    }
-                    self.pager.parallelism.record_fault(thread);
-                }
-                Message::Unmap(addresses) => {
-                    self.count_change();
-                    match &mut events.postponed_unmaps {
-                        Some(postponed) => postponed.push(pages(addresses)),
-                        None => self.trim(pages(addresses)),
-                    }
-                }
-                // A remap into the stub's area is the evictor removing read-only pages. The reclaimer updates the table
-                // for those.
-                Message::Remap { to, .. } if (self.origin.stub..self.origin.stub + area::BYTES).contains(&to) => {}
-                Message::Remap { from, to } => {
-                    let mut table = self.table_at_rest(&mut messages)?;
-                    if table.has_other_move(from.start / PAGE) {
-                        return Err(overlap());
-                    }
-                    table.relocate(pages(from), to / PAGE);
-                }
-                Message::Fork(_) if events.forked_space.is_some() => return Err(overlap()),
-                Message::Fork(uffd) => {
-                    let table = self.table_at_rest(&mut messages)?;
-                    events.forked_space = (!events.leaves_child_unpaged).then(|| self.fork(table, uffd)).transpose()?;
-                    self.apply_postponed_unmaps(&mut events);
-                    // The page tables have been copied, so eviction need not wait for the rest of the call.
-                    self.table().overcommit.paused = None;
-                }
-            }
-        }
-        Ok(has_repeats)
-    }
-
-    /// Locks the table once no page is being evicted. That takes time only if a fork or a move has run before it was announced.
-    /// An eviction can raise events, so it goes on reading them, and puts them at the start of `unhandled`.
-    fn table_at_rest(&self, unhandled: &mut Vec<Message>) -> Result<TableGuard<'_>, Failure> {
-        let began = Instant::now();
-        while began.elapsed() < EVICTION_WAIT_MAX {
-            let mut table = self.table();
-            if table.counts().moving == 0 {
-                return Ok(table);
-            }
-            table.overcommit.paused.get_or_insert(began);
-            drop(table);
-            let mut later = Vec::new();
-            self.uffd.read(&mut later).map_err(Failure::step("read a userfaultfd"))?;
-            unhandled.splice(..0, later.into_iter().rev());
-            std::thread::sleep(Duration::from_millis(1));
-        }
-        Err(Failure::step("finish an eviction before a fork or an mremap")(std::io::ErrorKind::TimedOut))
-    }
-
-    fn receive_shared(
-        self: &Arc<Self>,
-        messages: Vec<Message>,
-        events: &mut Events,
-        faults: &mut FaultQueue,
-        now: Instant,
-    ) {
-        for message in messages {
-            match message {
-                Message::Fault { address, write, thread } => {
-                    faults.push(Fault { thread, is_shared: true, ..Fault::new(self, address, write, now) });
-                    self.pager.parallelism.record_fault(thread);
-                }
-                Message::Fork(uffd) => {
-                    events.forked_shared_uffd = (!events.leaves_child_unpaged).then_some(uffd);
-                }
-                // The pager asks the kernel where a shared mapping is whenever it needs to know.
-                Message::Remap { .. } | Message::Unmap(_) => {}
-            }
-        }
-    }
-
-    fn fork(self: &Arc<Self>, table: TableGuard<'_>, uffd: Uffd) -> Result<Arc<Space>, Failure> {
-        let child = table.fork();
-        let mut slots = lock(&self.pager.slots);
-        for slot in child.slots() {
-            slots.share(slot);
-        }
-        drop((slots, table));
-        let child = self.pager.add_space(uffd, Arc::clone(&self.origin), child)?;
-        Family::add_child(self, &child);
-        self.pager.make_room();
-        child.has_unregistered.store(self.has_unregistered.load(SeqCst), SeqCst);
-        Ok(child)
-    }
-
     /// Marks the space as closed, and releases its slots and its charge against the cap.
     pub(crate) fn close(&self) {
         self.exclusive().closed = true;
@@ -487,12 +377,8 @@ impl Space {
 impl Drop for Space {
     /// Pages stay charged after it is closed if the evictor was killed before it had answered for them.
     fn drop(&mut self) {
-        self.pager.budget.record(lock(&self.table).counts(), PageCounts::default());
+        self.ledger.budget.record(lock(&self.table).counts(), PageCounts::default());
     }
-}
-
-fn overlap() -> Failure {
-    Failure::LostGate("two threads of one process forked or moved memory while its pager did not answer".into())
 }
 
 /// The pages that these addresses touch.
@@ -528,14 +414,22 @@ impl DerefMut for TableGuard<'_> {
 
 impl Drop for TableGuard<'_> {
     fn drop(&mut self) {
-        let (pager, after) = (&self.space.pager, self.table.counts());
+        let (ledger, after) = (&self.space.ledger, self.table.counts());
         if after != self.before {
-            pager.budget.record(self.before, after);
+            ledger.budget.record(self.before, after);
             self.space.local_pages.store(after.charged + after.pinned, Relaxed);
         }
         if self.table.is_paused() != self.space.is_paused.load(Relaxed) {
             self.space.is_paused.store(self.table.is_paused(), Relaxed);
         }
-        pager.release_slots(&mut self.table.released);
+        ledger.release_slots(&mut self.table.released);
+    }
+}
+
+impl Fault {
+    /// Whether it may go further past the cap while eviction is stuck. The front end's own requests always may, as before
+    /// a core dump.
+    pub fn has_credit(&self) -> bool {
+        (self.thread == 0 && !self.is_spinning) || self.space.ledger.budget.has_credit()
     }
 }

@@ -13,8 +13,7 @@ use crate::PAGE_BYTES;
 use crate::abi::PAGE;
 use crate::memory::space::Space;
 use crate::memory::table::{CHUNK_PAGES, Entry, Table};
-use crate::pager::Pager;
-use crate::remote::growth;
+use crate::pager::{Pager, has_stale_slots};
 use crate::shmem::Object;
 use crate::threads::lock;
 
@@ -97,8 +96,8 @@ impl Lapses {
                 self.unswept.pop();
             }
         }
-        lock(&pager.slots).give_up_stale();
-        if growth::has_stale_slots(pager) {
+        lock(&pager.ledger.slots).give_up_stale();
+        if has_stale_slots(pager) {
             pager.activate_reclaimer(1);
         }
         self.due = now + PERIOD;
@@ -108,8 +107,8 @@ impl Lapses {
 
 /// Works like [`sweep`]. A page is compared with its shared copy once after it has been fetched, and whenever slots run out.
 fn sweep_space(space: &Space, from: u64, is_urgent: bool) -> Option<(u64, bool)> {
-    let (pager, mut table, mut shared) = (&space.pager, space.table(), Vec::new());
-    let slots = lock(&pager.slots);
+    let (ledger, mut table, mut shared) = (&space.ledger, space.table(), Vec::new());
+    let slots = lock(&ledger.slots);
     let swept = sweep(&mut table, from, is_urgent, |page, entry| {
         let slot = entry.slot.filter(|slot| slots.is_shared(*slot));
         shared.extend(slot.filter(|_| is_urgent || !entry.has_stayed).map(|slot| (page, slot, slots.digest(slot))));
@@ -119,7 +118,7 @@ fn sweep_space(space: &Space, from: u64, is_urgent: bool) -> Option<(u64, bool)>
     let evictor = space.evictor().clone();
     for (page, slot, digest) in shared {
         let contents = evictor.as_ref().and_then(|evictor| evictor.read::<[u8; PAGE_BYTES]>(page * PAGE));
-        if contents.is_none_or(|contents| pager.key.digest(&contents) != digest) {
+        if contents.is_none_or(|contents| ledger.key.digest(&contents) != digest) {
             let mut table = space.table();
             let entry = table.get(page);
             if entry.is_local() && entry.slot == Some(slot) {

@@ -10,8 +10,8 @@ use rand::seq::IndexedRandom;
 
 use super::Object;
 use super::protection::Protection;
-use crate::evict::Writer;
-use crate::evict::clock;
+use crate::evict::hand::pass;
+use crate::evict::{Writer, clock};
 use crate::memory::space::addresses;
 use crate::memory::table::{CHUNK_PAGES, State};
 use crate::pager::Pager;
@@ -27,7 +27,8 @@ const CHUNKS_PER_BATCH_MAX: usize = 16;
 pub fn has_turn(pager: &Pager) -> bool {
     // Shared and private memory supply batches in proportion to their sizes, so that all clock hands turn at about the
     // same rate. Pinned pages count, because only another attempt to evict one shows that its pin has gone.
-    let (evictable, local) = (pager.objects.evictable.load(Relaxed), pager.budget.charged() + pager.budget.pinned());
+    let (evictable, local) =
+        (pager.objects.evictable.load(Relaxed), pager.ledger.budget.charged() + pager.ledger.budget.pinned());
     evictable > 0 && rand::random_range(0..local.max(1)) < evictable
 }
 
@@ -46,7 +47,7 @@ pub fn evict(pager: &Arc<Pager>, writer: &mut Writer, data: &mut Vec<u8>) -> Res
     if !growth::grow_ahead(pager) {
         return Ok(true);
     }
-    let victims = object.claim(pager.budget.batch());
+    let victims = object.claim(pager.ledger.budget.batch());
     let mut evicted = 0;
     if !victims.is_empty() {
         data.resize(data.len().max(victims.len() * PAGE_BYTES), 0);
@@ -70,7 +71,7 @@ impl Object {
                 break;
             };
             let from = contents.hand.max(number * CHUNK_PAGES);
-            (contents.hand, _) = clock::pass(&mut contents.table, from, &mut victims, batch);
+            (contents.hand, _) = pass(&mut contents.table, from, &mut victims, batch);
         }
         victims.retain(|page| !contents.table.is_kept(*page));
         for page in &victims {
@@ -114,7 +115,7 @@ impl Object {
             // killed.
             Err(TakeError::Lost(error)) => return Err(Failure::step("evict shared memory")(error)),
         };
-        pager.budget.count_evictions(victims.len());
+        pager.ledger.budget.count_evictions(victims.len());
         let mut contents = self.lock();
         for page in claimed.iter().filter(|page| victims.binary_search(page).is_err()) {
             match contents.table.get(*page).state() {
@@ -124,16 +125,16 @@ impl Object {
         }
         drop(contents);
         let pages = data[..victims.len() * PAGE_BYTES].chunks_exact(PAGE_BYTES);
-        let digest = |data: &[u8]| (data != &ZEROS[..PAGE_BYTES]).then(|| pager.key.digest(data));
+        let digest = |data: &[u8]| (data != &ZEROS[..PAGE_BYTES]).then(|| pager.ledger.key.digest(data));
         let digests: Vec<_> = pages.clone().map(digest).collect();
-        let (now, mut writes, mut contents) = (pager.budget.now(), Vec::new(), self.lock());
+        let (now, mut writes, mut contents) = (pager.ledger.budget.now(), Vec::new(), self.lock());
         let table = &mut contents.table;
         for ((&page, data), digest) in victims.iter().zip(pages).zip(digests) {
             let Some(digest) = digest.filter(|_| table.get(page).state() == State::Moving) else {
                 table.forget(page);
                 continue;
             };
-            let stored = lock(&pager.slots).store(table.set(page, State::Moving).slot.take(), digest);
+            let stored = lock(&pager.ledger.slots).store(table.set(page, State::Moving).slot.take(), digest);
             let Some(stored @ (Stored::Unchanged(slot) | Stored::Write(slot))) = stored else {
                 drop(contents);
                 return Err(growth::out_of_room(pager));
@@ -143,7 +144,7 @@ impl Object {
             entry.recency.evicted = now;
             if let Stored::Write(_) = stored {
                 // The slot may have held an earlier version of the page.
-                pager.cache.forget(slot, &pager.budget);
+                pager.ledger.cache.forget(slot, &pager.ledger.budget);
                 writes.push((slot, data));
             }
         }

@@ -10,9 +10,9 @@ use rangemap::RangeSet;
 
 use super::Object;
 use crate::fault::readahead::Plan;
+use crate::ledger::ring;
 use crate::memory::space::{Space, pages};
 use crate::memory::table::State;
-use crate::pager::ring;
 use crate::threads::lock;
 
 /// The most pages that one guard fetches at a time.
@@ -130,7 +130,7 @@ impl EvictionGuard {
             readahead_queue.extend(runs);
             object.pager.readahead_queued.store(readahead_queue.len(), Relaxed);
             drop(readahead_queue);
-            ring(&object.pager.request_doorbell);
+            ring(&object.pager.requests.doorbell);
             object.pager.make_room();
         }
         false

@@ -194,7 +194,7 @@ impl Drop for Locked<'_> {
         let (local, booked) =
             (counts.charged + counts.pinned, if contents.stays_local { PageCounts::default() } else { counts });
         if (local, booked) != (contents.local, contents.booked) {
-            pager.budget.record(contents.booked, booked);
+            pager.ledger.budget.record(contents.booked, booked);
             pager
                 .objects
                 .evictable
@@ -203,6 +203,6 @@ impl Drop for Locked<'_> {
             contents.local = local;
             contents.booked = booked;
         }
-        pager.release_slots(&mut contents.table.released);
+        pager.ledger.release_slots(&mut contents.table.released);
     }
 }

@@ -7,8 +7,8 @@ use fatewire_sys::uffd::FillError;
 
 use super::object::{Object, Waiter};
 use crate::abi::PAGE;
-use crate::fault::fill::Run;
 use crate::fault::readahead::{self, Plan};
+use crate::fault::run::Run;
 use crate::memory::space::{Fault, Space, addresses};
 use crate::memory::table::{State, Table};
 use crate::pager::Pager;
@@ -66,7 +66,7 @@ pub fn serve(pager: &Pager, fault: &Fault) -> Served {
 
     let (mut contents, page) = (object.lock(), offset / PAGE);
     let entry = contents.table.get(page);
-    let free = if contents.stays_local { usize::MAX } else { usize::try_from(pager.budget.free()).unwrap_or(0) };
+    let free = if contents.stays_local { usize::MAX } else { usize::try_from(pager.ledger.budget.free()).unwrap_or(0) };
     match entry.state() {
         _ if contents.removals > 0 => return Served::Later,
         State::Moving | State::Dropped | State::Filling => return Served::Later,
@@ -94,7 +94,7 @@ pub fn serve(pager: &Pager, fault: &Fault) -> Served {
     }
     contents.waiters.push(Waiter { page, space: Arc::clone(space), mapped_at });
     let table = &mut contents.table;
-    let access = readahead::Access { address: offset, write: fault.write, now: pager.budget.now() };
+    let access = readahead::Access { address: offset, write: fault.write, now: pager.ledger.budget.now() };
     let plan = readahead::plan(table, &pager.neighbours, access, (free / 2).max(1));
     table.stalls.begin(page, fault.heard, entry.slot.is_some());
     Served::By(object.runs(space, table, &plan))
@@ -103,7 +103,7 @@ pub fn serve(pager: &Pager, fault: &Fault) -> Served {
 impl Object {
     /// Splits `plan` into runs to fetch, which will be filled into this object rather than into `space`.
     pub(super) fn runs(self: &Arc<Self>, space: &Arc<Space>, table: &Table, plan: &Plan) -> Vec<Run> {
-        let mut runs = Run::all(space, table, &mut lock(&self.pager.slots), plan);
+        let mut runs = Run::all(space, table, &mut lock(&self.pager.ledger.slots), plan);
         for run in &mut runs {
             run.object = Some(Arc::clone(self));
         }

@@ -44,7 +44,7 @@ impl Tracer {
         let mapped = image.space.mapped_pages();
         self.census.unevictable -= std::mem::take(&mut image.unevictable);
         if self.census.unevictable + self.pager.small_pages() + mapped
-            <= self.pager.budget.cap().cast_unsigned() / UNEVICTABLE_SHARE
+            <= self.pager.ledger.budget.cap().cast_unsigned() / UNEVICTABLE_SHARE
         {
             image.unevictable = mapped;
             self.census.unevictable += mapped;
@@ -56,7 +56,7 @@ impl Tracer {
             return Ok(());
         }
         // Its next memory call tries again.
-        self.census.image(id).into_iter().for_each(|image| image.space.begin_evicting());
+        self.census.image(id).into_iter().for_each(|image| image.space.begin_evicting(&self.pager));
         self.notices.explain(id, &obstacle_to_borrowing(id));
         self.resume(id, how)
     }

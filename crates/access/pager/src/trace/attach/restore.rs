@@ -29,7 +29,7 @@ impl Tracer {
         }
         if let Some(image) = self.census.image(id) {
             image.launched = None;
-            image.space.begin_evicting();
+            image.space.begin_evicting(&self.pager);
             if let Some(obstacle) = obstacle {
                 self.notices.explain(id, &obstacle);
             }

@@ -47,8 +47,9 @@ impl Tracer {
 
     /// How many pages small processes may add, counting `drawn` that have been charged already.
     pub(in crate::trace) fn allowance(&self, drawn: i64) -> Allowance {
-        let share = self.pager.budget.cap() / UNEVICTABLE_SHARE.cast_signed();
-        let limit = |most: i64| drawn + (most - self.unevictable_pages().cast_signed()).min(self.pager.budget.free());
+        let share = self.pager.ledger.budget.cap() / UNEVICTABLE_SHARE.cast_signed();
+        let limit =
+            |most: i64| drawn + (most - self.unevictable_pages().cast_signed()).min(self.pager.ledger.budget.free());
         Allowance { limit: limit(share - share / 4), limit_if_tiny: limit(share), tiny: share / TINY_SHARE }
     }
 

@@ -59,7 +59,8 @@ impl Tracer {
     /// Makes every page of a space local before a fork whose child cannot be paged. Returns false, and refuses the
     /// fork, if more than the cap would have to be fetched. Eviction must be paused.
     pub(in crate::trace) fn prepare_unpaged_fork(&mut self, id: Tid, space: &Arc<Space>) -> Result<bool, Unhandled> {
-        let (cap, obstacle) = (self.pager.budget.cap().cast_unsigned(), Obstacle::TooManyProcesses(self.pager.places));
+        let (cap, obstacle) =
+            (self.pager.ledger.budget.cap().cast_unsigned(), Obstacle::TooManyProcesses(self.pager.places));
         let room = usize::try_from(cap).unwrap_or(0).checked_sub(remote_shared_pages(&self.census, &self.pager, id));
         let is_untraced = self.control.is_untraced(id);
         if room.is_none_or(|room| space.remote_pages(ALL, room + 1) > room)

@@ -248,7 +248,7 @@ impl Scans {
                 scan.join().unwrap_or(Findings { risk: Some(Risk::Read), ..Findings::default() }),
             );
         } else if self.running.is_none()
-            && (times_set > 0 || !self.held.is_empty() || (pager.budget.has_evicted() && !pager.is_resting()))
+            && (times_set > 0 || !self.held.is_empty() || (pager.ledger.budget.has_evicted() && !pager.is_resting()))
             && self.due.is_none_or(|due| due <= Instant::now())
         {
             if std::mem::replace(&mut self.times_set, times_set) != times_set {
@@ -268,7 +268,7 @@ impl Scans {
 
     /// Makes up for the scans that have been left out since [`Scans::are_scans_settled`].
     pub fn scan_at_once(&mut self, census: &Census, pager: &Pager, notices: &mut Notices) {
-        if pager.budget.has_evicted() && self.are_scans_settled(pager) {
+        if pager.ledger.budget.has_evicted() && self.are_scans_settled(pager) {
             self.follow_findings(census, pager, notices, self.prepare_scan(census, pager, false)());
         }
     }
@@ -317,7 +317,7 @@ impl Scans {
         };
         // No system call is waiting here, so there is no need to wait for the evictions in progress.
         let _ = self.inhibit_and_await_evictions(pager, risk);
-        if pager.budget.pinned() > 0 {
+        if pager.ledger.budget.pinned() > 0 {
             notices.say_once(risk.explanation().into(), "its memory stays local, past the cap, since ");
         }
     }

@@ -107,7 +107,7 @@ impl Scans {
             // No system call is waiting here, so there is no need to wait for the evictions in progress.
             let _ = self.keep_space_local(census, place);
             let pages = census.images[&place].space.local_pages().load(std::sync::atomic::Ordering::Relaxed);
-            if pages > pager.budget.cap() / NOTICE_SHARE {
+            if pages > pager.ledger.budget.cap() / NOTICE_SHARE {
                 let reason = "it serves FUSE or a device, or has a socket with kernel TLS, whose reads could be lost";
                 notices.say_once(reason.into(), "a process keeps its memory local, past the cap: ");
             }

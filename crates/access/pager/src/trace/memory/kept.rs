@@ -208,7 +208,7 @@ impl Tracer {
         }
         image.space.settle();
         if let Phase::Calling(Call::Fork) = was {
-            image.space.end_fork();
+            image.space.end_fork(&self.pager);
         }
     }
 

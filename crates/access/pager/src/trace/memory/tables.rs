@@ -28,7 +28,7 @@ const CAP_SHARE: u64 = 128;
 
 impl Tracer {
     fn is_worth_copying(&self, pages: u64) -> bool {
-        let budget = &self.pager.budget;
+        let budget = &self.pager.ledger.budget;
         pages >= PAGES_MIN && (budget.has_evicted() || pages >= budget.cap().cast_unsigned() / CAP_SHARE)
     }
 

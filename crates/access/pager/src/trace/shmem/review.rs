@@ -173,7 +173,7 @@ impl Tracer {
         }
         let pager = Arc::clone(&self.pager);
         pager.count_local_shared(pages.values().sum());
-        for (reason, _) in pages.into_iter().filter(|(_, pages)| *pages > pager.budget.cap() / NOTICE_SHARE) {
+        for (reason, _) in pages.into_iter().filter(|(_, pages)| *pages > pager.ledger.budget.cap() / NOTICE_SHARE) {
             self.notices.say_once(reason.to_string(), "shared memory stays local: ");
         }
     }
@@ -181,7 +181,8 @@ impl Tracer {
     /// Drops the pager's own attachments of marked segments if memory is short, so that the kernel frees their ids.
     /// Starts to page the segments whose ids have been freed.
     fn review_segments(&mut self) {
-        let is_short = self.pager.budget.has_evicted() || self.pager.budget.pinned() > self.pager.budget.cap() / 2;
+        let is_short = self.pager.ledger.budget.has_evicted()
+            || self.pager.ledger.budget.pinned() > self.pager.ledger.budget.cap() / 2;
         for segment in self.shared.segments.iter_mut().filter(|segment| !segment.is_forgotten) {
             let may_page = !self.shared.reasons.contains_key(&segment.object.file);
             segment.attachment.take_if(|_| may_page && is_short && segment.marked.elapsed() > GRACE);

@@ -4,9 +4,9 @@
 //! [trials](super::trials), and all of a task's processes share it, so a brief one starts with what the others have taught it.
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
-use super::Access;
+use super::history::Access;
+use super::model::{Model, Traits};
 use super::trials::{SURE_THINNING, Trials};
 use crate::abi::PAGE;
 use crate::memory::table::{CHUNK_PAGES, Entry, State, Table, index};
@@ -18,60 +18,8 @@ const REACH: u64 = 24;
 const LOG_ODDS_MIN: f32 = -0.4;
 /// From these odds on, a neighbour has fewer trials, since nearly each would cost a fault.
 const LOG_ODDS_SURE: f32 = 1.5;
-const LOG_ODDS_AT_FIRST: f32 = -2.5;
-const LEARNING_RATE: f32 = 0.06;
 /// Neighbours are counted that came in within each of these numbers of faults.
 const SPANS: [u16; 2] = [64, 1024];
-
-const TRAITS: usize = 7;
-/// The value of each of a neighbour's traits.
-pub type Traits = [u8; TRAITS];
-
-/// A weight for each value of each trait, as the bits of an `f32`. An update that a race loses does no harm.
-pub struct Model([[AtomicU32; 256]; TRAITS]);
-
-impl Default for Model {
-    fn default() -> Self {
-        Self([const { [const { AtomicU32::new(0) }; _] }; _])
-    }
-}
-
-impl Model {
-    fn weights(&self, traits: Traits) -> impl Iterator<Item = &AtomicU32> {
-        self.0.iter().zip(traits).map(|(weights, value)| &weights[usize::from(value)])
-    }
-
-    fn log_odds(&self, traits: Traits) -> f32 {
-        LOG_ODDS_AT_FIRST + self.weights(traits).map(|weight| f32::from_bits(weight.load(Relaxed))).sum::<f32>()
-    }
-
-    pub(super) fn learn(&self, traits: Traits, was_wanted: bool) {
-        let error = f32::from(was_wanted) - 1.0 / (1.0 + (-self.log_odds(traits)).exp());
-        for weight in self.weights(traits) {
-            weight.store((f32::from_bits(weight.load(Relaxed)) + LEARNING_RATE * error).to_bits(), Relaxed);
-        }
-    }
-
-    /// The neighbours that are worth fetching with a remote page, in ascending order. It may start a trial of any neighbour.
-    pub(super) fn guess(&self, table: &Table, trials: &mut Trials, access: Access, streak: i8) -> Vec<u64> {
-        let page = access.address / PAGE;
-        let (pages, Some(chunk)) = (around(page), table.chunk(page / CHUNK_PAGES)) else { return Vec::new() };
-        let entries = &chunk.entries[index(pages.start)..=index(pages.end - 1)];
-        let scene = Scene::new(table, entries, chunk.entries[index(page)], access, streak);
-        let is_remote = |entry: &Entry| entry.state() == State::Absent && entry.slot.is_some();
-        let remote = || pages.clone().zip(entries).filter(|(other, entry)| *other != page && is_remote(entry));
-        trials.consider_neighbour(access.now, |draw| {
-            // Near neighbours are few, and matter most.
-            let near = || remote().filter(|(other, _)| other.abs_diff(page) <= [1, 4, REACH, REACH][draw % 4]);
-            let (other, entry) = near().nth((draw / 4).checked_rem(near().count())?)?;
-            let traits = scene.traits(other, entry);
-            let is_due = self.log_odds(traits) < LOG_ODDS_SURE || (draw >> 20).is_multiple_of(SURE_THINNING.into());
-            is_due.then_some((other, traits))
-        });
-        let likely = remote().filter(|(other, entry)| self.log_odds(scene.traits(*other, entry)) > LOG_ODDS_MIN);
-        likely.map(|(other, _)| other).collect()
-    }
-}
 
 /// Renews the lifetimes of a page's local neighbours, which are as likely to be wanted as the remote ones.
 pub(super) fn spare(table: &mut Table, page: u64) {
@@ -139,4 +87,26 @@ impl Scene {
 
 fn magnitude(count: u16) -> u8 {
     (u32::from(count) + 1).ilog2().to_le_bytes()[0]
+}
+
+impl Model {
+    /// The neighbours that are worth fetching with a remote page, in ascending order. It may start a trial of any neighbour.
+    pub(super) fn guess(&self, table: &Table, trials: &mut Trials, access: Access, streak: i8) -> Vec<u64> {
+        let page = access.address / PAGE;
+        let (pages, Some(chunk)) = (around(page), table.chunk(page / CHUNK_PAGES)) else { return Vec::new() };
+        let entries = &chunk.entries[index(pages.start)..=index(pages.end - 1)];
+        let scene = Scene::new(table, entries, chunk.entries[index(page)], access, streak);
+        let is_remote = |entry: &Entry| entry.state() == State::Absent && entry.slot.is_some();
+        let remote = || pages.clone().zip(entries).filter(|(other, entry)| *other != page && is_remote(entry));
+        trials.consider_neighbour(access.now, |draw| {
+            // Near neighbours are few, and matter most.
+            let near = || remote().filter(|(other, _)| other.abs_diff(page) <= [1, 4, REACH, REACH][draw % 4]);
+            let (other, entry) = near().nth((draw / 4).checked_rem(near().count())?)?;
+            let traits = scene.traits(other, entry);
+            let is_due = self.log_odds(traits) < LOG_ODDS_SURE || (draw >> 20).is_multiple_of(SURE_THINNING.into());
+            is_due.then_some((other, traits))
+        });
+        let likely = remote().filter(|(other, entry)| self.log_odds(scene.traits(*other, entry)) > LOG_ODDS_MIN);
+        likely.map(|(other, _)| other).collect()
+    }
 }

@@ -8,6 +8,7 @@ use fatewire_sys::thread::Tid;
 use fatewire_sys::uffd::Uffd;
 
 use crate::memory::space::{Space, pages};
+use crate::pager::Pager;
 
 impl Space {
     /// Announces a fork, for which eviction must be paused. If it `leaves_child_unpaged`, no page may be remote.
@@ -33,7 +34,7 @@ impl Space {
     }
 
     /// Ends the announced fork, whether or not it made a child.
-    pub fn end_fork(&self) {
+    pub fn end_fork(&self, pager: &Pager) {
         let mut events = self.exclusive();
         // A failed fork sends no event.
         self.apply_postponed_unmaps(&mut events);
@@ -42,7 +43,7 @@ impl Space {
         let unused = events.forked_space.take();
         drop(events);
         if let Some(child) = unused {
-            self.pager.remove_space(&child);
+            pager.remove_space(&child);
         }
     }
 

@@ -4,18 +4,19 @@
 //! charged once. Evicting it from only one space would free nothing. So only the clock of the oldest space may choose
 //! it, and it is then removed from all the spaces and stored once.
 
+pub mod family;
 mod sharing;
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant};
 
 pub use self::sharing::Sharing;
+use super::space::Space;
+use super::table::State;
 use crate::Failure;
 use crate::cap::budget::Budget;
 use crate::evict::clock::Victim;
-use crate::memory::space::Space;
-use crate::memory::table::State;
 use crate::pager::Pager;
 use crate::remote::slots::Slot;
 use crate::threads::lock;
@@ -30,35 +31,6 @@ const CHILD_SHARE: i64 = 4;
 const SNAPSHOT_SHARE: i64 = 16;
 /// When free pages are scarce, a snapshot child's fault waits this long, so that other processes get them first.
 const SNAPSHOT_BACK_OFF: Duration = Duration::from_millis(2);
-
-/// The address spaces that descend by fork from one exec, oldest first.
-#[derive(Default)]
-pub struct Family(Mutex<Vec<Weak<Space>>>);
-
-impl Family {
-    pub fn add_child(parent: &Arc<Space>, child: &Arc<Space>) {
-        let family = parent.family.get_or_init(Arc::default);
-        let mut members = lock(&family.0);
-        members.retain(|member| member.strong_count() > 0);
-        if members.is_empty() {
-            members.push(Arc::downgrade(parent));
-        }
-        members.push(Arc::downgrade(child));
-        let _ = child.family.set(Arc::clone(family));
-        child.inherited.store(child.local_pages.load(Relaxed), Relaxed);
-    }
-
-    /// Records that `space` shares `shared` pages. For the oldest space it records zero, since that one inherited
-    /// nothing.
-    fn set_shared(&self, space: &Space, shared: i64) {
-        let oldest = lock(&self.0).iter().find(|member| member.strong_count() > 0).map(Weak::as_ptr);
-        space.inherited.store(if oldest == Some(&raw const *space) { 0 } else { shared }, Relaxed);
-    }
-
-    fn has_several(&self) -> bool {
-        lock(&self.0).iter().filter(|member| member.strong_count() > 0).nth(1).is_some()
-    }
-}
 
 fn is_snapshot(space: &Space, budget: &Budget) -> bool {
     budget.shared() > 0 && space.inherited.load(Relaxed) * SNAPSHOT_SHARE > space.local_pages.load(Relaxed)
@@ -83,7 +55,7 @@ impl Relatives {
     pub fn of(space: &Space, budget: &Budget) -> Self {
         let mut older: Vec<Arc<Space>> = Vec::new();
         if let Some(family) = space.family.get().filter(|_| budget.shared() > 0) {
-            older.extend(lock(&family.0).iter().filter_map(Weak::upgrade));
+            older = family.members();
         }
         let place = older.iter().position(|other| std::ptr::eq(&raw const **other, space));
         let mut younger = older.split_off(place.unwrap_or(0));
@@ -121,9 +93,9 @@ impl Relatives {
     pub fn evict_together(
         &self,
         pager: &Pager,
-        space: &Space,
+        space: &Arc<Space>,
         victims: &[Victim],
-        mut evict: impl FnMut(&Space, &[Victim]) -> Result<(), Failure>,
+        mut evict: impl FnMut(&Arc<Space>, &[Victim]) -> Result<(), Failure>,
     ) -> Result<(), Failure> {
         let shared: Vec<u64> = shared_pages(victims).collect();
         // Read every relative's `pagemap` before evicting from any. A page no longer shows as shared once only one
@@ -135,7 +107,7 @@ impl Relatives {
             if !victims.is_empty() {
                 stored.offer_to(other, &victims);
                 evict(other, &victims)?;
-                pager.budget.share(-stored.learn_from(other, &victims));
+                pager.ledger.budget.share(-stored.learn_from(other, &victims));
             }
         }
         stored.offer_to(space, victims);
@@ -153,7 +125,7 @@ impl SharedSlots<'_> {
     /// Records the slots to which `space` has just evicted `victims`, and returns how many of them it evicted.
     fn learn_from(&mut self, space: &Space, victims: &[Victim]) -> i64 {
         let table = space.table();
-        let (mut slots, mut gone) = (lock(&self.pager.slots), 0);
+        let (mut slots, mut gone) = (lock(&self.pager.ledger.slots), 0);
         for &Victim { page, .. } in victims.iter().filter(|victim| table.get(victim.page).state() == State::Absent) {
             gone += 1;
             if let (Some(slot), Err(index)) = (table.get(page).slot, self.find(page)) {
@@ -171,7 +143,7 @@ impl SharedSlots<'_> {
             return;
         }
         let mut table = space.table();
-        let mut slots = lock(&self.pager.slots);
+        let mut slots = lock(&self.pager.ledger.slots);
         for &Victim { page, .. } in victims {
             if let (State::Resident, Ok(index)) = (table.get(page).state(), self.find(page)) {
                 slots.share(self.slots[index].1);
@@ -189,9 +161,7 @@ impl SharedSlots<'_> {
 impl Drop for SharedSlots<'_> {
     fn drop(&mut self) {
         for (_, slot) in self.slots.drain(..) {
-            if lock(&self.pager.slots).release(slot) {
-                self.pager.cache.forget(slot, &self.pager.budget);
-            }
+            self.pager.ledger.release_slot(slot);
         }
     }
 }

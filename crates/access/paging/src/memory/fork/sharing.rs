@@ -5,16 +5,18 @@
 //! does that, and only while the task would be over its cap without sharing.
 
 use std::io::{self, ErrorKind};
-use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicI64};
 use std::sync::{Arc, Mutex};
 use std::thread::Thread;
 use std::time::{Duration, Instant};
+
+use fatewire_sys::proc;
 
 use crate::cap::budget::Budget;
 use crate::memory::space::Space;
 use crate::pager::Pager;
 use crate::threads::lock;
-use fatewire_sys::proc;
 
 /// The shortest time between measurements. Most forks are followed by an exec within this time, and are never measured.
 const PERIOD_MIN: Duration = Duration::from_millis(20);
@@ -42,9 +44,10 @@ impl Sharing {
     /// Starts or wakes the measuring thread, if sharing affects the cap and either the thread is idle or forks and
     /// exits have changed the count a lot.
     pub fn keep_up(&self, pager: &Arc<Pager>) {
-        let has_moved = (pager.budget.shared() - self.count.load(Relaxed)).abs() > error_max(&pager.budget);
-        let may_be_lost = pager.budget.shared() == 0 && self.has_forked(&pager.budget);
-        let is_due = (has_moved || may_be_lost || self.is_resting.load(Relaxed)) && self.matters(&pager.budget);
+        let has_moved =
+            (pager.ledger.budget.shared() - self.count.load(Relaxed)).abs() > error_max(&pager.ledger.budget);
+        let may_be_lost = pager.ledger.budget.shared() == 0 && self.has_forked(&pager.ledger.budget);
+        let is_due = (has_moved || may_be_lost || self.is_resting.load(Relaxed)) && self.matters(&pager.ledger.budget);
         if !is_due || self.is_called.load(Relaxed) || self.is_called.swap(true, Relaxed) {
             return;
         }
@@ -76,7 +79,7 @@ impl Sharing {
     }
 
     fn follow(&self, pager: &Arc<Pager>) {
-        let (budget, mut least, mut period) = (&pager.budget, PERIOD_MIN, PERIOD_MIN);
+        let (budget, mut least, mut period) = (&pager.ledger.budget, PERIOD_MIN, PERIOD_MIN);
         while !pager.servers.is_shut_down() {
             self.is_resting.store(false, Relaxed);
             self.is_called.store(true, Relaxed);
@@ -118,7 +121,7 @@ fn measure(pager: &Pager) -> Option<i64> {
             Ok(sizes) => sizes,
             // A non-dumpable process cannot be measured, so its pages are charged in full.
             Err(error) if error.kind() == ErrorKind::PermissionDenied => continue,
-            Err(_) if space.local_pages.load(Relaxed) <= error_max(&pager.budget) => continue,
+            Err(_) if space.local_pages.load(Relaxed) <= error_max(&pager.ledger.budget) => continue,
             Err(_) => return None,
         };
         let size = |label| proc::word_after(&sizes, label).and_then(|kib| kib.parse::<i64>().ok()).unwrap_or(0);
@@ -126,7 +129,7 @@ fn measure(pager: &Pager) -> Option<i64> {
         family.set_shared(&space, size("Shared_Dirty:") / 4);
     }
     // The shared pages may include pinned ones, which were never charged and so must not be subtracted.
-    Some((kib / 4 - pager.budget.pinned()).max(0))
+    Some((kib / 4 - pager.ledger.budget.pinned()).max(0))
 }
 
 /// Reads the space's `smaps_rollup`. It falls back to another thread if the process's main thread has exited.

@@ -15,9 +15,10 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 
+use super::GRAIN_PAGES;
+use super::state::GROWTH_PAGES_MIN;
 use crate::memory::table::{State, Table};
 use crate::pager::Pager;
-use crate::remote::growth::{GRAIN_PAGES, GROWTH_PAGES_MIN};
 use crate::remote::slots::{Slot, Stored};
 use crate::remote::{Link, Request};
 use crate::threads::lock;
@@ -67,7 +68,7 @@ impl Default for Shrinker {
 impl Shrinker {
     /// Whether ticks would do nothing until the use of the region changes.
     pub fn is_settled(&self, pager: &Pager) -> bool {
-        self.worker.is_none() && self.content_with == Some(lock(&pager.slots).used())
+        self.worker.is_none() && self.content_with == Some(lock(&pager.ledger.slots).used())
     }
 
     /// Starts a thread that shrinks the region, if its use has stayed well below its peak.
@@ -76,7 +77,7 @@ impl Shrinker {
             return;
         }
         self.looked = Instant::now();
-        let mut slots = lock(&pager.slots);
+        let mut slots = lock(&pager.ledger.slots);
         let recent = slots.take_peak();
         if self.worker.take().is_some() {
             // The peak just taken includes the last attempt's temporary copies, so ignore it.
@@ -102,7 +103,7 @@ impl Shrinker {
         let work = move || shrink(&owner, wanted).unwrap_or_else(|failure| owner.fail(failure));
         match std::thread::Builder::new().name("shrink".into()).spawn(work) {
             Ok(worker) => self.worker = Some(worker),
-            Err(_) => lock(&pager.slots).reopen(),
+            Err(_) => lock(&pager.ledger.slots).reopen(),
         }
     }
 }
@@ -110,13 +111,13 @@ impl Shrinker {
 fn shrink(pager: &Pager, wanted: u32) -> Result<(), Failure> {
     // If the task has no port to spare, nothing is copied, but stripes that are already empty are still dropped.
     let mut mover = pager.remote.link(Duration::ZERO).ok().map(|link| Mover::new(pager, link));
-    if !mover.as_mut().map_or(Ok(true), Mover::may_add)? || lock(&pager.slots).close_beyond(wanted).is_none() {
+    if !mover.as_mut().map_or(Ok(true), Mover::may_add)? || lock(&pager.ledger.slots).close_beyond(wanted).is_none() {
         return Ok(());
     }
     if let Some(mut mover) = mover {
         for _ in 0..PASSES_MAX {
             mover.pass()?;
-            if lock(&pager.slots).next_closed(0).is_none() || pager.reclaimers.is_shut_down() {
+            if lock(&pager.ledger.slots).next_closed(0).is_none() || pager.reclaimers.is_shut_down() {
                 break;
             }
             std::thread::sleep(PASS_PAUSE);
@@ -124,7 +125,7 @@ fn shrink(pager: &Pager, wanted: u32) -> Result<(), Failure> {
     }
     while !pager.reclaimers.is_shut_down() {
         let growth = lock(&pager.growth);
-        let capacity = lock(&pager.slots).drop_closed(GROWTH_PAGES_MIN / 2);
+        let capacity = lock(&pager.ledger.slots).drop_closed(GROWTH_PAGES_MIN / 2);
         let is_done = pager.remote.shrink(capacity);
         drop(growth);
         if is_done {
@@ -157,7 +158,7 @@ impl<'a> Mover<'a> {
 
     /// Whether the blades take a new page. If they do not, the task needs its stale slots for its own evictions.
     fn may_add(&mut self) -> Result<bool, Failure> {
-        let Some(page) = lock(&self.pager.slots).take_hole() else { return Ok(true) };
+        let Some(page) = lock(&self.pager.ledger.slots).take_hole() else { return Ok(true) };
         let mut answers = 0;
         for request in [Request::Write(&[1; PAGE_BYTES]), Request::Discard(1)] {
             self.link.submit(0, page, request).map_err(Failure::Remote)?;
@@ -165,15 +166,15 @@ impl<'a> Mover<'a> {
                 return Ok(false);
             }
         }
-        lock(&self.pager.slots).discarded(page..page + 1);
+        lock(&self.pager.ledger.slots).discarded(page..page + 1);
         Ok(answers == 2)
     }
 
     fn pass(&mut self) -> Result<(), Failure> {
         let (pager, mut next) = (self.pager, 0);
-        let most = (lock(&pager.slots).used() / REDIRECTS_PER_PASS).max(GROWTH_PAGES_MIN) as usize;
+        let most = (lock(&pager.ledger.slots).used() / REDIRECTS_PER_PASS).max(GROWTH_PAGES_MIN) as usize;
         while !pager.reclaimers.is_shut_down() {
-            let (mut slots, mut batch) = (lock(&pager.slots), Vec::new());
+            let (mut slots, mut batch) = (lock(&pager.ledger.slots), Vec::new());
             while batch.len() < PAGES_AT_ONCE
                 && let Some(page) = slots.next_closed(next)
             {
@@ -207,11 +208,11 @@ impl<'a> Mover<'a> {
         }
         let mut copies = Vec::new();
         for (old, data) in batch.iter().zip(&contents) {
-            let digest = pager.key.digest(data);
-            if data.len() != PAGE_BYTES || digest != lock(&pager.slots).digest(*old) {
+            let digest = pager.ledger.key.digest(data);
+            if data.len() != PAGE_BYTES || digest != lock(&pager.ledger.slots).digest(*old) {
                 return Err(Failure::WrongPage(old.page()));
             }
-            let stored = lock(&pager.slots).store_copy(digest, GROWTH_PAGES_MIN / 2);
+            let stored = lock(&pager.ledger.slots).store_copy(digest, GROWTH_PAGES_MIN / 2);
             if let Some(Stored::Write(new)) = stored {
                 self.link.submit(copies.len() as u64, new.page(), Request::Write(data)).map_err(Failure::Remote)?;
                 copies.push((*old, new));
@@ -224,7 +225,7 @@ impl<'a> Mover<'a> {
             return Ok(false);
         }
         for (&(old, new), &is_written) in copies.iter().zip(&is_written) {
-            lock(&pager.slots).written(new);
+            lock(&pager.ledger.slots).written(new);
             if is_written {
                 self.moved.insert(old, new);
             } else {
@@ -283,7 +284,7 @@ impl<'a> Mover<'a> {
         for (old, new) in moved {
             self.release(new);
             let page = old.page();
-            if !lock(&self.pager.slots).retire(old) {
+            if !lock(&self.pager.ledger.slots).retire(old) {
                 self.release(old);
             } else if let Some(run) = self.vacated.last_mut().filter(|run| run.end == page && page % GRAIN_PAGES != 0) {
                 run.end += 1;
@@ -302,7 +303,7 @@ impl<'a> Mover<'a> {
             if (entry.state() == State::Absent || entry.is_local())
                 && let Some(new) = entry.slot.and_then(|old| self.moved.get(&old))
             {
-                lock(&self.pager.slots).share(*new);
+                lock(&self.pager.ledger.slots).share(*new);
                 replaced.extend(entry.slot.replace(*new));
             }
         }
@@ -312,8 +313,6 @@ impl<'a> Mover<'a> {
     }
 
     fn release(&self, slot: Slot) {
-        if lock(&self.pager.slots).release(slot) {
-            self.pager.cache.forget(slot, &self.pager.budget);
-        }
+        self.pager.ledger.release_slot(slot);
     }
 }

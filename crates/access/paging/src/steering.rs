@@ -1,0 +1,82 @@
+//! What a front end does to a whole [`Pager`]: starts it, changes its cap, and gives it time for its periodic work.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::AtomicI64;
+use std::time::Duration;
+
+use fatewire_sys::thread::Tid;
+
+use crate::cap::overhead::Meter;
+use crate::evict;
+use crate::fault::server;
+use crate::fault::turns::Turns;
+use crate::pager::{Pager, Workers, threads_afforded};
+use crate::remote::Remote;
+use crate::remote::growth::shrink::Shrinker;
+use crate::remote::lapse::Lapses;
+use crate::shmem::PinCheck;
+
+/// The state of the work that [`Pager::tick`] does.
+#[derive(Default)]
+pub struct Chores {
+    turns: Turns,
+    shrinker: Shrinker,
+    lapses: Lapses,
+    meter: Meter,
+}
+
+impl Chores {
+    /// Whether the region will stay as it is for as long as the program sleeps.
+    pub fn are_settled(&self, pager: &Pager) -> bool {
+        self.shrinker.is_settled(pager)
+    }
+}
+
+/// How soon [`Pager::tick`] must be called again.
+pub struct Due {
+    /// For a task that is awake.
+    pub awake: Duration,
+    /// For one that dozes, whose overhead need not be measured.
+    pub dozing: Duration,
+}
+
+impl Pager {
+    /// Pages to `remote` under a cap of `cap` pages. It may use this many `descriptors` for spaces, and `links`.
+    pub fn new(
+        remote: Arc<dyn Remote>,
+        cap: i64,
+        descriptors: u64,
+        links: usize,
+        pin_check: PinCheck,
+    ) -> io::Result<Arc<Self>> {
+        let work = Workers { server: server::run, reclaimer: evict::run };
+        Self::with_work(remote, cap, descriptors, links, pin_check, work)
+    }
+
+    /// Does the periodic work that is due. `spaces` gives a thread of each address space with its count of charged pages, and
+    /// is `None` while the program is frozen.
+    pub fn tick<'a>(
+        self: &Arc<Self>,
+        chores: &mut Chores,
+        spaces: Option<impl FnOnce() -> BTreeMap<u32, (Tid, &'a AtomicI64)>>,
+    ) -> Due {
+        let turns = chores.turns.tick(self);
+        let Some(spaces) = spaces else { return Due { awake: turns, dozing: turns } };
+        chores.shrinker.tick(self);
+        let dozing = turns.min(chores.lapses.tick(self));
+        Due { awake: dozing.min(chores.meter.tick(self, spaces)), dozing }
+    }
+
+    /// Changes the cap. Reclaimers evict any excess in the background, and faults continue meanwhile.
+    pub fn resize(self: &Arc<Self>, cap: i64) {
+        self.ledger.budget.set_cap(cap);
+        self.ledger.cache.follow_cap(&self.ledger.budget);
+        let (servers, reclaimers) = threads_afforded(cap, self.cores, self.links);
+        self.servers.set_most(servers);
+        self.reclaimers.set_most(reclaimers);
+        self.make_room();
+        self.report();
+    }
+}
