@@ -118,7 +118,7 @@ impl Session {
         Ok(answer)
     }
 
-    /// Asks for a channel with [`FromTask::PrivilegedChannel`] or [`FromTask::Porter`].
+    /// Asks for a channel with [`FromTask::PrivilegedChannel`] or the like.
     pub fn open_channel(&self, request: &FromTask) -> Result<Option<OwnedFd>, Error> {
         let waiter = Waiter::new(self)?;
         self.read();

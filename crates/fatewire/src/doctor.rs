@@ -5,7 +5,7 @@ use crate::units::show_size;
 use fatewire_cluster::ready;
 use fatewire_config::Config;
 use fatewire_control_state::status::PartHealth;
-use fatewire_gate::{Pass, porter};
+use fatewire_gate::{Lookout, Pass, porter};
 use fatewire_pager::{Failure, GATE_VARIABLE, OwnPrivilege, Way, obstacle_to_gate};
 use fatewire_sys::host_memory::HostMemory;
 use fatewire_sys::kernel::{IO_URING_CALLS, LINK_CALLS, MAP_CALLS, PAGER_CALLS, PART_CALLS, require, sysctl};
@@ -154,9 +154,14 @@ fn reason_in(complaint: &str) -> &str {
     frame.split_once('\0').and_then(inner).unwrap_or(complaint)
 }
 
-/// Checks that this user may create a userfaultfd. This stands in for `trial` when no cluster is serving.
+/// Checks that this user may create a userfaultfd, and that root may use BPF. This stands in for `trial` when no cluster
+/// is serving.
 fn privilege() -> Finding {
+    let needs_lookout = rustix::process::geteuid().is_root() && !matches!(Way::wanted(), Ok(Way::Tracer));
     match OwnPrivilege::new() {
+        Ok(_) if needs_lookout && let Err(why) = Lookout::open() => {
+            (Verdict::Failed, Failure::NoLookout(why.to_string()).to_string())
+        }
         Ok(_) => (Verdict::Ok, "this user may open /dev/userfaultfd".into()),
         Err(why) => (Verdict::Failed, why.to_string()),
     }

@@ -1,6 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail when traced: an ignored SIGCHLD wakes another thread if the parent is in a stop, and that thread's call restarts
-# race: the child must exit while its parent is in a stop
 """As rerun-5, with children that exit at once. With CONTROL=1 there are no children."""
 
 import os

@@ -1,7 +1,5 @@
 #!/usr/bin/env python3
 # id: trace-1
-# expected to fail when traced: a thread that leaves a stop can take the ignored SIGCHLD that has woken another
-# race: the signal must come just as another thread leaves a stop
 """A child's exit ends its parent's `epoll_wait` with EINTR, or its write with a short count, while other threads make
 traced calls. With CONTROL=1 there are no children."""
 

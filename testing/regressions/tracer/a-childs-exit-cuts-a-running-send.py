@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # id: rerun-2
-# timing: each child must outlast its parent's stop, or the open bug of a-brief-childs-exit-fails-a-splice shows
+# timing: each child must outlast its parent's stop, or the open bug of an-ignored-signal-tears-a-write-to-a-terminal shows
 # variants: SCENE=control
 """One thread sends on a blocking TCP socket with `MSG_ZEROCOPY`, or with control data. Another waits for children, and at
 their exits the sends return short counts. With CONTROL=1 there are no children."""

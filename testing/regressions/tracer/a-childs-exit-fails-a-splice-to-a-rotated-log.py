@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
 # id: rerun-5
-# timing: each child must outlast its parent's stop, or the open bug of a-brief-childs-exit-fails-a-splice shows
 """One thread is blocked in a splice to a log. Another rotates the log with `dup2` and runs a child, as if to compress the
 old one. At the child's exit the splice fails with EBADF. With CONTROL=1 there are no children."""
 

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # id: rerun-6
-# timing: each child must outlast its parent's stop, or the open bug of a-brief-childs-exit-fails-a-splice shows
+# timing: each child must outlast its parent's stop, or the open bug of an-ignored-signal-tears-a-write-to-a-terminal shows
 """One thread waits for a System V semaphore to be zero. Another waits for children, and at their exits the first sleeps
 through a zero. With CONTROL=1 there are no children."""
 

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # id: rerun-1
-# timing: each child must outlast its parent's stop, or the open bug of a-brief-childs-exit-fails-a-splice shows
+# timing: each child must outlast its parent's stop, or the open bug of an-ignored-signal-tears-a-write-to-a-terminal shows
 """Two threads write records to a terminal, which takes one write at a time. A third waits for children, and at their
 exits the records get mixed. Other scripts set SCENE or TRIGGER. With CONTROL=1 there are no children."""
 
@@ -10,7 +10,7 @@ from harness import CONTROL, PagingRack, SetUpFailed, finish, main
 
 SCENE = os.environ.get("SCENE", "terminal")
 TRIGGER = os.environ.get("TRIGGER", "children")
-TIMES = 0 if CONTROL else {"children": 200, "brief": 2000, "closes": 1000}[TRIGGER]
+TIMES = 0 if CONTROL else {"children": 200, "brief": 2000, "closes": 1000, "signals": 500}[TRIGGER]
 
 
 def test():

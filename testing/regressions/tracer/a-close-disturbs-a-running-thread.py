@@ -1,8 +1,6 @@
 #!/usr/bin/env python3
 # id: trace-15
-# expected to fail when traced: a close interrupts every running thread, since the kernel does not show which call that is in
 # variants: SCENE=zerocopy
-# race: the close must find the other thread just entering a call
 """Two threads write records to a terminal, or one sends with `MSG_ZEROCOPY`. Another closes pipes that they never use,
 and the records get mixed, or the sends return short counts. With CONTROL=1 it closes nothing."""
 

@@ -1,7 +1,5 @@
 #!/usr/bin/env python3
 # id: tracer-19
-# expected to fail when traced: a thread that leaves a stop can take the ignored signal that has woken another
-# race: the signal must come just as another thread leaves a stop
 """An ignored signal to a process ends one thread's `epoll_wait` with EINTR while other threads make traced calls. With
 CONTROL=1 there are no other threads."""
 

@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
 # id: trace-3
-# expected to fail when traced: the tracer sees a close through an io_uring only if it had sampled the call before
 """An io_uring closes the socket of a send that has just blocked. After an ignored signal, the rest goes to the socket
 that has taken its number. With CONTROL=1 there is no signal."""
 

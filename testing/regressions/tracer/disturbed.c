@@ -1,9 +1,10 @@
-/* Threads make calls over and over, while the main thread forks children and waits for them, or closes pipes.
- * Usage: disturbed zerocopy|control|terminal|semaphore|rotation TIMES children|brief|closes. Exits with 1 if a call went wrong. */
+/* Threads make calls over and over, while the main thread forks children and waits for them, closes pipes or sends an ignored signal.
+ * Usage: disturbed zerocopy|control|terminal|semaphore|rotation TIMES children|brief|closes|signals. Exits with 1 if a call went wrong. */
 #define _GNU_SOURCE
 #include <fcntl.h>
 #include <netinet/in.h>
 #include <pthread.h>
+#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -90,7 +91,9 @@ static void *pump(void *unused) {
     return unused;
 }
 
-static void start(void *(*work)(void *), void *argument) { MUST(!pthread_create(&(pthread_t){0}, 0, work, argument)); }
+static pthread_t threads[3];
+static int started;
+static void start(void *(*work)(void *), void *argument) { MUST(!pthread_create(&threads[started++], 0, work, argument)); }
 
 int main(int count __attribute__((unused)), char **given) {
     int times = atoi(given[2]);
@@ -104,6 +107,10 @@ int main(int count __attribute__((unused)), char **given) {
         if (!strcmp(given[3], "closes")) {
             int unused[2];
             MUST(!pipe(unused) && !close(unused[0]) && !close(unused[1])), usleep(2000);
+            continue;
+        }
+        if (!strcmp(given[3], "signals")) {
+            MUST(!pthread_kill(threads[0], SIGURG)), usleep(2000);
             continue;
         }
         pid_t child = fork();

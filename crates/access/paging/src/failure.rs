@@ -31,6 +31,11 @@ pub enum Failure {
     NoPrivilege(String),
     #[error("FATEWIRE_GATE is set, but the gate cannot be used: {0}; unset it to have the program traced")]
     NoGate(String),
+    #[error(
+        "tracing needs BPF to hide itself from blocking calls, but {0}; allow BPF, or set FATEWIRE_GATE=off to accept \
+         that a call may end early or reach another file"
+    )]
+    NoLookout(String),
     #[error("{0}")]
     LostGate(String),
     #[error("it has more than {0} processes that are paged")]

@@ -110,28 +110,54 @@ fn doctor_and_run_say_which_way_is_in_use() {
 }
 
 #[test]
-fn a_task_is_traced_if_its_processor_blade_cannot_offer_the_gate() {
-    // Capabilities belong to a thread, and pass to the programs that it starts.
+fn a_host_without_bpf_runs_programs_only_if_the_gate_is_turned_off() {
     std::thread::spawn(run_without_bpf).join().unwrap();
 }
 
-fn run_without_bpf() {
+/// Capabilities belong to a thread, and pass to the programs that it starts.
+fn forgo_bpf() {
     for capability in [CapabilitySet::SYS_ADMIN, CapabilitySet::BPF] {
         rustix::thread::remove_capability_from_bounding_set(capability).unwrap();
     }
+}
+
+fn run_without_bpf() {
+    forgo_bpf();
     let cluster = Cluster::up_with(SMALL);
     let with = |value: &str, args: &[&str]| output(cluster.command(args).env("FATEWIRE_GATE", value));
     with("on", &["run", "--local", "4MiB", "--", "true"]).refused("the kernel refuses BPF");
-    let finding = "programs are traced, since the gate cannot be used: the kernel refuses BPF: Operation not permitted (os error 1)\n";
-    let report = with("auto", &["doctor"]).ok();
+    with("auto", &["run", "--local", "4MiB", "--", "true"]).refused("allow BPF, or set FATEWIRE_GATE=off");
+    let finding = "programs are traced, since FATEWIRE_GATE is off; the gate cannot be used: the kernel refuses BPF: Operation not permitted (os error 1)\n";
+    let report = with("off", &["doctor"]).ok();
     assert!(report.contains(finding), "{report}");
 
     let mut command = cluster.command(&["run", "--local", "4MiB", "--name", "it", "--", "sleep", "600"]);
-    let _run = Background::spawn(command.env("FATEWIRE_GATE", "auto"));
-    let task = cluster.wait_task("it", |task| {
-        task.pid.is_some() && task.followed_by.as_deref() == Some("tracer (no gate; see doctor)")
-    });
+    let _run = Background::spawn(command.env("FATEWIRE_GATE", "off"));
+    await_traced(&cluster, "tracer (no BPF)");
+}
+
+fn await_traced(cluster: &Cluster, way: &str) {
+    let task = cluster.wait_task("it", |task| task.pid.is_some() && task.followed_by.as_deref() == Some(way));
     assert_ne!(proc::tracer(Tid(task.pid.unwrap().cast_signed())), Some(0));
+}
+
+#[test]
+fn a_task_is_traced_if_its_processor_blade_cannot_offer_the_gate() {
+    let (sender, commands) = std::sync::mpsc::channel();
+    let host = std::thread::spawn(move || {
+        forgo_bpf();
+        let cluster = Cluster::up_with(SMALL);
+        let run = cluster.command(&["run", "--local", "4MiB", "--name", "it", "--", "sleep", "600"]);
+        sender.send((cluster.command(&["doctor"]), run)).unwrap();
+        await_traced(&cluster, "tracer (no gate; see doctor)");
+    });
+    // These may use BPF, and load the lookout themselves.
+    let (mut doctor, mut run) = commands.recv().unwrap();
+    let finding = "programs are traced, since the gate cannot be used: the kernel refuses BPF: Operation not permitted (os error 1)\n";
+    let report = output(doctor.env("FATEWIRE_GATE", "auto")).ok();
+    assert!(report.contains(finding), "{report}");
+    let _run = Background::spawn(run.env("FATEWIRE_GATE", "auto"));
+    host.join().unwrap();
 }
 
 #[test]

@@ -174,6 +174,26 @@ pub(crate) const MAPPING_A_FILE: &[Row] =
 pub(crate) const FREE_FILE_IF_PAGED: &[Row] =
     &[(libc::SYS_mmap, &[Test::Is(argument(2), libc::PROT_WRITE, 0), Test::Is(argument(3), libc::MAP_FIXED, 0)])];
 
+/// The calls that can block on a descriptor and then be resumed, each with the places of its descriptors among its arguments.
+pub(crate) const ON_DESCRIPTORS: &[(&[i64], &[usize])] = {
+    use libc::*;
+    &[
+        (&[SYS_read, SYS_readv, SYS_pread64, SYS_preadv, SYS_preadv2], &[0]),
+        (&[SYS_write, SYS_writev, SYS_pwrite64, SYS_pwritev, SYS_pwritev2], &[0]),
+        (&[SYS_recvfrom, SYS_recvmsg, SYS_recvmmsg, SYS_sendto, SYS_sendmsg, SYS_sendmmsg], &[0]),
+        (&[SYS_accept, SYS_accept4, SYS_connect, SYS_mq_timedsend, SYS_mq_timedreceive], &[0]),
+        (&[SYS_epoll_wait, SYS_epoll_pwait, SYS_epoll_pwait2, SYS_io_uring_enter], &[0]),
+        (&[SYS_flock, SYS_fcntl, SYS_ioctl, SYS_vmsplice], &[0]),
+        (&[SYS_sendfile, SYS_tee], &[0, 1]),
+        (&[SYS_splice, SYS_copy_file_range], &[0, 2]),
+    ]
+};
+
+/// The places among its arguments of the descriptors on which a call with this number can block.
+pub fn descriptor_places(number: i64) -> &'static [usize] {
+    ON_DESCRIPTORS.iter().find(|(numbers, _)| numbers.contains(&number)).map_or(&[], |(_, places)| places)
+}
+
 /// Every row at which an untraced thread waits, in the order of their numbers.
 pub(crate) fn all() -> Vec<Row> {
     let mut rows = [WATCHED, UNIX_SOCKETS, GATE_ONLY].concat();

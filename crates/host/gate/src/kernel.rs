@@ -1,6 +1,7 @@
 //! Finds the kernel's functions and fields that the programs use, in its type information.
 
 use std::io;
+use std::sync::OnceLock;
 
 use btfparse::{ErrorKind, Offset, Readable, TypeInformation, TypeVariant};
 
@@ -12,6 +13,8 @@ pub struct Kernel {
     pub release_thread: i32,
     pub send_signal: i32,
     pub queue_work: i32,
+    /// One of those that it lacks. Only the gate needs them.
+    missing: Option<&'static str>,
 
     // In `task_struct`.
     pub parent: i32,
@@ -28,6 +31,14 @@ pub struct Kernel {
     pub robust_list: i32,
     pub seccomp_mode: i32,
     pub space: i32,
+    pub tracer: i32,
+    pub trace_flags: i32,
+    pub blocked: i32,
+    /// The flags for the way back to user mode, and those for each call.
+    pub work: i32,
+    pub call_work: i32,
+    /// The flag in `work` that ends an interruptible sleep.
+    pub signal_flag: i32,
 
     /// In `mm_struct`, to which `space` points.
     pub data_pages: i32,
@@ -48,6 +59,7 @@ pub struct Kernel {
     pub socket: i32,
     /// In `inode`.
     pub device: i32,
+    pub inode_number: i32,
     /// In `socket`, and in its operations.
     pub operations: i32,
     pub family: i32,
@@ -63,17 +75,33 @@ impl Readable for Bytes {
     }
 }
 
+fn lacks(what: &str) -> io::Error {
+    io::Error::other(format!("this kernel has no {what}"))
+}
+
 impl Kernel {
-    pub fn read() -> io::Result<Self> {
+    pub fn get() -> io::Result<&'static Self> {
+        static KNOWN: OnceLock<Kernel> = OnceLock::new();
+        KNOWN.get().map_or_else(|| Self::read().map(|kernel| KNOWN.get_or_init(|| kernel)), Ok)
+    }
+
+    pub fn with_all_functions(&self) -> io::Result<&Self> {
+        self.missing.map_or(Ok(self), |name| Err(lacks(name)))
+    }
+
+    fn read() -> io::Result<Self> {
         const PATH: &str = "/sys/kernel/btf/vmlinux";
         let unreadable = |why: &str| io::Error::other(format!("cannot read {PATH}: {why}"));
         let bytes = std::fs::read(PATH).map_err(|error| unreadable(&error.to_string()))?;
         let types = TypeInformation::new(&Bytes(bytes)).map_err(|error| unreadable(error.message()))?;
 
-        let found = |what: &str, value: Option<u32>| {
-            value.map(u32::cast_signed).ok_or_else(|| io::Error::other(format!("this kernel has no {what}")))
+        let found = |what: &str, value: Option<u32>| value.map(u32::cast_signed).ok_or_else(|| lacks(what));
+        let mut missing = None;
+        let mut function = |name| {
+            let id = types.id_of(name);
+            missing = missing.or(id.is_none().then_some(name));
+            id.unwrap_or(0).cast_signed()
         };
-        let function = |name| found(name, types.id_of(name));
         // Other kinds of thing have the names of some structures.
         let structure = |name: &str| {
             let is_it = |it: &TypeVariant| matches!(it, TypeVariant::Struct(it) if it.name().as_deref() == Some(name));
@@ -85,11 +113,12 @@ impl Kernel {
             _ => found(&format!("{name}.{path}"), None),
         };
         Ok(Self {
-            thread_by_global_id: function("bpf_task_from_pid")?,
-            thread_by_id: function("bpf_task_from_vpid")?,
-            release_thread: function("bpf_task_release")?,
-            send_signal: function("bpf_send_signal_task")?,
-            queue_work: function("bpf_task_work_schedule_resume")?,
+            thread_by_global_id: function("bpf_task_from_pid"),
+            thread_by_id: function("bpf_task_from_vpid"),
+            release_thread: function("bpf_task_release"),
+            send_signal: function("bpf_send_signal_task"),
+            queue_work: function("bpf_task_work_schedule_resume"),
+            missing,
             parent: field("task_struct", "real_parent")?,
             flags: field("task_struct", "flags")?,
             atomic_flags: field("task_struct", "atomic_flags")?,
@@ -103,6 +132,13 @@ impl Kernel {
             robust_list: field("task_struct", "futex.robust_list").or_else(|_| field("task_struct", "robust_list"))?,
             seccomp_mode: field("task_struct", "seccomp.mode")?,
             space: field("task_struct", "mm")?,
+            tracer: field("task_struct", "parent")?,
+            trace_flags: field("task_struct", "ptrace")?,
+            blocked: field("task_struct", "blocked")?,
+            work: field("task_struct", "thread_info.flags")?,
+            call_work: field("task_struct", "thread_info.syscall_work")?,
+            // The type information has no macros, and `TIF_SIGPENDING` moved when x86 took the generic flags.
+            signal_flag: if fatewire_sys::kernel::is_at_least((6, 18)) { 1 << 1 } else { 1 << 2 },
             data_pages: field("mm_struct", "data_vm")?,
             status: field("signal_struct", "group_exit_code")?,
             thread_count: field("signal_struct", "nr_threads")?,
@@ -113,6 +149,7 @@ impl Kernel {
             inode: field("file", "f_inode")?,
             socket: field("file", "private_data")?,
             device: field("inode", "i_rdev")?,
+            inode_number: field("inode", "i_ino")?,
             operations: field("socket", "ops")?,
             family: field("proto_ops", "family")?,
         })

@@ -12,9 +12,13 @@
 //!
 //! Nothing runs unwatched. A thread that wakes without an answer is killed, the porter ends with its pager, and the
 //! kernel kills the whole task when the porter ends.
+//!
+//! Threads that are traced instead have the [`Lookout`], whose programs never sleep, and so run on older kernels too.
 
 pub mod calls;
+mod installed;
 mod kernel;
+mod lookout;
 mod machine;
 mod pagers;
 mod pass;
@@ -25,6 +29,7 @@ mod protocol;
 mod steering;
 mod tally;
 
+pub use lookout::{Lookout, Unfinished};
 pub use machine::Gate;
 pub use pagers::Pagers;
 pub use pass::Pass;

@@ -48,12 +48,7 @@ struct Caller {
 impl Pass {
     /// Waits for a new porter's greeting. An error says why the gate cannot be used.
     pub fn receive(channel: PacketSocket) -> Result<Self, String> {
-        await_ready(&channel, PollFlags::IN, Some(GREETING_WAIT));
-        let mut packet = [0; PACKET_BYTES_MAX];
-        let silent = || String::from("its porter did not start");
-        let (message, descriptors) = receive_with(&channel, &mut packet).map_err(|_| silent())?;
-        let secret = decode::<Greeting>(&packet[..message.bytes]).map_err(|_| silent())??;
-        let [program, anchor, tally] = descriptors.try_into().map_err(|_| "no descriptor is free")?;
+        let (secret, [program, anchor, tally]) = receive_greeting(&channel, "its porter did not start")?;
         let tally = Tally::open(tally).map_err(|error| format!("cannot map its tally: {error}"))?;
         let steering = Steering { program, secret, tally };
         if !steering.is_open() {
@@ -169,6 +164,15 @@ impl AsFd for Pass {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.channel.as_fd()
     }
+}
+
+/// Waits for a [`Greeting`] and its descriptors. If none comes, the error is `silent`.
+pub fn receive_greeting<const N: usize>(channel: &PacketSocket, silent: &str) -> Result<(u64, [OwnedFd; N]), String> {
+    await_ready(channel, PollFlags::IN, Some(GREETING_WAIT));
+    let mut packet = [0; PACKET_BYTES_MAX];
+    let (message, descriptors) = receive_with(channel, &mut packet).map_err(|_| silent)?;
+    let word = decode::<Greeting>(&packet[..message.bytes]).map_err(|_| silent)??;
+    Ok((word, descriptors.try_into().map_err(|_| "no descriptor is free")?))
 }
 
 fn await_ready(channel: &PacketSocket, events: PollFlags, limit: Option<Duration>) {

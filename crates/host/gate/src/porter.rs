@@ -73,7 +73,7 @@ pub fn serve(channel: &PacketSocket, control_page: BorrowedFd<'_>) {
     }
 }
 
-/// Tells the pager at the other end of `channel` why it gets no porter.
+/// Tells the pager at the other end of `channel` why it gets no porter, or no lookout.
 pub fn excuse(channel: &PacketSocket, why: String) {
     let _ = channel.send(&encode(&Greeting::Err(why)), None);
 }

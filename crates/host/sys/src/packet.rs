@@ -98,7 +98,7 @@ impl PacketSocket {
 }
 
 /// The most descriptors that go with one message.
-const DESCRIPTORS_MAX: usize = 3;
+const DESCRIPTORS_MAX: usize = 4;
 
 /// Sends bytes on any Unix socket without blocking, and with them up to three descriptors. Returns how many bytes went.
 pub fn send_with<'a>(

@@ -39,6 +39,10 @@ const OPTIONS: libc::c_int = libc::PTRACE_O_EXITKILL
     | libc::PTRACE_O_TRACESYSGOOD
     | libc::PTRACE_O_TRACEVFORK;
 
+/// The signal that a BPF program sends a traced thread only to make it stop. It is reported as [`Stop::Paused`]. C libraries keep
+/// this number for themselves, and let no program block it.
+pub const NUDGE: i32 = 33;
+
 /// Why a traced thread needs attention. It is stopped, unless it has ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stop {
@@ -57,7 +61,7 @@ pub enum Stop {
     Exec,
     /// It has made a thread or a process.
     Spawned,
-    /// A `PTRACE_EVENT_STOP`: the thread is new, was interrupted, or has left a group stop.
+    /// The thread is new, was interrupted or [nudged](NUDGE), or has left a group stop.
     Paused,
     /// Its process is stopped by job control, with this signal.
     GroupStop(i32),
@@ -133,10 +137,16 @@ fn collect(id: i32) -> Wait {
         (libc::PTRACE_EVENT_STOP, libc::SIGTRAP) => Stop::Paused,
         (libc::PTRACE_EVENT_STOP, signal) => Stop::GroupStop(signal),
         (0, signal) if signal == libc::SIGTRAP | 0x80 => Stop::CallExit,
+        (0, NUDGE) if is_from_kernel(thread) => Stop::Paused,
         (0, signal) => Stop::Signal(signal),
         _ => Stop::Spawned,
     };
     Wait::Stopped(thread, stop)
+}
+
+/// Whether no process has sent the signal for which a thread is stopped. If its queue was full, the kernel has recorded nothing.
+fn is_from_kernel(id: Tid) -> bool {
+    signal_information(id).is_ok_and(|words| [libc::SI_KERNEL, 0].contains(&words[2].cast_signed()) && words[4] == 0)
 }
 
 impl Tracee for Tid {
@@ -321,17 +331,6 @@ pub trait Tracee: Copy {
     /// Whether the signal of a [`Stop::Signal`] was sent to this thread alone.
     fn is_signal_for_thread(self) -> bool {
         signal_information(self.id()).is_ok_and(|words| words[2].cast_signed() == libc::SI_TKILL)
-    }
-
-    /// Whether a signal is queued for a stopped thread's whole process.
-    fn has_shared_signal(self) -> bool {
-        const PEEK_SIGNALS: u64 = 0x4209;
-        // This is a `ptrace_peeksiginfo_args` for the first signal in the shared queue.
-        let (first, mut information) = ([0_u32, 0, 1, 1], [0_u32; 32]);
-        // SAFETY: the request fills at most one `siginfo_t`.
-        unsafe {
-            libc::syscall(libc::SYS_ptrace, PEEK_SIGNALS, self.id().0, &raw const first, &raw mut information) > 0
-        }
     }
 
     /// Replaces the mask of blocked signals, and returns the former one.

@@ -57,6 +57,8 @@ pub enum FromTask {
     /// A pager asks for a turn in which its program may wake from a doze, or with `false` gives that up. The answer is
     /// [`Gauge::Turn`](crate::control_page::Gauge::Turn).
     Waking(bool),
+    /// A pager asks, once, for a channel on which it gets the lookout that its tracer needs.
+    Lookout,
 }
 
 /// The longest that a turn of [`FromTask::Waking`] keeps the next task waiting.
@@ -153,7 +155,7 @@ pub enum FromProcessor {
     Ring,
     /// A region that the task maps is tainted or lost, and the task's class lets it keep running.
     Advice(String),
-    /// The result of [`FromTask::PrivilegedChannel`] or [`FromTask::Porter`]. On success, the packet carries the channel's
+    /// The result of [`FromTask::PrivilegedChannel`] and the other requests for a channel. On success, the packet carries the channel's
     /// descriptor.
     PrivilegedChannel(Result<(), String>),
     /// A step of a shutdown has begun, and its tasks have at most this long to end.

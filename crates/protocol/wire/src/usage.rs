@@ -64,16 +64,19 @@ pub enum Watch {
     TracerForLocks,
     /// With ptrace, because the task is a container.
     TracerForContainer,
+    /// With ptrace and no BPF program, which the user has accepted.
+    TracerWithoutLookout,
 }
 
 impl Watch {
-    const ALL: [Self; 6] = [
+    const ALL: [Self; 7] = [
         Self::Tracer,
         Self::Gate,
         Self::TracerForMaps,
         Self::TracerForWantOfGate,
         Self::TracerForLocks,
         Self::TracerForContainer,
+        Self::TracerWithoutLookout,
     ];
 
     /// A few words for the user.
@@ -85,6 +88,7 @@ impl Watch {
             Self::TracerForWantOfGate => "tracer (no gate; see doctor)",
             Self::TracerForLocks => "tracer (inherited lock)",
             Self::TracerForContainer => "tracer (container)",
+            Self::TracerWithoutLookout => "tracer (no BPF)",
         }
     }
 }

@@ -168,6 +168,15 @@ pub fn has_lost(id: Tid, fd: u64, file: FileId) -> bool {
     }
 }
 
+/// Whether the thread's process has a POSIX lock on a descriptor's regular file, through whichever descriptor.
+pub fn has_posix_lock(id: Tid, fd: u64) -> bool {
+    let Some(file) = file_id(id, fd).filter(|_| Closable::of(id, fd).is_none()) else { return false };
+    let entries = std::fs::read_dir(format!("/proc/{}/fd", id.0)).into_iter().flatten().flatten();
+    let mut others = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+    let is_locked = |other| proc::read(id, &format!("fdinfo/{other}")).is_ok_and(|text| text.contains(" POSIX "));
+    others.any(|other| file_id(id, other) == Some(file) && is_locked(other))
+}
+
 fn path(id: Tid, fd: u64) -> Option<String> {
     Some(format!("/proc/{}/fd/{}", id.0, number(fd)?))
 }

@@ -1,5 +1,6 @@
 //! The *control*: by which mechanism each thread is followed, and whether the program may run.
 
+use fatewire_gate::{Lookout, Unfinished};
 use fatewire_sys::ptrace::Tracee;
 use fatewire_sys::thread::Tid;
 
@@ -16,6 +17,8 @@ use crate::guard::Guard;
 pub struct Control {
     /// It is `None` if every thread is traced for life.
     pub gate: Option<Gate>,
+    /// It is `None` if the user has accepted a host without BPF.
+    pub lookout: Option<Lookout>,
     pub guard: Option<Guard>,
     pub light: Option<LightFilter>,
     pub frozen: bool,
@@ -55,6 +58,11 @@ impl Control {
         } else {
             Way::Traced
         }
+    }
+
+    /// What the lookout knows of a traced thread's call.
+    pub fn unfinished_call(&self, id: Tid) -> Option<Unfinished> {
+        self.lookout.as_ref()?.unfinished_call(id.0)
     }
 
     pub fn gate(&mut self) -> &mut Gate {

@@ -4,7 +4,6 @@ use fatewire_sys::ptrace::{Registers, Resume, Tracee};
 use fatewire_sys::thread::Tid;
 
 use super::Tracer;
-use super::blocking::catch_woken_threads;
 use super::memory::call::Call;
 use super::thread::{Phase, Thread};
 use crate::calls::outcome::Handled;
@@ -43,7 +42,6 @@ impl Tracer {
             self.census.thread(id).parked = Some(how);
             return Ok(());
         }
-        catch_woken_threads(&self.census, id);
         id.resume_unless_killed(how)?;
         self.release_robust_list(id);
         Ok(())

@@ -30,6 +30,10 @@ pub fn small(number: i64) -> i32 {
     i32::try_from(number).expect("call numbers are small")
 }
 
+pub fn near(offset: i32) -> i16 {
+    i16::try_from(offset).expect("a thread's structure is small")
+}
+
 /// Goes to `found` if `R8` is one of `numbers`. It changes `R0` and `R1`.
 pub fn go_if_among(code: &mut Assembler, numbers: impl IntoIterator<Item = i64>, found: Label) {
     let (mut words, none) = (BTreeMap::<i64, u64>::new(), code.label());
@@ -78,7 +82,6 @@ fn of_interest() -> impl Iterator<Item = i64> {
 
 /// Goes to `stranger` if the running thread has neither a seccomp filter nor `no_new_privs`, which spares most a look-up.
 fn require_confined(code: &mut Assembler, context: &Context<'_>, stranger: Label) {
-    let near = |offset: i32| i16::try_from(offset).expect("a thread's structure is small");
     code.call(helper::OWN_THREAD);
     code.load(R1, R0, near(context.kernel.atomic_flags));
     code.load_half(R0, R0, near(context.kernel.seccomp_mode));

@@ -10,6 +10,7 @@
 
 mod arrivals;
 mod hooks;
+pub mod lookout;
 mod paces;
 pub mod pagers;
 pub mod requests;
@@ -101,6 +102,8 @@ pub const LICENCE: &CStr = c"Dual MIT/GPL";
 pub struct Program {
     pub trigger: Trigger,
     pub tracepoint: Option<&'static CStr>,
+    /// The name that it has in every release, if it has one.
+    pub name: Option<&'static str>,
     write: fn(&mut Assembler, &Context<'_>),
 }
 
@@ -115,7 +118,11 @@ pub struct Context<'a> {
 
 impl Program {
     const fn hook(trigger: Trigger, tracepoint: &'static CStr, write: fn(&mut Assembler, &Context<'_>)) -> Self {
-        Self { trigger, tracepoint: Some(tracepoint), write }
+        Self { trigger, tracepoint: Some(tracepoint), name: None, write }
+    }
+
+    const fn request(name: Option<&'static str>, write: fn(&mut Assembler, &Context<'_>)) -> Self {
+        Self { trigger: Trigger::Request, tracepoint: None, name, write }
     }
 
     pub fn code(&self, context: &Context<'_>) -> Code {
@@ -128,13 +135,12 @@ impl Program {
 // Places in `ALL`.
 pub const OPEN: usize = 0;
 pub const STEER: usize = 1;
-pub const PAGER_OF: usize = 2;
 pub const THREAD_BEGINS: usize = 3;
 
 pub const ALL: [Program; 8] = [
-    Program { trigger: Trigger::Request, tracepoint: None, write: requests::open },
-    Program { trigger: Trigger::Request, tracepoint: None, write: requests::steer },
-    Program { trigger: Trigger::Request, tracepoint: None, write: pagers::pager_of },
+    Program::request(None, requests::open),
+    Program::request(None, requests::steer),
+    Program::request(Some(pagers::NAME), pagers::pager_of),
     Program::hook(Trigger::Tracepoint, c"task_newtask", hooks::thread_begins),
     Program::hook(Trigger::Tracepoint, c"sched_process_exit", hooks::thread_ends),
     Program::hook(Trigger::Tracepoint, c"signal_generate", signals::signal_is_sent),

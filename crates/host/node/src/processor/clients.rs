@@ -6,7 +6,7 @@ pub(super) use handover::SuspendedClients;
 
 use super::handover::Order;
 use super::orphans::fail_file_system;
-use super::privileged_helpers::{PrivilegedHelpers, offer_steps, serve_porter};
+use super::privileged_helpers::{PrivilegedHelpers, offer_steps, serve_lookout, serve_porter};
 use super::shared_files::SharedFiles;
 use super::shortage;
 use fatewire_net::{Authority, Driver, Interest, Keyring};
@@ -106,6 +106,7 @@ pub(super) struct Clients {
     unsent: BTreeMap<ClientId, FromProcessor>,
     privileged_helpers: PrivilegedHelpers,
     porters: PrivilegedHelpers,
+    lookouts: PrivilegedHelpers,
     /// The clients that have been removed, until their descriptors are no longer watched.
     closing: Vec<Client>,
     pub shared_files: SharedFiles,
@@ -135,6 +136,7 @@ impl Clients {
             unsent: BTreeMap::new(),
             privileged_helpers: PrivilegedHelpers::default(),
             porters: PrivilegedHelpers::default(),
+            lookouts: PrivilegedHelpers::default(),
             closing: Vec::new(),
             shared_files: SharedFiles::new(clients_max),
             orders: Vec::new(),
@@ -220,6 +222,10 @@ impl Clients {
                 let serve = move |connection: &_, pass| serve_porter(connection, pager, &page, pass);
                 self.porters.start(id, user.as_raw(), &client.socket, is_connected, serve);
             }
+            FromTask::Lookout if client.has_task => {
+                let serve = |connection: &_, _pass| serve_lookout(connection).map(|()| None);
+                self.lookouts.start(id, user.as_raw(), &client.socket, is_connected, serve);
+            }
             FromTask::FileSystem(file_system) if user.is_root() => {
                 self.clients.entry(id).and_modify(|client| client.file_system = file_system);
             }
@@ -282,6 +288,7 @@ impl Clients {
     /// Reaps the porters that have ended. Call it in each turn.
     pub fn reap_helpers(&mut self, now: Time) {
         self.porters.reap(now);
+        self.lookouts.reap(now);
         self.privileged_helpers.reap(now);
     }
 

@@ -1,4 +1,4 @@
-//! Performs the steps that need root, for pagers that run without it, and starts porters. See
+//! Performs the steps that need root, for pagers that run without it, starts porters and lends the lookout. See
 //! [`FromTask::PrivilegedChannel`].
 //!
 //! A tenant chooses the descriptors that arrive here, and can make any call on one of them block. So each task gets its
@@ -7,7 +7,7 @@
 //! [`FromTask::PrivilegedChannel`]: fatewire_wire::local::FromTask::PrivilegedChannel
 
 use super::handover::Pass;
-use fatewire_gate::{Gate, porter};
+use fatewire_gate::{Gate, Lookout, porter};
 use fatewire_processor::ClientId;
 use fatewire_sys::control_page;
 use fatewire_sys::packet::{PacketSocket, Received};
@@ -110,15 +110,30 @@ fn hand_over(connection: &PacketSocket, channel: PacketSocket) -> io::Result<()>
     connection.send(&encode(&FromProcessor::PrivilegedChannel(Ok(()))), Some(channel.as_fd()))
 }
 
-/// Keeps the gate in place from now on, or says why there is none. An attempt to load it takes a third of a second, so a failure
-/// stands for a while.
-fn hold_gate() -> Result<(), String> {
+/// BPF programs that this process keeps in place, or why it could not load them, and when.
+type Held<T> = Mutex<Option<Result<Arc<T>, (String, Instant)>>>;
+static GATE: Held<Gate> = Mutex::new(None);
+static LOOKOUT: Held<Lookout> = Mutex::new(None);
+
+/// Keeps programs in place from now on, or says why not. An attempt to load them takes a third of a second, so a failure stands
+/// for a while.
+fn hold<T>(held: &Held<T>, open: fn() -> io::Result<T>) -> Result<Arc<T>, String> {
     const FAILURE_STANDS: Duration = Duration::from_secs(600);
-    static OUTCOME: Mutex<Option<Result<Gate, (String, Instant)>>> = Mutex::new(None);
-    let mut outcome = OUTCOME.lock().unwrap_or_else(PoisonError::into_inner);
+    let mut outcome = held.lock().unwrap_or_else(PoisonError::into_inner);
     outcome.take_if(|it| it.as_ref().is_err_and(|(_, when)| when.elapsed() > FAILURE_STANDS));
-    let open = || Gate::open().map_err(|error| (error.to_string(), Instant::now()));
-    outcome.get_or_insert_with(open).as_ref().map(drop).map_err(|(why, _)| why.clone())
+    let open = || open().map(Arc::new).map_err(|error| (error.to_string(), Instant::now()));
+    outcome.get_or_insert_with(open).clone().map_err(|(why, _)| why)
+}
+
+/// Sends the client a channel, and on that the lookout.
+pub(super) fn serve_lookout(connection: &PacketSocket) -> io::Result<()> {
+    let (channel, far_end) = PacketSocket::pair()?;
+    hand_over(connection, far_end)?;
+    match hold(&LOOKOUT, Lookout::open) {
+        Ok(lookout) => lookout.send(&channel),
+        Err(why) => porter::excuse(&channel, why),
+    }
+    Ok(())
 }
 
 /// Starts a porter for the pager with this process id. The porter needs nothing more of this
@@ -132,7 +147,7 @@ pub(super) fn serve_porter(
     let page = control_page::file_of(page)?;
     let (channel, far_end) = PacketSocket::pair()?;
     hand_over(connection, far_end)?;
-    if let Err(why) = hold_gate() {
+    if let Err(why) = hold(&GATE, Gate::open) {
         porter::excuse(&channel, why);
         return Ok(None);
     }

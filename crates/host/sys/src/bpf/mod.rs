@@ -89,6 +89,23 @@ pub fn mappable_value(bytes: usize) -> io::Result<OwnedFd> {
     unsafe { Fields::new().half(0, ARRAY).half(4, 4).half(8, bytes).half(12, 1).half(16, MAPPABLE).open(CREATE_MAP) }
 }
 
+fn table_request(name: &str, record_bytes: u32, records_max: u32) -> Fields {
+    const HASH: u32 = 1;
+    Fields::new()
+        .half(0, HASH)
+        .half(4, 8)
+        .half(8, record_bytes)
+        .half(12, records_max)
+        .half(16, ON_DEMAND)
+        .name(28, name)
+}
+
+/// Makes a hash table from words to records, which allocates each record as it is added.
+pub fn hash_table(name: &str, record_bytes: u32, records_max: u32) -> io::Result<OwnedFd> {
+    // SAFETY: there are no pointers.
+    unsafe { table_request(name, record_bytes, records_max).open(CREATE_MAP) }
+}
+
 /// The type information that the kernel needs for programs that queue task work.
 #[derive(Debug)]
 pub struct Types {
@@ -117,11 +134,9 @@ impl Types {
         Ok(Self { information: load_types(&types, NAMES)?, record_bytes })
     }
 
-    /// Makes a hash table from words to records, which allocates each record as it is added.
+    /// Makes a [`hash_table`] of such records.
     pub fn hash_table(&self, name: &str, records_max: u32) -> io::Result<OwnedFd> {
-        const HASH: u32 = 1;
-        let sizes = Fields::new().half(0, HASH).half(4, 8).half(8, self.record_bytes).half(12, records_max);
-        let request = sizes.half(16, ON_DEMAND).name(28, name).descriptor(48, &self.information);
+        let request = table_request(name, self.record_bytes, records_max).descriptor(48, &self.information);
         // SAFETY: there are no pointers.
         unsafe { request.half(52, Self::WORD).half(56, Self::RECORD).open(CREATE_MAP) }
     }

@@ -1,11 +1,12 @@
 //! Ends an interrupted call whose descriptor has been closed in a way that [`super::closing`] does not see, as through an
-//! io_uring, or that could not be moved to an alias. A regular file never gets one, because closing that would release
-//! the process's POSIX locks. The few calls that can block with such a file stop at their entry, where it is noted.
+//! io_uring, or that could not be moved to an alias. The [lookout](fatewire_gate::Lookout) knows the files with which a call
+//! began. For one that began untraced or on a host without BPF, the tracer goes by what it has noted or sampled.
 //!
 //! A blocked call keeps its file, but a restart or a remainder looks up the descriptor's number again, and would reach
 //! whatever has that number by then. The call's own file has gone with the interruption, so the call cannot go on.
 #![allow(non_upper_case_globals, reason = "libc names the calls so")]
 
+use fatewire_gate::calls::descriptor_places;
 use fatewire_sys::ptrace::{Registers, Tracee};
 use fatewire_sys::thread::Tid;
 use libc::*;
@@ -35,7 +36,9 @@ impl Tracer {
     pub(in crate::trace) fn note_files(&mut self, id: Tid) -> Handled {
         let call = id.registers()?;
         let files = descriptors(&call).map(|fd| file_id(id, fd?));
-        self.census.thread(id).noted_files = Some(NotedFiles { call: (call.orig_rax, call.rsi), files });
+        let noted = NotedFiles { call: (call.orig_rax, [call.rdi, call.rsi, call.rdx]), files };
+        self.blocking.has_copied |= noted.copies(int(call.rdi).cast_unsigned());
+        self.census.thread(id).noted_files = Some(noted);
         Ok(())
     }
 
@@ -47,8 +50,14 @@ impl Tracer {
         call: Registers,
         file: Option<CallsFile>,
     ) -> Result<Option<Registers>, Unhandled> {
-        if let Some(noted) = self.census.thread(id).noted_files.filter(|noted| noted.call == (call.orig_rax, call.rsi))
+        let (arguments, places) = ([call.rdi, call.rsi, call.rdx], descriptor_places(call.orig_rax.cast_signed()));
+        let is_its = |noted: &NotedFiles| (noted.call.0, noted.call.1[1]) == (call.orig_rax, call.rsi);
+        if !places.is_empty()
+            && let Some(unfinished) = self.control.unfinished_call(id)
+            && places.iter().any(|place| unfinished.has_lost(int(arguments[*place]).cast_unsigned()))
         {
+            return self.cut_off(id, call, true).map(Some);
+        } else if let Some(noted) = self.census.thread(id).noted_files.filter(is_its) {
             let mut files = descriptors(&call).into_iter().zip(noted.files).filter_map(|(fd, file)| fd.zip(file));
             return files.any(|(fd, file)| has_lost(id, fd, file)).then(|| self.cut_off(id, call, true)).transpose();
         }

@@ -7,6 +7,7 @@
 //! A `close` that lingers cannot be resumed at all, so it gets a [shield](super::shield).
 #![allow(non_upper_case_globals, reason = "libc names the calls so")]
 
+use fatewire_gate::Unfinished;
 use fatewire_sys::proc;
 use fatewire_sys::ptrace::{Registers, Resume, Tracee};
 use fatewire_sys::thread::Tid;
@@ -19,7 +20,7 @@ use crate::calls::outcome::{Handled, Unhandled};
 use crate::calls::registers::int;
 use crate::trace::Tracer;
 use crate::trace::attach::evictor::has_launcher_copies;
-use crate::trace::thread::Phase;
+use crate::trace::thread::{Phase, Thread};
 
 /// The most threads that are looked at in one attempt, since the tracer must stay ready to freeze.
 const BATCH: usize = 32;
@@ -47,15 +48,8 @@ impl Tracer {
         } else {
             Some(Closable::Unknown)
         };
-        let Some(kind) = kind else {
-            self.blocking.closes.remove(&id);
-            return self.resume(id, Resume::Run(0));
-        };
-        if !self.blocking.closes.contains_key(&id)
-            && !self.census.is_alone(id)
-            && kind.may_block(id, *descriptors.start())
-        {
-            let left = proc::threads(id).into_iter().filter(|other| *other != id).collect();
+        if !self.blocking.closes.contains_key(&id) && !self.census.is_alone(id) {
+            let left = self.possible_users(id, kind, *descriptors.start());
             self.blocking.closes.insert(id, Close { descriptors: descriptors.clone(), left, awaited: Vec::new() });
         }
         if let Some(mut close) = self.blocking.closes.remove(&id) {
@@ -72,7 +66,23 @@ impl Tracer {
                 return Err(Unhandled::Wait);
             }
         }
-        if kind.may_linger(id, *descriptors.start()) { self.shield(id) } else { self.resume(id, Resume::Run(0)) }
+        let may_linger = kind.is_some_and(|kind| kind.may_linger(id, *descriptors.start()));
+        if may_linger { self.shield(id) } else { self.resume(id, Resume::Run(0)) }
+    }
+
+    /// The other threads that may be blocked in a call on a descriptor, which has no `kind` if it is a regular file.
+    fn possible_users(&self, id: Tid, kind: Option<Closable>, fd: u32) -> Vec<Tid> {
+        let process = self.census.threads[&id].process;
+        let copies = |it: &Thread| it.process == process && it.noted_files.is_some_and(|noted| noted.copies(fd));
+        let mut users = match kind {
+            Some(kind) if kind.may_block(id, fd) => proc::threads(id),
+            None if self.blocking.has_copied => {
+                self.census.threads.iter().filter(|(_, it)| copies(it)).map(|(id, _)| *id).collect()
+            }
+            _ => Vec::new(),
+        };
+        users.retain(|other| *other != id);
+        users
     }
 
     /// Interrupts a thread that may be in a call on one of these descriptors, and returns whether a close must wait for it.
@@ -83,9 +93,14 @@ impl Tracer {
             }
             Some(Phase::Shielded(shielded)) => shielded.after.is_some(),
             Some(Phase::Running) if !self.census.is_execing(id) => {
-                // The kernel does not show the call of a thread that is running.
-                let uses = |call: [u64; 9]| Argument::find(call[0], call[1], call[3], descriptors).is_some();
-                let may_use = |text: String| text.starts_with("running") || parse_call(&text).is_some_and(uses);
+                let uses = |call: [u64; 9]| Argument::find(call[0], [call[1], call[2], call[3]], descriptors).is_some();
+                // Only the lookout shows the call of a thread that is running.
+                let is_among = |call: Unfinished| call.descriptors().iter().any(|fd| descriptors.contains(fd));
+                let uses_now =
+                    || self.control.lookout.is_none() || self.control.unfinished_call(id).is_some_and(is_among);
+                let may_use = |text: String| {
+                    if text.starts_with("running") { uses_now() } else { parse_call(&text).is_some_and(uses) }
+                };
                 proc::read(id, "syscall").is_ok_and(may_use) && id.interrupt().is_ok()
             }
             _ => false,

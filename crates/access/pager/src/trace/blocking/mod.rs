@@ -15,7 +15,6 @@ pub mod state;
 use std::collections::BTreeSet;
 use std::time::Instant;
 
-use fatewire_sys::proc;
 use fatewire_sys::ptrace::{Registers, Tracee};
 use fatewire_sys::thread::Tid;
 use foldhash::HashMap;
@@ -25,7 +24,6 @@ use self::state::{Argument, Close, Descriptors};
 use super::census::Census;
 use super::thread::Phase;
 use crate::calls::descriptor::Awaited;
-use crate::calls::signals::SignalSets;
 
 /// The calls that wait for a time, a socket or other threads.
 #[derive(Default)]
@@ -36,6 +34,8 @@ pub struct Blocking {
     awaited: HashMap<Tid, Awaited>,
     /// The closes that are waiting for other threads, by thread.
     closes: HashMap<Tid, Close>,
+    /// Whether any thread has made a call that can block on a pipe or a socket while it holds a regular file.
+    has_copied: bool,
 }
 
 impl Blocking {
@@ -81,24 +81,4 @@ pub fn interrupt(census: &Census, id: Tid) -> std::io::Result<()> {
         rest.is_interrupted.set(true);
     }
     id.interrupt()
-}
-
-/// Must be called before a stopped thread goes on, since it will take any signal that is pending for its process.
-///
-/// An ignored one has woken another thread, whose call would then return early with no stop at which to resume it.
-/// So the threads that are awake are interrupted.
-pub fn catch_woken_threads(census: &Census, id: Tid) {
-    if !id.has_shared_signal() {
-        return;
-    }
-    let signals = SignalSets::of(id);
-    if !signals.is_alone && signals.shared & signals.ignored != 0 {
-        let is_running = |id: &Tid| census.is_running(*id);
-        for other in proc::threads(id).into_iter().filter(|other| *other != id && is_running(other)) {
-            if matches!(proc::state(other), Some('R' | 'D')) {
-                // It fails only for a thread that has gone.
-                let _ = other.interrupt();
-            }
-        }
-    }
 }

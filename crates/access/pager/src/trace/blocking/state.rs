@@ -60,20 +60,23 @@ impl Rest {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Argument {
     First,
+    Second,
     Third,
 }
 
 impl Argument {
     /// The argument of a call that is one of `descriptors`.
     pub fn among(call: &Registers, descriptors: &Descriptors) -> Option<Self> {
-        Self::find(call.orig_rax, call.rdi, call.rdx, descriptors)
+        Self::find(call.orig_rax, [call.rdi, call.rsi, call.rdx], descriptors)
     }
 
-    pub fn find(number: u64, first: u64, third: u64, descriptors: &Descriptors) -> Option<Self> {
+    pub fn find(number: u64, [first, second, third]: [u64; 3], descriptors: &Descriptors) -> Option<Self> {
         let (number, is_among) = (number.cast_signed(), |fd| descriptors.contains(&int(fd).cast_unsigned()));
         let is_wait = [SYS_epoll_wait, SYS_epoll_pwait, SYS_epoll_pwait2].contains(&number);
         if (is_wait || CALLS.contains(&number)) && is_among(first) {
             Some(Self::First)
+        } else if number == SYS_sendfile && is_among(second) {
+            Some(Self::Second)
         } else {
             (number == SYS_splice && is_among(third)).then_some(Self::Third)
         }
@@ -82,6 +85,7 @@ impl Argument {
     pub fn of(self, call: &mut Registers) -> &mut u64 {
         match self {
             Self::First => &mut call.rdi,
+            Self::Second => &mut call.rsi,
             Self::Third => &mut call.rdx,
         }
     }
@@ -138,9 +142,16 @@ impl CallsFile {
 /// The files with which a thread last entered a wait for a lock, or a copy between two descriptors.
 #[derive(Clone, Copy)]
 pub struct NotedFiles {
-    /// The call's number and second argument, which no alias replaces.
-    pub(super) call: (u64, u64),
+    /// The call's number and first three arguments.
+    pub(super) call: (u64, [u64; 3]),
     pub(super) files: [Option<FileId>; 2],
+}
+
+impl NotedFiles {
+    /// Whether the call is a `sendfile` or a `splice` with this descriptor.
+    pub(super) fn copies(&self, fd: u32) -> bool {
+        Argument::find(self.call.0, self.call.1, &(fd..=fd)).is_some()
+    }
 }
 
 pub type Descriptors = RangeInclusive<u32>;
