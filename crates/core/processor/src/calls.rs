@@ -2,7 +2,7 @@
 
 use crate::Processor;
 use crate::host::{ClientId, Host, HostEvent};
-use crate::machine::Proposal;
+use crate::proposals::{Admitting, Proposal};
 use crate::resize::CapState;
 use crate::task::{Stage, Task};
 use fatewire_wire::class::FailsOn;
@@ -22,13 +22,6 @@ const CAUSE_CHARACTERS_MAX: usize = 300;
 /// count too.
 const ADMISSIONS_PER_TENANT_MAX: usize = 256;
 
-/// An admission that the controller has yet to answer.
-pub(crate) struct Admitting {
-    client: ClientId,
-    task: NewTask,
-    service: Option<ServiceId>,
-}
-
 impl<H: Host> Processor<H> {
     pub(crate) fn on_local(&mut self, now: Time, local: HostEvent) {
         let (client, message) = match local {
@@ -42,9 +35,9 @@ impl<H: Host> Processor<H> {
             HostEvent::Reply(link, answer) => return self.replies.push((link, answer)),
             HostEvent::Detach(client, caller, call) => return self.on_detach(now, client, caller, call),
         };
-        match (message, self.clients.get(&client).copied()) {
+        match (message, self.clients.task(client)) {
             // A second call before the answer is ignored, which bounds what one client can have in flight.
-            (FromTask::Call(call), id) if self.callers.insert(client) => {
+            (FromTask::Call(call), id) if self.clients.begin_call(client) => {
                 if let Err(refusal) = self.on_call(now, client, id, call) {
                     self.answer(client, Err(refusal));
                 }
@@ -60,14 +53,12 @@ impl<H: Host> Processor<H> {
     }
 
     fn on_gone(&mut self, now: Time, client: ClientId) {
-        self.callers.remove(&client);
-        self.closers.remove(&client);
         if let Some(shutdown) = &mut self.shutdown {
             shutdown.on_client_gone(client);
         }
-        let Some(id) = self.clients.remove(&client) else { return };
+        let Some(id) = self.clients.remove(client) else { return };
         self.task(id).client = None;
-        self.unfrozen.remove(&id);
+        self.holds.excuse(id);
         self.on_waking(id, false);
         self.on_signalled(now, id);
         self.crash(now, id, Cause::Crashed("its connection ended without a close".into()));
@@ -122,7 +113,7 @@ impl<H: Host> Processor<H> {
                 self.propose(now, Command::Lock { task: id, mapping, action, lock }, Proposal::Call(client))
             }
             Call::Close(status) => {
-                self.closers.insert(client);
+                self.clients.begin_close(client);
                 self.close(now, id, status);
             }
         }
@@ -149,12 +140,7 @@ impl<H: Host> Processor<H> {
         if row.drained {
             return Err(Refusal::Fenced(format!("{name} is drained; use another, or `fatewire undrain {name}`")));
         }
-        let is_tenants = |proposal: &&Proposal| match proposal {
-            Proposal::Admit(admitting) => admitting.task.tenant == tenant,
-            Proposal::Detach(_, owner) => owner == tenant,
-            _ => false,
-        };
-        if self.proposals.values().filter(is_tenants).count() >= ADMISSIONS_PER_TENANT_MAX {
+        if self.proposals.admissions_of(tenant) >= ADMISSIONS_PER_TENANT_MAX {
             return Err(Refusal::Busy(format!(
                 "{name} is already starting {ADMISSIONS_PER_TENANT_MAX} tasks of tenant {tenant}; try again"
             )));
@@ -164,7 +150,7 @@ impl<H: Host> Processor<H> {
 
     fn on_detach(&mut self, now: Time, client: ClientId, caller: Account, call: Call) {
         let Call::Detach { credential, mut service, expiry, .. } = call else { return };
-        if self.callers.insert(client) {
+        if self.clients.begin_call(client) {
             match self.check_first_call(client, &service.tenant, &credential) {
                 Ok(_) if now >= expiry => self.answer(client, Ok(Answer::Expired(now))),
                 Ok(processor) => {
@@ -219,7 +205,7 @@ impl<H: Host> Processor<H> {
         };
         let id = admission.task;
         let failure = self.unclaimed_rows.claim(id);
-        if !self.callers.contains(&client) {
+        if !self.clients.is_calling(client) {
             // The client disconnected before the task could touch any memory. The task therefore ends cleanly, and its
             // task group does not fail.
             return self.ends.add(now, (id, TaskEnd::Confirmed));
@@ -272,12 +258,12 @@ impl<H: Host> Processor<H> {
         if let Some(switch) = self.link.switch() {
             task.control_page.set_switch(switch);
         }
-        task.control_page.set_lease(self.lease);
+        task.control_page.set_lease(self.holds.lease());
         self.tasks.insert(id, task);
-        self.clients.insert(client, id);
+        self.clients.admit(client, id);
         if let Some(cause) = failure {
             self.notify_all(now, vec![(id, cause)]);
-        } else if self.held.contains(&id) {
+        } else if self.holds.is_held(id) {
             self.hold(now, id);
         }
         if withdrawn {
@@ -336,14 +322,14 @@ impl<H: Host> Processor<H> {
         if task.stage == Stage::Running && task.fails_on == FailsOn::Error && status != 0 && !task.obeyed_stop() {
             task.stage = Stage::Crashed;
             let cause = task.killed.clone().unwrap_or_else(|| format!("ended with status {status}"));
-            if let Some(closer) = task.client.filter(|client| self.closers.remove(client)) {
+            if let Some(closer) = task.client.filter(|client| self.clients.take_close(*client)) {
                 self.answer(closer, Err(Refusal::Fenced(format!("it {cause}"))));
             }
             self.crashes.add(now, (id, Cause::Error(cause)));
         } else if task.stage == Stage::Running {
             task.stage = Stage::Closing;
             task.control_page.set_state(State::Ended);
-            self.unfrozen.remove(&id);
+            self.holds.excuse(id);
             self.to_ring.push(id);
             self.services.task_ended(id, self.shutdown.is_some());
             let end = match &self.tasks[&id].killed {
@@ -375,7 +361,7 @@ impl<H: Host> Processor<H> {
     }
 
     pub(crate) fn answer(&mut self, client: ClientId, answer: Result<Answer, Refusal>) {
-        if self.callers.remove(&client) {
+        if self.clients.end_call(client) {
             self.host.send(client, FromProcessor::Answer(answer));
         }
     }

@@ -3,7 +3,7 @@
 
 use crate::Processor;
 use crate::host::Host;
-use crate::machine::Proposal;
+use crate::proposals::Proposal;
 use crate::task::Stage;
 use fatewire_wire::command::{Command, Outcome, Refusal, TaskEnd};
 use fatewire_wire::local::Answer;
@@ -95,7 +95,7 @@ impl<H: Host> Processor<H> {
                 }
             };
             task.forgotten |= refusal.is_none();
-            let closer = task.client.filter(|client| self.closers.remove(client));
+            let closer = task.client.filter(|client| self.clients.take_close(*client));
             self.answer_stop_waiters(id, answer.as_ref().err());
             if let Some(client) = closer {
                 self.answer(client, answer);

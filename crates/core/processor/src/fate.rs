@@ -10,7 +10,6 @@ use fatewire_wire::control_page::State;
 use fatewire_wire::local::FromProcessor;
 use fatewire_wire::stop::{PAGER_KILL_WAIT, TEARDOWN_STEPS_PER_PROGRAM, TEARDOWN_WAIT_MAX};
 use fatewire_wire::{TaskId, Time};
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// A pager that has not obeyed a hold or a notice in this time is sent SIGCONT. Somebody may have stopped the pager while
@@ -35,15 +34,9 @@ impl<H: Host> Processor<H> {
     /// Holds `tasks`, and releases every other held task. The hold is confirmed to the switch once all their programs
     /// are frozen.
     pub(crate) fn on_hold(&mut self, now: Time, serial: u64, tasks: Vec<TaskId>) {
-        let wanted: BTreeSet<_> = tasks.into_iter().collect();
-        let before = std::mem::take(&mut self.held);
-        for id in wanted.difference(&before) {
-            self.hold(now, *id);
-        }
-        for id in before.difference(&wanted) {
-            self.release(*id);
-        }
-        self.held = wanted;
+        let [held, released] = self.holds.replace(tasks);
+        held.into_iter().for_each(|id| self.hold(now, id));
+        released.into_iter().for_each(|id| self.release(id));
         self.link.owe_confirmation(serial);
     }
 
@@ -57,17 +50,17 @@ impl<H: Host> Processor<H> {
         task.holds = task.holds.wrapping_add(1);
         task.control_page.set_state(State::Held(task.holds));
         if task.runs_program() && task.client.is_some() && !task.is_dozing() {
-            self.unfrozen.insert(id);
+            self.holds.await_freeze(id);
             self.to_ring.push(id);
             self.schedule_signal(id, now + WAKE_AFTER, Signal::Continue);
         }
     }
 
     fn release(&mut self, id: TaskId) {
-        self.unfrozen.remove(&id);
+        self.holds.excuse(id);
         if let Some(task) = self.tasks.get_mut(&id).filter(|task| matches!(task.stage, Stage::Running | Stage::Crashed))
         {
-            task.control_page.set_lease(self.lease);
+            task.control_page.set_lease(self.holds.lease());
             task.control_page.set_state(State::Open);
             task.pending_signal = None;
             self.to_ring.extend((!task.is_dozing()).then_some(id));
@@ -75,7 +68,7 @@ impl<H: Host> Processor<H> {
     }
 
     pub(crate) fn on_frozen(&mut self, id: TaskId, hold: u32) {
-        if self.tasks[&id].holds == hold && self.unfrozen.remove(&id) {
+        if self.tasks[&id].holds == hold && self.holds.excuse(id) {
             self.task(id).pending_signal = None;
         }
     }
@@ -110,11 +103,11 @@ impl<H: Host> Processor<H> {
         self.notified.extend([&task.name, " "]);
         task.stage = Stage::Failed(cause);
         task.forgotten = false;
-        self.unfrozen.remove(&id);
+        self.holds.excuse(id);
         self.services.task_ended(id, true);
         self.to_ring.push(id);
         if signals {
-            self.unsignalled.insert(id);
+            self.holds.await_signal(id);
             self.schedule_signal(id, now + WAKE_AFTER, Signal::Continue);
         } else {
             self.confirm_notice(teardown, id);
@@ -122,8 +115,7 @@ impl<H: Host> Processor<H> {
     }
 
     pub(crate) fn on_signalled(&mut self, now: Time, id: TaskId) {
-        if self.unsignalled.remove(&id) {
-            self.last_signal = now;
+        if self.holds.note_signal(now, id) {
             self.schedule_signal(id, now + self.tasks[&id].grace + PAGER_KILL_WAIT, Signal::Kill);
             self.confirm_notice(now, id);
         }
@@ -138,10 +130,9 @@ impl<H: Host> Processor<H> {
     pub(crate) fn on_lease(&mut self, now: Time, asked: Time, length: Duration) {
         // A pager wakes by itself when its lease runs out, so it needs a ring only if it may already have frozen its
         // program.
-        let lapsed = self.lease < now + length / 2;
-        self.lease = self.lease.max(asked.min(now) + length);
-        for (id, task) in self.tasks.iter().filter(|(id, task)| task.needs_lease() && !self.held.contains(id)) {
-            task.control_page.set_lease(self.lease);
+        let lapsed = self.holds.renew(now, asked, length);
+        for (id, task) in self.tasks.iter().filter(|(id, task)| task.needs_lease() && !self.holds.is_held(**id)) {
+            task.control_page.set_lease(self.holds.lease());
             if lapsed && task.runs_program() && !task.is_dozing() {
                 self.to_ring.push(*id);
             }
@@ -153,7 +144,7 @@ impl<H: Host> Processor<H> {
         let cause = format!("its processor blade {} was declared dead", self.name);
         self.notify_all(now, self.tasks.keys().map(|id| (*id, cause.clone())).collect());
         self.ring();
-        for client in self.unsignalled.iter().filter_map(|id| self.tasks[id].client) {
+        for client in self.holds.unsignalled().filter_map(|id| self.tasks[id].client) {
             self.host.signal(client, Signal::Continue);
         }
     }

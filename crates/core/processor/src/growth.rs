@@ -5,7 +5,7 @@
 
 use crate::Processor;
 use crate::host::Host;
-use crate::machine::Proposal;
+use crate::proposals::Proposal;
 use fatewire_wire::command::{Command, Outcome, Refusal, Reply};
 use fatewire_wire::domain::Cause;
 use fatewire_wire::view::Extent;

@@ -9,6 +9,7 @@
 //! [`Beat::hands_over`]: fatewire_wire::switch::Beat::hands_over
 
 use crate::Processor;
+use crate::holds::Holds;
 use crate::host::{ClientId, Host};
 use crate::resize::CapState;
 use crate::services::SuspendedServices;
@@ -197,7 +198,7 @@ impl<H: Host> Processor<H> {
 
     /// Whether the switch has answered a heartbeat that was sent at `since` or later, with a lease that still lasts.
     pub fn has_lease_since(&self, now: Time, since: Time) -> bool {
-        self.link.leased() >= since && self.lease > now
+        self.link.leased() >= since && self.holds.lease() > now
     }
 
     /// Why [`Processor::suspend`] would lose something now, if it would. Call it between turns.
@@ -211,7 +212,7 @@ impl<H: Host> Processor<H> {
         }
         for (id, task) in &self.tasks {
             let doing = match task.stage {
-                Stage::Running if self.held.contains(id) => "is held",
+                Stage::Running if self.holds.is_held(*id) => "is held",
                 Stage::Running if task.stop_at.is_some() => "is stopping",
                 Stage::Running => continue,
                 _ if task.forgotten && task.pending_signal.is_none() && task.stop_waiters.is_empty() => continue,
@@ -221,7 +222,7 @@ impl<H: Host> Processor<H> {
         }
         let batches = [self.crashes.due(), self.ends.due(), self.pending.due(), self.services.over.due()];
         let is_idle = self.uplink.is_idle()
-            && self.callers.is_empty()
+            && self.clients.are_all_answered()
             && self.unclaimed_rows.is_empty()
             && self.blocking_jobs.is_empty()
             && self.to_ring.is_empty()
@@ -237,7 +238,7 @@ impl<H: Host> Processor<H> {
             uplink: self.uplink.suspend(),
             switch: self.link.switch().map(|it| (it.switch_epoch, it.name.clone(), it.address)),
             leased: self.link.leased(),
-            lease: self.lease,
+            lease: self.holds.lease(),
             tasks: self.tasks.iter().map(task).collect::<Result<_, E>>()?,
             volumes: self.volumes.suspend(number)?,
             services: self.services.suspend(),
@@ -252,9 +253,9 @@ impl<H: Host> Processor<H> {
         self.uplink.resume(uplink);
         let switch = switch.map(|(switch_epoch, name, address)| Switch { switch_epoch, name, address });
         self.link.resume(switch, leased);
-        self.lease = lease;
+        self.holds = Holds::with_lease(lease);
         for (id, task) in tasks {
-            self.clients.extend(task.client.map(|client| (ClientId(client), id)));
+            task.client.into_iter().for_each(|client| self.clients.admit(ClientId(client), id));
             let control_page = memory(task.control_page)?;
             self.tasks.insert(id, task.resume(control_page));
         }

@@ -5,13 +5,16 @@
 //! tasks through a [`Host`]. The crate `fatewire-node` drives it on real sockets.
 
 mod calls;
+mod clients;
 mod endings;
 mod fate;
 mod growth;
 mod handover;
+mod holds;
 mod host;
 mod machine;
 mod pending;
+mod proposals;
 mod question_queue;
 mod questions;
 mod relay;

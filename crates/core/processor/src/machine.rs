@@ -2,13 +2,14 @@
 
 mod rejoin;
 
-use crate::calls::Admitting;
+use crate::clients::Clients;
 use crate::endings::Batch;
-use crate::host::{BlockingJob, ClientId, Host, HostEvent};
+use crate::holds::Holds;
+use crate::host::{BlockingJob, Host, HostEvent};
 use crate::pending::Pending;
+use crate::proposals::{Proposal, Proposals};
 use crate::question_queue::QuestionQueue;
-use crate::resize::ResizeRequest;
-use crate::services::{AttemptEnd, Services};
+use crate::services::Services;
 use crate::shutdown::Shutdown;
 use crate::switch_link::SwitchLink;
 use crate::task::Task;
@@ -26,27 +27,9 @@ use fatewire_wire::processor::Answer;
 use fatewire_wire::switch::{ToProcessor, ToSwitch};
 use fatewire_wire::view::{Change, Detect, PartRow, TaskState, Update};
 use fatewire_wire::{
-    Boot, Endpoint, Event, Identity, Incarnation, Io, LinkId, Machine, MapId, RackId, TaskId, Time, Timing, decode,
+    Boot, Endpoint, Event, Identity, Incarnation, Io, LinkId, Machine, RackId, TaskId, Time, Timing, decode,
 };
-use std::collections::{BTreeMap, BTreeSet};
-
-/// What a proposed command is for, which says what to do with its outcome.
-pub(crate) enum Proposal {
-    Admit(Box<Admitting>),
-    Attach(TaskId),
-    Growth(TaskId),
-    /// A call of this client, which is answered with `Done`.
-    Call(ClientId),
-    Unmap(TaskId, MapId),
-    Condemn(Vec<(TaskId, Cause)>),
-    End(Vec<(TaskId, TaskEnd)>),
-    /// A `Detach` call, with its client and the client's tenant.
-    Detach(ClientId, String),
-    EndAttempts(Vec<AttemptEnd>),
-    Resize(TaskId, ResizeRequest),
-    ReserveLocal(TaskId),
-    Comparison,
-}
+use std::collections::BTreeMap;
 
 /// One incarnation of a processor blade.
 pub struct Processor<H> {
@@ -66,7 +49,7 @@ pub struct Processor<H> {
     exit: Option<Exit>,
 
     pub(crate) uplink: Uplink,
-    pub(crate) proposals: BTreeMap<RequestId, Proposal>,
+    pub(crate) proposals: Proposals,
     pub(crate) unclaimed_rows: UnclaimedRows,
     pub(crate) crashes: Batch<(TaskId, Cause)>,
     /// Whether a batch from `crashes` is waiting for the controller's answer.
@@ -78,14 +61,7 @@ pub struct Processor<H> {
     pub(crate) pending: Pending,
 
     pub(crate) link: SwitchLink,
-    pub(crate) lease: Time,
-    /// The tasks that the last hold named. Their admissions may not have been answered here yet.
-    pub(crate) held: BTreeSet<TaskId>,
-    /// Held `run` tasks whose pagers have not yet confirmed that the program is frozen.
-    pub(crate) unfrozen: BTreeSet<TaskId>,
-    /// Failed `run` tasks whose pagers have not yet confirmed that they have signalled the program.
-    pub(crate) unsignalled: BTreeSet<TaskId>,
-    pub(crate) last_signal: Time,
+    pub(crate) holds: Holds,
 
     pub(crate) tasks: BTreeMap<TaskId, Task>,
     /// See [`Processor::judge_generations`].
@@ -97,11 +73,7 @@ pub struct Processor<H> {
     pub(crate) to_ring: Vec<TaskId>,
     /// For the log: the names of the tasks whose notices the next ring delivers, each followed by a space.
     pub(crate) notified: String,
-    pub(crate) clients: BTreeMap<ClientId, TaskId>,
-    /// The clients that are waiting for the answer to a call.
-    pub(crate) callers: BTreeSet<ClientId>,
-    /// The clients in `callers` whose call is `Close`.
-    pub(crate) closers: BTreeSet<ClientId>,
+    pub(crate) clients: Clients,
 
     pub(crate) services: Services,
     pub(crate) blocking_jobs: Vec<BlockingJob>,
@@ -125,7 +97,7 @@ impl<H: Host> Processor<H> {
             departure: None,
             exit: None,
             uplink: Uplink::new(rack, controllers, timing, join),
-            proposals: BTreeMap::new(),
+            proposals: Proposals::default(),
             unclaimed_rows: UnclaimedRows::default(),
             crashes: Batch::new(),
             condemning: false,
@@ -133,10 +105,7 @@ impl<H: Host> Processor<H> {
             ends: Batch::new(),
             pending: Pending::new(),
             link: SwitchLink::default(),
-            lease: Time(0),
-            held: BTreeSet::new(),
-            unfrozen: BTreeSet::new(),
-            unsignalled: BTreeSet::new(),
+            holds: Holds::default(),
             tasks: BTreeMap::new(),
             ahead_of_rows: Vec::new(),
             volumes: Volumes::default(),
@@ -144,10 +113,7 @@ impl<H: Host> Processor<H> {
             tasks_due: Time::NEVER,
             to_ring: Vec::new(),
             notified: String::new(),
-            clients: BTreeMap::new(),
-            callers: BTreeSet::new(),
-            closers: BTreeSet::new(),
-            last_signal: Time(0),
+            clients: Clients::default(),
             services: Services::new(),
             blocking_jobs: Vec::new(),
             question_queue: QuestionQueue::default(),
@@ -307,13 +273,10 @@ impl<H: Host> Processor<H> {
         self.fail_all(now);
         let cause = format!("{} was declared dead before a controller majority answered it", self.name);
         // `Fenced` would send the caller to another blade, though the controller may have added its service.
-        for proposal in self.proposals.values() {
-            if let Proposal::Detach(client, _) = proposal {
-                self.callers.remove(client);
-            }
+        for client in self.proposals.detaching() {
+            self.clients.end_call(client);
         }
-        let unadmitted: Vec<_> = self.callers.iter().copied().filter(|it| !self.clients.contains_key(it)).collect();
-        for client in unadmitted {
+        for client in self.clients.unadmitted() {
             self.answer(client, Err(Refusal::Fenced(cause.clone())));
         }
         self.exit = Some(Exit::Fenced);
@@ -361,7 +324,7 @@ impl<H: Host> Processor<H> {
             self.link.replace_if_stale(now, self.timing.stale_link(), io);
         }
         self.link.report_caches(io);
-        if self.unfrozen.is_empty() {
+        if self.holds.are_all_frozen() {
             self.link.confirm(io);
         }
         self.link.tick(now, me, heartbeat, &self.tasks, &self.host, io)

@@ -6,7 +6,7 @@
 use crate::Processor;
 use crate::endings::Batch;
 use crate::host::Host;
-use crate::machine::Proposal;
+use crate::proposals::Proposal;
 use fatewire_wire::command::{Command, Outcome, Refusal, Reply};
 use fatewire_wire::{MapId, TaskId, Time};
 use std::collections::BTreeMap;

@@ -51,7 +51,7 @@ impl<H: Host> Processor<H> {
             Question::Log(range) if acts_for(peer, &range.tenant) => {
                 return self.blocking_jobs.push(BlockingJob::ReadLog(link, range));
             }
-            Question::LastSignal if *peer == Identity::Operator => Answer::LastSignal(self.last_signal),
+            Question::LastSignal if *peer == Identity::Operator => Answer::LastSignal(self.holds.last_signal()),
             Question::Follow { .. } if is_part(peer) && self.own_row().is_none() => Answer::Joining(self.boot),
             Question::Follow { switch_epoch, address } if let Some(name) = self.switch_name(peer) => {
                 return self.follow(Switch { switch_epoch, name: name.into(), address }, io);
@@ -101,9 +101,9 @@ impl<H: Host> Processor<H> {
             Some("it has stopped, and a controller majority has yet to record its end".into())
         } else if task.stage != Stage::Running {
             None
-        } else if self.held.contains(&id) {
+        } else if self.holds.is_held(id) {
             Some("it is held until the controller decides on a death".into())
-        } else if task.runs_program() && self.lease <= now {
+        } else if task.runs_program() && self.holds.lease() <= now {
             Some(self.link.switch().map_or("it is frozen until the rack has an active switch".into(), |switch| {
                 format!(
                     "it is frozen until {} gets a lease from {}, and it is not known which is at fault",

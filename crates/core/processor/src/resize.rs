@@ -6,7 +6,7 @@
 use crate::Processor;
 use crate::calls::refusal_in;
 use crate::host::Host;
-use crate::machine::Proposal;
+use crate::proposals::Proposal;
 use crate::task::Stage;
 use fatewire_wire::cap::Cap;
 use fatewire_wire::command::{Command, Outcome, Refusal, Reply};

@@ -6,7 +6,7 @@
 use crate::Processor;
 use crate::endings::Batch;
 use crate::host::{BlockingJob, Host};
-use crate::machine::Proposal;
+use crate::proposals::Proposal;
 use crate::questions::acts_for;
 use crate::task::{Stage, Task};
 use fatewire_wire::command::{Command, NewTask, Refusal};

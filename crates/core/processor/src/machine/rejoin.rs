@@ -5,7 +5,7 @@
 use crate::Processor;
 use crate::growth::{FORGOTTEN, is_among};
 use crate::host::Host;
-use crate::machine::Proposal;
+use crate::proposals::Proposal;
 use crate::task::{Stage, Task};
 use fatewire_wire::command::Command;
 use fatewire_wire::control_page::Cell;
