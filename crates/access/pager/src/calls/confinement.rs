@@ -190,3 +190,31 @@ pub fn read_filter(id: Tid, address: u64) -> Option<Vec<bpf::Instruction>> {
     memory.read_exact_at(filter.as_mut_bytes(), program[1]).ok()?;
     Some(filter)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET};
+
+    fn forbidding(number: i64) -> [bpf::Instruction; 4] {
+        [
+            bpf::encode(BPF_LD | BPF_ABS, 0, 0, 0),
+            bpf::encode(BPF_JMP | BPF_JEQ, number.try_into().unwrap(), 0, 1),
+            bpf::encode(BPF_RET, libc::SECCOMP_RET_KILL_PROCESS, 0, 0),
+            bpf::encode(BPF_RET, libc::SECCOMP_RET_ALLOW, 0, 0),
+        ]
+    }
+
+    #[test]
+    fn a_permit_counts_only_in_a_copy_and_every_filter_of_a_thread_must_allow_the_stub() {
+        let ring = forbidding(libc::SYS_io_uring_setup);
+        assert!(matches!(
+            Confinement::of(&ring, false).against_attaching(),
+            Some(Obstacle::Forbidden("io_uring_setup"))
+        ));
+        let both = Confinement::of(&ring, true).and(&Confinement::of(&forbidding(libc::SYS_setsid), true));
+        assert!(both.has_permits && both.against_attaching().is_none());
+        assert!(matches!(both.against_evicting(), Some(Obstacle::Forbidden("setsid"))));
+        assert!(matches!(both.and(&Confinement::unknown()).against_attaching(), Some(Obstacle::UnknownFilter)));
+    }
+}

@@ -527,3 +527,33 @@ impl InterruptedCall<'_> {
         Ok(None)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::trace::fixtures::{FIRST, call};
+
+    /// The remainder of a call, in a program whose every word holds 2.
+    fn remainder(registers: Registers, confinement: &Confinement) -> Option<Remainder> {
+        let (cursor, read) = (Cursor::default(), &mut |_| Ok(Some(2)));
+        InterruptedCall { id: FIRST, registers, cursor, confinement, read }.remainder().ok().map(|(found, _)| found)
+    }
+
+    #[test]
+    fn a_short_call_goes_on_after_its_last_byte_and_a_whole_one_does_not() {
+        let random = |done| remainder(call(SYS_getrandom, [0x1000, 100, 0, 0, 0], done), &Confinement::default());
+        let Remainder { call, merge, .. } = random(30).unwrap();
+        assert!((call.rdi, call.rsi) == (0x1000 + 30, 70) && matches!(merge, Merge::Add));
+        assert!(random(100).is_none());
+    }
+
+    #[test]
+    fn an_interrupted_wait_keeps_its_timeout_and_its_way_of_expiring() {
+        let timeout = |call| remainder(call, &Confinement::default()).unwrap().timeout;
+        let wait = |millis| timeout(call(SYS_epoll_wait, [3, 0x1000, 1, millis, 0], INTERRUPTED));
+        assert!(matches!(wait(250), Some(Timeout { length, kind: Expiry::Total(0) }) if length.as_millis() == 250));
+        assert!(wait(u64::MAX).is_none());
+        let signal = timeout(call(SYS_rt_sigtimedwait, [0x1000, 0, 0x2000, 8, 0], INTERRUPTED)).unwrap();
+        assert!(signal.length == Duration::new(2, 2) && matches!(signal.kind, Expiry::Total(EAGAIN)));
+    }
+}

@@ -6,6 +6,7 @@ use fatewire_sys::ptrace::{Resume, Stop, Tracee};
 use fatewire_sys::thread::Tid;
 
 use super::Tracer;
+use super::attach::share::small_child;
 use super::memory::call::Call;
 use super::memory::kept::join_image;
 use super::thread::{Phase, Thread};
@@ -18,7 +19,7 @@ impl Tracer {
     pub(in crate::trace) fn claim_child(&mut self, id: Tid) -> Handled {
         let child = id.other()?;
         let (mut place, mut forked) = (self.census.thread(id).image, false);
-        let (small, small_exit_word) = self.small_child(id).unzip();
+        let (small, small_exit_word) = small_child(&self.census, &self.pager, id).unzip();
         let exit_word = match self.census.thread(id).phase {
             Phase::Calling(Call::Clone { exit_word }) => exit_word,
             Phase::Calling(Call::Fork) => {

@@ -35,7 +35,7 @@ impl Tracer {
         self.census.unevictable -= image.unevictable;
         self.census.images.remove(&space.place);
         self.pager.remove_space(&space);
-        self.close_shared(&space);
+        self.shared.close_shared(&self.census, &self.pager, &space);
         // The evictor is still there if the last thread skipped its exit stop. It may be blocked on the
         // userfaultfd, which nobody will read again.
         self.helpers.kill_evictor(&mut self.census, space.place)

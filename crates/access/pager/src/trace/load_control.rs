@@ -80,3 +80,21 @@ impl LoadControl {
         if self.counted.is_some() { TICK } else { Duration::MAX }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::trace::fixtures::thread;
+
+    #[test]
+    fn stopped_threads_go_on_in_order_a_few_at_a_time_unless_they_have_been_killed() {
+        let (mut load, few) = (LoadControl::default(), i32::try_from(WAITERS_ENOUGH / 2).unwrap());
+        (0..few + 2).for_each(|n| load.add_stopped(thread(n)));
+        assert!(!load.was_asked(thread(0)));
+        assert_eq!(load.tick(&Census::default()), (1..few).map(thread).collect::<Vec<_>>());
+        assert_eq!(load.period(), TICK);
+        load.counted = None;
+        assert_eq!(load.tick(&Census::default()), [few, few + 1].map(thread));
+        assert_eq!(load.period(), Duration::MAX);
+    }
+}

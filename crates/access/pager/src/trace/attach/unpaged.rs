@@ -3,15 +3,17 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use fatewire_paging::Space;
+use fatewire_paging::{Pager, Space};
 use fatewire_sys::proc;
 use fatewire_sys::ptrace::Tracee;
 use fatewire_sys::thread::Tid;
 
+use super::state::Attaching;
 use crate::calls::obstacle::Obstacle;
 use crate::calls::outcome::Unhandled;
 use crate::calls::registers::{ALL, refuse};
 use crate::trace::Tracer;
+use crate::trace::census::Census;
 use crate::trace::gate::Errand;
 use crate::trace::shmem::remote_shared_pages;
 
@@ -29,16 +31,6 @@ impl Tracer {
         }
         self.attaching.count_due.get_or_insert_with(Instant::now);
         self.control.started = true;
-    }
-
-    /// Measures the memory of unpaged processes and counts it as pinned, if that is due.
-    pub(in crate::trace) fn count_unpaged(&mut self) {
-        if self.attaching.count_due.is_none_or(|due| due > Instant::now()) {
-            return;
-        }
-        let processes = self.census.program_threads().filter(|(_, thread)| thread.leads_process && thread.is_unpaged());
-        self.pager.count_unpaged_processes(processes.map(|(id, _)| proc::anonymous_pages(*id)).sum());
-        self.attaching.count_due = Some(Instant::now() + COUNT_PERIOD);
     }
 
     /// Looks at a thread that is exiting, for what no later measurement could find.
@@ -77,5 +69,17 @@ impl Tracer {
         self.notices.say_once(obstacle.to_string(), "a new child keeps its memory local, past the cap: ");
         self.attaching.count_due.get_or_insert_with(Instant::now);
         Ok(true)
+    }
+}
+
+impl Attaching {
+    /// Measures the memory of unpaged processes and counts it as pinned, if that is due.
+    pub fn count_unpaged(&mut self, census: &Census, pager: &Pager) {
+        if self.count_due.is_none_or(|due| due > Instant::now()) {
+            return;
+        }
+        let processes = census.program_threads().filter(|(_, thread)| thread.leads_process && thread.is_unpaged());
+        pager.count_unpaged_processes(processes.map(|(id, _)| proc::anonymous_pages(*id)).sum());
+        self.count_due = Some(Instant::now() + COUNT_PERIOD);
     }
 }

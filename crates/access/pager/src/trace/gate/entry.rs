@@ -11,6 +11,7 @@ use crate::calls::outcome::{Handled, Unhandled};
 use crate::calls::registers::{has, int};
 use crate::trace::Tracer;
 use crate::trace::attach::evictor::has_launcher_copies;
+use crate::trace::attach::share::claim;
 use crate::trace::memory::call::Call;
 use crate::trace::thread::Phase;
 
@@ -90,7 +91,11 @@ impl Tracer {
         let Some(small) = self.census.thread(id).small.clone() else {
             return self.announce_late(id, call).err().map(Err);
         };
-        let is_attaching = if self.claim(&small, owed * PAGE) { Ok(false) } else { self.begin_attaching(id, call) };
+        let is_attaching = if claim(&self.census, &self.pager, &small, owed * PAGE) {
+            Ok(false)
+        } else {
+            self.begin_attaching(id, call)
+        };
         Some(is_attaching.and_then(|is_attaching| if is_attaching { Ok(()) } else { self.resume(id, Resume::Run(0)) }))
     }
 

@@ -14,6 +14,7 @@ use fatewire_sys::thread::Tid;
 
 use crate::calls::outcome::{Handled, Unhandled};
 use crate::trace::Tracer;
+use crate::trace::attach::share::{add_small, allowance};
 use crate::trace::memory::kept::join_image;
 use crate::trace::thread::{Phase, Thread};
 
@@ -51,7 +52,7 @@ impl Tracer {
             self.pager.charge_small(change);
             self.pager.make_room();
         }
-        steering.tally().allow(self.allowance(drawn));
+        steering.tally().allow(allowance(&self.census, &self.pager, drawn));
     }
 
     /// Makes every thread known, and holds any that is being made. One of those also gets `signal`.
@@ -109,7 +110,7 @@ impl Tracer {
         });
         let (small, place) = match host {
             Some(host) => (host.small.clone(), host.image),
-            None => (Some(self.add_small(0, 0)), None),
+            None => (Some(add_small(&self.pager, 0, 0)), None),
         };
         let confinement = host.map(|host| host.confinement.clone()).unwrap_or_default();
         let process = newcomer.host().filter(|_| newcomer.is_thread()).map_or(id, Tid);

@@ -95,3 +95,34 @@ pub struct Paces {
 
 /// The releases that are under way, each with its space's place.
 pub type Releases = Vec<(u32, JoinHandle<Option<()>>)>;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::trace::fixtures::thread;
+
+    #[test]
+    fn notices_wait_behind_an_unhandled_entry_and_behind_each_other_except_for_an_end() {
+        let [parent, child, other, killed] = [0, 1, 2, 3].map(|n| thread(n).0);
+        let notices = [
+            Notice::Spawned(parent, child),
+            Notice::MayDump(child),
+            Notice::MayDump(other),
+            Notice::Ended(killed, None),
+        ];
+        let mut overdue = Overdue { put_off: notices.into(), ..Overdue::default() };
+        let mut due = |unhandled: &[i32]| {
+            let unhandled = unhandled.iter().copied().map(Tid).collect();
+            std::iter::from_fn(|| overdue.take_due(&unhandled)).map(|notice| notice.threads()[0]).collect::<Vec<_>>()
+        };
+        assert_eq!(due(&[parent, killed]), [other, killed]);
+        assert_eq!(due(&[]), [parent, child]);
+    }
+
+    #[test]
+    fn a_successors_reports_are_put_off_from_its_exec_on() {
+        let mut execs = Execs::default();
+        let reports = [(0, Stop::Paused), (0, Stop::Exec), (0, Stop::Paused), (1, Stop::Paused)];
+        assert_eq!(reports.map(|(n, stop)| execs.put_off(thread(n), stop)), [false, true, true, false]);
+    }
+}

@@ -77,3 +77,53 @@ impl Helpers {
         self.first_to_go.extend(evictors.map(|(id, _)| *id).filter(|id| id.signal_process(libc::SIGKILL).is_ok()));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::trace::fixtures::{FIRST, add, pager, thread};
+    use std::time::Instant;
+
+    const EVICTOR: Tid = thread(1);
+
+    /// Kills the evictor of the space that `user` is in. Returns whether the task has failed at once, and after the wait.
+    fn lose_evictor(user: Tid) -> [bool; 2] {
+        let (mut helpers, mut census, mut control, pager) =
+            (Helpers::default(), Census::default(), Control::default(), pager());
+        add(&mut census, EVICTOR, Phase::Evictor(7));
+        add(&mut census, user, Phase::Running).image = Some(7);
+        helpers.judge_evictors_end(&census, &control, &pager, EVICTOR, Stop::Killed(libc::SIGKILL));
+        let began = Instant::now();
+        [0..0, 1..9].map(|ticks| {
+            ticks.for_each(|tick| control.clock.tick(began + LOST_EVICTOR_WAIT * tick, false));
+            helpers.check_lost_evictors(&census, &control, &pager);
+            matches!(pager.failure(), Some(Failure::LostEvictor))
+        })
+    }
+
+    #[test]
+    fn a_lost_evictor_fails_the_task_only_if_its_process_outlives_the_wait() {
+        // The test's own thread stands for one that lives on. It is only looked at.
+        assert_eq!(lose_evictor(Tid(rustix::thread::gettid().as_raw_pid())), [false, true]);
+        assert_eq!(lose_evictor(FIRST), [false, false]);
+    }
+
+    #[test]
+    fn an_evictor_that_strands_a_page_fails_the_task_at_once() {
+        let (mut census, pager) = (Census::default(), pager());
+        add(&mut census, EVICTOR, Phase::Evictor(7));
+        Helpers::default().judge_evictors_end(&census, &Control::default(), &pager, EVICTOR, Stop::Exited(STRANDED));
+        assert!(matches!(pager.failure(), Some(Failure::StrandedPage)));
+    }
+
+    #[test]
+    fn killing_an_evictor_forgets_its_threads_and_its_loss_and_no_others() {
+        let (mut helpers, mut census, other) = (Helpers::default(), Census::default(), thread(2));
+        add(&mut census, EVICTOR, Phase::Evictor(7));
+        add(&mut census, other, Phase::Evictor(8));
+        helpers.judge_evictors_end(&census, &Control::default(), &pager(), EVICTOR, Stop::Killed(libc::SIGKILL));
+        assert!(helpers.has_lost_evictor());
+        assert_eq!(helpers.kill_evictor(&mut census, 7), [EVICTOR]);
+        assert!(!helpers.has_lost_evictor() && census.threads.keys().eq([&other]));
+    }
+}

@@ -7,10 +7,12 @@ use fatewire_sys::proc;
 use fatewire_sys::ptrace::{Registers, Resume, Tracee};
 use fatewire_sys::thread::Tid;
 
+use super::Helpers;
 use super::broadcast::Broadcast;
 use crate::calls::outcome::Handled;
 use crate::calls::registers::{again, int};
 use crate::trace::Tracer;
+use crate::trace::census::Census;
 
 impl Tracer {
     pub(in crate::trace) fn enter_kill(&mut self, id: Tid) -> Handled {
@@ -28,7 +30,7 @@ impl Tracer {
             }
         } else if signal == libc::SIGKILL {
             return self.kill_next(id, registers, &caller, broadcast.unwrap_or_default());
-        } else if self.others(&caller).next().is_none() {
+        } else if others(&self.census, &self.helpers, &caller).next().is_none() {
             return self.answer(id, registers, -libc::ESRCH);
         }
         self.resume(id, Resume::Run(0))
@@ -37,7 +39,7 @@ impl Tracer {
     fn kill_next(&mut self, id: Tid, call: Registers, caller: &proc::PidView, mut state: Box<Broadcast>) -> Handled {
         // A process may have forked just before it was killed, so the search goes on until it finds nothing new.
         if state.left.is_empty() {
-            state.left = self.others(caller).filter(|pid| state.found.insert(*pid)).collect();
+            state.left = others(&self.census, &self.helpers, caller).filter(|pid| state.found.insert(*pid)).collect();
         }
         let Some(pid) = state.left.pop() else {
             return self.answer(id, call, if state.found.is_empty() { -libc::ESRCH } else { 0 });
@@ -45,11 +47,10 @@ impl Tracer {
         self.census.thread(id).broadcast = Some(state);
         self.substitute(id, Registers { rdi: pid.into(), ..call }, again(call))
     }
+}
 
-    /// The processes that `kill(-1)` is meant for.
-    fn others(&self, caller: &proc::PidView) -> impl Iterator<Item = u32> {
-        let visible =
-            proc::processes().filter(|id| !self.helpers.is_helper(&self.census, *id)).filter_map(|id| caller.id_of(id));
-        visible.filter(|pid| *pid != 1 && Some(*pid) != caller.own_id())
-    }
+/// The processes that `kill(-1)` is meant for.
+fn others(census: &Census, helpers: &Helpers, caller: &proc::PidView) -> impl Iterator<Item = u32> {
+    let visible = proc::processes().filter(|id| !helpers.is_helper(census, *id)).filter_map(|id| caller.id_of(id));
+    visible.filter(|pid| *pid != 1 && Some(*pid) != caller.own_id())
 }

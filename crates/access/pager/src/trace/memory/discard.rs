@@ -11,6 +11,7 @@ use crate::calls::inspect::may_inspect;
 use crate::calls::outcome::{Handled, Unhandled};
 use crate::calls::registers::{int, refuse, span};
 use crate::trace::Tracer;
+use crate::trace::census::Census;
 
 /// The kernel refuses a longer vector.
 const RANGES_MAX: u64 = 1024;
@@ -78,24 +79,24 @@ impl Tracer {
         if !is_hidden {
             return None;
         }
-        if let Some(probe) = self.harmless_probe(id, &call) {
+        if let Some(probe) = harmless_probe(&mut self.census, id, &call) {
             return Some(self.find_refusal(id, Registers { rdx: discard.advice, ..call }, pages, probe));
         }
         // The kernel says of each local page whether it has gone, so only remote ones are in doubt.
         let has_remote = space.uses(pages).1;
         has_remote.then_some(Err(Unhandled::Fatal(Failure::UnknownDiscard)))
     }
+}
 
-    /// An advice that the stub may give, that fails where this discard did, and that cannot erase a later write.
-    fn harmless_probe(&mut self, id: Tid, call: &Registers) -> Option<u64> {
-        let probe = if self.census.image(id).is_some_and(|image| image.users == 1) {
-            call.rdx
-        } else if int(call.rdx) == libc::MADV_DONTNEED && call.rax.cast_signed() == -i64::from(libc::EINVAL) {
-            // It too stops at locked and device mappings, but does not see seals.
-            libc::MADV_COLD.cast_unsigned().into()
-        } else {
-            return None;
-        };
-        self.census.thread(id).confinement.allows_probing(probe).then_some(probe)
-    }
+/// An advice that the stub may give, that fails where this discard did, and that cannot erase a later write.
+fn harmless_probe(census: &mut Census, id: Tid, call: &Registers) -> Option<u64> {
+    let probe = if census.image(id).is_some_and(|image| image.users == 1) {
+        call.rdx
+    } else if int(call.rdx) == libc::MADV_DONTNEED && call.rax.cast_signed() == -i64::from(libc::EINVAL) {
+        // It too stops at locked and device mappings, but does not see seals.
+        libc::MADV_COLD.cast_unsigned().into()
+    } else {
+        return None;
+    };
+    census.thread(id).confinement.allows_probing(probe).then_some(probe)
 }

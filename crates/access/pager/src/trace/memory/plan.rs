@@ -144,3 +144,47 @@ impl Plan {
 pub fn traits(flags: &str) -> impl Iterator<Item = &str> {
     flags.split(' ').filter(|flag| !["sd", "gu"].contains(flag))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::trace::fixtures::call;
+
+    const SOURCE: u64 = 0x10_0000;
+    const TARGET: u64 = 0x90_0000;
+
+    /// Grows three pages in two pieces to five, with these results. Returns each call's address and lengths in pages, and
+    /// what the program gets.
+    fn grow(results: &[i64]) -> (Vec<[u64; 3]>, Option<u64>) {
+        let flags = libc::MREMAP_MAYMOVE.cast_unsigned().into();
+        let remap = |result| call(libc::SYS_mremap, [SOURCE, 3 * PAGE, 5 * PAGE, flags, 0], result);
+        let plan = Plan { call: remap(-i64::from(libc::EFAULT)), pieces: vec![0..PAGE, PAGE..3 * PAGE] };
+        let (mut step, mut calls) = (Some(plan.first()), Vec::new());
+        for result in results {
+            let made = plan.registers(step.unwrap());
+            calls.push([made.rdi - SOURCE, made.rsi, made.rdx].map(|bytes| bytes / PAGE));
+            step = plan.after(step.unwrap(), &remap(*result));
+        }
+        (calls, step.filter(|step| matches!(step, Step::Return(_))).map(|step| plan.registers(step).rax))
+    }
+
+    #[test]
+    fn the_last_piece_grows_in_place_if_it_can() {
+        assert_eq!(grow(&[(SOURCE + PAGE).cast_signed()]), (vec![[1, 2, 4]], Some(SOURCE)));
+    }
+
+    #[test]
+    fn otherwise_the_first_piece_leads_and_the_others_follow_it() {
+        let results = [-i64::from(libc::ENOMEM), TARGET.cast_signed(), (TARGET + PAGE).cast_signed()];
+        assert_eq!(grow(&results), (vec![[1, 2, 4], [0, 1, 5], [1, 2, 4]], Some(TARGET)));
+    }
+
+    #[test]
+    fn a_move_that_fails_halfway_has_no_result_for_the_program() {
+        let full = -i64::from(libc::ENOMEM);
+        assert_eq!(
+            grow(&[full, TARGET.cast_signed(), full, full]),
+            (vec![[1, 2, 4], [0, 1, 5], [1, 2, 4], [1, 2, 2]], None)
+        );
+    }
+}

@@ -18,7 +18,7 @@ use std::time::Instant;
 
 use fatewire_paging::abi::{PAGE, trap};
 use fatewire_paging::shmem::Object;
-use fatewire_paging::{Backing, Space};
+use fatewire_paging::{Backing, Pager, Space};
 use fatewire_sys::maps::Maps;
 use fatewire_sys::proc;
 use fatewire_sys::ptrace::{Registers, Resume, Tracee};
@@ -29,7 +29,7 @@ use rustix::fs::{MemfdFlags, OFlags};
 use rustix::process::{Resource, getrlimit};
 
 use super::job::{Asking, ByEvictor, Handover, Job, MEMFD_NAME, Purpose, Segment};
-use super::{Reason, allows_huge_pages};
+use super::{Reason, Shared, allows_huge_pages};
 use crate::calls::filter::PAGED_BYTES_MIN;
 use crate::calls::outcome::{Handled, Unhandled, to};
 use crate::calls::passing::{receive_descriptor, send_descriptor, take_descriptor};
@@ -169,15 +169,8 @@ impl Tracer {
             }
         }
         let file = new_file(call.rsi)?;
-        let object = self.new_object(&file, id_of(&file)?)?;
+        let object = new_object(&self.pager, &file, id_of(&file)?)?;
         Ok((file.into(), Purpose::Anonymous(object)))
-    }
-
-    pub(super) fn new_object(&self, file: &File, id: (u64, u64)) -> io::Result<Arc<Object>> {
-        if self.pager.objects.has(id) {
-            return Err(io::ErrorKind::AlreadyExists.into());
-        }
-        Object::new(&self.pager, file.try_clone()?, id)
     }
 
     /// Fails if something keeps all of the task's shared memory from being paged.
@@ -240,13 +233,13 @@ impl Tracer {
         match purpose {
             Purpose::Anonymous(object) => {
                 object.set_address(new);
-                if self.adopt_shared(&object, space) {
+                if self.shared.adopt_shared(&self.pager, &object, space) {
                     object.allow_eviction();
                 }
             }
             Purpose::Replace(object, attachment) => {
-                self.adopt_shared(&object, space);
-                self.add_segment(id, object, file, attachment);
+                self.shared.adopt_shared(&self.pager, &object, space);
+                self.shared.add_segment(id, object, file, attachment);
                 return Ok(again(call));
             }
             Purpose::Attach(_) => {}
@@ -287,22 +280,28 @@ impl Tracer {
         }
         Ok(())
     }
+}
 
-    /// Registers the mappings of `object` in `space`, so that the pager serves their faults. Returns whether the object
-    /// may be evicted.
-    fn adopt_shared(&mut self, object: &Arc<Object>, space: &Space) -> bool {
-        self.pager.objects.add(object);
-        let adopted = space.register_object(object).and_then(|()| object.find_pages());
-        let reason = adopted.err().map(Reason::from).or(self.shared.inhibitor.clone());
-        let Some(reason) = reason else { return true };
-        self.shared.reasons.insert(object.file, reason);
-        false
-    }
+fn id_of(file: &File) -> io::Result<(u64, u64)> {
+    file.metadata().map(|about| (about.dev(), about.ino()))
+}
 
+/// Creates the memfd that replaces a shared anonymous mapping of this length.
+pub(super) fn new_file(bytes: u64) -> io::Result<File> {
+    // Exceeding `RLIMIT_FSIZE` would raise `SIGXFSZ`.
+    let fits = |bytes: &u64| getrlimit(Resource::Fsize).current.is_none_or(|most| *bytes <= most);
+    let bytes = bytes.checked_next_multiple_of(PAGE).filter(fits).ok_or(rustix::io::Errno::FBIG)?;
+    let memfd = File::from(rustix::fs::memfd_create(MEMFD_NAME, MemfdFlags::CLOEXEC)?);
+    memfd.set_len(bytes)?;
+    // Only a file that was opened by name can have a lease.
+    File::options().read(true).write(true).open(format!("/proc/self/fd/{}", memfd.as_raw_fd()))
+}
+
+impl Shared {
     /// Records a segment whose attachment the thread `marker` has replaced. It stays local until its id has been freed.
     fn add_segment(&mut self, marker: Tid, object: Arc<Object>, file: Arc<File>, attachment: Arc<Attachment>) {
         let (id, marked, users) = (attachment.id(), Instant::now(), proc::users(marker));
-        self.shared.segments.push(Segment {
+        self.segments.push(Segment {
             object,
             id,
             file,
@@ -312,19 +311,22 @@ impl Tracer {
             is_forgotten: false,
         });
     }
+
+    /// Registers the mappings of `object` in `space`, so that the pager serves their faults. Returns whether the object
+    /// may be evicted.
+    fn adopt_shared(&mut self, pager: &Pager, object: &Arc<Object>, space: &Space) -> bool {
+        pager.objects.add(object);
+        let adopted = space.register_object(object).and_then(|()| object.find_pages());
+        let reason = adopted.err().map(Reason::from).or(self.inhibitor.clone());
+        let Some(reason) = reason else { return true };
+        self.reasons.insert(object.file, reason);
+        false
+    }
 }
 
-fn id_of(file: &File) -> io::Result<(u64, u64)> {
-    file.metadata().map(|about| (about.dev(), about.ino()))
-}
-
-/// Creates the memfd that replaces a shared anonymous mapping of this length.
-fn new_file(bytes: u64) -> io::Result<File> {
-    // Exceeding `RLIMIT_FSIZE` would raise `SIGXFSZ`.
-    let fits = |bytes: &u64| getrlimit(Resource::Fsize).current.is_none_or(|most| *bytes <= most);
-    let bytes = bytes.checked_next_multiple_of(PAGE).filter(fits).ok_or(rustix::io::Errno::FBIG)?;
-    let memfd = File::from(rustix::fs::memfd_create(MEMFD_NAME, MemfdFlags::CLOEXEC)?);
-    memfd.set_len(bytes)?;
-    // Only a file that was opened by name can have a lease.
-    File::options().read(true).write(true).open(format!("/proc/self/fd/{}", memfd.as_raw_fd()))
+pub(super) fn new_object(pager: &Arc<Pager>, file: &File, id: (u64, u64)) -> io::Result<Arc<Object>> {
+    if pager.objects.has(id) {
+        return Err(io::ErrorKind::AlreadyExists.into());
+    }
+    Object::new(pager, file.try_clone()?, id)
 }

@@ -24,6 +24,7 @@ use fatewire_sys::segment::{self, Attachment};
 use fatewire_sys::thread::Tid;
 
 use super::Reason;
+use super::adoption::new_object;
 use super::job::Purpose;
 use crate::calls::filter::PAGED_BYTES_MIN;
 use crate::calls::outcome::{Handled, Unhandled, to};
@@ -47,13 +48,14 @@ impl Tracer {
         self.census.wait_for_owner(id)?;
         // Only a lone thread is safe. Another could detach the segment meanwhile, and reuse its addresses.
         let is_alone = self.census.image(id).is_some_and(|image| image.users == 1);
-        let open = |tracer: &Self| {
+        let open = |pager| {
             let path = format!("/proc/{}/map_files/{:x}-{:x}", id.0, mapping.addresses.start, mapping.addresses.end);
             let file = File::options().read(true).write(true).custom_flags(libc::O_NONBLOCK).open(path)?;
-            let object = tracer.new_object(&file, file_of(&mapping))?;
+            let object = new_object(pager, &file, file_of(&mapping))?;
             io::Result::Ok((file, Purpose::Replace(object, Attachment::new(int(call.rdi))?.into())))
         };
-        let Some(Ok((file, purpose))) = (is_alone && self.prepare_mapping(id).is_ok()).then(|| open(self)) else {
+        let Some(Ok((file, purpose))) = (is_alone && self.prepare_mapping(id).is_ok()).then(|| open(&self.pager))
+        else {
             return self.resume(id, Resume::Run(0));
         };
         self.shared.has_replaced_segment = true;
