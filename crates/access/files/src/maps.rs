@@ -64,7 +64,8 @@ impl Maps {
         let shared = Mutex::new(task.clone());
         let flush = move || {
             let task = shared.lock().expect("a panic ends the process");
-            let flushed = task.port().and_then(|mut port| task.maps().iter().try_for_each(|map| port.flush(map)));
+            let mut volumes = task.maps().iter().filter(|map| map.durable);
+            let flushed = task.port().and_then(|mut port| volumes.try_for_each(|map| port.flush(map)));
             flushed.map_err(io::Error::other)
         };
         task.maps().iter().any(|map| map.durable).then(|| Arc::new(flush) as _)

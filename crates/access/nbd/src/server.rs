@@ -144,7 +144,8 @@ pub fn serve(task: &Task, catalog: &Catalog, listener: OwnedFd, interrupt: impl 
         }
     })?;
     let mut port = task.port()?;
-    let flushed = catalog.exports.iter().try_for_each(|export| port.flush(&export.current()));
+    let mut volumes = catalog.exports.iter().map(|export| export.current()).filter(|it| it.durable);
+    let flushed = volumes.try_for_each(|volume| port.flush(&volume));
     task.close(i32::from(flushed.is_err())).and(flushed)
 }
 

@@ -51,9 +51,10 @@ pub fn probes(extents: &[Extent], pages: Range<u64>) -> impl Iterator<Item = Op<
     runs(extents, pages, PROBE_PAGES_MAX).map(|(page, pages)| Op::Probe { page, pages })
 }
 
-/// The requests that flush every extent with a page in `pages`.
+/// The requests that flush every extent with a page in `pages`. A mapping of a lost region knows none, and gets one
+/// request, so that it is told of the loss.
 pub fn flushes(extents: &[Extent], pages: Range<u64>) -> impl Iterator<Item = Op<'static>> {
-    let end = extents.last().map_or(0, Extent::end).min(pages.end);
+    let end = extents.last().map_or(1, Extent::end).min(pages.end);
     runs(extents, pages.start..end, u32::MAX).map(|(page, _)| Op::Flush { page })
 }
 
