@@ -1,6 +1,4 @@
 # id: backup-13 at 0ef09670
-# expected to fail: While a backup runs, or after it was killed, its snapshots can take the room for rebuilding a dead blade's copies and for new volumes.
-# race: The backup can end before the script has seen it read.
 """A backup does not use the room that the rack keeps for rebuilding a dead blade's copies.
 
 Three blades of 1 GiB hold nine volumes of 100 MiB, which leaves that room. A backup is killed, and later one

@@ -1,4 +1,3 @@
-# expected to fail: After a backup was killed, a mount that only overwrites its file fills the disk and fails.
 """A backup, even an interrupted one, does not fail a tenant's mount that only overwrites its own file.
 
 A database's file takes a little over half of the blades' disks. A backup is killed, and the database rewrites its

@@ -1,5 +1,4 @@
 # id: backup-15 at 0ef09670
-# expected to fail: One tenant fills one disk, and no backup of any volume can be made.
 """A rack whose volumes can all be read can be saved.
 
 One tenant fills the smaller of four disks. Its volume is healthy and has a mirror with room, and the other tenant's volume is on

@@ -151,6 +151,11 @@ impl FileSystem {
         act(open_root(&mount?)?.as_fd())
     }
 
+    /// Whether this is the file system on `device`.
+    pub fn is_on(self, device: u64) -> bool {
+        crate::mount_table::loop_number(device) == Some(self.loop_number) && matches!(self.open_device(), Ok(Some(_)))
+    }
+
     /// Opens the loop device, unless it has been released. While it is open, it cannot be given to another file.
     fn open_device(self) -> io::Result<Option<File>> {
         match File::open(loop_device::path(self.loop_number)) {

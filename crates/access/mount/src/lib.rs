@@ -14,3 +14,4 @@ mod register;
 pub mod users;
 
 pub use daemon::keep;
+pub use register::volume_on;

@@ -4,6 +4,8 @@
 
 use fatewire_config::Folder;
 use fatewire_files::FileSystem;
+use fatewire_wire::RackId;
+use fatewire_wire::command::RegionName;
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -84,6 +86,18 @@ impl Drop for Entry {
 pub fn fail_orphan(path: &Path) -> io::Result<()> {
     let failed = Record::read(&File::open(path)?).map_or(Ok(()), |record| record.file_system.fail());
     fs::remove_file(path).and(failed.map_err(io::Error::other))
+}
+
+/// The volume of this cluster whose file system is on `device`, with its rack. Only root can tell.
+pub fn volume_on(cluster: &Folder, device: u64) -> io::Result<Option<(RackId, RegionName)>> {
+    if !rustix::process::geteuid().is_root() {
+        return Err(io::ErrorKind::PermissionDenied.into());
+    }
+    let mut records = cluster.mount_entries().into_iter().filter_map(|it| Record::read(&File::open(it).ok()?));
+    Ok(records.find(|it| it.file_system.is_on(device)).and_then(|record| {
+        let (rack, (tenant, name)) = record.site.volume.split_once('/').and_then(|it| Some((it.0, it.1.split_once('/')?)))?;
+        Some((RackId(rack.parse().ok()?), RegionName { tenant: tenant.into(), name: name.into() }))
+    }))
 }
 
 /// Gives the dead mounts of a volume, and those on a folder, a few seconds to stop answering. The caller's task must have

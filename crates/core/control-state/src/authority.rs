@@ -164,6 +164,7 @@ impl Rack {
             | Command::DeleteCopy { .. }
             | Command::Prune(_)
             | Command::Cut(_)
+            | Command::CutTogether { .. }
             | Command::RestoreService { .. }
             | Command::PutBack { .. }
             | Command::GrowVolume { .. }

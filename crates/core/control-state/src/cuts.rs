@@ -5,10 +5,10 @@ use crate::regions::empty_row;
 use crate::shares::Table;
 use crate::state::{Origin, RegionInfo, RegionKind, show};
 use crate::{CommandResult, Feature, Rack, invalid};
-use fatewire_wire::command::{Refusal, RegionName, TaskKind};
+use fatewire_wire::command::{Refusal, RegionName, Reply, TaskKind};
 use fatewire_wire::cut::{CutEnd, CutRow, NewCut, Offshoot};
 use fatewire_wire::view::{Change, Extent, GroupRow, RegionRow, RegionState};
-use fatewire_wire::{GroupId, RegionId};
+use fatewire_wire::{GroupId, RegionId, TaskId};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The most cuts that one tenant may have under way.
@@ -17,12 +17,18 @@ const CUTS_PER_TENANT_MAX: usize = 16;
 /// How many cuts are remembered after they were undone.
 const UNDONE_MAX: usize = 1024;
 
+/// A volume that a cut has made on the blades, and that has no rows yet.
+struct NewVolume {
+    id: RegionId,
+    info: RegionInfo,
+    extents: Vec<(Extent, GroupRow)>,
+}
+
 impl Rack {
     /// Begins a cut, or follows one. It is `Busy` until the new volume exists.
     pub(crate) fn cut(&mut self, request: NewCut) -> CommandResult {
         let name = request.target();
-        let origin = self.region(&name.tenant, &name.name).ok().and_then(|id| self.state.regions[&id].origin.as_ref());
-        if origin.is_some_and(|it| it.nonce == request.nonce) {
+        if self.is_made(&request) {
             return Ok(());
         }
         if self.state.undone_cuts.contains(&request.nonce) {
@@ -40,7 +46,7 @@ impl Rack {
                     }
                     None => {}
                 }
-                self.begin_cut(request)?
+                self.begin_cut(None, request, Vec::new())?
             }
         };
         let CutRow { source, mount, refusal, .. } = self.view().cuts[&id].clone();
@@ -57,6 +63,60 @@ impl Rack {
         )))
     }
 
+    /// Begins a backup's cut, or follows one. It is `Busy` until the new volumes exist.
+    pub(crate) fn cut_together(&mut self, holder: TaskId, mut requests: Vec<NewCut>) -> CommandResult<Option<Reply>> {
+        self.running(holder)?;
+        if requests.iter().all(|it| self.is_made(it)) {
+            return Ok(None);
+        }
+        let is_ours = |row: &CutRow| row.holder == Some(holder) && row.volumes().map(|it| &it.request).eq(&requests);
+        let hindrances: Vec<_> = match self.view().cuts.iter().find(|(_, row)| is_ours(row)) {
+            Some((&id, row)) if row.is_refused() => {
+                let refused = row.volumes().filter_map(|it| Some((it.request.source.clone(), it.refusal.clone()?)));
+                let refused = refused.collect();
+                self.drop_cut(id);
+                refused
+            }
+            Some(_) => Vec::new(),
+            None => {
+                let unfit = |it: &NewCut| Some((it.source.clone(), self.check_cut(it).err()?.to_string()));
+                let unfit: Vec<_> = requests.iter().filter_map(unfit).collect();
+                if BTreeSet::from_iter(requests.iter().map(NewCut::target)).len() < requests.len() {
+                    return invalid("a cut names each new volume once");
+                } else if unfit.is_empty() {
+                    self.begin_cut(Some(holder), requests.remove(0), requests)?;
+                }
+                unfit
+            }
+        };
+        if hindrances.is_empty() {
+            return Err(Refusal::Busy("the snapshots wait for their volumes and mounts".into()));
+        }
+        Ok(Some(Reply::Hindered(hindrances)))
+    }
+
+    fn is_made(&self, request: &NewCut) -> bool {
+        let RegionName { tenant, name } = request.target();
+        let origin = self.region(&tenant, &name).ok().and_then(|id| self.state.regions[&id].origin.as_ref());
+        origin.is_some_and(|it| it.nonce == request.nonce)
+    }
+
+    /// Drops the cuts and the snapshots of the backups whose tasks have ended. A snapshot that is mapped waits for that to end.
+    pub(crate) fn drop_unheld(&mut self) {
+        let has_ended = |task: &TaskId| !self.state.tasks.contains_key(task);
+        let cuts = self.view().cuts.iter().filter(|(_, row)| row.holder.as_ref().is_some_and(has_ended));
+        let cuts: Vec<_> = cuts.map(|(id, _)| *id).collect();
+        let snapshots = self.index.snapshot_holders.keys().filter(|it| has_ended(it));
+        let snapshots: Vec<_> = snapshots.flat_map(|task| self.index.snapshots_of.of(*task)).collect();
+        cuts.into_iter().for_each(|id| _ = self.drop_cut(id));
+        for id in snapshots {
+            if self.index.maps_of_region.of(id).next().is_none() {
+                let RegionInfo { tenant, name, .. } = self.state.regions[&id].clone();
+                self.delete(&RegionName { tenant, name }, true).expect("it exists, and is not mapped");
+            }
+        }
+    }
+
     /// Keeps the command that gave a cut, and may still be following it, from giving it again.
     pub(crate) fn note_undone(&mut self, nonce: u64) {
         if self.has(Feature::UnhinderedBackups) {
@@ -70,7 +130,7 @@ impl Rack {
     }
 
     pub(crate) fn cuts_of(&self, source: RegionId) -> Vec<RegionId> {
-        self.view().cuts.iter().filter(|(_, row)| row.source == source).map(|(id, _)| *id).collect()
+        self.view().cuts.iter().filter(|(_, row)| row.volumes().any(|it| it.source == source)).map(|(id, _)| *id).collect()
     }
 
     /// Checks that the new volume fits, and returns its source and its info. It counts in full, because the two may come to
@@ -91,7 +151,7 @@ impl Rack {
         self.check_table(Table::Protection, &tenant, 1)?;
         self.check_table(Table::Translation, &tenant, row.extents.len())?;
         let origin = Some(Origin { name: source.name.clone(), nonce: request.nonce });
-        let info = RegionInfo { tenant, name, origin, ..source.clone() };
+        let info = RegionInfo { tenant, name, origin, holder: None, ..source.clone() };
         if request.recipient.is_some() {
             return Ok((id, info));
         }
@@ -128,7 +188,7 @@ impl Rack {
         };
         let rivals: Vec<_> = self.view().cuts.iter().filter(|(_, row)| is_rival(&row.request)).collect();
         let Some((_, last)) = rivals.get(CUTS_PER_TENANT_MAX - 1) else { return Ok(()) };
-        match rivals.iter().find(|(_, row)| is_unhindered && (row.refusal.is_some() || request.recipient.is_some())) {
+        match rivals.iter().find(|(_, row)| is_unhindered && (row.is_refused() || request.recipient.is_some())) {
             Some(&(&id, _)) => _ = self.drop_cut(id),
             None => {
                 let name = &last.request.name;
@@ -140,25 +200,33 @@ impl Rack {
         Ok(())
     }
 
-    fn begin_cut(&mut self, request: NewCut) -> CommandResult<RegionId> {
-        let source = self.region_on(RegionKind::Volume, &request.source)?;
-        self.make_room_for_cut(&request)?;
+    fn begin_cut(&mut self, holder: Option<TaskId>, first: NewCut, others: Vec<NewCut>) -> CommandResult<RegionId> {
+        let source = |request: NewCut| Ok((self.region_on(RegionKind::Volume, &request.source)?, request));
+        let (first, others) = (source(first)?, others.into_iter().map(source).collect::<CommandResult<Vec<_>>>()?);
+        self.make_room_for_cut(&first.1)?;
+        let (id, row) = self.new_cut_row(first);
+        let others = others.into_iter().map(|it| self.new_cut_row(it)).collect();
+        self.record(Change::Cut(id, Some(CutRow { holder, others, ..row })));
+        Ok(id)
+    }
+
+    /// Reserves the ids of a new volume.
+    fn new_cut_row(&mut self, (source, request): (RegionId, NewCut)) -> (RegionId, CutRow) {
         let mut users = self.index.maps_of_region.of(source).map(|mapping| self.view().mappings[&mapping].task);
         let mount = users.find(|task| self.state.tasks[task].kind == TaskKind::Mount);
         drop(users);
         let id = RegionId(self.next_id());
         let groups =
             self.groups_where(source, |_| true).into_iter().map(|old| (old, GroupId(self.next_id()))).collect();
-        self.record(Change::Cut(id, Some(CutRow { request, source, groups, mount, refusal: None })));
-        Ok(id)
+        (id, CutRow { request, source, groups, mount, refusal: None, holder: None, others: Vec::new() })
     }
 
     /// Cancels a cut, and has the blades free whatever it has left on them.
     pub(crate) fn drop_cut(&mut self, id: RegionId) -> NewCut {
-        let CutRow { request, groups, .. } = self.view().cuts[&id].clone();
+        let row = self.view().cuts[&id].clone();
         self.record(Change::Cut(id, None));
-        self.add_tombstones(&Vec::from_iter(groups.into_iter().map(|(_, new)| new)));
-        request
+        self.add_tombstones(&Vec::from_iter(row.all_groups().map(|(_, new)| new)));
+        row.request
     }
 
     /// Cancels every cut at a cold start. Nothing is erased, because the log may have forgotten that one was finished.
@@ -169,35 +237,67 @@ impl Rack {
     }
 
     pub(crate) fn end_cut(&mut self, id: RegionId, end: CutEnd) -> CommandResult {
-        let row = self.view().cuts.get(&id).cloned().ok_or(Refusal::Stale(self.view().version))?;
-        let refusal = match end {
+        let mut row = self.view().cuts.get(&id).cloned().ok_or(Refusal::Stale(self.view().version))?;
+        let reasons = match end {
             CutEnd::Interrupted => {
-                let request = self.drop_cut(id);
-                return self.begin_cut(request).map(drop);
+                let (first, others) = (self.drop_cut(id), row.others.into_iter().map(|(_, it)| it.request));
+                return self.begin_cut(row.holder, first, others.collect()).map(drop);
             }
-            CutEnd::Refused(why) => Some(why),
-            CutEnd::Taken(offshoots) => self.add_cut_volume(id, &row, offshoots).err().map(|why| why.to_string()),
+            CutEnd::Refused(why) => [(row.source, why)].into(),
+            CutEnd::Hindered(reasons) => reasons,
+            CutEnd::Taken(offshoots) => match self.plan_cut_volumes(id, &row, offshoots) {
+                Ok(volumes) => {
+                    row.volumes().zip(volumes).for_each(|(cut, new)| self.add_cut_volume(&cut.request, new));
+                    self.record(Change::Cut(id, None));
+                    return Ok(());
+                }
+                Err((source, why)) => [(source, why.to_string())].into(),
+            },
         };
-        self.record(Change::Cut(id, refusal.is_some().then_some(CutRow { refusal, ..row })));
+        row.refusal = reasons.get(&row.source).cloned();
+        row.others.iter_mut().for_each(|(_, other)| other.refusal = reasons.get(&other.source).cloned());
+        self.record(Change::Cut(id, Some(row)));
         Ok(())
     }
 
-    fn add_cut_volume(&mut self, id: RegionId, cut: &CutRow, offshoots: Vec<Offshoot>) -> CommandResult {
-        let (source, info) = self.check_cut(&cut.request)?;
-        if offshoots.len() != cut.groups.len() {
-            return invalid("a cut needs a new group for each extent");
+    /// Plans all of a cut's new volumes, or names a source that stands in the way.
+    fn plan_cut_volumes(
+        &self,
+        id: RegionId,
+        cut: &CutRow,
+        offshoots: Vec<Offshoot>,
+    ) -> Result<Vec<NewVolume>, (RegionId, Refusal)> {
+        let is_complete = offshoots.len() == cut.all_groups().count();
+        let (mut offshoots, mut volumes, mut groups) = (offshoots.into_iter(), Vec::new(), 0);
+        for (id, row) in std::iter::once(id).chain(cut.others.iter().map(|(id, _)| *id)).zip(cut.volumes()) {
+            let mut plan = || {
+                let (source, info) = self.check_cut(&row.request)?;
+                if !is_complete {
+                    return invalid("a cut needs a new group for each extent");
+                }
+                groups += row.groups.len();
+                self.check_table(Table::Protection, &info.tenant, volumes.len() + 1)?;
+                self.check_table(Table::Translation, &info.tenant, groups)?;
+                let (info, mut extents) = (RegionInfo { holder: cut.holder, ..info }, Vec::new());
+                let pairs = self.view().regions[&source].extents.iter().zip(&row.groups);
+                for ((extent, &(old, group)), Offshoot { members, floor }) in pairs.zip(offshoots.by_ref()) {
+                    self.check_members(&self.view().groups[&old], &members)?;
+                    let new = GroupRow { floor: Some(floor), ..self.new_group(id, &info, extent, members) };
+                    extents.push((Extent { group, ..*extent }, new));
+                }
+                Ok(NewVolume { id, info, extents })
+            };
+            let volume = plan().map_err(|why| (row.source, why))?;
+            volumes.push(volume);
         }
-        let (mut extents, mut rows) = (Vec::new(), Vec::new());
-        let pairs = self.view().regions[&source].extents.iter().zip(&cut.groups);
-        for ((extent, &(old, group)), Offshoot { members, floor }) in pairs.zip(offshoots) {
-            self.check_members(&self.view().groups[&old], &members)?;
-            extents.push(Extent { group, ..*extent });
-            rows.push((group, GroupRow { floor: Some(floor), ..self.new_group(id, &info, extent, members) }));
-        }
-        self.replaced_by(&cut.request).inspect(|namesake| self.rename_aside(*namesake, &BTreeSet::new()));
-        self.put_region(id, Some((RegionRow { extents, is_read_only: cut.request.is_read_only, ..empty_row() }, info)));
-        rows.into_iter().for_each(|(group, row)| self.put_group(group, Some(row)));
-        self.log_region(id, &format!("was made from {}", cut.request.source.name));
-        Ok(())
+        Ok(volumes)
+    }
+
+    fn add_cut_volume(&mut self, request: &NewCut, NewVolume { id, info, extents: groups }: NewVolume) {
+        self.replaced_by(request).inspect(|namesake| self.rename_aside(*namesake, &BTreeSet::new()));
+        let extents = groups.iter().map(|(extent, _)| *extent).collect();
+        self.put_region(id, Some((RegionRow { extents, is_read_only: request.is_read_only, ..empty_row() }, info)));
+        groups.into_iter().for_each(|(extent, row)| self.put_group(extent.group, Some(row)));
+        self.log_region(id, &format!("was made from {}", request.source.name));
     }
 }

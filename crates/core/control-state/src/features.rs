@@ -67,6 +67,9 @@ pub enum Feature {
     /// A tenant's locks are bounded over all its tasks.
     #[n(1501)]
     BoundedLocks,
+    /// A restore's service leaves its record in the command that starts it, and starts only if it is in there.
+    #[n(1300)]
+    RestoredOnce,
 }
 
 impl Feature {

@@ -127,6 +127,9 @@ pub(crate) struct Index {
     pub tasks_on: Relation<PartId, TaskId>,
     pub maps_of_task: Relation<TaskId, MapId>,
     pub maps_of_region: Relation<RegionId, MapId>,
+    /// The snapshots of each backup's task.
+    pub snapshots_of: Relation<TaskId, RegionId>,
+    pub snapshot_holders: Tally<TaskId>,
     /// For each region, the regions that it is derived from.
     pub sources: Relation<RegionId, RegionId>,
     pub past_sources: Relation<TaskId, RegionId>,
@@ -224,6 +227,10 @@ impl Index {
         let usage = if info.kind == RegionKind::Volume { &mut self.tenant_storage } else { &mut self.tenant_memory };
         usage.count(direction, &info.tenant, info.pages);
         self.tenant_regions.count(direction, &info.tenant, 1);
+        if let Some(holder) = info.holder {
+            self.snapshots_of.link(direction, holder, id);
+            self.snapshot_holders.count(direction, &holder, 1);
+        }
     }
 
     fn task(&mut self, direction: Direction, id: TaskId, row: &TaskRow, info: Option<&TaskInfo>) {
@@ -270,17 +277,18 @@ impl Index {
     fn group(&mut self, direction: Direction, state: &State, id: GroupId) {
         let Some(row) = state.view.groups.get(&id) else { return };
         let region = &state.regions[&row.region];
+        let pages = if region.holder.is_some() { 0 } else { row.pages.into() };
         for part in holders(row) {
             self.groups_on.link(direction, part, id);
-            self.pages_on.count(direction, &part, row.pages.into());
+            self.pages_on.count(direction, &part, pages);
             self.links.count(direction, &(row.pipeline, part), 1);
             self.class_on(direction, part, &region.class);
         }
         for aside in &row.aside {
-            self.pages_on.count(direction, &aside.blade, row.pages.into());
+            self.pages_on.count(direction, &aside.blade, pages);
         }
         self.tenant_groups.count(direction, &region.tenant, 1);
-        self.pages_by_replicas.count(direction, &(region.kind.blade_kind(), row.replicas), row.pages.into());
+        self.pages_by_replicas.count(direction, &(region.kind.blade_kind(), row.replicas), pages);
         self.need(direction, state, id);
     }
 

@@ -200,6 +200,7 @@ impl Rack {
         self.check_claims(claim, &command)?;
         self.authorise(&claim.acts_as(), &command)?;
         let reply = self.execute(command, notify);
+        self.drop_unheld();
         self.begin_pins();
         self.start_rebuilds();
         self.settle_services();
@@ -235,9 +236,7 @@ impl Rack {
             }
             Command::PutBack { volumes, record } => self.put_back(&volumes, record)?,
             Command::RestoreService { via, caller, service, past } => {
-                let processor =
-                    self.part(&via).map(|(part, row)| fatewire_wire::Incarnation { part, epoch: row.epoch })?;
-                return self.add_service(processor, caller, *service, past).map(Reply::Placed).map(Some);
+                return self.restore_service(&via, caller, *service, past).map(Reply::Placed).map(Some);
             }
             Command::Promote { switch, replacing, urgent } => self.promote(switch, replacing, urgent)?,
             Command::ChangeLeaseLength { changes, .. } => self.change_lease_length(changes),
@@ -258,6 +257,7 @@ impl Rack {
             Command::Choose { name, blade, may_mix } => self.choose(&name, &blade, may_mix)?,
             Command::DeleteCopy { name, blade } => self.delete_copy(&name, &blade)?,
             Command::Cut(request) => self.cut(request)?,
+            Command::CutTogether { holder, requests } => return self.cut_together(holder, requests),
             Command::EndCut { cut, end, .. } => self.end_cut(cut, end)?,
             Command::GrowVolume { name, bytes } => self.grow_volume(&name, bytes)?,
             Command::Prune(groups) => self.prune(groups)?,

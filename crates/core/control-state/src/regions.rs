@@ -54,6 +54,7 @@ impl Rack {
             spread,
             retired_end: 0,
             origin: None,
+            holder: None,
         })
     }
 
@@ -116,7 +117,7 @@ impl Rack {
                 "{title} has two sides, and only one would grow; first end that with `fatewire volume choose` and \
                  `fatewire volume delete-copy`"
             ));
-        } else if self.cuts_of(id).iter().any(|cut| self.view().cuts[cut].refusal.is_none()) {
+        } else if self.cuts_of(id).iter().any(|cut| !self.view().cuts[cut].is_refused()) {
             return Err(Refusal::Busy(format!("a snapshot of {title} is being made")));
         }
         self.check_quota(&info, pages - info.pages)?;

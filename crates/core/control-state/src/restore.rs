@@ -4,9 +4,10 @@ use crate::rebuild::present;
 use crate::state::{Origin, RegionInfo, RegionKind};
 use crate::{CommandResult, Feature, Rack, invalid};
 use fatewire_wire::command::{Refusal, RegionName};
-use fatewire_wire::restore::{BACKUP_TENANT, Record, STAGED, Staged, staged_in};
+use fatewire_wire::restore::{BACKUP_TENANT, Past, Record, STAGED, Staged, staged_in};
+use fatewire_wire::service::{Account, NewService, Placed};
 use fatewire_wire::view::{GroupRow, RegionRow, RegionState};
-use fatewire_wire::{RegionId, TenantId};
+use fatewire_wire::{Incarnation, RegionId, TenantId};
 use std::collections::BTreeSet;
 
 impl Rack {
@@ -20,7 +21,7 @@ impl Rack {
         self.holds_copies(tenant) && name.starts_with(STAGED) && !name.starts_with(&staged_in(self.view().era.id))
     }
 
-    pub(crate) fn put_back(&mut self, volumes: &[Staged], record: Record) -> CommandResult {
+    pub(crate) fn put_back(&mut self, volumes: &[Staged], mut record: Record) -> CommandResult {
         let moves = volumes.iter().map(|it| self.check_staged(it)).collect::<CommandResult<Vec<_>>>()?;
         let names: BTreeSet<_> = volumes.iter().map(|it| &it.name).collect();
         let ids: BTreeSet<_> = moves.iter().flat_map(|(new, old)| [Some(*new), *old]).flatten().collect();
@@ -35,8 +36,36 @@ impl Rack {
             }
             self.hand_over(id, volume, &record.origin);
         }
+        // A repeated restore may have read the record just before a service left it.
+        if let Some(old) = self.state.last_restore.as_ref().filter(|it| it.origin == record.origin)
+            && self.has(Feature::RestoredOnce)
+            && !record.has_ended
+        {
+            record.services.retain(|it| old.services.contains(it));
+        }
         self.state.last_restore = Some(record);
         Ok(())
+    }
+
+    /// Starts a service that the last restore has yet to start.
+    pub(crate) fn restore_service(
+        &mut self,
+        via: &str,
+        caller: Account,
+        service: NewService,
+        past: Past,
+    ) -> CommandResult<Placed> {
+        let processor = self.part(via).map(|(part, row)| Incarnation { part, epoch: row.epoch })?;
+        if !self.has(Feature::RestoredOnce) {
+            return self.add_service(processor, caller, service, past);
+        }
+        let key = (service.tenant.clone(), service.name.clone().unwrap_or_default());
+        if self.state.last_restore.as_ref().is_none_or(|it| !it.services.contains(&key)) {
+            return Err(Refusal::Stale(self.view().version));
+        }
+        let placed = self.add_service(processor, caller, service, past)?;
+        self.state.last_restore.iter_mut().for_each(|it| _ = it.services.remove(&key));
+        Ok(placed)
     }
 
     /// Returns the staged volume, and the one that it replaces.

@@ -210,6 +210,9 @@ pub(crate) struct RegionInfo {
     pub retired_end: u64,
     #[n(240)]
     pub origin: Option<Origin>,
+    /// For a backup's snapshot: the task with which it ends. Such a volume takes none of its blades' capacity.
+    #[n(1300)]
+    pub holder: Option<TaskId>,
 }
 
 /// Where a snapshot or a clone came from.

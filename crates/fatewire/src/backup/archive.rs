@@ -4,6 +4,7 @@
 //! it is the one step that turns the last backup into the next. A chunk gets its name only once it is on disk, and is removed only if
 //! the manifest on disk does not list it.
 
+use super::gap::Gap;
 use anyhow::{Context, bail, ensure};
 use fatewire_control_state::inventory::Inventory;
 use fatewire_wire::{RackId, stored};
@@ -56,6 +57,9 @@ pub struct SavedRack {
     /// In the order of the inventory's volumes.
     #[n(2)]
     pub contents: Vec<Chunks>,
+    /// The tenants of which some volumes could not be saved.
+    #[cbor(n(1300), default)]
+    pub gaps: Vec<Gap>,
 }
 
 /// A backup's folder, which is locked for as long as this lasts.
@@ -199,8 +203,14 @@ fn private_folder(path: &Path) -> anyhow::Result<File> {
         || tempfile::tempfile_in(path).and_then(|it| it.metadata()).is_ok_and(|new| new.uid() == found.uid());
     ensure!(is_own, "{path:?} belongs to another user; take it over with `chown -R`, or name a new or empty folder");
     if found.mode() & 0o077 != 0 {
-        // On a disk without modes, its mount decides who may read.
-        let _ = folder.set_permissions(Permissions::from_mode(0o700));
+        // Some disks accept the call and ignore it.
+        let changed = folder.set_permissions(Permissions::from_mode(0o700));
+        ensure!(
+            folder.metadata()?.mode() & 0o077 == 0,
+            "others could read {path:?}, and its mode cannot be changed{}; mount its disk for its owner alone, as with \
+             `-o umask=077`, or name a folder elsewhere",
+            changed.err().map(|why| format!(" ({why})")).unwrap_or_default()
+        );
     }
     Ok(folder)
 }

@@ -3,9 +3,11 @@
 //! Both work on volumes of a tenant of their own, so no other tenant's quota can stop them, and no tenant sees half a volume.
 
 mod archive;
+mod gap;
 mod pages;
 pub mod restore;
 pub mod save;
+mod volumes;
 
 use crate::cli::Global;
 use crate::operate::Session;
@@ -15,6 +17,7 @@ use fatewire_control_state::query::{Answer, Query};
 use fatewire_wire::RackId;
 use fatewire_wire::command::{Command, RegionName};
 use fatewire_wire::restore::BACKUP_TENANT as TENANT;
+use std::time::{Duration, SystemTime};
 
 /// The name of a volume of [`TENANT`].
 fn working(name: impl Into<String>) -> RegionName {
@@ -45,6 +48,10 @@ fn cluster(session: &Session) -> archive::Hash {
 /// How the origin of each volume begins that was restored from the backup with this `id`.
 fn origin_of(id: u32) -> String {
     format!("backup-{id:08x}.")
+}
+
+fn show_time(unix_seconds: u64) -> String {
+    humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_secs(unix_seconds)).to_string()
 }
 
 /// Deletes the volumes of [`TENANT`] whose names are `wanted`.

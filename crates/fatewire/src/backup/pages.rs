@@ -45,13 +45,8 @@ fn with_volume<T>(
     outcome.and_then(|it| Ok(closed.map(|()| it)?))
 }
 
-/// Stores a snapshot, for as long as `go_on` succeeds. Returns its chunks, and the number of bytes that the archive lacked.
-pub fn save(
-    config: &Config,
-    snapshot: (RackId, &str),
-    archive: &Archive,
-    go_on: impl Fn() -> anyhow::Result<()> + Sync,
-) -> anyhow::Result<(Chunks, u64)> {
+/// Stores a snapshot. Returns its chunks, and the number of bytes that the archive lacked.
+pub fn save(config: &Config, snapshot: (RackId, &str), archive: &Archive) -> anyhow::Result<(Chunks, u64)> {
     with_volume(config, snapshot, |task, volume| {
         let (mut prober, end) = (task.port()?, volume.bytes / PAGE);
         let chunks = (0..end).step_by(PROBE_PAGES_MAX as usize).flat_map(move |first| {
@@ -64,7 +59,6 @@ pub fn save(
             }
         });
         let copy = |port: &mut Port, pages: Result<Vec<u64>, _>| {
-            go_on()?;
             let (first, chunk) = read_chunk(port, volume, &pages?)?;
             archive.put(&chunk).map(|(hash, is_new)| (first, hash, if is_new { chunk.len() as u64 } else { 0 }))
         };

@@ -4,7 +4,7 @@
 //! get their own in one step. From then until the end the racks keep a record, by which a repeated command leaves those volumes alone.
 
 use super::archive::{Archive, Manifest, SavedRack};
-use super::{TENANT, clear, cluster, inventory, operator, origin_of, pages, title, working};
+use super::{TENANT, clear, cluster, inventory, operator, origin_of, pages, show_time, title, working};
 use crate::cli::{Global, complain};
 use crate::operate::Session;
 use crate::tasks::detach::await_first_attempt;
@@ -21,7 +21,7 @@ use fatewire_wire::service::{NewService, Workload};
 use fatewire_wire::view::PartKind;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 /// How the working names of earlier releases' restores begin.
 const STAGED_EARLIER: &str = "backup-";
@@ -49,6 +49,15 @@ struct Restore {
     present: Vec<RegionStatus>,
     /// The origin of the volumes that this command restores, and of those that it leaves because it finishes an earlier one.
     origin: String,
+}
+
+/// How the start of a service has ended.
+enum Start {
+    Done,
+    /// Its program has not run, so a repeated command tries again.
+    Refused(anyhow::Error),
+    /// Its program may have run, or may still, so no command starts it again.
+    Doubtful(anyhow::Error),
 }
 
 /// The tenants and names of services.
@@ -107,8 +116,10 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
         .filter(was_renamed)
         .map(|it| RegionName { tenant: it.tenant, name: it.name })
         .collect();
-    let taken =
-        humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_secs(unix_seconds)).to_string();
+    let taken = show_time(unix_seconds);
+    let gaps: Vec<_> = racks.iter().flat_map(|it| &it.gaps).collect();
+    gaps.iter().flat_map(|it| it.lines()).for_each(|line| complain(&line));
+    let unsaved: Vec<_> = gaps.iter().flat_map(|it| &it.unsaved).map(|(name, _)| name).collect();
     let volumes: usize = racks.iter().map(|it| it.contents.len()).sum();
     let services: usize = racks.iter().map(|it| it.inventory.services.len()).sum();
     let kept = set_aside.iter().map(|it| format!("\nwhat it replaced is kept as {}", title(it)));
@@ -123,7 +134,8 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
         );
     }
     let report = serde_json::json!({
-        "taken": taken, "volumes": volumes, "services": services, "set_aside": set_aside, "skipped": skipped
+        "taken": taken, "volumes": volumes, "services": services, "set_aside": set_aside, "skipped": skipped,
+        "unsaved": unsaved
     });
     global.print(&report, || match skipped.len() {
         0 => format!("restored the backup of {taken}: volumes {volumes}, services {services}{details}"),
@@ -192,7 +204,7 @@ impl Restore {
     }
 
     /// Checks one rack's share of the backup, and fits its classes and its services' environments to this cluster.
-    fn prepare(&mut self, SavedRack { rack, inventory, contents }: &mut SavedRack) -> anyhow::Result<()> {
+    fn prepare(&mut self, SavedRack { rack, inventory, contents, .. }: &mut SavedRack) -> anyhow::Result<()> {
         let keyring =
             Keyring::read(&self.archive.keys(), &self.session.config.authority()?).context("the backup is damaged")?;
         for SavedService { name, tenant, launch, .. } in &mut inventory.services {
@@ -313,7 +325,7 @@ impl Restore {
 
     fn stage(&mut self, racks: &[SavedRack], run: &str) -> anyhow::Result<BTreeMap<RackId, Vec<Staged>>> {
         let mut staged = BTreeMap::<_, Vec<_>>::new();
-        for &SavedRack { rack, ref inventory, ref contents } in racks {
+        for &SavedRack { rack, ref inventory, ref contents, .. } in racks {
             for (&(ref volume, is_read_only), chunks) in inventory.volumes.iter().zip(contents) {
                 if self.is_done(rack, &volume.name) {
                     continue;
@@ -350,19 +362,24 @@ impl Restore {
             unstarted.insert(rack, missing.iter().copied().map(key).collect());
             services.extend(missing.into_iter().map(|it| (rack, it)));
         }
+        let mut is_finished = true;
         services.sort_by_key(|(_, it)| !is_mount(it));
         for (rack, service) in services {
-            let started = if lacks_mount && uses_unnamed_mount(service) {
-                Err(anyhow!("it may work on a mount that has not started"))
+            let lacking = racks.iter().flat_map(|it| &it.gaps).find_map(|it| it.lacking_for(service));
+            let start = if lacks_mount && uses_unnamed_mount(service) {
+                Start::Refused(anyhow!("it may work on a mount that has not started"))
+            } else if let Some(volume) = lacking {
+                Start::Refused(anyhow!("the backup lacks its volume {volume}; put one in place, and start it yourself"))
             } else {
-                self.start(global, rack, service)
+                self.start(global, rack, service)?
             };
-            if let Err(why) = started {
+            if let Start::Refused(why) | Start::Doubtful(why) = &start {
                 complain(&format!("cannot start task {}: {why:#}", service.name));
                 lacks_mount |= is_mount(service);
-            } else if let Some(left) = unstarted.get_mut(&rack) {
+                is_finished = false;
+            }
+            if let (Start::Done | Start::Doubtful(_), Some(left)) = (start, unstarted.get_mut(&rack)) {
                 left.remove(&key(service));
-                self.put_back(rack, Vec::new(), left.clone(), false)?;
             }
         }
         // These come late, because a tenant may have held more than its quota.
@@ -372,15 +389,15 @@ impl Restore {
                 complain(&format!("rack {rack} lacks some of the backup's policy: {why:#}; see `fatewire fate apply`"));
             }
         }
-        let is_finished = unstarted.values().all(Services::is_empty);
         for (rack, failed) in unstarted {
             self.put_back(rack, Vec::new(), failed, true)?;
         }
         Ok(is_finished)
     }
 
-    /// Starts a service as if its user had detached it on its old host, or on this one if the cluster has no such host.
-    fn start(&mut self, global: &Global, rack: RackId, saved: &SavedService) -> anyhow::Result<()> {
+    /// Starts a service as if its user had detached it on its old host, or on this one if the cluster has no such host. The
+    /// same command takes it out of the rack's record.
+    fn start(&mut self, global: &Global, rack: RackId, saved: &SavedService) -> anyhow::Result<Start> {
         let SavedService { name, tenant, launch, origin: (host, caller), volumes } = saved.clone();
         let is_known = self.session.config.parts.iter().any(|it| it.host == host)
             || self.session.status(Listing::PARTS)?.parts.iter().any(|it| it.host == host);
@@ -388,7 +405,9 @@ impl Restore {
         let usable = parts.filter(|it| it.kind == PartKind::Processor && it.state == PartHealth::Live && !it.drained);
         let is_local = |name: &str| self.session.config.local_processors(rack).any(|it| it.name == name);
         let via = usable.filter(|it| is_known || is_local(&it.name)).max_by_key(|it| it.host == host);
-        let via = via.context("this host has no processor blade that takes tasks")?.name;
+        let Some(via) = via.map(|it| it.name) else {
+            return Ok(Start::Refused(anyhow!("this host has no processor blade that takes tasks")));
+        };
         let past = Past { host: is_known.then_some(host), volumes };
         let class = match &launch.workload {
             Workload::Run(membership, _) | Workload::Mount(membership, _) => membership.class.clone(),
@@ -401,9 +420,16 @@ impl Restore {
             match self.session.client.propose(rack, command.clone()) {
                 Err(Refusal::Busy(_)) if began.elapsed() < MOUNT_TIMEOUT => {}
                 Ok(Reply::Placed(placed)) => break placed,
+                // It has been started or stopped since this command began.
+                Err(Refusal::Stale(_)) => return Ok(Start::Done),
+                Err(refusal) if !matches!(refusal, Refusal::NoMajority(_)) => return Ok(Start::Refused(refusal.into())),
                 outcome => bail!("the controller gave an unexpected answer: {:?}", outcome?),
             }
         };
-        await_first_attempt(&global, placed)?.map(drop).map_err(|status| anyhow!("it exited with {status}"))
+        Ok(match await_first_attempt(&global, placed) {
+            Ok(Ok(_)) => Start::Done,
+            Ok(Err(status)) => Start::Refused(anyhow!("it exited with {status}")),
+            Err(why) => Start::Doubtful(why),
+        })
     }
 }

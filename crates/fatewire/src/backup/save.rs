@@ -2,27 +2,24 @@
 
 use super::archive::{Archive, Manifest, SavedRack, hash};
 use super::restore::unfinished;
-use super::{TENANT, clear, cluster, inventory, operator, origin_of, pages, title, working};
-use crate::cli::Global;
+use super::{TENANT, clear, cluster, inventory, operator, origin_of, volumes};
+use crate::cli::{Global, complain};
 use crate::operate::Session;
-use crate::operate::snapshots::{cut, transfer};
 use crate::units::show_size;
 use anyhow::{Context, bail, ensure};
 use fatewire_control_state::query::{Answer, Query};
 use fatewire_net::Keyring;
 use fatewire_wire::RackId;
-use fatewire_wire::command::{Command, RegionName};
-use signal_hook::consts::{SIGINT, SIGTERM};
+use fatewire_wire::command::RegionName;
 use std::collections::BTreeSet;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
 
 /// Save the running cluster's classes, tenants, services and volumes
 ///
-/// Each volume is saved as of one moment. Into a used folder it writes only what has changed, and the earlier backup stays
-/// whole until the new one is.
+/// A tenant's volumes are saved as of one moment. Into a used folder it writes only what has changed, and the earlier backup
+/// stays whole until the new one is. If a volume cannot be saved, it saves the rest, names that one, and fails.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   fatewire backup /srv/backups/rack")]
@@ -39,6 +36,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
         .into_iter()
         .map(|rack| describe(&mut session, rack))
         .collect::<anyhow::Result<Vec<_>>>()?;
+    check_outside(&session, &args.folder)?;
     let archive = Archive::create(&args.folder)?;
     let cluster = cluster(&session);
     let earlier = archive.manifest().context(
@@ -51,48 +49,46 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     save_keys(&session, &archive, &racks)?;
     let unix_seconds = SystemTime::UNIX_EPOCH.elapsed()?.as_secs();
 
-    let interruption = Interruption::catch()?;
-    // The next backup into this folder deletes the snapshots that a killed one has left.
+    // Earlier releases left their snapshots behind if they were killed.
     let prefix = format!("{}.", hex::encode(&hash(archive.path.as_os_str().as_encoded_bytes())[..4]));
     let mut written = 0;
     for saved in &mut racks {
         clear(&mut session, saved.rack, |name| name.starts_with(&prefix))?;
-        let copied = save_volumes(
-            &mut session,
-            &archive,
-            saved,
-            &format!("{prefix}{:08x}", rand::random::<u32>()),
-            &interruption,
-        );
-        let cleared = clear(&mut session, saved.rack, |name| name.starts_with(&prefix));
-        written += copied?;
-        cleared?;
+        written += volumes::save(&mut session, &archive, saved, earlier.as_ref())?;
     }
     let volumes: usize = racks.iter().map(|it| it.contents.len()).sum();
     let services: usize = racks.iter().map(|it| it.inventory.services.len()).sum();
-    archive.commit(&Manifest { id: rand::random(), unix_seconds, racks, cluster })?;
-    let result = serde_json::json!({ "folder": archive.path.to_string_lossy(), "volumes": volumes, "services": services, "written_bytes": written });
+    let manifest = Manifest { id: rand::random(), unix_seconds, racks, cluster };
+    archive.commit(&manifest)?;
+    let gaps: Vec<_> = manifest.racks.iter().flat_map(|it| &it.gaps).collect();
+    let unsaved: Vec<_> = gaps.iter().flat_map(|it| &it.unsaved).map(|(name, _)| name).collect();
+    let result = serde_json::json!({
+        "folder": archive.path.to_string_lossy(), "volumes": volumes, "services": services, "written_bytes": written,
+        "unsaved": unsaved
+    });
     global.print(&result, || {
         format!("saved to {:?}: volumes {volumes}, services {services}, new data {}", archive.path, show_size(written))
-    })
+    })?;
+    gaps.iter().flat_map(|it| it.lines()).for_each(|line| complain(&line));
+    ensure!(gaps.is_empty(), "the backup is incomplete; mend or delete the volumes that are named, and repeat it");
+    Ok(())
 }
 
-/// Turns the first SIGINT or SIGTERM into an error, so that the snapshots are deleted. They take their tenants' room.
-struct Interruption(Arc<AtomicBool>);
-
-impl Interruption {
-    fn catch() -> std::io::Result<Self> {
-        let has_come = Arc::new(AtomicBool::new(false));
-        for signal in [SIGINT, SIGTERM] {
-            signal_hook::flag::register_conditional_default(signal, has_come.clone())?;
-            signal_hook::flag::register(signal, has_come.clone())?;
-        }
-        Ok(Self(has_come))
+/// Fails if `folder` is on a volume that the backup would save, since it would then hold itself and be lost with the rack.
+fn check_outside(session: &Session, folder: &Path) -> anyhow::Result<()> {
+    let absolute = std::path::absolute(folder)?;
+    let real = absolute.ancestors().find_map(|it| it.canonicalize().ok()).unwrap_or_default();
+    if fatewire_files::volumes_around(&real)?.is_empty() {
+        return Ok(());
     }
-
-    fn check(&self) -> anyhow::Result<()> {
-        ensure!(!self.0.load(Ordering::Relaxed), "the backup was interrupted");
-        Ok(())
+    let volume = fatewire_mount::volume_on(&session.config.folder, real.metadata()?.dev())
+        .with_context(|| format!("{folder:?} is on a volume, and only root can tell whether this backup saves that"))?;
+    match volume {
+        Some((rack, name)) if session.racks.contains(&rack) => bail!(
+            "{folder:?} is on {}, so the backup would hold itself, and be lost with the rack; name a folder elsewhere",
+            super::title(&name)
+        ),
+        _ => Ok(()),
     }
 }
 
@@ -157,7 +153,7 @@ fn describe(session: &mut Session, rack: RackId) -> anyhow::Result<SavedRack> {
         inventory.volumes.is_empty() || session.config.local_processors(rack).next().is_some(),
         "this host has no processor blade in rack {rack} to read its volumes; save each rack with --rack, on one of its hosts"
     );
-    Ok(SavedRack { rack, inventory, contents: Vec::new() })
+    Ok(SavedRack { rack, inventory, contents: Vec::new(), gaps: Vec::new() })
 }
 
 /// Copies this host's keys, and checks that they open every service's environment.
@@ -169,47 +165,4 @@ fn save_keys(session: &Session, archive: &Archive, racks: &[SavedRack]) -> anyho
             .with_context(|| format!("cannot save task {}", service.name))?;
     }
     Ok(keyring.copy_to(&archive.keys())?)
-}
-
-/// Returns the number of bytes written. The snapshots are all taken first, so that their moments are close.
-fn save_volumes(
-    session: &mut Session,
-    archive: &Archive,
-    saved: &mut SavedRack,
-    prefix: &str,
-    interruption: &Interruption,
-) -> anyhow::Result<u64> {
-    let failure = |name: &RegionName| format!("cannot save {}", title(name));
-    let mut snapshots = Vec::new();
-    for (nth, volume) in std::mem::take(&mut saved.inventory.volumes).into_iter().enumerate() {
-        interruption.check()?;
-        let (name, snapshot) = (&volume.0.name, working(format!("{prefix}.{nth}")));
-        match cut(session, saved.rack, transfer(name.clone(), snapshot.clone(), true)) {
-            Ok(()) => snapshots.push((volume, snapshot)),
-            Err(_) if was_deleted(session, saved, name) => {}
-            Err(error) => return Err(error.context(failure(name))),
-        }
-    }
-    // A volume may have grown since the inventory.
-    let taken = session.current(saved.rack, false)?.volumes;
-    let mut written = 0;
-    for ((mut volume, is_read_only), snapshot) in snapshots {
-        let status = taken.iter().find(|it| it.tenant == TENANT && it.name == snapshot.name);
-        volume.bytes = status.context("one of this backup's snapshots has been deleted")?.bytes;
-        let (chunks, bytes) =
-            pages::save(&session.config, (saved.rack, &snapshot.name), archive, || interruption.check())
-                .with_context(|| failure(&volume.name))?;
-        session.commit(saved.rack, Command::Delete { name: snapshot, durable: true })?;
-        saved.inventory.volumes.push((volume, is_read_only));
-        saved.contents.push(chunks);
-        written += bytes;
-    }
-    Ok(written)
-}
-
-/// Whether a volume is known to have been deleted since the inventory of `saved`, and not to have been forgotten.
-fn was_deleted(session: &mut Session, saved: &SavedRack, name: &RegionName) -> bool {
-    inventory(session, saved.rack).is_ok_and(|now| {
-        now.follows_on(&saved.inventory) == Some(true) && now.volumes.iter().all(|(it, _)| it.name != *name)
-    })
 }

@@ -1,13 +1,11 @@
 //! `fatewire volume snapshot`, `clone` and `resize`.
 
-use super::Session;
 use super::parts::wait;
 use super::region::Regions;
 use crate::cli::Global;
 use crate::units::{self, show_size};
 use anyhow::{Context, ensure};
 use fatewire_control_state::status::Status;
-use fatewire_wire::RackId;
 use fatewire_wire::command::{Command, Refusal, RegionName};
 use fatewire_wire::cut::NewCut;
 use serde_json::json;
@@ -56,24 +54,15 @@ pub fn run(global: &Global, action: Action) -> anyhow::Result<()> {
     };
     let mut volumes = Regions::open(global, true)?;
     let (rack, full_name) = (volumes.rack_of(source)?, volumes.full_name(source));
-    let request = transfer(full_name, volumes.full_name(name), is_read_only);
-    cut(&mut volumes.session, rack, NewCut { recipient: None, ..request })?;
+    let request =
+        NewCut { source: full_name, name: name.clone(), is_read_only, nonce: rand::random(), recipient: None };
+    wait(|| match volumes.session.client.propose(rack, Command::Cut(request.clone())) {
+        Err(Refusal::Busy(why)) => Ok(Some(why)),
+        outcome => Ok(outcome.map(|_| None)?),
+    })?;
     let noun = if is_read_only { "snapshot" } else { "volume" };
     global
         .print(&json!({ "name": name, "rack": rack, "origin": source }), || format!("made {noun} {name} from {source}"))
-}
-
-/// The request for a cut from one tenant to another.
-pub fn transfer(source: RegionName, target: RegionName, is_read_only: bool) -> NewCut {
-    NewCut { source, name: target.name, is_read_only, nonce: rand::random(), recipient: Some(target.tenant) }
-}
-
-/// Makes a snapshot or a clone, and waits until it exists.
-pub fn cut(session: &mut Session, rack: RackId, request: NewCut) -> anyhow::Result<()> {
-    wait(|| match session.client.propose(rack, Command::Cut(request.clone())) {
-        Err(Refusal::Busy(why)) => Ok(Some(why)),
-        outcome => Ok(outcome.map(|_| None)?),
-    })
 }
 
 /// Refuses to add blank extents to a volume whose earlier growth the log may have forgotten, since they would read as zeros

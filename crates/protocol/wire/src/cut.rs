@@ -3,11 +3,14 @@
 //! The controller reserves the new volume's ids, and records the cut. The switch then holds the writes of every extent at once,
 //! and has each member give its pages to a new group, which shares their room. Only then does the new volume get its rows.
 //! A cut that fails is begun again with other ids, so no blade is ever asked to replace a copy.
+//!
+//! A backup's cut has several volumes. Their extents are all held at once, and the new volumes appear together.
 
 use crate::command::RegionName;
 use crate::{GroupId, Incarnation, Position, RegionId, TaskId};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 /// A request for a snapshot or a clone.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -57,6 +60,29 @@ pub struct CutRow {
     /// Why the switch has given up.
     #[n(4)]
     pub refusal: Option<String>,
+    /// The backup's task, with which the cut and its new volumes end.
+    #[n(1300)]
+    pub holder: Option<TaskId>,
+    /// The other volumes of the same moment, by their new volumes' ids. These have no others themselves.
+    #[cbor(n(1301), default)]
+    pub others: Vec<(RegionId, CutRow)>,
+}
+
+impl CutRow {
+    /// The row of each volume.
+    pub fn volumes(&self) -> impl Iterator<Item = &Self> {
+        std::iter::once(self).chain(self.others.iter().map(|(_, row)| row))
+    }
+
+    /// Each group of all its volumes, with the new one.
+    pub fn all_groups(&self) -> impl Iterator<Item = (GroupId, GroupId)> {
+        self.volumes().flat_map(|row| row.groups.iter().copied())
+    }
+
+    /// Whether the switch has given up, because of any of its volumes.
+    pub fn is_refused(&self) -> bool {
+        self.volumes().any(|row| row.refusal.is_some())
+    }
 }
 
 /// One new group, which is durable on these blades.
@@ -75,15 +101,18 @@ pub struct Offshoot {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 #[cbor(map)]
 pub enum CutEnd {
-    /// The new groups exist, in the order of the extents.
+    /// The new groups exist, in the order of [`CutRow::all_groups`].
     #[n(0)]
     Taken(#[n(0)] Vec<Offshoot>),
     /// A fault has interrupted it, and some blades may have some of the new groups.
     #[n(1)]
     Interrupted,
-    /// It cannot be done, for this reason.
+    /// It cannot be done, for this reason. Only old logs hold this.
     #[n(2)]
     Refused(#[n(0)] String),
+    /// It cannot be done, because of these sources and for these reasons.
+    #[n(1300)]
+    Hindered(#[n(0)] BTreeMap<RegionId, String>),
 }
 
 /// What the switch tells a task about a volume that it maps.

@@ -606,7 +606,7 @@ impl View {
 
     /// Whether `group` has a row, or is about to get one from a cut.
     pub fn knows(&self, group: GroupId) -> bool {
-        self.groups.contains_key(&group) || self.cuts.values().flat_map(|cut| &cut.groups).any(|(_, new)| *new == group)
+        self.groups.contains_key(&group) || self.cuts.values().flat_map(CutRow::all_groups).any(|(_, new)| new == group)
     }
 
     /// Whether the copies of `group` on blades of this kind may be freed, because it is gone for good. The rows must be the

@@ -4,8 +4,9 @@ use fatewire_check::oracle::Class;
 use fatewire_check::record::{Action, Op, Outcome, TaskIndex};
 use fatewire_sim::Verb::{Flush, Write};
 use fatewire_sim::{Fault, MILLISECOND, Rig, SECOND, Shape, TaskSpec};
-use fatewire_wire::command::{Command, NewRegion, Refusal};
+use fatewire_wire::command::{Command, NewRegion, Refusal, Reply};
 use fatewire_wire::cut::NewCut;
+use fatewire_wire::restore::BACKUP_TENANT;
 use fatewire_wire::view::PartKind;
 use rand::prelude::*;
 use std::collections::{BTreeMap, BTreeSet};
@@ -212,4 +213,95 @@ fn a_log_from_the_middle_of_a_cut_erases_no_snapshot() {
         it.rig.run_for(8 * SECOND);
     }
     assert_eq!(it.snapshot(), writes);
+}
+
+/// A rack in which one task writes page `n` of two volumes in turn, and another stands for a backup.
+struct Backup {
+    rig: Rig,
+    volumes: [usize; 2],
+    writer: TaskIndex,
+    holder: TaskIndex,
+    sent: u32,
+}
+
+impl Backup {
+    fn new(seed: u64) -> Self {
+        let mut rig = Rig::new(Shape { storage: 4, pipelines: 2, ..Shape::default() }, seed);
+        let disks = rig.view().parts.values().filter(|it| it.kind == PartKind::Storage).map(|it| it.name.clone());
+        let disks = Vec::from_iter(BTreeSet::from_iter(disks));
+        let volumes = [&disks[..2], &disks[2..]].map(|on| {
+            let pages = (0..u64::from(EXTENT_PAGES)).collect();
+            rig.create(Class::MIRRORED, pages, |it: &mut NewRegion| (it.durable, it.on) = (true, on.to_vec())).unwrap()
+        });
+        let holder = rig.start_task(TaskSpec::on(rig.part("proc0"), &[]));
+        rig.require("the backup", |rig| rig.task_idle(holder));
+        let writer = rig.start_task(TaskSpec::on(rig.part("proc0"), &volumes));
+        rig.require("the writer", |rig| rig.task_idle(writer));
+        let mut it = Self { rig, volumes, writer, holder, sent: 0 };
+        (0..2).for_each(|_| it.write());
+        it
+    }
+
+    fn write(&mut self) {
+        self.rig.request(self.writer, Write, self.volumes[self.sent as usize % 2], self.sent.into());
+        self.sent += 1;
+        self.rig.require("a write", |rig| rig.task_idle(self.writer));
+    }
+
+    fn cut(&mut self) -> Result<Reply, Refusal> {
+        let request = |volume: usize| NewCut {
+            source: self.rig.region_name(volume),
+            name: format!("saved{volume}"),
+            is_read_only: true,
+            nonce: 1,
+            recipient: Some(BACKUP_TENANT.into()),
+        };
+        let (requests, holder) = (self.volumes.map(request).into(), *self.rig.view().tasks.keys().next().unwrap());
+        self.rig.command(Command::CutTogether { holder, requests })
+    }
+
+    /// The writes that the snapshots have.
+    fn saved(&self) -> BTreeSet<u32> {
+        let view = self.rig.view();
+        let groups = view.regions.values().filter(|it| it.is_read_only).map(|it| it.extents[0].group);
+        let blade = |group| self.rig.part(&view.parts[&view.groups[&group].members[0].part].name);
+        groups.flat_map(|group| self.rig.pages_of(blade(group), group)).collect()
+    }
+}
+
+#[test]
+fn a_backup_s_volumes_are_of_one_moment_and_its_snapshots_end_with_its_task() {
+    for seed in 0..200 {
+        let mut it = Backup::new(seed);
+        it.rig.stall_at_random(0.05, 3 * MILLISECOND);
+        assert!(matches!(it.cut(), Err(Refusal::Busy(_))));
+        let fault = Fault::Crash(it.rig.active_switch());
+        if seed % 10 == 0 {
+            it.rig.inject(&fault);
+        }
+        (0..40).for_each(|_| it.write());
+        it.rig.require("the snapshots", |rig| rig.view().cuts.is_empty());
+        assert!(matches!(it.cut(), Ok(Reply::Done(_))));
+        let writes = it.saved();
+        assert!(writes.len() >= 2 && writes.iter().copied().eq((0..).take(writes.len())), "seed {seed}: {writes:?}");
+        it.rig.crash_task(it.holder);
+        it.rig.require("their end", |rig| rig.view().regions.values().all(|row| !row.is_read_only));
+    }
+}
+
+#[test]
+fn a_backup_names_a_volume_that_does_not_serve_and_its_cut_ends_with_its_task() {
+    let mut it = Backup::new(0);
+    for disk in it.rig.parts(PartKind::Storage).split_off(2) {
+        it.rig.inject(&Fault::Crash(disk));
+    }
+    it.rig.run_for(SECOND);
+    assert!(matches!(it.cut(), Err(Refusal::Busy(_))));
+    it.rig.run_for(50 * SECOND);
+    let Ok(Reply::Hindered(hindrances)) = it.cut() else { panic!("the cut still waits") };
+    assert_eq!(Vec::from_iter(hindrances.into_iter().map(|(name, _)| name)), [it.rig.region_name(it.volumes[1])]);
+    assert!(matches!(it.cut(), Err(Refusal::Busy(_))));
+    it.rig.crash_task(it.holder);
+    it.rig.require("the end of the cut", |rig| rig.view().cuts.is_empty());
+    assert!(it.saved().is_empty());
 }

@@ -16,9 +16,12 @@ use std::time::Duration;
 /// How soon a mount is asked again, or a volume that did not serve is tried again.
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
+/// How long a backup's cut waits for a mount or an extent, before it names that volume so that the others can be saved.
+const BACKUP_PATIENCE: Duration = Duration::from_secs(45);
+
 enum Stage {
-    /// The mount is asked at this time.
-    WritingCache(Time),
+    /// These mounts have yet to write their caches, and are asked at this time.
+    WritingCaches(BTreeSet<TaskId>, Time),
     /// An attempt begins at this time.
     Due(Time),
     /// These groups have yet to hold their writes.
@@ -33,20 +36,51 @@ struct Cut {
     /// Tells the groups' answers from those to earlier attempts, at this cut or another.
     attempt: u64,
     stage: Stage,
+    /// The groups that could not be held in that attempt.
+    failed: BTreeSet<GroupId>,
+    patient_until: Time,
 }
 
 impl Cut {
+    fn new(row: &CutRow, stage: Stage, patient_until: Time) -> Self {
+        Self { row: row.clone(), attempt: 0, stage, failed: BTreeSet::new(), patient_until }
+    }
+
+    fn old_groups(&self) -> impl Iterator<Item = GroupId> {
+        self.row.all_groups().map(|(old, _)| old)
+    }
+
+    /// The stage that ends the cut because of the volumes for which `reason` has one, if there are any.
+    fn blame(&self, reason: impl Fn(&CutRow) -> Option<String>) -> Option<Stage> {
+        let reasons: BTreeMap<_, _> = self.row.volumes().filter_map(|it| Some((it.source, reason(it)?))).collect();
+        (!reasons.is_empty()).then_some(Stage::Ending(CutEnd::Hindered(reasons), None))
+    }
+
+    /// Blames the volumes for which the cut still waits.
+    fn lose_patience(&self, groups: &Groups) -> Option<Stage> {
+        let is_out = |(old, _): &(GroupId, GroupId)| self.failed.contains(old) || groups.owner(*old).is_none();
+        self.blame(|volume| match &self.stage {
+            Stage::WritingCaches(mounts, _) if volume.mount.is_some_and(|it| mounts.contains(&it)) => {
+                Some(format!("its mount has not written its cache within {BACKUP_PATIENCE:?}"))
+            }
+            Stage::Due(_) if volume.groups.iter().any(is_out) => {
+                Some("one of its extents does not serve; `fatewire status` shows why".into())
+            }
+            _ => None,
+        })
+    }
+
     fn is_under_way(&self) -> bool {
         matches!(self.stage, Stage::Holding(_) | Stage::Cloning(_))
     }
 
     /// Whether every group can be reached. One that is moving between pipelines cannot.
     fn is_within_reach(&self, groups: &Groups) -> bool {
-        self.row.groups.iter().all(|(old, _)| groups.owner(*old).is_some())
+        self.old_groups().all(|old| groups.owner(old).is_some())
     }
 
     fn order(&self, groups: &Groups, order: impl Fn(GroupId) -> CutOrder, io: &mut impl Io<Mail>) {
-        for &(old, new) in &self.row.groups {
+        for (old, new) in self.row.all_groups() {
             groups.tell(old, Message::Cut(old, self.attempt, order(new)), io);
         }
     }
@@ -63,22 +97,19 @@ pub struct Cuts {
 }
 
 fn unrefused(view: &View) -> impl Iterator<Item = (&RegionId, &CutRow)> {
-    view.cuts.iter().filter(|(_, row)| row.refusal.is_none())
+    view.cuts.iter().filter(|(_, row)| !row.is_refused())
 }
 
 impl Cuts {
     /// The last switch may have used the ids of any cut that is under way.
     pub fn inherit(view: &View) -> Self {
-        let interrupted =
-            |row: &CutRow| Cut { row: row.clone(), attempt: 0, stage: Stage::Ending(CutEnd::Interrupted, None) };
+        let interrupted = |row| Cut::new(row, Stage::Ending(CutEnd::Interrupted, None), Time::NEVER);
         Self { cuts: unrefused(view).map(|(id, row)| (*id, interrupted(row))).collect(), attempts: 0 }
     }
 
     pub fn cache_written(&mut self, task: TaskId, id: RegionId) {
-        if let Some(cut @ Cut { stage: Stage::WritingCache(_), .. }) = self.cuts.get_mut(&id)
-            && cut.row.mount == Some(task)
-        {
-            cut.stage = Stage::Due(Time(0));
+        if let Some(Cut { stage: Stage::WritingCaches(mounts, _), .. }) = self.cuts.get_mut(&id) {
+            mounts.remove(&task);
         }
     }
 
@@ -90,7 +121,13 @@ impl Cuts {
         groups: &Groups,
         io: &mut impl Io<Mail>,
     ) {
-        let Some(cut) = self.cuts.values_mut().find(|it| it.attempt == attempt && it.is_under_way()) else { return };
+        let Some(cut) = self.cuts.values_mut().find(|it| it.attempt == attempt) else { return };
+        if matches!(step, CutStep::Failed) {
+            cut.failed.insert(group);
+        }
+        if !cut.is_under_way() {
+            return;
+        }
         let is_within_reach = |awaited: &BTreeSet<_>| awaited.len() > 1 || cut.is_within_reach(groups);
         let may_go_on = !matches!(&cut.stage, Stage::Holding(awaited) if !is_within_reach(awaited));
         match (&mut cut.stage, step) {
@@ -102,12 +139,15 @@ impl Cuts {
             }
             (Stage::Cloning(made), CutStep::Cloned(offshoot)) => {
                 made.insert(group, offshoot);
-                if made.len() == cut.row.groups.len() {
-                    let offshoots = cut.row.groups.iter().filter_map(|(old, _)| made.remove(old)).collect();
+                if made.len() == cut.row.volumes().map(|it| it.groups.len()).sum() {
+                    let offshoots = cut.row.all_groups().filter_map(|(old, _)| made.remove(&old)).collect();
                     cut.stage = Stage::Ending(CutEnd::Taken(offshoots), None);
                 }
             }
-            (_, CutStep::Refused(why)) => cut.give_up(groups, Stage::Ending(CutEnd::Refused(why), None), io),
+            (_, CutStep::Refused(why)) => {
+                let ending = cut.blame(|it| it.groups.iter().any(|(old, _)| *old == group).then(|| why.clone()));
+                cut.give_up(groups, ending.expect("the attempt has only the cut's groups"), io);
+            }
             (Stage::Holding(_), _) => cut.give_up(groups, Stage::Due(now + RETRY_DELAY), io),
             _ => cut.give_up(groups, Stage::Ending(CutEnd::Interrupted, None), io),
         }
@@ -131,40 +171,49 @@ impl Cuts {
         io: &mut impl Io<Mail>,
     ) -> Time {
         let view = base.uplink.view();
-        for (_, cut) in self.cuts.extract_if(.., |id, _| view.cuts.get(id).is_none_or(|row| row.refusal.is_some())) {
+        for (_, cut) in self.cuts.extract_if(.., |id, _| view.cuts.get(id).is_none_or(CutRow::is_refused)) {
             if cut.is_under_way() {
                 cut.order(groups, |_| CutOrder::Release, io);
             }
         }
         for (id, row) in unrefused(view) {
-            self.cuts.entry(*id).or_insert_with(|| Cut {
-                row: row.clone(),
-                attempt: 0,
-                stage: Stage::WritingCache(now),
+            self.cuts.entry(*id).or_insert_with(|| {
+                let stage = Stage::WritingCaches(row.volumes().filter_map(|it| it.mount).collect(), now);
+                Cut::new(row, stage, row.holder.map_or(Time::NEVER, |_| now + BACKUP_PATIENCE))
             });
         }
-        let mut busy: BTreeSet<_> = self.cuts.values().filter(|it| it.is_under_way()).map(|it| it.row.source).collect();
+        let under_way = self.cuts.values().filter(|it| it.is_under_way());
+        let mut busy: BTreeSet<_> = under_way.flat_map(|cut| cut.row.volumes().map(|it| it.source)).collect();
         let mut due = Time::NEVER;
         for (id, cut) in &mut self.cuts {
             let view = base.uplink.view();
-            if let Stage::WritingCache(at) = cut.stage {
+            if let Stage::WritingCaches(mounts, at) = &mut cut.stage {
                 // A mount that has ended has written its cache, or lost it.
-                match cut.row.mount.filter(|it| view.tasks.get(it).is_some_and(|row| row.state == TaskState::Running)) {
-                    None => cut.stage = Stage::Due(now),
-                    Some(task) if at <= now => {
-                        processors.tell(view, task, VolumeNews::WriteCache(*id), io);
-                        cut.stage = Stage::WritingCache(now + RETRY_DELAY);
-                    }
-                    Some(_) => {}
+                mounts.retain(|it| view.tasks.get(it).is_some_and(|row| row.state == TaskState::Running));
+                if mounts.is_empty() {
+                    cut.stage = Stage::Due(now);
+                } else if *at <= now {
+                    mounts.iter().for_each(|task| processors.tell(view, *task, VolumeNews::WriteCache(*id), io));
+                    *at = now + RETRY_DELAY;
                 }
             }
+            // All the answers to the last attempt have come by the time that the next is due.
+            if cut.patient_until <= now
+                && !matches!(cut.stage, Stage::Due(at) if at > now)
+                && let Some(ending) = cut.lose_patience(groups)
+            {
+                cut.stage = ending;
+            }
+            let sources = || cut.row.volumes().map(|it| it.source);
             match cut.stage {
                 Stage::Due(at) if at > now => {}
-                Stage::Due(_) if cut.is_within_reach(groups) && busy.insert(cut.row.source) => {
+                Stage::Due(_) if cut.is_within_reach(groups) && sources().all(|it| !busy.contains(&it)) => {
+                    busy.extend(sources());
                     self.attempts += 1;
                     cut.attempt = self.attempts;
+                    cut.failed.clear();
                     cut.order(groups, |_| CutOrder::Hold, io);
-                    cut.stage = Stage::Holding(cut.row.groups.iter().map(|(old, _)| *old).collect());
+                    cut.stage = Stage::Holding(cut.old_groups().collect());
                 }
                 Stage::Due(_) => cut.stage = Stage::Due(now + RETRY_DELAY),
                 Stage::Ending(ref end, ref mut request @ None) => {
@@ -172,7 +221,7 @@ impl Cuts {
                 }
                 _ => {}
             }
-            if let Stage::WritingCache(at) | Stage::Due(at) = cut.stage {
+            if let Stage::WritingCaches(_, at) | Stage::Due(at) = cut.stage {
                 due = due.min(at);
             }
         }

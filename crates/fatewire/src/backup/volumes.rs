@@ -1,0 +1,156 @@
+//! Saves a rack's volumes, one tenant after another.
+//!
+//! One cut takes snapshots of all of a tenant's volumes. They belong to a task that this process keeps open, so the rack
+//! deletes them however the process ends.
+
+use super::archive::{Archive, Chunks, Manifest, SavedRack};
+use super::gap::{Gap, later};
+use super::{TENANT, inventory, pages, title, working};
+use crate::operate::Session;
+use crate::operate::parts::wait;
+use anyhow::{Context, ensure};
+use fatewire_client::{Options, Task};
+use fatewire_control_state::inventory::Inventory;
+use fatewire_wire::command::{Command, NewRegion, Refusal, RegionName, Reply};
+use fatewire_wire::cut::NewCut;
+use fatewire_wire::{RackId, TaskId};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// How to create a volume, and whether it is a snapshot.
+type Volume = (NewRegion, bool);
+
+/// What is saved of one tenant.
+#[derive(Default)]
+struct Share {
+    volumes: Vec<(Volume, Chunks)>,
+    unsaved: BTreeMap<RegionName, String>,
+    /// The bytes that the archive lacked.
+    written: u64,
+}
+
+/// Fills in the volumes of `saved`, and returns the number of bytes written.
+pub fn save(
+    session: &mut Session,
+    archive: &Archive,
+    saved: &mut SavedRack,
+    earlier: Option<&Manifest>,
+) -> anyhow::Result<u64> {
+    let listed = std::mem::take(&mut saved.inventory.volumes);
+    let mut written = 0;
+    for tenant in BTreeSet::from_iter(listed.into_iter().map(|(it, _)| it.name.tenant)) {
+        let options = Options { tenant: Some(TENANT.into()), rack: Some(saved.rack), ..Options::default() };
+        let holder = Task::open_in(&session.config, &options)?;
+        let mut share = Share::default();
+        let outcome = share.save(session, archive, saved, &tenant, holder.admission().task);
+        // The snapshots also end with a task that has failed.
+        let _ = holder.close(0);
+        outcome?;
+        written += share.written;
+        if !share.unsaved.is_empty() {
+            let kept_since = earlier.and_then(|it| share.keep_earlier(it, saved.rack, &tenant));
+            let is_lacking = |name: &&RegionName| share.volumes.iter().all(|((it, _), _)| it.name != **name);
+            let lacking = share.unsaved.keys().filter(is_lacking).map(|it| it.name.clone()).collect();
+            saved.gaps.push(Gap { tenant, unsaved: share.unsaved.into_iter().collect(), kept_since, lacking });
+        }
+        for (volume, chunks) in share.volumes {
+            saved.inventory.volumes.push(volume);
+            saved.contents.push(chunks);
+        }
+    }
+    Ok(written)
+}
+
+impl Share {
+    fn save(
+        &mut self,
+        session: &mut Session,
+        archive: &Archive,
+        saved: &SavedRack,
+        tenant: &str,
+        holder: TaskId,
+    ) -> anyhow::Result<()> {
+        let rack = saved.rack;
+        let snapshots = self.cut(session, (rack, &saved.inventory), tenant, holder)?;
+        // A volume may have grown since the inventory.
+        let taken = session.current(rack, false)?.volumes.into_iter().filter(|it| it.tenant == TENANT);
+        let sizes: BTreeMap<_, _> = taken.map(|it| (it.name, it.bytes)).collect();
+        for ((mut volume, is_read_only), snapshot) in snapshots {
+            volume.bytes = *sizes.get(&snapshot).context("one of this backup's snapshots has been deleted")?;
+            match pages::save(&session.config, (rack, &snapshot), archive) {
+                Ok((chunks, bytes)) => {
+                    self.volumes.push(((volume, is_read_only), chunks));
+                    self.written += bytes;
+                    session.commit(rack, Command::Delete { name: working(snapshot), durable: true })?;
+                }
+                Err(error) if is_volumes_fault(&error) => _ = self.unsaved.insert(volume.name, format!("{error:#}")),
+                Err(error) => return Err(error.context(format!("cannot save {}", title(&volume.name)))),
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes snapshots of the tenant's sound volumes as of one moment, and returns each volume with its snapshot's name.
+    fn cut(
+        &mut self,
+        session: &mut Session,
+        (rack, at_start): (RackId, &Inventory),
+        tenant: &str,
+        holder: TaskId,
+    ) -> anyhow::Result<Vec<(Volume, String)>> {
+        loop {
+            let now = inventory(session, rack)?;
+            ensure!(now.follows_on(at_start) == Some(true), "the log of rack {rack} has gone back during the backup");
+            let volumes: Vec<_> = now.volumes.into_iter().filter(|(it, _)| it.name.tenant == tenant).collect();
+            // A volume that has been deleted is no loss.
+            self.unsaved.retain(|name, _| volumes.iter().any(|(it, _)| it.name == *name));
+            let (sound, nonce) = (volumes.into_iter().filter(|(it, _)| !self.unsaved.contains_key(&it.name)), rand::random());
+            let snapshots: Vec<_> = sound.zip((0..).map(|nth| format!("{nonce:016x}.{nth}"))).collect();
+            let request = |((volume, _), name): &(Volume, String)| NewCut {
+                source: volume.name.clone(),
+                name: name.clone(),
+                is_read_only: true,
+                nonce,
+                recipient: Some(TENANT.into()),
+            };
+            let command = Command::CutTogether { holder, requests: snapshots.iter().map(request).collect() };
+            let mut hindrances = Vec::new();
+            wait(|| match session.client.propose(rack, command.clone()) {
+                Err(Refusal::Busy(why)) => Ok(Some(why)),
+                outcome => {
+                    if let Reply::Hindered(found) = outcome? {
+                        hindrances = found;
+                    }
+                    Ok(None)
+                }
+            })
+            .with_context(|| format!("cannot save the volumes of tenant {tenant}"))?;
+            if hindrances.is_empty() {
+                return Ok(snapshots);
+            }
+            self.unsaved.extend(hindrances);
+        }
+    }
+
+    /// Keeps the tenant's volumes of the `earlier` backup if that has an unsaved one, and returns when those were saved.
+    fn keep_earlier(&mut self, earlier: &Manifest, rack: RackId, tenant: &str) -> Option<u64> {
+        let saved = earlier.racks.iter().find(|it| it.rack == rack)?;
+        let old = saved.inventory.volumes.iter().zip(&saved.contents).filter(|((it, _), _)| it.name.tenant == tenant);
+        let names: BTreeSet<_> = old.clone().map(|((it, _), _)| &it.name).collect();
+        self.unsaved.keys().find(|it| names.contains(it) || names.contains(&later(it)))?;
+        self.volumes.iter_mut().for_each(|((it, _), _)| it.name = later(&it.name));
+        let renewed: BTreeSet<_> = self.volumes.iter().map(|((it, _), _)| it.name.clone()).collect();
+        let kept = old.filter(|((it, _), _)| !renewed.contains(&it.name));
+        self.volumes.extend(kept.map(|(volume, chunks)| (volume.clone(), chunks.clone())));
+        let gap = saved.gaps.iter().find(|it| it.tenant == tenant);
+        Some(gap.and_then(|it| it.kept_since).unwrap_or(earlier.unix_seconds))
+    }
+}
+
+/// Whether reading has failed for a reason that the other volumes need not share.
+fn is_volumes_fault(error: &anyhow::Error) -> bool {
+    use fatewire_client::Error::{Broken, Corrupt, Failed, Refused, TimedOut};
+    matches!(
+        error.downcast_ref(),
+        Some(Broken(_) | Corrupt(_) | Failed(_) | TimedOut(_) | Refused(Refusal::Invalid(_)))
+    )
+}
