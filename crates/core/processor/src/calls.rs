@@ -244,6 +244,7 @@ impl<H: Host> Processor<H> {
             pending_signal: None,
             stop_timeout: admission.mitigation.stop_timeout,
             stop_at: None,
+            is_leaving: false,
             killed: None,
             stop_waiters: Vec::new(),
         };

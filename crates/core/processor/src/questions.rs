@@ -78,9 +78,10 @@ impl<H: Host> Processor<H> {
             }
             Question::Move(id) => {
                 self.services.start_again(id);
-                self.stop(now, id, None);
+                self.ask_to_leave(now, id);
                 Answer::Stopping(left(&self.tasks[&id]))
             }
+            Question::AwaitStop(id) if self.tasks[&id].is_overdue(now) => Answer::Overdue(self.tasks[&id].stop_timeout),
             Question::AwaitStop(id) => {
                 let stop_waiters = &mut self.tasks.get_mut(&id).expect("it was just looked up").stop_waiters;
                 stop_waiters.retain(|stop_waiter| self.question_queue.identity(*stop_waiter).is_some());
@@ -110,6 +111,8 @@ impl<H: Host> Processor<H> {
                     self.name, switch.name
                 )
             }))
+        } else if task.is_overdue(now) {
+            Some(format!("it was asked to end over {:?} ago, and starts again once it has", task.stop_timeout))
         } else {
             task.control_page.waiting().map(|text| text.replace(char::is_control, " "))
         };

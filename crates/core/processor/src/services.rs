@@ -195,7 +195,7 @@ impl<H: Host> Processor<H> {
                 if row.is_some_and(|row| row.is_leaving) {
                     known.is_moving = true;
                     if let Some(task) = known.task.filter(|task| self.tasks.contains_key(task)) {
-                        self.stop(now, task, None);
+                        self.ask_to_leave(now, task);
                     }
                 }
                 return;

@@ -82,7 +82,7 @@ impl<H: Host> Processor<H> {
         let (step, timeout) = (shutdown.step, shutdown.timeout);
         let ids: Vec<_> = self.tasks.iter().filter(|(_, task)| step.covers(task)).map(|(id, _)| *id).collect();
         let running = ids.iter().map(|id| &self.tasks[id]).filter(|task| task.stage == Stage::Running);
-        let left = |task: &Task| timeout.or(task.stop_at.map(|at| at.since(now))).unwrap_or(task.stop_timeout);
+        let left = |task: &Task| timeout.or(task.kill_at().map(|at| at.since(now))).unwrap_or(task.stop_timeout);
         let longest = running.filter(|task| task.kind != TaskKind::Library).map(left).max().unwrap_or_default();
         shutdown.due = now + longest + END_WAIT;
         if let Some(caller) = shutdown.caller {

@@ -1,8 +1,10 @@
 //! Stops a task on request. The task has until its stop timeout to end, and is then killed.
+//!
+//! A service that only makes way for its next start is never killed, since it may still be saving what its memory holds.
 
 use crate::Processor;
 use crate::host::{Host, Signal};
-use crate::task::Stage;
+use crate::task::{Stage, Task};
 use fatewire_wire::class::FailsOn;
 use fatewire_wire::command::{Refusal, TaskKind};
 use fatewire_wire::domain::Cause;
@@ -25,12 +27,12 @@ impl<H: Host> Processor<H> {
                 FailsOn::Crash => self.close(now, id, 0),
             };
         }
-        if task.stage != Stage::Running || (task.stop_at.is_some() && timeout.is_none()) {
+        if task.stage != Stage::Running || (task.kill_at().is_some() && timeout.is_none()) {
             return;
         }
         task.stop_timeout = timeout.unwrap_or(task.stop_timeout).min(TIMEOUT_MAX);
         let (at, answer) = (now + task.stop_timeout, Answer::Stopping(task.stop_timeout));
-        task.stop_at = Some(at);
+        (task.stop_at, task.is_leaving) = (Some(at), false);
         task.control_page.ask_stop();
         // A ring does not wake the pager of a suspended job.
         if let Some(client) = task.client.filter(|_| task.runs_program()) {
@@ -41,13 +43,26 @@ impl<H: Host> Processor<H> {
         self.tell_stop_waiters(id, &answer);
     }
 
-    /// Kills the tasks whose stop timeout has passed, and returns when the next timeout will.
+    /// Asks a service's program to end so that it can start again, unless it is stopping already.
+    pub(crate) fn ask_to_leave(&mut self, now: Time, id: TaskId) {
+        if self.tasks[&id].stop_at.is_none() {
+            self.stop(now, id, None);
+            self.tasks.entry(id).and_modify(|task| task.is_leaving = task.stop_at.is_some());
+        }
+    }
+
+    /// Kills the tasks whose stop timeout has passed, except those that are leaving, and returns when the next timeout will.
     pub(crate) fn force_stops(&mut self, now: Time) -> Time {
         let stopping = self.tasks.iter().filter(|(_, task)| task.stage == Stage::Running);
         let (late, waiting): (Vec<_>, _) =
             stopping.filter_map(|(id, task)| Some((*id, task.stop_at?))).partition(|(_, at)| *at <= now);
         for (id, _) in late {
-            let cause = format!("did not stop within {:?}, and was killed", self.tasks[&id].stop_timeout);
+            let Task { stop_timeout, is_leaving, .. } = self.tasks[&id];
+            if is_leaving {
+                self.tell_stop_waiters(id, &Answer::Overdue(stop_timeout));
+                continue;
+            }
+            let cause = format!("did not stop within {stop_timeout:?}, and was killed");
             self.end_as_killed(now, id, cause);
             self.schedule_signal(id, now + LEAVE_WAIT, Signal::Kill);
         }

@@ -61,8 +61,10 @@ pub(crate) struct Task {
     /// The time from a stop request until the task is killed. It comes from the task's class, unless a caller overrides
     /// it.
     pub stop_timeout: Duration,
-    /// When the task will be killed, once it has been asked to stop.
+    /// When the task's stop timeout ends, once it has been asked to stop.
     pub stop_at: Option<Time>,
+    /// Whether it has only been asked to make way for its service's next start. It is then never killed.
+    pub is_leaving: bool,
     /// Why the task did not stop cleanly after it was asked to. The text is a phrase that can follow the word "it".
     pub killed: Option<String>,
     /// The links that are waiting for the task to stop.
@@ -71,6 +73,16 @@ pub(crate) struct Task {
 }
 
 impl Task {
+    /// When the task will be killed, unless it has ended.
+    pub fn kill_at(&self) -> Option<Time> {
+        self.stop_at.filter(|_| !self.is_leaving)
+    }
+
+    /// Whether the task is leaving, and still runs after its stop timeout.
+    pub fn is_overdue(&self, now: Time) -> bool {
+        self.is_leaving && self.stage == Stage::Running && self.stop_at.is_some_and(|at| at <= now)
+    }
+
     /// Whether this is a `run` task, which has a program to freeze and to signal.
     pub fn runs_program(&self) -> bool {
         self.kind == TaskKind::Run

@@ -233,7 +233,7 @@ impl Applier {
                 placed => break (old.clone(), placed?),
             }
         };
-        // One that has to be killed is started again all the same.
+        // One that dies while it stops is started again all the same.
         let killed = pace::await_leave(&mut self.session, self.rack, &old)?;
         let new = pace::services(&mut self.session, self.rack)?.into_iter().find(|it| it.id == placed.service);
         placed.processor = new.and_then(|it| it.processor).unwrap_or(placed.processor);

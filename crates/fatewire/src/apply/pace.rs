@@ -96,17 +96,24 @@ pub fn turn(service: &ServiceStatus, own: &[ServiceStatus]) -> Turn {
     Turn { service: service.id, seen: own.iter().map(|it| it.seen).collect() }
 }
 
-/// Waits until an attempt that was told to leave has ended, and returns the cause if it did not end by itself.
+/// Waits until an attempt that was told to leave has ended, and returns the cause if it did not end by itself. It fails
+/// if the attempt still runs after its stop timeout.
 pub fn await_leave(session: &mut Session, rack: RackId, old: &ServiceStatus) -> anyhow::Result<Option<String>> {
-    let mut killed = None;
+    let (ServiceStatus { name, tenant, .. }, mut killed) = (old, None);
     while services(session, rack)?.iter().any(|it| (it.id, it.attempt) == (old.id, old.attempt) && it.is_leaving) {
         // The rack carries on by itself, so a link that breaks, as in a handover, is only dialled again.
         if let Some((task, processor)) = old.task.zip(old.processor.as_ref())
             && let Ok(mut processor) = dial(session, rack, processor)
-            && let Ok(Answer::Killed(cause)) =
-                tasks::stop::ask(&mut processor, &Question::Move(task), task, &session.config)
         {
-            killed = Some(cause);
+            match tasks::stop::ask(&mut processor, &Question::Move(task), task, &session.config) {
+                Ok(Answer::Killed(cause)) => killed = Some(cause),
+                Ok(Answer::Overdue(timeout)) => bail!(
+                    "{name} of {tenant} has not ended within its stop_timeout of {timeout:?}, and may still be saving, so it \
+                     is left running; it starts again once it has ended, and you can then repeat this command; `fatewire \
+                     stop --tenant {tenant} {name} --timeout 0s` kills it"
+                ),
+                _ => {}
+            }
         }
         std::thread::sleep(LEAVE_POLL);
     }

@@ -20,8 +20,8 @@ pub enum Question {
     /// Asks a task to end within this timeout, or within that of its class if there is none. The answer comes at once.
     /// It is `Stopping`, or `Stopped` if the processor has no such task.
     Stop(TaskId, Option<Duration>),
-    /// Waits for a stop. Answered by `Stopped` or `Killed` once the task has ended, or by `Stopping` if its timeout is
-    /// changed.
+    /// Waits for a stop. Answered by `Stopped` or `Killed` once the task has ended, by `Stopping` if its timeout is
+    /// changed, or by `Overdue`.
     AwaitStop(TaskId),
     /// Asks whether a service's program has started. Answered by `Progress`.
     Progress(ServiceId),
@@ -42,7 +42,7 @@ pub enum Question {
     Ping,
     /// Changes the cap of a `run` task. Answered by `Resized` once the controller has accepted the new cap.
     Resize(TaskId, Cap),
-    /// Works like `Stop`, but a service whose class restarts it then starts again.
+    /// Works like `Stop`, but the task is not killed at its timeout, and a service whose class restarts it starts again.
     Move(TaskId),
     /// A switch tests whether large packets pass in both directions. Answered by `Echo`.
     Echo(Vec<u8>),
@@ -93,6 +93,8 @@ pub enum Answer {
     Echo(Vec<u8>),
     /// Whether the service has those variables.
     Same(bool),
+    /// The task was asked to move, has not ended within this timeout, and runs on.
+    Overdue(Duration),
 }
 
 /// The figures of a task that its processor blade knows and the controller does not.
