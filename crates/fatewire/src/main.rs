@@ -61,6 +61,7 @@ commands! {
     Resize(tasks::resize::Args) => tasks::resize::run,
     Stop(tasks::stop::Args) => tasks::stop::run,
     Attempt(tasks::attempt::Args) => tasks::attempt::run,
+    CheckReady(tasks::readiness::Args) => tasks::readiness::run,
     Controller(launch::controller::Args) => launch::controller::run,
     Page(page::Args) => page::run,
     Status(operate::status::Args) => operate::status::run,

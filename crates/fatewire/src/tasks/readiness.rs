@@ -1,13 +1,28 @@
 //! Runs a service's check of readiness, beside its program and as the same user.
 
+use crate::cli::Global;
 use fatewire_wire::control_page::{ControlPage, Gauge, State};
-use std::process::{Command, Stdio};
+use std::os::unix::process::CommandExt;
+use std::process::{Command, ExitCode, Stdio};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 const PAUSE_MIN: Duration = Duration::from_millis(20);
 const PAUSE_MAX: Duration = Duration::from_secs(2);
 const PAUSE_WHEN_READY: Duration = Duration::from_millis(250);
+
+/// One run of a service's check of readiness
+#[derive(clap::Args)]
+#[command(hide = true)]
+pub struct Args {
+    /// The program and its arguments
+    #[arg(required = true)]
+    check: Vec<String>,
+}
+
+pub fn run(_: &Global, args: Args) -> anyhow::Result<ExitCode> {
+    Ok(if fatewire_service::check::run(&args.check)? { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
 
 /// Repeats `check` in the background until it succeeds, and then marks the task as ready. It does so again whenever the mark
 /// is cleared. An empty check succeeds as soon as the program has started.
@@ -32,8 +47,7 @@ pub fn watch(page: ControlPage, check: Vec<String>) -> std::io::Result<()> {
 }
 
 fn succeeds(check: &[String]) -> bool {
-    // `env` also unblocks the signals, which this thread has all blocked.
-    let mut command = Command::new("/usr/bin/env");
-    command.args(["--default-signal", "/usr/bin/timeout", "--signal=KILL", "10"]).args(check);
+    let mut command = Command::new("/proc/self/exe");
+    command.arg0("fatewire").args(["check-ready", "--"]).args(check);
     command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null()).status().is_ok_and(|it| it.success())
 }

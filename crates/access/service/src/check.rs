@@ -1,0 +1,44 @@
+//! The parent process of one run of a service's check of readiness.
+//!
+//! Whatever the check starts ends with it. A helper that stayed would keep the service's [reaper](crate::reaper) waiting, and so
+//! the service from starting again.
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::retry_on_intr;
+use rustix::process::{self, Pid, PidfdFlags, Signal, WaitOptions};
+use std::io;
+use std::process::Command;
+
+const TIMEOUT: Timespec = Timespec { tv_sec: 10, tv_nsec: 0 };
+
+/// Runs `check` until it exits, its time is up or this process's parent ends. Returns whether it has succeeded.
+pub fn run(check: &[String]) -> io::Result<bool> {
+    let parent = process::pidfd_open(process::getppid().ok_or(io::ErrorKind::NotFound)?, PidfdFlags::empty())?;
+    process::set_child_subreaper(Some(process::getpid()))?;
+    // `env` unblocks the signals, which this process has all blocked.
+    let mut child = Command::new("/usr/bin/env").arg("--default-signal").args(check).spawn()?;
+    let mut await_end = || {
+        let end = process::pidfd_open(Pid::from_child(&child), PidfdFlags::empty())?;
+        let mut ends = [&end, &parent].map(|it| PollFd::new(it, PollFlags::IN));
+        retry_on_intr(|| poll(&mut ends, Some(&TIMEOUT)))?;
+        child.try_wait()
+    };
+    let status = await_end();
+    kill_descendants()?;
+    Ok(status?.is_some_and(|it| it.success()))
+}
+
+/// The children of a killed child become this process's own.
+fn kill_descendants() -> io::Result<()> {
+    loop {
+        let children = std::fs::read_to_string("/proc/thread-self/children")?;
+        let children = children.split_whitespace().filter_map(|it| Pid::from_raw(it.parse().ok()?));
+        let killed: Vec<_> = children.filter(|it| process::kill_process(*it, Signal::KILL).is_ok()).collect();
+        if killed.is_empty() {
+            return Ok(());
+        }
+        for child in killed {
+            retry_on_intr(|| process::waitpid(Some(child), WaitOptions::empty()))?;
+        }
+    }
+}
