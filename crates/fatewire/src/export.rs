@@ -2,11 +2,13 @@
 
 use crate::background;
 use crate::cli::{self, Global, TaskArgs};
+use crate::operate::Session;
 use anyhow::Context;
 use fatewire_client::{Attachment, Task, TaskKind};
 use fatewire_config::Config;
 use fatewire_nbd::{Catalog, Export};
 use fatewire_wire::RackId;
+use fatewire_wire::command::Command;
 use fatewire_wire::view::PartKind;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_encode};
 use rustix::fs::{Mode, OFlags, Stat, fstat, lstat};
@@ -42,6 +44,9 @@ pub struct Args {
     /// Serve over TCP, unencrypted; each URI then holds a random key, and whoever has it has the data
     #[arg(long, value_name = "ADDRESS:PORT", conflicts_with = "socket")]
     listen: Option<SocketAddr>,
+    /// First fail the earlier exports of these regions and volumes, so that none of their writes can land later
+    #[arg(long)]
+    exclusive: bool,
 }
 
 /// Where clients connect.
@@ -100,6 +105,12 @@ fn home_core(config: &Config, rack: RackId, attachment: &Attachment) -> Option<u
         .then(|| config.lane_core(rack, pipeline))
 }
 
+fn fence_earlier_exports(global: &Global, task: &Task) -> anyhow::Result<()> {
+    let mut session = Session::open(global)?;
+    let command = Command::FenceExports { tenant: session.tenant(), task: task.admission().task };
+    session.commit_patiently(task.rack(), &command).map(drop)
+}
+
 pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
     background::detach(|caller| {
         fatewire_net::raise_descriptor_limit();
@@ -110,6 +121,9 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
         let config = global.config()?;
         let (place, listener) = Endpoint::open(&args)?;
         let task = Task::open_in(&config, &args.task.options(global, TaskKind::Export, args.names.clone()))?;
+        if args.exclusive {
+            fence_earlier_exports(global, &task).inspect_err(|_| drop(task.close(0)))?;
+        }
 
         let secret = args.listen.is_some();
         let exports = args.names.iter().zip(task.maps()).map(|(source, attachment)| {

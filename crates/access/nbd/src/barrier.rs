@@ -2,7 +2,8 @@
 //!
 //! A client that gives up on a connection sends its writes again on another, and goes on. So no write starts while a
 //! connection to the same region has hung up and is still at work. The kernel is asked after the write has been read, and knows
-//! of an earlier hang-up by then, however far behind the other connection's worker is.
+//! of an earlier hang-up by then, however far behind the other connection's worker is. A connection that was opened after
+//! that one gets no answer at all meanwhile, so that it does not build on data that is about to change.
 
 use crate::Catalog;
 use rustix::buffer::spare_capacity;
@@ -56,6 +57,7 @@ impl Entry {
 #[derive(Clone, Copy)]
 pub struct Standing {
     pub has_hung_up: bool,
+    pub may_read: bool,
     pub may_write: bool,
 }
 
@@ -91,6 +93,7 @@ impl Barrier {
         let (queue, number) = (rivals.map(|(is_suspected, it)| (is_suspected, it.number)), entry.number);
         Standing {
             has_hung_up: queue.clone().any(|place| place == (false, number)),
+            may_read: queue.clone().all(|(is_suspected, other)| is_suspected || other >= number),
             may_write: queue.min().is_none_or(|(_, first)| first == number),
         }
     }

@@ -30,7 +30,7 @@ const SUSPECT_AFTER: Duration = Duration::from_millis(50);
 /// How long a connection stays suspected after its next reply, to which a closed socket responds with a reset.
 const RESET_TIME: Duration = Duration::from_millis(100);
 
-/// How often a write that waits at the barrier is tried again.
+/// How often a request that waits at the barrier is tried again.
 const BARRIER_POLL: Duration = Duration::from_millis(1);
 
 /// What the connections of a server share.
@@ -63,7 +63,7 @@ pub struct Connection {
     /// When a reply last went out, or the input ended if that is later.
     sent_at: Time,
     suspected_until: Option<Time>,
-    /// When the barrier first stopped a write, if it has let none through since.
+    /// When the barrier first stopped a request, if it has let none through since.
     barred_since: Option<Time>,
     /// Whether the client has given its commands up. This is known once its input has ended.
     is_abandoned: Option<bool>,
@@ -92,22 +92,22 @@ impl Pages for Submitter<'_> {
     }
 
     fn submit(&mut self, arrived: Time, tag: Tag, mapping: MapId, op: Op<'_>) -> Result<(), Error> {
-        if matches!(op, Op::Write { .. } | Op::Discard { .. }) {
-            if self.is_abandoned == Some(true) {
-                return Err(Error::Invalid("the client hung up without NBD_CMD_DISC".into()));
-            }
-            let standing = self.standing.get_or_insert_with(|| self.server.barrier.standing(self.entry));
-            // After a hang-up, the next turn reads the rest of the input, which tells whether to go on.
-            if !standing.may_write || (standing.has_hung_up || self.may_be_stale) && self.is_abandoned.is_none() {
-                let since = arrived.max(*self.barred_since.get_or_insert_with(now));
-                if self.server.deadline.is_some_and(|deadline| now().since(since) >= deadline) {
-                    return Err(Error::TimedOut("the writes of a closed or stalled connection must end first".into()));
-                }
-                self.is_barred = true;
-                return Err(Error::Full);
-            }
-            self.barred_since = None;
+        let writes = matches!(op, Op::Write { .. } | Op::Discard { .. });
+        if writes && self.is_abandoned == Some(true) {
+            return Err(Error::Invalid("the client hung up without NBD_CMD_DISC".into()));
         }
+        let standing = self.standing.get_or_insert_with(|| self.server.barrier.standing(self.entry));
+        // After a hang-up, the next turn reads the rest of the input, which tells whether to go on.
+        let is_in_doubt = (standing.has_hung_up || self.may_be_stale) && self.is_abandoned.is_none();
+        if !standing.may_read || writes && (!standing.may_write || is_in_doubt) {
+            let since = arrived.max(*self.barred_since.get_or_insert_with(now));
+            if self.server.deadline.is_some_and(|deadline| now().since(since) >= deadline) {
+                return Err(Error::TimedOut("the writes of a closed or stalled connection must end first".into()));
+            }
+            self.is_barred = true;
+            return Err(Error::Full);
+        }
+        self.barred_since = None;
         let token = (self.index as u64) << 48 | u64::from(tag.job) << 32 | u64::from(tag.at);
         self.port.submit_queued(arrived, token, mapping, op).map(|()| self.submitted += 1)
     }

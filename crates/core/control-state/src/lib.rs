@@ -17,6 +17,7 @@ mod departures;
 mod derived;
 mod doubt;
 mod eras;
+mod exports;
 mod fabric;
 mod features;
 mod forks;
@@ -258,6 +259,7 @@ impl Rack {
             Command::DeleteCopy { name, blade } => self.delete_copy(&name, &blade)?,
             Command::Cut(request) => self.cut(request)?,
             Command::CutTogether { holder, requests } => return self.cut_together(holder, requests),
+            Command::FenceExports { tenant, task } => self.fence_exports(&tenant, task)?,
             Command::EndCut { cut, end, .. } => self.end_cut(cut, end)?,
             Command::GrowVolume { name, bytes } => self.grow_volume(&name, bytes)?,
             Command::Prune(groups) => self.prune(groups)?,

@@ -7,7 +7,6 @@ use super::archive::{Archive, Chunks, Manifest, SavedRack};
 use super::gap::{Gap, later};
 use super::{TENANT, inventory, pages, title, working};
 use crate::operate::Session;
-use crate::operate::parts::wait;
 use anyhow::{Context, ensure};
 use fatewire_client::{Options, Task};
 use fatewire_control_state::inventory::Inventory;
@@ -113,20 +112,10 @@ impl Share {
                 recipient: Some(TENANT.into()),
             };
             let command = Command::CutTogether { holder, requests: snapshots.iter().map(request).collect() };
-            let mut hindrances = Vec::new();
-            wait(|| match session.client.propose(rack, command.clone()) {
-                Err(Refusal::Busy(why)) => Ok(Some(why)),
-                outcome => {
-                    if let Reply::Hindered(found) = outcome? {
-                        hindrances = found;
-                    }
-                    Ok(None)
-                }
-            })
-            .with_context(|| format!("cannot save the volumes of tenant {tenant}"))?;
-            if hindrances.is_empty() {
+            let reply = session.commit_patiently(rack, &command);
+            let Reply::Hindered(hindrances) = reply.with_context(|| format!("cannot save tenant {tenant}"))? else {
                 return Ok(snapshots);
-            }
+            };
             self.unsaved.extend(hindrances);
         }
     }

@@ -7,7 +7,7 @@ use fatewire_control_state::query::{Answer, Listing, Query};
 use fatewire_control_state::status::{PartHealth, PartStatus, Role, Status};
 use fatewire_controller::Client;
 use fatewire_net::{Connection, Credentials};
-use fatewire_wire::command::{Command, Refusal};
+use fatewire_wire::command::{Command, Refusal, Reply};
 use fatewire_wire::switch::{Question, ToSwitch};
 use fatewire_wire::view::PartKind;
 use fatewire_wire::{Endpoint, Identity, Lane, RackId};
@@ -93,6 +93,19 @@ impl Session {
     /// Commits a command that answers nothing.
     pub fn commit(&mut self, rack: RackId, command: Command) -> anyhow::Result<()> {
         Ok(self.client.propose(rack, command).map(drop)?)
+    }
+
+    /// Commits a command that is `Busy` until the rack has carried it out, for as long as that makes progress.
+    pub fn commit_patiently(&mut self, rack: RackId, command: &Command) -> anyhow::Result<Reply> {
+        let mut reply = None;
+        super::parts::wait(|| match self.client.propose(rack, command.clone()) {
+            Err(Refusal::Busy(why)) => Ok(Some(why)),
+            outcome => {
+                reply = Some(outcome?);
+                Ok(None)
+            }
+        })?;
+        Ok(reply.expect("the wait ends with one"))
     }
 
     /// Asks one rack, and warns if no majority stands behind the answer.

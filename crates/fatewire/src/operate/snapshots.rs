@@ -1,12 +1,11 @@
 //! `fatewire volume snapshot`, `clone` and `resize`.
 
-use super::parts::wait;
 use super::region::Regions;
 use crate::cli::Global;
 use crate::units::{self, show_size};
 use anyhow::{Context, ensure};
 use fatewire_control_state::status::Status;
-use fatewire_wire::command::{Command, Refusal, RegionName};
+use fatewire_wire::command::{Command, RegionName};
 use fatewire_wire::cut::NewCut;
 use serde_json::json;
 
@@ -56,10 +55,7 @@ pub fn run(global: &Global, action: Action) -> anyhow::Result<()> {
     let (rack, full_name) = (volumes.rack_of(source)?, volumes.full_name(source));
     let request =
         NewCut { source: full_name, name: name.clone(), is_read_only, nonce: rand::random(), recipient: None };
-    wait(|| match volumes.session.client.propose(rack, Command::Cut(request.clone())) {
-        Err(Refusal::Busy(why)) => Ok(Some(why)),
-        outcome => Ok(outcome.map(|_| None)?),
-    })?;
+    volumes.session.commit_patiently(rack, &Command::Cut(request))?;
     let noun = if is_read_only { "snapshot" } else { "volume" };
     global
         .print(&json!({ "name": name, "rack": rack, "origin": source }), || format!("made {noun} {name} from {source}"))
