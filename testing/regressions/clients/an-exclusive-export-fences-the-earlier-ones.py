@@ -7,7 +7,6 @@ writers. MODE=blade pauses the old export's processor blade too. CONTROL=1 has n
 import signal
 
 import nbd
-
 from harness import CONTROL, MODE, Rack, expect, main, send, until
 from harness.disks import connect
 

@@ -95,7 +95,8 @@ pub fn volume_on(cluster: &Folder, device: u64) -> io::Result<Option<(RackId, Re
     }
     let mut records = cluster.mount_entries().into_iter().filter_map(|it| Record::read(&File::open(it).ok()?));
     Ok(records.find(|it| it.file_system.is_on(device)).and_then(|record| {
-        let (rack, (tenant, name)) = record.site.volume.split_once('/').and_then(|it| Some((it.0, it.1.split_once('/')?)))?;
+        let (rack, (tenant, name)) =
+            record.site.volume.split_once('/').and_then(|it| Some((it.0, it.1.split_once('/')?)))?;
         Some((RackId(rack.parse().ok()?), RegionName { tenant: tenant.into(), name: name.into() }))
     }))
 }

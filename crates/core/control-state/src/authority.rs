@@ -25,7 +25,9 @@ pub fn screen(sender: &Identity, command: &Command) -> Result<(), Refusal> {
 
 fn screen_sender(sender: &Identity, command: &Command) -> Result<(), Refusal> {
     let owner = match command {
-        Command::RemoveService { tenant, .. } | Command::MoveService { tenant, .. } | Command::FenceExports { tenant, .. } => Some(tenant),
+        Command::RemoveService { tenant, .. }
+        | Command::MoveService { tenant, .. }
+        | Command::FenceExports { tenant, .. } => Some(tenant),
         Command::Create(NewRegion { name, .. })
         | Command::Delete { name, .. }
         | Command::Choose { name, .. }

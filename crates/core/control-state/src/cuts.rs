@@ -130,7 +130,12 @@ impl Rack {
     }
 
     pub(crate) fn cuts_of(&self, source: RegionId) -> Vec<RegionId> {
-        self.view().cuts.iter().filter(|(_, row)| row.volumes().any(|it| it.source == source)).map(|(id, _)| *id).collect()
+        self.view()
+            .cuts
+            .iter()
+            .filter(|(_, row)| row.volumes().any(|it| it.source == source))
+            .map(|(id, _)| *id)
+            .collect()
     }
 
     /// Checks that the new volume fits, and returns its source and its info. It counts in full, because the two may come to

@@ -15,7 +15,8 @@ impl Rack {
         }
         let cause = Cause::Error(format!("was fenced by the exclusive export {}", self.running(task)?.name));
         let mappings = &self.view().mappings;
-        let shared = self.index.maps_of_task.of(task).flat_map(|own| self.index.maps_of_region.of(mappings[&own].region));
+        let shared =
+            self.index.maps_of_task.of(task).flat_map(|own| self.index.maps_of_region.of(mappings[&own].region));
         let is_earlier_export = |other: &TaskId| *other < task && self.state.tasks[other].kind == TaskKind::Export;
         let earlier: BTreeSet<_> = shared.map(|it| mappings[&it].task).filter(is_earlier_export).collect();
         earlier.iter().for_each(|other| self.condemn(*other, cause.clone()));

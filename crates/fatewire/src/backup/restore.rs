@@ -422,7 +422,9 @@ impl Restore {
                 Ok(Reply::Placed(placed)) => break placed,
                 // It has been started or stopped since this command began.
                 Err(Refusal::Stale(_)) => return Ok(Start::Done),
-                Err(refusal) if !matches!(refusal, Refusal::NoMajority(_)) => return Ok(Start::Refused(refusal.into())),
+                Err(refusal) if !matches!(refusal, Refusal::NoMajority(_)) => {
+                    return Ok(Start::Refused(refusal.into()));
+                }
                 outcome => bail!("the controller gave an unexpected answer: {:?}", outcome?),
             }
         };

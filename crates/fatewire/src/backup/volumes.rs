@@ -102,7 +102,8 @@ impl Share {
             let volumes: Vec<_> = now.volumes.into_iter().filter(|(it, _)| it.name.tenant == tenant).collect();
             // A volume that has been deleted is no loss.
             self.unsaved.retain(|name, _| volumes.iter().any(|(it, _)| it.name == *name));
-            let (sound, nonce) = (volumes.into_iter().filter(|(it, _)| !self.unsaved.contains_key(&it.name)), rand::random());
+            let (sound, nonce) =
+                (volumes.into_iter().filter(|(it, _)| !self.unsaved.contains_key(&it.name)), rand::random());
             let snapshots: Vec<_> = sound.zip((0..).map(|nth| format!("{nonce:016x}.{nth}"))).collect();
             let request = |((volume, _), name): &(Volume, String)| NewCut {
                 source: volume.name.clone(),
