@@ -62,6 +62,22 @@ Python loads DataFusion after Arrow has started a thread, so 3.7 MiB of tables s
 But a library is its loader's alone until `dlopen` returns. So a threaded process now copies the one table that an `mprotect` has just made read-only, if that call came from glibc's loader.
 A program's own `mprotect` does not count, since a collector's write barrier races with other threads on purpose. musl's loader is its C library, so it cannot be told apart.
 
+## Only written pages, and no file
+
+The copy of a whole table had two faults. Its unwritten pages missed later writes to the file (gate-5), and a growth past the file's end ended the task where the kernel gives `EFAULT` (gate-6).
+Both came from pretending to be a file's mapping, as had an earlier one, in which two files of an overlay were taken for one (gate-4).
+
+A written page no longer follows its file, so its copy needs no file. The stub now copies only runs of written pages, which `PAGEMAP_SCAN` finds. In `libLLVM` those are 1,903 of 1,908 pages, in four runs.
+The pager's open files, their limit of 48, the list of file systems that a fault server may read, and all filling from files are gone. Tables of deleted files and on network file systems are now paged too.
+
+| What to do about a discard or a growth of a copy | Verdict |
+| --- | --- |
+| Keep the file for those | No. It is the mechanism that had three bugs, for a program that would lose its relocations. |
+| Refuse the call | Not built. The gate cannot refuse a call that has become overdue, so it needs the next row as well. |
+| **End the task when such a page is used** | Built. It is one test in the fault server, and a discard that is never read costs nothing. |
+
+`relocated.c` checked that seven such scenes gave the file's bytes. It now checks that each ends the task with that cause, and that none reads zeros.
+
 ## What is left
 
 Java has 10 MiB of such pages in its class archive, which stays writable while many threads run. It still pays for them.

@@ -46,6 +46,10 @@ pub enum Failure {
     StrandedPage,
     #[error("its local page at {0:#x} vanished, and would have read as zeros")]
     VanishedPage(u64),
+    #[error(
+        "it has discarded or grown a library's relocated table at {0:#x}, whose paged copy cannot go back to its file"
+    )]
+    LostCopy(u64),
     #[error("written pages of a file that it had mapped at {0:#x} were removed with the pages that were there before")]
     ReplacedVictim(u64),
     #[error("a process was killed while it changed memory that another shares, and the result is not known")]

@@ -21,6 +21,7 @@ const LOOK_AGAIN: u64 = TOOK_ERROR - 1;
 const UFFDIO_API: u64 = 0xC018_AA3F;
 const UFFDIO_REGISTER: u64 = 0xC020_AA00;
 const UFFDIO_MOVE: u64 = 0xC028_AA05;
+const UFFDIO_WRITEPROTECT: u64 = 0xC018_AA06;
 const GROWS_DOWN: u64 = 0x100;
 const DONT_WAKE: u64 = 1;
 const ADVISE_DONTNEED: u64 = 4;
@@ -154,7 +155,7 @@ fn confine() -> Result<()> {
         kernel::EXIT_GROUP,
     ];
     const STREAM: u64 = 1;
-    const KILL: usize = 13 + CALLS.len();
+    const KILL: usize = 14 + CALLS.len();
     const ALLOW: usize = KILL + 1;
     const fn load(offset: u64) -> u64 {
         offset << 32 | 0x20
@@ -180,7 +181,8 @@ fn confine() -> Result<()> {
         (filter[index + 4], filter[index + 5]) = (load(24), branch(index + 5, STREAM, ALLOW, KILL));
         (filter[index + 6], filter[index + 7]) = (branch(index + 6, kernel::IOCTL, index + 7, KILL), load(24));
         filter[index + 8] = branch(index + 8, UFFDIO_MOVE, ALLOW, index + 9);
-        filter[index + 9] = branch(index + 9, kernel::NEW_USERFAULTFD, ALLOW, KILL);
+        filter[index + 9] = branch(index + 9, UFFDIO_WRITEPROTECT, ALLOW, index + 10);
+        filter[index + 10] = branch(index + 10, kernel::NEW_USERFAULTFD, ALLOW, KILL);
         (filter[KILL], filter[ALLOW]) = (0x8000_0000 << 32 | 0x06, 0x7FFF_0000 << 32 | 0x06);
         filter
     };
@@ -317,7 +319,10 @@ fn take(pages: &[u64], buffer: u64, outcomes: &mut [u8; BATCH_PAGES]) {
             // SAFETY: `request` is laid out as `uffdio_move`, and the pager holds back any thread that wants these pages.
             let result = unsafe { call(kernel::IOCTL, [UFFD, UFFDIO_MOVE, &raw mut request as u64, 0, 0]) };
             let (count, outcome) = match result {
-                _ if request[4].cast_signed() > 0 => ((request[4] / PAGE) as usize, outcome::TAKEN),
+                _ if request[4].cast_signed() > 0 => {
+                    mark_as_swapped(source, request[4]);
+                    ((request[4] / PAGE) as usize, outcome::TAKEN)
+                }
                 Err(kernel::EAGAIN) if attempts < ATTEMPTS => {
                     attempts += 1;
                     continue;
@@ -328,7 +333,7 @@ fn take(pages: &[u64], buffer: u64, outcomes: &mut [u8; BATCH_PAGES]) {
                     span /= 2;
                     continue;
                 }
-                Err(kernel::ENOENT) => (1, outcome::ABSENT),
+                Err(kernel::ENOENT | kernel::EFAULT) => (1, outcome::ABSENT),
                 _ => (1, outcome::REFUSED),
             };
             for place in outcomes.iter_mut().skip(index).take(count) {
@@ -341,6 +346,17 @@ fn take(pages: &[u64], buffer: u64, outcomes: &mut [u8; BATCH_PAGES]) {
             attempts = 0;
         }
     });
+}
+
+/// Leaves *markers* in the place of pages that have just been taken, so that `pagemap` shows them as swapped out, and not as
+/// untouched. The kernel puts one wherever an empty entry is write-protected. Forks and moves carry them, and a fill or a
+/// discard removes them. Moving one gives `EFAULT`.
+fn mark_as_swapped(address: u64, bytes: u64) {
+    const PROTECT: u64 = 1;
+    let mut request = [address, bytes, PROTECT];
+    // It fails only if the mapping has gone. Unlike the pager's userfaultfd, this one never has to wait for an event to be read.
+    // SAFETY: `request` is laid out as `uffdio_writeprotect`, and changes no contents.
+    let _ = unsafe { call(kernel::IOCTL, [UFFD, UFFDIO_WRITEPROTECT, &raw mut request as u64, 0, 0]) };
 }
 
 /// Takes one run from a read-only mapping, which `UFFDIO_MOVE` refuses. The run is first remapped to the scratch area,
@@ -360,6 +376,7 @@ fn take_unwritable(pages: &[u64], scratch: u64, buffer: u64, outcomes: &mut [u8;
             set_all(outcome::FOREIGN);
             return Ok(());
         }
+        mark_as_swapped(source, bytes);
         // The remapped pages keep their protection key, but a move needs the staging buffer's key, which is zero. A
         // machine without protection keys refuses the first call.
         // SAFETY: the addresses are the stub's own.
@@ -409,7 +426,7 @@ fn take_once_unpinned(source: u64, target: u64) -> Result<u8> {
         unsafe {
             match call(kernel::IOCTL, [UFFD, UFFDIO_MOVE, &raw mut request as u64, 0, 0]) {
                 Ok(_) => return Ok(outcome::TAKEN),
-                Err(kernel::ENOENT) => return Ok(outcome::ABSENT),
+                Err(kernel::ENOENT | kernel::EFAULT) => return Ok(outcome::ABSENT),
                 // The page may just be shared copy-on-write, so unshare it.
                 Err(kernel::EBUSY) => drop(advise(source, PAGE, ADVISE_POPULATE_WRITE)),
                 // The program has read the staging buffer.

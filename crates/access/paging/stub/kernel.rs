@@ -40,6 +40,7 @@ pub const ENOENT: u64 = 2;
 pub const EINTR: u64 = 4;
 pub const EBADF: u64 = 9;
 pub const EAGAIN: u64 = 11;
+pub const EFAULT: u64 = 14;
 pub const EBUSY: u64 = 16;
 pub const EEXIST: u64 = 17;
 pub const EMFILE: u64 = 24;

@@ -20,7 +20,7 @@ fn every_scene_plays_as_it_would_natively() {
 }
 
 #[test]
-fn relocated_tables_are_paged_and_still_act_as_their_files_mapping() {
+fn relocated_tables_are_paged_and_keep_their_contents() {
     let cluster = Cluster::up_with(SMALL);
     let program = build(&cluster, "relocated", &["-fPIE", "-pie"]);
     // Under the smaller cap the process is paged before its loader runs, and under the larger one only afterwards.
@@ -28,6 +28,17 @@ fn relocated_tables_are_paged_and_still_act_as_their_files_mapping() {
         assert_eq!(cluster.run(&["run", "--local", cap, "--", "env", "PAGED=1", &program]).ok(), "right\n");
     }
     assert_eq!(output(&mut cluster.program(&program)).ok(), "right\n", "the program is wrong");
+}
+
+#[test]
+fn a_page_of_a_table_that_would_go_back_to_its_file_ends_the_task_and_is_not_read_as_zeros() {
+    let cluster = Cluster::up_with(SMALL);
+    let program = build(&cluster, "relocated", &["-fPIE", "-pie"]);
+    for scene in output(cluster.program(&program).arg("list")).ok().lines() {
+        assert_eq!(output(cluster.program(&program).arg(scene)).ok(), "right\n", "{scene} is wrong");
+        let ended = cluster.run(&["run", "--local", "12MiB", "--", "env", "PAGED=1", &program, scene]);
+        assert_fate(&ended, "relocated table");
+    }
 }
 
 #[test]

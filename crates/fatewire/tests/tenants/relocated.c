@@ -1,5 +1,5 @@
-/* Has a large table that the loader relocates and makes read-only. It must act as a private mapping of the program's
- * file. If the test has set PAGED, it must also be evicted. */
+/* Has a large table that the loader relocates and makes read-only. It must keep its contents. If the test has set
+ * PAGED, it must also be evicted. Each scene in `reverting` reads pages that natively go back to the file, and must end a paged task. */
 #include "check.h"
 
 enum { ENTRIES = 1 << 18, LARGE = 80 * MIB, CONSTANT = 77, GUARD_INSTALL = 102, GUARD_REMOVE };
@@ -36,26 +36,40 @@ static void zeros_that_are_written_stay(void) {
     MUST(!mprotect((void *)table, PAGE, RW));
     stamp((void *)table, 0), evict(table), expect((void *)table, 0, "after zeros were written");
     MUST(madvise((void *)table, PAGE, MADV_FREE) == -1 && errno == EINVAL);
-    discard(table);
 }
 
-static void a_move_keeps_the_file(void) {
+static Entry *move_away(void) {
     Entry *moved = mremap((void *)table, sizeof table, sizeof table, MREMAP_MAYMOVE | MREMAP_DONTUNMAP, NULL);
     MUST(moved != MAP_FAILED);
-    verify(moved, 1), verify(table, 0), discard(moved);
+    return verify(moved, 1), moved;
 }
 
-static void a_growth_maps_more_of_the_file(void) {
+static void a_move_keeps_the_contents(void) { move_away(); }
+
+static void a_discard_leaves_the_other_pages(void) {
+    MUST(!madvise((void *)table, PAGE, MADV_DONTNEED));
+    for (int i = PAGE / sizeof *table; i < ENTRIES; i++) MUST(table[i].address == &table[i]);
+}
+
+static void a_discard(void) { discard(table); }
+static void a_discard_after_a_move(void) { discard(move_away()); }
+static void what_a_move_leaves(void) { move_away(), verify(table, 0); }
+
+static void a_growth(void) {
     char *room = map(sizeof table, 0);
-    MUST(!munmap(room + sizeof table / 2, sizeof table / 2));
-    MUST(mremap((void *)table, PAGE, sizeof table / 2, MREMAP_MAYMOVE | MREMAP_FIXED, room) == room);
-    MUST(mremap(room, sizeof table / 2, sizeof table, 0) == room && ((Entry *)room)->address == table);
-    MUST(!madvise(room, PAGE, MADV_DONTNEED));
-    verify((Entry *)room, 0);
+    MUST(mremap((void *)table, PAGE, sizeof table, MREMAP_MAYMOVE | MREMAP_FIXED, room) == room);
+    MUST(((Entry *)room)->address == table && ((Entry *)room)[ENTRIES - 1].constant == CONSTANT);
 }
 
-static void a_guard_leaves_the_files_bytes(void) {
-    if (!madvise((void *)table, sizeof table, GUARD_INSTALL)) MUST(!madvise((void *)table, sizeof table, GUARD_REMOVE)), verify(table, 0);
+static void a_growth_in_place(void) {
+    MUST(!munmap((char *)table + PAGE, sizeof table - PAGE) && mremap((void *)table, PAGE, sizeof table, 0) == table);
+    MUST(table[ENTRIES - 1].constant == CONSTANT);
+}
+
+/* A kernel that has no guards for such a mapping discards instead. */
+static void a_guard(void) {
+    if (madvise((void *)table, sizeof table, GUARD_INSTALL)) discard(table);
+    else MUST(!madvise((void *)table, sizeof table, GUARD_REMOVE)), verify(table, 0);
 }
 
 static void *read_for_ever(void *unused) {
@@ -63,16 +77,23 @@ static void *read_for_ever(void *unused) {
     return unused;
 }
 
-static void a_reader_beside_discards_sees_no_zeros(void) {
+static void a_reader_beside_discards(void) {
     pthread_t reader;
     MUST(!pthread_create(&reader, NULL, read_for_ever, NULL));
     for (int round = 0; round < 300; round++) MUST(!madvise((void *)table, 8 * PAGE, MADV_DONTNEED));
+    MUST(table[0].constant == CONSTANT);
 }
 
-int main(void) {
-    void (*scenes[])(void) = {a_write_faults, zeros_that_are_written_stay, a_move_keeps_the_file, a_growth_maps_more_of_the_file,
-                              a_guard_leaves_the_files_bytes, a_reader_beside_discards_sees_no_zeros};
+static const struct scene reverting[] = {
+    SCENE(a_discard), SCENE(a_discard_after_a_move), SCENE(what_a_move_leaves), SCENE(a_growth), SCENE(a_growth_in_place),
+    SCENE(a_guard), SCENE(a_reader_beside_discards),
+};
+
+int main(int count, char **arguments) {
+    void (*scenes[])(void) = {a_write_faults, zeros_that_are_written_stay, a_move_keeps_the_contents, a_discard_leaves_the_other_pages};
+    if (count > 1 && !strcmp(arguments[1], "list")) return PLAY(reverting, NULL);
     press(), evict(table);
+    if (count > 1) return PLAY(reverting, arguments[1]), puts("right"), 0;
     for (size_t i = 0; i < sizeof scenes / sizeof *scenes; i++) {
         pid_t child = fork();
         if (child == 0) scenes[i](), _exit(0);
@@ -80,6 +101,6 @@ int main(void) {
     }
     long words[2];
     MUST(pread(open("/proc/self/mem", O_RDONLY), words, sizeof words, (off_t)table) == sizeof words && words[0] == (long)table);
-    verify(table, 1), discard(table);
+    verify(table, 1);
     puts("right");
 }

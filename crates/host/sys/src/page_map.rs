@@ -4,35 +4,92 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
+use std::sync::LazyLock;
 
 use crate::raw::check;
+use crate::thread::Tid;
 
-const PAGEMAP_SCAN: u64 = 0xC060_6610;
+/// The size of a page's entry in a page map.
+pub const ENTRY_BYTES: u64 = 8;
+/// The request with which a page map is searched.
+pub const PAGEMAP_SCAN: u32 = 0xC060_6610;
 /// The category of every page in a mapping that is registered for asynchronous write protection.
 const IS_REGISTERED: u64 = 1;
+const IS_WRITTEN: u64 = 1 << 1;
+const IS_FILES: u64 = 1 << 2;
 const IS_PRESENT: u64 = 1 << 3;
 const IS_SWAPPED: u64 = 1 << 4;
+const IS_ZERO_PAGE: u64 = 1 << 5;
+const IS_SOFT_DIRTY: u64 = 1 << 7;
+
+/// Whether this kernel tracks soft-dirty pages. A page of a stack that is in use is then one.
+static TRACKS_SOFT_DIRTY: LazyLock<bool> = LazyLock::new(|| {
+    let on_stack = std::hint::black_box(0_u8);
+    let page = (&raw const on_stack) as u64 & !4095;
+    let found = File::open("/proc/self/pagemap").and_then(|own| find(&own, page..page + 4096, [0, IS_SOFT_DIRTY, 0]));
+    found.is_ok_and(|found| !found.is_empty())
+});
+
+/// Opens the page map of a thread's address space.
+pub fn open(id: Tid) -> io::Result<File> {
+    File::open(format!("/proc/{}/pagemap", id.0))
+}
 
 /// The parts of `addresses` that are registered with a userfaultfd as [`crate::uffd::Uffd::register`] does it.
 pub fn registered(page_map: &File, addresses: Range<u64>) -> io::Result<Vec<Range<u64>>> {
-    find(page_map, addresses, [IS_REGISTERED, 0])
+    find(page_map, addresses, [0, IS_REGISTERED, 0])
 }
 
 /// The parts of `addresses` that are present or in swap. It takes no time for those that have no page tables.
 pub fn populated(page_map: &File, addresses: Range<u64>) -> io::Result<Vec<Range<u64>>> {
-    find(page_map, addresses, [0, IS_PRESENT | IS_SWAPPED])
+    find(page_map, addresses, [0, 0, IS_PRESENT | IS_SWAPPED])
 }
 
-/// The parts that have `all` of some categories, and `any` of others.
-fn find(page_map: &File, mut addresses: Range<u64>, [all, any]: [u64; 2]) -> io::Result<Vec<Range<u64>>> {
+/// The parts of a private mapping that have been written, and so no longer follow its file.
+pub fn written(page_map: &File, addresses: Range<u64>) -> io::Result<Vec<Range<u64>>> {
+    find(page_map, addresses, [IS_FILES | IS_ZERO_PAGE, 0, IS_PRESENT | IS_SWAPPED])
+}
+
+/// The parts of `addresses` that show as swapped out.
+pub fn swapped(page_map: &File, addresses: Range<u64>) -> io::Result<Vec<Range<u64>>> {
+    find(page_map, addresses, [0, IS_SWAPPED, 0])
+}
+
+/// The parts of `addresses` that show as swapped out, and as not written since their soft-dirty bits were cleared.
+pub fn clean_in_swap(page_map: &File, addresses: Range<u64>) -> io::Result<Vec<Range<u64>>> {
+    if *TRACKS_SOFT_DIRTY { find(page_map, addresses, [IS_SOFT_DIRTY, IS_SWAPPED, 0]) } else { Ok(Vec::new()) }
+}
+
+/// The argument of a program's [`PAGEMAP_SCAN`].
+#[derive(Default)]
+pub struct Query(pub [u64; 12]);
+
+impl Query {
+    /// The addresses that it asks about.
+    pub fn addresses(&self) -> Range<u64> {
+        self.0[2]..self.0[3]
+    }
+
+    /// Whether it would find a page in swap only if that is written, or only if it is not.
+    pub fn selects_written(&self) -> bool {
+        let [.., inverted, all, any, _] = self.0;
+        let finds_swap_anyway = any & !inverted & IS_SWAPPED != 0;
+        let skips_swap = all & !inverted & IS_PRESENT != 0;
+        !skips_swap && (all & IS_WRITTEN != 0 || (any & IS_WRITTEN != 0 && !finds_swap_anyway))
+    }
+}
+
+/// The parts that have `none` of some categories, `all` of others, and `any` of a third set.
+fn find(page_map: &File, mut addresses: Range<u64>, [none, all, any]: [u64; 3]) -> io::Result<Vec<Range<u64>>> {
     let mut found = Vec::new();
     while !addresses.is_empty() {
         let mut regions = [[0_u64; 3]; 16];
         let (vector, room) = (regions.as_mut_ptr() as u64, regions.len() as u64);
-        let mut scan = [96, 0, addresses.start, addresses.end, 0, vector, room, 0, 0, all, any, all | any];
+        let mut scan = [96, 0, addresses.start, addresses.end, 0, vector, room, 0, none, none | all, any, all];
         // SAFETY: `scan` is laid out as `pm_scan_arg`, and points to as many `page_region`s as it says.
-        let count =
-            check(unsafe { libc::syscall(libc::SYS_ioctl, page_map.as_raw_fd(), PAGEMAP_SCAN, &raw mut scan) })?;
+        let count = check(unsafe {
+            libc::syscall(libc::SYS_ioctl, page_map.as_raw_fd(), u64::from(PAGEMAP_SCAN), &raw mut scan)
+        })?;
         let filled = &regions[..usize::try_from(count).map_err(io::Error::other)?];
         found.extend(filled.iter().map(|[start, end, _]| *start..*end));
         addresses.start = if filled.len() == regions.len() { filled[filled.len() - 1][1] } else { addresses.end };

@@ -6,7 +6,6 @@
 use std::fs;
 use std::io;
 use std::ops::Range;
-use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::str::FromStr;
@@ -212,12 +211,8 @@ pub struct Layout {
 pub struct RelocatedTable {
     /// Its addresses.
     pub addresses: Range<u64>,
-    /// Where in its file it begins.
-    pub offset: u64,
     /// The device and inode numbers of its file.
-    pub file: (u64, u64),
-    /// The path by which that was last known.
-    pub path: String,
+    file: (u64, u64),
     /// How many of its pages have been written.
     pub written_pages: u64,
 }
@@ -225,13 +220,12 @@ pub struct RelocatedTable {
 impl RelocatedTable {
     /// Reads the line of `maps` for a file's mapping, and returns its permissions too.
     fn parse(line: &str) -> Option<(Self, &str)> {
-        let [_, permissions, offset, device, inode, path] = line.splitn(6, ' ').collect::<Vec<_>>()[..] else {
+        let [_, permissions, _, device, inode, _] = line.splitn(6, ' ').collect::<Vec<_>>()[..] else {
             return None;
         };
         let [major, minor] = <[&str; 2]>::from(device.split_once(':')?).map(|it| u32::from_str_radix(it, 16).ok());
         let file = (rustix::fs::makedev(major?, minor?), inode.parse().ok().filter(|inode| *inode != 0)?);
-        let (addresses, offset) = (addresses(line)?, u64::from_str_radix(offset, 16).ok()?);
-        Some((Self { addresses, offset, file, path: path.trim_start().into(), written_pages: 0 }, permissions))
+        Some((Self { addresses: addresses(line)?, file, written_pages: 0 }, permissions))
     }
 }
 
@@ -239,15 +233,6 @@ impl RelocatedTable {
 pub(crate) fn mounts(path: &str) -> Vec<procfs::process::MountInfo> {
     let text = fs::read(path).unwrap_or_default();
     String::from_utf8_lossy(&text).lines().filter_map(|line| procfs::process::MountInfo::from_line(line).ok()).collect()
-}
-
-/// The device and the type of the file system of one of this process's descriptors, if it is mounted where the thread can see it.
-pub fn mount_of(id: Tid, file: &impl AsRawFd) -> Option<(u64, String)> {
-    let mount = descriptor_field(Tid(std::process::id().cast_signed()), &file.as_raw_fd().to_string(), "mnt_id:", 10)?;
-    let found =
-        mounts(&format!("/proc/{}/mountinfo", id.0)).into_iter().find(|it| u64::try_from(it.mnt_id) == Ok(mount))?;
-    let (major, minor) = found.majmin.split_once(':')?;
-    Some((rustix::fs::makedev(major.parse().ok()?, minor.parse().ok()?), found.fs_type))
 }
 
 /// Whether an address is in glibc's dynamic loader.

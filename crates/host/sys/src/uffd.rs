@@ -105,7 +105,8 @@ pub enum FillError {
 /// either asynchronous or blocking for a whole userfaultfd.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum MemoryKind {
-    /// No page is ever write-protected. Asynchronous protection only lets the page map say which mappings are registered.
+    /// Only the empty entries of evicted pages are write-protected. Asynchronous protection also lets the page map say which
+    /// mappings are registered.
     Private,
     /// A write to a protected page waits for the pager.
     Shared,

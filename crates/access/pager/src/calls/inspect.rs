@@ -20,7 +20,27 @@ pub fn read_if_present(id: Tid, address: u64) -> Option<u64> {
 
 /// The id in the path of a descriptor's file, if that is a `/proc/PID/mem`.
 pub fn memory_owner(id: Tid, fd: u64) -> Option<Tid> {
-    let path = std::fs::read_link(format!("/proc/{}/fd/{fd}", id.0)).ok().filter(|path| path.ends_with("mem"))?;
+    owner_of(id, fd, "mem")
+}
+
+/// The same for a `/proc/PID/pagemap`.
+pub fn page_map_owner(id: Tid, fd: u64) -> Option<Tid> {
+    owner_of(id, fd, "pagemap")
+}
+
+/// The owners of the page maps that a thread has open, and could read from some offset other than zero.
+pub fn sought_page_maps(id: Tid) -> impl Iterator<Item = Tid> {
+    let is_sought = move |fd: &str| descriptor_field(id, fd, "pos:", 10) != Some(0);
+    descriptors(id).filter_map(move |fd| page_map_owner(id, fd.parse().ok()?).filter(|_| is_sought(&fd)))
+}
+
+/// Whether a thread knows processes by the pager's ids.
+pub fn shares_ids(id: Tid) -> bool {
+    fs::read_link(format!("/proc/{}/ns/pid", id.0)).ok() == fs::read_link("/proc/self/ns/pid").ok()
+}
+
+fn owner_of(id: Tid, fd: u64, name: &str) -> Option<Tid> {
+    let path = fs::read_link(format!("/proc/{}/fd/{fd}", id.0)).ok().filter(|path| path.ends_with(name))?;
     path.parent()?.file_name()?.to_str()?.parse().ok().map(Tid)
 }
 

@@ -47,6 +47,7 @@ pub const EVICT: &[Call] = &[
     ("ioctl", libc::SYS_ioctl, &[1, 0xC018_AA3F, ADDRESS]),
     ("ioctl", libc::SYS_ioctl, &[1, 0xC020_AA00, ADDRESS]),
     ("ioctl", libc::SYS_ioctl, &[1, 0xC028_AA05, ADDRESS]),
+    ("ioctl", libc::SYS_ioctl, &[1, 0xC018_AA06, ADDRESS]),
     ("mmap", libc::SYS_mmap, &[ADDRESS, area::BUFFER_BYTES, 0, 0x132, UNTRACED as u64, 0]),
     ("mmap", libc::SYS_mmap, &[ADDRESS, area::BUFFER_BYTES, 3, 0x32, UNTRACED as u64, 0]),
     ("mremap", libc::SYS_mremap, &[ADDRESS, PAGE, PAGE, 7, ADDRESS]),

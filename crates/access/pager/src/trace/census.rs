@@ -13,6 +13,7 @@ use super::attach::state::{Runtime, Small};
 use super::clock::Moment;
 use super::memory::call::Call;
 use super::thread::{Phase, Thread};
+use crate::calls::inspect::shares_ids;
 use crate::calls::outcome::{Handled, Unhandled};
 use crate::calls::registers::CODE_SEGMENT_64_BIT;
 
@@ -63,6 +64,17 @@ impl Census {
     /// The address space of a paged thread.
     pub fn space(&self, id: Tid) -> Option<Arc<Space>> {
         Some(Arc::clone(&self.images.get(&self.threads.get(&id)?.image?)?.space))
+    }
+
+    /// The address spaces that the thread may mean by the id `named`. If it is in another pid namespace, that is any of them.
+    pub fn spaces_named(&self, id: Tid, named: Tid) -> Vec<Arc<Space>> {
+        if shares_ids(id) {
+            // The first thread of a process may have ended.
+            let other = || self.threads.iter().find(|(_, it)| it.process == named).and_then(|(id, _)| self.space(*id));
+            self.space(named).or_else(other).into_iter().collect()
+        } else {
+            self.images.values().map(|image| Arc::clone(&image.space)).collect()
+        }
     }
 
     /// Whether the thread is known, and is in no call or job that the tracer follows.

@@ -1,5 +1,6 @@
 //! What the tracer knows of one thread.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use fatewire_paging::{Gathering, SparedList};
@@ -15,7 +16,6 @@ use super::file_io::Checking;
 use super::helpers::broadcast::Broadcast;
 use super::memory::Keeping;
 use super::memory::call::Call;
-use super::memory::originals::Wanted;
 use super::memory::plan::Piecing;
 use super::seccomp::Escort;
 use crate::calls::bpf;
@@ -67,8 +67,8 @@ pub struct Thread {
     pub outlasts: Vec<Tid>,
     /// The signals that every process has been sent since the thread's last stop. If it is forking, its child gets them too.
     pub signalled: Vec<i32>,
-    /// The tables that it is to copy. They are forgotten if it runs its own code first.
-    pub tables: Vec<Wanted>,
+    /// The addresses of the parts of tables that it is to copy. They are forgotten if it runs its own code first.
+    pub tables: Vec<Range<u64>>,
 }
 
 pub enum Phase {

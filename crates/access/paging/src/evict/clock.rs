@@ -91,21 +91,22 @@ impl Observation {
         self.0 >> 63 & 1 == 1
     }
 
-    /// Whether the page table has no entry at all for the page, not even a swap entry.
+    /// Whether the kernel has nothing for the page: it is neither present, nor swapped out, nor a guard.
     pub fn is_empty(self) -> bool {
-        self.0 >> 62 == 0
+        !self.is_present() && !self.is_guard()
     }
 
-    /// Whether the page is anonymous, as a written page of a private file mapping is. A write-protection marker looks
-    /// like a swap entry, and is no page.
+    /// Whether the page is anonymous, as a written page of a private file mapping is.
     pub fn is_anonymous(self) -> bool {
-        let (is_file, is_protected) = (self.0 >> 61 & 1 == 1, self.0 >> 57 & 1 == 1);
-        !is_file && (self.is_present() || (self.is_guard() && !is_protected))
+        let is_file = self.0 >> 61 & 1 == 1;
+        !is_file && !self.is_empty()
     }
 
-    /// Whether the page is a guard page or is swapped out. Older kernels report both with the same bit.
+    /// Whether the page is a guard page or is swapped out. Older kernels report both with the same bit. The marker that an
+    /// eviction leaves has that bit too, but is write-protected.
     pub fn is_guard(self) -> bool {
-        self.0 >> 62 & 1 == 1
+        let (is_swapped, is_protected) = (self.0 >> 62 & 1 == 1, self.0 >> 57 & 1 == 1);
+        is_swapped && !is_protected
     }
 
     /// Whether another process maps the page too, as it does after a fork.

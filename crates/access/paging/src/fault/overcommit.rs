@@ -18,6 +18,8 @@ pub struct Overcommit {
     /// When eviction was paused for a system call that moves or copies page tables. No page may become `Moving` until
     /// the call ends.
     pub paused: Option<Instant>,
+    /// When each [`crate::Inquiry`] began, oldest first. They pause eviction too.
+    pub inquiries: Vec<Instant>,
     /// When the evictor was given a command that may wait for a fault, and the pages that it will touch.
     pub command: Option<(Instant, Vec<u64>)>,
 }
@@ -25,7 +27,8 @@ pub struct Overcommit {
 impl Overcommit {
     /// Whether a fault on `page`, which was received at `heard`, may exceed the cap.
     pub fn allows(&self, page: u64, heard: Instant, now: Instant, has_credit: bool) -> bool {
-        let mut waits = self.paused.iter().chain(self.command.as_ref().map(|(since, _)| since));
+        let command = self.command.as_ref().map(|(since, _)| since);
+        let mut waits = self.paused.iter().chain(self.inquiries.first()).chain(command);
         waits.any(|since| now - heard >= FAULT_WAIT || (has_credit && now - *since >= EVICTION_WAIT))
             || self.command.as_ref().is_some_and(|(_, pages)| pages.contains(&page))
     }
@@ -40,8 +43,8 @@ mod tests {
         let start = Instant::now();
         let (later, much_later) = (start + FAULT_WAIT, start + EVICTION_WAIT);
         assert!(!Overcommit::default().allows(1, start, much_later, true));
-        let paused = Overcommit { paused: Some(start), command: None };
-        let busy = Overcommit { paused: None, command: Some((start, vec![2])) };
+        let paused = Overcommit { paused: Some(start), ..Overcommit::default() };
+        let busy = Overcommit { command: Some((start, vec![2])), ..Overcommit::default() };
         assert!(busy.allows(2, start, start, false));
         for waiting in [paused, busy] {
             assert!(!waiting.allows(1, later, later, true));

@@ -2,18 +2,14 @@
 //! for a fault.
 
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
-use fatewire_sys::uffd::FillError;
-
-use super::space::{Space, TableGuard};
+use super::space::Space;
 use super::table::State;
-use crate::abi::PAGE;
-use crate::{Failure, NotYet, PAGE_BYTES};
+use crate::NotYet;
 
 /// How many pages [`Space::gather`] asks for at a time.
-const GATHER_PAGES: usize = 256;
+pub const GATHER_PAGES: usize = 256;
 
 /// Pages that are not evicted for as long as this value lives.
 pub struct Kept {
@@ -78,7 +74,7 @@ impl Space {
         let entry = table.get(page);
         match entry.state() {
             State::Resident | State::Pinned => Ok(true),
-            State::Absent if entry.slot.is_some() || table.is_in_file(page) => {
+            State::Absent if entry.slot.is_some() || table.is_lost(page) => {
                 self.request(page);
                 Err(NotYet)
             }
@@ -100,10 +96,11 @@ impl Space {
             return Err(NotYet);
         }
         *asked = next.into_iter().flat_map(|page| table.remote_pages(page..u64::MAX)).take(GATHER_PAGES).collect();
-        let in_files: Vec<_> = table.pages_in_files().take(if asked.is_empty() { GATHER_PAGES } else { 0 }).collect();
+        // A lost page would read as zeros once nobody answers its faults, so it counts as used now.
+        let lost = asked.is_empty().then(|| table.first_lost()).flatten();
         drop(table);
-        asked.iter().chain(&in_files).for_each(|page| self.request(*page));
-        NotYet::unless(asked.is_empty() && in_files.is_empty())
+        asked.iter().chain(&lost).for_each(|page| self.request(*page));
+        NotYet::unless(asked.is_empty() && lost.is_none())
     }
 
     /// Waits until none of these pages is remote. Eviction must be paused.
@@ -131,29 +128,9 @@ impl Space {
         let mut used = table.used_pages(pages).peekable();
         (used.peek().is_some(), used.any(|(_, entry)| !entry.is_local()))
     }
-}
 
-impl Space {
     /// Whether any of these pages belongs to a copy of a file's mapping.
     pub fn copies_any(&self, pages: &Range<u64>) -> bool {
-        self.table().copies.overlaps(pages)
-    }
-
-    /// Answers a fault on a page of a copy that has lost its contents, or may just have. The space must be steady.
-    pub(crate) fn fill_from_file(&self, mut table: TableGuard<'_>, page: u64) -> Result<(), Failure> {
-        let Some((file, number)) = table.copies.original(page) else { return Ok(()) };
-        let (former, mut data) = (table.get(page).state(), [0; PAGE_BYTES]);
-        table.set(page, State::Filling);
-        drop(table);
-        let read = file.read_at(&mut data, number * PAGE);
-        // Natively the thread would get SIGBUS.
-        let read =
-            read.and_then(|bytes| if bytes > 0 { Ok(()) } else { Err(std::io::ErrorKind::UnexpectedEof.into()) });
-        read.map_err(Failure::step("read a discarded page of a program's file"))?;
-        let result = self.uffd.fill(page * PAGE, &data);
-        self.table().set(page, if result.is_ok() { State::Resident } else { former });
-        self.set_deferred(result == Err(FillError::Later));
-        self.wake(page..page + 1);
-        Ok(())
+        !pages.is_empty() && self.table().copies.overlaps(pages)
     }
 }

@@ -13,7 +13,6 @@ use rustix::process::Rlimit;
 
 use super::widening::Widening;
 use crate::trace::clock::Moment;
-use crate::trace::memory::originals::Wanted;
 
 /// The saved state of a thread that is running the stub, and the progress of its job.
 pub struct Injection {
@@ -77,7 +76,7 @@ pub enum Step {
     InstallFilter,
     MapAnonymous,
     Unmap,
-    Copy(Wanted),
+    Copy(Range<u64>),
     /// The stub is finding where the discard of these pages stopped.
     FindRefusal(Range<u64>),
 }

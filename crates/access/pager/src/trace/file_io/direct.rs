@@ -18,7 +18,7 @@ use foldhash::HashSet;
 use rustix::fs::{AtFlags, CWD, FileType, StatxFlags, makedev, statx};
 use rustix::time::{ClockId, clock_gettime};
 
-use super::references::{Held, has_writer};
+use super::references::{Held, Holders};
 use crate::calls::inspect::{descriptors, file_system_of, may_inspect};
 use crate::calls::outcome::{Handled, Unhandled};
 use crate::calls::passing::may_pass_descriptors;
@@ -74,6 +74,8 @@ pub struct Scans {
     pub has_aio: bool,
     /// Whether the task has created an io_uring, which can also open and receive descriptors unseen.
     pub has_ring: bool,
+    /// Whether a process has sought in the `pagemap` of a paged one.
+    pub has_sought: bool,
     /// Whether a non-dumpable process, which scans cannot inspect, may have a risky descriptor.
     has_hidden: bool,
     pub(super) held: Held,
@@ -83,9 +85,7 @@ pub struct Scans {
 #[derive(Default)]
 struct Findings {
     risk: Option<Risk>,
-    /// The processes that [`has_writer`] is true of, and those that cannot be inspected.
-    writing: Vec<Tid>,
-    hidden: Vec<Tid>,
+    holders: Holders,
     took: Duration,
 }
 
@@ -275,14 +275,14 @@ impl Scans {
 
     fn prepare_scan(&self, census: &Census, pager: &Pager, may_be_reading: bool) -> impl FnOnce() -> Findings + use<> {
         let (processes, search): (Vec<Tid>, _) = (census.processes().collect(), self.search(pager));
+        let has_sought = self.has_sought;
         move || {
             let spent = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
             let reading = |id| (may_be_reading && waits_in_read(id)).then_some(Risk::Read);
             let (before, mut found) = (spent(), Findings::default());
             for (id, thread) in processes.into_iter().map(|id| (id, proc::live_thread(id))) {
                 found.risk = found.risk.max(search.in_process(thread)).max(reading(id));
-                found.writing.extend(has_writer(thread).then_some(id));
-                found.hidden.extend((!may_inspect(thread)).then_some(id));
+                found.holders.look_at(id, thread, has_sought);
             }
             Findings { took: spent() - before, ..found }
         }
@@ -293,12 +293,12 @@ impl Scans {
         census: &Census,
         pager: &Pager,
         notices: &mut Notices,
-        Findings { risk, writing, hidden, took }: Findings,
+        Findings { risk, holders, took }: Findings,
     ) {
         self.due = Some(Instant::now() + SCAN_INTERVAL.max(200 * took));
         self.is_slow = took > QUICK_SCAN;
         self.follow_scan(pager, notices, risk);
-        self.follow_writers(census, pager, notices, &writing, &hidden);
+        self.follow_writers(census, pager, notices, &holders);
     }
 
     fn follow_scan(&mut self, pager: &Pager, notices: &mut Notices, found: Option<Risk>) {

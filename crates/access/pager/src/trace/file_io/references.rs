@@ -3,6 +3,8 @@
 //! `UFFDIO_MOVE` notices only pins. Kernel TLS, and the devices through which a program serves a file system or a disk,
 //! hold their reader's buffer without one. So a program must decrypt by itself, as libraries do on a kernel without TLS.
 //! And an address space stays local while it has such a device, or a decrypting socket from outside the task.
+//!
+//! One stays local in the same way while its `pagemap` [could be read unseen](crate::trace::memory::page_map).
 
 use std::sync::Arc;
 
@@ -12,7 +14,7 @@ use fatewire_sys::{proc, tcp};
 use foldhash::{HashMap, HashSet};
 
 use super::direct::{CLEAN_SCANS, Scans};
-use crate::calls::inspect::descriptors;
+use crate::calls::inspect::{descriptors, may_inspect, sought_page_maps};
 use crate::calls::outcome::Handled;
 use crate::calls::passing::take_descriptor;
 use crate::trace::census::Census;
@@ -30,6 +32,28 @@ pub(in crate::trace) struct Held(HashMap<u32, u8>);
 impl Held {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+}
+
+/// The processes in which a scan has found a reason for a space to stay local.
+#[derive(Default)]
+pub(super) struct Holders {
+    /// Those that [`has_writer`] is true of.
+    writing: Vec<Tid>,
+    /// Those that have sought in a `pagemap`, each with its name for the owner of that.
+    seeking: Vec<(Tid, Tid)>,
+    /// Those that cannot be inspected.
+    hidden: Vec<Tid>,
+}
+
+impl Holders {
+    /// Looks at a process through one of its live threads.
+    pub fn look_at(&mut self, process: Tid, thread: Tid, may_have_sought: bool) {
+        self.writing.extend(has_writer(thread).then_some(process));
+        self.hidden.extend((!may_inspect(thread)).then_some(process));
+        if may_have_sought {
+            self.seeking.extend(sought_page_maps(thread).map(|owner| (thread, owner)));
+        }
     }
 }
 
@@ -84,31 +108,28 @@ impl Scans {
         }
     }
 
-    /// Acts on a scan, which has found such descriptors in the `writing` processes, and could not look at the `hidden`.
-    pub(super) fn follow_writers(
-        &mut self,
-        census: &Census,
-        pager: &Pager,
-        notices: &mut Notices,
-        writing: &[Tid],
-        hidden: &[Tid],
-    ) {
-        let places = |ids: &[Tid]| ids.iter().filter_map(|id| census.threads.get(id)?.image).collect::<HashSet<_>>();
-        let (writing, hidden) = (places(writing), places(hidden));
+    /// Acts on what a scan has found.
+    pub(super) fn follow_writers(&mut self, census: &Census, pager: &Pager, notices: &mut Notices, found: &Holders) {
+        const WRITES: &str = "it serves FUSE or a device, or has a socket with kernel TLS, whose reads could be lost";
+        const SEEKS: &str = "its pagemap is open and has been sought in; read that with pread, or close it";
+        let place = |id: &Tid| census.threads.get(id)?.image;
+        let sought = found.seeking.iter().flat_map(|(id, owner)| census.spaces_named(*id, *owner));
+        let writing = found.writing.iter().filter_map(place).map(|place| (place, WRITES));
+        let reasons: HashMap<_, _> = sought.map(|space| (space.place, SEEKS)).chain(writing).collect();
+        let hidden: HashSet<_> = found.hidden.iter().filter_map(place).collect();
         self.held.0.retain(|place, clean| {
             let Some(image) = census.images.get(place) else { return false };
-            *clean = if writing.contains(place) || hidden.contains(place) { 0 } else { *clean + 1 };
+            *clean = if reasons.contains_key(place) || hidden.contains(place) { 0 } else { *clean + 1 };
             if *clean > CLEAN_SCANS {
                 image.space.allow_eviction();
             }
             *clean <= CLEAN_SCANS
         });
-        for place in writing {
+        for (place, reason) in reasons {
             // No system call is waiting here, so there is no need to wait for the evictions in progress.
             let _ = self.keep_space_local(census, place);
             let pages = census.images[&place].space.local_pages().load(std::sync::atomic::Ordering::Relaxed);
             if pages > pager.ledger.budget.cap() / NOTICE_SHARE {
-                let reason = "it serves FUSE or a device, or has a socket with kernel TLS, whose reads could be lost";
                 notices.say_once(reason.into(), "a process keeps its memory local, past the cap: ");
             }
         }

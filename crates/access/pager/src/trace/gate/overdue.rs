@@ -93,7 +93,13 @@ impl Tracer {
         let number = self.control.gate().overdue.calls.remove(&id)?.number;
         let has_missed =
             number == libc::SYS_futex && id.registers().ok()?.rax.cast_signed() == -i64::from(libc::EFAULT);
-        if !has_missed && !matches!(self.census.thread(id).phase, Phase::Calling(Call::Discard(_) | Call::MemoryFile)) {
+        let must_repeat = match self.census.thread(id).phase {
+            Phase::Calling(Call::Discard(_) | Call::MemoryFile) => true,
+            // A scan may also have protected pages, and would not find them again.
+            Phase::Calling(Call::Inquiry) => number != libc::SYS_ioctl,
+            _ => has_missed,
+        };
+        if !must_repeat {
             return None;
         }
         if !self.borrow(id, Errand::Restart) && !proc::is_dying(id) {

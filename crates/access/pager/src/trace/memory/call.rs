@@ -48,6 +48,8 @@ pub enum Call {
     Receive,
     /// A call that reads or writes through `/proc/PID/mem`.
     MemoryFile,
+    /// A call on the `pagemap` of a paged process.
+    Inquiry,
     /// An `io_submit` whose batch has been shortened, with the count that the program gave.
     Submit {
         count: u64,
@@ -66,7 +68,13 @@ impl Call {
     pub(super) fn is_exclusive(&self) -> bool {
         !matches!(
             self,
-            Self::Clone { .. } | Self::Exec | Self::MapUnpaged | Self::Open | Self::Receive | Self::MemoryFile
+            Self::Clone { .. }
+                | Self::Exec
+                | Self::MapUnpaged
+                | Self::Open
+                | Self::Receive
+                | Self::MemoryFile
+                | Self::Inquiry
         )
     }
 

@@ -116,6 +116,9 @@ impl Tracer {
         let call = call.clone();
         if let Call::Submit { count } = call {
             return self.exit_submit(id, count);
+        } else if let Call::Inquiry = call {
+            self.release(id);
+            return self.resume(id, Resume::Run(0));
         }
         let Some(image) = self.census.image(id) else { return self.resume(id, Resume::Run(0)) };
         let space = Arc::clone(&image.space);

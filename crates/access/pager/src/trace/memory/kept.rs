@@ -199,6 +199,7 @@ impl Tracer {
     pub(in crate::trace) fn release(&mut self, id: Tid) {
         let was = std::mem::replace(&mut self.census.thread(id).phase, Phase::Running);
         self.accesses.remove(&id);
+        self.census.thread(id).keeping.inquiries.clear();
         self.shared.release_shared(id);
         self.census.thread(id).checking.end_call();
         self.census.thread(id).gathering = Gathering::default();

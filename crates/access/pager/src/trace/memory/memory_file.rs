@@ -19,8 +19,10 @@ use crate::calls::outcome::{Handled, Unhandled};
 use crate::calls::registers::span;
 use crate::trace::Tracer;
 
+/// The least offset that is taken for an address.
+pub(super) const ADDRESS_MIN: u64 = 1 << 46;
 /// The most that is brought in for one call. A longer call may return a short count, as any `read` may.
-const BYTES_MAX: u64 = 16 << 20;
+pub(super) const BYTES_MAX: u64 = 16 << 20;
 /// How much is brought in for a call whose registers do not give a length.
 const BYTES_GUESSED: u64 = 16 * PAGE;
 

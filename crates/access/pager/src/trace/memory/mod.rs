@@ -8,13 +8,13 @@ pub mod kept;
 pub mod killed;
 pub mod mappings;
 pub mod memory_file;
-pub mod originals;
+pub mod page_map;
 pub mod pieces;
 pub mod plan;
 pub mod starvation;
 pub mod tables;
 
-use fatewire_paging::Kept;
+use fatewire_paging::{Inquiry, Kept};
 use foldhash::{HashMap, HashSet};
 
 use super::clock::Moment;
@@ -32,6 +32,8 @@ pub struct Walk {
 pub struct Keeping {
     /// The pages kept local on its behalf.
     kept: HashMap<u64, Kept>,
+    /// The spaces whose `pagemap` its call may read.
+    inquiries: Vec<Inquiry>,
     /// When it entered `exit_group`.
     exits_since: Option<Moment>,
     walk: Walk,

@@ -1,18 +1,19 @@
 //! Makes *relocated tables* pageable: the parts of a program or a library that its loader writes and then makes read-only.
 //!
 //! They are written pages of a private file mapping, where a userfaultfd hears of no missing page. So the stub puts an anonymous
-//! copy in their place, while no other thread could change them. `journal/decisions/relocated-tables.md` has the reasons.
+//! copy in their place, while no other thread could change them. Pages that were not written still follow their file, and stay as
+//! they are. `journal/decisions/relocated-tables.md` has the reasons.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use fatewire_paging::abi::{PAGE, job};
 use fatewire_paging::pages;
+use fatewire_sys::page_map;
 use fatewire_sys::proc::{self, Layout, RelocatedTable};
 use fatewire_sys::ptrace::{Registers, Tracee};
 use fatewire_sys::thread::Tid;
 
-use super::originals::Wanted;
 use crate::calls::outcome::{Handled, Unhandled, to};
 use crate::calls::registers::{int, is_restarting, span};
 use crate::trace::Tracer;
@@ -25,6 +26,8 @@ use crate::trace::thread::Phase;
 /// `1 / CAP_SHARE` of the cap.
 const PAGES_MIN: u64 = 64;
 const CAP_SHARE: u64 = 128;
+/// A shorter run of written pages is not worth a mapping of its own.
+const RUN_PAGES_MIN: u64 = 16;
 
 impl Tracer {
     fn is_worth_copying(&self, pages: u64) -> bool {
@@ -37,9 +40,9 @@ impl Tracer {
         tables.retain(|it| {
             self.is_worth_copying(it.written_pages) && self.census.threads[&id].confinement.allows_copying()
         });
-        let wanted =
-            tables.into_iter().filter_map(|table| Some(Wanted { file: self.originals.of(id, &table)?, table }));
-        self.census.thread(id).tables = wanted.collect();
+        let written = |table: RelocatedTable| page_map::written(&page_map::open(id)?, table.addresses);
+        let runs = tables.into_iter().flat_map(written).flatten();
+        self.census.thread(id).tables = runs.filter(|run| run.end - run.start >= RUN_PAGES_MIN * PAGE).collect();
     }
 
     /// Looks for tables after an `mprotect` that may have been a loader's.
@@ -78,9 +81,9 @@ impl Tracer {
     }
 
     /// Starts paging the copy that a thread has made.
-    pub(in crate::trace) fn adopt_table(&mut self, id: Tid, Wanted { table, file }: Wanted) -> Handled {
+    pub(in crate::trace) fn adopt_table(&mut self, id: Tid, addresses: Range<u64>) -> Handled {
         let Some(image) = self.census.image(id) else { return Ok(()) };
-        let copied = image.space.update()?.copied(pages(table.addresses), file, table.offset / PAGE);
+        let copied = image.space.update()?.copied(pages(addresses));
         self.pager.make_room();
         copied.map_err(to("page a copy of a program's tables"))
     }
@@ -96,8 +99,7 @@ impl Tracer {
         let (Some((stub, wanted)), Phase::InStub(injection)) = (next, &mut self.census.thread(id).phase) else {
             return self.restore_thread(id, true);
         };
-        let (Range { start, end }, entry) =
-            (wanted.table.addresses.clone(), entering(stub, job::COPY, injection.registers));
+        let (Range { start, end }, entry) = (wanted.clone(), entering(stub, job::COPY, injection.registers));
         injection.step = Step::Copy(wanted);
         self.redirect(id, Registers { rdx: start, rcx: end - start, ..entry })
     }

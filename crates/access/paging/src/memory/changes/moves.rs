@@ -82,9 +82,9 @@ impl Update<'_> {
         // if none of its pages is remote, as is always true of a locked one.
         let unregistered = in_place.end > source.end
             && !moves_remote_pages
-            && !table.copies.overlaps(source)
             && table.early_move != Some(source.start)
             && !source.is_empty()
+            && !table.copies.overlaps(source)
             && is_registered
             && self.space.uffd.unregister(addresses(source.clone())).is_ok();
         Moving { is_paged: !source.is_empty() && table.mapped.overlaps(source), unregistered, call }
@@ -119,7 +119,7 @@ impl Update<'_> {
             for pages in space.registered(growth.clone()).unwrap_or_else(assumed) {
                 let mut table = space.table();
                 table.map(pages.clone());
-                table.copies.extend(pages);
+                table.extend_copy(pages);
             }
         }
         if unregistered {

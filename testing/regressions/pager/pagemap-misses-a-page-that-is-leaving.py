@@ -1,0 +1,11 @@
+#!/usr/bin/env python3
+# expected to fail: A read of `pagemap` by a process outside the task, or for addresses under 64 TiB, can show a page that is leaving just then as neither present nor swapped.
+# race: the read must come between two calls of the evictor
+"""A program reads the `pagemap` entries of memory at low addresses, while another thread keeps its pages coming and going."""
+
+import os
+import runpy
+from pathlib import Path
+
+os.environ["SCENES"] = "busy-low-read"
+runpy.run_path(str(Path(__file__).with_name("pagemap-shows-remote-pages-as-swapped.py")))
