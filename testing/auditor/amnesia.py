@@ -51,6 +51,8 @@ def lose_logs(rack: AuditRack, volume: Volume, draw: random.Random, running: boo
             score.check("5", not use_old_task(old), f"{context}: an old task read another's page")
             rack.kill(part, settle=0)
             rack.start(part)
+    rack.call("up", "--detach")
+    score.check("9", rack.go_on(), f"{context}: the rack is not sealed")
     rack.must("up", "--detach")
     rack.killed.clear()
     rack.heal()

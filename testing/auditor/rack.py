@@ -64,6 +64,12 @@ class AuditRack(Rack):
         racks = status.get("racks")
         return status if racks and not status["stale"] and all(rack["serving"] for rack in racks) else None
 
+    def go_on(self, gives_up_parts: bool = False) -> bool:
+        """Accepts the loss if the rack is sealed, and perhaps ends a roll call. Returns whether it has done either."""
+        racks = json.loads(self.attempt("status", "--json", seconds=2).stdout or "{}").get("racks", [])
+        is_due = any(rack["sealed"] or (gives_up_parts and rack["held"]) for rack in racks)
+        return is_due and not self.attempt("controller", "proceed", "--accept-loss", seconds=10).returncode
+
     def deliveries(self) -> dict[str, int]:
         """Returns the time at which each failed task's notice was delivered, from the processor blades' logs."""
         times: dict[str, int] = {}

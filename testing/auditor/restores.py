@@ -4,7 +4,7 @@ A round has five stages, the first three under load:
 
 1. Faults, moves and backups. No answer may lack a flushed write.
 2. Some parts stop, and some of their folders go back to a backup or are wiped. Writes that lay only there are forgiven.
-3. The parts return a few at a time, among more faults, forced recoveries, choices and restores of logs.
+3. The parts return a few at a time, among more faults, forced recoveries, accepted losses, choices and restores of logs.
 4. With every part up, each flushed write must be served, or lie in a copy that `volume choose` brings back.
 5. Going back and forth between the sides of a fork, and writing to each, must leave each side as it was.
 
@@ -267,6 +267,9 @@ class Restorer:
                 ledger.is_exact &= not self.has_replaced_disks
             self.rack.attempt(*advice[1].replace("NAME", self.draw.choice(LOGS)).split(), seconds=20)
 
+    def go_on(self, gives_up_parts: bool = False) -> None:
+        self.score.seen["seals and roll calls ended"] += self.rack.go_on(gives_up_parts)
+
     def come_back(self) -> None:
         draw = self.draw
         late = self.some(DISKS, 0.3) + self.some(LOGS, 0.1)
@@ -274,6 +277,7 @@ class Restorer:
         if not wait_for(self.volumes, 5):
             self.force_if_asked()
             wait_for(self.volumes, 5)
+        self.go_on(gives_up_parts=draw.random() < 0.7)
         time.sleep(draw.uniform(0, 4))
         for _ in range(draw.randint(0, 4)):
             step = draw.choice(["fault", "fault", "fault", "choose", "logs", "restart"])
@@ -288,10 +292,13 @@ class Restorer:
                 self.tamper(LOGS, [], self.some_backup())
                 self.parts.start(*(it for it in PARTS if it not in late))
             time.sleep(draw.uniform(1, 3))
+            self.go_on(gives_up_parts=draw.random() < 0.7)
 
     def choose(self, ledger: Ledger, blade: str, may_mix: bool = False) -> bool:
         ledger.is_exact = False
         done = self.rack.attempt("volume", "choose", ledger.name, blade, *["--mix"] * may_mix, seconds=10)
+        if "cannot show that" in done.stderr:  # That refusal comes last, so the option accepts nothing else.
+            return self.choose(ledger, blade, may_mix=True)
         self.score.seen["choices"] += not done.returncode
         return not done.returncode
 
@@ -308,6 +315,7 @@ class Restorer:
             self.parts.start(*PARTS)
             wait_for(lambda: self.is_whole() or self.volumes() == {}, 8)
             if (rows := self.volumes()) and self.is_whole():
+                self.go_on()
                 return
             if rows is None and attempt < 3:
                 self.force_if_asked()

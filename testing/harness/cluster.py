@@ -77,6 +77,26 @@ class Cluster:
 
         threading.Thread(target=watch, daemon=True).start()
 
+    def accept_loss(self) -> bool:
+        """Plays the operator who goes on after the log may have gone back. It waits until the roll call has ended or has
+        sealed a rack, lifts any seal, and returns whether there was one."""
+
+        def racks() -> list[Json] | None:
+            status = json.loads(self.attempt("status", "--json").stdout or '{"stale": true}')
+            is_decided = not status["stale"] and all(it["sealed"] or not it["held"] for it in status["racks"])
+            return status["racks"] if is_decided else None
+
+        if is_sealed := any(it["sealed"] for it in until("the roll call", racks, 60)):
+            self("controller", "proceed", "--accept-loss")
+        return is_sealed
+
+    def up_and_accept(self) -> bool:
+        """Starts the cluster on a log that may have gone back. See `accept_loss`."""
+        self.attempt("up", "--detach")
+        was_sealed = self.accept_loss()
+        self.up_again()
+        return was_sealed
+
     # Reports
 
     def json(self, *words: object, **options: Any) -> Any:

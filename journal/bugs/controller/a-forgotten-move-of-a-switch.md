@@ -31,3 +31,7 @@ A forced recovery rests on the same word already: if the replicas that it gives 
 
 The two sides never serve one region unasked. The near side inherits every group, so a region with a blade behind the cut is tainted or lost, and a volume waits for that blade. The script checks
 this for a region. The far side's tasks therefore read nothing stale until the operator accepts another copy.
+
+## Later
+
+The third option was taken after all, as part of [the roll call](../../decisions/a-roll-call-and-a-seal.md). History 2 now waits for `controller proceed`, and the script holds.

@@ -17,7 +17,7 @@ def test():
         rack("down")
         shutil.rmtree(rack.folder("ctl0"))
         old.rename(rack.folder("ctl0"))
-        rack.up_again()
+        rack.up_and_accept()
         need(rack.attempt("backup", saved).returncode, "the first backup was to be refused")
         for starts in range(1, 3 if CONTROL else 13):
             rack("down")

@@ -13,7 +13,7 @@ def test(rack):
     rack("volume", "create", "v", "--size", "16MiB")
     write(rack, 1)
     rack("backup", saved)
-    rack("down"); put_back(rack, "early", REPLICAS); rack.up_again()
+    rack("down"); put_back(rack, "early", REPLICAS); rack.up_and_accept()
     status = None if CONTROL else rack.attempt("backup", saved).returncode
     rack("restore", saved)
     is_back = bool(rack.named("volumes", "v")) and reads(rack, 1)

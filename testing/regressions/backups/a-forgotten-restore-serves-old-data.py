@@ -1,6 +1,6 @@
 # id: cases-3 at 0ef09670
-# expected to fail: After the log has forgotten a `restore`, the `healthy` volume gives its earlier data in place of flushed writes.
-"""After the log forgets a restore, a flushed write is read or gives an error (O2). CONTROL=1 leaves the logs alone."""
+"""After the log forgets a restore, the rack is sealed, and the later log brings the flushed write back (O2). CONTROL=1 leaves the
+logs alone."""
 from harness import CONTROL
 from regressions.storage.area import main_with_rack
 from regressions.storage.backups import REPLICAS, back_up, put_back, reads, write
@@ -17,11 +17,12 @@ def test(rack):
     write(rack, 3)
     rack("down")
     if not CONTROL:
-        put_back(rack, "early", REPLICAS)
+        back_up(rack, "late", REPLICAS); put_back(rack, "early", REPLICAS)
+        up = rack.attempt("up", "--detach")
+        if not (up.returncode and "--accept-loss" in up.stderr and rack.attempt("export", "v").returncode):
+            return True, f"v is {rack.volume('v')['state']}, and reads as before the restore: {reads(rack, 2)}"
+        rack("down"); put_back(rack, "late", REPLICAS)
     rack.up_again()
-    if not rack.wait(lambda: rack.volume("v")["state"] == "healthy", 15):
-        return False, "the volume has stopped"
-    old = reads(rack, 2)
-    return old, f"v is healthy; it reads as before the restore: {old}; as last flushed: {reads(rack, 3)}"
+    return not reads(rack, 3), "the later log serves the flushed write"
 
 main_with_rack(test, 100)

@@ -2,7 +2,7 @@
 """After the controller's logs have gone back, a synced file has its data or gives an error.
 
 A tenant's file grows a volume, and a large file is written and synced. Only the logs are then put back to before the growth; the
-blades keep everything. `volume list` says `healthy`, and the tenant applies its unchanged file.
+blades keep everything. The tenant applies its unchanged file.
 CONTROL=1 takes the copy of the logs after the growth.
 """
 
@@ -34,9 +34,7 @@ def test(rack):
     rack("down")
 
     put_back(rack, "early", REPLICAS)
-    rack.up_again()
-    if not rack.wait(lambda: rack.volume("data")["state"] == "healthy", 15):
-        return False, f"the volume has stopped: {rack.volume('data')['cause']}"
+    rack.up_again(check=False)
     said = apply("96MiB")
     read = run("tr -d x < data/file | wc -c")
     wrong = int(read.stdout) if read.returncode == 0 else 0

@@ -1,5 +1,3 @@
-# expected to fail: After an interrupted restore, `down`, `up` and a repeat, older volumes cannot grow until a prune.
-# race: The command must be killed while it fills the volume.
 """A volume can grow although a restore was interrupted and then repeated. No log has gone back.
 
 CONTROL=1 leaves out `down` and `up`.

@@ -26,6 +26,7 @@ def test():
         if not CONTROL:
             put_logs_back(rack)
         rack.start(*REPLICAS)
+        rack.accept_loss()
         until("service", lambda: "healthy" in rack.attempt("status").stdout)
         time.sleep(2)
         (rack.root / "go").touch()

@@ -1,18 +1,16 @@
 #!/usr/bin/python3
 """A switch moves to a spare machine, and the logs then go back to before that, while both switches are cut off.
 
-The old machine is turned on again. Its switch takes over, and declares the parts behind the cut dead. Their task goes on
-having its writes acknowledged. CONTROL=1 turns the spare machine off before the restore, as the manual says.
+The old machine is turned on again, and its switch takes over. The task behind the cut goes on having its writes acknowledged, so
+the rack must not declare it dead before the operator has turned its host off and said so. CONTROL=1 does that at once.
 """
-
-# expected to fail: the restored log looks just like one whose other switch has lost power
 
 import json
 import time
 
 from harness import CONTROL, SetUpFailed, main
 from harness.disks import connect, write
-from regressions.controller.area import Host, Hosts, until
+from regressions.controller.area import Host, Hosts, until, wait
 
 OLD, LATE = (word * 512 for word in (b"old-old-", b"zombie!!"))
 REPLICAS = ("ctl0", "ctl1", "ctl2")
@@ -50,8 +48,6 @@ def test():
         time.sleep(1)  # The active switch finds its new standby.
 
         hosts.cut("an", "bc")
-        if CONTROL:
-            hosts.cut_power("n")
         c.kill(*REPLICAS)
         for name, log in logs.items():
             c.log_file(name).write_bytes(log)
@@ -61,10 +57,14 @@ def test():
         hide = ["unshare", "--mount", "sh", "-c", 'mount -t tmpfs none "$0" && exec "$@"', str(hosts["n"].dir)]
         up(Host(hosts["b"].dir, hosts["b"].prefix + hide))
         until("a takeover", c.serving)
+        until("the roll call", lambda: "a-r0-proc0" in (c.status()["racks"][0]["held"] or ""))
+        if not CONTROL and wait(lambda: state("tasks", "left") == "failed", 8) and write(single, LATE, seconds=20):
+            return True, "the write of a task that was declared dead was acknowledged"
+        hosts.cut_power("n")
+        c("controller", "proceed", "--accept-loss")
         until("the declaration", lambda: state("tasks", "left") == "failed")
-        # The two sides never serve the same region, so the dead task's writes reach nobody.
         until("the region's loss", lambda: state("regions", "single") == "lost")
-        is_acknowledged = bool(write(single, LATE, seconds=2 if CONTROL else 20))
+        is_acknowledged = bool(write(single, LATE, seconds=2))
         return is_acknowledged, f"the write of a task that was declared dead was acknowledged: {is_acknowledged}"
 
 

@@ -25,7 +25,7 @@ def test():
         rack("down")
         if not CONTROL:
             put_logs_back(rack)
-        rack.up_again()
+        rack.up_and_accept()
         if rack.attempt("credentials", "--tenant", "alice", "--revoke").returncode:
             return False, "the revocation was refused"
         delete = lambda n: rack.attempt("volume", "delete", f"data{n}", env=rack.env | {"FATEWIRE_CREDENTIALS": keys[n]})

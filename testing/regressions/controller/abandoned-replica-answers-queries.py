@@ -26,6 +26,7 @@ def test():
         b("start", "ctl1", "--no-wait"), c("start", "ctl2", "--no-wait")
         until("both to wait", lambda: len(r.replicas()) == 3)
         c.attempt("controller", "replace", "ctl0", "--force")
+        r.accept_loss()
         until("the second region", lambda: create("kept"), 60)
         until("ctl2 to have it", lambda: len({it["applied"] for n, it in r.replicas().items() if n != "ctl0"}) == 1)
         b.kill("ctl1")

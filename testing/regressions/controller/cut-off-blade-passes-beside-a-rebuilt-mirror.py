@@ -56,6 +56,7 @@ def test():
         subprocess.run([*a.prefix, "ss", "--kill", "--tcp"], capture_output=True, check=False)
         hosts.heal()
         hosts.up("a", "b", "c")
+        b.accept_loss()
         until("the rack to serve", b.serving)
         handle = connect(b.export("v", "--name", "reader")[0])
         got = read(handle, len(NEW), seconds=8)

@@ -57,6 +57,7 @@ def test():
             c.kill(f"c-r0-{SUFFIX}")
         hosts.heal()
         hosts.up("a", "b", "c")
+        b.accept_loss()
         until("the rack to serve", b.serving)
         wait(lambda: volume().get("state") == "healthy", 15)
         say("after:", volume()["state"], volume()["blades"], volume()["cause"])

@@ -53,6 +53,7 @@ def test():
                 c.log_file(name).unlink()
             c.force_when_asked()
             c("start", "ctl0", "ctl1", "ctl2")
+            c.accept_loss()
             until("the rack to serve", c.serving)
             wrong = ask(256)
             if wrong not in ("0", ""):

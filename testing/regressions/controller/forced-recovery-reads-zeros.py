@@ -39,6 +39,7 @@ def test():
         until("ctl2 to wait", lambda: "ctl2" in c.replicas())
         for name in "ctl0", "ctl1":
             c("controller", "replace", name, "--force")
+        c.accept_loss()
         until("the rack to serve", c.serving)
         time.sleep(2)
         got = read(handle, len(DATA), seconds=10)

@@ -55,6 +55,7 @@ def test():
                 cluster.log_file(name).unlink()
             cluster.force_when_asked()
             cluster.attempt("up", "--detach")
+            cluster.accept_loss()
             until("the rack to serve", cluster.serving, 60)
             mount = lambda: cluster.attempt("volume", "mount", "v", second, "--name", "second").returncode == 0
             if not wait(mount, 3 if CONTROL else 20):

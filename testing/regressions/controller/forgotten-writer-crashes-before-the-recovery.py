@@ -46,6 +46,7 @@ def test():
             cluster.log_file(name).unlink()
         cluster.force_when_asked()
         cluster.attempt("up", "--detach")
+        cluster.accept_loss()
         until("the rack", cluster.serving, 60)
         state = lambda: until("the region", lambda: listed("regions", "r").get("state"))
         if wait(lambda: state() in ("tainted", "lost"), 5):

@@ -23,6 +23,7 @@ def test():
             rack.kill(*REPLICAS)
             meanwhile(rack)
             rack.start(*REPLICAS)
+            rack.accept_loss()
             until("service", lambda: "healthy" in rack.attempt("status").stdout)
 
         def detach(host, text):

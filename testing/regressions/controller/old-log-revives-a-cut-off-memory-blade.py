@@ -69,6 +69,7 @@ def test():
         subprocess.run([*a.prefix, "ss", "--kill", "--tcp"], capture_output=True, check=False)
         hosts.heal()
         hosts.up("a")
+        a.accept_loss()
         until("the rack to serve", a.serving)
         state = lambda: a.status()["regions"][0]["state"]
         if wait(lambda: state() in ("lost", "tainted"), 3):

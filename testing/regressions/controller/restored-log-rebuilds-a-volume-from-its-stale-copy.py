@@ -78,6 +78,7 @@ def test():
         if is_late:
             time.sleep(3)
             hosts.heal()
+        a.accept_loss()
         got = access(a, lambda handle: read(handle, len(NEW), seconds=10), 30)
         old = got.count(OLD[:4096]) if got else 0
         return old > 0, f"the volume is {state()}, and " + (f"{old} of 64 flushed pages are old" if got else "is not served")

@@ -32,6 +32,7 @@ def test():
             return next(iter(json.loads(ended.stdout)), {}) if ended.returncode == 0 else {}
 
         def await_rack():
+            b.accept_loss()
             until("the rack to serve", b.serving)
             until("the replicas", lambda: b.settled(3))
 

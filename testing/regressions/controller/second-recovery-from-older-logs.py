@@ -43,6 +43,7 @@ def test():
             c("restart", "r0-switch0", "r0-switch1", "--force")
         until("the rack to serve", lambda: c.serving() and has_applied_everything(c))
         recover(c, None if CONTROL else old)
+        c.accept_loss()
 
         def reads():
             ended = c.attempt("export", "v", "--json", timeout=5)

@@ -53,6 +53,7 @@ def test():
         hosts.nft("a", f"flush ruleset\ntable ip cut {{ chain i {{ type filter hook input priority 0; {dials} }}; }}")
         hosts.nft("c", "flush ruleset")
         hosts.up("a")
+        a.accept_loss()
         until("the rack to serve", a.serving)
         state = lambda: until("a status", lambda: a.status()["regions"])[0]["state"]
         wait(lambda: state() in ("lost", "tainted"), 4)

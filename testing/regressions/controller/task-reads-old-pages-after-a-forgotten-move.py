@@ -64,6 +64,7 @@ def test():
             c.kill("c-r0-disk0")
         hosts.heal()
         hosts.up("a", "b", "c")
+        b.accept_loss()
         until("the rack to serve", b.serving)
         wait(lambda: volume().get("state") == "healthy", 10)
         got = read(handle, len(NEW), seconds=5)

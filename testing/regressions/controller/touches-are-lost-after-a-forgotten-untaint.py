@@ -54,6 +54,7 @@ def test():
             cluster.log_file(name).unlink()
         cluster.force_when_asked()
         cluster.attempt("up", "--detach")
+        cluster.accept_loss()
         # After an election in the lost log, the blades would start afresh.
         is_broken = lambda: listed("regions", "r").get("state") in ("tainted", "lost")
         is_whole = lambda: "rack 0: healthy" in cluster.attempt("status").stdout and listed("parts", "standby")

@@ -74,6 +74,7 @@ def test():
         subprocess.run([*a.prefix, "ss", "--kill", "--tcp"], capture_output=True, check=False)
         hosts.heal()
         hosts.up("a", "b", "c", "d")
+        b.accept_loss()
         until("the rack to serve", b.serving)
         wait(lambda: region().get("state") == "healthy", 5)
         after = f"the region is {region()['state']} on {region()['blades']}"

@@ -44,6 +44,7 @@ def test():
             cluster.log_file(name).unlink()
         cluster.force_when_asked()
         cluster.attempt("up", "--detach")
+        cluster.accept_loss()
         until("the rack", cluster.serving, 60)
         if not wait(lambda: state() == "tainted", 10):
             return False, f"the region is {state()}, so there is nothing to explain"

@@ -60,5 +60,6 @@ if MODE != "host":
 # The volume opens only when b has started, so every other blade is there by then.
 hosts.up(*(name for name in hosts if name != "b"))
 hosts.up("b")
+a.accept_loss()
 seen = a.reads("data")
 verdict(isinstance(seen, dict) and seen != {"wednesday": 256}, f"wednesday was flushed last, and the volume reads {seen}")

@@ -59,7 +59,7 @@ c.kill("ctl0", "ctl1", "ctl2")
 for name in ("ctl0", "ctl1"):
     shutil.rmtree(c.dir / "parts" / name)
 c.force_when_asked()
-c.up()
+c.up_and_accept()
 if MODE == "service":
     time.sleep(3)
     is_back = wait(lambda: is_in("running") and Path(f"/proc/{pids()[-1]}").exists(), 10)

@@ -40,7 +40,8 @@ c.kill("ctl0", "ctl1", "ctl2")
 for name in ("ctl0", "ctl1"):
     shutil.rmtree(c.dir / "parts" / name)
 c.force_when_asked()
-c.up()
+c.up_and_accept()
+c.attempt("region", "untaint", "board")
 need(c.healthy(), "the rack did not come back")
 # The second task succeeds only if the first writes while the second has the lock.
 script = f'before=$(wc -l < {ticks}); sleep 1; [ "$(wc -l < {ticks})" -gt $((before + 1)) ]'

@@ -55,7 +55,7 @@ c.kill("ctl0", "ctl1", "ctl2")
 for name in ("ctl0", "ctl1"):
     shutil.rmtree(c.dir / "parts" / name)
 c.force_when_asked()
-c.up()
+c.up_and_accept()
 need(c.healthy(), "the rack did not come back")
 c.show("stop", "early")
 if MODE == "program":

@@ -41,15 +41,16 @@ elif forces:
     c("start", "ctl2", "--no-wait"), time.sleep(1)
     for name in ("ctl0", "ctl1"):
         c.show("controller", "replace", name, "--force")
+    c.accept_loss()
     time.sleep(6)
 else:
     copy_logs(ROOT / "earlier", parts, REPLICAS)
     for _ in range(int(os.environ.get("STARTS", "1"))):
-        c.attempt("down"), c.up(), need(c.healthy(), "a healthy rack")
+        c.attempt("down"), c.up_and_accept(), need(c.healthy(), "a healthy rack")
         for _ in range(4):
             c.reads("old")
         time.sleep(4)
 c.attempt("down"), copy_logs(ROOT / "whole", parts, whole)
-c.up(), wait(lambda: c.named("volumes", "new")["state"] == "healthy", 15)
+c.up_and_accept(), wait(lambda: c.named("volumes", "new")["state"] == "healthy", 15)
 got = c.reads("new") if c.named("volumes", "new")["state"] != "unavailable" else "unavailable"
 verdict(got != {"new": 256}, f"with the whole log back, the flushed volume is {got}")

@@ -49,7 +49,7 @@ c.kill("ctl0", "ctl1", "ctl2", *globals().get("ALSO_KILLED", []))  # manage-8b s
 for name in ("ctl0", "ctl1"):
     shutil.rmtree(c.dir / "parts" / name)
 c.force_when_asked()
-c.up()
+c.up_and_accept()
 go.touch()
 need(writer.wait(60) != 0, "the program did not crash")
 if wait(lambda: state() == "tainted", 5):

@@ -61,7 +61,7 @@ c.kill("ctl0", "ctl1", "ctl2")
 for name in ("ctl0", "ctl1"):
     shutil.rmtree(c.dir / "parts" / name)
 c.force_when_asked()
-c.up()
+c.up_and_accept()
 is_back = wait(
     lambda: (CONTROL or len(starts.read_text()) > 2) and is_running_on("r0-proc0", "r0-proc1"),
     15,

@@ -39,10 +39,11 @@ for name in "ab":
 # The added host is there before the volume opens.
 hosts.up("a", "c")
 hosts.up("b")
+a.accept_loss()
 volume = lambda: a.named("volumes", "data")
 need(wait(lambda: volume()["state"] == "healthy" or "different ways" in volume()["cause"]), "it neither serves nor asks")
 if volume()["state"] != "healthy":
-    a("volume", "choose", "data", "b-r0-disk0")
+    a("volume", "choose", "data", "b-r0-disk0", "--mix")
 seen = a.reads("data", PAGES)
 need(isinstance(seen, dict), seen)
 verdict(seen != {"backup": PAGES}, f"the restored volume has {seen}; {a('status').splitlines()[0]}")

@@ -42,6 +42,8 @@ part = "r0-disk1" if mode == "disk" else next(p["name"] for p in c.status()["par
 c.kill(part) if mode == "running" else c("down")
 copy(ROOT / "tuesday/parts" / part, c.dir / "parts" / part)
 print("up:", c.attempt("up", "--detach", "--wait", "15s").returncode)
+if mode == "disk":
+    c.accept_loss()
 time.sleep(4)
 print(c.attempt("status").stdout.split("\n")[0], *c.panics(), sep="\n")
 if mode == "running":

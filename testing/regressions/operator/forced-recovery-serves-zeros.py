@@ -70,6 +70,7 @@ if mode == "wiped":
 else:
     for name in ("ctl0", "ctl1"):
         print(c("controller", "replace", name, "--force")[:40])
+c.accept_loss()
 c.healthy(15)
 print(c("status").split("\n")[0])
 scrub = c.show("scrub")

@@ -34,11 +34,11 @@ if os.environ.get("MODE") == "force":
             c.show("controller", "replace", "ctl1", "--force"),
             time.sleep(5),
         )
-        c.show("volume", "list")
+        c.accept_loss(), c.show("volume", "list")
     c("down"), shutil.rmtree(parts / "ctl2")
     for name in ("ctl0", "ctl1"):
         shutil.rmtree(parts / name), (ROOT / name).rename(parts / name)
-    c.up(), wait(lambda: c.named("volumes", "a")["state"] == "healthy", 15), c.show("volume", "list")
+    c.up_and_accept(), wait(lambda: c.named("volumes", "a")["state"] == "healthy", 15), c.show("volume", "list")
     got = c.reads("a") if c.named("volumes", "a")["state"] != "unavailable" else "unavailable"
     verdict(got != {"A": 256}, f"with the whole log back, the volume that was flushed before any of this is {got}")
 c("down")
@@ -59,11 +59,11 @@ def swap():
 swap()
 if not CONTROL:
     c.show("up", "--detach", "--wait", "15s")
-    time.sleep(5)
+    c.accept_loss(), time.sleep(5)
     c.show("volume", "list")
     c("down")
 swap()
-c.up()
+c.up_and_accept()
 wait(lambda: all(v["state"] == "healthy" for v in c.status()["volumes"]), 15)
 c.show("volume", "list")
 got = [c.reads(name) if c.named("volumes", name)["state"] != "unavailable" else "unavailable" for name in "ab"]

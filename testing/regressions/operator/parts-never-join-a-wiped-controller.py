@@ -34,7 +34,7 @@ is_explained = lambda causes: causes is not None and all("put the replicas' fold
 if not wait(lambda: is_explained(absent()), 15):
     verdict(True, f"15 s after the controller started: {absent()}")
 if os.environ.get("MODE") != "back":
-    c.attempt("down"), c.up()
+    c.attempt("down"), c.up_and_accept()
     verdict(absent() != {}, f"after `down` and `up`, the parts that are not live are {absent()}")
 c.kill(*REPLICAS)
 for name in [] if CONTROL else REPLICAS:

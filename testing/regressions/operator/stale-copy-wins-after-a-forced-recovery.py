@@ -52,7 +52,7 @@ c.force_when_asked()
 if os.environ.get("LATE") and not CONTROL:
     early = ["ctl0", "ctl1", "ctl2", "r0-switch0", "r0-switch1", "r0-disk0", "r0-disk1"]
     c("start", *early), time.sleep(8)
-c.up()
+c.up_and_accept()
 is_healthy = c.healthy(15)
 got = c.reads("v") if is_healthy else "nothing"
 print(c("volume", "list"))

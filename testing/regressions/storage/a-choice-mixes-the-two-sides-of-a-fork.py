@@ -38,11 +38,11 @@ def test(rack):
     store(rack, 2, FIRST, *[SECOND] * CONTROL)
     rack.fw("down")
     put_back(rack, "old", [*REPLICAS, OLD])
-    rack.up_again()
+    rack.up_and_accept()
     if not rack.wait(lambda: rack.has_forked("v"), 10):
         raise SetUpFailed("there is no fork to settle")
 
-    rack.fw("volume", "choose", "v", OLD)
+    rack.fw("volume", "choose", "v", OLD, "--mix")
     store(rack, 3, SECOND)
     chosen = rack.fw("volume", "choose", "v", NEW, *["--mix"] * ("INSIST" in os.environ), check=False)
     if chosen.returncode and "--mix" not in chosen.stderr:

@@ -22,7 +22,7 @@ def test(rack):
     time.sleep(1)  # Nothing shows when the blades have freed it.
     rack.fw("down")
     put_back(rack, "old", [] if CONTROL else REPLICAS)
-    rack.up_again()
+    rack.up_and_accept()
     listed = lambda: [(it["state"], it["cause"]) for it in rack.status()["volumes"]]
     if not rack.wait(lambda: all(state == "lost" and "was deleted" in cause for state, cause in listed()), 10):
         return True, f"the volume is {listed()}"

@@ -28,7 +28,7 @@ def test(rack):
     handle.shutdown()
     rack.fw("down")
     put_back(rack, "old", [] if CONTROL else REPLICAS)
-    rack.up_again()
+    rack.up_and_accept()
     before = [room(rack, blade) for blade in BLADES]
 
     def listed():

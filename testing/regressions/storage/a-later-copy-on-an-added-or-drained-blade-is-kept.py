@@ -36,7 +36,7 @@ def test(rack):
         rack.up_again()
         return not reads(rack, 2), "the volume has its later pages"
     put_back(rack, "old", [*REPLICAS, OLD])
-    rack.up_again()
+    rack.up_and_accept()
     if not rack.wait(lambda: rack.has_forked("v"), 10):
         return True, f"the volume is {rack.volume('v')['state']}, and nobody was asked about the later copy"
     say(rack.volume("v")["cause"])

@@ -53,6 +53,7 @@ def test(rack):
     rack.start(*(name for name in rack.names() if name not in NEW_BLADES), check=False)
     if not rack.wait(lambda: rack.part(STALE)["epoch"] > 1 and rack.part(DRAINED)["epoch"] > 1):
         raise SetUpFailed("the old blades did not join")
+    rack.accept_loss()
     rack.wait(lambda: rack.volume("v")["state"] == "healthy", 5)
     say("without the new blades:", rack.volume("v")["state"], rack.volume("v")["blades"])
     rack.start(*NEW_BLADES)

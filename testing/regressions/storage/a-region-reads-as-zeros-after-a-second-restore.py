@@ -26,6 +26,7 @@ def test(rack):
         rack.kill(*RESTARTED)
         put_back(rack, label, REPLICAS)
         rack.fw("start", *RESTARTED)
+        rack.accept_loss()
         rack.fw("region", "create", label, "--size", "1MiB")
         write(rack, 1, label)
 

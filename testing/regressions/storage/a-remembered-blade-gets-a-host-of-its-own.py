@@ -32,6 +32,7 @@ def test(rack):
     early = [*REPLICAS, "r0-disk0", "r0-disk1"]
     rack.start(*early)
     rack.start(*(name for name in rack.names() if name not in (*early, LOST)))
+    rack.accept_loss()
     seen = {}
     if not rack.wait(lambda: seen.update(rack.volume("v")) or len(seen["blades"]) == 2):
         raise SetUpFailed(f"the volume does not serve: {seen}")

@@ -22,7 +22,7 @@ def move(rack):
 def restore(rack, label):
     rack.fw("down")
     put_back(rack, label, [*REPLICAS, OLD])
-    rack.up_again()
+    rack.up_and_accept()
 
 
 def save(rack, label):

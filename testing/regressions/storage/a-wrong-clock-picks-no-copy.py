@@ -46,7 +46,7 @@ def test(rack):
     write(rack, 3)
     rack.fw("down")
     put_back(rack, "ahead", [] if CONTROL else [ABANDONED])
-    rack.up_again()
+    rack.up_and_accept()
     if not rack.wait(lambda: rack.volume("v")["state"] == "healthy" or rack.has_forked("v")):
         raise SetUpFailed(f"the volume neither serves nor asks: {rack.volume('v')}")
     if rack.has_forked("v"):

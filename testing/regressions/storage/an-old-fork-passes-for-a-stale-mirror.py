@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# expected to fail: the old formats do not tell this copy from that of a mirror which crashed, and which must be rebuilt
 """A volume forked under 1f194d9 from a backup in which it was degraded, and the blade with the other side has crashed.
 
 `old_forks.py` says what the folder holds. CONTROL=1 asks for the side that was serving.

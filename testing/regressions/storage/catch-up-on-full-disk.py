@@ -3,7 +3,8 @@
 """On a full disk, a returning blade dies of its catch-up, although that only overwrites pages that hold data.
 
 Twelve pipelines each serve one volume. Other files fill r0-disk1's disk. Overwrites by clients work, as promised. The
-blade is killed, the pages are overwritten again, and it is started. CONTROL=1 has the same volumes on one pipeline."""
+blade is killed, the pages are overwritten again, and it is started. The operator gives up its stale copies when asked.
+CONTROL=1 has the same volumes on one pipeline."""
 
 import subprocess
 import time
@@ -25,6 +26,11 @@ def test(rack):
             fill(disk, 0, 512, version)
             disk.flush()
 
+    def is_healthy_or_makes_way(volume):
+        if "delete-copy" in (volume["cause"] or ""):
+            rack("volume", "delete-copy", volume["name"], "r0-disk1")
+        return volume["state"] == "healthy"
+
     write(0)
     for name, size in (("other", "64k"), ("other2", "4k")):
         subprocess.run(
@@ -39,9 +45,7 @@ def test(rack):
         rack.kill("r0-disk1")
         write(2 + attempt)
         rack.start("r0-disk1", check=False)
-        rack.wait(
-            lambda: not rack.pid("r0-disk1") or all(it["state"] == "healthy" for it in rack.status()["volumes"]), 30
-        )
+        rack.wait(lambda: not rack.pid("r0-disk1") or all(list(map(is_healthy_or_makes_way, rack.status()["volumes"]))), 30)
         if not rack.pid("r0-disk1"):
             time.sleep(0.5)
             return True, f"at return {attempt + 1}: " + [

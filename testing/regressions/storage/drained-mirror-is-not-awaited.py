@@ -8,6 +8,7 @@ the drained one last. CONTROL=1 drains nothing.
 """
 
 import json
+import re
 import shutil
 
 from harness import CONTROL, SetUpFailed, say
@@ -47,11 +48,15 @@ def test(rack):
         shutil.rmtree(rack.folder(name))
     rack.force_when_asked()
     rack.start(*(name for name in rack.names() if name != CURRENT), check=False)
+    if not rack.wait(lambda: re.search(f"waits for {CURRENT};|and {CURRENT} did not answer", rack("status"))):
+        return True, "the rack does not wait for the drained blade"
+    rack("controller", "proceed", "--accept-loss")
     if not rack.wait(lambda: rack.part(STALE)["epoch"] > 1 and rack.part(CURRENT)["state"] == "dead"):
         raise SetUpFailed("the rack did not notice which blades are back")
     rack.wait(lambda: rack.volume("v")["state"] != "unavailable", 5)
     say("without that blade:", rack.volume("v")["state"], rack.volume("v")["blades"])
     rack.start(CURRENT)
+    rack.accept_loss()
     if not rack.wait(lambda: rack.volume("v")["state"] != "unavailable"):
         raise SetUpFailed(f"the volume does not serve: {rack.volume('v')}")
     failed, wrong = check(rack.open("v"), 0, 64, 2)

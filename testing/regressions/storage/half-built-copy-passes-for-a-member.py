@@ -61,6 +61,7 @@ def test(rack):
         shutil.rmtree(rack.folder(replica))
     rack.force_when_asked()
     rack.start("ctl0", "ctl1", "ctl2", *switches)
+    rack.accept_loss()
     time.sleep(3)  # for the switch to report a stall
     state = region(rack)["state"]
     if state in ("lost", "unavailable") or (state == "tainted" and COPIES == 1):

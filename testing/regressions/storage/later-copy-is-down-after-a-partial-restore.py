@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 # id: fifth-1b
-"""As fifth-1, but the blade with the later copy is down while the restored volume opens. Nothing can show that, so the
-volume serves the backup. It must stop when that blade returns, and must keep the later copy.
+"""As fifth-1, but the blade with the later copy is down when the restored rack starts. The rack must wait for it, say so, and
+serve nothing. The operator then gives it up. The rack must be sealed when it returns, and keep the later copy.
 CONTROL=1 starts that blade first."""
 
 
@@ -18,9 +18,15 @@ def test(rack):
     rack.start("ctl0", "ctl1", "ctl2")
     if not CONTROL:
         rack.start(*(name for name in rack.names() if name != NEW and not name.startswith("ctl")))
-        rack.wait(lambda: rack.volume("v")["state"] == "healthy", 15)
+        if not rack.attempt("export", "v").returncode or rack.volume("v")["state"] != "unavailable":
+            return True, "the backup is served unasked"
+        if f"waits for {NEW}" not in (said := rack("status")) or "fatewire controller proceed" not in said:
+            return True, f"status says {said.splitlines()[0]}"
+        rack("controller", "proceed")
+        rack.healthy("v")
     rack.start(NEW)
-    rack.up_again()
+    if not rack.up_and_accept():
+        return True, "the later blade did not seal the rack"
     if rack.wait(lambda: rack.has_forked("v"), 10):
         rack.fw("volume", "choose", "v", NEW)
     rack.healthy("v")

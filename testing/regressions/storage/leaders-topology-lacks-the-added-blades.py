@@ -55,6 +55,7 @@ def test(rack):
     rack.start(*early, check=False)
     if not rack.wait(lambda: rack.part(STALE)["epoch"] > 1 and rack.part(DRAINED)["epoch"] > 1):
         raise SetUpFailed("the old blades did not join")
+    rack.accept_loss()
     rack.wait(lambda: rack.volume("v")["state"] == "healthy", 5)
     say("without the new blades:", rack.volume("v")["state"], rack.volume("v")["blades"])
     description.write_text(current)

@@ -3,7 +3,7 @@
 """A rack has two storage blades. One is lost, and the volume goes on without it. Then the rack stops, and two replicas
 lose their logs. The third has every entry, and the other blade has the current copy.
 
-The volume must serve, or else `status` must name the lost blade, and choosing the other's copy must end the wait.
+The volume must serve, or else `status` must name the lost blade, and giving it up and choosing the other's copy must end the wait.
 CONTROL=1 keeps the logs.
 """
 
@@ -48,6 +48,8 @@ def test(rack):
     if not rack.wait(serves, 5):
         if LOST not in (cause := rack.volume("v")["cause"]):
             return True, f"the cause does not name {LOST}: {cause}"
+        rack.fw("controller", "proceed")
+    if not rack.wait(serves, 5):
         rack.fw("volume", "choose", "v", "r0-disk0", timeout=8)
     if not rack.wait(serves, 5):
         return True, f"the volume is unavailable: {rack.volume('v')['cause']}"

@@ -20,7 +20,7 @@ def test(rack):
     # The blade with the later copy joins before any switch opens the volume.
     rack.start("ctl0", "ctl1", "ctl2")
     rack.start(NEW)
-    rack.up_again()
+    rack.up_and_accept()
     if not rack.wait(lambda: rack.volume("v")["state"] == "healthy" or rack.has_forked("v")):
         raise SetUpFailed(f"the volume neither serves nor asks: {rack.volume('v')}")
     if not CONTROL:

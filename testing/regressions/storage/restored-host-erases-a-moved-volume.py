@@ -55,7 +55,7 @@ def test(rack):
     # The blades with the latest copies join before any switch opens the volume.
     rack.start("ctl0", "ctl1", "ctl2")
     rack.start(*NEW)
-    rack.up_again()
+    rack.up_and_accept()
     if not rack.wait(lambda: has_decided(rack.volume("v")), 60):
         raise SetUpFailed(f"the volume neither serves nor asks: {rack.volume('v')}")
     if asked := rack.volume("v")["state"] == "unavailable":

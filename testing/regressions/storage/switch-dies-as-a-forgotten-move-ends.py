@@ -51,6 +51,7 @@ def test(rack):
         shutil.rmtree(rack.folder(name))
     rack.force_when_asked()
     rack.start("ctl2", OLD, active, *lost)
+    rack.accept_loss()
     rack.healthy("v")
     failed, wrong = check(rack.open("v"), 0, 64, 2)
     blades = rack.volume("v")["blades"]

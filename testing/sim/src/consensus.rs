@@ -78,6 +78,10 @@ pub struct Consensus {
     open: VecDeque<Entry>,
     orders: u64,
     next_tick: Nanos,
+    /// When the operator ends a roll call or lifts a seal.
+    pub proceed_at: Nanos,
+    /// Whether running parts' answers to the roll call count without their stamps.
+    pub ignores_stamps: bool,
     due: Nanos,
 }
 
@@ -102,6 +106,8 @@ impl Consensus {
             open: VecDeque::new(),
             orders: 0,
             next_tick: NEVER,
+            proceed_at: NEVER,
+            ignores_stamps: false,
             due: 0,
         }
     }
@@ -205,11 +211,12 @@ impl Consensus {
             self.next_tick = NEVER;
             self.order(Command::Tick);
         }
+        self.proceed(now);
         let commit = self.open.pop_front_if(|entry| entry.ready <= now).map(|entry| self.commit(now, leader, entry));
         if self.next_tick == NEVER && self.rack.wants_tick() {
             self.next_tick = now + crate::nanos(fatewire_control_state::TICK);
         }
-        self.due = self.open.front().map_or(NEVER, |entry| entry.ready).min(self.next_tick);
+        self.due = self.open.front().map_or(NEVER, |entry| entry.ready).min(self.next_tick).min(self.proceed_at);
         for follower in 0..self.replicas.len() {
             if self.replicas[follower].applied != Some(self.updates.len()) {
                 let due = if self.hears(world, leader, follower) { self.append(now, follower) } else { NEVER };
@@ -262,9 +269,7 @@ impl Consensus {
             let replica = self.replicas.iter().position(|replica| replica.process == process);
             let heard =
                 self.able_leader(world).filter(|leader| replica.is_some_and(|me| self.hears(world, me, *leader)));
-            let present = self.rack.view().era.id;
-            let refusal =
-                refusal.or(era.filter(|named| *named != present).map(|named| Refusal::OtherEra { named, present }));
+            let refusal = refusal.or(self.refuse_era(era).filter(|_| !matches!(command, Command::Answer { .. })));
             let answer = match (self.leader() == Some(process), refusal) {
                 (true, None) => {
                     let ready = world.now() + log_uniform(&mut self.random, 50_000, self.lag);
@@ -282,8 +287,16 @@ impl Consensus {
         }
     }
 
+    fn refuse_era(&self, era: Option<EraId>) -> Option<Refusal> {
+        let present = self.rack.view().era.id;
+        era.filter(|named| *named != present).map(|named| Refusal::OtherEra { named, present })
+    }
+
     fn commit(&mut self, now: Nanos, leader: usize, entry: Entry) -> Commit {
-        let Entry { id, sender, command, asker, .. } = entry;
+        let Entry { id, sender, mut command, asker, era, .. } = entry;
+        if let Command::Answer { stamp, .. } = &mut command {
+            stamp.take_if(|_| self.ignores_stamps);
+        }
         let notify = |early_verdict| {
             self.world_handle.post(self.replicas[leader].process, Mail::EarlyVerdict(RACK, early_verdict, true))
         };
@@ -297,7 +310,8 @@ impl Consensus {
             self.catch_up(leader);
         }
         if let Some((process, link)) = asker {
-            self.world_handle.post(process, Mail::Send(link, encode(&FromController::Outcome(id, outcome.clone()))));
+            let answer = self.refuse_era(era).map_or(outcome.clone(), Err);
+            self.world_handle.post(process, Mail::Send(link, encode(&FromController::Outcome(id, answer))));
         }
         Commit { id, command, outcome, update }
     }

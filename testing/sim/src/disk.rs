@@ -2,6 +2,7 @@
 
 use fatewire_blade::store::{Content, Edit, Pages, Store, StoreError};
 use fatewire_wire::blade::{Allowance, Supply, checksum};
+use fatewire_wire::era::Stamp;
 use fatewire_wire::lineage::{Form, Pedigree, Term};
 use fatewire_wire::retry_table::RetryTable;
 use fatewire_wire::{Epoch, GroupId, MapId, Page, Position, TaskId};
@@ -55,9 +56,17 @@ pub struct Contents {
     failing: bool,
     unreadable: bool,
     allowance: Option<u32>,
+    /// The stamp, and the one that a loss of power goes back to.
+    stamps: [Option<Stamp>; 2],
     copies: BTreeMap<GroupId, Copy>,
     /// How far each copy ever came in each term, whatever has become of it since.
     reached: BTreeMap<(GroupId, u64), u64>,
+}
+
+impl Contents {
+    fn sync_stamp(&mut self) {
+        self.stamps[1] = self.stamps[0];
+    }
 }
 
 /// A handle to one blade's contents, which outlive the blade's process.
@@ -100,6 +109,8 @@ impl Disk {
 
     /// Takes each copy back to its last sync, or to some commit since.
     pub fn lose_power(&self, random: &mut impl Rng) {
+        let [_, synced] = self.contents().stamps;
+        self.contents().stamps = [synced; 2];
         for copy in self.contents().copies.values_mut() {
             let kept = if random.random() { 0 } else { random.random_range(0..=copy.unsynced.len()) };
             copy.now = std::mem::take(&mut copy.unsynced).into_iter().nth(kept).unwrap_or_else(|| copy.now.clone());
@@ -118,10 +129,12 @@ impl Disk {
     /// Exchanges the copies of two disks.
     pub fn swap(&self, other: &Self) {
         std::mem::swap(&mut self.contents().copies, &mut other.contents().copies);
+        std::mem::swap(&mut self.contents().stamps, &mut other.contents().stamps);
     }
 
     pub fn wipe(&self) {
         self.contents().copies.clear();
+        self.contents().stamps = [None; 2];
     }
 
     /// Makes every later commit and sync fail, or work again.
@@ -186,6 +199,20 @@ impl Store for Disk {
         let takes_copies = allowance != Some(0);
         let allowance = allowance.map(|pages| Allowance { pages, grace: 256 });
         (!durable).then_some(Supply { allowance, takes_copies })
+    }
+
+    fn stamp(&self) -> Option<Stamp> {
+        self.contents().stamps[0]
+    }
+
+    fn set_stamp(&self, stamp: Stamp) -> bool {
+        let mut contents = self.contents();
+        contents.durable && contents.stamps[0].replace(stamp) != Some(stamp)
+    }
+
+    fn sync_stamp(&self) -> Result<(), StoreError> {
+        self.contents().sync_stamp();
+        Ok(())
     }
 
     fn groups(&self) -> Vec<GroupId> {
@@ -302,6 +329,7 @@ impl Pages for Handle {
     }
 
     fn sync(&mut self) -> Result<(), StoreError> {
-        self.change(|copy, _| copy.unsynced.clear())
+        self.change(|copy, _| copy.unsynced.clear())?;
+        self.disk.sync_stamp()
     }
 }

@@ -135,6 +135,17 @@ impl Rig {
         self.consensus.go_back(state);
         self.observer.log_went_back = true;
         self.observer.before = self.view().clone();
+        let events = self.consensus.rack.events(&fatewire_wire::Identity::Operator, 0);
+        self.observer.last_event = events.last().map_or(0, |event| event.seq);
+        self.consensus.proceed_at = NEVER;
+        self.observe_hold();
+    }
+
+    /// Like [`Rig::recover_controller`], as if no part that knows better were left to answer the roll call. So nothing is sealed,
+    /// and only the copies can show what the log has lost.
+    pub fn recover_controller_unseen(&mut self, state: Rack) {
+        self.consensus.ignores_stamps = true;
+        self.recover_controller(state);
     }
 
     /// Whether the blade has a copy of any extent, even an empty one.

@@ -13,6 +13,7 @@ mod handover;
 mod history;
 mod hosts;
 mod observer;
+mod operator;
 mod parts;
 mod recovery;
 mod reports;

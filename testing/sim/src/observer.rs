@@ -7,7 +7,7 @@ use crate::parts::Part;
 use crate::reports::Unreported;
 use crate::{Rig, trace};
 use fatewire_check::Promise;
-use fatewire_check::record::{self, Copies, Death, Nanos, RegionIndex, Span, TaskIndex};
+use fatewire_check::record::{self, Copies, Death, NEVER, Nanos, RegionIndex, Span, TaskIndex};
 use fatewire_control_state::query::EventKind;
 use fatewire_wire::command::{Command, MoveRequest, MoveRoute, Refusal, Reply};
 use fatewire_wire::copies::{GroupChange, NewTerm};
@@ -20,7 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 pub(crate) struct Observer {
     /// The rows as they were before the commit that is being observed.
     pub before: View,
-    last_event: u64,
+    pub last_event: u64,
     pub regions: BTreeMap<RegionIndex, RegionId>,
     pub unreported: Unreported,
     /// The parts that were alive when the latest switch replaced another.
@@ -40,6 +40,8 @@ pub(crate) struct Observer {
     pub disk_damaged: bool,
     /// Whether the controller's log has gone back.
     pub log_went_back: bool,
+    /// See [`Rig::keep_operator_away`].
+    pub is_operator_away: bool,
     /// Counts the interesting events that have happened, so that tests can check that the runs reach them.
     pub coverage: BTreeMap<&'static str, u64>,
 }
@@ -71,6 +73,12 @@ impl Rig {
         }
         if update.changes.is_empty() {
             return;
+        }
+        if update.changes.iter().any(|change| matches!(change, Change::Era(_))) {
+            self.observe_hold();
+            if self.view().era.seal.is_some() && self.observer.before.era.seal.is_none() {
+                self.observe_seal(commit);
+            }
         }
         let condemns = update.changes.iter().any(|change| matches!(change, Change::Task(..)));
         let now = self.now();
@@ -211,12 +219,45 @@ impl Rig {
         let has_lost_a_blade = self.parts(PartKind::Memory).into_iter().any(|blade| self.has_died(blade));
         let is_due = (inherited || self.observer.before.groups[&group].is_missing()) && has_lost_a_blade
             || self.observer.log_went_back;
-        let record = &mut self.history.borrow_mut().record;
-        record.expect(Promise::WritesSurvive, is_due, || format!("r{region} is in doubt for no reason"));
+        let complaint = || format!("r{region} is in doubt for no reason");
+        self.history.borrow_mut().record.expect(Promise::WritesSurvive, is_due, complaint);
+        self.record_undeclared_taint(region);
+    }
+
+    fn record_undeclared_taint(&mut self, region: RegionIndex) {
         self.observer.rolled_back.insert(region);
         let (parts, copies, unheard, tasks) = Default::default();
         let (declared, rolled_back, regions) = (Span::at(self.now()), vec![region], vec![region]);
-        record.deaths.push(Death { declared, parts, copies, rolled_back, unheard, tasks, regions });
+        self.history.borrow_mut().record.deaths.push(Death {
+            declared,
+            parts,
+            copies,
+            rolled_back,
+            unheard,
+            tasks,
+            regions,
+        });
+    }
+
+    /// Adds what a seal ends to the history: every task, as if it had crashed, and the regions that were sound.
+    fn observe_seal(&mut self, commit: &Commit) {
+        self.cover("seals");
+        for task in self.history.borrow_mut().record.tasks.iter_mut().filter(|task| task.closed.end == NEVER) {
+            task.crashed = task.crashed.min(self.now());
+        }
+        let is_tainted = |id: &RegionId| {
+            commit.update.changes.iter().any(|it| matches!(it, Change::Region(other, _) if other == id))
+        };
+        let regions: Vec<_> =
+            self.observer.regions.iter().filter(|(_, id)| is_tainted(id)).map(|(index, _)| *index).collect();
+        regions.into_iter().for_each(|region| self.record_undeclared_taint(region));
+    }
+
+    /// Whether a task had ended before a log that forgot that ends it again.
+    fn had_ended(&self, task: TaskIndex) -> bool {
+        let record = &self.history.borrow().record;
+        let was_declared = record.deaths.iter().any(|death| death.tasks.contains(&task));
+        self.observer.log_went_back && (was_declared || record.tasks[task].closed.end != NEVER)
     }
 
     /// Adds a declaration to the history, as `fatewire events` would show it, and checks that the failed tasks'
@@ -226,7 +267,8 @@ impl Rig {
         self.observer.last_event = events.last().map_or(self.observer.last_event, |event| event.seq);
         let declared: Vec<_> = events.iter().filter(|event| event.event == EventKind::Declared).collect();
         let Some(first) = declared.first() else { return };
-        let tasks: Vec<TaskIndex> = first.tasks.iter().map(|name| index_in(name)).collect();
+        let tasks: Vec<TaskIndex> =
+            first.tasks.iter().map(|name| index_in(name)).filter(|it| !self.had_ended(*it)).collect();
         let took_its_edges = self.ends_unreported_processor(&commit.command);
         let death = Death {
             declared: Span::at(self.now()),

@@ -217,6 +217,7 @@ impl Rig {
             data_dir: String::new(),
             capacity: 1 << 40,
             overcommits: false,
+            stamp: None,
         };
 
         let (control, lanes): (Box<dyn Program>, Lanes) = match kind {
@@ -263,7 +264,18 @@ impl Rig {
         let part = &self.parts[self.leader()];
         let (name, host) = (part.name.clone(), part.host.clone());
         let (kind, boot, address, capacity) = (part.kind, part.boot, part.address(1), 0);
-        Join { name, kind, boot, host, address, pid: 0, data_dir: String::new(), capacity, overcommits: false }
+        Join {
+            name,
+            kind,
+            boot,
+            host,
+            address,
+            pid: 0,
+            data_dir: String::new(),
+            capacity,
+            overcommits: false,
+            stamp: None,
+        }
     }
 
     /// Tells a processor's clients that its process has gone.

@@ -74,6 +74,9 @@ impl Rig {
         {
             return Some(format!("{} is not live", part.name));
         }
+        if view.era.is_held() {
+            return Some(format!("the rack is held: {:?}", view.era));
+        }
         let is_given_up =
             |row: &GroupRow| row.is_missing() && matches!(view.regions[&row.region].state, RegionState::Lost(_));
         if let Some((id, row)) = view.groups.iter().find(|(_, row)| !self.is_whole(row) && !is_given_up(row)) {

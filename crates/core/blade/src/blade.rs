@@ -135,7 +135,7 @@ impl<S: Store> Blade<S> {
         for replica in &mut closed {
             replica.sync()?;
         }
-        Ok(())
+        self.store.sync_stamp()
     }
 
     /// Handles the first frame of a link, which must be a `Claim`. Returns the epoch of the switch that sent it.

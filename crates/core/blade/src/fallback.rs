@@ -1,7 +1,7 @@
 //! Keeps a whole copy while a rebuild overwrites it, since the rebuild's source may be lost before it ends.
 //!
 //! The *fallback* is a clone of the replica, under an id that no group has. It is put back only if the operator chooses, because
-//! the partial replica's pedigree may be the only proof that the group went on.
+//! the partial replica's pedigree may be the only proof that the group went on. And only the operator gives it up for its room.
 
 use crate::blade::lock;
 use crate::replica::{Replica, pedigree_of};
@@ -36,21 +36,24 @@ impl Fallbacks {
         Self(Mutex::new(groups.filter(|group| !is_whole(*group) || store.remove(hidden(*group)).is_err()).collect()))
     }
 
-    pub fn contains(&self, group: GroupId) -> bool {
+    fn contains(&self, group: GroupId) -> bool {
         lock(&self.0).contains(&group)
     }
 
-    /// Makes a durable fallback of `copy`, if that is whole and the store has room.
-    pub fn keep<S: Store>(&self, store: &S, group: GroupId, copy: &Replica<S::Pages>) -> Result<(), StoreError> {
+    /// Makes a durable fallback of `copy`, if that is whole. Returns false if the store has no room for one.
+    pub fn keep<S: Store>(&self, store: &S, group: GroupId, copy: &Replica<S::Pages>) -> Result<bool, StoreError> {
         let pedigree = copy.pedigree();
-        if pedigree.is_copy() && make_room_to_clone(store)? {
-            self.free(store, group)?;
-            let edits = [Edit::Clone(group), Edit::Pedigree(&pedigree), Edit::RetryTable(&copy.retry_table()?)];
-            let mut kept = store.open(hidden(group), copy.length())?;
-            kept.commit(&edits, pedigree.position).and_then(|()| kept.sync())?;
-            lock(&self.0).insert(group);
+        if !pedigree.is_copy() {
+            return Ok(true);
+        } else if !make_room_to_clone(store)? {
+            return Ok(false);
         }
-        Ok(())
+        self.free(store, group)?;
+        let edits = [Edit::Clone(group), Edit::Pedigree(&pedigree), Edit::RetryTable(&copy.retry_table()?)];
+        let mut kept = store.open(hidden(group), copy.length())?;
+        kept.commit(&edits, pedigree.position).and_then(|()| kept.sync())?;
+        lock(&self.0).insert(group);
+        Ok(true)
     }
 
     /// Durably makes `copy` what its fallback is, if it has one.

@@ -35,6 +35,8 @@ pub use upkeep::Upkeep;
 pub enum Mail {
     /// To the control lane: the store has failed.
     Failed(StoreError),
+    /// To a data lane: make the stamp durable.
+    SyncStamp,
     /// To a data lane: carry out a [`Drop`](fatewire_wire::blade::ToBlade::Drop).
     #[allow(missing_docs, reason = "the fields are those of the message")]
     Drop { groups: Vec<fatewire_wire::GroupId>, version: fatewire_wire::Version, leaves_stubs: bool },

@@ -2,6 +2,7 @@
 
 use crate::window::Window;
 use fatewire_wire::blade::{Room, Supply};
+use fatewire_wire::era::Stamp;
 use fatewire_wire::lineage::Pedigree;
 use fatewire_wire::retry_table::{RetryRecord, RetryTable};
 use fatewire_wire::{Epoch, GroupId, MapId, Page, Position, TaskId};
@@ -65,6 +66,22 @@ pub trait Store: Send + Sync + 'static {
 
     /// The groups whose replicas the store held when the blade started.
     fn groups(&self) -> Vec<GroupId>;
+
+    /// The last stamp that was set, if the store outlives its process.
+    fn stamp(&self) -> Option<Stamp> {
+        None
+    }
+
+    /// Sets the stamp, without blocking. It becomes durable with the next sync that has anything to do. Returns whether the store
+    /// keeps stamps, and had another.
+    fn set_stamp(&self, _stamp: Stamp) -> bool {
+        false
+    }
+
+    /// Makes the stamp durable, and nothing else.
+    fn sync_stamp(&self) -> Result<(), StoreError> {
+        Ok(())
+    }
 
     /// How many more writes to holes the store can take, wherever they fall. It is `None` if the store cannot fill up.
     fn room(&self) -> Option<Room> {

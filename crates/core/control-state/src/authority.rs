@@ -108,6 +108,7 @@ impl Rack {
         let is_active_switch = || view.active_switch().is_some_and(|(active, _)| is(active.switch.part));
         let allowed = match command {
             Command::Join(join) | Command::Rejoin { join, .. } => is_named(&join.name),
+            Command::Answer { part, .. } => is_named(part),
             Command::ReportGoneBack => is_part,
             Command::Promote { switch: incarnation, .. }
             | Command::ReportShortage { blade: incarnation, .. }
@@ -184,6 +185,7 @@ impl Rack {
             | Command::Undrain(_)
             | Command::Remove(_)
             | Command::Move { .. }
+            | Command::Proceed { .. }
             | Command::DeclareDead { .. } => false,
         };
         match sender {

@@ -5,7 +5,7 @@
 use crate::index::holders;
 use crate::rebuild::was_whole;
 use crate::state::{RegionKind, count};
-use crate::{CommandResult, Rack, invalid};
+use crate::{CommandResult, Feature, Rack, invalid};
 use fatewire_wire::command::RegionName;
 use fatewire_wire::copies::{Aside, Exposed, GroupChange, Likeness, NewTerm};
 use fatewire_wire::domain::Cause;
@@ -139,11 +139,39 @@ impl Rack {
         self.groups_of(volume).filter(|(_, row)| test(row)).map(|(id, _)| id).collect()
     }
 
-    /// Deletes the copies of a volume that are set aside on `blade`.
+    /// The live blades that have a stale copy of the group, and have found no room to catch up beside it.
+    pub(crate) fn crowded_mirrors(&self, row: &GroupRow) -> impl Iterator<Item = Incarnation> {
+        let stale = holders(row).filter(|part| row.floor.is_some() && was_whole(row, *part) && self.is_full(*part));
+        let live = stale.filter_map(|part| self.view().incarnation(part));
+        live.filter(|blade| !row.members.contains(blade) && row.expendable != Some(*blade))
+    }
+
+    /// Gives up the stale copies of a volume that keep `blade` from catching up. Returns whether it has any.
+    fn expend_stale_copies(&mut self, volume: RegionId, blade: PartId) -> bool {
+        let Some(live) = self.view().incarnation(blade).filter(|_| self.has(Feature::KeptCopies)) else { return false };
+        let has_source = |row: &GroupRow| self.view().has_witness(row) && row.fork.is_none();
+        let groups =
+            self.groups_where(volume, |row| was_whole(row, blade) && !row.members.contains(&live) && has_source(row));
+        for &id in &groups {
+            self.edit_group(id, |row| {
+                (row.expendable, row.rebuild_target) = (Some(live), row.rebuild_target.filter(|it| *it != live))
+            });
+        }
+        if !groups.is_empty() {
+            self.state.repairs.returned(blade);
+            self.unpark();
+        }
+        !groups.is_empty()
+    }
+
+    /// Deletes the copies of a volume that are set aside on `blade`, or else its stale ones.
     pub(crate) fn delete_copy(&mut self, name: &RegionName, blade: &str) -> CommandResult {
         let (volume, part) = self.volume_and_blade(name, blade)?;
         let groups = self.groups_where(volume, |row| row.is_aside(part));
-        if groups.is_empty() {
+        if groups.is_empty() && self.expend_stale_copies(volume, part) {
+            self.log_region(volume, &format!("gives up its stale copy on {blade}, which catches up in its place"));
+            return Ok(());
+        } else if groups.is_empty() {
             return invalid(format!("{} has no copy set aside on {blade}", self.state.regions[&volume].title()));
         }
         for id in groups {

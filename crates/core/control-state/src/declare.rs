@@ -221,6 +221,10 @@ impl Rack {
             self.end_task(task, &command::TaskEnd::exited(0));
         }
         let storage = self.view().parts[&part].kind == PartKind::Storage;
+        // No absent part is declared dead for its silence. A storage blade's stamp outlives it.
+        if !storage {
+            self.strike_from_roll(part);
+        }
         let groups = self.index.groups_on.list(part);
         self.state.repairs.returned(part);
         if storage && !groups.is_empty() && !self.was_catching_up(part, &groups) {

@@ -15,7 +15,7 @@ const FORGOTTEN_SOURCE: &str = "which was tainted after a recovery of the contro
 
 /// Whether the cause of a taint comes from this module, and so from no declaration.
 pub(crate) fn is_undeclared(cause: &str) -> bool {
-    [MAY_BE_STALE, crate::copies::WAS_DELETED, FORGOTTEN_WRITER, FORGOTTEN_SOURCE]
+    [MAY_BE_STALE, crate::copies::WAS_DELETED, FORGOTTEN_WRITER, FORGOTTEN_SOURCE, fatewire_wire::era::WENT_BACK]
         .iter()
         .any(|words| cause.contains(words))
 }

@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 /// How many earlier eras the rows list. A part that has missed more assumes that the log has gone back.
 const PAST_MAX: usize = 8;
 
-/// How many eras before those the state keeps, for backups. A log that has had more since a backup counts as gone back.
+/// How many eras before those the state keeps, for stamps and backups. A log that has had more since one counts as gone back.
 const DISTANT_PAST_MAX: usize = 4096;
 
 impl Rack {
@@ -33,7 +33,9 @@ impl Rack {
                 (self.origin().unwrap_or_default(), view.active.is_some() || !view.groups.is_empty());
             let has_gone_back =
                 view.era.has_gone_back && (view.era.is_in_doubt || view.groups.values().any(|row| row.inherited));
-            self.record(Change::Era(Era { id, origin, past, is_in_doubt, has_gone_back }));
+            let era = Era { id, origin, past, is_in_doubt, has_gone_back, ..view.era.clone() };
+            let absent = if is_in_doubt { self.begin_roll_call() } else { BTreeSet::new() };
+            self.record(Change::Era(Era { absent, ..era }));
             self.forget_cuts();
             if self.has(Feature::UnhinderedBackups) {
                 let distant = &mut self.state.distant_past;
@@ -46,6 +48,12 @@ impl Rack {
             self.state.view.version.0 += 1;
         }
         self.take_update()
+    }
+
+    /// The present era, with all the earlier ones that the state keeps.
+    pub(crate) fn whole_past(&self) -> Era {
+        let era = &self.view().era;
+        Era { past: [&self.state.distant_past[..], &era.past].concat(), ..era.clone() }
     }
 
     pub(crate) fn report_compared(&mut self, processor: Incarnation, era: EraId, ending: &[TaskId]) {
@@ -68,20 +76,11 @@ impl Rack {
             && (self.view().era.is_in_doubt || (!self.state.uncompared.is_empty() && users.any(is_open)))
     }
 
-    pub(crate) fn report_gone_back(&mut self) {
-        if !self.view().era.has_gone_back {
-            self.record(Change::Era(Era { has_gone_back: true, ..self.view().era.clone() }));
-        }
-    }
-
     /// Ends the era's doubt, and returns whether it had any.
     pub(crate) fn end_doubt(&mut self) -> bool {
-        let era = self.view().era.clone();
-        if era.is_in_doubt {
-            self.record(Change::Era(Era { is_in_doubt: false, ..era }));
-            return true;
-        }
-        false
+        let was_in_doubt = self.view().era.is_in_doubt;
+        self.edit_era(|era| era.is_in_doubt = false);
+        was_in_doubt
     }
 
     /// The epoch of the switch that replaces the one of epoch `last`.

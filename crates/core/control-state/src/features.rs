@@ -70,6 +70,12 @@ pub enum Feature {
     /// A restore's service leaves its record in the command that starts it, and starts only if it is in there.
     #[n(1300)]
     RestoredOnce,
+    /// A cold start calls the roll, and every command that changes anything raises the version.
+    #[n(1100)]
+    RollCall,
+    /// `delete-copy` also gives up a mirror's stale copy.
+    #[n(1101)]
+    KeptCopies,
 }
 
 impl Feature {

@@ -7,6 +7,7 @@ use crate::state::count;
 use crate::{CommandResult, Feature, Rack, invalid};
 use fatewire_wire::command::RegionName;
 use fatewire_wire::copies::{Aside, Likeness, Side};
+use fatewire_wire::era::WENT_BACK;
 use fatewire_wire::view::GroupRow;
 use fatewire_wire::{GroupId, PartId, RegionId};
 use std::collections::{BTreeMap, BTreeSet};
@@ -80,12 +81,23 @@ impl Rack {
         if groups.is_empty() {
             return invalid(format!("{title} needs no choice, and has no copy set aside on {blade}"));
         }
+        // This comes after every other refusal, so that the option which it asks for accepts nothing else.
+        let is_of_one_moment = match extents > 1 && !may_mix && self.state.roll.unsure_volumes.contains(&volume) {
+            true => invalid(format!(
+                "{WENT_BACK}, and cannot show that the {extents} extents of {title} on {blade} are of one moment; a mixture \
+                 can corrupt a file system on it, so add --mix to accept that"
+            )),
+            false => Ok(()),
+        };
         if extents > 1 && self.has(Feature::WholeForks) {
             let (side, forked) = (self.side_with(volume, part), self.groups_where(volume, |row| row.fork.is_some()));
             let is_half_settled = (1..extents).contains(&forked.len());
             if may_mix && is_half_settled {
                 groups = forked;
             } else if !forked.is_empty() || side.len() == extents {
+                if !is_half_settled {
+                    is_of_one_moment?;
+                }
                 // An extent whose copy turns out to be missing must not go on with the other side's.
                 let why = format!("the side on {blade} was chosen");
                 self.stop_extents(volume, &why, |id| Some(*side.get(&id).unwrap_or(&part)));
@@ -110,6 +122,7 @@ impl Rack {
                 current.len()
             ));
         }
+        is_of_one_moment?;
         for id in groups {
             self.edit_group(id, |row| row.chosen = Some(part));
         }

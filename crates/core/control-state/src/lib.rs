@@ -37,6 +37,7 @@ mod regions;
 mod report;
 mod resize;
 mod restore;
+mod roll_call;
 mod services;
 mod shares;
 mod shortage;
@@ -105,6 +106,16 @@ fn invalid<T>(text: impl Into<String>) -> CommandResult<T> {
 
 fn check_name(what: &str, name: &str) -> CommandResult {
     fatewire_spec::check_name(what, name).map_err(Refusal::Invalid)
+}
+
+/// Whether a command may change something that has no row, and that a log must not forget unnoticed.
+fn may_change_no_row(sender: &Identity, command: &Command) -> bool {
+    match command {
+        Command::Tick | Command::Join(_) | Command::Rejoin { .. } | Command::ApplySpec { dry_run: true, .. } => false,
+        Command::ReserveLocal { .. } | Command::AddService { .. } | Command::SetMounted { .. } => true,
+        Command::UseMount { .. } | Command::NeedMount { .. } => true,
+        _ => !matches!(sender, Identity::Part(_)),
+    }
 }
 
 impl Rack {
@@ -200,8 +211,13 @@ impl Rack {
     fn commit(&mut self, claim: &Identity, command: Command, notify: impl FnOnce(Notices)) -> Outcome {
         self.check_claims(claim, &command)?;
         self.authorise(&claim.acts_as(), &command)?;
+        self.check_not_held(claim, &command)?;
+        let may_change_no_row = may_change_no_row(claim, &command);
         let reply = self.execute(command, notify);
         self.drop_unheld();
+        if may_change_no_row && reply.is_ok() && self.changes.is_empty() && self.has(Feature::RollCall) {
+            self.record(Change::Unlisted);
+        }
         self.begin_pins();
         self.start_rebuilds();
         self.settle_services();
@@ -241,9 +257,11 @@ impl Rack {
             }
             Command::Promote { switch, replacing, urgent } => self.promote(switch, replacing, urgent)?,
             Command::ChangeLeaseLength { changes, .. } => self.change_lease_length(changes),
-            Command::ReportGoneBack => self.report_gone_back(),
+            Command::ReportGoneBack => self.edit_era(|era| era.has_gone_back = true),
+            Command::Answer { part, kind, stamp } => self.answer_running(&part, kind, stamp),
+            Command::Proceed { accepts_loss } => self.proceed(accepts_loss)?,
             Command::ReportCompared { processor, era, ending } => self.report_compared(processor, era, &ending),
-            Command::Vouch { .. } => _ = self.end_doubt(),
+            Command::Vouch { .. } => self.vouch(),
             Command::SetTiming { timing, .. } => self.set_timing(timing),
             Command::Declare { proposal, .. } => self.declare(proposal, notify)?,
             Command::FinishRebuild { group, epoch, floor, copied, .. } => {

@@ -95,7 +95,7 @@ impl Rack {
             self.state.locks.remove(&region);
         }
         if action != Action::Test && outcome == Ok(None) {
-            self.record(Change::Locks);
+            self.record(Change::Unlisted);
         }
         outcome
     }

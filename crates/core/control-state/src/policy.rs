@@ -8,7 +8,7 @@ use fatewire_spec::compile;
 use fatewire_wire::TenantId;
 use fatewire_wire::class::{Class, Spec};
 use fatewire_wire::command::{Quota, Refusal};
-use fatewire_wire::pass::Generation;
+use fatewire_wire::pass::{EVERY_TENANT, Generation};
 use fatewire_wire::view::Change;
 
 /// At this many bytes a second, a port's full queue takes a second.
@@ -94,9 +94,12 @@ impl Rack {
     }
 
     pub(crate) fn revoke(&mut self, tenant: String, generation: Generation) -> CommandResult {
-        check_name("tenant", &tenant)?;
+        if tenant != EVERY_TENANT {
+            check_name("tenant", &tenant)?;
+        }
         if generation > self.view().generation(&tenant) {
-            self.log_change("a tenant's credentials were revoked".into());
+            let whose = if tenant == EVERY_TENANT { "every" } else { "a" };
+            self.log_change(format!("{whose} tenant's credentials were revoked"));
             let mut all = self.view().generations.clone();
             all.insert(tenant, generation);
             self.record(Change::Generations(all));

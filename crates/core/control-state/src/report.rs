@@ -36,6 +36,8 @@ impl Rack {
             Query::Services => Answer::Services(self.declared_services(asker)),
             Query::Rules => Answer::Rules(self.rules(asker)),
             Query::Inventory => Answer::Inventory(self.inventory(asker)),
+            Query::Revocations if *asker == Identity::Operator => Answer::Revocations(self.view().generations.clone()),
+            Query::Revocations => Answer::Revocations(BTreeMap::new()),
             Query::Tenants => Answer::Tenants(self.tenants(asker)),
             Query::Describe { seeds, domain } => Answer::Describe(self.describe(asker, &seeds, &domain)),
             Query::MountPaths { host } => Answer::MountPaths(self.mount_paths(asker, &host)),
@@ -57,6 +59,8 @@ impl Rack {
             version: view.version,
             stale: None,
             trouble: None,
+            held: self.why_held(),
+            sealed: view.era.seal.is_some(),
             serving: view.active_switch().is_some(),
             degraded_groups: view.groups.values().take_while(|_| only.is_none()).filter(lacking).count() as u64
                 + colocated,
@@ -183,7 +187,7 @@ impl Rack {
             RegionState::Tainted(cause) => status.degrade_to(RegionHealth::Tainted, || cause.clone()),
             RegionState::Lost(cause) => status.degrade_to(RegionHealth::Lost, || cause.clone()),
         }
-        let sides = self.sides_of(id);
+        let (sides, is_sealed) = (self.sides_of(id), self.view().era.seal.is_some());
         for extent in row.extents.iter().filter(|_| !self.is_lost(id)) {
             let group = &self.view().groups[&extent.group];
             let rebuilding_on =
@@ -193,6 +197,10 @@ impl Rack {
             if let Some(first) = &group.fork {
                 status.degrade_to(RegionHealth::Unavailable, String::new);
                 status.cause = Some(copies::explain_fork(&info.name, sides.as_ref().unwrap_or(first)));
+            } else if let Some(why) =
+                self.why_held().filter(|_| group.floor.is_some() && (group.inherited || is_sealed))
+            {
+                status.degrade_to(RegionHealth::Unavailable, || why);
             } else if live == 0 || group.inherited {
                 let holders = self.names(group.members.iter().map(|incarnation| incarnation.part)).join(" and ");
                 status.degrade_to(RegionHealth::Unavailable, || format!("it waits for a current copy on {holders}"));
@@ -204,7 +212,13 @@ impl Rack {
                         let name = &info.name;
                         let aside = aside
                             .map(|it| format!("; {it} can be one after `fatewire volume delete-copy {name} {it}`"));
-                        let aside: String = aside.collect();
+                        let crowded = self.names(self.crowded_mirrors(group).map(|it| it.part)).into_iter().map(|it| {
+                            format!(
+                                "; {it} has no room to catch up beside its stale copy, so make room on its disk, or give that \
+                                 copy up with `fatewire volume delete-copy {name} {it}`"
+                            )
+                        });
+                        let aside: String = aside.chain(crowded).collect();
                         format!(
                             "it has {live} of {} copies, and waits for a blade to rebuild on{aside}",
                             group.replicas
@@ -445,7 +459,7 @@ impl Rack {
         let names: BTreeSet<_> = holding
             .chain(self.state.quotas.keys())
             .chain(self.state.services.users.keys())
-            .chain(self.view().generations.keys())
+            .chain(self.view().generations.keys().filter(|name| *name != pass::EVERY_TENANT))
             .filter(|name| may_see(asker, name))
             .collect();
         let tenant = |name: &String| TenantUsage {

@@ -29,7 +29,7 @@ impl Rack {
         }
         self.state.services.keep_cap(task, cap);
         if self.has(Feature::WitnessedTasks) {
-            self.record(Change::Locks);
+            self.record(Change::Unlisted);
         }
         Ok(())
     }

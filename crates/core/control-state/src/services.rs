@@ -540,7 +540,7 @@ impl Rack {
         }
         let all = self.state.services.all.iter();
         let waiting = all.filter(|(id, service)| !self.view().services.contains_key(id) && !service.is_given_up());
-        for id in waiting.map(|(id, _)| *id).collect::<Vec<_>>() {
+        for id in waiting.map(|(id, _)| *id).filter(|_| !self.view().era.is_held()).collect::<Vec<_>>() {
             if let Some(part) = self.pick_processor(&self.state.services.all[&id]) {
                 self.assign(id, part);
             }

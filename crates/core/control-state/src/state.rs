@@ -100,6 +100,8 @@ pub(crate) struct State {
     /// The eras before those that the rows list, oldest first.
     #[cbor(n(763), default)]
     pub distant_past: Vec<(EraId, era::Progress)>,
+    #[cbor(n(1100), default)]
+    pub roll: crate::roll_call::Roll,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -291,6 +293,7 @@ impl State {
             undone_cuts: VecDeque::new(),
             uncompared: BTreeSet::new(),
             distant_past: Vec::new(),
+            roll: Default::default(),
         }
     }
 

@@ -109,7 +109,6 @@ impl<H: Host> Processor<H> {
             Call::UseMount(pid) => self.propose(now, Command::UseMount { task: id, pid }, Proposal::Call(client)),
             Call::NeedMount(need) => self.propose(now, Command::NeedMount { task: id, need }, Proposal::Call(client)),
             Call::Lock { mapping, action, lock } => {
-                self.task(id).uses_locks = true;
                 self.propose(now, Command::Lock { task: id, mapping, action, lock }, Proposal::Call(client))
             }
             Call::Close(status) => {
@@ -234,10 +233,7 @@ impl<H: Host> Processor<H> {
             cells: Vec::new(),
             regions: Default::default(),
             has_private: admission.private.is_some(),
-            uses_locks: false,
-            last_change: None,
             grown: Vec::new(),
-            mounts: Vec::new(),
             stage: Stage::Running,
             holds: 0,
             forgotten: false,
@@ -297,8 +293,7 @@ impl<H: Host> Processor<H> {
                 }
                 Ok(Answer::Attached(attachment))
             }
-            (Ok(Reply::Done(version)), Some(mapping)) => {
-                task.last_change = Some((self.uplink.view().era.id, version));
+            (Ok(Reply::Done(_)), Some(mapping)) => {
                 if task.detach(mapping) {
                     self.volumes.end(&task.tenant, mapping);
                 }

@@ -13,7 +13,7 @@ use fatewire_wire::{GroupId, TaskId, Time};
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-pub(crate) const FORGOTTEN: &str = "a recovery of the controller lost part of its memory";
+const FORGOTTEN: &str = "a recovery of the controller lost part of its memory";
 
 impl<H: Host> Processor<H> {
     pub(crate) fn shrink(&mut self, now: Time, id: TaskId, pages: Range<u64>) {
@@ -35,7 +35,7 @@ impl<H: Host> Processor<H> {
     }
 }
 
-pub(crate) fn is_among(extents: &[Extent]) -> impl Fn(&Extent) -> bool + use<> {
+fn is_among(extents: &[Extent]) -> impl Fn(&Extent) -> bool + use<> {
     let groups: BTreeSet<GroupId> = extents.iter().map(|extent| extent.group).collect();
     move |extent| groups.contains(&extent.group)
 }

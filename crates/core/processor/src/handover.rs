@@ -88,8 +88,6 @@ struct SuspendedTask {
     has_private: bool,
     #[n(10)]
     grown: Vec<Extent>,
-    #[cbor(n(120), default)]
-    mounts: Vec<TaskId>,
     #[n(11)]
     forgotten: bool,
     /// The cause, if the task is forgotten because it failed.
@@ -103,6 +101,9 @@ struct SuspendedTask {
     killed: Option<String>,
     #[n(16)]
     cap_state: CapState,
+    /// Only earlier releases fill in this and the next two, which nothing reads.
+    #[cbor(n(120), default)]
+    mounts: Vec<TaskId>,
     #[cbor(n(17), default)]
     uses_locks: bool,
     #[cbor(n(300), default)]
@@ -123,10 +124,7 @@ impl SuspendedTask {
             cells,
             regions,
             has_private,
-            uses_locks,
-            last_change,
             grown,
-            mounts,
             stage,
             holds,
             forgotten,
@@ -149,10 +147,10 @@ impl SuspendedTask {
             cells: cells.clone(),
             regions: regions.clone(),
             has_private: *has_private,
-            uses_locks: *uses_locks,
-            last_change: *last_change,
+            uses_locks: false,
+            last_change: None,
             grown: grown.clone(),
-            mounts: mounts.clone(),
+            mounts: Vec::new(),
             forgotten: *forgotten,
             failure: if let Stage::Failed(cause) = stage { Some(cause.clone()) } else { None },
             holds: *holds,
@@ -174,10 +172,7 @@ impl SuspendedTask {
             cells: self.cells,
             regions: self.regions,
             has_private: self.has_private,
-            uses_locks: self.uses_locks,
-            last_change: self.last_change,
             grown: self.grown,
-            mounts: self.mounts,
             stage: if self.forgotten { self.failure.map_or(Stage::Ended, Stage::Failed) } else { Stage::Running },
             holds: self.holds,
             forgotten: self.forgotten,

@@ -54,9 +54,6 @@ pub struct Processor<H> {
     pub(crate) crashes: Batch<(TaskId, Cause)>,
     /// Whether a batch from `crashes` is waiting for the controller's answer.
     pub(crate) condemning: bool,
-    /// The era for which the controller has been sent a [`Command::ReportCompared`], or needs none. It is zero
-    /// if that has to be sent again.
-    reported_era: Option<fatewire_wire::EraId>,
     pub(crate) ends: Batch<(TaskId, TaskEnd)>,
     pub(crate) pending: Pending,
 
@@ -101,7 +98,6 @@ impl<H: Host> Processor<H> {
             unclaimed_rows: UnclaimedRows::default(),
             crashes: Batch::new(),
             condemning: false,
-            reported_era: None,
             ends: Batch::new(),
             pending: Pending::new(),
             link: SwitchLink::default(),
@@ -170,7 +166,6 @@ impl<H: Host> Processor<H> {
                 Heard::Lease(..) | Heard::Relayed(..) => {}
             }
         }
-        self.report_comparison(now);
     }
 
     fn on_update(&mut self, now: Time, update: Update, io: &mut impl Io<HostEvent>) {
@@ -179,10 +174,8 @@ impl<H: Host> Processor<H> {
             match change {
                 Change::Task(id, Some(row)) => match row.state {
                     TaskState::Failed(cause) => notices.push((id, cause)),
-                    TaskState::Running => match self.tasks.get_mut(&id) {
-                        Some(task) => task.mounts = row.mounts,
-                        None => self.unclaimed_rows.saw(id, None),
-                    },
+                    TaskState::Running if self.tasks.contains_key(&id) => {}
+                    TaskState::Running => self.unclaimed_rows.saw(id, None),
                     // A condemned task ends only by a declaration, which will change its row again.
                     TaskState::Condemned(_) => {}
                 },
@@ -230,8 +223,7 @@ impl<H: Host> Processor<H> {
             Some(Proposal::Resize(id, order)) => self.resize_answered(now, id, order, outcome),
             Some(Proposal::ReserveLocal(id)) => self.reserve_answered(now, id, outcome),
             Some(Proposal::End(tasks)) => self.ends_answered(now, tasks, &outcome),
-            Some(Proposal::Comparison) if outcome.is_err() => self.reported_era = Some(Default::default()),
-            Some(Proposal::EndAttempts(_) | Proposal::Comparison) | None => {}
+            Some(Proposal::EndAttempts(_)) | None => {}
         }
     }
 

@@ -24,7 +24,6 @@ pub(crate) enum Proposal {
     EndAttempts(Vec<AttemptEnd>),
     Resize(TaskId, ResizeRequest),
     ReserveLocal(TaskId),
-    Comparison,
 }
 
 /// An admission that the controller has yet to answer.

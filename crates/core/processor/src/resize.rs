@@ -94,10 +94,9 @@ impl<H: Host> Processor<H> {
 
     pub(crate) fn resize_answered(&mut self, now: Time, id: TaskId, order @ (cap, _): ResizeRequest, outcome: Outcome) {
         match outcome {
-            Ok(Reply::Done(version)) => {
+            Ok(Reply::Done(_)) => {
                 self.tell(order, Answer::Resized);
                 let Some(task) = self.tasks.get_mut(&id) else { return };
-                task.last_change = Some((self.uplink.view().era.id, version));
                 task.cap_state.cap = Some(cap);
                 if let Cap::Fixed(bytes) = cap {
                     task.cap_state.reserved_bytes = bytes;

@@ -7,7 +7,7 @@ use fatewire_wire::command::{Attachment, TaskKind};
 use fatewire_wire::control_page::{Cell, ControlPage, Gauge, MAPPINGS_PER_TASK_MAX};
 use fatewire_wire::domain::{Edge, Touch};
 use fatewire_wire::view::Extent;
-use fatewire_wire::{EraId, Generation, LinkId, MapId, RegionId, TaskId, Time, Version};
+use fatewire_wire::{Generation, LinkId, MapId, RegionId, Time};
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
@@ -43,14 +43,8 @@ pub(crate) struct Task {
     pub regions: BTreeMap<MapId, RegionId>,
     /// Whether the task was admitted with a private region. If so, `Grow` needs no further cell.
     pub has_private: bool,
-    /// Whether the task has ever asked about a lock.
-    pub uses_locks: bool,
-    /// The version of the rows that had the task's last unmap or resize, with its era, unless a later era has been found to have it.
-    pub last_change: Option<(EraId, Version)>,
     /// The extents that the task relies on, as of its last `Grow` or `Shrink`.
     pub grown: Vec<Extent>,
-    /// The mounts that the task depends on, as of its latest row.
-    pub mounts: Vec<TaskId>,
     pub stage: Stage,
     /// How many times the task has been held. This is also the number of its latest hold.
     pub holds: u32,

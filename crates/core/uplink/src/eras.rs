@@ -1,13 +1,13 @@
 //! Takes a part from one [era](fatewire_wire::era) of the controller's log to the next.
 //!
 //! Eras have no order, and a replica may be left over from an earlier one. So the uplink holds back the rows of another era
-//! until the leader says that this is the present one. The leader says so by refusing a command, since it commits only
-//! those of its own era.
+//! until the leader says that this is the present one. The leader says so by refusing the part's answer to the roll call,
+//! which it has committed first. So no part enters an era, or is fenced by it, before the log has its stamp.
 
 use crate::{Heard, Uplink};
 use fatewire_wire::command::{Attachment, Command, Reply};
 use fatewire_wire::controller::{FromController, ToController};
-use fatewire_wire::era::Progress;
+use fatewire_wire::era::{Progress, Stamp};
 use fatewire_wire::view::{PartKind, View};
 use fatewire_wire::{EraId, Io, Time, Version};
 
@@ -70,12 +70,36 @@ impl Uplink {
         }
     }
 
-    /// Sends a command that changes nothing.
+    /// How far this part knows the log to have come.
+    fn known(&self) -> Stamp {
+        let (stamp, replied) = (self.view.stamp(), self.replied);
+        let Progress { version, last_id } = stamp.progress;
+        Stamp {
+            progress: Progress { version: version.max(replied.version), last_id: last_id.max(replied.last_id) },
+            ..stamp
+        }
+    }
+
+    /// The stamp that a storage blade should have on its disk. A held rack's is left out, so that the later log can still be put
+    /// back.
+    pub fn stamp(&self) -> Option<Stamp> {
+        (self.view.version > Version(0) && !self.view.era.is_held()).then(|| self.view.stamp())
+    }
+
+    /// Makes the join show this `stamp`.
+    pub fn with_stamp(mut self, stamp: Option<Stamp>) -> Self {
+        self.join.stamp = stamp;
+        self
+    }
+
+    /// Answers the roll call.
     pub(crate) fn ask_for_era(&mut self, now: Time) {
         if let Some(earlier) = self.asking_for_era.take() {
             self.pending.remove(&earlier);
         }
-        self.asking_for_era = Some(self.propose(now, Command::Join(self.join.clone())));
+        let stamp = if self.view.version > Version(0) { Some(self.known()) } else { self.join.stamp };
+        let answer = Command::Answer { part: self.join.name.clone(), kind: self.join.kind, stamp };
+        self.asking_for_era = Some(self.propose(now, answer));
     }
 
     /// Notes how far the log must have come for this reply.
@@ -104,7 +128,7 @@ impl Uplink {
         if self.me.is_none() {
             // The answer to the last request may still arrive, with an incarnation of the era that has ended.
             self.joining.take().map(|id| self.pending.remove(&id));
-            (self.replacing, self.must_report_gone_back) = (None, self.was_forgotten);
+            self.replacing = None;
             return;
         }
         let mut views = Vec::new();
@@ -125,25 +149,19 @@ impl Uplink {
 
     /// Replaces the rows of the era that this part has `left`.
     fn rejoin<M>(&mut self, now: Time, left: EraId, view: View, io: &mut impl Io<M>) {
-        let replied = std::mem::take(&mut self.replied);
-        let known = Progress {
-            version: self.view.version.max(replied.version),
-            last_id: self.view.last_id.max(replied.last_id),
-        };
-        let (is_whole, update) = (view.era.follows_on(left, known), self.view.diff(&view));
+        let known = self.known();
+        self.replied = Progress::default();
+        let (is_whole, update) = (view.era.follows_on(left, known.progress), self.view.diff(&view));
         let has_copies = self.join.kind == PartKind::Memory && self.is_listed();
         self.view = view;
         tracing::info!(era = %self.era, is_whole, "the controller has had a cold start");
-        if has_copies && !is_whole {
-            self.must_report_gone_back = true;
-            self.joining.take().map(|id| self.pending.remove(&id));
-        }
         if self.is_listed() {
             self.heard.extend([Heard::Rejoined { is_whole }, Heard::Update(update)]);
         } else if has_copies && !is_whole {
             // Its copies may be the last, and they show themselves how recent they are. So it joins again as it is.
             (self.me, self.replacing, self.view) = Default::default();
-            self.was_forgotten = true;
+            self.join.stamp = Some(known);
+            self.joining.take().map(|id| self.pending.remove(&id));
             // New links have no subscription, as a part must not before it has joined.
             (0..self.replicas.len()).for_each(|index| self.hang_up(now, index, io));
             self.ping_now(now);

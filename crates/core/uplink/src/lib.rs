@@ -107,10 +107,6 @@ pub struct Uplink {
     joining: Option<RequestId>,
     /// The epoch of the earlier incarnation that this process must replace, once the controller has named it.
     replacing: Option<Epoch>,
-    /// Whether `joining` is, or must next be, a [`Command::ReportGoneBack`].
-    must_report_gone_back: bool,
-    /// Whether a log has lost a join of this process.
-    was_forgotten: bool,
     /// When a switch's join was first refused.
     refused_at: Option<Time>,
     me: Option<Incarnation>,
@@ -128,7 +124,7 @@ pub struct Uplink {
     view: View,
     /// The era to which the commands, the rows and `me` belong.
     era: EraId,
-    /// The request that makes the leader say which era is the present one.
+    /// The answer to the roll call, which makes the leader say which era is the present one.
     asking_for_era: Option<RequestId>,
     /// How far the log has come, going by the replies.
     replied: Progress,
@@ -156,8 +152,6 @@ impl Uplink {
             join,
             joining: None,
             replacing: None,
-            must_report_gone_back: false,
-            was_forgotten: false,
             refused_at: None,
             me: None,
             replicas: controllers.into_iter().map(replica).collect(),
@@ -339,7 +333,7 @@ impl Uplink {
             }
             FromController::Relayed(name, message) => self.heard.push_back(Heard::Relayed(name, message)),
             FromController::Outcome(id, Err(Refusal::OtherEra { named, present })) => {
-                if named == self.era {
+                if named == self.era && (self.me.is_none() || self.asking_for_era == Some(id)) {
                     self.hear_of_era(now, present, io);
                 }
                 if let Some(broadcast) = self.broadcast.as_mut().filter(|broadcast| broadcast.id == id) {
@@ -413,10 +407,6 @@ impl Uplink {
                     self.subscribe(link, io);
                 }
             }
-            Ok(Reply::Done(_)) if self.must_report_gone_back => {
-                self.must_report_gone_back = false;
-                self.joining.take_if(|_| self.me.is_none());
-            }
             Ok(Reply::Occupied(epoch)) => {
                 self.replacing = Some(epoch);
                 self.joining = None;
@@ -439,7 +429,6 @@ impl Uplink {
 
     fn ask_to_join(&mut self, at: Time) {
         let command = match (self.join.clone(), self.replacing) {
-            _ if self.must_report_gone_back => Command::ReportGoneBack,
             (join, Some(epoch)) => Command::Rejoin { join, epoch },
             (join, None) => Command::Join(join),
         };

@@ -132,10 +132,7 @@ impl Applier {
             let full_name = RegionName { tenant: self.session.tenant(), name: name.clone() };
             let (action, command) = match present.status.volumes.iter().find(|it| it.name == *name) {
                 Some(old) if old.bytes >= bytes => continue,
-                Some(_) => {
-                    crate::operate::snapshots::check_growth(&present.status, &full_name, bytes)?;
-                    ("resize", Command::GrowVolume { name: full_name, bytes })
-                }
+                Some(_) => ("resize", Command::GrowVolume { name: full_name, bytes }),
                 None => {
                     let class = volume.fate.clone().map(toml::Spanned::into_inner);
                     (

@@ -1,4 +1,4 @@
-//! `fatewire controller`, which lists the controller's replicas or replaces one.
+//! `fatewire controller`, which lists the controller's replicas, replaces one, or goes on after a cold start.
 
 use super::{process, ready, spare};
 use crate::cli::{self, Global};
@@ -17,11 +17,12 @@ const JOIN_TIMEOUT: Duration = Duration::from_secs(10);
 
 const LOSS: &str = "changes that no remaining replica stored would be lost, such as recent regions, volumes and deaths";
 
-/// Look at the controller's replicas, or replace one
+/// Look at the controller's replicas, replace one, or go on after a cold start
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   fatewire controller list
-  fatewire controller replace ctl2")]
+  fatewire controller replace ctl2
+  fatewire controller proceed")]
 pub struct Args {
     #[command(subcommand)]
     action: Action,
@@ -40,6 +41,12 @@ enum Action {
         #[arg(long)]
         force: bool,
     },
+    /// Give up the parts that a rack waits for after a cold start, which must be off
+    Proceed {
+        /// Also lift the seal of a rack whose log went back, and go on without its lost commands
+        #[arg(long)]
+        accept_loss: bool,
+    },
 }
 
 pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
@@ -47,6 +54,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     match args.action {
         Action::List => list(global, Client::new(&config, &config.caller(global.tenant.as_deref())?)?.reports()),
         Action::Replace { name, force } => replace(global, &config, &name, force),
+        Action::Proceed { accept_loss } => crate::operate::roll_call::proceed(global, accept_loss),
     }
 }
 

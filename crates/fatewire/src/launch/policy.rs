@@ -51,8 +51,8 @@ pub fn copy_to_marked_racks(global: &Global, config: &Config) -> anyhow::Result<
 fn copy(global: &Global, from: RackId, to: RackId) -> anyhow::Result<()> {
     let mut session = Session::open_as_operator(&Global { rack: Some(to), ..global.clone() })?;
     let ((rules, tenants), (own_rules, own_tenants)) = (read(&mut session, from)?, read(&mut session, to)?);
-    for tenant in tenants.iter().filter(|it| it.generation > 0) {
-        session.commit(to, Command::Revoke { tenant: tenant.name.clone(), generation: tenant.generation })?;
+    for (tenant, generation) in crate::operate::revocation::revocations(&mut session, from)? {
+        session.commit(to, Command::Revoke { tenant, generation })?;
     }
     let is_reused =
         session.config.is_standalone() && session.current(to, false)?.racks.iter().any(|it| !it.removed.is_empty());

@@ -9,6 +9,9 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use fatewire_cluster::process::{self, Children, by_pid, idle};
 use fatewire_cluster::{catch_interrupts, foreground, lock, ready, stop};
 use fatewire_config::{Config, Folder, Home, Links, ONLY_HOST, Part};
+use fatewire_control_state::status::{PartHealth, RackStatus};
+use fatewire_controller::Client;
+use fatewire_wire::command::Command;
 use fatewire_wire::view::PartKind;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -221,12 +224,37 @@ fn await_service(
         let idle = idle(config)?;
         exited.extend(started.extract_if(.., |part| idle.contains(&part.name)).map(|part| part.name.clone()));
         // An error here means that a part has just exited. The next poll removes that part from `started`.
-        let seen = ready::joined_and(config, &started, |status| ready::racks_serve(status, config.local()));
+        // This is tried again at the next poll.
+        drop(give_up_exited(config, &exited));
+        let mut is_sealed = false;
+        let seen = ready::joined_and(config, &started, |status| {
+            ready::racks_serve(status, config.local()).or_else(|| {
+                let is_local = |it: &&RackStatus| config.local().any(|part| part.rack == it.rack);
+                let held =
+                    status.racks.iter().filter(is_local).filter(|it| it.held.is_some()).min_by_key(|it| it.sealed)?;
+                is_sealed = held.sealed;
+                held.held.clone()
+            })
+        });
         unmet = seen.unwrap_or_else(|error| Some(error.to_string()));
         let hopeless = !exited.is_empty() && first_exit.get_or_insert_with(Instant::now).elapsed() > EXIT_TIMEOUT;
-        Ok(unmet.clone().filter(|_| !hopeless))
+        Ok(unmet.clone().filter(|_| !hopeless && !is_sealed))
     })?;
     Ok((unmet, exited))
+}
+
+/// Has the roll call go on without the blades that `exited` as they started. Their knowledge has certainly gone, unless it is on a disk.
+fn give_up_exited(config: &Config, exited: &[String]) -> anyhow::Result<()> {
+    let is_volatile = |part: &&Part| matches!(part.kind, PartKind::Processor | PartKind::Memory);
+    for part in config.local().filter(|part| exited.contains(&part.name)).filter(is_volatile) {
+        let mut client = Client::new(config, &config.caller(None)?)?;
+        let status = client.status(&[part.rack], false)?;
+        let row = status.parts.iter().find(|it| it.name == part.name && it.state != PartHealth::Dead);
+        if let Some(row) = row.filter(|_| status.racks.iter().any(|it| it.held.is_some())) {
+            client.propose(part.rack, Command::DeclareDead { part: part.name.clone(), epoch: row.epoch })?;
+        }
+    }
+    Ok(())
 }
 
 /// Computes the configuration that results from applying the arguments to the one in the folder, if there is one.

@@ -22,7 +22,7 @@ pub enum Action {
         #[arg(long)]
         mix: bool,
     },
-    /// Erase a copy that `choose` has set aside
+    /// Erase a copy that is set aside, or a stale one that leaves its mirror no room to catch up
     DeleteCopy(Copy),
     /// List the copies of volumes that the controller has forgotten, or erase them
     Prune {
@@ -94,7 +94,7 @@ fn choose(global: &Global, Copy { name, blade }: Copy, may_mix: bool) -> anyhow:
 fn delete_copy(global: &Global, Copy { name, blade }: Copy) -> anyhow::Result<()> {
     let rack = Regions::open(global, true)?.commit(&name, |name| Command::DeleteCopy { name, blade: blade.clone() })?;
     let done = json!({ "name": name, "rack": rack, "blade": blade });
-    global.print(&done, || format!("deleted the copy of volume {name} that was set aside on {blade}"))
+    global.print(&done, || format!("deleted the old copy of volume {name} on {blade}"))
 }
 
 fn prune(global: &Global, erase: bool) -> anyhow::Result<()> {

@@ -12,6 +12,7 @@ pub mod paging;
 pub mod parts;
 pub mod region;
 pub mod revocation;
+pub mod roll_call;
 pub mod scrub;
 mod session;
 pub mod snapshots;

@@ -3,9 +3,8 @@
 use super::region::Regions;
 use crate::cli::Global;
 use crate::units::{self, show_size};
-use anyhow::{Context, ensure};
-use fatewire_control_state::status::Status;
-use fatewire_wire::command::{Command, RegionName};
+use anyhow::Context;
+use fatewire_wire::command::Command;
 use fatewire_wire::cut::NewCut;
 use serde_json::json;
 
@@ -61,25 +60,8 @@ pub fn run(global: &Global, action: Action) -> anyhow::Result<()> {
         .print(&json!({ "name": name, "rack": rack, "origin": source }), || format!("made {noun} {name} from {source}"))
 }
 
-/// Refuses to add blank extents to a volume whose earlier growth the log may have forgotten, since they would read as zeros
-/// in place of its data. Such extents have later ids than its last.
-pub fn check_growth(status: &Status, name: &RegionName, bytes: u64) -> anyhow::Result<()> {
-    let volume = status.volumes.iter().find(|it| (&it.tenant, &it.name) == (&name.tenant, &name.name));
-    let last = volume.filter(|it| it.bytes < bytes).and_then(|it| it.extents.last());
-    let mut forgotten = status.parts.iter().flat_map(|it| &it.forgotten_extents);
-    ensure!(
-        last.is_none_or(|last| forgotten.all(|it| *it < last.group)),
-        "storage blades have extents that the controller has forgotten, and they may be the rest of volume {}; the operator \
-         must put back a later log, or give them up with `fatewire volume prune --erase`",
-        name.name
-    );
-    Ok(())
-}
-
 fn resize(global: &Global, name: &str, bytes: u64) -> anyhow::Result<()> {
     let mut volumes = Regions::open(global, true)?;
-    let (rack, full_name) = (volumes.rack_of(name)?, volumes.full_name(name));
-    check_growth(&volumes.session.current(rack, name)?, &full_name, bytes)?;
     let rack = volumes.commit(name, |name| Command::GrowVolume { name, bytes })?;
     let volume = volumes.current(rack, name)?.with_context(|| format!("volume {name} has been deleted"))?;
     global.print(&volume, || {

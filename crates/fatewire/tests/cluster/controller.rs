@@ -392,6 +392,7 @@ fn after_a_forced_recovery_that_loses_commands_numbers_still_only_rise() {
     let forced = cluster.run(&["controller", "replace", &lost, "--force"]);
     assert!(forced.stderr.contains("are lost"), "{forced:?}");
     forced.ok();
+    cluster.accept_loss();
     assert!(has_region(&cluster, "old") && !has_region(&cluster, "lost"));
     assert!(cluster.status().racks[0].version > version);
     create(&cluster, "new");
@@ -417,6 +418,7 @@ fn a_replica_that_ran_through_a_forced_recovery_gives_up_its_state() {
     wait_until("them to run", || [&second, &third].iter().all(|it| report(&cluster, it).is_some()));
     client(&cluster).abandon(&leader).unwrap();
     assert!(!has_region(&cluster, "lost"));
+    cluster.accept_loss();
     create(&cluster, "new");
 
     cluster.resume(&leader);
@@ -446,6 +448,7 @@ fn a_rack_serves_again_after_a_forced_recovery_forgets_deaths_and_a_takeover() {
     port.write(&writer.maps()[0], 0, b"new").unwrap();
     let lost = lose_the_tail(&cluster, copies);
     cluster.ok(&["controller", "replace", &lost, "--force"]);
+    cluster.accept_loss();
 
     cluster.wait_for("every part to be live in its present process", |status| {
         status
@@ -455,6 +458,8 @@ fn a_rack_serves_again_after_a_forced_recovery_forgets_deaths_and_a_takeover() {
             .then_some(())
     });
     // The copy that is left names the mirror that the log has forgotten, and that one answers.
+    cluster.wait_region("kept", RegionHealth::Tainted);
+    cluster.ok(&["region", "untaint", "kept"]);
     cluster.wait_region("kept", RegionHealth::Healthy);
     let (reader, mut found) = (open(&cluster, "reader", "mirrored", "kept").unwrap(), [0; 3]);
     reader.port().unwrap().read(&reader.maps()[0], 0, &mut found).unwrap();

@@ -318,6 +318,13 @@ impl Cluster {
         self.ok(&["events", "--json"]).lines().map(|line| serde_json::from_str(line).unwrap()).collect()
     }
 
+    /// Waits for the rack to be sealed, and accepts the loss.
+    #[track_caller]
+    pub fn accept_loss(&self) {
+        self.wait_for("the seal", |status| status.racks.iter().any(|it| it.sealed).then_some(()));
+        self.ok(&["controller", "proceed", "--accept-loss"]);
+    }
+
     /// Polls `status` until `look` yields something.
     #[track_caller]
     pub fn wait_for<T>(&self, what: &str, mut look: impl FnMut(Status) -> Option<T>) -> T {

@@ -457,7 +457,8 @@ fn a_new_volume_never_shows_one_that_the_controller_has_forgotten() {
     for log in &logs {
         fs::rename(log.with_extension("earlier"), log).unwrap();
     }
-    cluster.ok(&["up", "--detach"]);
+    cluster.run(&["up", "--detach"]).refused("is sealed");
+    cluster.accept_loss();
 
     // A leader skips a random number of ids, so the new volume seldom gets the forgotten one's. It is refused if it does.
     cluster.ok(&["volume", "create", "new", "--size", "1MiB"]);

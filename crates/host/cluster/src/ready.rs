@@ -86,7 +86,8 @@ pub fn joined_and(config: &Config, parts: &[&Part], more: impl FnOnce(&Status) -
             awaited.remove(row.name.as_str());
         }
     }
-    let stale = status.racks.iter().find_map(|rack| rack.stale.as_ref()).map(|why| format!(" ({why})"));
+    let stale =
+        status.racks.iter().find_map(|rack| rack.stale.as_ref().or(rack.held.as_ref())).map(|why| format!(" ({why})"));
     let stale = stale.unwrap_or_default();
     Ok(match (awaited.keys().next(), awaited.len()) {
         (None, _) => more(&status),

@@ -12,7 +12,7 @@
 //! that root. The slots that were replaced are reused only after that, so nothing that recovery needs is ever
 //! overwritten.
 //!
-//! A second file, the *seal*, records how much of the journal has been synced. Recovery uses it to tell damage to
+//! A second file, the *seal*, records how much of the journal has been synced, and the blade's stamp. Recovery uses it to tell damage to
 //! synced blocks from a write that a crash tore. A block that the disk cannot write is replaced by a *spare*, which is
 //! a small file of its own.
 //!
@@ -35,6 +35,7 @@ mod migrate;
 mod missed;
 mod pedigrees;
 mod recover;
+mod seal;
 mod space;
 mod spares;
 mod store;

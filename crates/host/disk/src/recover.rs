@@ -1,6 +1,6 @@
 //! Recovery, which runs every time that a store is opened.
 
-use crate::block::{FIRST_SLOT, read_twinned};
+use crate::block::FIRST_SLOT;
 use crate::checkpoint::Anchor;
 use crate::index::Index;
 use crate::journal::{self, Batch, Change, NumberedChange};
@@ -14,16 +14,14 @@ use fatewire_wire::PAGE_SIZE;
 ///
 /// That cannot be undone, and a replica may have no mirror. So recovery fails, with nothing written, if the disk may yet
 /// read what is missing, or if pages are there and the root that lists them is not.
-pub fn recover(medium: &impl Medium, seal: &impl Medium, limits: &Limits) -> Result<(Anchor, Index), Error> {
+pub fn recover(medium: &impl Medium, sealed: u64, limits: &Limits) -> Result<(Anchor, Index), Error> {
     // After a failed sync, the page cache still shows blocks that never reached the disk, so it must be dropped.
     medium.sync()?;
     medium.uncache()?;
 
     let mut anchor = Anchor::newest(medium)?.unwrap_or_default();
-    // The seal is one block, so its file cannot tell a bad block from a failing disk. The reads that follow do.
-    let sealed = read_twinned(seal, 0).inspect_err(|error| tracing::warn!("cannot read the seal: {error}"));
     let scan = journal::scan(medium, anchor.start)?;
-    let durable = scan.durable.max(sealed.ok().flatten().unwrap_or(0));
+    let durable = scan.durable.max(sealed);
     let root = anchor.load(medium, durable)?;
     if root.is_none() && anchor.start == 0 && durable > 0 && medium.blocks()? > FIRST_SLOT.into() {
         return Err(Error::Damaged);

@@ -1,17 +1,19 @@
 //! The [`Store`] implementation. Commits take one lock, and one sync serves every lane that is waiting (group commit).
 
 use crate::blob::Blob;
-use crate::block::{JOURNAL_BLOCKS, Link, write_twinned};
+use crate::block::{JOURNAL_BLOCKS, Link};
 use crate::checkpoint::Anchor;
 use crate::index::Index;
 use crate::journal::{Change, Journal, NumberedChange, Record};
 use crate::metadata::StoredTable;
 use crate::migrate::import_shutdown_file;
 use crate::recover::recover;
+use crate::seal::Seal;
 use crate::space::{GROWTH_FLOOR, OVERWRITE_FLOOR};
 use crate::{Error, FileMedium, Medium};
 use fatewire_blade::{Content, Edit, Pages, Store, StoreError};
 use fatewire_wire::blade::Room;
+use fatewire_wire::era::Stamp;
 use fatewire_wire::lineage::Pedigree;
 use fatewire_wire::retry_table::RetryTable;
 use fatewire_wire::{Epoch, GroupId, MapId, PAGE_SIZE, Page, Position, TaskId, stored};
@@ -75,7 +77,7 @@ pub struct DiskPages<M = FileMedium> {
 struct Shared<M> {
     name: String,
     medium: M,
-    seal: M,
+    seal: Seal<M>,
     limits: Limits,
     state: Mutex<State>,
     sync_ended: Condvar,
@@ -101,14 +103,6 @@ type Locked<'a> = MutexGuard<'a, State>;
 
 fn describe(name: &str, error: &Error) -> StoreError {
     StoreError(format!("the store in {name} cannot be used: {error}"))
-}
-
-/// Records that the journal is durable up to block number `durable`. The seal is written only after the
-/// journal's sync, so any version of it that survives a crash is true. Until it is durable too, damage to the last
-/// commits would look like a write that a power cut tore, and the store would come back without them.
-fn write_seal(seal: &impl Medium, durable: u64) -> io::Result<()> {
-    write_twinned(seal, 0, &durable)?;
-    seal.sync()
 }
 
 impl DiskStore {
@@ -142,8 +136,9 @@ impl<M: Medium> DiskStore<M> {
     /// Opens the store on any [`Medium`], such as a fake one. `medium` stands for the file `pages`, and `seal` for the
     /// file that records how much of the journal is durable. Error messages refer to the store as `name`.
     pub fn on(name: String, medium: M, seal: M, limits: Limits) -> Result<Self, StoreError> {
-        let (anchor, index) = recover(&medium, &seal, &limits).map_err(|error| describe(&name, &error))?;
-        write_seal(&seal, anchor.start).map_err(|error| describe(&name, &error.into()))?;
+        let seal = Seal::open(seal);
+        let (anchor, index) = recover(&medium, seal.durable(), &limits).map_err(|error| describe(&name, &error))?;
+        seal.write(Some(anchor.start)).map_err(|error| describe(&name, &error.into()))?;
         let groups = index.directory.positions.keys().copied().collect();
         let mut journal = Journal::default();
         journal.restart(anchor.start);
@@ -252,7 +247,7 @@ impl<M: Medium> Shared<M> {
         state.unsynced_pages = 0;
         drop(state);
 
-        let outcome = self.medium.sync().and_then(|()| write_seal(&self.seal, end));
+        let outcome = self.medium.sync().and_then(|()| self.seal.write(Some(end)));
 
         let mut state = self.state.lock().expect("a panic ends the process");
         state.syncing = false;
@@ -298,7 +293,7 @@ impl<M: Medium> Shared<M> {
                 state.journal.restart(state.anchor.start);
                 state.durable = state.committed;
                 state.unsynced_pages = 0;
-                Ok(write_seal(&self.seal, state.anchor.start)?)
+                Ok(self.seal.write(Some(state.anchor.start))?)
             })?;
         }
         Ok(state)
@@ -324,6 +319,20 @@ impl<M: Medium> Store for DiskStore<M> {
 
     fn reclaim(&self) -> Result<(), StoreError> {
         self.shared.checkpoint(self.shared.lock()?).map(drop)
+    }
+
+    fn stamp(&self) -> Option<Stamp> {
+        self.shared.seal.stamp()
+    }
+
+    fn set_stamp(&self, stamp: Stamp) -> bool {
+        self.shared.seal.set_stamp(stamp)
+    }
+
+    fn sync_stamp(&self) -> Result<(), StoreError> {
+        drop(self.shared.lock()?);
+        let outcome = self.shared.seal.write(None);
+        self.shared.attempt(&mut *self.shared.lock()?, |_| Ok(outcome?))
     }
 
     fn room(&self) -> Option<Room> {

@@ -457,3 +457,23 @@ fn nothing_is_synced_once_a_file_has_been_moved_deleted_or_replaced() {
         assert!(error.0.contains("has been moved"), "{error}");
     }
 }
+
+#[test]
+fn a_stamp_outlives_the_process_once_it_or_a_commit_is_synced() {
+    let (dir, mut view) = (tempdir().unwrap(), fatewire_wire::view::View::default());
+    let mut durable = None;
+    for how in ["not at all", "alone", "not at all", "with a commit"] {
+        let store = DiskStore::open(dir.path()).unwrap();
+        assert_eq!(store.stamp(), durable);
+        view.version.0 += 1;
+        assert!(store.set_stamp(view.stamp()) && !store.set_stamp(view.stamp()));
+        let mut pages = store.open(GroupId(1), 1).unwrap();
+        match how {
+            "alone" => store.sync_stamp().unwrap(),
+            "with a commit" => pages.commit(&[], at(1)).and_then(|()| pages.sync()).unwrap(),
+            _ => continue,
+        }
+        durable = Some(view.stamp());
+    }
+    assert_eq!(DiskStore::open(dir.path()).unwrap().stamp(), durable);
+}

@@ -2,11 +2,20 @@
 //!
 //! A log can lose entries only at a cold start, when no running replica hands it on. Nothing shows whether it has, so
 //! every cold start begins an era. Versions and epochs compare only within one, since a log that went back repeats them.
+//!
+//! The parts may know better. Each has a [`Stamp`] of how far the log had come, so an era begins with a *roll call*, in which
+//! they show theirs. One that the log lacks *seals* the rack, until the operator accepts the loss.
 
+use crate::domain::Cause;
+use crate::pass::Generation;
 use crate::view::View;
-use crate::{EraId, SwitchEpoch, Version};
+use crate::{EraId, PartId, SwitchEpoch, Version};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+/// The cause of all that a seal ends.
+pub const WENT_BACK: &str = "the controller's log went back";
 
 /// The present era of a rack's log.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -27,6 +36,50 @@ pub struct Era {
     /// Whether a memory blade has found that the log lacks entries. Any blade may then have a copy of an inherited group.
     #[cbor(n(300), default)]
     pub has_gone_back: bool,
+    /// The parts that have not answered the roll call.
+    #[cbor(n(1100), default)]
+    pub absent: BTreeSet<PartId>,
+    /// The name of the part that has shown that the log went back, until the operator accepts the loss.
+    #[n(1101)]
+    pub seal: Option<String>,
+}
+
+/// How far a part knows the log to have come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(map)]
+pub struct Stamp {
+    /// See [`Era::origin`].
+    #[n(0)]
+    pub origin: u64,
+    /// The era that the log was in.
+    #[n(1)]
+    pub era: EraId,
+    /// How far it had come in that era.
+    #[n(2)]
+    pub progress: Progress,
+    /// See [`View::latest_generation`].
+    #[n(3)]
+    pub generation: Generation,
+}
+
+impl Cause {
+    /// Why a task fails that a log may have forgotten something about.
+    pub fn gone_back() -> Self {
+        Self::Error(format!("was running when {WENT_BACK}"))
+    }
+}
+
+impl View {
+    /// The stamp of a part that has these rows.
+    pub fn stamp(&self) -> Stamp {
+        let progress = Progress { version: self.version, last_id: self.last_id };
+        Stamp { origin: self.era.origin, era: self.era.id, progress, generation: self.latest_generation() }
+    }
+
+    /// The latest generation of any tenant's credentials.
+    pub fn latest_generation(&self) -> Generation {
+        self.generations.values().copied().max().unwrap_or(0)
+    }
 }
 
 /// How far a log has come within an era.
@@ -42,11 +95,22 @@ pub struct Progress {
     pub last_id: u64,
 }
 
+impl Progress {
+    /// Whether a log that has come this far has all that one had at `earlier`.
+    pub fn covers(self, earlier: Self) -> bool {
+        earlier.version <= self.version && earlier.last_id <= self.last_id
+    }
+}
+
 impl Era {
+    /// Whether the rack waits for a part's answer or for the operator, and so takes no new work and opens no volume.
+    pub fn is_held(&self) -> bool {
+        self.seal.is_some() || !self.absent.is_empty()
+    }
+
     /// Whether the log has all that was committed in era `id` until it had made this much `progress`.
     pub fn follows_on(&self, id: EraId, progress: Progress) -> bool {
-        let covers = |end: &Progress| progress.version <= end.version && progress.last_id <= end.last_id;
-        self.past.iter().any(|(past, end)| *past == id && covers(end))
+        self.past.iter().any(|(past, end)| *past == id && end.covers(progress))
     }
 }
 

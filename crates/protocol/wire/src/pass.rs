@@ -8,13 +8,29 @@ use crate::view::View;
 use crate::{Identity, ServiceId, Version};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 /// The answer to a caller whose credentials no longer count.
 pub const REVOKED: &str = "these credentials have been revoked; ask the operator for new ones";
 
-/// Stands for the last revocation before a credential was made, or is zero. It rises with each, and is at least that one's Unix
-/// time in milliseconds, so a log that has forgotten some revocations does not give their numbers out again.
+const SEALED: &str = "a rack is sealed because its log went back, and takes no tenant's credentials; ask the operator";
+
+/// In place of a tenant's name, this revokes every tenant's credentials.
+pub const EVERY_TENANT: &str = "*";
+
+/// Stands for the last revocation before a credential was made, or is zero. It rises with each by a random step, and must match
+/// exactly. So a log that has forgotten some revocations takes none of the credentials that followed them.
 pub type Generation = u64;
+
+/// The generation that follows `latest`, by a step that `random` picks.
+pub fn next_generation(latest: Generation, random: u32) -> Generation {
+    latest.saturating_add(u64::from(random) + 1)
+}
+
+/// The generation of the credentials that `tenant` is given under these revocations.
+pub fn generation_in(revocations: &BTreeMap<String, Generation>, tenant: &str) -> Generation {
+    [tenant, EVERY_TENANT].into_iter().filter_map(|name| revocations.get(name)).copied().max().unwrap_or(0)
+}
 
 /// The terms on which a tenant's credentials were made. [`Identity::Tenant`] stands for `Issued(0)`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
@@ -31,7 +47,8 @@ pub enum Pass {
 
 impl Pass {
     fn counts<'a>(&self, tenant: &str, mut racks: impl Iterator<Item = &'a View> + Clone) -> bool {
-        let is_current = |generation: Generation| racks.clone().all(|view| view.generation(tenant) <= generation);
+        let is_current =
+            |generation: Generation| racks.clone().map(|view| view.generation(tenant)).max() == Some(generation);
         match self {
             Self::Operator => true,
             Self::Issued(generation) => is_current(*generation),
@@ -49,7 +66,7 @@ impl Pass {
 impl View {
     /// The generation of the credentials that `tenant` is given now.
     pub fn generation(&self, tenant: &str) -> Generation {
-        self.generations.get(tenant).copied().unwrap_or(0)
+        generation_in(&self.generations, tenant)
     }
 }
 
@@ -62,6 +79,9 @@ pub fn admit<'a>(claim: &Identity, racks: impl Iterator<Item = &'a View> + Clone
     };
     if *pass != Pass::Operator && racks.clone().all(|view| view.version == Version::default()) {
         return Err("a tenant's credentials cannot be checked until a majority has been heard");
+    }
+    if *pass != Pass::Operator && racks.clone().any(|view| view.era.seal.is_some()) {
+        return Err(SEALED);
     }
     pass.counts(tenant, racks).then(|| claim.acts_as()).ok_or(REVOKED)
 }

@@ -329,6 +329,9 @@ pub struct GroupRow {
     /// The copies that have lost in a choice.
     #[cbor(n(103), default)]
     pub aside: Vec<Aside>,
+    /// The blade whose stale copy the operator has given up, so that it can catch up on a full disk.
+    #[n(1100)]
+    pub expendable: Option<Incarnation>,
 }
 
 impl GroupRow {
@@ -509,8 +512,8 @@ pub enum Change {
     Meter(TenantId, Option<u64>),
     Tombstone(GroupId, Option<Tombstone>),
     Era(Era),
-    /// Some locks have changed, or a task's cap. They have no rows, but a version of their own shows whether a log has forgotten them.
-    Locks,
+    /// Something has changed that has no row, such as a lock or a quota. A version of its own shows whether a log has forgotten it.
+    Unlisted,
     Cut(RegionId, Option<CutRow>),
     Generations(BTreeMap<String, crate::pass::Generation>),
 }
@@ -553,7 +556,7 @@ impl View {
             Change::Meter(tenant, rate) => put(&mut self.meters, tenant, rate),
             Change::Era(era) => self.era = era.clone(),
             Change::Generations(all) => self.generations.clone_from(all),
-            Change::Locks => {}
+            Change::Unlisted => {}
             Change::Cut(id, row) => put(&mut self.cuts, id, row),
         }
     }

@@ -3,6 +3,7 @@
 
 mod eras;
 mod recoveries;
+mod roll_calls;
 mod second_restores;
 
 use crate::scene::{play, play_on};

@@ -139,6 +139,7 @@ fn a_move_that_the_controller_has_forgotten_leaves_no_empty_copy_in_the_place_of
             assert!(!it.rig.holds_data(it.b));
             it.rig.recover_controller(before);
             it.rig.run_for(5 * SECOND);
+            it.rig.accept_contents(it.region);
             let reader = it.run_extra_task(TaskSpec::on(it.p1, &[it.region]), Read, 5);
             assert!(it.rig.task_was_served(reader));
         });
@@ -157,7 +158,7 @@ fn a_region_whose_blade_was_cut_off_before_a_recovery_is_tainted_unless_its_mirr
             if mirror_dies {
                 it.fault(Fault::Crash(it.b));
             }
-            it.rig.recover_controller(before);
+            it.rig.recover_controller_unseen(before);
             if row_changes {
                 it.fault(Fault::Drain(it.a));
             }
@@ -188,7 +189,7 @@ fn a_region_keeps_only_the_member_that_went_on_although_it_fed_no_rebuild() {
             let cut = it.fault(Fault::Split(vec![it.a], [it.controllers(), vec![it.s0, it.s1]].concat()));
             it.await_death(it.a);
             write_and_close(it);
-            it.rig.recover_controller(before);
+            it.rig.recover_controller_unseen(before);
             if row_changes {
                 it.fault(Fault::Drain(it.a));
             }

@@ -75,7 +75,12 @@ impl Volume {
     fn choose(&mut self, blade: PartIndex, may_mix: bool) -> Outcome {
         let mut names = self.rig.view().parts.values().map(|row| row.name.clone());
         let blade = names.find(|name| self.rig.part(name) == blade).unwrap();
-        let outcome = self.rig.command(Command::Choose { name: self.rig.region_name(self.index), blade, may_mix });
+        let name = self.rig.region_name(self.index);
+        let mut choose =
+            |may_mix| self.rig.command(Command::Choose { name: name.clone(), blade: blade.clone(), may_mix });
+        // After a loss the rack asks for the option, once nothing else is in the way.
+        let outcome =
+            choose(may_mix).or_else(|why| if why.to_string().contains("one moment") { choose(true) } else { Err(why) });
         if self.random.random_ratio(1, 3) {
             self.rig.run_for(self.random.random_range(0..5 * MILLISECOND));
             self.pass(&Fault::Crash(self.rig.active_switch()), 0);

@@ -331,7 +331,9 @@ pub fn flush_page(rig: &mut Rig, volume: usize, page: u32) -> bool {
     // A flush covers only the writes that were acknowledged before it.
     let is_flushed = [Write, Flush].into_iter().all(|verb| {
         rig.request(task, verb, volume, page.into());
-        rig.run_until(3 * SECOND, |rig| rig.task_idle(task)) && rig.task_was_served(task)
+        rig.run_until(3 * SECOND, |rig| rig.task_idle(task))
+            && rig.task_was_served(task)
+            && !rig.requests_of(task).is_empty()
     });
     rig.crash_task(task);
     is_flushed

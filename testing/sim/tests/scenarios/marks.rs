@@ -62,7 +62,7 @@ fn a_forgotten_writer_taints_though_its_processor_is_gone() {
                 it.rig.run_for(2 * SECOND);
             }
             it.fault(Fault::Crash(it.p0));
-            it.rig.recover_controller(backup);
+            it.rig.recover_controller_unseen(backup);
             it.rig.run_for(3 * SECOND);
             assert!(!serves(it, it.region));
             it.rig.command(Command::Untaint(it.rig.region_name(it.region))).unwrap();
@@ -90,7 +90,7 @@ fn a_writer_hears_of_its_success_only_once_no_copy_has_its_mark() {
             it.fail_over();
             it.lift(&slow);
             it.rig.require("the answer", is_told);
-            it.rig.recover_controller(backup);
+            it.rig.recover_controller_unseen(backup);
             it.rig.run_for(3 * SECOND);
             assert!(serves(it, it.region));
         });
@@ -119,7 +119,7 @@ fn a_mark_of_a_forgotten_generation_taints_only_once() {
         it.rig.command(untaint.clone()).unwrap();
         it.rig.run_for(100 * MILLISECOND);
         writer(it);
-        it.rig.recover_controller(backup);
+        it.rig.recover_controller_unseen(backup);
         it.rig.run_for(3 * SECOND);
         assert!(!serves(it, it.region));
         it.rig.command(untaint).unwrap();
@@ -140,7 +140,7 @@ fn output_is_tainted_if_the_log_forgets_what_it_was_derived_from_and_not_otherwi
                 finish(it, it.t0);
                 it.rig.run_for(100 * MILLISECOND);
             }
-            it.rig.recover_controller(if is_forgotten { before } else { it.rig.controller_state() });
+            it.rig.recover_controller_unseen(if is_forgotten { before } else { it.rig.controller_state() });
             it.rig.run_for(3 * SECOND);
             assert_eq!(serves(it, output), !is_forgotten || has_closed, "{is_forgotten}, {has_closed}");
         });
@@ -187,7 +187,7 @@ fn output_is_tainted_if_its_source_breaks_before_it_has_shown_who_wrote_it() {
             it.rig.crash_task(forgotten);
             it.rig.run_for(SECOND);
             it.fault(Fault::Reboot([it.a, it.b][survivors..].into()));
-            it.rig.recover_controller(backup);
+            it.rig.recover_controller_unseen(backup);
             it.rig.require("the source's break", |rig| rig.remedy(0).is_some());
             it.rig.run_for(3 * SECOND);
             it.rig.close_task(job);
@@ -204,9 +204,8 @@ fn output_outlives_a_source_that_has_shown_who_wrote_it() {
         it.run_extra_task(spec, Write, 0);
         let (job, output) = copy_to_c(it);
         finish(it, job);
-        let backup = it.rig.controller_state();
-        finish(it, it.t1);
-        it.rig.recover_controller(backup);
+        let outage = it.fault(Fault::PowerLoss([it.controllers(), vec![it.s0, it.s1]].concat()));
+        it.lift(&outage);
         it.rig.run_for(3 * SECOND);
         it.fault(Fault::Reboot(vec![it.a, it.b]));
         it.rig.run_for(3 * SECOND);
@@ -245,11 +244,11 @@ fn a_read_that_waits_for_the_opening_never_sees_output_of_a_forgotten_source() {
     play_unjudged(Class::TAINTED, |it| {
         it.complete(it.t0, Write, 0);
         let (job, output) = copy(it, it.region);
-        let reader = it.rig.start_task(TaskSpec { class: Class::INDEPENDENT, ..TaskSpec::on(it.p1, &[output]) });
         it.rig.run_for(100 * MILLISECOND);
         let before = it.rig.controller_state();
         finish(it, job);
-        it.rig.recover_controller(before);
+        it.rig.recover_controller_unseen(before);
+        let reader = it.rig.start_task(TaskSpec { class: Class::INDEPENDENT, ..TaskSpec::on(it.p0, &[output]) });
         // The first switch begins a term, and may die before the output is tainted. The next has no term to wait for.
         for is_inherited in [true, false] {
             it.rig.require("new terms", |rig| rig.view().groups.values().all(|row| row.inherited == is_inherited));

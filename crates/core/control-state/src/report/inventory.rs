@@ -68,8 +68,7 @@ impl Inventory {
     /// Whether the log of this inventory has all that the log of `earlier` had, if both say how far they had come.
     pub fn follows_on(&self, earlier: &Self) -> Option<bool> {
         let ((era, progress), (old, reached)) = (self.log.as_ref()?, earlier.log.as_ref()?);
-        let covers = reached.version <= progress.version && reached.last_id <= progress.last_id;
-        Some(if era.id == old.id { covers } else { era.follows_on(old.id, *reached) })
+        Some(if era.id == old.id { progress.covers(*reached) } else { era.follows_on(old.id, *reached) })
     }
 }
 
@@ -86,7 +85,6 @@ impl Rack {
                 )
             });
         let view = self.view();
-        let era = Era { past: [&self.state.distant_past[..], &view.era.past].concat(), ..view.era.clone() };
         (*asker == Identity::Operator).then(|| Inventory {
             spec: self.state.spec.clone(),
             quotas: self.state.quotas.clone(),
@@ -94,7 +92,7 @@ impl Rack {
             services: self.saved_services(),
             volumes: volumes.collect(),
             generations: view.generations.clone(),
-            log: Some((era, Progress { version: view.version, last_id: view.last_id })),
+            log: Some((self.whole_past(), view.stamp().progress)),
             last_restore: self.state.last_restore.clone(),
         })
     }

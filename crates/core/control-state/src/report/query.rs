@@ -29,6 +29,8 @@ pub enum Query {
     Rules,
     /// Asks for the tenants that have a quota or hold something.
     Tenants,
+    /// Asks for the generations of the credentials that have been revoked. Only the operator gets any.
+    Revocations,
     /// Asks for the names and causes of the members of a failure domain.
     Describe { seeds: Seeds, domain: Domain },
     /// Asks for the working folder and the path of each mount that is a service on this host, running or not.
@@ -90,6 +92,8 @@ pub enum Answer {
     WhyRegion(Vec<String>),
     Rules(Rules),
     Tenants(Vec<TenantUsage>),
+    /// To [`Query::Revocations`].
+    Revocations(std::collections::BTreeMap<String, fatewire_wire::pass::Generation>),
     Describe(Description),
     MountPaths(Vec<(OsString, OsString)>),
     Inventory(Option<crate::inventory::Inventory>),

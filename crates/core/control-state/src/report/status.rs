@@ -44,6 +44,10 @@ pub struct RackStatus {
     pub stale: Option<String>,
     /// The active switch's description of what is wrong, and of where the fault lies.
     pub trouble: Option<String>,
+    /// Why the rack takes no new work after a cold start, with the command that goes on.
+    pub held: Option<String>,
+    /// Whether that is because its log has gone back.
+    pub sealed: bool,
     /// Whether the active switch holds a lease.
     pub serving: bool,
     /// The number of mirror groups that lack a copy, or whose copies share a host.
@@ -417,12 +421,14 @@ impl Status {
         };
         let stalled: BTreeMap<_, _> = health.stalled.iter().map(|stall| (stall.group, stall)).collect();
         let rebuilt: BTreeMap<_, _> = health.rebuilding.iter().copied().collect();
+        let held: Vec<_> = self.racks.iter().filter_map(|rack| rack.held.clone()).collect();
         let private = self.tasks.iter_mut().filter_map(|task| task.private.as_mut());
         for region in self.regions.iter_mut().chain(&mut self.volumes).chain(private) {
             if !health.serving {
                 region.degrade_to(RegionHealth::Unavailable, || not_serving.clone());
             }
-            let has_fork = region.cause.as_ref().is_some_and(|cause| cause.starts_with(copies::FORKED));
+            let is_explained =
+                region.cause.as_ref().is_some_and(|cause| cause.starts_with(copies::FORKED) || held.contains(cause));
             let mut extents = std::mem::take(&mut region.extents);
             for extent in &mut extents {
                 extent.rebuilt_pages = rebuilt.get(&extent.group).copied().unwrap_or(0);
@@ -434,7 +440,7 @@ impl Status {
                 } else if let Some(stall) = stalled.get(&extent.group) {
                     let state = if stall.is_brief { RegionHealth::Degraded } else { RegionHealth::Unavailable };
                     region.degrade_to(state, || stall.reason.clone());
-                    if stall.is_explained && region.state == state && !has_fork {
+                    if stall.is_explained && region.state == state && !is_explained {
                         region.cause = Some(stall.reason.replace("choose NAME", &format!("choose {}", region.name)));
                     }
                 }

@@ -48,6 +48,9 @@ impl Rack {
                 "it failed {STREAK_MAX} restarts, and was given up; start it again, or `fatewire stop {name}`"
             );
         }
+        if let Some(why) = self.why_held() {
+            return why;
+        }
         let may_choose = self.choice_for(service);
         let usable: Vec<_> = self.available(PartKind::Processor).filter(|it| may_choose(*it)).collect();
         let missing: Option<Vec<_>> = usable.iter().map(|part| self.missing_mount(service, *part)).collect();

@@ -68,21 +68,17 @@ fn locks_are_bounded_and_go_with_their_task() {
 #[test]
 fn after_a_cold_start_a_lock_waits_for_those_who_may_hold_it() {
     let (mut rig, [one, other]) = with_tasks();
-    let era = fatewire_wire::EraId(7);
+    let (era, stamp) = (fatewire_wire::EraId(7), Some(rig.rack.view().stamp()));
     let update = rig.rack.begin_era(1, era);
     rig.follower.apply(&update);
     let take = Command::Lock { task: one.task, mapping: one.maps[0].mapping, action: Action::Take, lock: exclusive(0) };
-    let processor = rig.rack.view().incarnation(rig.rack.view().tasks[&other.task].processor).unwrap();
     rig.refused(take.clone(), "cold start");
     rig.ok(Command::Vouch { switch: rig.switch_epoch() });
-    rig.ok(Command::ReportCompared { processor, era: fatewire_wire::EraId(6), ending: Vec::new() });
     rig.refused(take.clone(), "cold start");
 
     let mut whole = Rig::around(rig.rack.clone());
-    whole.ok(Command::ReportCompared { processor, era, ending: Vec::new() });
+    whole.ok(Command::Answer { part: "p0".into(), kind: fatewire_wire::view::PartKind::Processor, stamp });
     whole.ok(take.clone());
-    rig.ok(Command::ReportCompared { processor, era, ending: vec![other.task] });
-    rig.refused(take.clone(), "cold start");
     rig.crash(other.task);
     rig.ok(take);
 }

@@ -19,6 +19,7 @@ mod replay;
 mod restores;
 mod retries;
 mod rig;
+mod roll_call;
 mod services;
 mod shares;
 mod shrinking;

@@ -30,6 +30,7 @@ fn inventory(rack: &Rack) -> Inventory {
 fn cold_start(rig: &mut Rig, era: u64) {
     let update = rig.rack.begin_era(era, EraId(era));
     rig.follower.apply(&update);
+    rig.ok(Command::Proceed { accepts_loss: None });
 }
 
 #[test]

@@ -158,6 +158,7 @@ impl Rig {
         let host = format!("h{}", name[1..].parse::<usize>().unwrap() / self.shape.blades_per_host);
         let (boot, address, capacity) = (Boot(self.serial), ([127, 0, 0, 1], 1).into(), self.shape.blade_bytes);
         Join {
+            stamp: None,
             name: name.to_owned(),
             kind,
             boot,

@@ -67,6 +67,7 @@ fn commands(spec: Spec) -> Vec<Command> {
     let service = Box::new(NewService { name: Some(name()), launch: old_launch(Vec::new()), ..NewService::default() });
     vec![
         Command::Join(Join {
+            stamp: None,
             name: name(),
             kind,
             boot: Boot(14),

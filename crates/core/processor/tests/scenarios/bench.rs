@@ -153,7 +153,18 @@ impl Bench {
         let (name, address) = (String::from("proc"), SocketAddr::from(([127, 0, 0, 1], 1)));
         let controller = Endpoint { name: "ctl".into(), address, lane: Lane::Control };
         let (kind, host, data_dir) = (PartKind::Processor, String::new(), String::new());
-        let join = Join { name, kind, boot: Boot(1), host, address, pid: 1, data_dir, capacity: 0, overcommits: false };
+        let join = Join {
+            name,
+            kind,
+            boot: Boot(1),
+            host,
+            address,
+            pid: 1,
+            data_dir,
+            capacity: 0,
+            overcommits: false,
+            stamp: None,
+        };
         let processor = Processor::new(RackId(0), vec![controller], Timing::LOOPBACK, join, Machinery::default());
         let mut bench = Self { processor, now: Time(1), wires: Wires::default(), version: 0 };
         bench.tick();

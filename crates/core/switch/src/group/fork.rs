@@ -87,24 +87,17 @@ impl Group {
         self.open(turn);
     }
 
-    /// Has a copy set aside if it is from an earlier release, and may not be an ancestor. Returns whether it is such a copy.
-    ///
-    /// Nothing proves such a copy to be one. It is taken for one only if the row says that the blade was left behind, and the
-    /// blade shows no sign that the log has gone back since: that would have given it one of its epochs again.
+    /// Has a copy set aside if it is from an earlier release, since nothing proves such a copy to be an ancestor. Returns
+    /// whether it is such a copy.
     pub(super) fn keeps_old_copy(
         &mut self,
         turn: &mut Turn<'_, impl Io<Mail>>,
         blade: Incarnation,
         answer: &FromBlade<'_>,
     ) -> bool {
-        let FromBlade::Opened { pedigree, clean_shutdowns, .. } = answer else { return false };
-        let row = &self.assignment.row;
-        let is_remembered =
-            [&blade.epoch].into_iter().chain(clean_shutdowns).is_sorted_by(|later, earlier| later > earlier);
+        let FromBlade::Opened { pedigree, .. } = answer else { return false };
         // A member is dropped before it is overwritten, and is then asked again.
-        let is_left_behind =
-            row.members.iter().any(|it| it.part == blade.part) || row.former.contains(&blade.part) && is_remembered;
-        let keeps = !is_left_behind && self.history().only_outnumbers(pedigree);
+        let keeps = !self.assignment.row.has_member(blade.part) && self.history().only_outnumbers(pedigree);
         if keeps {
             let aside = Aside::new(blade.part, pedigree, Likeness::Diverged);
             self.change_row(turn, GroupChange::SetAside(aside));

@@ -237,7 +237,8 @@ impl Group {
         (rebuild.is_untouched, rebuild.imports) = (false, rebuild.imports + 1);
         let (target, call, seq) = (rebuild.rebuild_target, rebuild.call, self.stream.sequenced);
         let (pedigree, retry_table) = (self.stub(Form::Partial), self.retry_table.clone());
-        self.say(turn, target, &ToBlade::Build { call, pedigree, seq, retry_table });
+        let is_expendable = !self.durable() || self.assignment.row.expendable == Some(target);
+        self.say(turn, target, &ToBlade::Build { call, pedigree, seq, retry_table, is_expendable });
     }
 
     /// Makes the target a replica, if the copy that it has may be overwritten.

@@ -370,7 +370,8 @@ impl ActiveRole {
                 || sound_for < silence
         };
         seeds.parts.retain(|incarnation, verdict| match verdict {
-            Verdict::Silent => !is_doubtful(incarnation),
+            // A part that has missed the roll call may be serving with switches that the log has forgotten.
+            Verdict::Silent => !is_doubtful(incarnation) && !base.uplink.view().era.absent.contains(&incarnation.part),
             // A firewall that rejects this switch alone also closes a processor's link.
             Verdict::LinkClosed => {
                 base.watch.has_crashed(incarnation.part) || !self.second_opinion.defers(base, *incarnation, verdict)
@@ -406,6 +407,9 @@ impl ActiveRole {
     /// unless the silence timeout has passed, or a last copy's grace if the domain assumes a write that it could rule out.
     fn knows_edges(&self, now: Time, base: &Base) -> bool {
         let (view, dead) = (base.uplink.view(), &self.declaration.seeds().parts);
+        if self.awaits_roll_call(view) {
+            return false;
+        }
         let may_speak = |group| view.groups[group].members.iter().any(|member| !dead.contains_key(member));
         let Detect { silence, last_copy_grace, .. } = Detect::default();
         let wait = if self.declaration.needs_writers() { last_copy_grace } else { silence };
@@ -413,6 +417,16 @@ impl ActiveRole {
         let is_awaited = |incarnation| !dead.contains_key(&incarnation) && has_tasks(view, incarnation);
         !(self.declaration.needs_reports() && self.processors.owing_touches().any(is_awaited))
             && (patience <= now || !self.groups.unheard.keys().any(may_speak))
+    }
+
+    /// Whether the domain has a task whose processor has missed the roll call, and has not certainly ended. Switches that the log
+    /// has forgotten may still serve that task.
+    fn awaits_roll_call(&self, view: &View) -> bool {
+        let is_seed = |part| self.declaration.seeds().parts.keys().any(|it| it.part == part);
+        let processors = self.declaration.held_tasks().filter_map(|task| Some(view.tasks.get(&task)?.processor));
+        processors
+            .take_while(|_| !view.era.absent.is_empty())
+            .any(|part| view.era.absent.contains(&part) && !is_seed(part))
     }
 
     /// The second step: proposes the held domain, once the hold is in force everywhere. Returns the time at which to

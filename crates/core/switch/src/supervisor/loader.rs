@@ -142,7 +142,7 @@ impl Loader {
                 | Change::Pending(..)
                 | Change::Fabric(_)
                 | Change::Generations(_) => continue,
-                Change::Tombstone(..) | Change::Cut(..) | Change::Era(_) | Change::Locks => continue,
+                Change::Tombstone(..) | Change::Cut(..) | Change::Era(_) | Change::Unlisted => continue,
             };
         }
         // Removals come first, so that new rows can use the slots that they free.

@@ -12,7 +12,7 @@ use super::Mail;
 use fatewire_control_state::EarlyVerdict;
 use fatewire_wire::command::Reply;
 use fatewire_wire::controller::{FromController, Interest};
-use fatewire_wire::view::{Change, Update, View};
+use fatewire_wire::view::{Change, PartKind, Update, View};
 use fatewire_wire::{EraId, Io, LinkId, PartId, SwitchEpoch, Time, encode};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -146,9 +146,13 @@ impl Feed {
     /// Sends the deferred updates to the blades, and ends the deferral.
     pub fn flush(&mut self, io: &mut impl Io<Mail>) {
         self.deferral_since = None;
+        // A storage blade stamps its disk with every version.
+        let is_storage =
+            |part| self.view.iter().flat_map(|view| view.parts.get(part)).any(|it| it.kind == PartKind::Storage);
         for update in self.backlog.drain(..) {
             for (link, part) in &self.blades {
-                if let Some(share) = Interest::Part(*part).update(&update) {
+                let bare = || is_storage(part).then(|| Update { changes: Vec::new(), ..update });
+                if let Some(share) = Interest::Part(*part).update(&update).or_else(bare) {
                     io.say(*link, &FromController::Update(share));
                 }
             }

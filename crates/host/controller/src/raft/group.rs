@@ -299,17 +299,21 @@ impl Group {
         // The leader may have changed while the command waited for its turn.
         let raft = self.leading()?;
         self.begin_term(raft).await?;
-        if let Some(named) = era.filter(|named| *named != self.reader.summary().era) {
+        let present = self.reader.summary().era;
+        let other_era = era.filter(|named| *named != present).map(|named| Refusal::OtherEra { named, present });
+        if let Some(refusal) = other_era.clone().filter(|_| !matches!(command, Command::Answer { .. })) {
             // A leader that has been deposed would send the part back to an era that has ended.
             self.confirm().await?;
-            return Ok(Err(Refusal::OtherEra { named, present: self.reader.summary().era }));
+            return Ok(Err(refusal));
         }
         let calls::Clocks { monotonic, unix_ns } = calls::Clocks::read();
         if monotonic >= expires {
             let me = self.peers.name(self.peers.me);
             return Err(NotLeader::NoLeader(format!("{}, {me}, too late", calls::LATE)));
         }
-        self.commit(raft, Record::Command { sender: claim, id, command, unix_ns }).await?.ok_or_else(|| self.deposed())
+        let record = Record::Command { sender: claim, id, command, unix_ns };
+        let outcome = self.commit(raft, record).await?.ok_or_else(|| self.deposed())?;
+        Ok(other_era.map_or(outcome, Err))
     }
 
     /// Commits the records that must precede a leader's first command, unless that is done.

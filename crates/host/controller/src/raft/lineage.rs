@@ -22,6 +22,7 @@ struct Mark {
     entry: LogId,
     #[n(1)]
     random: u64,
+    /// Nothing is decided by this.
     #[n(2)]
     unix_ns: u64,
 }
@@ -72,22 +73,10 @@ impl Lineage {
         }
     }
 
-    /// When the last mark was made, by its leader's wall clock.
-    fn date(&self) -> u64 {
-        self.marks.back().map_or(0, |mark| mark.unix_ns)
-    }
-
-    /// Whether this log would win an election against `other`, and yet lacks a mark that `other` has committed. For a
-    /// mark from before all that this log remembers, only the dates can show that.
+    /// Whether this log would win an election against `other`, and yet lacks a mark that `other` has committed. That includes a
+    /// mark from before all that this log remembers, since nothing shows that it ever had that one.
     fn lacks(&self, other: &Self) -> bool {
-        other.committed.is_some_and(|mark| {
-            let is_too_old = self.marks.len() == MARKS_MAX && mark.entry < self.marks[0].entry;
-            if is_too_old {
-                mark.unix_ns > self.date()
-            } else {
-                self.last >= Some(mark.entry) && !self.marks.contains(&mark)
-            }
-        })
+        other.committed.is_some_and(|mark| self.last >= Some(mark.entry) && !self.marks.contains(&mark))
     }
 
     pub fn has_forked_from(&self, other: &Self) -> bool {
@@ -98,18 +87,15 @@ impl Lineage {
 /// The replicas whose logs are from a history that the cluster has abandoned, as far as that is certain.
 ///
 /// A history wins if more replicas hold it, or a forced recovery has replaced the other. It must also be the one that a
-/// running member holds, or else the later one by the clock. So a wrong clock alone never makes the wrong history win.
+/// running member holds. At a cold start none does, and only the operator knows which folders were put back.
 pub fn outvoted(logs: &BTreeMap<ReplicaId, Lineage>, is_member: impl Fn(ReplicaId) -> bool) -> BTreeSet<ReplicaId> {
     let era = |side: &[(&ReplicaId, &Lineage)]| side.iter().map(|(_, log)| super::era::of(log.last)).max();
-    let date = |side: &[(&ReplicaId, &Lineage)]| side.iter().map(|(_, log)| log.date()).max();
     let beaten_by = |candidate: &Lineage| {
         let rivals: Vec<_> = logs.iter().filter(|(_, log)| log.has_forked_from(candidate)).collect();
         let side: Vec<_> = logs.iter().filter(|(_, log)| rivals.iter().all(|it| it.1.has_forked_from(log))).collect();
         let serves = |side: &[(&ReplicaId, &Lineage)]| side.iter().any(|(id, _)| is_member(**id));
         let is_stronger = side.len() > rivals.len() || era(&side) > era(&rivals);
-        let is_current =
-            serves(&side) || (date(&side) > date(&rivals) && (!serves(&rivals) || era(&side) > era(&rivals)));
-        (!rivals.is_empty() && is_stronger && is_current).then_some((candidate.last, rivals))
+        (!rivals.is_empty() && is_stronger && serves(&side)).then_some((candidate.last, rivals))
     };
     let (_, rivals) = logs.values().filter_map(beaten_by).max_by_key(|(last, _)| *last).unwrap_or_default();
     rivals.into_iter().map(|(id, _)| *id).collect()
@@ -160,30 +146,24 @@ mod tests {
         // The mark of term 2 reached a majority only under the leader of term 4, so term 3 could do without it.
         let (second, third) = (base.marked(2, 20), base.marked(3, 30));
         let fourth = second.then(4, None).command(4);
-        let long = (5..600).fold(fourth.clone(), |log, term| log.led(term, term * 10));
+        let long = (5..200).fold(fourth.clone(), |log, term| log.led(term, term * 10));
         let logs = [Lineage::default(), base.command(1), base, second, third, fourth, long];
         assert!(logs.iter().all(|one| logs.iter().all(|other| !one.has_forked_from(other))));
     }
 
     #[test]
-    fn an_abandoned_history_loses_to_a_later_one_that_more_replicas_hold() {
+    fn an_abandoned_history_loses_to_one_that_more_replicas_hold_and_that_is_in_use() {
         let monday = Lineage::default().led(1, 10);
         let wednesday = monday.led(2, 9000);
         let long = (2..600).fold(monday.clone(), |log, term| log.led(term, term * 10));
         for tuesday in [monday.led(2, 20), monday.led(2, 20).led(3, 30), monday.then(3, None), long] {
             assert!(tuesday.has_forked_from(&wednesday));
-            assert_eq!(losers(&[&wednesday, &tuesday, &wednesday], &[]), [1]);
+            assert_eq!(losers(&[&wednesday, &tuesday, &wednesday], &[0]), [1]);
+            assert_eq!(losers(&[&wednesday, &tuesday, &wednesday], &[]), [0; 0]);
+            assert_eq!(losers(&[&wednesday, &tuesday, &tuesday], &[0]), [0; 0]);
             assert_eq!(losers(&[&wednesday, &tuesday, &tuesday], &[]), [0; 0]);
             assert_eq!(losers(&[&wednesday, &tuesday, &monday], &[]), [0; 0]);
         }
-    }
-
-    #[test]
-    fn a_wrong_clock_decides_nothing() {
-        let monday = Lineage::default().led(1, 10);
-        let (tuesday, wednesday) = (monday.led(2, 20).led(3, 30), monday.led(2, 5));
-        assert_eq!(losers(&[&wednesday, &tuesday, &wednesday], &[]), [0; 0]);
-        assert_eq!(losers(&[&wednesday, &tuesday, &wednesday], &[0]), [1]);
     }
 
     #[test]

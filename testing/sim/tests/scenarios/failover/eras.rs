@@ -82,8 +82,8 @@ fn parts_follow_a_switch_whose_epoch_is_less_than_one_that_the_log_has_lost() {
         it.complete(it.t0, Write, 0);
         it.rig.recover_controller(before);
         it.rig.require("inherited groups", has_inherited);
-        it.complete(it.t1, Read, 0);
-        assert!(it.rig.task_was_served(it.t1) && !it.is_dead(it.a) && !it.is_dead(it.p1));
+        it.rig.accept_contents(it.region);
+        assert!(visit(it, &[Read]) && !it.is_dead(it.a) && !it.is_dead(it.p1));
     });
 }
 
@@ -132,7 +132,7 @@ fn forget_a_death(it: &mut Scene, verbs: &[fatewire_sim::Verb]) {
     let cut = it.fault(Fault::Split(vec![it.a], [it.controllers(), vec![it.s0, it.s1]].concat()));
     it.await_death(it.a);
     assert!(visit(it, verbs));
-    it.rig.recover_controller(before);
+    it.rig.recover_controller_unseen(before);
     heal_without_news(it, &cut, it.a);
 }
 
@@ -151,6 +151,7 @@ fn a_region_is_tainted_if_a_restored_log_takes_a_stale_member_for_live_and_the_o
         forget_a_death(it, &[Write]);
         it.fault(Fault::Crash(it.b));
         it.rig.require("a taint", |rig| rig.view().regions.values().all(|it| it.state != RegionState::Sound));
+        it.rig.require("the roll call", |rig| !rig.view().era.is_held());
         it.rig.command(Command::Reset(it.rig.region_name(it.region))).unwrap();
     });
 }

@@ -12,7 +12,6 @@ use fatewire_wire::Identity;
 use fatewire_wire::command::Command;
 use fatewire_wire::view::{PartKind, RegionState};
 use rand::prelude::*;
-use std::collections::BTreeSet;
 
 fn state(rig: &Rig) -> &RegionState {
     &rig.view().regions.values().next().unwrap().state
@@ -52,17 +51,17 @@ fn a_region_keeps_its_pages_though_the_log_forgets_the_joins_of_its_blades() {
 }
 
 #[test]
-fn no_task_fails_if_the_log_forgets_only_that_a_blade_restarted_and_got_its_copy_back() {
+fn a_region_keeps_its_pages_if_the_log_forgets_only_that_a_blade_restarted_and_got_its_copy_back() {
     play_unjudged(Class::MIRRORED, |it| {
         it.fault(Fault::Drain(it.c));
         it.complete(it.t0, Write, 0);
+        let Some(Action::Write(value)) = it.rig.last_action(it.t0) else { panic!("it has written") };
         it.rig.run_for(SECOND);
         let backup = it.rig.controller_state();
         replace(it, it.a, true);
         it.rig.recover_controller(backup);
         it.rig.run_for(5 * SECOND);
-        it.complete(it.t1, Read, 0);
-        assert!(it.rig.task_was_served(it.t1) && *state(&it.rig) == RegionState::Sound);
+        expect_tainted_with(it, Action::Read(value));
     });
 }
 
@@ -132,22 +131,20 @@ fn a_blade_whose_join_is_forgotten_brings_a_region_back_however_long_it_was_cut_
 }
 
 #[test]
-fn a_blade_that_outstays_the_grace_is_dead_and_its_region_s_loss_has_an_exact_domain() {
+fn a_blade_that_outstays_the_grace_is_dead_and_its_region_is_lost() {
     for a_crashes in [false, true] {
         play_unjudged(Class::MIRRORED, |it| {
-            let bystander = it.rig.start_task(TaskSpec::on(it.p1, &[it.region]));
-            it.rig.run_for(SECOND);
             let (split, _) = strand_on_c(it, a_crashes, controllers_and_switches, it.rig.controller_state());
             it.rig.run_for(30 * SECOND);
             it.lift(&split);
             it.rig.run_for(10 * SECOND);
             assert!(it.is_dead(it.c) && matches!(state(&it.rig), RegionState::Lost(_)));
-            assert_eq!([it.t0, it.t1, bystander].map(|task| it.has_failed(task)), [true, true, false]);
+            assert!(it.has_failed(it.t0) && it.has_failed(it.t1));
             let events = it.rig.controller_state().events(&Identity::Operator, 0);
-            let losses = events.iter().filter(|event| event.event == EventKind::Declared && !event.regions.is_empty());
-            assert_eq!(losses.map(|event| event.tasks.len()).collect::<BTreeSet<_>>(), [2].into());
+            assert!(events.iter().any(|event| event.event == EventKind::Declared && !event.regions.is_empty()));
             it.rig.command(Command::Reset(it.rig.region_name(it.region))).unwrap();
-            it.complete(bystander, Write, 0);
+            let writer = it.run_extra_task(TaskSpec::on(it.p1, &[it.region]), Write, 0);
+            assert!(it.rig.task_was_served(writer));
         });
     }
 }

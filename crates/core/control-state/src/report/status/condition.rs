@@ -56,6 +56,7 @@ impl Status {
             let silent = parts().find(is_silent).map(|it| format!("the active switch, {}, does not answer", it.name));
             notes.push((Severity::Failing, silent.unwrap_or_else(|| "no switch is serving".to_owned())));
         }
+        notes.extend(rack.held.clone().map(|why| (Severity::Failing, why)));
         notes.extend(
             counts.iter().filter(|(.., n)| *n > 0).map(|(severity, what, n)| (*severity, format!("{what}: {n}"))),
         );

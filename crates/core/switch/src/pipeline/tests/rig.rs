@@ -92,6 +92,7 @@ pub fn assignment(region: u16, durable: bool, blades: &[u16]) -> Assignment {
     let members: Vec<_> = blades.iter().copied().map(holder).collect();
     let row = GroupRow {
         keeps_marks: false,
+        expendable: None,
         region: RegionId(region.into()),
         tenant: TenantId(region.into()),
         pages: PAGES,
@@ -116,6 +117,7 @@ pub fn assignment(region: u16, durable: bool, blades: &[u16]) -> Assignment {
     };
     let (version, inherited) = (Version(1), MapId(0));
     Assignment {
+        is_held: false,
         row,
         version,
         switch: Boot(1),
