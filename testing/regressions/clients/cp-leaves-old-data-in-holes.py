@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 # id: clients-9
 # variants: MODE=tail
+# both ways: the pager guards mapped files
 """`cp` of a sparse disk image onto a volume under `run --map` exits 0 and leaves the volume's old data in the holes.
 
 The image is as large as the volume. MODE=tail: it ends with its hole. CONTROL=1 copies the same bytes from a file without holes."""

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # variants: HOW=volume,FATEWIRE_GATE=on
+# both ways: the pager guards mapped files
 """Where mounts are private, a task with a namespace of its own saves beneath a new tmpfs before the thread that fences that
 folder off has run. This script holds that thread for a moment, as a busy host might. CONTROL=1 gives the task no namespace."""
 

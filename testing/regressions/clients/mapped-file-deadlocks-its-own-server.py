@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # id: access-4
+# both ways: the pager guards mapped files
 """Threads that copy within a mapped file, by `write` from a private `mmap` of it, hang the task for good.
 
 For 10 s, sixteen threads each write 1 MiB and a bit, unaligned, from a private mapping of the same file. CONTROL=1 uses three threads,

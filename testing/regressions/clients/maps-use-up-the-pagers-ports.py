@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # id: tenant-1
+# both ways: the pager guards mapped files
 """A task of the class `mirrored` pages, and writes to its eight `--map` files. One of two memory blades is paused. The
 task runs out of ports, so it is ended or its writes get EIO. CONTROL=1 maps one file."""
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # id: access-7
+# both ways: the pager guards mapped files
 """A private `mmap` of a mapped file follows later writes. It must be refused with ENODEV, as docs/storage.md says.
 
 CONTROL=1 leaves the later write out."""

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 # id: access-11
 # variants: MODE=sync MODE=sync32 MODE=syncfs32
+# both ways: the pager guards mapped files
 """`syncfs` (`sync --file-system FILE`) on a volume under `run --map` succeeds without a flush, and a power cut loses the write.
 
 The power cut is that of clients-3. MODE=sync calls plain `sync`, and the modes with 32 call from a 32-bit program.

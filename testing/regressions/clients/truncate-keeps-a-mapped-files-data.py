@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 # id: guest-2
+# both ways: the pager guards mapped files
 """A program empties a `--map` file with `truncate` to zero, and gives it its size again. Both calls succeed, and the old
 data is still there. Either call may be refused, as both are on a block device.
 

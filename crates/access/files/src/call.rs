@@ -24,8 +24,8 @@ pub struct Caller {
 }
 
 impl Caller {
-    /// Whether the thread belongs to the task. This process traces all of the task's threads and no others, so `waitid`
-    /// succeeds for exactly those.
+    /// Whether the thread is known to belong to the task. `waitid` succeeds only for the task's first thread and its traced
+    /// ones, among which is every thread that has submitted AIO. The calls of the others are inspected like an outsider's.
     pub fn is_in_task(self) -> bool {
         let only_look = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
         Pid::from_raw(self.thread.cast_signed()).is_some_and(|thread| waitid(WaitId::Pid(thread), only_look).is_ok())

@@ -229,6 +229,7 @@ fn a_mapped_file_has_a_fixed_size_and_is_seen_by_its_task_alone() {
     }
 }
 
+// both ways: the pager guards mapped files
 #[test]
 fn a_call_on_a_mapped_file_does_its_job_or_fails() {
     let cluster = with("region", "1TiB");
@@ -239,6 +240,7 @@ fn a_call_on_a_mapped_file_does_its_job_or_fails() {
     assert_eq!(mapped(&cluster, script).ok(), "short\n.........\n      5 refused\n      3 done\n");
 }
 
+// both ways: the pager guards mapped files
 #[test]
 fn an_ordinary_user_can_map_a_file() {
     let cluster = Cluster::up();
@@ -259,6 +261,7 @@ fn an_ordinary_user_can_map_a_file() {
     }
 }
 
+// both ways: the pager guards mapped files
 #[test]
 fn a_mapped_file_is_never_stale_and_cannot_be_shared_through_mmap() {
     let cluster = with("region", "1MiB");
@@ -281,6 +284,7 @@ for number in range(side, 200, 2):
     }
 }
 
+// both ways: the pager guards mapped files
 #[test]
 fn a_mapped_file_moves_data_to_and_from_memory_that_is_paged_out() {
     let cluster = with("volume", "64MiB");
@@ -290,6 +294,7 @@ fn a_mapped_file_moves_data_to_and_from_memory_that_is_paged_out() {
     mapped(&cluster, script).ok();
 }
 
+// both ways: the pager guards mapped files
 #[test]
 fn a_program_that_is_inside_a_mapped_read_dies_with_its_domain() {
     let cluster = Cluster::up();
@@ -314,6 +319,7 @@ fn the_example_of_three_services_loses_exactly_its_domains() {
     assert!(story.contains("region objects was tainted by task compile"), "{story}");
 }
 
+// both ways: the pager guards mapped files
 #[test]
 fn a_page_of_a_mapped_file_stays_whole_where_the_kernel_cuts_a_call() {
     let cluster = with("region", "4MiB");
@@ -322,6 +328,7 @@ fn a_page_of_a_mapped_file_stays_whole_where_the_kernel_cuts_a_call() {
     assert_eq!(cluster.ok(&["run", "--local", "2MiB", "--map", "data:file", "--", &program, "file"]), "right\n");
 }
 
+// both ways: the pager guards mapped files
 #[test]
 fn an_asynchronous_call_on_a_mapped_file_is_done_right_or_refused() {
     let cluster = with("region", "4MiB");
@@ -353,6 +360,7 @@ fn an_asynchronous_call_from_outside_the_task_is_done_right_or_refused() {
     assert_eq!(shell(&cluster, plain).ok(), "word\n");
 }
 
+// both ways: the pager guards mapped files
 #[test]
 fn a_32_bit_program_keeps_the_pages_of_a_mapped_file_whole() {
     let cluster = with("region", "4MiB");
@@ -362,6 +370,7 @@ fn a_32_bit_program_keeps_the_pages_of_a_mapped_file_whole() {
     assert_eq!(mapped(&cluster, &format!("{watcher} file {writer}")).ok(), "right\n");
 }
 
+// both ways: the pager guards mapped files
 #[test]
 fn a_call_that_could_tear_a_page_is_refused_if_its_process_forbids_inspection() {
     let cluster = with("region", "4MiB");

@@ -60,6 +60,9 @@ pub struct Kernel {
     /// In `inode`.
     pub device: i32,
     pub inode_number: i32,
+    /// In `inode`, and in its superblock.
+    pub file_system: i32,
+    pub magic: i32,
     /// In `socket`, and in its operations.
     pub operations: i32,
     pub family: i32,
@@ -150,6 +153,8 @@ impl Kernel {
             socket: field("file", "private_data")?,
             device: field("inode", "i_rdev")?,
             inode_number: field("inode", "i_ino")?,
+            file_system: field("inode", "i_sb")?,
+            magic: field("super_block", "s_magic")?,
             operations: field("socket", "ops")?,
             family: field("proto_ops", "family")?,
         })

@@ -22,6 +22,8 @@ pub(crate) mod word {
     pub const EXECS_WAIT: i16 = 40;
     /// Rises after a slot has been filled.
     pub const BIRTHS: i16 = 48;
+    /// Not zero if a thread must wait before it maps a file on FUSE.
+    pub const FUSE_MAPPINGS_WAIT: i16 = 56;
     /// The time on the monotonic clock until which the pager polls the mailboxes, and the core on which it does.
     pub const POLLS_UNTIL: i16 = 64;
     pub const POLLING_CORE: i16 = 72;
@@ -128,6 +130,11 @@ impl Tally {
     /// Makes every exec wait from now on.
     pub fn watch_execs(&self) {
         self.word(word::EXECS_WAIT).store(1, SeqCst);
+    }
+
+    /// Makes every private mapping of a file on FUSE wait from now on.
+    pub fn watch_fuse_mappings(&self) {
+        self.word(word::FUSE_MAPPINGS_WAIT).store(1, SeqCst);
     }
 
     /// Begins or ends a hold. Once one has begun, every newcomer that can run is in the tally.

@@ -53,6 +53,8 @@ pub fn isolate() -> io::Result<()> {
     // SAFETY: only unsharing the descriptor table can invalidate what other threads hold, and these flags do not.
     unsafe { unshare_unsafe(flags) }?;
     if !user.is_root() {
+        // No setuid file gains anything in such a namespace, and the gate takes only root's threads without this.
+        rustix::thread::set_no_new_privs(true)?;
         fs::write("/proc/self/setgroups", "deny")?;
         fs::write("/proc/self/uid_map", format!("{0} {0} 1", user.as_raw()))?;
         fs::write("/proc/self/gid_map", format!("{0} {0} 1", group.as_raw()))?;

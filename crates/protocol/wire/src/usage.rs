@@ -56,27 +56,24 @@ pub enum Watch {
     Tracer,
     /// Through the gate.
     Gate,
-    /// With ptrace, because the task has mapped files.
-    TracerForMaps,
+    /// With ptrace and no BPF program, which the user has accepted.
+    TracerWithoutLookout,
     /// With ptrace, because the gate cannot be used. `fatewire doctor` says why.
     TracerForWantOfGate,
     /// With ptrace, because the program inherits a POSIX lock.
     TracerForLocks,
     /// With ptrace, because the task is a container.
     TracerForContainer,
-    /// With ptrace and no BPF program, which the user has accepted.
-    TracerWithoutLookout,
 }
 
 impl Watch {
-    const ALL: [Self; 7] = [
+    const ALL: [Self; 6] = [
         Self::Tracer,
         Self::Gate,
-        Self::TracerForMaps,
+        Self::TracerWithoutLookout,
         Self::TracerForWantOfGate,
         Self::TracerForLocks,
         Self::TracerForContainer,
-        Self::TracerWithoutLookout,
     ];
 
     /// A few words for the user.
@@ -84,7 +81,6 @@ impl Watch {
         match self {
             Self::Tracer => "tracer (gate off)",
             Self::Gate => "gate",
-            Self::TracerForMaps => "tracer (--map)",
             Self::TracerForWantOfGate => "tracer (no gate; see doctor)",
             Self::TracerForLocks => "tracer (inherited lock)",
             Self::TracerForContainer => "tracer (container)",

@@ -135,9 +135,6 @@ const TRACED: &[Row] = {
         (SYS_close_range, &[]),
         (SYS_dup2, &[]),
         (SYS_dup3, &[]),
-        (SYS_sendfile, &[]),
-        (SYS_splice, &[]),
-        (SYS_copy_file_range, &[]),
         (SYS_flock, &[Is(argument(1), LOCK_NB | LOCK_UN, 0)]),
         (SYS_fcntl, &[Is(argument(1), -1, F_SETLKW)]),
         (SYS_fcntl, &[Is(argument(1), -1, F_OFD_SETLKW)]),
@@ -148,6 +145,9 @@ const TRACED: &[Row] = {
         (SYS_rt_sigaction, &[IsNot(argument(1) + 4, -1, 0)]),
     ]
 };
+
+/// The calls that copy between two descriptors. A traced thread stops at them, and so does any in a task that has mapped files.
+const COPYING: &[Row] = &[(libc::SYS_sendfile, &[]), (libc::SYS_splice, &[]), (libc::SYS_copy_file_range, &[])];
 
 /// Calls that are also traced if a file system that does not pin is mounted. Otherwise [`UNIX_SOCKETS`] are.
 const SENDING: &[Row] = &[(libc::SYS_sendmsg, &[]), (libc::SYS_sendmmsg, &[])];
@@ -249,7 +249,7 @@ fn rows(watches_arrivals: bool, mapped: &MappedFiles) -> impl Iterator<Item = &'
 }
 
 fn rows_of_every_task() -> impl Iterator<Item = &'static Row> {
-    TRACED.iter().chain(WATCHED).chain(REWRITTEN)
+    TRACED.iter().chain(COPYING).chain(WATCHED).chain(REWRITTEN)
 }
 
 fn rows_for_widening() -> impl Iterator<Item = &'static Row> {
@@ -278,17 +278,18 @@ pub fn may_widen(number: i64) -> bool {
 }
 
 /// Like [`program`], for threads that the gate follows. It selects only the calls for which one must be borrowed.
-pub fn program_for_gate() -> Vec<Instruction> {
-    assemble(&[], rows_for_gate())
+pub fn program_for_gate(mapped: &MappedFiles) -> Vec<Instruction> {
+    assemble(&[], rows_for_gate(mapped))
 }
 
-fn rows_for_gate() -> impl Iterator<Item = &'static Row> {
+fn rows_for_gate(mapped: &MappedFiles) -> impl Iterator<Item = &'static Row> {
+    let for_maps = SUBMITTING.iter().chain(COPYING).filter(|_| !mapped.devices.is_empty());
     let for_user = match rustix::thread::no_new_privs() {
         _ if !rustix::process::geteuid().is_root() => HIDING,
         Ok(true) => &[],
         _ => DROPPING_ROOT,
     };
-    REWRITTEN.iter().chain(REWRITTEN_IF_UNTRACED).chain(for_user)
+    REWRITTEN.iter().chain(REWRITTEN_IF_UNTRACED).chain(for_user).chain(for_maps)
 }
 
 /// Whether a call with this number may give up root's privilege.
@@ -297,8 +298,8 @@ pub fn may_drop_root(number: i64) -> bool {
 }
 
 /// Whether [`program_for_gate`] selects any call with this number.
-pub fn may_rewrite(number: i64) -> bool {
-    rows_for_gate().any(|row| row.0 == number)
+pub fn may_rewrite(number: i64, mapped: &MappedFiles) -> bool {
+    rows_for_gate(mapped).any(|row| row.0 == number)
 }
 
 /// `futex` is among the most frequent calls and cannot be cached, so it is decided before any row.

@@ -79,8 +79,15 @@ pub fn pass_entry(code: &mut Assembler, context: &Context<'_>, done: Label) {
     find_file(code, context);
     code.set(R8, small(libc::SYS_mmap));
     read(code, R0, context.kernel.inode, 8);
+    code.store(Stack, SPARE, R0);
     read(code, R0, context.kernel.device, 4);
     code.go_if(R0, Unequal, 0, waits);
+    code.load(R0, Stack, SPARE);
+    read(code, R0, context.kernel.file_system, 8);
+    read(code, R0, context.kernel.magic, 8);
+    code.unless(R0, Unequal, small(libc::FUSE_SUPER_MAGIC), |code| {
+        require_clear(code, context, word::FUSE_MAPPINGS_WAIT, waits);
+    });
     code.load(R0, R6, record::PACE);
     code.go_if(R0, Equal, Pace::Small as i32, passes);
     go_if_selected(code, calls::FREE_FILE_IF_PAGED, done);

@@ -2,13 +2,13 @@
 //! call's own thread makes that descriptor, and closes it when the call ends.
 
 use fatewire_sys::proc;
-use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
+use fatewire_sys::ptrace::{Registers, Stop};
 use fatewire_sys::thread::Tid;
 use libc::{SYS_close, SYS_fcntl};
 
-use super::state::{Alias, Argument, Descriptors, Shielded};
+use super::state::{Alias, Argument, Descriptors};
 use crate::calls::outcome::Handled;
-use crate::calls::registers::{again, int};
+use crate::calls::registers::int;
 use crate::trace::Tracer;
 use crate::trace::thread::Phase;
 
@@ -49,10 +49,7 @@ impl Tracer {
     /// is delivered afterwards.
     pub(super) fn close_alias(&mut self, id: Tid, stop: Stop, alias: Alias, mut after: Registers) -> Handled {
         let fd = std::mem::replace(alias.argument.of(&mut after), alias.given);
-        id.set_registers(&again(closing(fd, after)))?;
-        let shielded = Shielded { mask: id.swap_signal_mask(u64::MAX)?, for_call: None, after: Some(after) };
-        self.census.thread(id).phase = Phase::Shielded(Box::new(shielded));
         self.census.thread(id).sleep = None;
-        if stop == Stop::CallExit { self.resume(id, Resume::UntilCallExit) } else { self.follow_shielded(id, stop) }
+        self.insert_call(id, stop, closing(fd, after), after)
     }
 }

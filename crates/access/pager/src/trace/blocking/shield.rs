@@ -1,7 +1,7 @@
 //! Shields the calls that an interruption would spoil for good. Such a call runs with the ignored signals blocked, and
 //! stops when it returns, so a freeze need not interrupt it either.
 
-use fatewire_sys::ptrace::{Resume, Stop, Tracee};
+use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
 use fatewire_sys::thread::Tid;
 
 use super::state::Shielded;
@@ -23,6 +23,14 @@ impl Tracer {
         self.census.thread(id).phase =
             Phase::Shielded(Box::new(Shielded { mask, for_call: Some(mask | ignored), after: None }));
         self.resume(id, Resume::UntilCallExit)
+    }
+
+    /// Has a thread whose call has ended make `call` with every signal blocked, and then return with `after`.
+    pub(in crate::trace) fn insert_call(&mut self, id: Tid, stop: Stop, call: Registers, after: Registers) -> Handled {
+        id.set_registers(&again(call))?;
+        let shielded = Shielded { mask: id.swap_signal_mask(u64::MAX)?, for_call: None, after: Some(after) };
+        self.census.thread(id).phase = Phase::Shielded(Box::new(shielded));
+        if stop == Stop::CallExit { self.resume(id, Resume::UntilCallExit) } else { self.follow_shielded(id, stop) }
     }
 
     /// Handles the entry to a `recvmsg` that waits for all of its bytes and their sender's credentials, which an

@@ -6,7 +6,7 @@
 use std::fs;
 
 use fatewire_sys::proc;
-use fatewire_sys::ptrace::Registers;
+use fatewire_sys::ptrace::{Registers, Resume};
 use fatewire_sys::thread::Tid;
 
 use crate::calls::inspect::file_system_of;
@@ -25,12 +25,15 @@ impl Tracer {
         let must_fail =
             !has(call.r10, libc::MAP_ANONYMOUS) && is_on_fuse() && processes.any(|(id, _)| serves_fuse(*id));
         drop(processes);
-        if must_fail && !self.control.is_untraced(id) {
-            return self.answer(id, call, -libc::ENODEV);
-        } else if must_fail {
-            self.reserve(id, Errand::FailMapping(libc::ENODEV));
-        }
-        self.resume(id, fatewire_sys::ptrace::Resume::Run(0))
+        if must_fail { self.refuse_mapping(id, call) } else { self.resume(id, Resume::Run(0)) }
+    }
+
+    /// Makes the `mmap` that a thread is entering fail with `ENODEV`. An untraced thread's is undone afterwards.
+    pub(in crate::trace) fn refuse_mapping(&mut self, id: Tid, call: Registers) -> Handled {
+        // If a debugger has the thread, a private mapping ends the task. The kernel itself refuses to share a mapped file.
+        let is_let_run = self.control.is_untraced(id)
+            && (self.reserve(id, Errand::FailMapping(libc::ENODEV)) || has(call.r10, libc::MAP_SHARED));
+        if is_let_run { self.resume(id, Resume::Run(0)) } else { self.answer(id, call, -libc::ENODEV) }
     }
 }
 

@@ -25,7 +25,7 @@ impl Tracer {
         if followed.is_none() && number >= 0 && call.rax.cast_signed() == -i64::from(libc::ENOSYS) {
             if self.borrow(id, Errand::Repeat) {
                 return Ok(());
-            } else if filter::may_rewrite(number) && !proc::is_dying(id) {
+            } else if filter::may_rewrite(number, &self.mapped) && !proc::is_dying(id) {
                 let subject = format!("system call {number} of {} (pid {}) fails with ENOSYS: ", proc::name(id), id.0);
                 self.notices.say_once(
                     "the pager must change that call, and cannot while a debugger has its thread".into(),
@@ -101,7 +101,15 @@ impl Tracer {
 
     /// Takes the next step of an errand for the mapping that `call` has made.
     pub(in crate::trace) fn amend_mapping(&mut self, id: Tid, errand: Errand, call: Registers) -> Handled {
-        if call.rax.cast_signed() < 0 || self.census.thread(id).is_unpaged() {
+        if let Errand::FailMapping(error) = errand
+            && call.rax.cast_signed() >= 0
+            && self.census.thread(id).is_unpaged()
+        {
+            // It has no stub to run.
+            let removal = Registers { orig_rax: libc::SYS_munmap.cast_unsigned(), rdi: call.rax, ..call };
+            let after = Registers { rax: i64::from(-error).cast_unsigned(), ..call };
+            return self.insert_call(id, Stop::Paused, removal, after);
+        } else if call.rax.cast_signed() < 0 || self.census.thread(id).is_unpaged() {
             return self.resume(id, Resume::Run(0));
         }
         self.census.wait_for_owner(id)?;
