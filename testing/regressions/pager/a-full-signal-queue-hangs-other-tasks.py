@@ -1,19 +1,14 @@
 # id: pager-3 at 0ef09670
 # alone: it queues thousands of signals, which count against all of root's processes
 """One task queues real-time signals to itself until the kernel refuses more, keeps them for 2 s, and ends. Another task makes
-threads meanwhile. Neither may hang: a porter that may not lift its limit ends its task with the cause. With CONTROL=1 the first task queues ten signals.
+threads meanwhile. Both must end as they do natively. With CONTROL=1 the first task queues ten signals.
 
 The limit is `ulimit -i`, against which all of root's processes count. This lowers it for its own processes, to spare the machine."""
 
-import os
 import resource
 
-from harness import CONTROL, PagingRack, main, need, until
+from harness import PagingRack, main, need, until
 from scene import RIGHT, WAY, end_of, start
-
-
-def is_told(end):
-    return not CONTROL and "MUST_LIVE" not in os.environ and end[0] == 123 and "queue of signals" in end[1]
 
 
 def test():
@@ -28,8 +23,7 @@ def test():
             is_right = (flood, end) == (RIGHT, (0, "ready right"))
             need(cap or is_right, f"natively they give {flood} and {end}")
         health = rack.fw("status", check=False).stdout.splitlines()[0]
-    has_hung = any(it != right and not is_told(it) for it, right in [(flood, RIGHT), (end, (0, "ready right"))])
-    return has_hung, f"the task with the signals: {flood}; the other task: {end}; {health}"
+    return not is_right, f"the task with the signals: {flood}; the other task: {end}; {health}"
 
 
 main(test)

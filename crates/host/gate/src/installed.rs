@@ -17,14 +17,14 @@ use crate::programs::{Context, LICENCE, Program};
 /// A hold on a set of programs, which stay in place for as long as any process has one.
 #[derive(Debug)]
 pub struct Installed {
-    /// The ids of the table that all of them use, and of the other map that some do, or zero.
-    pub maps: [u32; 2],
+    /// The ids of the table that all of them use, and of the other maps in the order of their first use, or zeros.
+    pub maps: [u32; 3],
     /// Each has its link if it has a tracepoint.
     pub programs: Vec<(OwnedFd, Option<OwnedFd>)>,
 }
 
 fn names(set: &[Program]) -> Vec<String> {
-    let context = Context { kernel: &Kernel::default(), table: 0, lent: 0 };
+    let context = Context { kernel: &Kernel::default(), table: 0, lent: 0, notices: 0 };
     let version = FixedState::default().hash_one(set.iter().map(|it| it.code(&context)).collect::<Vec<_>>()) >> 28;
     let name = |(index, it): (_, &Program)| it.name.map_or(format!("fw_{version:09x}_{index}"), String::from);
     set.iter().enumerate().map(name).collect()

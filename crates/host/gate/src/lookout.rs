@@ -48,7 +48,11 @@ impl Lookout {
     pub fn open() -> io::Result<Self> {
         let (installed, _own) = Installed::open(&ALL, || {
             let table = bpf::hash_table("fw_calls", RECORD_BYTES.into(), records_max()?).map_err(refused("BPF"))?;
-            Installed::load(&ALL, &Context { kernel: Kernel::get()?, table: table.as_raw_fd(), lent: 0 }, None)
+            Installed::load(
+                &ALL,
+                &Context { kernel: Kernel::get()?, table: table.as_raw_fd(), lent: 0, notices: 0 },
+                None,
+            )
         })?;
         Ok(Self { held: installed.programs.into_iter().map(|(program, link)| link.unwrap_or(program)).collect() })
     }

@@ -17,6 +17,7 @@ pub struct Gate {
     _table: OwnedFd,
     /// For each porter, the word that says that its task may be failing, and its tally.
     pub(crate) lent: LentWords,
+    notices: OwnedFd,
     /// In the order of [`ALL`].
     installed: Installed,
 }
@@ -31,8 +32,8 @@ impl Gate {
     /// Finds the gate, or loads it if this machine has none. It needs root.
     pub fn open() -> io::Result<Self> {
         let (installed, _own) = Installed::open(&ALL, Self::load)?;
-        let [table, lent] = installed.maps.map(bpf::open_map);
-        Ok(Self { _table: table?, lent: lent?.into(), installed })
+        let [table, lent, notices] = installed.maps.map(bpf::open_map);
+        Ok(Self { _table: table?, lent: lent?.into(), notices: notices?, installed })
     }
 
     fn load() -> io::Result<(OwnedFd, Vec<OwnedFd>)> {
@@ -42,7 +43,9 @@ impl Gate {
         let kernel = Kernel::get()?.with_all_functions()?;
         let table = types.hash_table("fw_threads", records_max()?).map_err(refused("the gate's table"))?;
         let lent = LentWords::new("fw_lent").map_err(refused("pointers to user memory"))?;
-        let context = Context { kernel, table: table.as_raw_fd(), lent: lent.as_fd().as_raw_fd() };
+        let notices = bpf::hash_table("fw_notices", 8, records_max()?).map_err(refused("the gate's notices"))?;
+        let (lent, notices) = (lent.as_fd().as_raw_fd(), notices.as_raw_fd());
+        let context = Context { kernel, table: table.as_raw_fd(), lent, notices };
         Ok((table, Installed::load(&ALL, &context, Some(&types))?))
     }
 
@@ -52,6 +55,11 @@ impl Gate {
 
     pub(crate) fn link(&self, index: usize) -> Option<BorrowedFd<'_>> {
         self.installed.programs[index].1.as_ref().map(AsFd::as_fd)
+    }
+
+    /// Takes the word of the notice that comes after `taken` others of the task with this secret, if that has been posted.
+    pub(crate) fn take_notice(&self, secret: u64, taken: u64) -> Option<u64> {
+        bpf::take_word(self.notices.as_fd(), secret + taken)
     }
 
     /// Fails if the kernel has ever skipped one of the programs.

@@ -14,14 +14,13 @@ use std::time::{Duration, Instant};
 
 use fatewire_sys::bells::{Bells, Heard, Sleeper};
 use fatewire_sys::control_page::open_gauge;
+use fatewire_sys::knocks::Knocks;
 use fatewire_sys::packet::{PacketSocket, Received, send_with};
 use fatewire_sys::priority::{self, Priority};
-use fatewire_sys::queued_signals::QueuedSignals;
 use fatewire_wire::control_page::Gauge;
 use fatewire_wire::{decode, encode};
 use foldhash::HashMap;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::process::{Resource, Rlimit, setrlimit};
 
 use crate::programs::requests::word;
 use crate::programs::{BORN, ENDED, HAS_LIST, LIST_BITS, MAY_DUMP, NOTICE_SIGNAL, OPEN, STEER, THREAD_BEGINS};
@@ -36,10 +35,9 @@ pub const ENTRY_WAIT_MAX: Duration = Duration::from_secs(10);
 const ROUND: Duration = Duration::from_millis(500);
 /// The longest time between rounds while no thread waits.
 const IDLE_ROUND: Duration = Duration::from_secs(5);
-/// A notice is sent just after it is counted, so one that has not come within this time never will.
+/// A notice is posted just after it is counted, so one that has not come within this time never will.
 const NOTICE_WAIT_MAX: Duration = Duration::from_secs(3);
-const LOST_NOTICE: &str =
-    "root's queue of signals (`ulimit -i`) was full, so the birth or end of one of its threads went unheard";
+const LOST_NOTICE: &str = "the kernel had no memory with which to report the birth or end of one of its threads";
 /// With time slices this short, the porter gets a busy core as soon as it is woken.
 const SLICE: Duration = Duration::from_micros(100);
 /// Each thread has at most three notices that its pager has not answered, so only one that reads none reaches this.
@@ -82,14 +80,14 @@ struct Porter {
     gate: Gate,
     bells: Bells,
     steering: Steering,
-    signals: QueuedSignals,
+    knocks: Knocks,
     /// By bell.
     waiters: HashMap<u32, Waiter>,
     serial: u64,
     unsent: VecDeque<Notice>,
-    /// How many of the tally's notices it has had, and since when that has been too few.
+    /// How many of the tally's notices it has had, and how many of those were the programs'.
     notices: u64,
-    behind_since: Option<Instant>,
+    taken: u64,
 }
 
 struct Waiter {
@@ -103,9 +101,7 @@ struct Waiter {
 impl Porter {
     /// Also returns the file of the tally.
     fn start(control_page: BorrowedFd<'_>) -> io::Result<(Self, OwnedFd)> {
-        // Every signal that is queued for one of root's processes counts against this. Lifting it takes `CAP_SYS_RESOURCE`.
-        let _ = setrlimit(Resource::Sigpending, Rlimit { current: None, maximum: None });
-        let signals = QueuedSignals::catch(NOTICE_SIGNAL)?;
+        let knocks = Knocks::catch(NOTICE_SIGNAL)?;
         let gate = Gate::open()?;
         let bells = Bells::start().map_err(|error| io::Error::other(format!("cannot mount with FUSE: {error}")))?;
         let (tally, file) = Tally::create()?;
@@ -114,10 +110,10 @@ impl Porter {
             Steering { program: gate.program(STEER).try_clone_to_owned()?, secret: rand::random::<u64>() >> 1, tally };
         Request::new(steering.secret).with(word::ID, bells.holder()).run(gate.program(OPEN))?;
         gate.lent.lend(open_gauge(control_page, Gauge::Failing)?, Box::leak(Box::new(Tally::open(&file)?)).words())?;
-        probe::run(&bells, &steering, &signals)?;
+        probe::run(&bells, &steering)?;
         gate.check_none_was_skipped()?;
-        let (waiters, serial, unsent, notices, behind_since) = Default::default();
-        Ok((Self { gate, bells, steering, signals, waiters, serial, unsent, notices, behind_since }, file))
+        let (waiters, serial, unsent, notices, taken) = Default::default();
+        Ok((Self { gate, bells, steering, knocks, waiters, serial, unsent, notices, taken }, file))
     }
 
     fn relay(&mut self, channel: &PacketSocket) -> io::Result<()> {
@@ -125,13 +121,10 @@ impl Porter {
         loop {
             let room = if self.unsent.is_empty() { PollFlags::empty() } else { PollFlags::OUT };
             let sources =
-                [(channel.as_fd(), room), (self.bells.as_fd(), PollFlags::IN), (self.signals.as_fd(), PollFlags::IN)];
+                [(channel.as_fd(), room), (self.bells.as_fd(), PollFlags::IN), (self.knocks.as_fd(), PollFlags::IN)];
             let mut sources = sources.map(|(source, more)| PollFd::from_borrowed_fd(source, PollFlags::IN | more));
-            let left = if self.waiters.is_empty() && self.behind_since.is_none() {
-                IDLE_ROUND
-            } else {
-                next_round.saturating_duration_since(Instant::now())
-            };
+            let left =
+                if self.waiters.is_empty() { IDLE_ROUND } else { next_round.saturating_duration_since(Instant::now()) };
             let limit = Timespec::try_from(left).ok();
             rustix::io::retry_on_intr(|| poll(&mut sources, limit.as_ref()))?;
 
@@ -158,14 +151,21 @@ impl Porter {
         }
     }
 
-    /// Fails if a notice has been lost. The kernel drops a signal without a word when its queue is full.
+    /// Takes every notice that has been counted, even if another core is still posting it. Fails if one has been lost.
     fn take_notices(&mut self) -> io::Result<()> {
-        let (sent, before) = (self.steering.tally.word(NOTICES).load(SeqCst), self.unsent.len());
-        self.unsent.extend(std::iter::from_fn(|| self.signals.take().map(read_notice)).take(UNSENT_MAX));
-        self.notices += (self.unsent.len() - before) as u64;
-        self.behind_since = (self.notices < sent).then(|| self.behind_since.unwrap_or_else(Instant::now));
-        if self.behind_since.is_some_and(|since| since.elapsed() > NOTICE_WAIT_MAX) {
-            return Err(io::Error::other(LOST_NOTICE));
+        self.knocks.clear();
+        let (counted, mut missed_since) = (self.steering.tally.word(NOTICES).load(SeqCst), None);
+        while self.unsent.len() < UNSENT_MAX {
+            if let Some(word) = self.gate.take_notice(self.steering.secret, self.taken) {
+                self.unsent.push_back(read_notice(word));
+                (self.taken, self.notices, missed_since) = (self.taken + 1, self.notices + 1, None);
+            } else if self.notices >= counted {
+                break;
+            } else if missed_since.get_or_insert_with(Instant::now).elapsed() > NOTICE_WAIT_MAX {
+                return Err(io::Error::other(LOST_NOTICE));
+            } else {
+                std::thread::sleep(SLICE);
+            }
         }
         Ok(())
     }

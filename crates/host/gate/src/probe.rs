@@ -6,7 +6,6 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use fatewire_sys::bells::{Bells, Heard, Sleeper};
-use fatewire_sys::queued_signals::QueuedSignals;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{CWD, Mode, OFlags, ResolveFlags, openat2};
 use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity, set_no_new_privs};
@@ -19,7 +18,7 @@ const THREADS: usize = 2;
 const PATIENCE: Duration = Duration::from_secs(20);
 
 /// Has two threads of this process join the task on one core, and checks that both wait at once in each place.
-pub fn run(bells: &Bells, steering: &Steering, signals: &QueuedSignals) -> io::Result<()> {
+pub fn run(bells: &Bells, steering: &Steering) -> io::Result<()> {
     let finished = AtomicUsize::new(0);
     let (_, holder) = next_bell(bells, &finished)?.ok_or_else(|| io::Error::other("the bells could not be mapped"))?;
     bells.wake(holder)?;
@@ -57,7 +56,6 @@ pub fn run(bells: &Bells, steering: &Steering, signals: &QueuedSignals) -> io::R
         }
         visitors.into_iter().try_for_each(|it| it.join().expect("a panic ends the process")).map(|()| has_passed)
     })?;
-    while signals.take().is_some() {}
     if has_passed {
         Ok(())
     } else {

@@ -10,7 +10,7 @@ use fatewire_sys::bpf::assembler::{Assembler, Atomic, Label};
 use super::arrivals::require_arrival;
 use super::paces::{draft_child, enrol_child, pass_entry, repay, replace_newcomer, settle_call};
 use super::signals::{find_wait_after_kill, note_failure, report_new_core_limit};
-use super::steps::{DRAFT, draft_copy, notify, wait, wait_when_summoned};
+use super::steps::{DRAFT, draft_copy, drop_notices, notify, wait, wait_when_summoned};
 use super::steps::{SPARE, add, delete, find_own_record, helper, kill, read, read_id, require_open_task};
 use super::{Context, ENDED, HAS_LIST, LIST_BITS, record, role};
 use crate::Place;
@@ -244,6 +244,8 @@ pub fn thread_ends(code: &mut Assembler, context: &Context<'_>) {
     code.go_if(R0, Equal, role::LENT, forget);
     code.unless(R0, Unequal, role::PORTER, |code| {
         code.load(R8, R6, record::SECRET);
+        require_open_task(code, context, done);
+        drop_notices(code, context);
         require_open_task(code, context, done);
         code.set(R9, i32::MIN);
         code.atomic(R0, record::MEMBERS, Atomic::FetchAdd, R9);

@@ -6,6 +6,8 @@
 //! | The address of a thread's `task_struct` | A thread of a task, or a porter |
 //! | That address plus one | The thread's second piece of task work. Nothing else in it is used. |
 //!
+//! A second table has the notices that porters have yet to take. A key is a task's secret plus the number of its earlier notices.
+//!
 //! Every program keeps the record of the thread that it deals with in `R6`, and that thread in `R7`.
 
 mod arrivals;
@@ -67,6 +69,8 @@ mod record {
     pub const OWED: i16 = 176;
     /// For a task, how many members it has. Its porter's end makes this negative.
     pub const MEMBERS: i16 = PAGES_BEFORE;
+    /// For a task, how many notices have been posted.
+    pub const POSTED: i16 = OWED;
 }
 pub const RECORD_BYTES: u16 = 184;
 
@@ -84,11 +88,12 @@ pub mod role {
     pub const PORTER: i32 = 2;
 }
 
-/// The signal by which the programs tell a porter that a thread has begun or ended. The lower half of its word is an id.
-/// The upper half is the id of that thread's new child, or else [`ENDED`] and its `UNSEEN_CALL`.
-pub const NOTICE_SIGNAL: i32 = 40;
+/// The signal by which the programs tell a porter that they have posted a notice. It is not queued, so no limit keeps it out.
+pub const NOTICE_SIGNAL: i32 = libc::SIGIO;
+/// A notice is a word whose lower half is a thread's id. The upper half is the id of that thread's new child, or else this bit
+/// and its `UNSEEN_CALL`.
 pub const ENDED: u64 = 1 << 63;
-/// The upper half with which that signal says that the thread's limit on core dumps has been set.
+/// The upper half with which a notice says that the thread's limit on core dumps has been set.
 pub const MAY_DUMP: u64 = 1 << 62;
 /// With this bit alone, the rest of the word is a [`crate::Newcomer`].
 pub const BORN: u64 = 1 << 61;
@@ -114,6 +119,8 @@ pub struct Context<'a> {
     pub table: i32,
     /// That of the words which porters have lent.
     pub lent: i32,
+    /// That of the notices.
+    pub notices: i32,
 }
 
 impl Program {

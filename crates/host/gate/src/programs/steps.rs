@@ -171,16 +171,45 @@ pub fn kill(code: &mut Assembler, context: &Context<'_>, thread: Register) {
     send(code, context, libc::SIGKILL, 0);
 }
 
-/// Sends the word in `R0` to the porter of the task in `R6`. It changes `R9`.
+/// Posts the word in `R0` for the porter of the task in `R6`. It changes `R9`.
 pub fn notify(code: &mut Assembler, context: &Context<'_>) {
     code.store(Stack, VALUE, R0);
     with_lent(code, context, lent::TALLY, |code| {
         code.set(R1, 1);
         code.atomic(R0, word::NOTICES, Atomic::FetchAdd, R1);
     });
-    code.load(R0, Stack, VALUE);
+    let closed = code.label();
+    require_open_task(code, context, closed);
+    code.set(R9, 1);
+    code.atomic(R0, record::POSTED, Atomic::FetchAdd, R9);
+    name_notice(code, context, R9);
+    code.set_sum(R3, Stack, VALUE);
+    code.set(R4, 0);
+    code.call(helper::UPDATE);
     code.load(R1, R6, record::PORTER);
-    send(code, context, NOTICE_SIGNAL, R0);
+    send(code, context, NOTICE_SIGNAL, 0);
+    code.place(closed);
+}
+
+fn name_notice(code: &mut Assembler, context: &Context<'_>, index: Register) {
+    code.load(R1, R6, record::SECRET);
+    code.apply(R1, Add, index);
+    code.store(Stack, KEY, R1);
+    code.set_map(R1, context.notices);
+    code.set_sum(R2, Stack, KEY);
+}
+
+/// Deletes the notices that the porter in `R6` has not taken, given its task's record in `R0`. It changes `R9`.
+pub fn drop_notices(code: &mut Assembler, context: &Context<'_>) {
+    let done = code.label();
+    code.load(R9, R0, record::POSTED);
+    let next = code.here();
+    code.go_if_overdue(done);
+    code.apply(R9, Add, -1);
+    name_notice(code, context, R9);
+    code.call(helper::DELETE);
+    code.go_if(R0, Equal, 0, next);
+    code.place(done);
 }
 
 /// If the pager polls on another core, calls it through a mailbox, and goes to `answered` if it answers soon. It changes `R8`

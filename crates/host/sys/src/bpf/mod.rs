@@ -106,6 +106,16 @@ pub fn hash_table(name: &str, record_bytes: u32, records_max: u32) -> io::Result
     unsafe { table_request(name, record_bytes, records_max).open(CREATE_MAP) }
 }
 
+/// Removes a record from a [`hash_table`] whose records are single words, and returns it.
+pub fn take_word(table: BorrowedFd<'_>, key: u64) -> Option<u64> {
+    const LOOK_UP_AND_DELETE: i32 = 21;
+    // This is room for the largest record that the kernel allows on a program's stack, in case the table is another.
+    let mut record = [0_u64; 64];
+    let mut request = Fields::new().descriptor(0, table).pointer(8, &raw const key).pointer(16, &raw mut record);
+    // SAFETY: the key and the record are at least as large as those of any table that this module makes.
+    (unsafe { request.submit(LOOK_UP_AND_DELETE) } == 0).then_some(record[0])
+}
+
 /// The type information that the kernel needs for programs that queue task work.
 #[derive(Debug)]
 pub struct Types {
@@ -245,15 +255,15 @@ pub struct Description {
     pub id: u32,
     /// Its name.
     pub name: String,
-    /// The ids of its first two maps, or zeros.
-    pub maps: [u32; 2],
+    /// The ids of its first three maps, or zeros.
+    pub maps: [u32; 3],
     /// Whether the kernel has ever skipped it, because it was already running on that core.
     pub was_skipped: bool,
 }
 
 /// Describes a program.
 pub fn describe_program(program: BorrowedFd<'_>) -> io::Result<Description> {
-    let mut maps = [0_u32; 2];
+    let mut maps = [0_u32; 3];
     // SAFETY: there is room for the ids that are asked for.
     let found = unsafe { describe(program, Fields::new().half(52, maps.len()).pointer(56, &raw mut maps)) }?;
     let name: Vec<u8> = (64..64 + NAME_BYTES).step_by(4).flat_map(|offset| found.get(offset).to_ne_bytes()).collect();
