@@ -14,4 +14,4 @@ Making its group's ends wait meanwhile was undone: a model tester showed that a 
 
 **Left.** Behind a cut, the user fails only once that heals.
 
-**Tests.** `deaths/a-mounts-user-in-another-rack-outlives-it.py`, `deaths/a-user-outlives-another-racks-clean-unmount.py`, `deaths/a-suspended-user-of-a-far-mount-holds-its-groups-ends.py`.
+**Tests.** `deaths/a-mounts-user-in-another-rack-outlives-it.py`. Such programs are [now refused](../../decisions/a-mount-says-no-when-it-cannot-tell.md), and the shared lease has gone.

@@ -1,10 +1,13 @@
 # id: backup-12 at 0ef09670
 """After a restore, a service starts again once a volume is mounted where it works.
 
-A service works in a `volume mount`. `restore` says to stop the volume's tasks, so the operator stops the mount. The service
+A service works in a `volume mount`. `restore` says to stop the volume's tasks, so the operator sends the mount SIGTERM. The service
 fails, and waits for it. The operator restores the backup, which mounts the restored volume on the same folder.
 CONTROL=1 mounts the volume again without a restore.
 """
+
+import os
+import signal
 
 from harness import CONTROL, need
 from regressions.storage.area import main_with_rack
@@ -24,8 +27,8 @@ def test(rack):
     need(rack.wait(lambda: starts() == 1 and (rack.root / "m/beat").exists()), "the service did not start")
     rack("backup", rack.path("saved"))
 
-    rack("stop", "mnt")
-    need(rack.wait(lambda: not any(it["name"] == "db" and it["state"] == "running" for it in rack.rows("tasks"))), "it runs on")
+    os.kill(rack.task("mnt")["pid"], signal.SIGTERM)
+    need(rack.wait(lambda: not any(it["name"] in ("db", "mnt") and it["state"] == "running" for it in rack.rows("tasks"))), "it runs on")
     print(rack(*mount) if CONTROL else rack("restore", rack.path("saved")))
     if rack.wait(lambda: starts() > 1, 25):
         return False, "the service has started again"

@@ -16,18 +16,18 @@ from regressions.clients.area import main_with_rack
 
 
 def body(rack):
-    rack.fw("up", "--detach", "--racks", 2, "--processors", 1, "--memory", 2, "--storage", 2, "--pipelines", 1)
+    rack.fw("up", "--detach", "--processors", 1, "--memory", 2, "--storage", 2, "--pipelines", 1)
     Path("fate.toml").write_text("version = 1\n[class.service]\nrestart = true\n")
     rack.fw("fate", "apply", "fate.toml")
-    rack.fw("volume", "create", "outer", "--size", "32MiB", "--rack", 1)
-    rack.mount("outer", "m", "outer", "--rack", 1)
+    rack.fw("volume", "create", "outer", "--size", "32MiB", "--tenant", "other")
+    rack.mount("outer", "m", "outer", "--tenant", "other")
     rack.fw("run", "--detach", "--name", "inner", "--fate", "service", "--local", "16MiB", "--", "sleep", 1000, cwd="m")
     rack.fw("stop", "outer")
     os.kill(rack.task("inner")["pid"], signal.SIGKILL)
     until("the service to wait", lambda: "is waiting for a volume" in rack.fw("logs", "inner", check=False).stdout, 30)
 
     job = rack.fw("run", "--name", "other" if CONTROL else "inner", "--local", "16MiB", "--", "true", check=False)
-    rack.mount("outer", "m", "outer", "--rack", 1)
+    rack.mount("outer", "m", "outer", "--tenant", "other")
 
     def pid():
         return (task := rack.task("inner"))["state"] == "running" and task["pid"]

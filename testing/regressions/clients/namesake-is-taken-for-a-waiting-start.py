@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 # id: record-1
 # variants: MODE=stopped
-"""A service waits for a mount of another rack, and its owner runs a foreground task of the same name. That task is taken
+"""A service waits for a mount of another tenant, and its owner runs a foreground task of the same name. That task is taken
 for the service's, so its clean end removes the service for good.
 
 With MODE=stopped the service is stopped first, as the manual advises, and the foreground task gets SIGTERM.
@@ -17,12 +17,12 @@ from regressions.clients.area import main_with_rack
 
 
 def body(rack):
-    rack.fw("up", "--detach", "--racks", 2, "--processors", 1, "--memory", 2, "--storage", 2, "--pipelines", 2)
+    rack.fw("up", "--detach", "--processors", 1, "--memory", 2, "--storage", 2, "--pipelines", 2)
     Path("fate.toml").write_text("version = 1\n[class.service]\nrestart = true\n")
     rack.fw("fate", "apply", "fate.toml")
-    rack.fw("--rack", 1, "volume", "create", "data", "--size", "32MiB")
-    rack.mount("data", rack.path("m"), "m", "--rack", 1)
-    run = "--rack", 0, "run", "--local", "16MiB", "--name"
+    rack.fw("--tenant", "other", "volume", "create", "data", "--size", "32MiB")
+    rack.mount("data", rack.path("m"), "m", "--tenant", "other")
+    run = "run", "--local", "16MiB", "--name"
     rack.fw(*run, "web", "--detach", "--fate", "service", "--", "sleep", "1000", cwd="m")
     rack.fw("down")
     rack.up_again()

@@ -1,9 +1,8 @@
 #!/usr/bin/python3
 # id: mounts-2
-# variants: MODE=rack
 """A program that only inherits a descriptor on a mount runs on when that mount fails.
 
-MODE=rack: it opens the file itself, but runs in another rack. CONTROL=1: it opens the file itself, in the mount's rack."""
+One that has no file there must run on. CONTROL=1: it opens the file itself."""
 
 import os
 import subprocess
@@ -16,27 +15,23 @@ from regressions.clients.area import main_with_rack
 
 
 def body(rack):
-    mode = None if CONTROL else os.environ.get("MODE", "inherit")
-    rack.fw("up", "--detach", "--racks", 2, "--processors", 1, "--memory", 2, "--storage", 2, "--pipelines", 1)
-    rack.fw("volume", "create", "data", "--size", "32MiB", "--rack", 0)
-    run = [FATEWIRE, "run", "--local", "16MiB", "--rack", "1" if mode == "rack" else "0", "--", "sh", "-c"]
+    rack.up(processors=1, pipelines=1)
+    rack.fw("volume", "create", "data", "--size", "32MiB")
+    rack.mount("data", "m", "m")
+    Path("m/file").write_text("word")
 
-    def start():
-        rack.mount("data", "m", "m", "--rack", 0)
-        Path("m/file").write_text("word")
-        with open("m/file" if mode == "inherit" else os.devnull) as source:
-            script = ("" if mode == "inherit" else "exec < m/file; ") + "echo; exec sleep 1000"
-            job = subprocess.Popen([*run, script], stdin=source, stdout=subprocess.PIPE)
+    def start(path, first=""):
+        with open(path) as source:
+            run = FATEWIRE, "run", "--local", "16MiB", "--", "sh", "-c", first + "echo; exec sleep 1000"
+            job = subprocess.Popen(run, stdin=source, stdout=subprocess.PIPE)
         job.stdout.readline()
         return job
 
-    spared = start()
-    rack.fw("stop", "m")
-    job = start()
+    spared, job = start(os.devnull), start(os.devnull, "exec < m/file; ") if CONTROL else start("m/file")
     os.kill(rack.task("m")["pid"], 9)
     wait(job.poll, 10)
     statuses = (job.poll(), spared.poll())
-    return statuses != (123, None), f"the users of a killed mount and of a stopped one have the statuses {statuses}"
+    return statuses != (123, None), f"the user of a killed mount and a bystander have the statuses {statuses}"
 
 
 main_with_rack(body)

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 # id: nest-7
-"""A service works in a folder on another rack's mount, which fails. Each restart then fails at once, and counts towards
+"""A service works in a folder on another tenant's mount, which fails, and then it crashes. Each restart fails at once, and counts towards
 giving the service up, where it should wait for the mount. CONTROL=1 works in the mount's top folder."""
 
 import os
@@ -16,14 +16,14 @@ from regressions.clients.area import main_with_rack
 
 
 def body(rack):
-    rack.fw("up", "--detach", "--racks", 2, "--processors", 1, "--memory", 2, "--storage", 2, "--pipelines", 1)
+    rack.fw("up", "--detach", "--processors", 1, "--memory", 2, "--storage", 2, "--pipelines", 1)
     Path("fate.toml").write_text("version = 1\n[class.service]\nrestart = true\n")
     rack.fw("fate", "apply", "fate.toml")
-    rack.fw("volume", "create", "data", "--size", "32MiB", "--rack", 1)
-    rack.mount("data", "m", "m", "--rack", 1)
+    rack.fw("volume", "create", "data", "--size", "32MiB", "--tenant", "other")
+    rack.mount("data", "m", "m", "--tenant", "other")
     folder = "m" if CONTROL else "m/sub"
     sh("sh", "-ec", f"mkdir -p {folder}; echo tick > {folder}/file; sync -f m")
-    start = "run", "--detach", "--name", "web", "--fate", "service", "--local", "16MiB", "--rack", 0, "--"
+    start = "run", "--detach", "--name", "web", "--fate", "service", "--local", "16MiB", "--"
     rack.fw(*start, "sh", "-c", "cat file; exec sleep 1000", cwd=folder)
 
     def log():
@@ -31,8 +31,10 @@ def body(rack):
 
     until("the service to start", lambda: "tick" in log(), 30)
     os.kill(rack.task("m")["pid"], signal.SIGKILL)
+    until("the mount's failure", lambda: sh("sync", "m", check=False).returncode, 30)
+    os.kill(rack.task("web")["pid"], signal.SIGKILL)
     time.sleep(3)
-    until("the new mount", lambda: rack.fw("volume", "mount", "data", "m", "--rack", 1, check=False).returncode == 0, 30)
+    until("the new mount", lambda: rack.fw("volume", "mount", "data", "m", "--tenant", "other", check=False).returncode == 0, 30)
     until("the service to start again", lambda: log().count("tick") > 1, 60)
     return "cannot start" in log(), f"its log is {log()!r}"
 

@@ -16,13 +16,16 @@ def body(rack):
     rack.up()
     Path("fate.toml").write_text("version = 1\n[class.service]\nrestart = true\n")
     rack.fw("fate", "apply", "fate.toml")
-    rack.fw("volume", "create", "data", "--size", "32MiB")
-    rack.mount("data", rack.path("m"), "m", "--fate", "service")
+    rack.fw("tenant", "user", "other", "root")
+    # A service keeps only its own tenant's mounts from being stopped.
+    owner = "--tenant", "other"
+    rack.fw("volume", "create", "data", "--size", "32MiB", *owner)
+    rack.mount("data", rack.path("m"), "m", "--fate", "service", *owner)
     start = "run", "--detach", "--name", "web", "--fate", "service", "--local", "16MiB", "--", "sleep", "1000"
     rack.fw(*start, cwd="m")
     if not CONTROL:
         rack.fw("stop", "m")
-        rack.fw("volume", "delete", "data")
+        rack.fw("volume", "delete", "data", *owner)
     rack.fw("down")
     rack.up_again()
     wait(lambda: "is waiting for a volume" in rack.fw("logs", "web", check=False).stdout, 3)

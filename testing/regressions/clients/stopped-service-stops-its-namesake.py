@@ -18,11 +18,11 @@ from regressions.clients.area import main_with_rack
 
 
 def body(rack):
-    rack.fw("up", "--detach", "--racks", 2, "--processors", 1, "--memory", 2, "--storage", 2, "--pipelines", 1)
+    rack.fw("up", "--detach", "--processors", 1, "--memory", 2, "--storage", 2, "--pipelines", 1)
     Path("fate.toml").write_text("version = 1\n[class.service]\nrestart = true\n")
     rack.fw("fate", "apply", "fate.toml")
-    rack.fw("volume", "create", "outer", "--size", "32MiB", "--rack", 1)
-    rack.mount("outer", "m", "outer", "--rack", 1)
+    rack.fw("volume", "create", "outer", "--size", "32MiB", "--tenant", "other")
+    rack.mount("outer", "m", "outer", "--tenant", "other")
     rack.fw("volume", "create", "inner", "--size", "32MiB")
     rack.fw("run", "--detach", "--name", "inner", "--fate", "service", "--local", "16MiB", "--", "sleep", 1000, cwd="m")
     rack.fw("stop", "outer")

@@ -2,7 +2,7 @@
 # id: mounts-3
 """A service whose folders this host has not recorded, as after an upgrade, starts beneath the mount of its working folder.
 
-The mount is a service of rack 0, and the program one of rack 1. CONTROL=1 keeps the record."""
+The mount and the program are services of two tenants. CONTROL=1 keeps the record."""
 
 import os
 import sys
@@ -14,12 +14,13 @@ from regressions.clients.area import main_with_rack
 
 
 def body(rack):
-    rack.fw("up", "--detach", "--racks", 2, "--processors", 1, "--memory", 2, "--storage", 2, "--pipelines", 1)
+    rack.fw("up", "--detach", "--processors", 1, "--memory", 2, "--storage", 2, "--pipelines", 1)
     Path("fate.toml").write_text("[class.service]\nrestart = true\n")
     rack.fw("fate", "apply", "fate.toml")
-    rack.fw("volume", "create", "data", "--size", "32MiB", "--rack", 0)
-    rack.mount("data", "m", "m", "--fate", "service", "--rack", 0)
-    run = ["run", "--detach", "--local", "16MiB", "--fate", "service", "--name", "job", "--rack", 1]
+    rack.fw("tenant", "user", "other", "root")
+    rack.fw("volume", "create", "data", "--size", "32MiB")
+    rack.mount("data", "m", "m", "--fate", "service")
+    run = ["run", "--detach", "--local", "16MiB", "--fate", "service", "--name", "job", "--tenant", "other"]
     rack.fw(*run, "--", "sh", "-c", f"stat -c %i . >> {rack.path('starts')}; exec sleep 1000", cwd="m")
     starts = lambda: Path("starts").read_text().split() if os.path.exists("starts") else []
     for count in range(1, 4):

@@ -1,10 +1,10 @@
 #!/usr/bin/python3
 # id: upkeep-7
-# variants: MODE=rack MODE=on
+# variants: MODE=tenant MODE=on
 """A service is detached inside a mounted volume, and its tenant has a user on other hosts. It is placed on another host, in
 the bare folder of that name. What it syncs there never reaches the volume.
 
-With MODE=rack the volume is another rack's. The service then starts beside it, and leaves at a `restart` of its processor
+With MODE=tenant the volume is another tenant's. The service then starts beside it, and leaves at a `restart` of its processor
 blade. With MODE=on the command names the other host, and must fail. CONTROL=1 gives the tenant no user."""
 
 import os
@@ -18,25 +18,23 @@ a, data, starts, go = hosts["a"], ROOT / "data", ROOT / "starts", ROOT / "go"
 # Host b has the same folders as a, and none of its mounts.
 data.mkdir()
 hosts["b"].prefix = ["unshare", "--mount", "--propagation", "private"]
-rack = ["--rack", 1] if MODE == "rack" else []
-if rack:
-    more = "racks.1 = { switches = 2, processors = 1, storage = 2 }\n[hosts.b]"
-    hosts.file.write_text(hosts.file.read_text().replace("[hosts.b]", more))
+owner = ["--tenant", "other"] if MODE == "tenant" else []
 hosts.up()
 (ROOT / "spec.toml").write_text("version = 1\n[class.service]\nrestart = true\n")
 a("fate", "apply", ROOT / "spec.toml")
 if not CONTROL:
     a("tenant", "user", "default", "root")
-a("volume", "create", "data", "--size", "32MiB", *rack)
-a("volume", "mount", "data", data, "--fate", "service", "--name", "mount", *rack)
+a("tenant", "user", "other", "root")
+a("volume", "create", "data", "--size", "32MiB", *owner)
+a("volume", "mount", "data", data, "--fate", "service", "--name", "mount", *owner)
 script = f"echo >> {starts}; until [ -e {go} ]; do sleep 0.1; done; echo saved > record && sync record && rm {go}; exec sleep 999"
 if MODE == "on":
     done = a.show("run", "--detach", "--local", "16MiB", "--on", "b-r0-proc0", "--", "touch", starts, cwd=data)
     verdict(done.returncode == 0 or starts.exists(), f"`run` exited with {done.returncode}: {done.stderr}")
-on = ["--on", "a-r0-proc0"] if rack else []
+on = ["--on", "a-r0-proc0"] if owner else []
 a("run", "--detach", "--local", "16MiB", "--fate", "service", "--name", "db", *on, "--", "sh", "-c", script, cwd=data)
 need(wait(lambda: starts.exists() and starts.read_text()), "the service did not start")
-if rack:
+if owner:
     a("restart", "--end-tasks", "a-r0-proc0")
     need(wait(lambda: starts.read_text() != "\n"), "the service did not start again")
 go.touch()

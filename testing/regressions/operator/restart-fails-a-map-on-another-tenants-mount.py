@@ -8,7 +8,7 @@ The task is another tenant's, or with MODE=independent has that class. CONTROL=1
 
 import json
 
-from harness import CONTROL, MODE, verdict
+from harness import CONTROL, MODE, need, verdict
 from regressions.operator.area import ROOT, Cluster, wait
 
 c, data = Cluster(), ROOT / "data"
@@ -20,7 +20,9 @@ c("volume", "create", "data", "--size", "32MiB")
 c("volume", "mount", "data", data, "--on", "r0-proc0")
 c("region", "create", "board", "--size", "1MiB", *tenant)
 task = ["--local", "16MiB", "--on", "r0-proc1", "--name", "user", "--map", f"board:{data}/board", *tenant, *fate]
-c("run", "--detach", *task, "--", "sleep", 999)
+if (started := c.show("run", "--detach", *task, "--", "sleep", 999)).returncode:
+    need(tenant and "not its tenant's" in started.stderr, started.stderr)
+    verdict(False, "the task was refused")
 listed = json.loads(c("what-if", "r0-proc0", "--json"))["tasks"]
 if c.show("restart", "--end-tasks", "r0-proc0").returncode:
     verdict(False, "`restart` refused")

@@ -5,7 +5,10 @@ A service works on a mounted volume. Its file then gives it another folder, the 
 deleted. With MODE=declared the volume is kept, and the service declares it at another path. The next `apply` must
 leave a service running, old or new. CONTROL=1 never has the service work on the mount."""
 
-from harness import CONTROL, MODE, Rack, main, on_exit, own_mounts, unmount_beneath, wait
+import os
+import signal
+
+from harness import CONTROL, MODE, Rack, main, on_exit, own_mounts, unmount_beneath, until, wait
 
 SERVICE = """tenant = "default"\n[service.db]\nlocal = "16MiB"\nfate = "svc"\nfolder = "{0}"
 command = ["sh", "-c", "echo {1} >> starts; exec sleep 1000"]\n{2}"""
@@ -28,7 +31,9 @@ def test():
         apply("new" if CONTROL else "old", 1)
         wait((rack.root / ("new" if CONTROL else "old") / "starts").exists)
         apply("new", 2)
-        rack("stop", "mount")
+        # `stop` would refuse, since the rack cannot tell that the service has left the mount.
+        os.kill(rack.task("mount")["pid"], signal.SIGTERM)
+        until("the mount's end", lambda: rack.task("mount")["state"] != "running")
         if MODE == "declared":
             done = apply("new", 3, 'volumes = { v = "data" }\n[volume.v]\nsize = "64MiB"\n')
         else:

@@ -6,7 +6,7 @@ use crate::mount_point::{self, MountPoint};
 use crate::mount_table::mount_id;
 use crate::{Error, followers, mount_table};
 use fatewire_sys::loop_device;
-use fatewire_sys::mount::{Cached, shut_down};
+use fatewire_sys::mount::{Cached, shut_down, thaw};
 use rustix::fs::{Mode, OFlags, openat, syncfs};
 use rustix::io::Errno;
 use rustix::mount::{
@@ -86,7 +86,7 @@ impl FileSystem {
     /// Shuts the file system down, so that calls on it fail. What is cached is lost. Its folder stays covered, so that no
     /// program writes to the folder beneath by mistake.
     pub fn fail(self) -> Result<(), Error> {
-        let failed = self.with_root(|root| shut_down(root, Cached::Drop)).map_err(Error::ShutDown);
+        let failed = self.with_root(abandon).map_err(Error::ShutDown);
         self.lift_bound();
         self.bury();
         failed
@@ -101,6 +101,13 @@ impl FileSystem {
         }
     }
 
+    /// Whether ext4 has found an error since the last check. Unlike the other calls, this one never waits for the image.
+    pub fn has_errors(self) -> bool {
+        let read = |path: String| std::fs::read_to_string(path).ok()?.trim().parse::<u64>().ok();
+        read(format!("/sys/fs/ext4/loop{}/errors_count", self.loop_number)).is_some_and(|count| count > 0)
+            && read(format!("/sys/block/loop{}/diskseq", self.loop_number)) == Some(self.disk_sequence)
+    }
+
     /// Writes what is cached.
     pub fn sync(self) -> Result<(), Error> {
         self.with_root(|root| Ok(syncfs(root)?)).map_err(Error::Flush)
@@ -109,9 +116,10 @@ impl FileSystem {
     /// Like [`FileSystem::fail`], but first writes what is cached. It shuts down even if that fails.
     pub fn close(self) -> Result<(), Error> {
         let closed = self.with_root(|root| {
+            let _ = thaw(root);
             // Only `syncfs` reports that a file's data could not be written.
             let flushed = syncfs(root).map_err(io::Error::from).and_then(|()| shut_down(root, Cached::Flush));
-            flushed.and(shut_down(root, Cached::Drop))
+            flushed.and(abandon(root))
         });
         self.lift_bound();
         closed.map_err(Error::Flush)
@@ -164,6 +172,12 @@ impl FileSystem {
             Err(error) => Err(error),
         }
     }
+}
+
+/// Shuts a file system down, and releases the writers that wait in it for the end of an `fsfreeze`.
+fn abandon(root: BorrowedFd<'_>) -> io::Result<()> {
+    // The thaw fails unless it is frozen.
+    shut_down(root, Cached::Drop).map(|()| drop(thaw(root)))
 }
 
 /// Mounts a loop device on no folder. `access` is `rw` or `ro`.

@@ -1,51 +1,18 @@
 //! Shows a new mount to the tasks that have left its namespace for `run --map` or `run --volume`.
 //!
 //! The kernel does that only where the host's mounts are shared. Elsewhere such a task would write to the folder beneath.
-//! So each of these *followers* keeps a lock on one byte of the namespace that it left, by which a mount finds it.
+//! So each of these *followers* has a [mark](crate::marks) on the namespace that it left, by which a mount finds it.
 
+use crate::marks::Role;
 use crate::mount_point::{BENEATH, BY_DESCRIPTORS, detach, is_shut_down};
 use crate::mount_table::{Mount, is_volume};
 use fatewire_sys::mount::{copy_downstream, copy_tree, device_number, in_namespace_of};
 use rustix::fs::{Mode, OFlags, ResolveFlags, Stat, fstat, open, openat2};
 use rustix::mount::{UnmountFlags, move_mount, unmount};
-use rustix::process::{
-    Flock, FlockType, Pid, PidfdFlags, Signal, chroot, fchdir, fcntl_getlk, pidfd_open, pidfd_send_signal,
-};
-use std::fs::File;
+use rustix::process::{Pid, PidfdFlags, Signal, chroot, fchdir, pidfd_open, pidfd_send_signal};
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::path::{Path, PathBuf};
-
-const NAMESPACE: &str = "/proc/self/ns/mnt";
-
-/// Process ids are below this.
-const PIDS: u64 = 1 << 22;
-
-/// Opens this process's present namespace.
-pub(crate) fn open_namespace() -> io::Result<File> {
-    File::open(NAMESPACE)
-}
-
-/// Makes this process a follower of a namespace, for as long as this thread's descriptor table has that open.
-pub(crate) fn enrol(namespace: &File) -> io::Result<()> {
-    let pid = rustix::process::getpid().as_raw_pid();
-    let (l_type, l_whence) = (FlockType::ReadLock as _, 0);
-    let lock = libc::flock { l_type, l_whence, l_start: pid.into(), l_len: 1, l_pid: 0 };
-    Ok(nix::fcntl::fcntl(namespace, nix::fcntl::FcntlArg::F_SETLK(&lock)).map(drop)?)
-}
-
-fn list() -> io::Result<Vec<Pid>> {
-    let (namespace, mut unsearched, mut found) = (File::open(NAMESPACE)?, vec![(0, PIDS)], Vec::new());
-    while let Some((start, end)) = unsearched.pop() {
-        let wanted = Flock { start, length: end - start, ..FlockType::WriteLock.into() };
-        if let Some(lock) = fcntl_getlk(&namespace, &wanted)? {
-            found.extend(lock.pid);
-            let after = if lock.length == 0 { end } else { lock.start + lock.length };
-            unsearched.extend([(start, lock.start), (after, end)].into_iter().filter(|(start, end)| start < end));
-        }
-    }
-    Ok(found)
-}
 
 /// Finds a follower's mapped file or own volume that a mount at the real path `path`, in the folder `parent`, would hide.
 pub(crate) fn hidden_by(path: &Path, parent: &OwnedFd) -> io::Result<Option<(Pid, PathBuf)>> {
@@ -59,14 +26,14 @@ pub(crate) fn hidden_by(path: &Path, parent: &OwnedFd) -> io::Result<Option<(Pid
         let mut below = Mount::list_of(pid).ok()?.into_iter().filter(|it| it.path.starts_with(path));
         below.find(|it| it.is_map || is_own_volume(it)).map(|it| (pid, it.path))
     };
-    Ok(list()?.into_iter().find_map(find))
+    Ok(Role::Following.list()?.into_iter().find_map(find))
 }
 
 /// Puts a copy of `mount` on its place in each follower that lacks it. A follower that cannot be given its copy is killed.
 ///
 /// If other mounts lie inside, a follower's dead copy is covered and not replaced, since its programs may work in those.
 pub(crate) fn show(mount: &OwnedFd, place: &Place, has_inner: bool) -> io::Result<()> {
-    for pid in list()? {
+    for pid in Role::Following.list()? {
         let Ok(process) = pidfd_open(pid, PidfdFlags::empty()) else { continue };
         let Some(target) = place.stale_folder(pid) else { continue };
         // Any other earlier volume may be live, and in use.
@@ -110,7 +77,7 @@ pub(crate) fn withdraw(device: u64) -> io::Result<bool> {
     }
     // Its successor covers such a copy, which keeps the folder covered until then.
     let is_replaced = |copy: &Mount| own.iter().any(|it| it.path == copy.path && it.is_volume());
-    for pid in list()? {
+    for pid in Role::Following.list()? {
         let Ok(process) = pidfd_open(pid, PidfdFlags::empty()) else { continue };
         for copy in Mount::list_of(pid).unwrap_or_default().iter().filter(|it| it.device == device && !is_replaced(it))
         {
@@ -160,7 +127,7 @@ fn is_same(file: &Stat, other: &Stat) -> bool {
     (file.st_dev, file.st_ino) == (other.st_dev, other.st_ino)
 }
 
-fn open_in(follower: Pid, path: &Path) -> Option<OwnedFd> {
+pub(crate) fn open_in(follower: Pid, path: &Path) -> Option<OwnedFd> {
     let root = open(format!("/proc/{follower}/root"), OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
     open_within(&root, path).ok()
 }

@@ -65,22 +65,36 @@ impl Progress {
 
     /// Whether the device has no other data. It may have none at all, if a second format has begun.
     fn accounts_for(&self, device: &impl Device) -> io::Result<bool> {
-        let (mut found, mut ranges) = ((0, 0), vec![(BLOCK_BYTES as u64, device.bytes())]);
-        while let Some((start, end)) = ranges.pop().filter(|_| found.0 <= self.done.0) {
-            if device.is_blank(start, end - start)? {
-                continue;
+        let mut found = (0, 0);
+        survey(device, BLOCK_BYTES as u64, |digest| {
+            if !self.batch.contains(&digest) {
+                found = count(found, digest);
             }
-            if end - start > BATCH_BYTES as u64 {
-                let middle = start.midpoint(end).next_multiple_of(BLOCK_BYTES as u64);
-                ranges.extend([(start, middle), (middle, end)]);
-                continue;
-            }
-            let mut piece = vec![0; (start..end).count()];
-            device.read(start, &mut piece)?;
-            found = digests(start, &piece).filter(|it| !self.batch.contains(it)).fold(found, count);
-        }
+            found.0 <= self.done.0
+        })?;
         Ok(found == self.done || found.0 == 0)
     }
+}
+
+/// Passes `goes_on` the digest of each block from `start` on that is not all zeros, until it returns false.
+pub(crate) fn survey(device: &impl Device, start: u64, mut goes_on: impl FnMut(u64) -> bool) -> io::Result<()> {
+    let mut ranges = vec![(start, device.bytes())];
+    while let Some((start, end)) = ranges.pop() {
+        if start >= end || device.is_blank(start, end - start)? {
+            continue;
+        }
+        if end - start > BATCH_BYTES as u64 {
+            let middle = start.midpoint(end).next_multiple_of(BLOCK_BYTES as u64);
+            ranges.extend([(start, middle), (middle, end)]);
+            continue;
+        }
+        let mut piece = vec![0; (start..end).count()];
+        device.read(start, &mut piece)?;
+        if !digests(start, &piece).all(&mut goes_on) {
+            break;
+        }
+    }
+    Ok(())
 }
 
 fn count((blocks, sum): (u64, u64), digest: u64) -> (u64, u64) {

@@ -4,7 +4,7 @@
 //! to a log among the new ones. A *header* in the unused bytes before the superblock then points at the log. The page with both
 //! is written last, which ends the growth and removes the header at once.
 
-use crate::{Device, Error, Image, run, run_accepting};
+use crate::{Device, Error, Image, run};
 use fatewire_client::PAGE_SIZE;
 use std::collections::BTreeMap;
 use std::io;
@@ -18,8 +18,8 @@ const PAGE: u64 = PAGE_SIZE as u64;
 /// Less than this may be too little for one more block group.
 const GAIN_BYTES_MIN: u64 = 8 << 20;
 
-/// A header is this, the log's offset, its number of entries and the [`fingerprint`]. It has no entries while the new blocks are
-/// being written. An earlier release left the fingerprint at zero.
+/// A header is this, the log's offset, its number of entries, the [`fingerprint`] and the digest of all that follows the file
+/// system. It has no entries while the new blocks are being written. Earlier releases left the last two at zero.
 const MARK: &[u8; 32] = b"fatewire is growing this volume\n";
 
 /// An entry is a page's number and its image.
@@ -50,30 +50,43 @@ fn fingerprint(first: &Page) -> u64 {
     xxhash_rust::xxh3::xxh3_64(&first[SUPERBLOCK..])
 }
 
-fn put_header(device: &impl Device, mark: &[u8], fields: [u64; 3]) -> io::Result<()> {
+fn put_header(device: &impl Device, mark: &[u8], fields: [u64; 4]) -> io::Result<()> {
     device.flush()?;
     device.write(0, &[mark, fields.map(u64::to_le_bytes).as_flattened()].concat())?;
     device.flush()
 }
 
-/// Completes or undoes a growth that was interrupted. This must precede every use of the file system.
+/// The sum of the digests of the pages from `end` on.
+fn digest_of_room(device: &impl Device, end: u64) -> io::Result<u64> {
+    let mut sum = 0_u64;
+    crate::format::survey(device, end, |digest| {
+        sum = sum.wrapping_add(digest);
+        true
+    })?;
+    Ok(sum)
+}
+
+/// Completes or gives up a growth that was interrupted. This must precede every use of the file system.
+///
+/// Anything may have stored data after the file system since, so that room is erased only if it holds just what the growth wrote.
 pub fn settle_growth(device: &Arc<impl Device>) -> Result<(), Error> {
     let first = first_page(&**device).map_err(Error::Device)?;
     let Some((header, end)) = first.strip_prefix(MARK).zip(file_system_bytes(&first)) else { return Ok(()) };
-    let [log, entries, found] = [0, 8, 16].map(|at| number(&header[at..at + 8]));
+    let [log, entries, found, digest] = [0, 8, 16, 24].map(|at| number(&header[at..at + 8]));
+    let is_own = digest != 0 && digest == digest_of_room(&**device, end).map_err(Error::Device)?;
     if entries > 0 {
-        if found == 0 || found == fingerprint(&first) {
+        if (found == 0 || found == fingerprint(&first)) && (is_own || digest == 0) {
             return replay(&**device, log, entries).map_err(Error::Device);
         }
-        // Something else has used the file system since. The log would undo that work, but part of it may have been replayed.
+        // Something else has used the volume since. The log would undo that work, but part of it may have been replayed.
         let draft = Arc::new(Draft { device: device.clone(), pages: Mutex::default() });
         match Image::serve(draft, |path| run(Command::new("e2fsck").arg("-fn").arg(path)))?.1 {
             Err(Error::Tool(..)) => return Err(Error::HalfGrown),
             other => other?,
         }
     }
-    let undo = device.zero(end, device.bytes().saturating_sub(end));
-    undo.and_then(|()| put_header(&**device, &[0; MARK.len()], [0; 3])).map_err(Error::Device)
+    let undo = if is_own { device.zero(end, device.bytes().saturating_sub(end)) } else { Ok(()) };
+    undo.and_then(|()| put_header(&**device, &[0; MARK.len()], [0; 4])).map_err(Error::Device)
 }
 
 fn replay(device: &impl Device, log: u64, entries: u64) -> io::Result<()> {
@@ -90,22 +103,21 @@ fn replay(device: &impl Device, log: u64, entries: u64) -> io::Result<()> {
     device.zero(log, (entries * ENTRY_BYTES as u64).next_multiple_of(PAGE))
 }
 
-/// Grows the file system on `device`, if the pages after it are many enough and all holes. After an error other than
+/// Grows the file system on `device`, if the pages after it are many enough. They must all be holes. After an error other than
 /// [`Error::Device`] nothing has changed.
 pub fn grow(device: &Arc<impl Device>) -> Result<(), Error> {
     let first = first_page(&**device).map_err(Error::Device)?;
     let end = file_system_bytes(&first).unwrap_or(u64::MAX);
     let gain = device.bytes().saturating_sub(end);
-    if gain < GAIN_BYTES_MIN
-        || first[..SUPERBLOCK] != [0; SUPERBLOCK]
-        || !device.is_blank(end, gain).map_err(Error::Device)?
-    {
+    if gain < GAIN_BYTES_MIN || first[..SUPERBLOCK] != [0; SUPERBLOCK] {
         return Ok(());
+    }
+    if !device.is_blank(end, gain).map_err(Error::Device)? {
+        return Err(Error::RoomInUse { offset: end, bytes: gain });
     }
     let draft = Arc::new(Draft { device: device.clone(), pages: Mutex::default() });
     let resize = |path: &std::path::Path| {
-        // The status 1 means that it has repaired something.
-        run_accepting(Command::new("e2fsck").args(["-f", "-p"]).arg(path), 1)?;
+        crate::repair::preen(path)?;
         run(Command::new("resize2fs").env("RESIZE2FS_FORCE_LAZY_ITABLE_INIT", "1").arg("-f").arg(path))
     };
     Image::serve(draft.clone(), resize)?.1?;
@@ -123,11 +135,11 @@ fn commit(device: &impl Device, pages: &BTreeMap<u64, Box<Page>>, end: u64) -> R
     let offset = taken.find_map(gap).filter(|_| pages.contains_key(&0)).ok_or(Error::LittleGrowth)? * PAGE;
     let write = || {
         let found = fingerprint(&first_page(device)?);
-        put_header(device, MARK, [0, 0, found])?;
+        put_header(device, MARK, [0, 0, found, 0])?;
         pages.range(end..).try_for_each(|(page, image)| device.write(page * PAGE, &image[..]))?;
         device.write(offset, &log)?;
         let entries = (log.len() / ENTRY_BYTES) as u64;
-        put_header(device, MARK, [offset, entries, found])?;
+        put_header(device, MARK, [offset, entries, found, digest_of_room(device, end * PAGE)?])?;
         replay(device, offset, entries)
     };
     write().map_err(Error::Device)
@@ -249,7 +261,11 @@ pub(crate) mod tests {
             meanwhile(&device, &path);
             settle_growth(&device).unwrap();
             run(Command::new("e2fsck").arg("-fn").arg(&path)).unwrap();
-            grow(&device).unwrap();
+            if let Err(error) = grow(&device) {
+                let Error::RoomInUse { offset, bytes } = error else { panic!("{error}") };
+                device.zero(offset, bytes).unwrap();
+                grow(&device).unwrap();
+            }
             assert_eq!(file_system_bytes(&first_page(&*device).unwrap()), Some(BYTES), "after {changes} changes");
             assert_eq!(Command::new("debugfs").args(["-R", "cat kept"]).arg(&path).output().unwrap().stdout, b"intact");
             if is_whole {
@@ -264,13 +280,34 @@ pub(crate) mod tests {
     }
 
     #[test]
+    fn data_that_was_stored_after_the_file_system_outlasts_an_interrupted_growth() {
+        let mut stores = 0;
+        cut_off_at_each_write(|device, path| {
+            if file_system_bytes(&first_page(&**device).unwrap()) == Some(BYTES) {
+                return;
+            }
+            stores += 1;
+            device.write(BYTES - PAGE, b"raw").unwrap();
+            if matches!(settle_growth(device), Err(Error::HalfGrown)) {
+                crate::run_accepting(Command::new("e2fsck").args(["-fy", path]), 1).unwrap();
+                settle_growth(device).unwrap();
+            }
+            assert!(matches!(grow(device), Err(Error::RoomInUse { .. })));
+            let mut found = [0; 3];
+            device.read(BYTES - PAGE, &mut found).unwrap();
+            assert_eq!(&found, b"raw");
+        });
+        assert!(stores > 5);
+    }
+
+    #[test]
     fn a_half_grown_file_system_that_was_changed_since_is_refused_until_it_is_repaired_and_then_grows() {
         let mut refusals = 0;
         cut_off_at_each_write(|device, path| {
             run(Command::new("tune2fs").args(["-L", "changed", path])).unwrap();
             if matches!(settle_growth(device), Err(Error::HalfGrown)) {
                 refusals += 1;
-                run_accepting(Command::new("e2fsck").args(["-fy", path]), 1).unwrap();
+                crate::run_accepting(Command::new("e2fsck").args(["-fy", path]), 1).unwrap();
             }
         });
         assert!(refusals > 0);

@@ -1,13 +1,14 @@
 //! `run --map`: files that only one task's programs see.
 
 use crate::fuse::{THREADS_PER_FILE, Users, show};
+use crate::journals::{Journals, SPARE_PORT};
 use crate::{Error, Namespace, Remote};
 use fatewire_client::Task;
 use fatewire_sys::mount::{device_number, stat_in_child};
 use std::io;
 use std::path::PathBuf;
 use std::str::FromStr;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 /// The most files that one task may map. This many take 41 of the task's 64 [ports](Shown::ports), and its pager needs
 /// the rest.
@@ -59,11 +60,11 @@ impl Maps {
         self.0.iter().map(|map| map.name.clone()).collect()
     }
 
-    /// Returns a function that flushes the task's volumes, if it has any. Calls take turns, so they need only one port.
+    /// Returns a function that flushes the task's volumes, if it has any.
     pub fn flusher(task: &Task) -> Option<Arc<dyn Fn() -> io::Result<()> + Send + Sync>> {
-        let shared = Mutex::new(task.clone());
+        let shared = task.clone();
         let flush = move || {
-            let task = shared.lock().expect("a panic ends the process");
+            let (_turn, task) = (SPARE_PORT.lock().expect("a panic ends the process"), &shared);
             let mut volumes = task.maps().iter().filter(|map| map.durable);
             let flushed = task.port().and_then(|mut port| volumes.try_for_each(|map| port.flush(map)));
             flushed.map_err(io::Error::other)
@@ -78,11 +79,13 @@ impl Maps {
     }
 
     /// Shows the files in the task's `namespace`, and serves them on threads of their own until the process ends.
-    pub fn show(&self, task: &Task, namespace: &Namespace) -> Result<Shown, Error> {
+    /// `complain` is told why a program of the task on `host` is refused a lock.
+    pub fn show(&self, task: &Task, namespace: &Namespace, host: &str, complain: fn(&str)) -> Result<Shown, Error> {
         let mut devices = Vec::new();
         for ((map, mapping), number) in self.0.iter().zip(task.maps()).zip(1..) {
-            let (holder, locked) = (task.clone(), mapping.clone());
-            let arbiter = Box::new(move |action, lock| holder.lock(&locked, action, lock));
+            let journals = Journals::new(task, mapping, (host, &map.path), complain);
+            let mut journals = journals.map_err(|error| Error::Path(map.path.clone(), error))?;
+            let arbiter = Box::new(move |action, lock| journals.lock(action, lock));
             show(Remote::new(task, mapping), &map.path, Users::Programs(arbiter))?;
             // Until the first `stat`, the kernel assumes that the file is empty and that root owns it, so it would append
             // at offset 0, and refuse writes in an ordinary user's namespace.
@@ -105,7 +108,7 @@ impl Shown {
     }
 
     /// The most ports that they use at once: one for each thread that serves a file or completes its cut writes, and one
-    /// for [`Maps::flusher`].
+    /// for all the rest.
     pub fn ports(&self) -> usize {
         self.0.len() * (THREADS_PER_FILE + 1) + 1
     }

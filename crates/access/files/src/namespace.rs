@@ -1,8 +1,9 @@
-//! The mount namespace of a task that has mapped files, volumes or a memory size of its own.
+//! The mount namespace of a task that has mapped files, volumes or a memory size of its own, or a grace beside a volume.
 
+use crate::marks::{self, Role};
 use crate::mount_point::{BY_DESCRIPTORS, path_of};
 use crate::mount_table::{self, Table};
-use crate::{Error, fences, folder, followers};
+use crate::{Error, fences, folder, reach};
 use fatewire_client::{Cause, Task};
 use fatewire_sys::host_memory::HostMemory;
 use fatewire_sys::mount::{copy_read_only, device_number};
@@ -22,9 +23,9 @@ const RENAME_POLL: Duration = Duration::from_millis(50);
 #[derive(Clone)]
 pub struct Namespace(&'static Left, Arc<Mutex<Vec<Place>>>);
 
-/// The namespace that the process has left. Closing it would end the process's enrolment as its follower.
+/// The namespace that the process has left.
 struct Left {
-    namespace: File,
+    namespace: &'static File,
     root: OwnedFd,
     table: Table,
     lag: fences::Lag,
@@ -32,13 +33,13 @@ struct Left {
 }
 
 impl Namespace {
-    /// Moves the process into a new mount namespace. It must still be single-threaded.
+    /// Moves the process into a new mount namespace. Unless it is root's, it must still be single-threaded.
     pub fn enter() -> Result<Self, Error> {
         let enter = || -> io::Result<_> {
-            let (namespace, root, table) = (followers::open_namespace()?, open_path("/".as_ref())?, Table::open()?);
+            let (namespace, root, table) = (marks::namespace()?, open_path("/".as_ref())?, Table::open()?);
             let lag = fences::Lag::new()?;
             let left = Box::leak(Box::new(Left { namespace, root, first_mounts: table.list()?, table, lag }));
-            followers::enrol(&left.namespace)?;
+            Role::Following.mark_for_good()?;
             fatewire_sys::mount::isolate().map(|()| Self(left, Arc::default()))
         };
         enter().map_err(Error::Namespace)
@@ -46,7 +47,7 @@ impl Namespace {
 
     /// Goes on following the mounts of the namespace that the process has left, once it has a new descriptor table.
     pub fn enrol_again(&self) -> Result<(), Error> {
-        followers::enrol(&self.0.namespace).map_err(Error::Namespace)
+        Role::Following.mark_for_good().map_err(Error::Namespace)
     }
 
     /// Moves the calling thread back into the namespace that the process has left. That takes root.
@@ -80,6 +81,17 @@ impl Namespace {
             Ok(move_mount(copy_read_only(&file)?, "", open_path(path)?, "", BY_DESCRIPTORS)?)
         };
         HostMemory::find().cover_limits(bytes, cover).map_err(Error::Limit)
+    }
+
+    /// Makes every volume read-only for the task, unless a file there is open for writing.
+    pub fn cut_off_volumes(&self) {
+        reach::cut_off();
+    }
+
+    /// The file systems of the task's own volumes.
+    pub fn holds(&self) -> Vec<reach::Hold> {
+        let volumes = |it: &Place| reach::Hold::of(&it.path, it.device).filter(|_| mount_table::is_volume(it.device));
+        self.places().iter().filter_map(volumes).collect()
     }
 
     /// Whether a real path is at or below one of the task's own mounts.

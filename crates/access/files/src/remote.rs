@@ -21,7 +21,10 @@ pub struct Remote {
     opened: AtomicUsize,
     options: pipelined::Options,
     failure: OnceLock<Failure>,
+    consent: OnceLock<Box<Consent>>,
 }
+
+type Consent = dyn Fn() -> Result<(), &'static str> + Send + Sync;
 
 /// An error that has lost a change, or that shows the task to be dead.
 pub struct Failure {
@@ -44,8 +47,13 @@ impl Remote {
     }
 
     fn with(task: &Task, attachment: &Attachment, options: pipelined::Options) -> Arc<Self> {
-        let (idle, opened, failure) = Default::default();
-        Arc::new(Self { task: task.clone(), attachment: attachment.clone(), idle, opened, options, failure })
+        let (idle, opened, failure, consent) = Default::default();
+        Arc::new(Self { task: task.clone(), attachment: attachment.clone(), idle, opened, options, failure, consent })
+    }
+
+    /// From now on each change and flush first calls `consent`, and fails with its error. Only the first call counts.
+    pub fn ask_before_changes(&self, consent: impl Fn() -> Result<(), &'static str> + Send + Sync + 'static) {
+        let _ = self.consent.set(Box::new(consent));
     }
 
     /// The first failure.
@@ -58,7 +66,10 @@ impl Remote {
     }
 
     fn change(&self, request: impl FnOnce(&mut Port, &Attachment) -> Result<(), Error>) -> io::Result<()> {
-        self.call(request).inspect_err(|error| self.note_failure(error, error.kind() == ErrorKind::StorageFull))
+        let consent = self.consent.get().map_or(Ok(()), |ask| ask()).map_err(io::Error::other);
+        consent
+            .and_then(|()| self.call(request))
+            .inspect_err(|error| self.note_failure(error, error.kind() == ErrorKind::StorageFull))
     }
 
     fn open_port(&self) -> Result<(usize, Port), Error> {

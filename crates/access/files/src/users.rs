@@ -37,7 +37,10 @@ const USER_NAME: &CStr = c"fatewire-user";
 
 /// Makes the task of this `run` process depend on the mounts of the files that its program will inherit, and on
 /// those of `folders`. Call it on the main thread. `before_open` must get the process ready for a mount's note.
-pub fn use_inherited(folders: impl Iterator<Item = std::path::PathBuf>, before_open: impl Fn()) -> io::Result<()> {
+pub fn use_inherited(
+    folders: impl Iterator<Item = std::path::PathBuf>,
+    before_open: impl Fn() -> io::Result<()>,
+) -> io::Result<()> {
     let name = rustix::thread::name()?;
     rustix::thread::set_name(USER_NAME)?;
     let descriptors: Vec<_> = fs::read_dir("/proc/self/fd")?.flatten().map(|it| it.path()).collect();
@@ -46,7 +49,7 @@ pub fn use_inherited(folders: impl Iterator<Item = std::path::PathBuf>, before_o
     for path in files.chain(folders) {
         // The file is opened again only to be seen. One that its user may neither read nor write is not recorded.
         if fs::metadata(&path).is_ok_and(|it| it.is_file() || it.is_dir()) {
-            before_open();
+            before_open()?;
             let open = |access| rustix::fs::open(&path, access | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty());
             let _ = open(OFlags::RDONLY).or_else(|_| open(OFlags::WRONLY));
         }

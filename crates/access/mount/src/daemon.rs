@@ -3,11 +3,12 @@
 use crate::guard::{Guard, Target};
 use crate::guard_process::{Disk, Order};
 use crate::register::{self, Site};
+use crate::users::{ClusterId, Users};
 use anyhow::{Context, bail, ensure};
 use fatewire_client::pipelined;
 use fatewire_client::{Cause, Event, Events, Task};
 use fatewire_config::Config;
-use fatewire_files::{Device, Error, Image, MountPoint, Remote, grow, needs_format, settle_growth};
+use fatewire_files::{Device, Error, Image, MountPoint, Remote, grow, needs_format, repair, settle_growth};
 use fatewire_wire::cut::VolumeNews;
 use rustix::event::{PollFd, PollFlags, poll};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
@@ -22,6 +23,8 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// How long a mount outlives a write that a full disk has refused, so that the `fsync` which waits for it gets `ENOSPC`.
 const FULL_GRACE: Duration = Duration::from_secs(1);
+
+const DAMAGED: &str = "ext4 found an error in its file system, which `dmesg` names; the next mount checks it";
 
 /// The status of a service's attempt that could not mount its volume.
 const CANNOT_START: i32 = 125;
@@ -89,6 +92,7 @@ impl Mount {
         watch_for_fence(task.clone(), device.clone())?;
         if !format {
             settle_growth(&device)?;
+            repair(&device)?;
             match grow(&device) {
                 Err(Error::Device(error)) => return Err(error.into()),
                 Err(error) => {
@@ -97,11 +101,18 @@ impl Mount {
                 Ok(()) => {}
             }
         }
-        let target = folder.map(|folder| Target { folder, cluster: &config.folder, site, tenant });
+        let owner = (ClusterId::of(config)?, tenant);
+        // It has a connection to each of its users.
+        fatewire_net::raise_descriptor_limit();
+        let target = folder.map(|folder| Target { folder, cluster: &config.folder, site, owner });
         let (image, guard) = Image::serve(device.clone(), |image| {
             Guard::start(task, &Disk { image: image.into(), format, dirty_bytes }, target)
         })?;
-        Ok(Self { task: task.clone(), events, device, image, guard: guard? })
+        let guard = guard?;
+        if folder.is_some() {
+            watch_for_stalls(task, &device, &guard.users)?;
+        }
+        Ok(Self { task: task.clone(), events, device, image, guard })
     }
 
     /// Serves until the task ends, the file system is unmounted or `end` can be read, and then writes what is cached.
@@ -109,26 +120,24 @@ impl Mount {
         let Self { task, mut events, device, image, mut guard } = self;
         fatewire_sys::scheduling::prioritize_notices(rustix::thread::gettid());
         let mut is_over = false;
-        let unmount = loop {
+        let is_stopped = loop {
             let failure = device.failure().filter(|it| it.full_since.is_none_or(|since| since.elapsed() > FULL_GRACE));
-            if let Some(cause) =
-                if guard.has_died() { Some("its guard process died") } else { failure.map(|it| &*it.cause) }
-            {
+            let cause = match failure {
+                _ if guard.has_died() => Some("its guard process died"),
+                Some(failure) => Some(&*failure.cause),
+                None if guard.is_damaged() && device.failure().is_none() => Some(DAMAGED),
+                None => guard.users.spoiled.get().copied(),
+            };
+            if let Some(cause) = cause {
                 task.crash(Cause::Crashed(cause.into()));
                 guard.end(&Order::Fail)?;
                 bail!("{cause}");
             }
             match events.try_next() {
-                Some(Event::Stop) => {
-                    // The error is ignored, because the file system must be flushed even if the controller has no majority.
-                    if is_service {
-                        let _ = task.set_mounted(false);
-                    }
-                    break !task.control_page().keeps_folder_covered();
-                }
+                Some(Event::Stop) => break true,
                 Some(Event::Failed(_) | Event::Ended) => return guard.end(&Order::Fail),
                 Some(_) => {}
-                None if is_over || image.is_released() => break true,
+                None if is_over || image.is_released() => break false,
                 None => {
                     for news in task.volume_news() {
                         if let VolumeNews::WriteCache(cut) = news {
@@ -141,7 +150,12 @@ impl Mount {
                 }
             }
         };
-        guard.end(&Order::Close { unmount })?;
+        let has_users = guard.users.close();
+        if has_users || is_service && is_stopped {
+            // The users fail. The error is ignored, because the file system must be flushed even without a majority.
+            let _ = task.set_mounted(false);
+        }
+        guard.end(&Order::Close { unmount: !has_users && !task.control_page().keeps_folder_covered() })?;
         // Neither `umount` nor the shutdown reports every write that has failed.
         device.failure().map_or(Ok(()), |failure| bail!("{}", failure.cause))
     }
@@ -159,4 +173,18 @@ fn watch_for_fence(task: Task, device: Arc<Remote>) -> std::io::Result<()> {
         }
     };
     std::thread::Builder::new().name("fence".into()).spawn(watch).map(drop)
+}
+
+/// Has every change of the volume wait for the word of [`Users::vouch`].
+fn watch_for_stalls(task: &Task, device: &Remote, users: &Arc<Users>) -> std::io::Result<()> {
+    let (mount, asked) = (task.clone(), users.clone());
+    device.ask_before_changes(move || asked.vouch(&mount));
+    let (mount, users) = (task.clone(), users.clone());
+    let tick = move || {
+        fatewire_sys::scheduling::prioritize_notices(rustix::thread::gettid());
+        while users.tick(&mount).is_ok() {
+            std::thread::sleep(crate::stalls::TICK);
+        }
+    };
+    std::thread::Builder::new().name("stalls".into()).spawn(tick).map(drop)
 }

@@ -13,7 +13,7 @@ use crate::register::{self, Entry, Site};
 use anyhow::Context;
 use fatewire_client::pipelined;
 use fatewire_config::Folder;
-use fatewire_files::{Error, FileSystem, MountPoint, OpenWatcher, Unattached};
+use fatewire_files::{Error, FileSystem, MountPoint, OpenWatcher, Turn, Unattached};
 use fatewire_wire::{RegionId, Time};
 use serde::{Deserialize, Serialize};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
@@ -134,10 +134,12 @@ fn guard(disk: &Disk, folder: &Path, cluster: &Folder, site: Site) -> anyhow::Re
     let file_system = unattached.file_system();
     let _entry =
         Entry::add(cluster, site, file_system).with_context(|| format!("cannot list it in {:?}", cluster.mounts()))?;
+    let turn = Turn::for_mount().context("cannot wait for the tasks that are starting")?;
     let place = MountPoint::open(folder)?;
     report(Report::Attaching { file_system, replaces: place.holds_dead() });
     let real = place.path().to_owned();
     unattached.attach(place)?;
+    drop(turn);
     report(Report::Done(Ok(())));
     Ok(obey(file_system, &real, watcher)?)
 }

@@ -11,6 +11,7 @@ pub mod guard_process;
 mod notes;
 mod reclaim;
 mod register;
+mod stalls;
 pub mod users;
 
 pub use daemon::keep;

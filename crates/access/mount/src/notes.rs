@@ -2,7 +2,7 @@
 
 use fatewire_cluster::cli::complain;
 use fatewire_wire::{decode, encode};
-use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType, connect, socket_with};
+use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::fmt::Display;
@@ -13,10 +13,6 @@ use std::os::linux::net::SocketAddrExt;
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
 use std::sync::{Arc, Mutex, PoisonError};
-use std::time::Duration;
-
-/// How long a mount holds a program's first `open` for a process that does not answer.
-const WAIT: Duration = Duration::from_secs(5);
 
 /// The inode of the kernel's first pid namespace.
 const FIRST_NAMESPACE: u64 = 0xEFFF_FFFC;
@@ -33,13 +29,17 @@ fn address(entry: impl Display, pid: u32) -> String {
     inner().unwrap_or_else(|| format!("fatewire-run-{pid}"))
 }
 
-/// Sends a note, and returns the connection on which the answer comes.
+/// Sends a note, and returns the connection on which the answer comes. The calling thread moves for good into the network
+/// namespace of the process, where its address is.
 pub fn send(pid: u32, note: &impl Serialize) -> io::Result<UnixStream> {
-    // The socket is made first, so that the timeout covers a listener that never accepts.
-    let mut link = UnixStream::from(socket_with(AddressFamily::UNIX, SocketType::STREAM, SocketFlags::CLOEXEC, None)?);
-    link.set_write_timeout(Some(WAIT))?;
-    link.set_read_timeout(Some(WAIT))?;
-    connect(&link, &SocketAddrUnix::new_abstract_name(address(pid, pid).as_bytes())?)?;
+    let network = fs::File::open(format!("/proc/{pid}/ns/net"))?;
+    if network.metadata()?.ino() != fs::metadata("/proc/thread-self/ns/net")?.ino() {
+        move_into_link_name_space(network.as_fd(), Some(LinkNameSpaceType::Network))?;
+    }
+    let mut link = UnixStream::connect_addr(&SocketAddr::from_abstract_name(address(pid, pid))?)?;
+    if fatewire_sys::peer::of(&link)?.pid.as_raw_pid().cast_unsigned() != pid {
+        return Err(io::ErrorKind::AddrInUse.into());
+    }
     let note = encode(note);
     link.write_all(&[&note.len().to_ne_bytes()[..], &note].concat()).map(|()| link)
 }

@@ -45,6 +45,11 @@ pub fn wait(name: &str, start: Start, folders: &[PathBuf]) -> anyhow::Result<()>
     Ok(())
 }
 
+/// Fails unless each of `folders` has a live volume now.
+pub fn check(folders: &[PathBuf]) -> anyhow::Result<()> {
+    first_bare(folders)?.map_or(Ok(()), |folder| bail!("the volume on {folder:?} is no longer mounted"))
+}
+
 fn first_bare(folders: &[PathBuf]) -> io::Result<Option<&Path>> {
     for folder in folders {
         match folder.canonicalize() {

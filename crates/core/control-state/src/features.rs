@@ -46,6 +46,9 @@ pub enum Feature {
     /// The volumes of backups and restores are bound by no tenant's limits, and a cut that was refused or cancelled is over.
     #[n(760)]
     UnhinderedBackups,
+    /// The users of a mount fail when it ends, also if it is no service.
+    #[n(1200)]
+    UsersEndWithMounts,
     /// The locks on a volume outlast its growth.
     #[n(740)]
     LocksOutlastGrowth,

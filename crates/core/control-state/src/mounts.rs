@@ -5,16 +5,19 @@
 //! by the pid of its `fatewire run` process.
 
 use crate::state::TaskInfo;
-use crate::{CommandResult, Rack, invalid};
+use crate::{CommandResult, Feature, Rack, invalid};
 use fatewire_wire::class::DependsOn;
 use fatewire_wire::command::{Refusal, TaskKind};
 use fatewire_wire::domain::Cause;
-use fatewire_wire::service::Need;
+use fatewire_wire::service::{Journal, Need};
 use fatewire_wire::view::{Change, TaskState};
-use fatewire_wire::{PartId, TaskId};
+use fatewire_wire::{MapId, PartId, TaskId};
 
 /// The most mounts that one task may depend on.
 const MOUNTS_PER_TASK_MAX: usize = 64;
+
+/// The longest name of a journal's place.
+const PLACE_BYTES_MAX: usize = 8192;
 
 impl Rack {
     fn mount(&self, task: TaskId) -> CommandResult<&TaskInfo> {
@@ -28,9 +31,8 @@ impl Rack {
         self.state.tasks.get_mut(&mount).expect("it is running").mounted = mounted;
         self.state.services.unsettled = true;
         self.note_mounted(mount, mounted);
-        // `stop` removes a service before it unmounts. A mount that is still a service's attempt is therefore stopping
-        // with its processor blade. It will start again, and its users must fail so that they can start again too.
-        if !mounted && self.state.services.is_attempt(mount) {
+        // A service's attempt stops with its processor blade, and its users must fail so that they start again with it.
+        if !mounted && (self.has(Feature::UsersEndWithMounts) || self.state.services.is_attempt(mount)) {
             let users = self.view().tasks.iter().filter(|(_, row)| row.mounts.contains(&mount)).map(|(id, _)| *id);
             for user in users.collect::<Vec<_>>() {
                 self.condemn(user, Cause::Mount(mount));
@@ -70,19 +72,36 @@ impl Rack {
                 self.mount(mount)?;
                 self.add_dependency(user, mount)
             }
+            Need::Journal { mapping, place, journal } => self.note_journal(user, mapping, place, journal),
             Need::Folder { folder, mount } => {
                 let is_in_domain = |(rack, mount): &(_, _)| {
                     *rack == self.state.settings.rack && self.view().tasks[&user].mounts.contains(mount)
                 };
-                let watched = mount.filter(|it| !is_in_domain(it) && !info.watched_mounts.contains(it));
-                self.note_folder(user, folder, watched.is_some())?;
-                // Nobody here hears of a watched mount's clean end, so the oldest makes room.
-                let mounts = &mut self.state.tasks.get_mut(&user).expect("it is running").watched_mounts;
-                mounts.extend(watched);
-                mounts.drain(..mounts.len().saturating_sub(MOUNTS_PER_TASK_MAX));
-                Ok(())
+                self.note_folder(user, folder, mount.is_some_and(|it| !is_in_domain(&it)))
             }
         }
+    }
+
+    /// Refuses a program the database in a mapped file while its journal is in another place than that program's.
+    fn note_journal(&mut self, user: TaskId, mapping: MapId, place: String, journal: Journal) -> CommandResult {
+        let row = self.view().mappings.get(&mapping).filter(|row| row.task == user && place.len() <= PLACE_BYTES_MAX);
+        let Some(region) = row.map(|row| row.region) else {
+            return invalid(format!("the task has no mapping {mapping}, or its path is too long"));
+        };
+        let (journals, regions) = (&mut self.state.journals, &self.state.regions);
+        match (journals.get(&region).filter(|other| **other != place), journal) {
+            (Some(other), _) => {
+                return invalid(format!(
+                    "SQLite keeps part of that database in a journal beside {other}; map it there, or open and close it \
+                     there first. With --volume the journal stays with its database"
+                ));
+            }
+            (None, Journal::Read) => {}
+            (None, Journal::Kept) => _ = journals.insert(region, place),
+            (None, Journal::Gone) => _ = journals.remove(&region),
+        }
+        journals.retain(|region, _| regions.contains_key(region));
+        Ok(())
     }
 
     /// Makes a task fail with a mount of its host, unless its class depends on nothing.

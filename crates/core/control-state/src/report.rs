@@ -40,7 +40,6 @@ impl Rack {
             Query::Revocations => Answer::Revocations(BTreeMap::new()),
             Query::Tenants => Answer::Tenants(self.tenants(asker)),
             Query::Describe { seeds, domain } => Answer::Describe(self.describe(asker, &seeds, &domain)),
-            Query::MountPaths { host } => Answer::MountPaths(self.mount_paths(asker, &host)),
         }
     }
 
@@ -291,7 +290,7 @@ impl Rack {
         TaskStatus {
             maps: shared.map(|mapping| (mapping, self.state.regions[&region(mapping)].name.clone())).collect(),
             mounts: self.view().tasks[&id].mounts.clone(),
-            watched_mounts: info.watched_mounts.clone(),
+            mounted: info.mounted,
             restarts: self.state.services.restarts(id),
             address: self.service_address(id),
             private: info.private.map(|mapping| self.region_status(region(mapping))),
@@ -330,7 +329,7 @@ impl Rack {
             waiting: None,
             maps: Vec::new(),
             mounts: Vec::new(),
-            watched_mounts: Vec::new(),
+            mounted: false,
             restarts: false,
             address: None,
             private: None,

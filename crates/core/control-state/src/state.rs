@@ -89,6 +89,9 @@ pub(crate) struct State {
     /// The advisory locks on each region, by the mapping that holds them. Some of those mappings may have ended.
     #[cbor(n(180), default)]
     pub locks: BTreeMap<RegionId, BTreeMap<MapId, Vec<command::lock::Lock>>>,
+    /// Where the journal lies that the database in a region may be incomplete without. Some of the regions may have gone.
+    #[cbor(n(1200), default)]
+    pub journals: BTreeMap<RegionId, String>,
     #[n(760)]
     pub last_restore: Option<restore::Record>,
     /// The nonces of the last cuts that were cancelled, or whose volumes were deleted.
@@ -154,9 +157,6 @@ pub(crate) struct TaskInfo {
     /// A past source that has been tainted. The task can no longer give up a taintable region that it has written.
     #[n(200)]
     pub spoiled_by: Option<RegionId>,
-    /// The mounts that the task fails with by its own watch, because no domain leaves its rack or its tenant.
-    #[cbor(n(140), default)]
-    pub watched_mounts: Vec<(RackId, TaskId)>,
 }
 
 /// Whether a region is a task's private memory, a named region or a volume.
@@ -273,6 +273,7 @@ impl State {
             spec: fatewire_spec::builtin(),
             spec_version: 0,
             locks: BTreeMap::new(),
+            journals: BTreeMap::new(),
             quotas: BTreeMap::new(),
             cursors: [0; 3],
             quarantine: None,

@@ -87,9 +87,10 @@ impl Task {
         self.control_page.gauge(Gauge::Dozing).load(SeqCst) != 0
     }
 
-    /// Whether the task can act without the switch: a program on its local memory, and a mount on its cache.
+    /// Whether the task can act without the switch: a program on its local memory, and a mount on its cache. A
+    /// failed one keeps its last lease, which shows whether it was frozen in time.
     pub fn needs_lease(&self) -> bool {
-        matches!(self.kind, TaskKind::Run | TaskKind::Mount)
+        matches!(self.kind, TaskKind::Run | TaskKind::Mount) && !matches!(self.stage, Stage::Failed(_))
     }
 
     /// Whether the task was asked to stop, and has neither missed its timeout nor been killed.

@@ -1,14 +1,12 @@
 //! Finds the programs that the restart of a processor blade would leave without their file system.
 
 use crate::operate::Session;
-use crate::operate::domain::failure_with;
 use anyhow::bail;
 use fatewire_config::Part;
 use fatewire_control_state::query::Casualty;
-use fatewire_control_state::status::{Status, TaskHealth, TaskStatus};
-use fatewire_controller::Client;
+use fatewire_control_state::status::{TaskHealth, TaskStatus};
 use fatewire_wire::command::TaskKind;
-use fatewire_wire::domain::Seeds;
+use fatewire_wire::domain::{Cause, Seeds};
 use fatewire_wire::view::PartKind;
 
 /// Fails if a program on another processor blade uses a mount on `part`, unless both would start again and the
@@ -17,8 +15,7 @@ pub fn check(session: &mut Session, part: &Part) -> anyhow::Result<()> {
     if part.kind != PartKind::Processor {
         return Ok(());
     }
-    let status = session.current(part.rack, true)?;
-    let tasks = tasks_in_reach(session, status, &[part])?;
+    let tasks = session.current(part.rack, true)?.tasks;
     let users = on_other_blades(&tasks, part);
     let advice = |(user, mount): &(&TaskStatus, &TaskStatus)| {
         format!(
@@ -35,25 +32,12 @@ pub fn check(session: &mut Session, part: &Part) -> anyhow::Result<()> {
     for pair @ (user, mount) in &users {
         let cost = session
             .client
-            .what_if(user.rack, Seeds { tasks: [failure_with(user, mount)].into(), ..Seeds::default() })?;
+            .what_if(user.rack, Seeds { tasks: [(user.id, Cause::Mount(mount.id))].into(), ..Seeds::default() })?;
         if let Some(lost) = cost.regions.iter().chain(cost.tasks.iter().filter(|it| !is_spared(it))).next() {
             bail!("{} would not survive the failure of {}: {}", lost.name, user.name, advice(pair));
         }
     }
     Ok(())
-}
-
-/// The tasks in `status`. If one of `parts` may hold a mount, so do those of the other racks that can reach it.
-pub fn tasks_in_reach(session: &Session, status: Status, parts: &[&Part]) -> anyhow::Result<Vec<TaskStatus>> {
-    let mut tasks = status.tasks;
-    if tasks.iter().any(|task| parts.iter().any(|part| may_be_mount_on(task, part))) {
-        let mut others = session.config.near_racks(None)?;
-        others.retain(|rack| !status.racks.iter().any(|it| it.rack == *rack));
-        if !others.is_empty() {
-            tasks.extend(Client::new(&session.config, &session.credentials)?.status(&others, true)?.tasks);
-        }
-    }
-    Ok(tasks)
 }
 
 /// Moves each of `parts` behind those whose programs use its mounts, unless they use each other's.
@@ -79,9 +63,6 @@ fn may_be_mount_on(task: &TaskStatus, part: &Part) -> bool {
 pub fn on_other_blades<'a>(tasks: &'a [TaskStatus], part: &Part) -> Vec<(&'a TaskStatus, &'a TaskStatus)> {
     let users = tasks.iter().filter(|task| task.state == TaskHealth::Running && task.processor != part.name);
     let mounts: Vec<_> = tasks.iter().filter(|it| may_be_mount_on(it, part)).collect();
-    let uses = |(user, mount): &(&TaskStatus, &TaskStatus)| {
-        (user.rack == mount.rack && user.mounts.contains(&mount.id))
-            || user.watched_mounts.contains(&(mount.rack, mount.id))
-    };
+    let uses = |(user, mount): &(&TaskStatus, &TaskStatus)| user.depends_on(mount);
     users.flat_map(|user| mounts.iter().map(move |mount| (user, *mount))).filter(uses).collect()
 }

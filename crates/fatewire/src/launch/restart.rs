@@ -55,8 +55,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
         chosen.extend(config.local().filter(in_rack));
         // Processor blades restart last, so that the detached tasks that restart on them are not disturbed again.
         // Among them, one whose mounts are in use comes after those of the users.
-        let status = session.status(true)?;
-        let tasks = mount_users::tasks_in_reach(&session, status, &chosen)?;
+        let tasks = session.status(true)?.tasks;
         chosen
             .sort_by_key(|part| (std::cmp::Reverse(part.kind), !mount_users::on_other_blades(&tasks, part).is_empty()));
         mount_users::put_users_first(&tasks, &mut chosen);

@@ -10,9 +10,8 @@ use fatewire_control_state::query::{self, Answer, Casualty, Description, Query};
 use fatewire_control_state::status::{PartHealth, Status, TaskHealth, TaskStatus};
 use fatewire_wire::command::RegionName;
 use fatewire_wire::domain::{Cause, Seeds, Verdict};
-use fatewire_wire::{Incarnation, RackId, TaskId};
+use fatewire_wire::{Incarnation, RackId};
 use serde_json::json;
-use std::collections::{BTreeMap, BTreeSet};
 
 /// Show who would die if these parts or hosts died now, or these tasks crashed
 #[derive(clap::Args)]
@@ -100,42 +99,6 @@ pub fn what_if_parts(
     Ok(session.client.what_if(rack, seeds)?)
 }
 
-/// Why `user` would fail with a mount that it watches.
-pub fn failure_with(user: &TaskStatus, mount: &TaskStatus) -> (TaskId, Cause) {
-    (user.id, Cause::Crashed(format!("it uses the mount {} of rack {}", mount.name, mount.rack)))
-}
-
-/// Asks each rack for the domain of its `seeds`. No domain leaves its rack or its tenant, but a task that watches a mount
-/// fails with that, and so starts another.
-fn spread(session: &mut Session, mut seeds: BTreeMap<RackId, Seeds>) -> anyhow::Result<Description> {
-    let mut tasks = None;
-    loop {
-        let (mut all, mut failing) = (Description::default(), Vec::new());
-        for (rack, seeds) in &seeds {
-            let domain = session.client.what_if(*rack, seeds.clone())?;
-            failing.extend(domain.tasks.iter().map(|it| (*rack, it.tenant.clone(), it.name.clone())));
-            all.append(domain);
-        }
-        if tasks.is_none() && !failing.is_empty() {
-            let racks = session.racks.iter().chain(seeds.keys()).copied().chain(session.config.near_racks(None)?);
-            tasks = Some(session.client.status(&Vec::from_iter(BTreeSet::from_iter(racks)), true)?.tasks);
-        }
-        let running = || tasks.iter().flatten().filter(|it| it.state == TaskHealth::Running);
-        let failing = BTreeSet::from_iter(failing.iter().map(|(rack, tenant, name)| (*rack, tenant, name)));
-        let fails = |task: &TaskStatus| failing.contains(&(task.rack, &task.tenant, &task.name));
-        let mut is_whole = true;
-        for user in running().filter(|it| !it.watched_mounts.is_empty() && !fails(it)) {
-            if let Some(mount) = running().find(|it| user.watched_mounts.contains(&(it.rack, it.id)) && fails(it)) {
-                let (task, cause) = failure_with(user, mount);
-                is_whole &= seeds.entry(user.rack).or_default().tasks.insert(task, cause).is_some();
-            }
-        }
-        if is_whole {
-            return Ok(all);
-        }
-    }
-}
-
 fn make_forecast(
     global: &Global,
     WhatIf { mut parts, hosts: mut host_names, tasks }: WhatIf,
@@ -150,13 +113,12 @@ fn make_forecast(
     if let Some(rack) = named_rack {
         racks.entry(rack).or_default().extend_from_slice(&parts);
     }
-    let mut all_seeds = BTreeMap::new();
+    let mut description = Description::default();
     for (rack, dying) in &racks {
         let crashing = if named_rack == Some(*rack) { &tasks[..] } else { &[] };
         let status = session.known(*rack, !crashing.is_empty())?;
-        all_seeds.insert(*rack, seeds(global, &status, dying, crashing)?);
+        description.append(session.client.what_if(*rack, seeds(global, &status, dying, crashing)?)?);
     }
-    let description = spread(&mut session, all_seeds)?;
     parts.extend(hosted.iter().map(|part| part.name.clone()));
     let rack = racks.keys().next().copied().filter(|_| racks.len() == 1);
     let mut shortfalls = Vec::new();

@@ -1,9 +1,7 @@
 //! The hidden command `fatewire attempt`, which a processor blade runs for each attempt of a service.
 
 use crate::cli::{self, FateArgs, Global, TaskArgs};
-use crate::operate::Session;
 use anyhow::{Context, bail};
-use fatewire_control_state::query::{Answer, Query};
 use fatewire_service::needs;
 use fatewire_service::reaper::{self, Start};
 use fatewire_wire::ServiceId;
@@ -48,7 +46,7 @@ pub struct Args {
 
 /// Makes one attempt. This process becomes the attempt's reaper, and runs itself again with `--reaped` as its child.
 pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
-    let outcome = if args.reaped { run_workload(global, &args) } else { reap(global, &args) };
+    let outcome = if args.reaped { run_workload(global, &args) } else { reap(&args) };
     Ok(outcome.unwrap_or_else(|error| {
         cli::complain(&format!("{error:#}"));
         cli::CANNOT_START.into()
@@ -67,7 +65,7 @@ impl Args {
 }
 
 /// Waits for the attempt's turn and for its mounts, and then runs it as a child.
-fn reap(global: &Global, args: &Args) -> anyhow::Result<ExitCode> {
+fn reap(args: &Args) -> anyhow::Result<ExitCode> {
     let start = Start::new(args.service, args.attempt);
     let recorded = match args.workload()? {
         Workload::Run(_, program) => program.folders,
@@ -83,26 +81,16 @@ fn reap(global: &Global, args: &Args) -> anyhow::Result<ExitCode> {
         let mut folders = match (recorded, &stored) {
             (Some(folders), _) => folders.into_iter().map(|it| it.0.into()).collect(),
             (None, Some(_)) => Vec::new(),
-            // Nothing shows where the program opens files, so that may be on any of them.
-            (None, None) => mount_paths(global).context("cannot tell which mounts the task needs")?,
+            (None, None) => bail!(
+                "the release that stored {name} did not record which mounts it uses, so it might write beneath one; \
+                 `fatewire stop {name}`, and detach it again",
+                name = args.name
+            ),
         };
         folders.extend(stored.into_iter().flatten().chain(args.volume_folder.clone()));
         needs::wait(&args.name, start, &folders).map(|()| child)
     };
     reaper::run(&args.name, start, args.grace, prepare).map(ExitCode::from)
-}
-
-/// The paths of the tenant's mounts that are services on this host, in any rack.
-fn mount_paths(global: &Global) -> anyhow::Result<Vec<PathBuf>> {
-    let mut session = Session::open(global)?;
-    let (query, mut all) = (Query::MountPaths { host: session.config.host.clone() }, Vec::new());
-    for rack in session.config.near_racks(None)? {
-        let Answer::MountPaths(paths) = session.ask(rack, query.clone())? else {
-            bail!("the controller gave an unexpected answer")
-        };
-        all.extend(paths.into_iter().map(|(folder, path)| PathBuf::from(folder).join(path)));
-    }
-    Ok(all)
 }
 
 /// Runs the service's workload in the foreground, as a task with the service's name.
@@ -112,7 +100,9 @@ fn run_workload(global: &Global, args: &Args) -> anyhow::Result<ExitCode> {
     let service = ServiceId(args.service);
     match args.workload()? {
         Workload::Run(membership, program) => {
-            let attempt = crate::run::Attempt { service, folder: &args.folder, needs: &args.needs };
+            let recorded = Vec::from_iter(program.folders.iter().flatten().map(|it| PathBuf::from(&it.0)));
+            let attempt =
+                crate::run::Attempt { service, folder: &args.folder, recorded: &recorded, needs: &args.needs };
             crate::run::in_foreground(global, &args.task(membership), program, Some(attempt))
         }
         Workload::Mount(membership, mount) => {

@@ -2,7 +2,7 @@
 
 use super::{ClusterSnapshot, Processor};
 use crate::cli::Global;
-use anyhow::bail;
+use anyhow::{bail, ensure};
 use fatewire_config::Config;
 use fatewire_control_state::status::{TaskHealth, TaskStatus};
 use fatewire_wire::TaskId;
@@ -14,7 +14,7 @@ use std::time::Duration;
 /// Ask a task to end, and wait until it has
 ///
 /// A program gets SIGTERM, and an export or a mount flushes. A task that has not ended within the timeout is killed, and
-/// this command then fails. A detached task is not started again.
+/// this command then fails. A detached task is not started again. A mount is not stopped while tasks use it.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   fatewire stop cache
@@ -71,6 +71,7 @@ impl Stopped {
 pub fn end(global: &Global, name: &str, timeout: Option<Duration>) -> anyhow::Result<Stopped> {
     let (mut snapshot, mut target) = ClusterSnapshot::locate(global, name)?;
     let was_running = target.task.as_ref().is_some_and(|task| task.state == TaskHealth::Running);
+    target.task.iter().filter(|task| task.mounted).try_for_each(|task| check_unused(global, task))?;
     let removal = Command::RemoveService { tenant: target.tenant.clone(), name: name.into() };
     let detached = match snapshot.client.propose(target.rack, removal) {
         Ok(_) => true,
@@ -93,6 +94,15 @@ pub fn end(global: &Global, name: &str, timeout: Option<Duration>) -> anyhow::Re
         None => bail!("there is no task named {name:?}; `fatewire status` lists them"),
     };
     Ok(Stopped { killed, text })
+}
+
+/// Fails if the mount `task` has users. The mount itself sees to one that comes later.
+fn check_unused(global: &Global, task: &TaskStatus) -> anyhow::Result<()> {
+    let tasks = ClusterSnapshot::take(&Global { rack: Some(task.rack), ..global.clone() }, true)?.status.tasks;
+    let users = tasks.iter().filter(|it| it.state == TaskHealth::Running && it.depends_on(task));
+    let names = Vec::from_iter(users.map(|it| it.name.as_str()));
+    ensure!(names.is_empty(), "the file system of {} is in use; first stop {}", task.name, names.join(", "));
+    Ok(())
 }
 
 /// Waits for a running task to stop, and returns the cause if it did not end by itself.

@@ -12,9 +12,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
+const NAME: &str = "fatewire-control-page";
+
 /// Creates the control page of a task that was admitted with `maps`, and returns the descriptor to send to that task.
 pub fn create(maps: &[Attachment]) -> io::Result<(ControlPage, OwnedFd)> {
-    let (words, file) = SharedWords::create("fatewire-control-page", ControlPage::words(maps))?;
+    let (words, file) = SharedWords::create(NAME, ControlPage::words(maps))?;
     Ok((ControlPage::new(Arc::new(words), maps), file))
 }
 
@@ -47,11 +49,26 @@ pub fn file_of(page: &ControlPage) -> io::Result<OwnedFd> {
     std::fs::File::options().read(true).write(true).open(path).map(Into::into)
 }
 
+/// Maps the control page of another process that has one task, without its watermarks. That needs root.
+pub fn of_process(pid: u32) -> io::Result<ControlPage> {
+    let is_page = |path: &_| {
+        std::fs::read_link(path).is_ok_and(|it| it.to_string_lossy().starts_with(&format!("/memfd:{NAME} ")))
+    };
+    let mut mapped = std::fs::read_dir(format!("/proc/{pid}/map_files"))?.flatten().map(|it| it.path());
+    open_whole(
+        std::fs::File::options().read(true).write(true).open(mapped.find(is_page).ok_or(io::ErrorKind::NotFound)?)?,
+    )
+}
+
+fn open_whole(file: impl AsFd) -> io::Result<ControlPage> {
+    let bytes = usize::try_from(rustix::fs::fstat(&file)?.st_size).map_err(io::Error::other)?;
+    let words = (bytes / size_of::<AtomicU64>()).max(ControlPage::words(&[]));
+    Ok(ControlPage::new(Arc::new(SharedWords::open(file, words)?), &[]))
+}
+
 /// Maps one gauge of a control page, for the rest of this process's life.
 pub fn open_gauge(file: impl AsFd, gauge: Gauge) -> io::Result<&'static AtomicU64> {
-    let bytes = usize::try_from(rustix::fs::fstat(&file)?.st_size).map_err(io::Error::other)?;
-    let page = ControlPage::new(Arc::new(SharedWords::open(file, bytes / size_of::<AtomicU64>())?), &[]);
-    Ok(Box::leak(Box::new(page)).gauge(gauge))
+    Ok(Box::leak(Box::new(open_whole(file)?)).gauge(gauge))
 }
 
 /// Maps the watermarks that a processor blade sent.

@@ -1,7 +1,7 @@
 //! Mount namespaces, and identifying or stopping a mounted file system.
 
 use rustix::fs::{AtFlags, CWD, StatxFlags, makedev, statx};
-use rustix::ioctl::{Setter, ioctl, opcode};
+use rustix::ioctl::{NoArg, Setter, ioctl, opcode};
 use rustix::mount::{MountPropagationFlags, OpenTreeFlags, mount_change, open_tree};
 use rustix::process::{Pid, WaitOptions, getegid, geteuid, waitpid};
 use rustix::thread::{ThreadNameSpaceType, UnshareFlags, move_into_thread_name_spaces, unshare_unsafe};
@@ -93,8 +93,13 @@ pub fn copy_downstream(root: impl AsFd) -> io::Result<OwnedFd> {
 
 /// Like [`copy_tree`], but the copy of the outermost mount is read-only.
 pub fn copy_read_only(root: impl AsFd) -> io::Result<OwnedFd> {
+    make_read_only(copy_tree(root)?)
+}
+
+/// Makes the mount at `root` read-only, but no other of its file system. It fails while a file is open for writing there.
+pub fn make_read_only(root: OwnedFd) -> io::Result<OwnedFd> {
     let change = libc::mount_attr { attr_set: libc::MOUNT_ATTR_RDONLY, attr_clr: 0, propagation: 0, userns_fd: 0 };
-    set_attributes(copy_tree(root)?, OpenTreeFlags::AT_EMPTY_PATH, change)
+    set_attributes(root, OpenTreeFlags::AT_EMPTY_PATH, change)
 }
 
 fn copy(root: impl AsFd, extent: OpenTreeFlags, propagation: u64) -> io::Result<OwnedFd> {
@@ -132,4 +137,10 @@ pub enum Cached {
 pub fn shut_down(file: impl AsFd, cached: Cached) -> io::Result<()> {
     // SAFETY: this is FS_IOC_SHUTDOWN, which reads one `u32` of flags and writes nothing.
     Ok(unsafe { ioctl(file, Setter::<{ opcode::read::<u32>(b'X', 125) }, u32>::new(cached as u32)) }?)
+}
+
+/// Ends an `fsfreeze` of the file system that holds `file`. It fails if there is none.
+pub fn thaw(file: impl AsFd) -> io::Result<()> {
+    // SAFETY: this is FITHAW, which ignores its argument.
+    Ok(unsafe { ioctl(file, NoArg::<{ opcode::read_write::<i32>(b'X', 120) }>::new()) }?)
 }

@@ -38,12 +38,11 @@ const RESERVED: usize = 7;
 const GAUGES: usize = 8;
 const SHORTAGE: usize = 14;
 const PAGING: usize = 16;
-const MOUNT_LEASE: usize = 31;
 const SWITCH: Range<usize> = 32..64;
 const CAUSE: Range<usize> = 64..160;
 const WAITING: Range<usize> = 160..224;
 const CELLS: usize = 224;
-const _: () = assert!(PAGING + Paging::WORDS <= MOUNT_LEASE);
+const _: () = assert!(PAGING + Paging::WORDS <= SWITCH.start);
 const WORDS: usize = CELLS + 2 * MAPPINGS_PER_TASK_MAX;
 
 // The bits of the word `FLAGS`.
@@ -266,17 +265,7 @@ impl ControlPage {
 
     /// The time until which a `run` task may run, and a mount may answer from its cache.
     pub fn lease(&self) -> Time {
-        Time(self.word(LEASE).load(SeqCst)).min(self.mount_lease())
-    }
-
-    /// The earliest lease of the mounts that a `run` task fails with, although its rack has no edge for them.
-    pub fn mount_lease(&self) -> Time {
-        Time(!self.word(MOUNT_LEASE).load(SeqCst))
-    }
-
-    /// Sets [`ControlPage::mount_lease`]. It is stored inverted, so that a new page has [`Time::NEVER`].
-    pub fn set_mount_lease(&self, until: Time) {
-        self.word(MOUNT_LEASE).store(!until.0, SeqCst);
+        Time(self.word(LEASE).load(SeqCst))
     }
 
     /// Whether the task has locked the page's file, for as long as its process lives.

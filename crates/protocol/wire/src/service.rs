@@ -103,16 +103,33 @@ pub struct Declared {
 #[cbor(transparent)]
 pub struct Folder(#[cbor(n(0), with = "stored::os_text")] pub OsString);
 
-/// A mount that a `run` task needs.
+/// What a `run` task needs of its host's file systems.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 #[cbor(map)]
 #[allow(missing_docs, reason = "the variants explain their fields")]
 #[rustfmt::skip]
 pub enum Need {
-    /// This task mounts one of the volumes that the program has declared. The program fails with it, whatever its class.
+    /// This task mounts a volume that the program has declared, or that holds its mapped file. The program fails with it, whatever its class.
     #[n(0)] Declared(#[n(0)] TaskId),
-    /// The program uses the volume that its host has on `folder`. If it fails with that mount, `mount` names it.
+    /// The program uses the volume that its host has on `folder`. Only the logs of earlier releases name its `mount`.
     #[n(1)] Folder { #[n(0)] folder: Folder, #[n(1)] mount: Option<(RackId, TaskId)> },
+    /// The program has a database in a mapped file, whose journal it expects beside the path that `place` names.
+    #[n(1200)] Journal { #[n(0)] mapping: crate::MapId, #[n(1)] place: String, #[n(2)] journal: Journal },
+}
+
+/// What a program does about the journal of a mapped database.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(index_only)]
+pub enum Journal {
+    /// It reads the database, and would have to see any journal.
+    #[n(0)]
+    Read,
+    /// From now on the database may be incomplete without the journal.
+    #[n(1)]
+    Kept,
+    /// It has the database to itself, and there is no journal.
+    #[n(2)]
+    Gone,
 }
 
 impl Default for Program {

@@ -18,7 +18,7 @@ const FIRST_PAUSE: Duration = Duration::from_millis(5);
 const PAUSE_MAX: Duration = Duration::from_millis(320);
 
 /// Asks the controller, and returns the lock that is in the way.
-pub type Arbiter = Box<dyn Fn(Action, Lock) -> Result<Option<Lock>, Error> + Send>;
+pub type Arbiter = Box<dyn FnMut(Action, Lock) -> Result<Option<Lock>, Error> + Send>;
 
 /// A request for a lock.
 pub struct Claim {
@@ -213,6 +213,8 @@ impl Clerk {
                 self.take(claim, Some(FIRST_PAUSE));
             }
             Ok(Some(_)) if !claim.waits && paused.is_some() => claim.reply.error(Errno::EAGAIN),
+            // SQLite would take `ENOLCK` for a busy database, and keep trying.
+            Err(Error::Refused(Refusal::Invalid(_))) => claim.reply.error(Errno::EPERM),
             Err(error) if !claim.waits || !is_passing(&error) => claim.reply.error(Errno::ENOLCK),
             _ => {
                 let pause = paused.map_or(FIRST_PAUSE, |last| (last * 2).min(PAUSE_MAX));

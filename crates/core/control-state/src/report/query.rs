@@ -33,8 +33,6 @@ pub enum Query {
     Revocations,
     /// Asks for the names and causes of the members of a failure domain.
     Describe { seeds: Seeds, domain: Domain },
-    /// Asks for the working folder and the path of each mount that is a service on this host, running or not.
-    MountPaths { host: String },
     /// Asks for what a backup records.
     Inventory,
     /// Asks for the services that tenants' files have declared.
@@ -95,7 +93,6 @@ pub enum Answer {
     /// To [`Query::Revocations`].
     Revocations(std::collections::BTreeMap<String, fatewire_wire::pass::Generation>),
     Describe(Description),
-    MountPaths(Vec<(OsString, OsString)>),
     Inventory(Option<crate::inventory::Inventory>),
     Services(Vec<ServiceStatus>),
     Capacity(crate::capacity::Capacity),

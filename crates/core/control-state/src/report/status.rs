@@ -231,14 +231,21 @@ pub struct TaskStatus {
     pub maps: Vec<(MapId, String)>,
     /// The ids of the mounts that the task has declared, or on which it has opened a file.
     pub mounts: Vec<TaskId>,
-    /// The other mounts that the task fails with: those of other racks, and those that hold its mapped files.
-    pub watched_mounts: Vec<(RackId, TaskId)>,
+    /// Whether the task has a volume mounted for its whole host.
+    pub mounted: bool,
     /// Whether the task is running, and would start again after a failure.
     pub restarts: bool,
     /// Where it listens, if it is a running service whose file gives a port.
     pub address: Option<SocketAddr>,
     /// The task's private region.
     pub private: Option<RegionStatus>,
+}
+
+impl TaskStatus {
+    /// Whether the task fails with the task `mount`, because it uses that one's file system.
+    pub fn depends_on(&self, mount: &Self) -> bool {
+        self.rack == mount.rack && self.mounts.contains(&mount.id)
+    }
 }
 
 /// The health of a region or a volume. Later variants are worse.

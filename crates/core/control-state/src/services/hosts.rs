@@ -4,12 +4,10 @@
 //! beside that. Such a mount has users that the rack does not know, so it leaves only a dead host, and only with a service.
 
 use super::Service;
-use crate::authority::may_see;
 use crate::{CommandResult, Feature, Rack};
 use fatewire_wire::service::{Folder, Program, User, Workload};
 use fatewire_wire::view::{PartKind, PartState};
-use fatewire_wire::{Identity, PartId, RegionId, TaskId};
-use std::ffi::OsString;
+use fatewire_wire::{PartId, RegionId, TaskId};
 use std::sync::Arc;
 
 const ROOT: &str = "root";
@@ -141,16 +139,6 @@ impl Rack {
 
     fn mounts_on(&self, host: &str) -> impl Iterator<Item = &Service> {
         self.state.services.all.values().filter(move |it| it.is_mount() && self.home(it) == host)
-    }
-
-    /// The working folder and the path of each service that is a mount on `host`.
-    pub(crate) fn mount_paths(&self, asker: &Identity, host: &str) -> Vec<(OsString, OsString)> {
-        let visible = self.mounts_on(host).filter(|it| may_see(asker, &it.tenant));
-        let paths = visible.filter_map(|service| match &service.launch.workload {
-            Workload::Mount(_, mount) => Some((service.launch.folder.clone(), mount.path.clone())),
-            _ => None,
-        });
-        paths.collect()
     }
 
     fn service_of(&mut self, task: TaskId) -> Option<&mut Service> {

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 # id: ops-7b
 # variants: MODE=dead
-"""A service that is new to a host writes by its full path to another rack's service mount, which has yet to start.
+"""A service that is new to a host writes by its full path to another tenant's service mount, which has yet to start.
 
 The script stands in for the move from another host by removing this host's record of the service. It must wait for the
 mount, and then start. With MODE=dead the mount has failed instead, which must not hold back a service that never used it.
@@ -24,10 +24,11 @@ def body(rack):
     rack.fw("up", "--detach", "--racks", 2, "--processors", 1, "--memory", 2, "--storage", 2, "--pipelines", 1)
     Path("fate.toml").write_text("[class.service]\nrestart = true\n")
     rack.fw("fate", "apply", "fate.toml")
-    rack.fw("volume", "create", "data", "--size", "32MiB", "--rack", 0)
-    rack.mount("data", "m", "m", "--fate", "service", "--rack", 0)
+    rack.fw("tenant", "user", "other", "root")
+    rack.fw("volume", "create", "data", "--size", "32MiB")
+    rack.mount("data", "m", "m", "--fate", "service")
     log = Path(rack.path("log" if is_dead else "m/log"))
-    run = ["run", "--detach", "--local", "16MiB", "--fate", "service", "--name", "job", "--rack", 1]
+    run = ["run", "--detach", "--local", "16MiB", "--fate", "service", "--name", "job", "--tenant", "other", "--rack", 1]
     rack.fw(*run, "--", "sh", "-c", f"echo start >> {log}; exec sleep 1000")
     starts = lambda: sh("cat", log, check=False).stdout.count("start")
     until("the start", starts, 30)

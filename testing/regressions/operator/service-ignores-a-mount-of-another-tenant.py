@@ -1,9 +1,9 @@
 #!/usr/bin/python3
 # id: tools-24
-"""Two racks on one host. A volume of rack 1 is mounted, and a service of rack 0 keeps its files there. Both have `restart = true`.
+"""One tenant's volume is mounted, and another's service keeps its files there. Both have `restart = true`.
 
 After `down` and `up` the service does not wait for the mount, and writes to the folder beneath, which the mount then hides.
-CONTROL=1 runs the service in rack 1.
+CONTROL=1 gives both one tenant.
 """
 
 import os
@@ -14,15 +14,16 @@ from regressions.operator.area import ROOT, Cluster, wait
 
 own_mounts()
 c = Cluster()
-c.up("--racks", 2, "--processors", 1, "--memory", 2, "--storage", 2, "--pipelines", 1)
+c.up("--processors", 1, "--memory", 2, "--storage", 2, "--pipelines", 1)
 (ROOT / "spec.toml").write_text("[class.service]\nrestart = true\n"), c("fate", "apply", ROOT / "spec.toml")
+c("tenant", "user", "other", "root")
 data = ROOT / "data"
 (
-    c("volume", "create", "data", "--size", "64MiB", "--rack", 1),
-    c("volume", "mount", "data", data, "--rack", 1, "--fate", "service"),
+    c("volume", "create", "data", "--size", "64MiB", "--tenant", "other"),
+    c("volume", "mount", "data", data, "--tenant", "other", "--fate", "service"),
 )
 body = f"echo start >> {data}/log && sync {data}/log && echo start >> {ROOT}/confirmed; exec sleep 1000"
-c("run", "--detach", "--local", "16MiB", "--fate", "service", "--rack", 1 if CONTROL else 0, "--", "sh", "-c", body)
+c("run", "--detach", "--local", "16MiB", "--fate", "service", *["--tenant", "other"] * CONTROL, "--", "sh", "-c", body)
 lines = lambda path: len(path.read_text().splitlines()) if path.exists() else 0
 for cycle in range(1, 9):
     need(

@@ -1,0 +1,28 @@
+# SQLite on a mapped file
+
+A model found this, and a model fixed it.
+
+## The problem
+
+Locks on a `--map` file hold among all its tasks, so SQLite seems safe there. But its journal and its write-ahead log are files beside the path, in one folder of one host. Two tasks in two folders lost half of their commits in WAL mode. In the
+default mode, a reader in the second folder saw half of a crashed transaction: a sum of 198,226 for 200,002.
+
+## The options
+
+| Option | Verdict |
+| --- | --- |
+| Refuse SQLite's locks on every mapped file | It breaks readers, and single writers, which were right. |
+| Tie a database to the first path that it is used at | It refuses the default mode from two folders, which is right unless a writer crashes. |
+| Show the journal too | It needs a folder in place of a file, and a second volume or a format. `--volume` is that. |
+| **Record the path only while a journal can matter** | Chosen. |
+
+SQLite locks the same 510 bytes in every release. When it takes them exclusively, or shared on a database whose header says WAL, `run` has the rack record the path. When it gives up the exclusive lock and
+no journal is left, the record goes. Meanwhile the rack refuses that lock to every other path, with `EPERM`, since SQLite takes `ENOLCK` for a busy database. A path on a volume is named by its file system, so a service that moves with that keeps its database.
+
+## The cost, and what is left
+
+A read transaction takes one more commit and one more read, and a write two more commits again. That was not timed. Readers of one WAL database in two folders are refused, though they would do no harm.
+
+A snapshot or a backup of the volume lacks the journal, as a copy of any database file does. Other programs that keep files beside a mapped one are not recognised.
+
+**Test.** `mounts/sqlite-on-a-mapped-volume-misses-its-journal.py`.
