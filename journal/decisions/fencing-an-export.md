@@ -20,6 +20,6 @@ NBD has no sessions. Until a hang-up arrives, a connection that its client has c
 | Idea | Why not |
 | --- | --- |
 | Doubt every connection when a new one first writes | Each new writer stalls the others for 2 s, and it still guesses how long the hang-up takes. |
-| Send the first byte of a reply early, to which a closed socket answers with a reset | A client that waits for the rest of that reply may stop sending the payload that the reply needs. This is argued, and was not tried. |
+| Send the first byte of a reply early, to which a closed socket answers with a reset | It would narrow the hole, and not close it. A tunnel or a proxy answers for its client, and the client can close just after the probe. The export would also have to read the whole write first, or a client that waits for the rest of the reply would never send it. This is argued, and was not tried. |
 
 So the watch for outages (`outage.rs`) stays, since `--exclusive` does not help a client that reconnects by itself. The promises state what is left, and `--exclusive` ends it for any client that takes a new export.

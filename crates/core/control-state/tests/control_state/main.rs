@@ -4,6 +4,7 @@ mod balance;
 mod deaths;
 mod departures;
 mod derived;
+mod exports;
 mod hosts;
 mod ids;
 mod incarnations;

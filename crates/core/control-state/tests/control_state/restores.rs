@@ -6,6 +6,7 @@ use fatewire_control_state::inventory::Inventory;
 use fatewire_control_state::query::{Answer, Query};
 use fatewire_wire::command::*;
 use fatewire_wire::restore::{BACKUP_TENANT, Record, Staged, staged_in};
+use fatewire_wire::service::{Account, Ending, NewService};
 use fatewire_wire::*;
 
 fn volume(rig: &mut Rig, name: RegionName) {
@@ -83,4 +84,23 @@ fn a_log_follows_on_from_a_backup_unless_it_has_gone_back() {
             assert_eq!(inventory(&old.rack).follows_on(&saved), Some(false));
         }
     }
+}
+
+#[test]
+fn a_restore_starts_a_job_once_even_if_its_repeat_has_read_an_older_record() {
+    let mut rig = Rig::new();
+    let services = [(DEFAULT_TENANT.to_owned(), "job".to_owned())].into();
+    let record = Record { origin: "backup".into(), services, has_ended: false };
+    let put_back = Command::PutBack { volumes: Vec::new(), record };
+    let start = Command::RestoreService {
+        via: "p0".into(),
+        caller: Account { uid: 1000, gid: 1000, groups: Vec::new() },
+        service: Box::new(NewService { name: Some("job".into()), tenant: DEFAULT_TENANT.into(), ..Default::default() }),
+        past: Default::default(),
+    };
+    rig.ok(put_back.clone());
+    let Reply::Placed(placed) = rig.ok(start.clone()) else { panic!("it was not placed") };
+    rig.ok(Command::EndAttempts(vec![(placed.service, 0, Ending::Finished)]));
+    rig.ok(put_back);
+    assert!(matches!(rig.send(start), Err(Refusal::Stale(_))));
 }
