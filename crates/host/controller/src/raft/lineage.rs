@@ -86,15 +86,15 @@ impl Lineage {
 
 /// The replicas whose logs are from a history that the cluster has abandoned, as far as that is certain.
 ///
-/// A history wins if more replicas hold it, or a forced recovery has replaced the other. It must also be the one that a
-/// running member holds. At a cold start none does, and only the operator knows which folders were put back.
+/// A history wins if a forced recovery has replaced the other, or else if more replicas hold it. It must also be one that a
+/// running member holds. Otherwise only the operator knows which folders were put back.
 pub fn outvoted(logs: &BTreeMap<ReplicaId, Lineage>, is_member: impl Fn(ReplicaId) -> bool) -> BTreeSet<ReplicaId> {
     let era = |side: &[(&ReplicaId, &Lineage)]| side.iter().map(|(_, log)| super::era::of(log.last)).max();
     let beaten_by = |candidate: &Lineage| {
         let rivals: Vec<_> = logs.iter().filter(|(_, log)| log.has_forked_from(candidate)).collect();
         let side: Vec<_> = logs.iter().filter(|(_, log)| rivals.iter().all(|it| it.1.has_forked_from(log))).collect();
         let serves = |side: &[(&ReplicaId, &Lineage)]| side.iter().any(|(id, _)| is_member(**id));
-        let is_stronger = side.len() > rivals.len() || era(&side) > era(&rivals);
+        let is_stronger = (era(&side), side.len()) > (era(&rivals), rivals.len());
         (!rivals.is_empty() && is_stronger && serves(&side)).then_some((candidate.last, rivals))
     };
     let (_, rivals) = logs.values().filter_map(beaten_by).max_by_key(|(last, _)| *last).unwrap_or_default();
@@ -170,6 +170,7 @@ mod tests {
     fn a_log_that_a_forced_recovery_gave_up_loses_even_to_one_replica() {
         let kept = Lineage::default().led(1, 10);
         let (lost, forced) = (kept.led(2, 20), kept.led(TERMS + 1, 30));
-        assert_eq!(losers(&[&lost, &lost, &forced], &[0]), [0, 1]);
+        assert_eq!(losers(&[&lost, &lost, &forced], &[0, 2]), [0, 1]);
+        assert_eq!(losers(&[&lost, &lost, &forced], &[0]), [0; 0], "the forced one may be the current history");
     }
 }
