@@ -3,13 +3,16 @@
 //! Nothing here may block on a file system, because a FUSE server could be one of the processes that the caller
 //! has stopped.
 
+use std::ffi::OsString;
 use std::fs;
 use std::io;
 use std::ops::Range;
+use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::str::FromStr;
 
+use procfs::process::MountInfo;
 use rustix::fs::{AtFlags, CWD, FileType, StatxFlags, statx};
 
 use crate::thread::Tid;
@@ -230,9 +233,26 @@ impl RelocatedTable {
 }
 
 /// The mounts in a `mountinfo` file. A line that cannot be parsed, or a path that is not UTF-8, does not hide the others.
-pub(crate) fn mounts(path: &str) -> Vec<procfs::process::MountInfo> {
+pub(crate) fn mounts(path: &str) -> Vec<MountInfo> {
     let text = fs::read(path).unwrap_or_default();
-    String::from_utf8_lossy(&text).lines().filter_map(|line| procfs::process::MountInfo::from_line(line).ok()).collect()
+    let parse = |line: &str| {
+        let mount = MountInfo::from_line(line).ok()?;
+        let root = unescape_path(mount.root.as_bytes())?.to_str()?.into();
+        Some(MountInfo { root, mount_point: unescape_path(mount.mount_point.to_str()?.as_bytes())?, ..mount })
+    };
+    String::from_utf8_lossy(&text).lines().filter_map(parse).collect()
+}
+
+/// In a path of `mountinfo`, a backslash and three octal digits stand for one byte.
+pub fn unescape_path(field: &[u8]) -> Option<PathBuf> {
+    let mut pieces = field.split(|byte| *byte == b'\\');
+    let mut path = pieces.next()?.to_vec();
+    for piece in pieces {
+        let (digits, rest) = piece.split_at_checked(3)?;
+        path.push(u8::from_str_radix(str::from_utf8(digits).ok()?, 8).ok()?);
+        path.extend(rest);
+    }
+    Some(OsString::from_vec(path).into())
 }
 
 /// Whether an address is in glibc's dynamic loader.
