@@ -8,6 +8,7 @@ It needs runc and a static busybox.
 import argparse
 import contextlib
 import json
+import os
 import shutil
 import statistics
 import sys
@@ -41,6 +42,7 @@ def main() -> None:
     parser.add_argument("--repeats", type=int, default=21)
     parser.add_argument("--jobs", nargs="+", default=list(JOBS), choices=JOBS)
     args = parser.parse_args()
+    os.environ["FATEWIRE_PERMIT"] = "dir"
     times: dict[tuple[str, str], list[float]] = defaultdict(list)
     with contextlib.ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="fatewire-containers-")))

@@ -1,4 +1,3 @@
-# expected to fail: Up to Podman 4.5, an image's own annotation can put its container in any group of the runtime's tenant, so its crash fails that group.
 """An image must not choose its container's group. The image is run with the manual's own command line, and then killed.
 
 CONTROL=1 leaves the image without that annotation. The set-up fails under a Podman that does not copy annotations."""
@@ -8,14 +7,17 @@ from harness import CONTROL, need, wait
 
 
 def scene(rack):
-    boxes = Boxes(rack)
+    boxes = Boxes(rack, permit="")
     rack("run", "--local", "16MiB", "--detach", "--name", "till", "--group", "site", "--", "sleep", "1000")
     notes = {} if CONTROL else {"fatewire.group": "site"}
     write_image(boxes.folder / "image", boxes.root, notes | {"example.note": "copied"})
     image = boxes.must("pull", "--quiet", "oci:image").split()[-1]
     boxes.must("create", "--pull=never", "--name=box", *boxes.walls, *boxes.notes(), image, "/usr/bin/sleep", "1000")
     need("example.note" in boxes.inspect("box")["Config"]["Annotations"], "this Podman does not copy annotations")
-    boxes.must("start", "box")
+    status, said = boxes.podman("start", "box")
+    if status:
+        need("fatewire.group" in said, said)
+        return False, f"the container was refused: {said}"
     need(wait(lambda: "sleep" in boxes.must("top", "box", "comm"), 20), "the program did not begin")
     boxes.must("kill", "box")
     wait(lambda: rack.task("till")["state"] != "running", 10)

@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import re
+import shlex
 import shutil
 import subprocess
 import sys
@@ -15,11 +16,22 @@ REDIS = "redis-server", "--save", "", "--enable-debug-command", "yes", "--repl-d
 FILL = "for i = 1, 2000 do redis.call('set', ARGV[1] .. ':' .. i, string.rep(redis.sha1hex(ARGV[1] .. i), 50)) end"
 
 
+def write_wrapper(folder, cluster, **settings):
+    """Returns the path of a runtime with these `FATEWIRE_` variables, since managers pass on none of the script's."""
+    usual = {"dir": cluster, "gate": os.environ.get("FATEWIRE_GATE", ""), "permit": "fate group on memory-on"}
+    variables = [f"FATEWIRE_{name.upper()}={shlex.quote(str(value))}" for name, value in (usual | settings).items()]
+    link, wrapper = folder / "fatewire-runc", folder / "wrapped-runc"
+    if not link.exists():
+        link.symlink_to(Path(shutil.which(FATEWIRE)).resolve())
+    wrapper.write_text(f'#!/bin/sh\n{" ".join(variables)} exec {link} "$@"\n')
+    wrapper.chmod(0o755)
+    return wrapper
+
+
 class Yard:
     def __init__(self, rack):
         self.rack, self.folder = rack, rack.root
-        self.root, self.runtime = self.folder / "root", self.folder / "fatewire-runc"
-        self.runtime.symlink_to(Path(shutil.which(FATEWIRE)).resolve())
+        self.root, self.runtime = self.folder / "root", write_wrapper(self.folder, rack.env["FATEWIRE_DIR"])
         self.count = 0
         for program in ("busybox", "redis-server", "redis-cli"):
             self.add(program)
@@ -40,7 +52,7 @@ class Yard:
         return f"{self.folder.name}-{name}"
 
     def annotations(self, **notes):
-        notes = {"dir": self.rack.env["FATEWIRE_DIR"], "local": "32MiB"} | notes
+        notes = {"local": "32MiB"} | notes
         return {"fatewire." + name.replace("_", "-"): value for name, value in notes.items()}
 
     def options(self, **notes):

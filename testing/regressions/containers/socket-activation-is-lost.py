@@ -30,7 +30,6 @@ def scene(rack):
         config["root"]["path"], config["linux"]["cgroupsPath"] = str(boxes.root), boxes.cgroup
         config["process"] |= {"terminal": False, "args": server}
         config["mounts"].append({"destination": "/usr", "source": "/usr", "type": "bind", "options": ["rbind", "ro"]})
-        config["annotations"] = {"fatewire.dir": str(rack.dir)}
         (boxes.folder / "config.json").write_text(json.dumps(config))
         command = [boxes.runtime, "run", "server"]
     with socket.create_server(("127.0.0.1", 0)) as listener, socket.create_connection(listener.getsockname()) as client:

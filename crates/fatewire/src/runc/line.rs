@@ -1,12 +1,26 @@
 //! Reads the few parts of runc's command line that bear on a container's task. The rest is runc's to judge.
+//!
+//! An unknown option may take a value, which would then pass for the verb or the id, and runc would run a container that is no
+//! task. So such a line is refused, as is an unknown verb.
 
+use anyhow::bail;
 use std::ffi::{OsStr, OsString};
 use std::os::unix::ffi::OsStrExt;
 use std::process::Command;
 
-/// The options that take a value: the global ones, and those of `create`, `run` and `exec`.
-const WITH_VALUES: &str = "log log-format root criu rootless bundle b console-socket pidfd-socket pid-file preserve-fds \
-                           cwd env e user u additional-gids g process p process-label apparmor cap c cgroup";
+/// The names of options. Those that take a value end in an equals sign.
+const GLOBAL_OPTIONS: &str = "debug systemd-cgroup version v log= log-format= root= criu= rootless=";
+/// The verbs that bear on a task, and all their options.
+const READ_VERBS: &str = "create run exec kill delete pause";
+const VERB_OPTIONS: &str = "bundle= b= console-socket= pidfd-socket= pid-file= preserve-fds= no-pivot no-new-keyring detach d \
+                            keep no-subreaper cwd= env= e= user= u= additional-gids= g= process= p= process-label= apparmor= \
+                            cap= c= cgroup= tty t no-new-privs ignore-paused all a force f";
+/// The verbs whose words are not read.
+const OTHER_VERBS: &str = "checkpoint events features help h list ps restore resume spec start state update";
+
+fn lists(names: &str, name: &str) -> bool {
+    names.split(' ').any(|known| known == name)
+}
 
 #[derive(Clone, Debug, Default)]
 pub struct Line {
@@ -14,37 +28,51 @@ pub struct Line {
     globals: Vec<OsString>,
     /// The verb and the words after it.
     rest: Vec<OsString>,
-    options: Vec<(Vec<u8>, OsString)>,
+    options: Vec<(String, OsString)>,
     /// The verb, the container's id, and any others.
     operands: Vec<String>,
 }
 
 impl Line {
-    pub fn parse(words: &[OsString]) -> Self {
-        let (mut line, mut verb_at) = (Self::default(), words.len());
-        let mut unread = words.iter().enumerate();
-        while let Some((index, word)) = unread.next() {
+    /// After an error it has the options that came before, which say where to report that.
+    pub fn read(&mut self, words: &[OsString]) -> anyhow::Result<()> {
+        let (mut unread, mut are_options_over) = (words.iter(), false);
+        self.globals = words.into();
+        while let Some(word) = unread.next() {
             match word.as_bytes() {
-                b"--" => {}
-                [b'-', b'-', option @ ..] | [b'-', option @ ..] => {
-                    let mut halves = option.splitn(2, |byte| *byte == b'=');
-                    let name = halves.next().unwrap_or_default();
-                    let takes_value = WITH_VALUES.split(' ').any(|known| known.as_bytes() == name);
-                    let next = || Some(takes_value.then(|| unread.next())??.1.as_os_str());
-                    let value = halves.next().map(OsStr::from_bytes).or_else(next).unwrap_or("true".as_ref());
-                    line.options.push((name.into(), value.into()));
+                b"--" if !are_options_over && !self.operands.is_empty() => are_options_over = true,
+                [b'-', b'-', option @ ..] | [b'-', option @ ..] if !are_options_over => {
+                    self.read_option(option, &mut unread)?;
                 }
                 _ => {
-                    verb_at = verb_at.min(index);
-                    line.operands.push(word.to_string_lossy().into());
+                    if self.operands.is_empty() {
+                        self.rest = self.globals.split_off(words.len() - unread.len() - 1);
+                    }
+                    self.operands.push(word.to_string_lossy().into());
+                    match self.verb() {
+                        "exec" if self.operands.len() == 2 => break,
+                        verb if lists(OTHER_VERBS, verb) => break,
+                        verb if lists(READ_VERBS, verb) => {}
+                        verb => bail!("fatewire-runc does not know the command {verb:?}"),
+                    }
                 }
             }
-            if line.verb() == "exec" && line.operands.len() == 2 {
-                break;
-            }
         }
-        (line.globals, line.rest) = (words[..verb_at].into(), words[verb_at..].into());
-        line
+        Ok(())
+    }
+
+    fn read_option(&mut self, option: &[u8], unread: &mut std::slice::Iter<'_, OsString>) -> anyhow::Result<()> {
+        let mut halves = option.splitn(2, |byte| *byte == b'=');
+        let name = String::from_utf8_lossy(halves.next().unwrap_or_default());
+        let known = if self.operands.is_empty() { GLOBAL_OPTIONS } else { VERB_OPTIONS };
+        let takes_value = lists(known, &format!("{name}="));
+        if !takes_value && !lists(known, &name) && !lists("help h", &name) {
+            bail!("fatewire-runc does not know the option --{name}");
+        }
+        let next = || Some(takes_value.then(|| unread.next())??.as_os_str());
+        let value = halves.next().map(OsStr::from_bytes).or_else(next).unwrap_or("true".as_ref());
+        self.options.push((name.into(), value.into()));
+        Ok(())
     }
 
     pub fn verb(&self) -> &str {
@@ -57,8 +85,7 @@ impl Line {
 
     /// The last value of the option that has these names.
     pub fn value(&self, names: &[&str]) -> Option<&OsStr> {
-        let is_meant = |name: &[u8]| names.iter().any(|meant| meant.as_bytes() == name);
-        self.options.iter().rfind(|(name, _)| is_meant(name)).map(|(_, value)| value.as_os_str())
+        self.options.iter().rfind(|(name, _)| names.contains(&name.as_str())).map(|(_, value)| value.as_os_str())
     }
 
     pub fn has(&self, names: &[&str]) -> bool {
@@ -95,7 +122,15 @@ mod tests {
     use super::*;
 
     fn parse(text: &str) -> Line {
-        Line::parse(&Vec::from_iter(text.split(' ').map(OsString::from)))
+        let mut line = Line::default();
+        line.read(&Vec::from_iter(text.split(' ').map(OsString::from))).unwrap();
+        line
+    }
+
+    #[test]
+    fn an_id_may_look_like_an_option() {
+        let line = parse("create -- -h");
+        assert_eq!((line.operand(1), line.has(&["h"])), (Some("-h"), false));
     }
 
     #[test]

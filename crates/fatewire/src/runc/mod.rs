@@ -5,6 +5,7 @@
 
 mod address;
 mod annotations;
+mod features;
 mod line;
 mod start;
 
@@ -23,14 +24,20 @@ pub fn is_called() -> bool {
 }
 
 pub fn main() -> ExitCode {
-    let line = Line::parse(&Vec::from_iter(std::env::args_os().skip(1)));
-    carry_out(&line).unwrap_or_else(|error| {
+    let mut line = Line::default();
+    line.read(&Vec::from_iter(std::env::args_os().skip(1))).and_then(|()| carry_out(&line)).unwrap_or_else(|error| {
         report(&line, &format!("{error:#}"));
         ExitCode::FAILURE
     })
 }
 
 fn carry_out(line: &Line) -> anyhow::Result<ExitCode> {
+    match line.verb() {
+        // Podman asks for their help, to learn whether a runtime has them.
+        "checkpoint" | "restore" => bail!("a container whose memory is paged cannot have a checkpoint"),
+        "features" => return features::print(line),
+        _ => {}
+    }
     if let Some(id) = line.operand(1).filter(|_| !line.has(&["help", "h"])) {
         let address = || Address::open(line.value(&["root"]).unwrap_or("/run/runc".as_ref()).as_ref(), id);
         // Where there is no pager to tell, runc has the right error.
@@ -45,7 +52,6 @@ fn carry_out(line: &Line) -> anyhow::Result<ExitCode> {
             }
             "delete" => address().iter().for_each(|it| it.announce(signal_hook::consts::SIGKILL)),
             "pause" => drop(address()?.tell(ContainerRequest::Pause)),
-            "checkpoint" | "restore" => bail!("a container whose memory is paged cannot have a checkpoint"),
             _ => {}
         }
     }
