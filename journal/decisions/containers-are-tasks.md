@@ -21,7 +21,7 @@ descriptors, signals and status. So the caller joins: the pager seizes it and se
 ## Which kills are crashes
 
 pid 1 ignores SIGTERM unless it has a handler, so `podman stop` often ends in SIGKILL. Counting that as a crash would end the container's group at every stop.
-Counting no SIGKILL would hide the kernel's and the operator's. So SIGKILL is excused only after a signal that asks for a stop, as with `fatewire stop`.
+Counting no SIGKILL would hide the kernel's and the operator's. So SIGKILL is excused only [during a stop](holding-a-containers-end.md#one-sigquit-excused-every-later-sigkill).
 
 ## What the tests found
 

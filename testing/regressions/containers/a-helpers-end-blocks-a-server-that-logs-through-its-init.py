@@ -1,4 +1,3 @@
-# expected to fail: At `fatewire stop`, a container's pid 1 with no handler is halted once any child has ended, so a server that then logs over 64 KiB through it blocks, and is killed before it saves.
 """A container's init is a wrapper with no handler for SIGTERM. It starts a helper, and reads its server's output from a pipe. At
 `fatewire stop` the helper ends at once, and the server logs 100 KiB and then saves. CONTROL=1 starts no helper."""
 

@@ -53,7 +53,8 @@ impl Address {
 
     /// Says that init is about to get `signal`. It does not wait, since a pager whose container has ended never answers.
     pub fn announce(&self, signal: i32) {
-        let _ = self.connect().and_then(|pager| ContainerRequest::Signal(signal).post(&pager));
+        let request = ContainerRequest::Signal(signal, std::os::unix::process::parent_id().cast_signed());
+        let _ = self.connect().and_then(|pager| request.post(&pager));
     }
 
     /// Removes those of the pager's files that exist.

@@ -114,7 +114,7 @@ impl First {
                 Exit::Code(1)
             }
             (None, Some(Stop::Killed(number))) => {
-                let is_excused = self.container.as_ref().is_some_and(|it| it.excuses(number));
+                let is_excused = self.container.as_ref().is_some_and(|it| it.excuses.cover(number));
                 Exit::Signal { number, forwarded: is_excused || self.forwarded.contains(number) }
             }
             (None, Some(Stop::Exited(code))) => Exit::Code(code),

@@ -36,6 +36,7 @@ impl Tracer {
         // way the old stop is void.
         self.waiting.retain(|(waiter, _)| *waiter != id);
         self.blocking.forget_close(id);
+        self.init.watch(id, stop);
         if let Some(thread) = self.census.threads.get_mut(&id) {
             thread.has_reported_signal = false;
             thread.keeping.begin_stop();
@@ -85,7 +86,9 @@ impl Tracer {
             self.record_killed_call(id)?;
             self.end_removal(id)?;
             self.note_last_state(id);
-            let waits = self.helpers.must_go_later(id) || leaves_launcher(&mut self.census, &self.control, id);
+            let waits = self.helpers.must_go_later(id)
+                || leaves_launcher(&mut self.census, &self.control, id)
+                || self.init.hides_end(&self.census, &self.control, id);
             return if waits { Err(Unhandled::Wait) } else { self.finish_exit(id) };
         }
         if !self.control.dying && self.begin_forced_attach(id, stop)? {

@@ -32,6 +32,7 @@ impl Tracer {
     pub(in crate::trace) fn note_runtimes_thread(&mut self, id: Tid) {
         if let Some(runtime @ Runtime::Newborn) = &mut self.census.thread(id).runtime {
             *runtime = Runtime::Child;
+            self.init.propose(id);
         }
     }
 
