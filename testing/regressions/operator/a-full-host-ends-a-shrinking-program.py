@@ -1,15 +1,16 @@
 #!/usr/bin/python3
-# timing: the program must finish before its pager's first sweep, after 5 s, gives up the stale slots
+# variants: MODE=late
 """A paged program frees most of its memory, so its pager would move the rest down and shrink the private region. A small
 cgroup around one blade stands for a host that has no room.
 
 Some moves fill holes, are refused, and end the program. CONTROL=1 sets no limit.
+With MODE=late the program first outwaits two of its pager's sweeps, which must not give up the slots that it has freed.
 """
 
 import subprocess
 import sys
 
-from harness import CONTROL, need, on_exit, verdict
+from harness import CONTROL, MODE, need, on_exit, verdict
 from regressions.operator.area import Cluster, memory_cgroup, wait
 
 PROGRAM = """import os, zlib
@@ -19,6 +20,8 @@ input("full\\n")
 del kept[:60]
 assert [zlib.crc32(it) for it in kept] == sums
 input("freed\\n")
+if os.environ.get("MODE") == "late":
+    kept = [bytes(bytearray(kept.pop(0))) for _ in range(20)]
 print([zlib.crc32(it) for it in kept] == sums)
 """
 
@@ -34,6 +37,6 @@ if not CONTROL:
     need(wait(lambda: c.status()["racks"][0]["short_blades"]), "the blade is not short")
 
 print(file=run.stdin, flush=True)
-wait(run.poll, 3)  # The pager tries to shrink after a second, and nothing shows that it has given up.
+wait(run.poll, 11 if MODE == "late" else 3)  # The pager tries to shrink after a second, and nothing shows that it has given up.
 out, said = run.communicate("\n", timeout=60)
 verdict(out != "freed\nTrue\n", f"the program ended with {run.returncode}: {said.strip()}")

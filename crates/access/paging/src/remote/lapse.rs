@@ -7,13 +7,15 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use crate::PAGE_BYTES;
 use crate::abi::PAGE;
 use crate::memory::space::Space;
 use crate::memory::table::{CHUNK_PAGES, Entry, Table};
-use crate::pager::{Pager, has_stale_slots};
+use crate::pager::Pager;
+use crate::remote::growth::shrink;
 use crate::shmem::Object;
 use crate::threads::lock;
 
@@ -34,6 +36,7 @@ pub struct Lapses {
     has_found_any: bool,
     /// The task's count of faults when the sweep began.
     faults: u64,
+    giving_up: Option<JoinHandle<()>>,
 }
 
 enum Holder {
@@ -67,7 +70,14 @@ pub fn lapse_all(pager: &Pager) {
 
 impl Default for Lapses {
     fn default() -> Self {
-        Self { due: Instant::now() + PERIOD, unswept: Vec::new(), chunk: 0, has_found_any: false, faults: 0 }
+        Self {
+            due: Instant::now() + PERIOD,
+            unswept: Vec::new(),
+            chunk: 0,
+            has_found_any: false,
+            faults: 0,
+            giving_up: None,
+        }
     }
 }
 
@@ -96,9 +106,10 @@ impl Lapses {
                 self.unswept.pop();
             }
         }
-        lock(&pager.ledger.slots).give_up_stale();
-        if has_stale_slots(pager) {
-            pager.activate_reclaimer(1);
+        let is_free = self.giving_up.as_ref().is_none_or(JoinHandle::is_finished);
+        if is_free && lock(&pager.ledger.slots).has_many_stale() && !pager.remote.has_ended() {
+            let (pager, thread) = (Arc::clone(pager), std::thread::Builder::new().name("stale slots".into()));
+            self.giving_up = thread.spawn(move || shrink::give_up_stale(&pager)).ok();
         }
         self.due = now + PERIOD;
         PERIOD

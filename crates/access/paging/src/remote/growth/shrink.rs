@@ -108,6 +108,15 @@ impl Shrinker {
     }
 }
 
+/// Has the stale slots discarded, unless the blades would take no new page in their place. It blocks.
+pub fn give_up_stale(pager: &Arc<Pager>) {
+    let may_add = |link| Mover::new(pager, link).may_add().unwrap_or(false);
+    if pager.remote.link(Duration::ZERO).map_or(true, may_add) {
+        lock(&pager.ledger.slots).give_up_stale();
+        pager.activate_reclaimer(1);
+    }
+}
+
 fn shrink(pager: &Pager, wanted: u32) -> Result<(), Failure> {
     // If the task has no port to spare, nothing is copied, but stripes that are already empty are still dropped.
     let mut mover = pager.remote.link(Duration::ZERO).ok().map(|link| Mover::new(pager, link));
