@@ -255,6 +255,17 @@ pub fn unescape_path(field: &[u8]) -> Option<PathBuf> {
     Some(OsString::from_vec(path).into())
 }
 
+/// Whether the thread has a writable shared mapping that an unrelated process could map too.
+pub fn shares_a_file(id: Tid) -> bool {
+    let is_it = |line: &str| match line.split_whitespace().collect::<Vec<_>>()[..] {
+        [_, "rw-s" | "rwxs", _, _, _, path, ..] => {
+            path.starts_with('/') && !["/dev/zero", "/memfd:fatewire-shared"].contains(&path)
+        }
+        _ => false,
+    };
+    read(id, "maps").is_ok_and(|maps| maps.lines().any(is_it))
+}
+
 /// Whether an address is in glibc's dynamic loader.
 pub fn is_in_loader(id: Tid, address: u64) -> bool {
     let is_it =

@@ -1,12 +1,17 @@
 //! Keeps the pages of held robust mutexes local, for threads that can end with no warning.
 //!
 //! The kernel walks a dead thread's list of such mutexes to release them, and gives up at a remote page.
+//!
+//! A traced thread's pages are fetched at its exit stop, but not if its whole task is killed. Only processes outside the task are left
+//! to notice that, so its list is spared only if they may share a mutex with it.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use fatewire_sys::proc;
 use fatewire_sys::thread::Tid;
 
+use super::spared::Sparing;
 use crate::NotYet;
 use crate::abi::PAGE;
 use crate::memory::space::Space;
@@ -22,21 +27,21 @@ const LISTS_PER_BATCH: usize = 2;
 /// A thread's list, which is spared for as long as this value lives.
 pub struct SparedList {
     space: Arc<Space>,
-    thread: Tid,
+    entry: (Tid, Sparing),
 }
 
 impl SparedList {
     /// Spares the list of a thread of `space`.
-    pub fn new(space: &Arc<Space>, thread: Tid) -> Self {
-        lock(&space.spared_lists).threads.push(thread);
-        Self { space: Arc::clone(space), thread }
+    pub fn new(space: &Arc<Space>, thread: Tid, sparing: Sparing) -> Self {
+        lock(&space.spared_lists).threads.push((thread, sparing));
+        Self { space: Arc::clone(space), entry: (thread, sparing) }
     }
 }
 
 impl Drop for SparedList {
     fn drop(&mut self) {
         let threads = &mut lock(&self.space.spared_lists).threads;
-        if let Some(index) = threads.iter().position(|thread| *thread == self.thread) {
+        if let Some(index) = threads.iter().position(|entry| *entry == self.entry) {
             threads.swap_remove(index);
         }
     }
@@ -57,9 +62,10 @@ pub(super) fn spared_pages(space: &Arc<Space>) -> Arc<BTreeSet<u64>> {
     let mut lists = lock(&space.spared_lists);
     if !lists.has_seen_mutex && lists.batches_left > 0 {
         lists.batches_left -= 1;
+        lists.is_behind = true;
         return Arc::clone(&lists.pages);
     }
-    lists.batches_left = lists.threads.len() / LISTS_PER_BATCH;
+    (lists.batches_left, lists.is_behind) = (lists.threads.len() / LISTS_PER_BATCH, false);
     drop(lists);
     let pages = Arc::new(look(space, drop));
     lock(&space.spared_lists).pages = Arc::clone(&pages);
@@ -73,20 +79,36 @@ pub(super) fn look_again(space: &Arc<Space>) {
     }
 }
 
+/// Fetches the page of any mutex that the last batches have evicted without a look. There may be no further batch.
+pub fn catch_up(space: &Arc<Space>) {
+    if std::mem::take(&mut lock(&space.spared_lists).is_behind) {
+        look(space, drop);
+    }
+}
+
+fn shares_a_file(space: &Space, thread: Tid) -> bool {
+    let shares = lock(&space.spared_lists).shares_a_file || proc::shares_a_file(thread);
+    lock(&space.spared_lists).shares_a_file |= shares;
+    shares
+}
+
 /// `note_cut` gets each address at which a list cannot be read.
 fn look(space: &Arc<Space>, mut note_cut: impl FnMut(u64)) -> BTreeSet<u64> {
     let (threads, evictor) = (lock(&space.spared_lists).threads.clone(), space.evictor().clone());
     let mut pages = BTreeSet::new();
     let Some(evictor) = evictor else { return pages };
-    for head in threads.into_iter().filter_map(|thread| thread.robust_list().ok()).filter(|head| *head != 0) {
-        pages.extend([head / PAGE, head.wrapping_add(16) / PAGE]);
+    for (thread, sparing) in threads {
+        let Ok(head @ 1..) = thread.robust_list() else { continue };
+        let own_pages = [head / PAGE, head.wrapping_add(16) / PAGE];
+        pages.extend(own_pages.into_iter().filter(|_| sparing == Sparing::Always));
         let Some([first, lock_offset, pending]) = evictor.read::<[u64; 3]>(head) else {
             note_cut(head);
             continue;
         };
-        if first == head && pending == 0 {
+        if (first == head && pending == 0) || (sparing == Sparing::ForOutsiders && !shares_a_file(space, thread)) {
             continue;
         }
+        pages.extend(own_pages);
         lock(&space.spared_lists).has_seen_mutex = true;
         // The lowest bit of a link marks a mutex with priority inheritance.
         let next = |link: &u64| {

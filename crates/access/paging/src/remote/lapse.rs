@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use crate::PAGE_BYTES;
 use crate::abi::PAGE;
+use crate::evict::robust;
 use crate::memory::space::Space;
 use crate::memory::table::{CHUNK_PAGES, Entry, Table};
 use crate::pager::Pager;
@@ -94,6 +95,7 @@ impl Lapses {
             }
             (self.faults, self.has_found_any) = (faults, false);
             self.unswept = Holder::all(pager);
+            pager.all_spaces().iter().for_each(robust::catch_up);
         }
         while let Some(holder) = self.unswept.last() {
             if now.elapsed() > STEP {

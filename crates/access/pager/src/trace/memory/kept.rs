@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use fatewire_paging::abi::PAGE;
 use fatewire_paging::shmem::EvictionGuard;
-use fatewire_paging::{Gathering, Kept, ROBUST_LIST_MAX, Space, SparedList};
+use fatewire_paging::{Gathering, Kept, ROBUST_LIST_MAX, Space, SparedList, Sparing};
 use fatewire_sys::ptrace::{Resume, Tracee};
 use fatewire_sys::thread::Tid;
 
@@ -78,7 +78,8 @@ impl Tracer {
             self.await_exit_pages(id)?;
             let thread = self.census.thread(id);
             thread.waits_since = None;
-            thread.robust_list = (thread.keeping.walk.seen.len() > WALKED_MAX).then(|| SparedList::new(&space, id));
+            thread.robust_list =
+                (thread.keeping.walk.seen.len() > WALKED_MAX).then(|| SparedList::new(&space, id, Sparing::Always));
             pages.extend(thread.keeping.kept.keys().map(|page| Kept::new(&space, *page..page + 1)));
             self.keep_only_exit_word(id);
         }
@@ -224,8 +225,12 @@ impl Tracer {
 
 pub fn join_image(census: &mut Census, control: &Control, id: Tid, place: u32) {
     census.thread(id).image = Some(place);
+    let space = census.space(id);
+    let spare = |sparing| space.as_ref().map(|space| SparedList::new(space, id, sparing));
     if control.gate.is_some() && !census.thread(id).confinement.is_handed_over {
-        census.thread(id).robust_list = census.image(id).map(|image| SparedList::new(&image.space, id));
+        census.thread(id).robust_list = spare(Sparing::Always);
+    } else {
+        census.thread(id).keeping.shared_list = spare(Sparing::ForOutsiders);
     }
     let has_finished = census.thread(id).has_finished;
     if let Some(image) = census.image(id) {

@@ -14,7 +14,7 @@ pub mod plan;
 pub mod starvation;
 pub mod tables;
 
-use fatewire_paging::{Inquiry, Kept};
+use fatewire_paging::{Inquiry, Kept, SparedList};
 use foldhash::{HashMap, HashSet};
 
 use super::clock::Moment;
@@ -37,6 +37,8 @@ pub struct Keeping {
     /// When it entered `exit_group`.
     exits_since: Option<Moment>,
     walk: Walk,
+    /// A traced thread's robust mutexes, for the case that its task is killed.
+    shared_list: Option<SparedList>,
     /// The pages of its robust mutexes, once they have been made local during its present stop.
     until_resumed: Option<Vec<Kept>>,
 }
@@ -49,6 +51,7 @@ impl Keeping {
     }
 
     pub fn take_pages(&mut self) -> Vec<Kept> {
+        self.shared_list = None;
         self.kept.drain().map(|(_, kept)| kept).collect()
     }
 }
