@@ -61,18 +61,15 @@ static void a_received_descriptor_may_get_the_flag_from_outside(void) {
     expect_eviction_unless_on_nfs();
 }
 
-/* The test runs this in its own mount namespace, which has no NFS mount, and FILE is an empty folder. */
+/* The test runs this in its own mount namespace, which has no NFS mount, and FILE is an empty folder. The kernel had NFS when the
+ * task began, so its sockets are watched, and only a file that passes through one stops eviction. */
 static void a_descriptor_may_arrive_from_a_later_mount(void) {
-    int ends[2];
-    MUST(!socketpair(AF_UNIX, SOCK_STREAM, 0, ends));
     expect_eviction();
     if (getenv("FATEWIRE_TEST_NFS")) MUST(!mount("127.0.0.1:/", path, "nfs4", 0, "addr=127.0.0.1,clientaddr=127.0.0.1,vers=4.2"));
     else MUST(!mount("none", path, "tmpfs", 0, NULL));
-    expect_eviction_unless_on_nfs();
-    MUST(!close(ends[0]) && !close(ends[1]));
-    expect_eviction();
-    MUST(socket(AF_UNIX, SOCK_DGRAM, 0) >= 0);
-    expect_eviction_unless_on_nfs();
+    MUST(!chdir(path) && !close(creat(path = "from-a-later-mount", 0600)));
+    a_received_descriptor_may_get_the_flag_from_outside();
+    MUST(!unlink(path));
 }
 
 static const struct scene scenes[] = {

@@ -89,7 +89,7 @@ pub const WATCHED: &[Row] = {
     ]
 };
 
-/// The calls that make a Unix socket, which becomes a risk if a network file system is mounted while a task runs.
+/// The calls that make a Unix socket, which becomes a risk if a network file system is loaded while a task runs.
 pub const UNIX_SOCKETS: &[Row] = {
     const IS_UNIX: &[Test] = &[Test::Is(argument(0), -1, libc::AF_UNIX)];
     &[(libc::SYS_socket, IS_UNIX), (libc::SYS_socketpair, IS_UNIX)]

@@ -11,8 +11,9 @@ const REGISTER_PROBE: u32 = 8;
 const REGISTER_RESTRICTIONS: u32 = 11;
 /// The request `IORING_OP_MADVISE`.
 pub const ADVICE: &[u8] = &[25];
-/// The requests that can bring a file's descriptor: `IORING_OP_RECVMSG`, `IORING_OP_OPENAT` and `IORING_OP_OPENAT2`.
-pub const ARRIVALS: &[u8] = &[10, 18, 28];
+/// The requests that can bring a file's descriptor or give one away: `IORING_OP_SENDMSG`, `IORING_OP_RECVMSG`, `IORING_OP_OPENAT`
+/// and `IORING_OP_OPENAT2`. A Unix socket has no zero-copy send.
+pub const PASSING: &[u8] = &[9, 10, 18, 28];
 
 const ALLOW_REGISTRATION: u16 = 0;
 const ALLOW_REQUEST: u16 = 1;

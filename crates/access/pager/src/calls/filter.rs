@@ -149,7 +149,7 @@ const TRACED: &[Row] = {
 /// The calls that copy between two descriptors. A traced thread stops at them, and so does any in a task that has mapped files.
 const COPYING: &[Row] = &[(libc::SYS_sendfile, &[]), (libc::SYS_splice, &[]), (libc::SYS_copy_file_range, &[])];
 
-/// Calls that are also traced if a file system that does not pin is mounted. Otherwise [`UNIX_SOCKETS`] are.
+/// Calls that are also traced if the kernel has a file system that does not pin. Otherwise [`UNIX_SOCKETS`] are.
 const SENDING: &[Row] = &[(libc::SYS_sendmsg, &[]), (libc::SYS_sendmmsg, &[])];
 
 /// Calls that are also traced if the task has mapped files.

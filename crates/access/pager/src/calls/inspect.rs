@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::path::Path;
 
-use fatewire_paging::inhibit;
+use fatewire_paging::inhibit::UNPINNED;
 use fatewire_sys::proc::{self, descriptor_field};
 use fatewire_sys::ptrace::Tracee;
 use fatewire_sys::thread::Tid;
@@ -59,7 +59,31 @@ pub fn file_system_of(id: Tid, fd: &str) -> Option<String> {
 /// The type of a mount's file system, without its subtype.
 fn file_system(mount_info: &str, mount: u64) -> Option<&str> {
     let line = mount_info.lines().find(|line| line.split(' ').next().and_then(|id| id.parse().ok()) == Some(mount))?;
-    inhibit::file_system(line)
+    kind_of(line)
+}
+
+fn kind_of(mount: &str) -> Option<&str> {
+    mount.split_once(" - ")?.1.split([' ', '.']).next()
+}
+
+/// The mounts that a thread or the pager can see, as lines of `mountinfo`.
+pub struct Mounts(String);
+
+impl Mounts {
+    pub fn around(id: Tid) -> Self {
+        let read = |path: &str| fs::read(path).unwrap_or_default();
+        let lines = [read("/proc/self/mountinfo"), read(&format!("/proc/{}/mountinfo", id.0))].concat();
+        Self(String::from_utf8_lossy(&lines).into())
+    }
+
+    /// Whether a regular file on this device, and in this mount, may be on an [`UNPINNED`] file system. One from a mount that
+    /// cannot be seen is, unless its device is a disk.
+    pub fn may_be_unpinned(&self, device: u64, mount: u64) -> bool {
+        let number = format!("{}:{}", rustix::fs::major(device), rustix::fs::minor(device));
+        let on_device = self.0.lines().filter(|line| line.split(' ').nth(2) == Some(&number)).filter_map(kind_of);
+        let kinds: Vec<_> = on_device.chain(file_system(&self.0, mount)).collect();
+        kinds.iter().any(|kind| UNPINNED.contains(kind)) || (kinds.is_empty() && rustix::fs::major(device) == 0)
+    }
 }
 
 /// Whether the process has a descriptor of any ring.
@@ -87,7 +111,9 @@ pub fn is_debugged_elsewhere(id: Tid) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use super::file_system;
+    use rustix::fs::makedev;
+
+    use super::{Mounts, file_system};
 
     #[test]
     fn a_mount_is_found_by_its_whole_number() {
@@ -96,5 +122,9 @@ mod tests {
                       310 31 0:51 / /c rw master:2 - fuse.sshfs host: rw\n";
         let found = [31, 3, 310, 1].map(|mount| file_system(mounts, mount));
         assert_eq!(found, [Some("ext4"), Some("nfs4"), Some("fuse"), None]);
+        let files = [(8, 1, 31), (0, 50, 9), (0, 51, 9), (0, 60, 31), (0, 60, 9), (8, 2, 9)];
+        let found =
+            files.map(|(major, minor, mount)| Mounts(mounts.into()).may_be_unpinned(makedev(major, minor), mount));
+        assert_eq!(found, [false, true, false, false, true, false]);
     }
 }

@@ -4,14 +4,12 @@
 //! The gate looks at the result of each such call, and seldom has to stop. A traced thread stops at each `recvmsg`, and at
 //! each `open` for both directions.
 //!
-//! If a file system with unpinned direct I/O is mounted when the task starts, each `sendmsg` stops too, because whoever gets
-//! a descriptor can set its flags. If one is mounted later, eviction stops while the task has a Unix socket or an io_uring.
+//! If the kernel has a file system with unpinned direct I/O when the task starts, each `sendmsg` stops too, because whoever gets
+//! a descriptor can set its flags. If it loads one later, eviction stops while the task has a Unix socket or an io_uring.
 
 use std::mem::offset_of;
-use std::sync::LazyLock;
 
 use fatewire_gate::calls::{OPENS, RECEIVES};
-use fatewire_paging::inhibit;
 use fatewire_sys::proc;
 use fatewire_sys::ptrace::{Registers, Resume, Tracee};
 use fatewire_sys::thread::Tid;
@@ -23,19 +21,6 @@ use crate::calls::passing::may_pass_descriptors;
 use crate::calls::registers::{has, int};
 use crate::calls::remainder::is_interruption;
 use crate::trace::Tracer;
-
-static HAS_NETWORK_FILES: LazyLock<bool> = LazyLock::new(|| must_watch() || may_be_unseen());
-
-/// Whether this host has a file system mounted whose direct I/O does not pin its buffers.
-pub fn must_watch() -> bool {
-    !inhibit::unpinned_devices().is_empty()
-}
-
-/// Whether such a file system could be mounted in another namespace, or be detached and still in use.
-pub fn may_be_unseen() -> bool {
-    let known = std::fs::read_to_string("/proc/filesystems").unwrap_or_default();
-    known.split_whitespace().any(|name| inhibit::UNPINNED.contains(&name))
-}
 
 impl Tracer {
     /// Deals with the entry to `sendmsg` or `sendmmsg`.
@@ -56,7 +41,7 @@ impl Tracer {
         let is_paged = self.census.image(id).is_some();
         let follows = if RECEIVES.contains(&number) {
             let is_small = self.census.thread(id).small.is_some();
-            (is_paged || (is_small && *HAS_NETWORK_FILES)) && may_pass_descriptors(id, call.rdi)
+            (is_paged || (is_small && self.scans.watches_arrivals)) && may_pass_descriptors(id, call.rdi)
         } else {
             let flags = if number == libc::SYS_open { call.rsi } else { call.rdx };
             if number == libc::SYS_openat2 || has(flags, libc::O_DIRECT) {
@@ -109,7 +94,7 @@ impl Tracer {
             self.scans.check_new_writers(&self.census, id, &[call.rax])
         } else if RECEIVES.contains(&number) && may_have_control_data(id, call) && may_pass_descriptors(id, call.rdi) {
             match received(id, call) {
-                Some(new) if new.is_empty() || !*HAS_NETWORK_FILES => {
+                Some(new) if new.is_empty() || !self.scans.watches_arrivals => {
                     self.scans.check_new_writers(&self.census, id, &new)
                 }
                 _ => self.scans.check_foreign_descriptors(&mut self.census, &self.pager, id),

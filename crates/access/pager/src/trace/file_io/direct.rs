@@ -10,7 +10,7 @@ use std::fs;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use fatewire_paging::{Pager, inhibit};
+use fatewire_paging::Pager;
 use fatewire_sys::kernel;
 use fatewire_sys::proc::{self, descriptor_field};
 use fatewire_sys::thread::Tid;
@@ -19,7 +19,7 @@ use rustix::fs::{AtFlags, CWD, FileType, StatxFlags, makedev, statx};
 use rustix::time::{ClockId, clock_gettime};
 
 use super::references::{Held, Holders};
-use crate::calls::inspect::{descriptors, file_system_of, may_inspect};
+use crate::calls::inspect::{Mounts, descriptors, file_system_of, may_inspect};
 use crate::calls::outcome::{Handled, Unhandled};
 use crate::calls::passing::may_pass_descriptors;
 use crate::calls::registers::has;
@@ -64,7 +64,7 @@ pub struct Scans {
     due: Option<Instant>,
     is_slow: bool,
     clean_in_a_row: u8,
-    /// [`inhibit::Inhibitor::times_set`] when the current run of clean scans began.
+    /// [`fatewire_paging::inhibit::Inhibitor::times_set`] when the current run of clean scans began.
     times_set: u64,
     /// Files whose open file description a process outside the task may share. That process could set `O_DIRECT` on it
     /// unseen.
@@ -93,7 +93,7 @@ impl Risk {
     fn explanation(self) -> &'static str {
         match self {
             Self::Arrival => {
-                "a network file system was mounted after it began, and it has a Unix socket by which a descriptor for \
+                "a network file system was loaded after it began, and it has a Unix socket by which a descriptor for \
                  direct I/O could arrive; start the task again"
             }
             Self::Read => {
@@ -107,27 +107,38 @@ impl Risk {
 /// What a scan needs to know, apart from a descriptor's own flags, to decide whether it is a risk.
 struct Search {
     shared: HashSet<FileId>,
-    /// The devices of non-pinning file systems that were mounted after the task started.
-    late_devices: Vec<u64>,
+    /// Whether the kernel has loaded such a file system since the task started, so that its sends have not been watched.
+    is_late: bool,
 }
 
 impl Search {
     fn in_process(&self, id: Tid) -> Option<Risk> {
-        descriptors(id).filter_map(|fd| self.in_descriptor(id, &fd)).max()
+        let is_reading = self.is_late && network_files(id).next().is_some();
+        descriptors(id).filter_map(|fd| self.in_descriptor(id, &fd)).chain(is_reading.then_some(Risk::Read)).max()
     }
 
     fn in_descriptor(&self, id: Tid, fd: &str) -> Option<Risk> {
-        let is_late = !self.late_devices.is_empty();
-        let is_shared = |file: FileId| self.shared.contains(&file) || self.late_devices.contains(&file.0);
         // The flag is read again, because the mount of a descriptor that has gone meanwhile cannot be found.
         if (is_direct(id, fd) && !pins_buffers(id, fd) && is_direct(id, fd))
-            || ((is_late || !self.shared.is_empty()) && readable_file(id, fd).is_some_and(is_shared))
+            || (!self.shared.is_empty() && readable_file(id, fd).is_some_and(|file| self.shared.contains(&file)))
         {
             return Some(Risk::Read);
         }
-        let link = is_late.then(|| fs::read_link(format!("/proc/{}/fd/{fd}", id.0)).ok())??;
+        let link = self.is_late.then(|| fs::read_link(format!("/proc/{}/fd/{fd}", id.0)).ok())??;
         (link.to_str()?.starts_with("socket:") && may_pass_descriptors(id, fd.parse().ok()?)).then_some(Risk::Arrival)
     }
+}
+
+/// The files that a thread can read, and that may be on a file system which does not pin.
+fn network_files(id: Tid) -> impl Iterator<Item = FileId> {
+    let mounts = Mounts::around(id);
+    descriptors(id).filter_map(move |fd| {
+        let file = readable_file(id, &fd)?;
+        // The kernel's own mounts are never listed. They have namespaces and memfds.
+        let path = fs::read_link(format!("/proc/{}/fd/{fd}", id.0)).ok()?;
+        let is_internal = path.is_relative() || path.to_string_lossy().starts_with("/memfd:");
+        (!is_internal && mounts.may_be_unpinned(file.0, descriptor_field(id, &fd, "mnt_id:", 10)?)).then_some(file)
+    })
 }
 
 /// The regular file that a descriptor can read.
@@ -188,9 +199,9 @@ impl Scans {
 
     /// Checks every descriptor of a thread that may just have got some from outside the task.
     pub fn check_foreign_descriptors(&mut self, census: &mut Census, pager: &Pager, id: Tid) -> Handled {
-        let devices = inhibit::unpinned_devices();
-        let shared = descriptors(id).filter(|_| !devices.is_empty()).filter_map(|fd| readable_file(id, &fd));
-        self.shared.extend(shared.filter(|(device, _)| devices.contains(device)));
+        if self.watches_arrivals {
+            self.shared.extend(network_files(id));
+        }
         self.check_writers(census, id)?;
         self.check_all_descriptors(census, pager, id)
     }
@@ -205,7 +216,7 @@ impl Scans {
 
     /// Deals with the entry to a call that makes a Unix socket.
     pub fn check_new_socket(&mut self, pager: &Pager) -> Handled {
-        if pager.inhibitor.has_late_mount() { self.inhibit_and_await_evictions(pager, Risk::Arrival) } else { Ok(()) }
+        if pager.inhibitor.has_late_load() { self.inhibit_and_await_evictions(pager, Risk::Arrival) } else { Ok(()) }
     }
 
     /// Takes note that the task is about to make a ring.
@@ -217,7 +228,7 @@ impl Scans {
     /// Stops eviction for good if a paged process is non-dumpable, so that its descriptors cannot be checked, and the
     /// host has a file system that does not pin.
     fn check_hidden(&mut self, census: &mut Census, pager: &Pager, id: Tid) -> Handled {
-        let may_be_mounted = self.watches_arrivals || pager.inhibitor.has_late_mount();
+        let may_be_mounted = self.watches_arrivals || pager.inhibitor.has_late_load();
         if !may_be_mounted || census.image(id).is_none() || may_inspect(id) || proc::is_dying(id) {
             return Ok(());
         }
@@ -232,8 +243,7 @@ impl Scans {
     }
 
     fn search(&self, pager: &Pager) -> Search {
-        let late_devices = if pager.inhibitor.has_late_mount() { inhibit::unpinned_devices() } else { Vec::new() };
-        Search { shared: self.shared.clone(), late_devices }
+        Search { shared: self.shared.clone(), is_late: pager.inhibitor.has_late_load() }
     }
 
     /// Starts a descriptor scan if one is due, or collects its result. Scans run on their own thread, because a task
@@ -304,7 +314,7 @@ impl Scans {
     fn follow_scan(&mut self, pager: &Pager, notices: &mut Notices, found: Option<Risk>) {
         let inhibitor = &pager.inhibitor;
         // A ring may have opened such a file and closed it again between two scans.
-        self.may_have_read |= self.has_ring && inhibitor.has_late_mount();
+        self.may_have_read |= self.has_ring && inhibitor.has_late_load();
         let lasts = self.has_hidden || (self.may_have_read && (self.has_aio || self.has_ring));
         let Some(risk) = found.or((lasts && inhibitor.times_set() > 0).then_some(Risk::Read)) else {
             self.clean_in_a_row = self.clean_in_a_row.saturating_add(1);

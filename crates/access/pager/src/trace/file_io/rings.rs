@@ -22,6 +22,7 @@ use crate::trace::memory::call::Call;
 
 /// Where `io_uring_params` has its flags.
 const FLAGS_OFFSET: u64 = 8;
+const SETUP_POLLED: u64 = 1 << 1;
 const SETUP_DISABLED: u64 = 1 << 6;
 const SETUP_IN_OWN_MEMORY: u64 = 1 << 14;
 const SETUP_WITHOUT_DESCRIPTOR: u64 = 1 << 15;
@@ -43,6 +44,8 @@ impl Tracer {
         }
         let error = match flags {
             Ok(flags) if flags & SETUP_WITHOUT_DESCRIPTOR != 0 => libc::EINVAL,
+            // Node opens its files through such a ring, which would be forbidden here. Without one it uses threads.
+            Ok(flags) if flags & SETUP_POLLED != 0 && self.scans.watches_arrivals => libc::EPERM,
             // The program will enable this ring itself. That call is traced, and the ring is restricted then.
             Ok(flags) if flags & SETUP_DISABLED != 0 => return Ok(None),
             Ok(flags) if id.swap_word(address, flags | SETUP_DISABLED).is_ok() => {
@@ -77,7 +80,7 @@ impl Tracer {
     /// Forbids the unsafe requests on a ring. Returns false if the ring is already enabled, or already has
     /// restrictions.
     fn restrict(&self, id: Tid, fd: u64) -> bool {
-        let arrivals = if self.scans.watches_arrivals { ring::ARRIVALS } else { &[] };
+        let arrivals = if self.scans.watches_arrivals { ring::PASSING } else { &[] };
         take_descriptor(id, fd).and_then(|ring| ring::forbid(&ring, &[ring::ADVICE, arrivals].concat())).is_ok()
     }
 
