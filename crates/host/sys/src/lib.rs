@@ -44,6 +44,7 @@ pub mod spin_wait;
 pub mod stall_probe;
 pub mod tcp;
 pub mod thread;
+pub mod tmpfs;
 pub mod uffd;
 pub mod untrusted;
 pub mod watchdog;

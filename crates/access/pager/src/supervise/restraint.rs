@@ -2,12 +2,13 @@
 //!
 //! The kernel would kill the largest process, which is a memory blade or another tenant. So the cap stops a little above
 //! what the task had when the shortage began, and further growth goes remote. Memory that cannot be paged passes any cap,
-//! so a task that goes on adding that is ended.
+//! so a task that goes on adding that is ended. Files in a tmpfs are such memory.
 
 use fatewire_paging::Failure;
 use fatewire_paging::abi::PAGE;
 use fatewire_sys::host_memory::{Ceiling, HostMemory, Resident};
 use fatewire_sys::thread::Tid;
+use fatewire_sys::tmpfs::{self, Written};
 use fatewire_wire::control_page::Shortage;
 use foldhash::HashMap;
 
@@ -31,6 +32,7 @@ pub struct Restraint {
     first_used: u64,
     cap_max: u64,
     growth: Growth,
+    files: FileGrowth,
 }
 
 impl Restraint {
@@ -41,7 +43,7 @@ impl Restraint {
         let used = program.reading().used_bytes;
         if last.is_none_or(|last| last.total != total) {
             let applies = HostMemory::find().ceilings().iter().any(|it| it.total == total);
-            *self = Self { seen: shortage, applies, first_used: used, cap_max: u64::MAX, growth: Growth::default() };
+            *self = Self { seen: shortage, applies, first_used: used, cap_max: u64::MAX, ..Self::default() };
         }
         if !self.applies {
             return;
@@ -50,8 +52,11 @@ impl Restraint {
         let allowed = used.max(self.first_used + ceiling.left() / LEFT_PER_SHARE);
         self.cap_max = self.cap_max.min(allowed + (used / USED_PER_MARGIN).clamp(MARGIN_MIN, MARGIN_MAX));
         let added = self.growth.measure(program.processes().map(|id| (id, Resident::of(id))));
+        let written =
+            (ceiling.left() == 0).then(|| self.files.measure(program.processes().flat_map(tmpfs::written_by)));
+        let added = added.map(|pages| pages * PAGE).max(written.flatten());
         // A lone grower so ends before blades refuse everyone, and many small ones before nothing is left.
-        if added.is_some_and(|pages| pages * PAGE > available - available.min(ceiling.slack()) / 2) {
+        if added.is_some_and(|bytes| bytes > available - available.min(ceiling.slack()) / 2) {
             program.fail(Failure::HostIsFull);
         }
     }
@@ -84,6 +89,35 @@ impl Growth {
         let change = private.sum::<i64>() + shared(&self.last)? - shared(&last)?;
         self.added = self.added.saturating_add_signed(change);
         (change > 0).then_some(self.added)
+    }
+}
+
+/// The bytes that a task has added to files in a tmpfs.
+#[derive(Default)]
+struct FileGrowth {
+    /// The last sizes of the files that it had open, by device and inode, and of the file systems that it has written.
+    files: HashMap<((u32, u32), u64), u64>,
+    systems: HashMap<(u32, u32), u64>,
+    added: u64,
+}
+
+impl FileGrowth {
+    /// Returns the bytes that have been added in all, if that figure has just risen. Files may come and go between two
+    /// looks, so a task that has a new one is charged with all that its file system has gained.
+    fn measure(&mut self, written: impl Iterator<Item = Written>) -> Option<u64> {
+        let mut written = Vec::from_iter(written);
+        written.sort_by_key(|it| (it.device, it.inode));
+        written.dedup_by_key(|it| (it.device, it.inode));
+        let last =
+            std::mem::replace(&mut self.files, written.iter().map(|it| ((it.device, it.inode), it.bytes)).collect());
+        let before = self.added;
+        for files in written.chunk_by(|one, other| one.device == other.device) {
+            let Written { device, total_bytes, .. } = files[0];
+            let gained = self.systems.insert(device, total_bytes).map_or(0, |then| total_bytes.saturating_sub(then));
+            let grown = files.iter().map(|it| Some(it.bytes.saturating_sub(*last.get(&(device, it.inode))?)));
+            self.added += grown.sum::<Option<u64>>().unwrap_or(gained);
+        }
+        (self.added > before).then_some(self.added)
     }
 }
 
