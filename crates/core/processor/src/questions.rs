@@ -52,11 +52,14 @@ impl<H: Host> Processor<H> {
                 return self.blocking_jobs.push(BlockingJob::ReadLog(link, range));
             }
             Question::LastSignal if *peer == Identity::Operator => Answer::LastSignal(self.holds.last_signal()),
+            Question::HasGeneration(tenant, generation) if *peer == Identity::Operator => {
+                Answer::Same(self.uplink.view().generation(&tenant) >= generation)
+            }
             Question::Follow { .. } if is_part(peer) && self.own_row().is_none() => Answer::Joining(self.boot),
             Question::Follow { switch_epoch, address } if let Some(name) = self.switch_name(peer) => {
                 return self.follow(Switch { switch_epoch, name: name.into(), address }, io);
             }
-            Question::Log(_) | Question::LastSignal | Question::Follow { .. } => {
+            Question::Log(_) | Question::LastSignal | Question::HasGeneration(..) | Question::Follow { .. } => {
                 Answer::Refused("these credentials may not ask that".into())
             }
             Question::Resize(id, cap) => match self.tasks.get(&id).filter(|task| acts_for(peer, &task.tenant)) {

@@ -2,13 +2,18 @@
 
 use super::Session;
 use crate::cli::{Global, complain};
+use crate::tasks::Processor;
 use anyhow::{Context, bail, ensure};
+use fatewire_cluster::ready;
 use fatewire_control_state::query::{Answer, Query};
+use fatewire_control_state::status::PartHealth;
 use fatewire_net::Credentials;
 use fatewire_wire::Identity;
 use fatewire_wire::RackId;
 use fatewire_wire::command::Command;
 use fatewire_wire::pass::{EVERY_TENANT, Generation, Pass, generation_in, next_generation};
+use fatewire_wire::processor::{self, Question};
+use fatewire_wire::view::PartKind;
 use std::collections::BTreeMap;
 
 /// Ends every credential that `tenant` has been given, in every rack.
@@ -18,7 +23,12 @@ pub fn revoke(global: &Global, tenant: &str) -> anyhow::Result<()> {
     let mut session = Session::open_as_operator(global)?;
     session.find_all_racks(global)?;
     let generation = next_generation(latest_generation(&mut session, tenant)?, rand::random());
-    commit_everywhere(&mut session, tenant, generation)
+    commit_everywhere(&mut session, tenant, generation)?;
+    let deadline = session.config.timing.command_deadline();
+    let unmet = ready::wait(deadline, || uninformed(&mut session, tenant, generation))?;
+    unmet.map_or(Ok(()), |why| {
+        bail!("the controller refuses the old credentials, but they may still stop tasks and read logs: {why}")
+    })
 }
 
 /// Gives every rack the revocation of all credentials that any has, so that all take the same ones.
@@ -51,6 +61,21 @@ fn commit_everywhere(session: &mut Session, tenant: &str, generation: Generation
         revoked.with_context(|| format!("rack {rack} may still take the old credentials; repeat the command"))?;
     }
     Ok(())
+}
+
+/// Names a live processor blade that has not confirmed the revocation. It answers tenants' questions from its own rows.
+fn uninformed(session: &mut Session, tenant: &str, generation: Generation) -> anyhow::Result<Option<String>> {
+    let question = Question::HasGeneration(tenant.into(), generation);
+    for rack in session.racks.clone() {
+        let parts = session.current(rack, false)?.parts;
+        for part in parts.iter().filter(|it| it.kind == PartKind::Processor && it.state != PartHealth::Dead) {
+            let answer = Processor::dial(&session.credentials, part).and_then(|mut it| it.ask(&question));
+            if !matches!(answer, Ok(processor::Answer::Same(true))) {
+                return Ok(Some(format!("{} has not heard of the revocation; mend its links, or stop it", part.name)));
+            }
+        }
+    }
+    Ok(None)
 }
 
 /// Turns the caller's credentials into ones that may be handed out, because they can be revoked.

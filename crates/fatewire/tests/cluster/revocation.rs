@@ -46,6 +46,7 @@ fn a_revocation_ends_one_tenants_credentials_and_stops_nothing() {
     for file in ["new", "bob", "attempt"] {
         with(&cluster, file, &["region", "create", file, "--size", "1MiB"]).ok();
     }
+    with(&cluster, "attempt", &["run", "--detach", "--local", "16MiB", "--", "true"]).refused("have been revoked");
     cluster.ok(&["run", "--tenant", "ann", "--local", "16MiB", "--", "true"]);
     assert!(cluster.events().iter().all(|event| event["event"] != "declared"));
     with(&cluster, "new", &["stop", "cache"]).ok();

@@ -41,6 +41,8 @@ const REPORT_RETRY: Duration = Duration::from_millis(100);
 const CONFIRM_RETRY: Duration = Duration::from_millis(15);
 /// The part of a status call's time limit that is kept for asking the switch, however long the leader takes.
 const SWITCH_SHARE: Duration = Duration::from_millis(200);
+/// How long a tenant's query waits for a majority before the replica says why it has none. A client then asks again.
+pub const CLAIM_PATIENCE: Duration = Duration::from_secs(1);
 
 /// One controller process.
 pub struct Replica {
@@ -267,16 +269,41 @@ impl Replica {
         }
     }
 
-    /// See [`fatewire_wire::pass::admit`].
-    pub async fn admit(&self, claim: Identity) -> Result<Identity, &'static str> {
-        let (reply, admitted) = oneshot::channel();
-        (self.outbox)(Mail::Admit(claim, reply));
-        admitted.await.unwrap_or(Err("the replica is stopping"))
+    /// Waits until a query by the holder of `claim` may run. If the queue is full it fails, and the client retries.
+    ///
+    /// A replica that is cut off may have missed a revocation. So credentials that can be revoked are checked only once a
+    /// majority has confirmed the rows of `rack`, which must happen `within` this time.
+    pub async fn admit_query(
+        self: &Arc<Self>,
+        claim: &Identity,
+        rack: RackId,
+        within: Duration,
+    ) -> Result<Admitted, String> {
+        let caller = claim.acts_as();
+        let permit = self.reads.admit(if let Identity::Tenant(tenant) = &caller { Some(tenant) } else { None }).await?;
+        if claim.is_revocable() {
+            let (group, (reply, admitted)) = (self.group(rack)?, oneshot::channel());
+            group.has_caught_up()?;
+            self.catch_up(&group, Instant::now() + within.min(self.config.timing.command_deadline())).await?;
+            (self.outbox)(Mail::Admit(claim.clone(), reply));
+            admitted.await.unwrap_or(Err("the replica is stopping"))?;
+        }
+        Ok(permit)
     }
 
-    /// Waits until a query of `caller` may run. If the queue is full it fails, and the client retries.
-    pub async fn admit_query(&self, caller: &Identity) -> Result<Admitted, String> {
-        self.reads.admit(if let Identity::Tenant(tenant) = caller { Some(tenant) } else { None }).await
+    /// Waits until `group` has applied all that was committed before the call, or says why it has not by the `deadline`.
+    async fn catch_up(&self, group: &Group, deadline: Instant) -> Result<(), String> {
+        let confirmation = async {
+            while group.catch_up().await.is_err() {
+                if self.peers.is_outnumbered() {
+                    return false;
+                }
+                sleep(CONFIRM_RETRY).await;
+            }
+            true
+        };
+        let is_confirmed = timeout_at(deadline - SWITCH_SHARE, confirmation).await == Ok(true);
+        is_confirmed.then_some(()).ok_or_else(|| group.why_unconfirmed())
     }
 
     /// Answers a query from the state that this replica has applied. For a status, it also asks the active switch.
@@ -329,17 +356,7 @@ impl Replica {
         let group = self.group(rack)?;
         group.has_caught_up()?;
         let deadline = Instant::now() + within.min(self.config.timing.command_deadline());
-        let confirmation = async {
-            while group.catch_up().await.is_err() {
-                if self.peers.is_outnumbered() {
-                    return false;
-                }
-                sleep(CONFIRM_RETRY).await;
-            }
-            true
-        };
-        let confirmed = timeout_at(deadline - SWITCH_SHARE, confirmation).await == Ok(true);
-        let stale = (!confirmed).then(|| Refusal::NoMajority(group.why_unconfirmed()).to_string());
+        let stale = self.catch_up(&group, deadline).await.err().map(|why| Refusal::NoMajority(why).to_string());
         let time_limit = (deadline - Instant::now()).clamp(SWITCH_SHARE, switch::TIME_LIMIT);
         Ok(Reading { answer: self.query_within(rack, caller, query, time_limit).await?, stale })
     }
@@ -452,7 +469,7 @@ impl Replica {
             }
             Call::Status { rack, listing, within } => {
                 let answer = async {
-                    let _permit = self.admit_query(&caller).await?;
+                    let _permit = self.admit_query(&claim, rack, within).await?;
                     self.status(rack, caller, listing.into(), within).await
                 };
                 calls::frame(serial, &answer.await)
@@ -479,7 +496,7 @@ impl Replica {
             Call::Read { query: Query::Describe { .. }, .. } => return Err(Malformed),
             Call::WhatIf(rack, seeds) => {
                 let answer = async {
-                    let _permit = self.admit_query(&caller).await?;
+                    let _permit = self.admit_query(&claim, rack, CLAIM_PATIENCE).await?;
                     self.group(rack)?.confirm().await.map_err(words)?;
                     self.what_if(rack, caller, seeds).await
                 };
@@ -487,14 +504,14 @@ impl Replica {
             }
             Call::CheckApplied(rack, version) => {
                 let answer = async {
-                    let _permit = self.admit_query(&caller).await?;
+                    let _permit = self.admit_query(&claim, rack, CLAIM_PATIENCE).await?;
                     self.check_applied(rack, version).await
                 };
                 calls::frame(serial, &answer.await)
             }
             Call::Read { rack, query, fresh } => {
                 let answer = async {
-                    let (_permit, group) = (self.admit_query(&caller).await?, self.group(rack)?);
+                    let (_permit, group) = (self.admit_query(&claim, rack, CLAIM_PATIENCE).await?, self.group(rack)?);
                     if fresh {
                         group.confirm().await.map_err(words)?;
                     }

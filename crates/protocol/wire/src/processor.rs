@@ -50,6 +50,8 @@ pub enum Question {
     CheckAgain(ServiceId),
     /// Asks whether a service runs with the variables and arguments that have this digest. Answered by `Same`.
     HasSecrets(ServiceId, Vec<u8>),
+    /// The operator asks whether the processor's rows have this tenant's revocation, or a later one. Answered by `Same`.
+    HasGeneration(String, crate::pass::Generation),
 }
 
 /// Names the part of a detached task's output to read.
@@ -91,7 +93,7 @@ pub enum Answer {
     Resized,
     /// The bytes of the question.
     Echo(Vec<u8>),
-    /// Whether the service has those variables.
+    /// Whether what was asked is so.
     Same(bool),
     /// The task was asked to move, has not ended within this timeout, and runs on.
     Overdue(Duration),

@@ -33,9 +33,9 @@ const FRESH_FOR: Duration = Duration::from_millis(500);
 pub struct Cache(Mutex<Option<(Instant, Bytes)>>);
 
 impl Cache {
-    /// The metrics of the tasks that `viewer` may see, followed by those of every rack.
+    /// The metrics of the tasks that `viewer` may see, followed by those of every rack. The caller must hold a permit from
+    /// [`Replica::admit_query`].
     pub async fn text_for(&self, replica: &Replica, viewer: &Identity) -> Result<Bytes, String> {
-        let _permit = replica.admit_query(viewer).await?;
         let tasks = tasks::scrape(replica, viewer).await?;
         Ok([tasks.as_bytes(), &self.text(replica).await].concat().into())
     }

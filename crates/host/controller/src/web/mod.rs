@@ -6,7 +6,8 @@ mod metrics;
 mod model;
 mod tasks;
 
-use crate::replica::Replica;
+use crate::admission::Admitted;
+use crate::replica::{CLAIM_PATIENCE, Replica};
 use fatewire_wire::pass::REVOKED;
 use fatewire_wire::{Identity, RackId};
 use http_body_util::Full;
@@ -98,14 +99,13 @@ impl Server {
         let rack = |text: &str| text.parse().map(RackId).map_err(|_| missing());
         match request.uri().path().split('/').skip(1).collect::<Vec<_>>()[..] {
             ["metrics"] if token(request).is_some() => {
-                let text = self.metrics.text_for(replica, &self.viewer(request).await?).await;
+                let (viewer, _permit) = self.viewer(request).await?;
+                let text = self.metrics.text_for(replica, &viewer).await;
                 Ok((metrics::CONTENT_TYPE, text.map_err(|why| (StatusCode::SERVICE_UNAVAILABLE, why))?))
             }
             ["metrics"] => Ok((metrics::CONTENT_TYPE, self.metrics.text(replica).await)),
             ["api", ref path @ ..] => {
-                let viewer = self.viewer(request).await?;
-                let _permit =
-                    replica.admit_query(&viewer).await.map_err(|why| (StatusCode::SERVICE_UNAVAILABLE, why))?;
+                let (viewer, _permit) = self.viewer(request).await?;
                 match path {
                     ["fleet"] => json(Ok(model::fleet(replica, viewer).await)),
                     ["racks", id] => {
@@ -126,12 +126,15 @@ impl Server {
         }
     }
 
-    async fn viewer(&self, request: &Request<Incoming>) -> Result<Identity, (StatusCode, String)> {
+    async fn viewer(&self, request: &Request<Incoming>) -> Result<(Identity, Admitted), (StatusCode, String)> {
         match token(request).and_then(|token| self.replica.credentials.authority()?.check_viewing_token(token)) {
             Some(claim @ (Identity::Operator | Identity::Tenant(_) | Identity::Holder(..))) => {
                 let status =
-                    |why| if why == REVOKED { StatusCode::UNAUTHORIZED } else { StatusCode::SERVICE_UNAVAILABLE };
-                self.replica.admit(claim).await.map_err(|why| (status(why), why.into()))
+                    |why: &str| if why == REVOKED { StatusCode::UNAUTHORIZED } else { StatusCode::SERVICE_UNAVAILABLE };
+                // Every rack records a revocation, so any will do.
+                let rack = self.replica.groups().into_keys().next().unwrap_or_default();
+                let permit = self.replica.admit_query(&claim, rack, CLAIM_PATIENCE).await;
+                Ok((claim.acts_as(), permit.map_err(|why| (status(&why), why))?))
             }
             _ => Err((
                 StatusCode::UNAUTHORIZED,
