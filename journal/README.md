@@ -41,6 +41,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A tracer that stops less](decisions/a-tracer-that-stops-less.md)
 - [A true cap](decisions/a-true-cap.md)
 - [A page and a status that tell the truth](decisions/a-truthful-page.md)
+- [A user for each tenant](decisions/a-user-for-each-tenant.md)
 - [A partition that heals, and links that do not notice](decisions/after-a-partition.md)
 - [An automatic cap, and changing a cap at all](decisions/an-automatic-cap.md)
 - [An idle program dozes](decisions/an-idle-program-dozes.md)
@@ -82,6 +83,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [Holding a faulting thread awake](decisions/holding-a-faulting-thread.md)
 - [Ids after a lost log](decisions/ids-after-a-lost-log.md)
 - [Keeping up with eviction](decisions/keeping-up-with-eviction.md)
+- [A key is checked where its command is applied](decisions/keys-are-checked-in-the-log.md)
 - [Launching: no supervisor, and a lock for each part](decisions/launching.md)
 - [Leases without the leader](decisions/leases.md)
 - [Libraries for the pager's filter and locks](decisions/libraries-in-the-pager.md)
@@ -420,6 +422,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A drain that does not fit ends a program (memory-5)](bugs/memory/a-drain-that-does-not-fit-ends-a-program.md)
 - [A move off a slow blade adds a way to die (memory-7)](bugs/memory/a-move-off-a-slow-blade-adds-a-way-to-die.md)
 - [A small write zeroed the rest of its page (memory-1)](bugs/memory/a-small-write-zeroed-its-page.md)
+- [Files in a tmpfs got memory blades killed](bugs/memory/files-in-a-tmpfs.md)
 - [One tenant's overwrites got both mirrors killed (memory-2, 3, 4 and 8)](bugs/memory/overwrites-had-no-floor.md)
 - [Trims of holes renew a share (memory-6)](bugs/memory/trims-of-holes-renew-a-share.md)
 

@@ -34,6 +34,7 @@ def scene():
             argv, count = ("run", "--detach", "--name", "web", "--local", "16MiB", *where), len(running())
             until("a service", lambda: rack.attempt(*argv, "--", "sleep", 1000) and len(running()) > count)
 
+        rack("tenant", "user", "other", "root")
         detach(*older)
         (first,) = running()
         time.sleep(1)

@@ -16,6 +16,7 @@ from harness.namespaces import Host, inside, started
 
 SHARE = "processors = 1, memory = 1, storage = 1"
 HOSTS = {name: Host(f"switches = {int(name < 'c')}, {SHARE}", f"ctl{index}") for index, name in enumerate("abc")}
+USERS = {"cache": "nobody", "build": "root", "analytics": "postgres"}
 PSQL = ["setpriv", "--reuid=postgres", "--regid=postgres", "--clear-groups", "psql", "-h", "@warehouse", "-XAtq", "-p"]
 
 
@@ -23,8 +24,10 @@ def scene(rack):
     folder = Path(shutil.copytree(SOURCE / "examples/tenants", rack.folder / "tenants"))
     rack.folder.chmod(0o755)
     rack.ask("fate", "apply", folder / "fate.toml")
-    for file in "cache", "build-farm", "analytics":
+    for tenant, file in zip(USERS, ("cache", "build-farm", "analytics")):
+        rack.ask("tenant", "user", tenant, USERS[tenant])
         rack.ask("apply", folder / f"{file}.toml")
+        rack.ask("tenant", "user", tenant)
 
     def services():
         tasks = rack.wait_until("a status", bool)["tasks"]
@@ -51,8 +54,8 @@ def scene(rack):
     refusal = rack.seen_from("a").call("drain", "a-r0-proc0")
     expect(f"a drain with nowhere to go ({refusal.stderr})", "tenant user" in refusal.stderr, True)
     expect("the tasks after that", {name: it["id"] for name, it in services().items()}, before)
-    for tenant in "cache", "build", "analytics":
-        rack.ask("tenant", "user", tenant, "root")
+    for tenant, user in USERS.items():
+        rack.ask("tenant", "user", tenant, user)
 
     expect("a new table", ask("warehouse", "create table facts (n int)"), [])
     acknowledged, ended = {name: set() for name in ("shard0", "shard1", "warehouse")}, threading.Event()

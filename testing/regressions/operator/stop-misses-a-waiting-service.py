@@ -17,6 +17,7 @@ c, ended = Cluster(), os.environ.get("MODE") == "ended"
 c.up("--processors", 1, "--memory", 2, "--storage", 0, "--pipelines", 2)
 (ROOT / "spec.toml").write_text("version = 1\n[class.service]\nrestart = true\n")
 c("fate", "apply", ROOT / "spec.toml")
+c("tenant", "user", "alice", "root")
 c(
     "run",
     "--detach",

@@ -21,6 +21,7 @@ def test():
         (rack.root / "serve.py").write_text(PROGRAM)
 
         def apply(tenant, address, seconds, port=7000):
+            rack("tenant", "user", tenant, "root")
             (rack.root / "file.toml").write_text(
                 f'tenant = "{tenant}"\n[service.s]\nlocal = "32MiB"\nfate = "svc"\nport = {port}\n'
                 f'command = ["{sys.executable}", "serve.py", "{address}", "{seconds}"]\n'

@@ -34,6 +34,9 @@ impl Rack {
             Query::WhyRegion(name) => Answer::WhyRegion(self.why_region(asker, &name)),
             Query::Capacity => Answer::Capacity(self.capacity()),
             Query::Services => Answer::Services(self.declared_services(asker)),
+            Query::SharedUser { tenant, host, uid } => {
+                Answer::SharedUser(self.check_own_user(&tenant, &host, uid).err().filter(|_| may_see(asker, &tenant)))
+            }
             Query::Rules => Answer::Rules(self.rules(asker)),
             Query::Inventory => Answer::Inventory(self.inventory(asker)),
             Query::Revocations if *asker == Identity::Operator => Answer::Revocations(self.view().generations.clone()),

@@ -178,7 +178,7 @@ impl Rack {
         new: NewService,
         past: Past,
     ) -> CommandResult<Placed> {
-        let NewService { name, tenant, class, on, mut launch, replaces, claim: _ } = new;
+        let NewService { name, tenant, class, on, mut launch, replaces, claim } = new;
         self.check_processor(via)?;
         check_name("tenant", &tenant)?;
         let name = match name {
@@ -231,6 +231,10 @@ impl Rack {
         }
         if let Some(turn) = replaces {
             return self.replace_service(&turn, service);
+        }
+        // A service that is restored, or that an old log holds, has no claim.
+        if claim.is_some() && !service.is_mount() {
+            self.check_own_user(&service.tenant, &service.origin.0, service.origin.1.uid)?;
         }
         let part = match &on {
             Some(on) => self.named_processor(&service, on)?,
@@ -334,12 +338,6 @@ impl Rack {
         }
         if service.is_mount() && self.state.parts[&part].host != service.origin.0 {
             return invalid(format!("{name} is on another host; mount the volume there, or leave out --on"));
-        }
-        if self.user_on(service, part).is_none() && service.needs_root() {
-            return invalid(format!(
-                "only root can mount a volume, and the task would not run as root on {name}; on other hosts that takes \
-                 `fatewire tenant user {tenant} root`"
-            ));
         }
         if self.user_on(service, part).is_none() {
             return invalid(format!(

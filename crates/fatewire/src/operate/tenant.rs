@@ -25,11 +25,11 @@ enum Action {
     List,
     /// Set a tenant's limits in each rack. Those not given stay, and nothing that it holds is taken away
     Set(Set),
-    /// Name the user that runs a tenant's detached tasks on other hosts than their caller's
+    /// Name the user that runs a tenant's detached tasks, on every host
     User {
         /// The tenant
         name: String,
-        /// An account on those hosts [default: none, which keeps its tasks on their caller's host]
+        /// An account on the rack's hosts [default: none, which runs each task as its caller, on the caller's host]
         user: Option<String>,
     },
 }

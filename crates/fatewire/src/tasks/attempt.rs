@@ -5,7 +5,7 @@ use anyhow::{Context, bail};
 use fatewire_service::needs;
 use fatewire_service::reaper::{self, Start};
 use fatewire_wire::ServiceId;
-use fatewire_wire::service::{Membership, Workload};
+use fatewire_wire::service::{Account, Membership, Workload};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Command, ExitCode};
@@ -24,6 +24,9 @@ pub struct Args {
     /// The time that its class gives a failed program to end
     #[arg(long, value_parser = humantime::parse_duration)]
     grace: Duration,
+    /// The program's user, in JSON, if the attempt stays root to mount its volumes
+    #[arg(long, value_parser = super::unprivileged::account)]
+    account: Option<Account>,
     /// The working folder
     #[arg(long)]
     folder: PathBuf,
@@ -99,10 +102,12 @@ fn run_workload(global: &Global, args: &Args) -> anyhow::Result<ExitCode> {
     rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
     let service = ServiceId(args.service);
     match args.workload()? {
-        Workload::Run(membership, program) => {
+        Workload::Run(membership, mut program) => {
+            let account = args.account.as_ref();
+            account.map_or(Ok(()), |account| super::unprivileged::wrap(&mut program, account))?;
             let recorded = Vec::from_iter(program.folders.iter().flatten().map(|it| PathBuf::from(&it.0)));
             let attempt =
-                crate::run::Attempt { service, folder: &args.folder, recorded: &recorded, needs: &args.needs };
+                crate::run::Attempt { service, account, folder: &args.folder, recorded: &recorded, needs: &args.needs };
             crate::run::in_foreground(global, &args.task(membership), program, Some(attempt))
         }
         Workload::Mount(membership, mount) => {

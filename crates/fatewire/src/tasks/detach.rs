@@ -9,6 +9,7 @@ use fatewire_client::Options;
 use fatewire_control_state::query::Listing;
 use fatewire_control_state::query::{self, Query};
 use fatewire_control_state::status::PartHealth;
+use fatewire_controller::Reading;
 use fatewire_wire::ServiceId;
 use fatewire_wire::processor::{Answer, LogRange, Question};
 use fatewire_wire::service::{Folder, Launch, Placed, Program, Progress, Turn, Workload};
@@ -69,7 +70,26 @@ pub fn submit(
     if let Workload::Run(_, program) = &mut launch.workload {
         program.folders = Some(folders_around(launch.folder.as_ref(), program).context("cannot list the mounts")?);
     }
+    if replaces.is_none() && matches!(launch.workload, Workload::Run(..)) {
+        check_other_racks(global, &options)?;
+    }
     Ok(fatewire_client::detach(&global.config()?, &options, launch, replaces)?)
+}
+
+/// Refuses a service that would share its user with another tenant's in another rack on this host. Its own rack checks that too.
+fn check_other_racks(global: &Global, options: &Options) -> anyhow::Result<()> {
+    let mut session = Session::open_for_task(global, options.on.as_deref())?;
+    let (tenant, host, uid) = (session.tenant(), session.config.host.clone(), rustix::process::geteuid().as_raw());
+    let query = Query::SharedUser { tenant, host, uid };
+    for rack in session.config.near_racks(None)?.into_iter().filter(|rack| *rack != session.racks[0]) {
+        // A rack that cannot answer must not keep the others from starting services.
+        if let Ok(Reading { answer: query::Answer::SharedUser(Some(why)), .. }) =
+            session.client.query(rack, query.clone())
+        {
+            bail!(why);
+        }
+    }
+    Ok(())
 }
 
 /// The second half of [`launch`].

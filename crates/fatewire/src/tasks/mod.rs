@@ -10,6 +10,7 @@ pub mod readiness;
 pub mod resize;
 pub mod stop;
 pub mod summary;
+pub mod unprivileged;
 
 use crate::cli::Global;
 use anyhow::{Context, bail};

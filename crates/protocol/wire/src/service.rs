@@ -331,10 +331,10 @@ pub struct Seen {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 #[cbor(map)]
 pub enum User {
-    /// The user who detached the task. This is used on the host where that happened.
+    /// The user who detached the task. This is valid only on the host where that happened.
     #[n(0)]
     Caller(#[n(0)] Account),
-    /// The name of the user that the operator assigned to the tenant. This is used on every other host.
+    /// The name of the user that the operator assigned to the tenant.
     #[n(1)]
     Named(#[n(0)] String),
 }

@@ -37,6 +37,8 @@ pub enum Query {
     Inventory,
     /// Asks for the services that tenants' files have declared.
     Services,
+    /// Asks whether a new service of `tenant`, detached by `uid` on `host`, would share that user with another tenant's.
+    SharedUser { tenant: String, host: String, uid: u32 },
     /// Asks for the room that is left.
     Capacity,
     /// Asks for the status that [`Listing::Named`] describes.
@@ -95,6 +97,7 @@ pub enum Answer {
     Describe(Description),
     Inventory(Option<crate::inventory::Inventory>),
     Services(Vec<ServiceStatus>),
+    SharedUser(Option<fatewire_wire::command::Refusal>),
     Capacity(crate::capacity::Capacity),
 }
 

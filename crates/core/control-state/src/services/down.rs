@@ -57,8 +57,10 @@ impl Rack {
         let lacks_root = |part| self.user_on(service, part).is_none();
         match missing.as_deref() {
             Some([]) if service.needs_root() && self.available(PartKind::Processor).any(lacks_root) => format!(
-                "it waits for a processor blade on host {}; to mount its volume on another takes `fatewire tenant user {} root`",
-                service.origin.0, service.tenant
+                "it waits for a processor blade on host {}; to mount its volume on another takes `fatewire tenant user {} {}`",
+                service.origin.0,
+                service.tenant,
+                if service.launch.follows_tenant { "USER" } else { "root" }
             ),
             Some([]) if self.bound_host(service).is_none() && self.available(PartKind::Processor).any(lacks_root) => {
                 format!(

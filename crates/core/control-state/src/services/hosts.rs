@@ -1,10 +1,10 @@
 //! Decides on which hosts a service may run, and as whom.
 //!
-//! A program that declares its volumes may run wherever it would be root. One that uses a mount of its whole host runs
+//! A program that declares its volumes may run wherever root may mount them for it. One that uses a mount of its whole host runs
 //! beside that. Such a mount has users that the rack does not know, so it leaves only a dead host, and only with a service.
 
 use super::Service;
-use crate::{CommandResult, Feature, Rack};
+use crate::{CommandResult, Feature, Rack, invalid};
 use fatewire_wire::service::{Folder, Program, User, Workload};
 use fatewire_wire::view::{PartKind, PartState};
 use fatewire_wire::{PartId, RegionId, TaskId};
@@ -68,15 +68,47 @@ impl Rack {
         last.map_or(&service.origin.0, |part| &part.host)
     }
 
-    /// The user as whom the service would run on blade `part`, or `None` if it may not run there. The caller's uid is
-    /// valid only on the caller's host, so any other host needs a user that the operator assigned.
+    /// The user as whom the service would run on blade `part`, or `None` if it may not run there.
     pub(super) fn user_on(&self, service: &Service, part: PartId) -> Option<User> {
-        let (host, caller) = &service.origin;
-        if host == self.host_of(part) {
-            return (caller.uid == 0 || !service.declares_volumes()).then(|| User::Caller(caller.clone()));
+        self.user_at(service, self.host_of(part))
+    }
+
+    /// A tenant's user applies on every host. Without one, the caller's does, which is valid only on the caller's host.
+    fn user_at(&self, service: &Service, host: &str) -> Option<User> {
+        let (home, caller) = &service.origin;
+        let (is_root, user) = (caller.uid == 0, self.state.services.users.get(&service.tenant));
+        let follows_tenant = service.launch.follows_tenant && (is_root || !service.needs_root());
+        // A mount is root's everywhere.
+        let applies_at_home =
+            follows_tenant && !service.is_mount() && self.replaces_caller(&service.tenant, caller.uid);
+        if host == home && !applies_at_home {
+            return (is_root || !service.declares_volumes()).then(|| User::Caller(caller.clone()));
         }
-        let user = self.state.services.users.get(&service.tenant);
-        user.filter(|it| *it == ROOT || !service.needs_root()).cloned().map(User::Named)
+        let user = user.filter(|it| follows_tenant || *it == ROOT || !service.needs_root())?;
+        Some(User::Named(if service.is_mount() { ROOT } else { user }.to_owned()))
+    }
+
+    /// Refuses a new program of `tenant` that would run as its caller, if one of another tenant does too. Processes of one
+    /// user can read each other's credentials.
+    pub(crate) fn check_own_user(&self, tenant: &str, host: &str, uid: u32) -> CommandResult {
+        let runs_as_caller = |it: &Service| {
+            (it.origin.0.as_str(), it.origin.1.uid) == (host, uid)
+                && !it.is_mount()
+                && matches!(self.user_at(it, host), Some(User::Caller(_)))
+        };
+        let mut others = self.state.services.all.values().filter(|it| it.tenant != tenant);
+        if !self.replaces_caller(tenant, uid) && others.any(|it| runs_as_caller(it) && !self.is_over(it)) {
+            return invalid(format!(
+                "another tenant's detached tasks run as user {uid} on host {host}, and each could read the other's \
+                 credentials; the operator gives this one a user with `fatewire tenant user {tenant} USER`"
+            ));
+        }
+        Ok(())
+    }
+
+    /// Whether `tenant` has a user that stands in for the caller `uid` on its own host. Nobody becomes root that way.
+    fn replaces_caller(&self, tenant: &str, uid: u32) -> bool {
+        self.state.services.users.get(tenant).is_some_and(|user| uid == 0 || user != ROOT)
     }
 
     /// Returns a test of whether the rack may choose a blade for the service, once its volumes are mounted there.

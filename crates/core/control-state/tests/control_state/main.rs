@@ -27,4 +27,5 @@ mod shrinking;
 mod spreading;
 mod stored;
 mod timelines;
+mod users;
 mod walk;

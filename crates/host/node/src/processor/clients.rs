@@ -241,6 +241,7 @@ impl Clients {
             Call::Detach { service, credential, .. } => match self.clients[&id].account() {
                 Ok(account) => {
                     self.keyring.seal(&service.tenant, &mut service.launch);
+                    service.launch.follows_tenant = true;
                     service.claim = self.identify(credential);
                     service.launch.generation = service.claim.as_ref().map_or(0, Identity::last_generation);
                     events.push(HostEvent::Detach(id, account, call));

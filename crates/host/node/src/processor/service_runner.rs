@@ -234,7 +234,7 @@ impl ServiceRunner {
     /// Starts an attempt's process, and returns its id.
     fn spawn(&self, service: ServiceId, row: &ServiceRow, generation: Generation, log: &File) -> io::Result<i32> {
         let key = &self.key(service, row);
-        let Account { uid, gid, groups } = look_up(&row.user)?;
+        let account = look_up(&row.user)?;
         let terms =
             pass::Pass::Attempt { generation, processor: self.processor.clone(), service, attempt: row.attempt };
         self.authority.holder(&row.tenant, terms).save(key).map_err(io::Error::other)?;
@@ -256,10 +256,16 @@ impl ServiceRunner {
             command.env("TMPDIR", std::env::temp_dir());
         }
         command.stdin(self.logs.open_lock(row)?).stdout(log.try_clone()?).stderr(log.try_clone()?);
+        let Account { uid, gid, .. } = account;
         if process::geteuid().is_root() {
             chown(key, Some(uid), Some(gid))?;
-            fchown(&workload, Some(uid), Some(gid))?;
-            account::become_user(&mut command, uid, gid, groups);
+            if uid != 0 && matches!(&job, Workload::Run(_, program) if !program.volumes.is_empty()) {
+                // The rack places such a service only if root has detached it, so its paths and variables are root's.
+                command.arg("--account").arg(serde_json::to_string(&account)?);
+            } else {
+                fchown(&workload, Some(uid), Some(gid))?;
+                account::become_user(&mut command, uid, gid, account.groups);
+            }
         } else if uid != process::geteuid().as_raw() {
             return Err(io::Error::other(format!(
                 "it must run as user {uid}, which takes a cluster that root started"
