@@ -2,7 +2,7 @@
 # id: ops-3
 """One of two storage blades is lost. After `down` and `up` an idle volume waits for it, and `status` names no way out.
 
-The command that it names must bring the volume back. CONTROL=1 leaves `down` and `up` out.
+The commands that it names must bring the volume back. CONTROL=1 leaves `down` and `up` out.
 """
 
 import re
@@ -22,8 +22,9 @@ need(wait(lambda: a.named("parts", "b-r0-disk0")["state"] == "dead"), "the blade
 if not CONTROL:
     a("down"), hosts.up("a")
     need(a.named("volumes", "v")["state"] == "unavailable", "the volume does not wait")
-    advice = wait(lambda: re.search("`fatewire (volume choose v) BLADE`", a("status")), 5)
-    if not advice:
-        verdict(True, f"status says only: {a.named('volumes', 'v')['cause']}")
-    a(*advice[1].split(), "a-r0-disk0")
+    for pattern, more in ("(controller proceed)", []), ("(volume choose v) BLADE", ["a-r0-disk0"]):
+        advice = wait(lambda pattern=pattern: re.search(f"`fatewire {pattern}`", a("status")), 5)
+        if not advice:
+            verdict(True, f"status says only: {a.named('volumes', 'v')['cause']}")
+        a(*advice[1].split(), *more)
 verdict(a.reads("v") != {"mine": 256}, f"the volume is {a.named('volumes', 'v')['state']}")
