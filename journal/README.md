@@ -19,17 +19,21 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 
 ## Decisions
 
+- [A backup of one moment, whose snapshots end with it](decisions/a-backup-of-one-moment.md)
 - [A bad sector, and a full disk](decisions/a-bad-sector.md)
 - [A storage blade's will](decisions/a-blades-will.md)
 - [A compressed cache inside the cap](decisions/a-compressed-cache.md)
 - [A host with a few idle cores](decisions/a-few-idle-cores.md)
 - [A fork of the whole volume](decisions/a-fork-of-the-whole-volume.md)
 - [A full host](decisions/a-full-host.md)
+- [A leaving service is never killed](decisions/a-leaving-service-is-never-killed.md)
 - [A false death, and a lost core](decisions/a-lost-core.md)
 - [A miss on a full link](decisions/a-miss-on-a-full-link.md)
 - [A miss on one core](decisions/a-miss-on-one-core.md)
+- [A mount says no when it cannot tell](decisions/a-mount-says-no-when-it-cannot-tell.md)
 - [A paging core without ptrace](decisions/a-paging-core-without-ptrace.md)
 - [A replica cannot trust its disk](decisions/a-replica-cannot-trust-its-disk.md)
+- [A roll call and a seal](decisions/a-roll-call-and-a-seal.md)
 - [A second opinion, and giving way](decisions/a-second-opinion.md)
 - [A service is stored as fields](decisions/a-service-is-stored-as-fields.md)
 - [A blade that is silent, or slow](decisions/a-silent-blade.md)
@@ -69,6 +73,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [Every cold start of the log begins an era](decisions/eras.md)
 - [Every sending of a write expires](decisions/every-sending-expires.md)
 - [Evicting scattered pages in batches](decisions/evicting-in-batches.md)
+- [Fencing an export](decisions/fencing-an-export.md)
 - [Fewer bytes between hosts](decisions/fewer-bytes-between-hosts.md)
 - [Fewer faults under the same cap](decisions/fewer-faults-under-the-same-cap.md)
 - [Where a flush waits](decisions/flush-latency.md)
@@ -79,6 +84,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [Handing tasks over](decisions/handing-tasks-over.md)
 - [Hearing of a crash](decisions/hearing-of-a-crash.md)
 - [Hiding the evictor](decisions/hiding-the-evictor.md)
+- [Holding a container's end](decisions/holding-a-containers-end.md)
 - [Holding a domain while writes race it](decisions/holding-a-domain.md)
 - [Holding a faulting thread awake](decisions/holding-a-faulting-thread.md)
 - [Ids after a lost log](decisions/ids-after-a-lost-log.md)
@@ -97,6 +103,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [One checker, and one rack driver in each language](decisions/one-checker.md)
 - [One harness, and a place for each tool](decisions/one-harness.md)
 - [One rule for which copy is current](decisions/one-rule-for-which-copy-is-current.md)
+- [Only the operator destroys a possible last copy](decisions/only-the-operator-destroys-a-possible-last-copy.md)
 - [A call that is overdue at the gate](decisions/overdue-calls.md)
 - [Failures on an overloaded host](decisions/overload.md)
 - [Packing cold pages](decisions/packing-cold-pages.md)
@@ -110,9 +117,11 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [Processes take turns](decisions/processes-take-turns.md)
 - [Processes that cannot be paged](decisions/processes-that-cannot-be-paged.md)
 - [Programs run untraced](decisions/programs-run-untraced.md)
+- [Reads that do not pin](decisions/reads-that-do-not-pin.md)
 - [Rebuilding beside tenants](decisions/rebuilding-beside-tenants.md)
 - [Rebuilding with the whole rack](decisions/rebuilding-with-the-whole-rack.md)
 - [Paging the loader's relocated tables](decisions/relocated-tables.md)
+- [Remote pages show as swapped](decisions/remote-pages-show-as-swapped.md)
 - [A volume's retry table on disk](decisions/retry-table-on-disk.md)
 - [Revoking one tenant's credentials](decisions/revoking-credentials.md)
 - [Scans that the model hid](decisions/scans-that-the-model-hid.md)
@@ -126,6 +135,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [The simulator, chaos, and what they found](decisions/simulation.md)
 - [Small processes](decisions/small-processes.md)
 - [Snapshots, clones and growth](decisions/snapshots.md)
+- [SQLite on a mapped file](decisions/sqlite-on-a-mapped-file.md)
 - [What a survivor waits for](decisions/stalls.md)
 - [Who counts down a stop](decisions/stop-timeouts.md)
 - [When a storage blade stops being a member](decisions/storage-membership.md)
@@ -134,10 +144,13 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [Telling runtimes a size](decisions/telling-runtimes-a-size.md)
 - [One copy-on-write file for each storage blade](decisions/the-disk-store.md)
 - [The gate's fast paths](decisions/the-gates-fast-paths.md)
+- [The pager in layers](decisions/the-pager-in-layers.md)
 - [The pager's own cost for each fault](decisions/the-pagers-own-cost.md)
 - [The state machine under Raft](decisions/the-rack-state-machine.md)
 - [The suite runs both ways](decisions/the-suite-runs-both-ways.md)
 - [The switch's memory](decisions/the-switch-s-memory.md)
+- [The tracer has a lookout](decisions/the-tracer-has-a-lookout.md)
+- [The wrapper chooses for a container](decisions/the-wrapper-chooses-for-a-container.md)
 - [Thousands of threads](decisions/thousands-of-threads.md)
 - [Two voters of three](decisions/two-voters-of-three.md)
 - [The units under a real systemd](decisions/under-systemd.md)
@@ -380,6 +393,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [An unreachable processor blade died over and over (lease-8)](bugs/fate/an-unreachable-processor-died-over-and-over.md)
 - [A dead export removed its successor's socket](bugs/fate/dead-export-removed-its-successors-socket.md)
 - [Faults of the latest fixes](bugs/fate/faults-of-the-latest-fixes.md)
+- [`fsync` succeeded on a tainted region](bugs/fate/fsync-succeeded-on-a-tainted-region.md)
 - [Idle ports kept a switch's descriptors (seventh-1)](bugs/fate/idle-ports-kept-a-switchs-descriptors.md)
 - [Long leases of processors (fate-2, fate-9)](bugs/fate/long-leases-of-processors.md)
 - [No takeover for a switch that could make no link (late-3, lease-1)](bugs/fate/no-takeover-for-a-switch-that-could-not-dial.md)
@@ -422,8 +436,10 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A drain that does not fit ends a program (memory-5)](bugs/memory/a-drain-that-does-not-fit-ends-a-program.md)
 - [A move off a slow blade adds a way to die (memory-7)](bugs/memory/a-move-off-a-slow-blade-adds-a-way-to-die.md)
 - [A small write zeroed the rest of its page (memory-1)](bugs/memory/a-small-write-zeroed-its-page.md)
+- [An escaped mount hid a cgroup](bugs/memory/an-escaped-mount-hid-a-cgroup.md)
 - [Files in a tmpfs got memory blades killed](bugs/memory/files-in-a-tmpfs.md)
 - [One tenant's overwrites got both mirrors killed (memory-2, 3, 4 and 8)](bugs/memory/overwrites-had-no-floor.md)
+- [Spare slots were given up on a full host](bugs/memory/spare-slots-were-given-up-on-a-full-host.md)
 - [Trims of holes renew a share (memory-6)](bugs/memory/trims-of-holes-renew-a-share.md)
 
 ## Bugs: mounts
@@ -432,6 +448,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A file system without a journal was mounted](bugs/mounts/a-file-system-without-a-journal-was-mounted.md)
 - [A flush skipped the room that a resize added](bugs/mounts/a-flush-skipped-added-room.md)
 - [A mount's folder was uncovered under a program](bugs/mounts/a-folder-was-uncovered-under-a-program.md)
+- [A frozen or damaged file system kept its service down](bugs/mounts/a-frozen-or-damaged-file-system-kept-its-service-down.md)
 - [A full disk under a mount](bugs/mounts/a-full-disk-under-a-mount.md)
 - [A late close freed the next holder's lock](bugs/mounts/a-late-close-freed-the-next-lock.md)
 - [A mapped file deadlocked its own server](bugs/mounts/a-mapped-file-deadlocked-its-server.md)
@@ -447,6 +464,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A service's `PATH` hid the mount's tools](bugs/mounts/a-services-path-hid-the-tools.md)
 - [One stuck mount hung every cluster on its host](bugs/mounts/a-stuck-mount-hung-every-cluster.md)
 - [An interrupted format left a volume that could not be mounted](bugs/mounts/an-interrupted-format.md)
+- [An interrupted growth erased later data](bugs/mounts/an-interrupted-growth-erased-later-data.md)
 - [An old format's mark erased later data](bugs/mounts/an-old-formats-mark-erased-later-data.md)
 - [An old growth's log was replayed over later files](bugs/mounts/an-old-growths-log-was-replayed.md)
 - [An unseen `truncate` erased a volume](bugs/mounts/an-unseen-truncate-erased-a-volume.md)
@@ -496,6 +514,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A full signal queue hung other tasks](bugs/pager/a-full-signal-queue-hung-other-tasks.md)
 - [A held pager prolonged a grace](bugs/pager/a-held-pager-prolonged-a-grace.md)
 - [A killed child's launcher kept its locks](bugs/pager/a-killed-childs-launcher-kept-its-locks.md)
+- [A killed task kept its shared mutex](bugs/pager/a-killed-task-kept-its-mutex.md)
 - [A large reservation stalled its task](bugs/pager/a-large-reservation-stalled-its-task.md)
 - [A late `brk` zeroed the heap](bugs/pager/a-late-brk-zeroed-the-heap.md)
 - [A limit on processor time kills `run` (guest-6, open)](bugs/pager/a-limit-on-processor-time-kills-run.md)
@@ -580,6 +599,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 ## Bugs: services
 
 - [A backup lacked a service that was moving or restarting (a-backup-beside-apply-lacks-the-service)](bugs/services/a-backup-lacked-a-moving-service.md)
+- [A check's helper kept its service down](bugs/services/a-checks-helper-kept-its-service-down.md)
 - [A file with CRLF put data beside its volume (library-2)](bugs/services/a-crlf-file-put-data-beside-its-volume.md)
 - [One `run --detach` ran its job twice, or after it had failed (record-5)](bugs/services/a-detach-ran-twice.md)
 - [A detached task died with a paused processor blade (lease-4)](bugs/services/a-detached-task-died-with-a-paused-processor.md)
@@ -598,6 +618,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A resize to `auto` kept a service from restarting (control-5)](bugs/services/a-resize-to-auto-kept-a-service-from-restarting.md)
 - [A restored service ran as another host's user, or on another volume (backup-22)](bugs/services/a-restored-service-lost-its-past.md)
 - [A service started on a bare folder](bugs/services/a-service-started-on-a-bare-folder.md)
+- [A short disk erased logs](bugs/services/a-short-disk-erased-logs.md)
 - [A stopped service's late task ended its successor](bugs/services/a-stopped-service-ended-its-successor.md)
 - [A successor waited for a folder that it had left (a regression from the fix of library-15)](bugs/services/a-successor-waited-for-a-folder-that-it-had-left.md)
 - [A tenant's output ended the controller (control-8)](bugs/services/a-tenants-output-ended-the-controller.md)
