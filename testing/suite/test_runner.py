@@ -11,7 +11,7 @@ import pytest
 import test_all
 import ways
 from cases import Case
-from lanes import Cost, Packing, Queue
+from lanes import Cost, Packing, Queue, forecast, read_costs
 from sandbox import Outcome, Sandbox
 
 
@@ -111,6 +111,11 @@ def test_by_default_only_unit_tests_share_a_lane_and_one_lane_stays_free() -> No
 def test_a_busy_test_is_admitted_beside_its_own_copy() -> None:
     queue = Queue([Case("new", "script", []) for _ in range(3)], {}, [*range(4)], Packing.CROWDED)
     assert [len(started) for started in rounds(queue)] == [2, 1]
+
+
+def test_by_the_records_the_suite_takes_under_an_hour_on_32_cores(every_case: list[Case]) -> None:
+    """That leaves ten of CI's 70 minutes for installing, linting and building."""
+    assert 600 < forecast(Queue(every_case, read_costs(), [*range(32)], Packing.APART)) < 3600
 
 
 def test_the_logs_of_a_failed_script_are_kept_though_it_removes_its_folder(tmp_path: Path) -> None:
