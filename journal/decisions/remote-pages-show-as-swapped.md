@@ -22,7 +22,7 @@ The gap between the two calls includes the move's TLB flush. No call turns a pre
 
 | Option | Verdict |
 | --- | --- |
-| **Stop the asking call, and pause eviction until it returns** | Built, for `PAGEMAP_SCAN` and for `pread` at the offsets of addresses from 64 TiB on. A filter sees only numbers, so files of over 128 GiB pay for it too. |
+| **Stop the asking call, and pause eviction until it returns** | Built, for `PAGEMAP_SCAN` and `pread`. The gate picks reads by their file. The tracer's filter sees only numbers, so it picks the offsets of addresses from 64 TiB on, and files of over 128 GiB pay for that too. Lower addresses have the offsets of any database's reads. |
 | Patch the answer afterwards | It needs the same stop, and a write to the program's memory. |
 | **After an `lseek`, keep the process local until the map is closed** | Built, with the hold that FUSE servers already get. Stopping every `read` would cost all programs, and a pause would starve the reader's own faults. |
 | Keep every process local that has the map open | Allocators keep it open for life. A traced process would also need a stop at every `open`. |
@@ -30,13 +30,13 @@ The gap between the two calls includes the move's TLB flush. No call turns a pre
 | A lease on the file, or a permission event of fanotify | By reading, `/proc` supports neither on current kernels, and neither sees reads. |
 | BPF at the kernel's `pagemap_read` | It would cover outsiders. But it may not sleep there, and a spinning reader can hold the core that the evictor needs. |
 
-So a reader outside the task can still miss a page that is leaving. One that has stopped the whole task is safe once eviction has caught up. The promises state that.
+So a reader outside the task, or a traced one of low addresses, can still miss a page that is leaving. One that has stopped the whole task is safe once eviction has caught up. The promises state that.
 
 ## The other ways to ask
 
 | Way | Finding |
 | --- | --- |
-| `PAGE_IS_WRITTEN` | A marker is never written. A scan that selects by it showed 1,678 of 4,096 pages, so its range is now fetched first. One that also demands present pages, as Wasmtime's does, fetches nothing. |
+| `PAGE_IS_WRITTEN` | A marker is never written. A scan that selects by it showed 1,678 of 4,096 pages, so its range is now fetched first. A model tester then found the same in a scan that only reports it. One that also demands present pages, as Wasmtime's does, fetches nothing. |
 | Soft-dirty bits | A marker has the bit only while its mapping has, which is until somebody clears them. Markers without it are fetched, and a filled page is soft-dirty. |
 | `mincore`, `move_pages` | They answer as for swap, with or without a marker. |
 | `SEEK_DATA` on shared memory | It needs the file, whose `open` already brings every page back. |

@@ -8,7 +8,7 @@ import array
 import os
 import subprocess
 
-from harness import CONTROL, PagingRack, finish, main, need
+from harness import CONTROL, MODE, PagingRack, finish, main, need, wait
 
 SCENES = "follows-pages written soft-dirty shared busy-read busy-scan busy-seek busy-low-scan relative"
 
@@ -18,19 +18,20 @@ def start(rack, *command, **more):
 
 
 def missed_by_outsider(rack, program):
-    run = start(rack, program, "pose", stdin=subprocess.PIPE)
+    is_busy = MODE == "outsider"
+    run = start(rack, program, "busy-pose" if is_busy else "pose", stdin=subprocess.PIPE)
     process, offset, pages = map(int, run.stdout.readline().split())
     with open(f"/proc/{process}/pagemap", "rb") as file:
-        # The last pages may still be leaving, and only the task's own calls wait for that.
-        looks = [array.array("Q", os.pread(file.fileno(), 8 * pages, offset)) for _ in range(20)]
-    return sum(not any(entry >> 62 for entry in entries) for entries in zip(*looks))
+        look = lambda: sum(not entry >> 62 for entry in array.array("Q", os.pread(file.fileno(), 8 * pages, offset)))
+        # Only the task's own calls wait for a page that is leaving, as its last ones may still be.
+        return wait(look, 3, 0) if is_busy else not wait(lambda: look() == 0, 20) and look()
 
 
 def test():
     wrong = []
     with PagingRack() as rack:
         program = rack.build("pagemap.c")
-        for scene in os.environ.get("SCENES", SCENES).split():
+        for scene in [] if MODE == "outsider" else os.environ.get("SCENES", SCENES).split():
             need((native := finish(rack.run(None, program, scene), 60)) == (0, "right"), f"natively {scene} gives {native}")
             status, said = finish(start(rack, program, scene), 120)
             need(status in (0, 1), f"{scene} ended with {status}: {said}")

@@ -41,19 +41,19 @@ static long read_at(int file, char *memory, uint64_t any) {
     return with_bits(entries, any);
 }
 
-static long scan(int file, char *memory, uint64_t all, uint64_t any) {
+/* Counts the pages that are found, and that are reported with the `shown` categories. */
+static long scan(int file, char *memory, uint64_t all, uint64_t any, uint64_t shown) {
     uint64_t found[PAGES][3], first = (uintptr_t)memory;
-    uint64_t query[] = {96, 0, first, first + BYTES, 0, (uintptr_t)found, PAGES, 0, 0, all, any, all | any};
+    uint64_t query[] = {96, 0, first, first + BYTES, 0, (uintptr_t)found, PAGES, 0, 0, all, any, all | any | shown};
     long count = 0, regions = ioctl(file, SCAN, query);
     NEED(regions >= 0);
-    while (regions--) count += (found[regions][1] - found[regions][0]) / PAGE;
+    while (regions--) count += (found[regions][2] & shown) == shown ? (found[regions][1] - found[regions][0]) / PAGE : 0;
     return count;
 }
 
 /* Each of these counts the pages that hold data. */
 static long by_read(int file, char *memory) { return read_at(file, memory, 3UL << 62); }
-static long by_scan(int file, char *memory) { return scan(file, memory, 0, PRESENT | SWAPPED); }
-static long by_scan_for_writes(int file, char *memory) { return scan(file, memory, WRITTEN, PRESENT | SWAPPED); }
+static long by_scan(int file, char *memory) { return scan(file, memory, 0, PRESENT | SWAPPED, 0); }
 
 static long by_seek(int file, char *memory) {
     uint64_t entries[PAGES];
@@ -96,8 +96,10 @@ static void follows_pages(void) {
 static void written(void) {
     char *memory = filled(BYTES);
     push_out(memory);
-    long count = by_scan_for_writes(open_map(), memory);
-    if (count != PAGES) WRONG("a scan for written pages shows %ld of %d\n", count, PAGES);
+    long selected = scan(open_map(), memory, WRITTEN, PRESENT | SWAPPED, 0);
+    push_out(memory);
+    long shown = scan(open_map(), memory, 0, PRESENT | SWAPPED, WRITTEN);
+    if (selected != PAGES || shown != PAGES) WRONG("of %d written pages, one scan selects %ld and another shows %ld\n", PAGES, selected, shown);
 }
 
 /* A kernel that does not track this never sets the bit. */
@@ -109,7 +111,7 @@ static void soft_dirty(void) {
     memset(memory, 8, BYTES), push_out(memory);
     long read = read_at(file, memory, 1UL << 55);
     push_out(memory);
-    long scanned = scan(file, memory, SOFT_DIRTY, 0);
+    long scanned = scan(file, memory, SOFT_DIRTY, 0, 0);
     if (read != wanted || scanned != wanted) WRONG("%ld pages are soft-dirty, but a read shows %ld and a scan %ld\n", wanted, read, scanned);
 }
 
@@ -167,9 +169,10 @@ static void relative(void) {
 }
 
 /* Says where its pages are, and waits for the end of its input. */
-static void pose(void) {
+static void pose(int is_busy) {
     char *memory = filled(BYTES);
     push_out(memory);
+    if (is_busy) start_small(thrash, memory);
     dprintf(1, "%d %ld %d\n", getpid(), place(memory), PAGES);
     getchar();
 }
@@ -185,7 +188,9 @@ int main(int count, char **words) {
     SCENE("busy-seek", busy(by_seek, filled(BYTES)));
     SCENE("busy-low-scan", busy(by_scan, low_memory()));
     SCENE("busy-low-read", busy(by_read, low_memory()));
+    SCENE("busy-low-seek", busy(by_seek, low_memory()));
     SCENE("relative", relative());
-    SCENE("pose", pose());
+    SCENE("pose", pose(0));
+    SCENE("busy-pose", pose(1));
     puts("right");
 }

@@ -34,8 +34,6 @@ pub const WATCHED: &[Row] = {
     /// The bits in the upper half of a file offset that make it at least 64 TiB. Nearly every address is that large,
     /// which identifies accesses to `/proc/PID/mem`.
     const ADDRESS: i32 = 0x7FFF_C000;
-    /// A mask and a value for that half, which select the entries of those addresses in `/proc/PID/pagemap`.
-    const ENTRY: (i32, i32) = (!0x1F, 0x20);
     &[
         (SYS_mmap, &[Is(argument(3), MAP_SHARED | MAP_ANONYMOUS, MAP_SHARED), IsNot(argument(2), PROT_WRITE, 0)]),
         (SYS_mmap, &[Is(argument(3), MAP_SHARED | MAP_ANONYMOUS, MAP_SHARED | MAP_ANONYMOUS)]),
@@ -69,10 +67,6 @@ pub const WATCHED: &[Row] = {
         (SYS_pwritev, &[IsNot(argument(3) + 4, ADDRESS, 0)]),
         (SYS_preadv2, &[IsNot(argument(3) + 4, ADDRESS, 0), IsNot(argument(3) + 4, -1, -1)]),
         (SYS_pwritev2, &[IsNot(argument(3) + 4, ADDRESS, 0), IsNot(argument(3) + 4, -1, -1)]),
-        (SYS_lseek, &[Is(argument(1) + 4, ENTRY.0, ENTRY.1), Is(argument(2), -1, SEEK_SET)]),
-        (SYS_pread64, &[Is(argument(3) + 4, ENTRY.0, ENTRY.1)]),
-        (SYS_preadv, &[Is(argument(3) + 4, ENTRY.0, ENTRY.1)]),
-        (SYS_preadv2, &[Is(argument(3) + 4, ENTRY.0, ENTRY.1)]),
         (SYS_ioctl, &[Is(argument(1), -1, fatewire_sys::page_map::PAGEMAP_SCAN.cast_signed())]),
         (SYS_mount, &[Is(argument(3), CHANGES_A_MOUNT, 0)]),
         (SYS_fsopen, &[]),
@@ -87,6 +81,20 @@ pub const WATCHED: &[Row] = {
         (SYS_exit, &[]),
         (SYS_exit_group, &[]),
     ]
+};
+
+/// The calls that may read a `pagemap`, or prepare to. The gate waits at them if their descriptor is a file in `/proc`.
+pub(crate) const ON_PAGE_MAPS: &[Row] = {
+    use Test::{Is, IsNot};
+    use libc::*;
+    /// An entry's offset is a multiple of eight, and is neither zero nor negative.
+    macro_rules! at_an_entry {
+        ($($number:ident $offset:literal),*) => { &[$(
+            ($number, &[Is(argument($offset), 7, 0), IsNot(argument($offset), -1, 0), Is(argument($offset) + 4, -1, 0)]),
+            ($number, &[Is(argument($offset), 7, 0), IsNot(argument($offset) + 4, -1, 0), Is(argument($offset) + 4, !0xFFF, 0)])
+        ),*] };
+    }
+    at_an_entry!(SYS_lseek 1, SYS_pread64 3, SYS_preadv 3, SYS_preadv2 3)
 };
 
 /// The calls that make a Unix socket, which becomes a risk if a network file system is loaded while a task runs.

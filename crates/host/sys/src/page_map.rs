@@ -70,12 +70,12 @@ impl Query {
         self.0[2]..self.0[3]
     }
 
-    /// Whether it would find a page in swap only if that is written, or only if it is not.
-    pub fn selects_written(&self) -> bool {
-        let [.., inverted, all, any, _] = self.0;
+    /// Whether its result would depend on whether a page in swap is written.
+    pub fn minds_written(&self) -> bool {
+        let [.., inverted, all, any, returned] = self.0;
         let finds_swap_anyway = any & !inverted & IS_SWAPPED != 0;
         let skips_swap = all & !inverted & IS_PRESENT != 0;
-        !skips_swap && (all & IS_WRITTEN != 0 || (any & IS_WRITTEN != 0 && !finds_swap_anyway))
+        !skips_swap && ((all | returned) & IS_WRITTEN != 0 || (any & IS_WRITTEN != 0 && !finds_swap_anyway))
     }
 }
 

@@ -118,6 +118,8 @@ const TRACED: &[Row] = {
     use Test::{Is, IsNot};
     use libc::*;
     const NEW_FILE: i32 = O_CREAT | O_EXCL;
+    /// A mask and a value for the upper half of an offset, which select the entries in a `pagemap` for addresses from 64 TiB on.
+    const ENTRY: (i32, i32) = (!0x1F, 0x20);
     &[
         // Private file mappings are traced too. The file might be /dev/zero, or the mapping might land on pages that are
         // being evicted.
@@ -131,6 +133,10 @@ const TRACED: &[Row] = {
         (SYS_open, &[Is(argument(1), O_ACCMODE, O_RDWR), IsNot(argument(1), NEW_FILE, NEW_FILE)]),
         (SYS_openat, &[Is(argument(2), O_ACCMODE, O_RDWR), IsNot(argument(2), NEW_FILE, NEW_FILE)]),
         (SYS_open_by_handle_at, &[Is(argument(2), O_ACCMODE, O_RDWR)]),
+        (SYS_lseek, &[Is(argument(1) + 4, ENTRY.0, ENTRY.1)]),
+        (SYS_pread64, &[Is(argument(3) + 4, ENTRY.0, ENTRY.1)]),
+        (SYS_preadv, &[Is(argument(3) + 4, ENTRY.0, ENTRY.1)]),
+        (SYS_preadv2, &[Is(argument(3) + 4, ENTRY.0, ENTRY.1)]),
         (SYS_close, &[]),
         (SYS_close_range, &[]),
         (SYS_dup2, &[]),

@@ -35,15 +35,15 @@ impl Inquiry {
     }
 
     /// Waits until the kernel would tell the truth about the `asked` pages. Those whose markers would not are fetched: all, if the look
-    /// `selects_written` pages.
-    pub fn prepare(&self, asked: Range<u64>, selects_written: bool) -> Result<(), NotYet> {
+    /// `minds_written` pages.
+    pub fn prepare(&self, asked: Range<u64>, minds_written: bool) -> Result<(), NotYet> {
         let space = &self.space;
         NotYet::unless(space.table().counts().moving == 0)?;
         let Some(map) = space.page_map.get() else { return Ok(()) };
         let end = space.table().mapped.last().map_or(0, |last| last.end).min(asked.end);
         let asked = addresses(asked.start.min(end)..end);
         let doubtful =
-            if selects_written { page_map::swapped(map, asked) } else { page_map::clean_in_swap(map, asked) };
+            if minds_written { page_map::swapped(map, asked) } else { page_map::clean_in_swap(map, asked) };
         let table = space.table();
         let has_marker = |page: &u64| table.mapped.contains(page) && !table.get(*page).is_local();
         let marked = doubtful.into_iter().flatten().flat_map(pages).filter(has_marker);

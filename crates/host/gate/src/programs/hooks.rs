@@ -7,7 +7,7 @@ use fatewire_sys::bpf::assembler::Comparison::{AtLeast, Below, Equal, SharesBits
 use fatewire_sys::bpf::assembler::Register::{R0, R1, R2, R3, R4, R6, R7, R8, R9, Stack};
 use fatewire_sys::bpf::assembler::{Assembler, Atomic, Label};
 
-use super::arrivals::require_arrival;
+use super::arrivals::{find_file, require_arrival};
 use super::paces::{draft_child, enrol_child, pass_entry, repay, replace_newcomer, settle_call};
 use super::signals::{find_wait_after_kill, note_failure, report_new_core_limit};
 use super::steps::{DRAFT, draft_copy, drop_notices, notify, wait, wait_when_summoned};
@@ -51,7 +51,7 @@ pub fn go_if_among(code: &mut Assembler, numbers: impl IntoIterator<Item = i64>,
     code.place(none);
 }
 
-/// Goes to `found` if one of `rows` selects the running thread's call, whose number is `R8`.
+/// Goes to `found` if one of `rows` selects the running thread's call, whose number is `R8`. `R0` then has its registers.
 pub fn go_if_selected(code: &mut Assembler, rows: &[Row], found: Label) {
     for rows in rows.chunk_by(|a, b| a.0 == b.0) {
         code.unless(R8, Unequal, small(rows[0].0), |code| {
@@ -77,7 +77,7 @@ pub fn go_if_selected(code: &mut Assembler, rows: &[Row], found: Label) {
 
 /// The numbers of the calls that the gate may act on at their entry.
 fn of_interest() -> impl Iterator<Item = i64> {
-    calls::all().into_iter().chain(calls::ON_PATHS.iter().copied()).map(|(number, _)| number)
+    [&calls::all(), calls::ON_PATHS, calls::ON_PAGE_MAPS].concat().into_iter().map(|(number, _)| number)
 }
 
 /// Goes to `stranger` if the running thread has neither a seccomp filter nor `no_new_privs`, which spares most a look-up.
@@ -90,7 +90,7 @@ fn require_confined(code: &mut Assembler, context: &Context<'_>, stranger: Label
 
 /// Waits at the entry to each of the [`calls`] that the thread's pace does not let pass.
 pub fn call_begins(code: &mut Assembler, context: &Context<'_>) {
-    let [may_matter, changes, rows, on_path, watched, done] = [(); 6].map(|()| code.label());
+    let [may_matter, changes, rows, at_entry, on_path, watched, done] = [(); 7].map(|()| code.label());
     code.load_half(R8, R1, 8);
     go_if_among(code, of_interest(), may_matter);
     code.give(0);
@@ -109,6 +109,15 @@ pub fn call_begins(code: &mut Assembler, context: &Context<'_>) {
     code.place(rows);
     go_if_selected(code, &calls::all(), watched);
     go_if_among(code, calls::ON_PATHS.iter().map(|(number, _)| *number), on_path);
+    go_if_selected(code, calls::ON_PAGE_MAPS, at_entry);
+    code.go_to(done);
+
+    code.place(at_entry);
+    code.load(R8, R0, ARGUMENTS[0]);
+    find_file(code, context);
+    let kernel = context.kernel;
+    [kernel.inode, kernel.file_system, kernel.magic].into_iter().for_each(|offset| read(code, R0, offset, 8));
+    code.go_if(R0, Equal, small(libc::PROC_SUPER_MAGIC), watched);
     code.go_to(done);
 
     code.place(on_path);

@@ -1,7 +1,7 @@
 //! Keeps pages from leaving while a program asks about them through `/proc/PID/pagemap`. [`Inquiry`] says why.
 //!
-//! The seccomp filter cannot tell which file a descriptor refers to. It stops each `PAGEMAP_SCAN`, and the reads and seeks
-//! whose offset would be that of an address from 64 TiB on. The plain reads that follow a seek do not stop, so the space then
+//! Each `PAGEMAP_SCAN` stops, and so do the reads and seeks that give an offset. The gate picks those by their file. The seccomp
+//! filter cannot, and stops those whose offset would be that of an address from 64 TiB on. The plain reads that follow a seek do not stop, so the space then
 //! stays local until the descriptor has been closed.
 
 use std::ops::Range;
@@ -37,7 +37,7 @@ impl Tracer {
         if spaces.is_empty() {
             return self.resume(id, Resume::Run(0));
         }
-        let (asked, selects_written) = match call.orig_rax.cast_signed() {
+        let (asked, minds_written) = match call.orig_rax.cast_signed() {
             libc::SYS_ioctl => self.read_query(id, call.rdx)?,
             libc::SYS_pread64 => {
                 // A fault finds little room while eviction waits.
@@ -58,12 +58,12 @@ impl Tracer {
         if !inquiries.iter().map(Inquiry::place).eq(spaces.iter().map(|space| space.place)) {
             *inquiries = spaces.iter().map(Inquiry::new).collect();
         }
-        inquiries.iter().try_for_each(|inquiry| inquiry.prepare(asked.clone(), selects_written))?;
+        inquiries.iter().try_for_each(|inquiry| inquiry.prepare(asked.clone(), minds_written))?;
         self.census.thread(id).phase = Phase::Calling(Call::Inquiry);
         self.resume(id, Resume::UntilCallExit)
     }
 
-    /// The pages that a `PAGEMAP_SCAN` asks about, and its [`Query::selects_written`].
+    /// The pages that a `PAGEMAP_SCAN` asks about, and its [`Query::minds_written`].
     fn read_query(&mut self, id: Tid, address: u64) -> Result<(Range<u64>, bool), Unhandled> {
         let (mut query, own) = (Query::default(), self.census.space(id));
         for (word, offset) in query.0.iter_mut().zip((0..).step_by(8)) {
@@ -73,6 +73,6 @@ impl Tracer {
             *word = read.unwrap_or(0);
         }
         self.keep_only_exit_word(id);
-        Ok((pages(query.addresses()), query.selects_written()))
+        Ok((pages(query.addresses()), query.minds_written()))
     }
 }
