@@ -41,3 +41,17 @@ So a reader outside the task, or a traced one of low addresses, can still miss a
 | `mincore`, `move_pages` | They answer as for swap, with or without a marker. |
 | `SEEK_DATA` on shared memory | It needs the file, whose `open` already brings every page back. |
 | `Swap` in `smaps` and `status` | The kernel counts only real swap. They are totals, and name no page. |
+
+## What it costs
+
+Each run of evicted pages takes one more call, which was 0.9 µs on a busy machine, and flushes no TLB. One thread incremented a word in each page of 512 MiB under a cap of 128 MiB, and checked every value.
+Each access that misses also evicts a page. These are microseconds for each access, as the median and range of five runs, with release builds of db85dd7b and 36e82193 in turn on a quiet machine with 32 cores, through the gate.
+
+| Accesses | Before | After |
+| --- | --- | --- |
+| In order | 3.61 (3.49 to 3.91) | 3.38 (3.14 to 3.86) |
+| At random | 14.95 (13.29 to 15.36) | 15.42 (14.27 to 17.19) |
+| In order, with `run` on four cores | 4.31 (3.84 to 4.44) | 4.02 (3.88 to 4.79) |
+| At random, with `run` on four cores | 15.51 (15.12 to 15.68) | 15.28 (14.61 to 16.44) |
+
+The processor time of all four, with the rack's, was 113.0 s before and 111.9 s after. Random accesses may be 3% slower, and the rest is noise. A full host and threaded programs were not measured.
