@@ -42,8 +42,7 @@ impl Inquiry {
         let Some(map) = space.page_map.get() else { return Ok(()) };
         let end = space.table().mapped.last().map_or(0, |last| last.end).min(asked.end);
         let asked = addresses(asked.start.min(end)..end);
-        let doubtful =
-            if minds_written { page_map::swapped(map, asked) } else { page_map::clean_in_swap(map, asked) };
+        let doubtful = if minds_written { page_map::swapped(map, asked) } else { page_map::clean_in_swap(map, asked) };
         let table = space.table();
         let has_marker = |page: &u64| table.mapped.contains(page) && !table.get(*page).is_local();
         let marked = doubtful.into_iter().flatten().flat_map(pages).filter(has_marker);
