@@ -15,8 +15,6 @@ Each fix's own entry has the smaller gaps that it leaves, and the files named `l
 
 ## Suspected loss or wrong answer
 
-- A copy's proof from one recovery may count after a second. A region that was lost, reset and rewritten within the lost log may pass for current.
-- `region untaint` after a forced recovery serves a surviving copy, which need not be the latest.
 - A resumed call takes the same file, opened again under the same number, for the first.
 - A task that starts during a `volume mount`, or a mount by other software, can hide a `--map` file.
 - Two copies of a cluster's folder miss each other if they start at the same instant, or under different users or on different machines.

@@ -42,10 +42,18 @@ Generations now rise by random steps and must match exactly. So even when every 
 
 - **The seal itself declared a cut-off task dead.** Withholding the verdict of silence from absent parts was not enough, because the seal condemns every task, and that declaration waited only for the processor's lease.
   `a-forgotten-switch-serves-behind-a-cut` showed it. No declaration now goes ahead while its domain has a task on an absent processor.
+- **One rack's acceptance excused another's witnesses.** `proceed` gives the new generation to every rack, so that all take the same keys. A rack that was still calling its roll then took every stamp for an accepted one. Each rack now keeps its own.
+- **Without the clock, two abandoned replicas outvoted a forced recovery.** The date had been what let the recovered log win. A history with fewer forced recoveries now never wins unasked.
 - **A disk from another rack would have sealed a rack in use,** and failed all its tasks, for one misplaced folder. A stamp of another origin now counts only in a log that has no region and no task, which is what a wiped log looks like.
 - **Asking for `--mix` first** made that option accept the mixtures that the rack does know of. It is now the last refusal.
 - **A memory blade that could not start held up `up`.** `up` has seen it exit, so it gives it up itself.
 - The simulator's check that a write had been flushed was true for a task that was never admitted. No task had been refused there before.
+
+## A new rack
+
+A rack that is added has a log that lacks every quota and revocation, which is the same fault. `up` copied them afterwards, and only complained if it could not.
+Sealing each new rack until then was the proposal, but a log cannot tell a rack that was added from one of a new cluster, and some `up` would have had to lift the seal.
+Every replica holds every rack's log, so the leader now commits the policy itself, before the first part joins. That deleted the copying and its marker files from `up`.
 
 ## What it replaced
 

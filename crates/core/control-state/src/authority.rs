@@ -186,6 +186,7 @@ impl Rack {
             | Command::Remove(_)
             | Command::Move { .. }
             | Command::Proceed { .. }
+            | Command::InheritPolicy(_)
             | Command::DeclareDead { .. } => false,
         };
         match sender {

@@ -259,6 +259,7 @@ impl Rack {
             Command::ChangeLeaseLength { changes, .. } => self.change_lease_length(changes),
             Command::ReportGoneBack => self.edit_era(|era| era.has_gone_back = true),
             Command::Answer { part, kind, stamp } => self.answer_running(&part, kind, stamp),
+            Command::InheritPolicy(policy) => self.inherit_policy(*policy)?,
             Command::Proceed { accepts_loss } => self.proceed(accepts_loss)?,
             Command::ReportCompared { processor, era, ending } => self.report_compared(processor, era, &ending),
             Command::Vouch { .. } => self.vouch(),

@@ -1,15 +1,15 @@
 //! Applies and enforces the operator's policy: the fate specification and tenants' quotas.
 
 use crate::migrate::RULES_OF_PROTOCOL_3;
-use crate::state::{RegionInfo, RegionKind, bytes, show};
+use crate::state::{RegionInfo, RegionKind, State, bytes, show};
 use crate::{CommandResult, Rack, check_name, invalid};
 use bytesize::ByteSize;
 use fatewire_spec::compile;
 use fatewire_wire::TenantId;
 use fatewire_wire::class::{Class, Spec};
-use fatewire_wire::command::{Quota, Refusal};
+use fatewire_wire::command::{Policy, Quota, Refusal};
 use fatewire_wire::pass::{EVERY_TENANT, Generation};
-use fatewire_wire::view::Change;
+use fatewire_wire::view::{Change, PartKind};
 
 /// At this many bytes a second, a port's full queue takes a second.
 const BANDWIDTH_MIN: u64 = 1_000_000;
@@ -105,6 +105,50 @@ impl Rack {
             self.record(Change::Generations(all));
         }
         Ok(())
+    }
+
+    /// Whether any switch or blade has joined, and has not been removed.
+    pub fn has_parts(&self) -> bool {
+        self.view().parts.values().any(|row| row.kind != PartKind::Controller)
+    }
+
+    /// What a new rack inherits from this one.
+    pub fn policy(&self) -> Policy {
+        let State { spec, quotas, services, view, .. } = &self.state;
+        Policy { spec: spec.clone(), quotas: quotas.clone(), users: services.users.clone(), generations: view.generations.clone() }
+    }
+
+    pub(crate) fn inherit_policy(&mut self, Policy { spec, quotas, users, generations }: Policy) -> CommandResult {
+        if self.has_parts() {
+            return Ok(());
+        }
+        let is_reused = !self.state.removed.is_empty();
+        if is_reused {
+            self.state.services.users.clear();
+            for tenant in self.state.quotas.keys().cloned().collect::<Vec<_>>() {
+                self.set_quota(tenant, Quota::default())?;
+            }
+        }
+        for (tenant, generation) in generations {
+            self.revoke(tenant, generation)?;
+        }
+        for (tenant, user) in users {
+            self.state.services.users.entry(tenant).or_insert(user);
+        }
+        for (tenant, theirs) in quotas {
+            let Quota { memory, storage, tasks, regions, local, bandwidth } = self.quota(&tenant);
+            let quota = Quota {
+                memory: memory.or(theirs.memory),
+                storage: storage.or(theirs.storage),
+                tasks: tasks.or(theirs.tasks),
+                regions: regions.or(theirs.regions),
+                local: local.or(theirs.local),
+                bandwidth: bandwidth.or(theirs.bandwidth),
+            };
+            self.set_quota(tenant, quota)?;
+        }
+        // This comes last, since a lost region that a removed rack has left may make it fail.
+        if is_reused || self.state.spec_version == 0 { self.apply_spec(spec, false) } else { Ok(()) }
     }
 
     pub(crate) fn apply_spec(&mut self, spec: Spec, dry_run: bool) -> CommandResult {

@@ -30,6 +30,9 @@ pub(crate) struct Roll {
     /// The volumes of which the log may have forgotten that a blade caught up with only some extents.
     #[n(2)]
     pub unsure_volumes: BTreeSet<RegionId>,
+    /// The generation that this rack's last accepted loss drew. Another rack's may be in the rows, and excuses nothing here.
+    #[cbor(n(3), default)]
+    accepted: Generation,
 }
 
 /// Whether a command starts work, or settles something by rows that may be out of date.
@@ -85,7 +88,7 @@ impl Rack {
         if let Some(stamp) = stamp.filter(|it| self.lacks(it)) {
             self.edit_era(|era| era.has_gone_back |= kind == PartKind::Memory);
             // An earlier generation is from before a loss that the operator has accepted.
-            if stamp.generation >= self.view().generation(EVERY_TENANT) {
+            if stamp.generation >= self.state.roll.accepted {
                 self.state.roll.lost_generation = self.state.roll.lost_generation.max(stamp.generation);
                 self.seal(name);
             }
@@ -143,7 +146,8 @@ impl Rack {
         if self.view().era.seal.is_some() {
             let Some(random) = accepts_loss else { return invalid(self.why_held().expect("it is sealed")) };
             let latest = self.view().latest_generation().max(self.state.roll.lost_generation);
-            self.revoke(EVERY_TENANT.to_owned(), next_generation(latest.saturating_add(UNHEARD_GENERATIONS), random))?;
+            self.state.roll.accepted = next_generation(latest.saturating_add(UNHEARD_GENERATIONS), random);
+            self.revoke(EVERY_TENANT.to_owned(), self.state.roll.accepted)?;
             self.edit_era(|era| era.seal = None);
             self.log(EventKind::Changed, "the operator has accepted the loss of the log's last commands".to_owned());
         }

@@ -8,7 +8,6 @@ pub mod down;
 mod keep_tasks;
 mod loopback;
 mod mount_users;
-mod policy;
 pub mod restart;
 mod spare;
 pub mod start;

@@ -2,7 +2,7 @@
 
 use super::loopback::{self, Counts};
 use super::topology::Topology;
-use super::{bundle, policy, twin};
+use super::{bundle, twin};
 use crate::cli::{self, Global};
 use anyhow::bail;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
@@ -155,11 +155,7 @@ pub fn bring_up(global: &Global, args: &Args, interrupted: &AtomicBool) -> anyho
     let usual = args.topology.as_deref().map(|file| bundle::beside(file).join(&config.host));
     bundle::install(&config, args.bundle.as_deref(), usual.as_deref(), running)?;
     // An unchanged description is not written again, so that a full disk does not keep the parts from starting.
-    let old = Config::load(folder.root()).ok();
-    if let Some(old) = &old {
-        policy::mark_new_racks(old, &config)?;
-    }
-    if old.as_ref() != Some(&config) {
+    if Config::load(folder.root()).ok().as_ref() != Some(&config) {
         config.save()?;
     }
     stop::clear_marker(&folder)?;
@@ -192,7 +188,6 @@ pub fn bring_up(global: &Global, args: &Args, interrupted: &AtomicBool) -> anyho
     for name in exited.iter() {
         cli::complain(&why(name));
     }
-    policy::copy_to_marked_racks(global, &config)?;
     if let Some(unmet) = unmet.as_ref().filter(|_| args.detach && (alone || args.wait.is_some())) {
         bail!("the cluster does not serve: {unmet}; its parts keep trying until `fatewire down`");
     }

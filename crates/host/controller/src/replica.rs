@@ -1,5 +1,7 @@
 //! One controller process. It starts a Raft group for each rack, and authorizes and answers the calls that arrive.
 
+mod inheritance;
+
 use crate::admission::{self, AdmissionQueue, Admitted};
 use crate::calls::{self, Call, Clocks, Report};
 use crate::charter::Charter;
@@ -423,6 +425,7 @@ impl Replica {
         if let Some(leader) = group.relays_to(id).filter(|_| refusal.is_none()) {
             return group.relay(leader, sender, id, command, expires, era).await;
         }
+        let refusal = refusal.or(self.await_policy(rack, &group, &command).await);
         let outcome = group.propose(sender, id, command, expires, era, refusal).await?;
         self.commit_seconds.observe(start.elapsed().as_secs_f64());
         Ok(outcome)
@@ -462,6 +465,7 @@ impl Replica {
                     let (group, (reply, refusal)) = (self.group(rack)?, oneshot::channel());
                     (self.outbox)(Mail::Screen(rack, Box::new(command.clone()), reply));
                     let refusal = refusal.await.map_err(|error| error.to_string())?;
+                    let refusal = refusal.or(self.await_policy(rack, &group, &command).await);
                     let outcome = group.propose(sender, id, command, expires, era, refusal).await.map_err(words)?;
                     Ok::<_, String>(group.for_follower(outcome))
                 };

@@ -136,6 +136,15 @@ fn a_late_witness_seals_the_rack_again_only_for_a_later_loss() {
 }
 
 #[test]
+fn a_loss_that_was_accepted_in_another_rack_excuses_none_in_this_one() {
+    let mut rig = running();
+    let stamp = forget(&mut rig, [set_user("nobody")]);
+    rig.ok(Command::Revoke { tenant: pass::EVERY_TENANT.into(), generation: 1 << 50 });
+    answer(&mut rig, "d0", stamp);
+    assert!(is_sealed(&rig));
+}
+
+#[test]
 fn a_disk_of_another_log_seals_only_a_rack_that_has_nothing() {
     for is_in_use in [false, true] {
         let mut rig = running();

@@ -391,6 +391,12 @@ impl Group {
         drop(raft.trigger().purge_log(applied.index).await);
     }
 
+    /// See [`Rack::has_parts`]. It fails if the replica has seen none, and has not caught up.
+    pub fn has_parts(&self) -> Result<bool, String> {
+        let has_caught_up = self.has_caught_up();
+        if self.reader.summary().has_parts { Ok(true) } else { has_caught_up.map(|()| false) }
+    }
+
     /// Whether the rack has a timer running, and so needs [`Command::Tick`].
     pub fn wants_tick(&self) -> bool {
         self.reader.summary().tick

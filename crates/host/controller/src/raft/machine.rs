@@ -100,6 +100,8 @@ pub struct RackSummary {
     pub era: EraId,
     /// See [`Rack::cold_start`].
     pub cold_start: Option<u64>,
+    /// See [`Rack::has_parts`].
+    pub has_parts: bool,
     /// See [`Rack::has_all_features`].
     pub has_all_features: bool,
     /// See [`Rack::origin`].
@@ -138,6 +140,7 @@ impl RackSummary {
             cold_start: rack.cold_start(),
             has_all_features: rack.has_all_features(),
             origin: rack.origin(),
+            has_parts: rack.has_parts(),
         }
     }
 

@@ -1,0 +1,43 @@
+//! Gives a new rack the policy of another before its first part joins, so that it never serves without quotas and revocations.
+
+use super::Replica;
+use crate::raft::group::Group;
+use fatewire_control_state::Rack;
+use fatewire_wire::command::{Command, Refusal};
+use fatewire_wire::controller::RequestId;
+use fatewire_wire::view::PartKind;
+use fatewire_wire::{Identity, RackId, Time};
+use tokio::time::Instant;
+
+impl Replica {
+    /// The refusal of `command`, if it is the first join in `rack` and must wait for the policy.
+    pub(super) async fn await_policy(&self, rack: RackId, group: &Group, command: &Command) -> Option<Refusal> {
+        let is_join = matches!(command, Command::Join(join) | Command::Rejoin { join, .. } if join.kind != PartKind::Controller);
+        if !is_join || group.has_parts() == Ok(true) {
+            return None;
+        }
+        let refuse = |why| Refusal::Busy(format!("rack {rack} is new, and waits for the other racks' policy: {why}"));
+        self.inherit_policy(rack, group).await.err().map(refuse)
+    }
+
+    /// Commits the policy of the first other rack that has parts, if there is one.
+    async fn inherit_policy(&self, rack: RackId, group: &Group) -> Result<(), String> {
+        group.has_caught_up()?;
+        let mut others = self.groups();
+        others.remove(&rack);
+        let Some(source) = others.values().find(|other| other.has_parts() == Ok(true)) else {
+            return others.values().try_for_each(|other| other.has_parts().map(drop));
+        };
+        self.catch_up(source, Instant::now() + self.config.timing.command_deadline()).await?;
+        let policy = source.read(Rack::policy).await?;
+        if policy == group.read(Rack::policy).await? {
+            return Ok(());
+        }
+        let (id, command) = (RequestId { client: rand::random(), serial: 1 }, Command::InheritPolicy(Box::new(policy)));
+        let outcome = group.propose(Identity::Operator, id, command, Time::NEVER, None, None).await;
+        if let Err(refusal) = outcome.map_err(|_| "this replica does not lead it")? {
+            tracing::warn!(%rack, %refusal, "the new rack lacks some of the others' policy");
+        }
+        Ok(())
+    }
+}
