@@ -44,7 +44,9 @@ Generations now rise by random steps and must match exactly. So even when every 
   `a-forgotten-switch-serves-behind-a-cut` showed it. No declaration now goes ahead while its domain has a task on an absent processor.
 - **One rack's acceptance excused another's witnesses.** `proceed` gives the new generation to every rack, so that all take the same keys. A rack that was still calling its roll then took every stamp for an accepted one. Each rack now keeps its own.
 - **Without the clock, two abandoned replicas outvoted a forced recovery.** The date had been what let the recovered log win. A history with fewer forced recoveries now never wins unasked.
-- **A disk from another rack would have sealed a rack in use,** and failed all its tasks, for one misplaced folder. A stamp of another origin now counts only in a log that has no region and no task, which is what a wiped log looks like.
+- **A disk from another rack would have sealed a rack in use,** and failed all its tasks, for one misplaced folder. A stamp of another origin now counts only in a log that has no storage blade yet, or no region and no task, which is what a wiped log looks like.
+- **Taking a tenant's user away made its services root's,** since without one they run as whoever detached them. They now wait until the operator has named one again.
+- **With no bar on growth, repeating a lost `resize` read zeros,** and `proceed` advised just that. So a bar is back, but in the log and only after a seal. It no longer depends on which blades are up, and an interrupted restore does not raise it.
 - **Asking for `--mix` first** made that option accept the mixtures that the rack does know of. It is now the last refusal.
 - **A memory blade that could not start held up `up`.** `up` has seen it exit, so it gives it up itself.
 - The simulator's check that a write had been flushed was true for a task that was never admitted. No task had been refused there before.
@@ -57,7 +59,7 @@ Every replica holds every rack's log, so the leader now commits the policy itsel
 
 ## What it replaced
 
-The processor's comparisons of each task with the rows, its report of them, the memory blades' report that the log went back, the bar on growing a volume beside forgotten extents, and both uses of the wall clock.
+The processor's comparisons of each task with the rows, its report of them, the memory blades' report that the log went back, the commands' check for forgotten extents before a growth, and both uses of the wall clock.
 The state machine keeps the two retired commands, because old logs hold them. Marks and lineages stay as the second line, for a loss that no part has heard of.
 
 ## What it costs

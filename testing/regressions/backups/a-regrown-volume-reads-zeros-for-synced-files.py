@@ -34,7 +34,7 @@ def test(rack):
     rack("down")
 
     put_back(rack, "early", REPLICAS)
-    rack.up_again(check=False)
+    rack.up_and_accept()
     said = apply("96MiB")
     read = run("tr -d x < data/file | wc -c")
     wrong = int(read.stdout) if read.returncode == 0 else 0

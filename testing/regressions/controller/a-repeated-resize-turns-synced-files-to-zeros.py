@@ -8,7 +8,6 @@ CONTROL=1 leaves the logs alone.
 """
 # variants: MODE=forced
 
-import re
 import sys
 
 from harness import CONTROL, MODE, Rack, main, need, say, wait
@@ -64,7 +63,8 @@ def test():
             if not CONTROL:
                 put_logs_back(rack)
             rack.up_again(check=False)
-        wait(lambda: re.search("healthy|sealed", rack.attempt("volume", "list").stdout), 15)
+        rack.accept_loss()
+        wait(lambda: "healthy" in rack.attempt("volume", "list").stdout, 15)
         listed = rack.attempt("volume", "list")
         say(rack.attempt("status").stdout.splitlines()[0], listed.stderr, listed.stdout)
         grown = size("128MiB")

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 # id: audit-4
-"""After `down`, a volume with both of its copies back waits for a blade that has never held it.
+"""After `down`, a volume with both of its copies back waits for a blade that has never held it, though that was given up.
 
 Volume `v` has the default class, and lies on r0-disk0 and r0-disk1. r0-disk2 holds only a volume whose class has a `silence`
 of 2 min. After `down`, every part but r0-disk2 is started. `v` stays `unavailable` for those two minutes, and `status`
@@ -30,6 +30,8 @@ def scene():
         rack("down")
         rack("start", *names)
         until("every started part to rejoin", lambda: all(rack.part(name)["epoch"] > 1 for name in names))
+        until("the roll call", lambda: "waits for r0-disk2;" in (rack.region("v")["cause"] or ""))
+        rack("controller", "proceed")
         deadline = time.monotonic() + float(os.environ.get("WAIT", "10"))
         while (volume := rack.region("v"))["state"] != "healthy" and time.monotonic() < deadline:
             time.sleep(0.1)

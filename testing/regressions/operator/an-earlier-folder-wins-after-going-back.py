@@ -3,7 +3,7 @@
 """After the cluster has gone back to Monday's backup, one part's folder from Tuesday's backup beats the current ones.
 
 MODE=disk (the default) restores one storage blade of two while the cluster is down. MODE=replica restores one controller
-replica of three while it is down, and MODE=running does that while the other two serve.
+replica of three while it is down, and sets it aside if asked to. MODE=running does that while the other two serve.
 CONTROL=1 leaves out the going back, so that Tuesday's folder is an ordinary earlier one.
 """
 
@@ -42,6 +42,8 @@ part = "r0-disk1" if mode == "disk" else next(p["name"] for p in c.status()["par
 c.kill(part) if mode == "running" else c("down")
 copy(ROOT / "tuesday/parts" / part, c.dir / "parts" / part)
 print("up:", c.attempt("up", "--detach", "--wait", "15s").returncode)
+if mode == "replica" and "gone different ways" in c.attempt("controller", "list").stdout:
+    c.show("controller", "replace", part, "--force"), c.up()
 if mode == "disk":
     c.accept_loss()
 time.sleep(4)

@@ -3,7 +3,7 @@
 """A cold start, with both blades of the volume. Of two blades that never held it, one is dead, and the other keeps
 crashing and being started again, as under `up --respawn`.
 
-The volume may wait 2 s for them, and must then serve. CONTROL=1 leaves the second blade running.
+The operator has given them up. The volume may wait 2 s for them, and must then serve. CONTROL=1 leaves the second blade running.
 """
 
 import time
@@ -24,6 +24,7 @@ def test(rack):
     handle.shutdown()
     rack.fw("down")
     rack.start(*(name for name in rack.names() if "disk" not in name))
+    rack.fw("controller", "proceed")
     if not rack.wait(lambda: rack.part(DEAD)["state"] == "dead"):
         raise SetUpFailed(f"{DEAD} was not declared dead")
     rack.start("r0-disk0", "r0-disk1")

@@ -213,6 +213,7 @@ impl Rack {
             return invalid(format!("mirror group {id} is in use"));
         }
         groups.retain(|id| !self.view().has_deleted(*id, PartKind::Storage));
+        self.state.roll.unsure_sizes.clear();
         groups.sort_unstable();
         groups.dedup();
         self.add_tombstones(&groups);

@@ -115,7 +115,12 @@ impl Rack {
     /// What a new rack inherits from this one.
     pub fn policy(&self) -> Policy {
         let State { spec, quotas, services, view, .. } = &self.state;
-        Policy { spec: spec.clone(), quotas: quotas.clone(), users: services.users.clone(), generations: view.generations.clone() }
+        Policy {
+            spec: spec.clone(),
+            quotas: quotas.clone(),
+            users: services.users.clone(),
+            generations: view.generations.clone(),
+        }
     }
 
     pub(crate) fn inherit_policy(&mut self, Policy { spec, quotas, users, generations }: Policy) -> CommandResult {

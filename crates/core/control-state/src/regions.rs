@@ -112,6 +112,12 @@ impl Rack {
             return invalid(format!("{title} has {}, and a volume cannot shrink", show(info.pages)));
         } else if pages == info.pages {
             return Ok(());
+        } else if self.state.roll.unsure_sizes.contains(&id) {
+            return invalid(format!(
+                "{}, and may have forgotten that {title} grew; the operator must put back a later log, or give up what \
+                 was forgotten with `fatewire volume prune --erase`",
+                fatewire_wire::era::WENT_BACK
+            ));
         } else if self.groups_of(id).any(|(_, row)| row.fork.is_some() || row.kept().next().is_some()) {
             return invalid(format!(
                 "{title} has two sides, and only one would grow; first end that with `fatewire volume choose` and \

@@ -6,7 +6,7 @@
 use crate::query::EventKind;
 use crate::state::RegionKind;
 use crate::{CommandResult, Feature, Rack, invalid};
-use fatewire_wire::command::{Command, Refusal};
+use fatewire_wire::command::{Command, DEFAULT_TENANT, Refusal};
 use fatewire_wire::domain::Cause;
 use fatewire_wire::era::{Era, Stamp, WENT_BACK};
 use fatewire_wire::pass::{EVERY_TENANT, Generation, next_generation};
@@ -33,6 +33,12 @@ pub(crate) struct Roll {
     /// The generation that this rack's last accepted loss drew. Another rack's may be in the rows, and excuses nothing here.
     #[cbor(n(3), default)]
     accepted: Generation,
+    /// The tenants whose user the log may have forgotten. Their programs do not start until the operator has named one, or none.
+    #[cbor(n(4), default)]
+    pub unsure_users: BTreeSet<String>,
+    /// The volumes whose growth the log may have forgotten. New extents would read as zeros in place of the forgotten ones.
+    #[cbor(n(5), default)]
+    pub unsure_sizes: BTreeSet<RegionId>,
 }
 
 /// Whether a command starts work, or settles something by rows that may be out of date.
@@ -109,8 +115,10 @@ impl Rack {
     fn lacks(&self, stamp: &Stamp) -> bool {
         let present = self.view().stamp();
         if stamp.origin != present.origin {
-            // Either every log was lost, or a disk has come from another rack. A rack that is in use shows the latter.
-            return self.state.regions.is_empty() && self.state.tasks.is_empty();
+            // Either every log was lost, or a disk has come from another rack. A rack that is in use, and has had disks before,
+            // shows the latter.
+            let has_disks = self.view().parts.values().any(|row| row.kind == PartKind::Storage);
+            return !has_disks || self.state.regions.is_empty() && self.state.tasks.is_empty();
         }
         stamp.era != present.era && !self.whole_past().follows_on(stamp.era, stamp.progress)
     }
@@ -135,6 +143,9 @@ impl Rack {
         }
         let volumes = self.state.regions.iter().filter(|(_, info)| info.kind == RegionKind::Volume);
         self.state.roll.unsure_volumes = volumes.map(|(id, _)| *id).collect();
+        self.state.roll.unsure_sizes = self.state.roll.unsure_volumes.clone();
+        let tenants = self.state.services.tenants().filter(|tenant| *tenant != DEFAULT_TENANT);
+        self.state.roll.unsure_users.extend(tenants.chain(self.state.services.users.keys()).cloned());
         for (tenant, user) in std::mem::take(&mut self.state.services.users) {
             let text =
                 format!("tenant {tenant} has lost its user; `fatewire tenant user {tenant} {user}` gives it back");
@@ -175,6 +186,16 @@ impl Rack {
                 "after a cold start, rack {rack} waits for {absent}; start {them}, or turn {them} off for certain and run \
                  `fatewire controller proceed`"
             ),
+        })
+    }
+
+    /// Why no program of `tenant` starts, if a seal has taken its user away.
+    pub(crate) fn why_userless(&self, tenant: &str) -> Option<String> {
+        self.state.roll.unsure_users.contains(tenant).then(|| {
+            format!(
+                "{WENT_BACK}, and may have forgotten the user of tenant {tenant}; the operator names one with `fatewire \
+                 tenant user {tenant} USER`, or none by leaving out USER"
+            )
         })
     }
 

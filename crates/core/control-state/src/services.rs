@@ -128,6 +128,11 @@ impl Service {
 }
 
 impl Services {
+    /// The tenant of each service.
+    pub fn tenants(&self) -> impl Iterator<Item = &String> {
+        self.all.values().map(|service| &service.tenant)
+    }
+
     pub fn launches_mut(&mut self) -> impl Iterator<Item = &mut Arc<Launch>> {
         self.all.values_mut().map(|service| &mut service.launch)
     }
@@ -181,6 +186,7 @@ impl Rack {
         let NewService { name, tenant, class, on, mut launch, replaces, claim } = new;
         self.check_processor(via)?;
         check_name("tenant", &tenant)?;
+        self.why_userless(&tenant).map_or(Ok(()), invalid)?;
         let name = match name {
             Some(name) if replaces.is_some() => name,
             name => self.task_name(&tenant, name)?,
@@ -388,7 +394,10 @@ impl Rack {
     pub(crate) fn check_placed(&self, id: ServiceId, processor: Incarnation) -> CommandResult {
         self.check_processor(processor)?;
         match self.view().services.get(&id) {
-            Some(row) if row.processor == processor => Ok(()),
+            Some(row) if row.processor == processor => self
+                .why_userless(&row.tenant)
+                .filter(|_| !self.state.services.all[&id].is_mount())
+                .map_or(Ok(()), invalid),
             _ => invalid("the task was stopped as it started"),
         }
     }
@@ -501,6 +510,7 @@ impl Rack {
         if let Some(user) = &user {
             check_name("user", user.trim_start_matches('_'))?;
         }
+        self.state.roll.unsure_users.remove(&tenant);
         let Services { users, unsettled, .. } = &mut self.state.services;
         match user {
             Some(_) if users.len() >= USERS_MAX && !users.contains_key(&tenant) => {

@@ -108,7 +108,7 @@ fn prune(global: &Global, erase: bool) -> anyhow::Result<()> {
         }
         let blades: Vec<_> = status.parts.into_iter().filter(|it| !it.forgotten_extents.is_empty()).collect();
         let groups: BTreeSet<_> = blades.iter().flat_map(|it| &it.forgotten_extents).copied().collect();
-        if erase && !groups.is_empty() {
+        if erase {
             session.commit(rack, Command::Prune(Vec::from_iter(groups)))?;
         }
         found.extend(blades.into_iter().map(|it| (it.name, it.forgotten_extents.len())));

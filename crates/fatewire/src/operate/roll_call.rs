@@ -5,8 +5,8 @@ use crate::cli::Global;
 use fatewire_wire::command::Command;
 
 const AFTER_LOSS: &str = "\
-give the lost commands again, such as quotas, drains and `stop`; issue new credentials to every tenant, and give back their
-users, which `fatewire events` lists; then settle what `fatewire status` does not show as healthy";
+give the lost commands again, such as quotas, drains and `stop`; issue new credentials to every tenant, and repeat `fatewire
+tenant user`; then settle what `fatewire status` does not show as healthy, and see `fatewire volume prune`";
 
 pub fn proceed(global: &Global, accepts_loss: bool) -> anyhow::Result<()> {
     let mut session = Session::open_as_operator(global)?;

@@ -488,6 +488,8 @@ fn a_new_log_neither_shows_nor_erases_the_volumes_of_a_lost_one_nor_repeats_its_
     for log in &logs {
         fs::rename(log, log.with_extension("lost")).unwrap();
     }
+    cluster.run(&["up", "--detach"]).refused("is sealed");
+    cluster.accept_loss();
     cluster.ok(&["up", "--detach"]);
 
     // The same steps as before. A ticket is good for whichever task has its id.
@@ -498,10 +500,12 @@ fn a_new_log_neither_shows_nor_erases_the_volumes_of_a_lost_one_nor_repeats_its_
     new.write(0, 2).and_then(|()| new.flush()).unwrap();
     drop(new);
     // Deleting a volume makes the switch sweep the blades for copies that the rows do not list.
-    let before = BLADES.map(|blade| fs::read(folder(&cluster, blade).join("seal")).unwrap());
+    // The seal has a hash, and then the number of the journal's last durable block.
+    let durable = |blade| fs::read(folder(&cluster, blade).join("seal")).unwrap()[8];
+    let before = BLADES.map(durable);
     cluster.ok(&["volume", "delete", "new"]);
-    for (blade, before) in BLADES.iter().zip(before) {
-        wait_until("the copy to go", || fs::read(folder(&cluster, blade).join("seal")).unwrap() != before);
+    for (blade, before) in BLADES.into_iter().zip(before) {
+        wait_until("the copy to go", || durable(blade) != before);
     }
 
     cluster.ok(&["down"]);

@@ -48,7 +48,9 @@ impl Rack {
                 "it failed {STREAK_MAX} restarts, and was given up; start it again, or `fatewire stop {name}`"
             );
         }
-        if let Some(why) = self.why_held() {
+        if let Some(why) =
+            self.why_held().or_else(|| self.why_userless(&service.tenant).filter(|_| !service.is_mount()))
+        {
             return why;
         }
         let may_choose = self.choice_for(service);

@@ -75,6 +75,9 @@ impl Rack {
 
     /// A tenant's user applies on every host. Without one, the caller's does, which is valid only on the caller's host.
     fn user_at(&self, service: &Service, host: &str) -> Option<User> {
+        if self.state.roll.unsure_users.contains(&service.tenant) && !service.is_mount() {
+            return None;
+        }
         let (home, caller) = &service.origin;
         let (is_root, user) = (caller.uid == 0, self.state.services.users.get(&service.tenant));
         let follows_tenant = service.launch.follows_tenant && (is_root || !service.needs_root());

@@ -158,6 +158,19 @@ fn a_disk_of_another_log_seals_only_a_rack_that_has_nothing() {
 }
 
 #[test]
+fn a_volume_grows_after_a_loss_only_once_the_forgotten_extents_are_given_up() {
+    let mut rig = running();
+    rig.create(NewRegion { durable: true, ..region("v", "mirrored", &[]) });
+    let grow = Command::GrowVolume { name: named("v"), bytes: 2 * MIB };
+    let stamp = forget(&mut rig, [grow.clone()]);
+    call_roll(&mut rig, stamp);
+    rig.ok(ACCEPT);
+    rig.refused(grow.clone(), "prune --erase");
+    rig.ok(Command::Prune(Vec::new()));
+    rig.ok(grow);
+}
+
+#[test]
 fn a_choice_among_several_extents_needs_mix_after_a_loss() {
     for is_lost in [false, true] {
         let mut rig = running();

@@ -12,7 +12,8 @@ use tokio::time::Instant;
 impl Replica {
     /// The refusal of `command`, if it is the first join in `rack` and must wait for the policy.
     pub(super) async fn await_policy(&self, rack: RackId, group: &Group, command: &Command) -> Option<Refusal> {
-        let is_join = matches!(command, Command::Join(join) | Command::Rejoin { join, .. } if join.kind != PartKind::Controller);
+        let is_join =
+            matches!(command, Command::Join(join) | Command::Rejoin { join, .. } if join.kind != PartKind::Controller);
         if !is_join || group.has_parts() == Ok(true) {
             return None;
         }
