@@ -157,6 +157,9 @@ pub(crate) struct TaskInfo {
     /// A past source that has been tainted. The task can no longer give up a taintable region that it has written.
     #[n(200)]
     pub spoiled_by: Option<RegionId>,
+    /// Only old snapshots hold this, and nothing reads it. Without a place for it they would be refused.
+    #[n(140)]
+    pub watched_mounts: Option<Vec<(RackId, TaskId)>>,
 }
 
 /// Whether a region is a task's private memory, a named region or a volume.
