@@ -3,6 +3,8 @@
 `shop` has a user. Its services, one of which has a volume, and their checks run as that user. `blog` and `wiki` have none, so
 they would share root, and the second is refused until it has one. Its service then tries to read all the others' files."""
 
+from pathlib import Path
+
 from harness import Rack, expect, main, until
 
 SERVICE = """
@@ -11,7 +13,8 @@ command = ["sh", "-c", "{script}; echo done; exec sleep 600"]
 local = "16MiB"
 """
 VOLUME = """volumes = { data = "data" }
-ready = ["sh", "-c", "test -e data/file && touch data/checked"]
+environment = { LD_LIBRARY_PATH = "data" }
+ready = ["sh", "-c", "test -e data/file -a $LD_LIBRARY_PATH = data && touch data/checked"]
 
 [volume.data]
 size = "32MiB"
@@ -37,6 +40,9 @@ def test():
         expect(f"shop's status ({done.stderr})", done.returncode, 0)
         cache, db = output("shop", "cache"), output("shop", "db")
         expect("the users of shop's services and of their check", cache[1:] + db[1:], ["nobody"] * 4)
+        pager = Path(f"/proc/{rack.task('db')['pid']}/stat").read_text().rpartition(")")[2].split()[1]
+        variables = Path(f"/proc/{pager}/environ").read_bytes().split(b"\0")
+        expect("root's process loads libraries from the volume", b"LD_LIBRARY_PATH=data" in variables, False)
 
         expect("blog's status", apply("blog", SERVICE.format(name="web", script=keys)).returncode, 0)
         files = " ".join([cache[0], db[0], output("blog", "web")[0], str(rack.dir / "secrets/authority")])

@@ -3,9 +3,10 @@
 use crate::cli::{self, Global};
 use anyhow::Context;
 use fatewire_sys::account::become_user;
-use fatewire_wire::service::{Account, Program};
+use fatewire_wire::service::{Account, DEFERRED_PREFIX, Program};
 use rustix::fs::{AtFlags, Dir, Gid, Mode, OFlags, Uid, chownat, fstat, openat};
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode};
@@ -39,8 +40,13 @@ pub fn wrap(program: &mut Program, account: &Account) -> serde_json::Result<()> 
     Ok(())
 }
 
-/// Makes `command` run as `account`, with no way back through a setuid program.
+/// Makes `command` run as `account`, with the service's variables, and with no way back through a setuid program.
 pub fn confine(command: &mut Command, Account { uid, gid, groups }: Account) -> std::io::Result<()> {
+    for (deferred, value) in std::env::vars_os() {
+        if let Some(name) = deferred.as_bytes().strip_prefix(DEFERRED_PREFIX.as_bytes()) {
+            command.env_remove(&deferred).env(OsStr::from_bytes(name), value);
+        }
+    }
     rustix::thread::set_no_new_privs(true)?;
     become_user(command, uid, gid, groups);
     Ok(())

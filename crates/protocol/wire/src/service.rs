@@ -16,6 +16,10 @@ pub const LAUNCH_BYTES_MAX: usize = 64 << 10;
 /// How many bytes are kept at the end of a service's log.
 pub const LOG_BYTES_KEPT: u64 = 16 << 20;
 
+/// Precedes the names of a program's variables while its attempt is root and the program is not. One such as `LD_LIBRARY_PATH`
+/// may name a folder that the program can write, and must not act on a process of root's.
+pub const DEFERRED_PREFIX: &str = "FATEWIRE_DEFERRED_";
+
 /// A user on one host, as the kernel reported it for the peer of a socket.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 #[cbor(map)]

@@ -11,14 +11,14 @@ use fatewire_sys::{account, exec};
 use fatewire_wire::pass::{self, Generation};
 use fatewire_wire::permit::{Permit, Permits};
 use fatewire_wire::processor::Answer;
-use fatewire_wire::service::{Account, Launch, ServiceRow, User, Workload};
+use fatewire_wire::service::{Account, DEFERRED_PREFIX, Launch, ServiceRow, User, Workload};
 use fatewire_wire::{RackId, ServiceId};
 use minicbor::{Decode, Encode};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::retry_on_intr;
 use rustix::process::{self, Pid, PidfdFlags, WaitOptions, WaitStatus};
 use std::collections::{BTreeMap, BTreeSet};
-use std::ffi::CString;
+use std::ffi::{CString, OsString};
 use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt, chown, fchown};
@@ -249,7 +249,13 @@ impl ServiceRunner {
         command.args([format!("--service={}", service.0), format!("--attempt={}", row.attempt)]);
         command.arg(format!("--grace={}ms", row.grace.as_millis()));
         command.args(["--tenant", &row.tenant, "--rack", &self.rack.to_string(), &row.name, &self.processor]);
-        command.arg(workload_file(key)).env_clear().envs(launch.take_secrets().variables);
+        // The rack places such a service only if root has detached it, so its paths are root's choice.
+        let stays_root = account.uid != 0 && matches!(&job, Workload::Run(_, program) if !program.volumes.is_empty());
+        command.arg(workload_file(key)).env_clear();
+        for (name, value) in launch.take_secrets().variables {
+            let is_deferred = stays_root && !name.as_encoded_bytes().starts_with(b"FATEWIRE_");
+            command.env(OsString::from_iter([if is_deferred { DEFERRED_PREFIX } else { "" }.into(), name]), value);
+        }
         command.env("FATEWIRE_DIR", &self.cluster).env(CREDENTIALS_VARIABLE, key);
         if matches!(job, Workload::Mount(..)) {
             // The caller's may be gone by now.
@@ -259,8 +265,7 @@ impl ServiceRunner {
         let Account { uid, gid, .. } = account;
         if process::geteuid().is_root() {
             chown(key, Some(uid), Some(gid))?;
-            if uid != 0 && matches!(&job, Workload::Run(_, program) if !program.volumes.is_empty()) {
-                // The rack places such a service only if root has detached it, so its paths and variables are root's.
+            if stays_root {
                 command.arg("--account").arg(serde_json::to_string(&account)?);
             } else {
                 fchown(&workload, Some(uid), Some(gid))?;
