@@ -21,15 +21,20 @@ fn check_volume(cluster: &Cluster, tenant: &str) {
     task.close(0).unwrap();
 }
 
-/// The service has printed its tenant's name once at each start of the cluster.
-fn check_service(cluster: &Cluster, tenant: &str, starts: usize) {
+/// The service has printed its tenant's name once at each start of the cluster, unless its `release` recorded no mounts.
+fn check_service(cluster: &Cluster, release: &str, tenant: &str, starts: usize) {
     // It was detached by root, so a cluster of another user can only try to start it.
     if !rustix::process::getuid().is_root() {
         return wait_until("a restart", || {
             cluster.ok(&["events", "--tenant", tenant]).contains("service starts again")
         });
     }
-    let lines = || cluster.ok(&["logs", "service", "--tenant", tenant]).lines().filter(|line| *line == tenant).count();
+    let logs = || cluster.ok(&["logs", "service", "--tenant", tenant]);
+    let lines = || logs().lines().filter(|line| *line == tenant).count();
+    if release == "protocol-1" {
+        wait_until("the refusal", || logs().contains("`fatewire stop service`, and detach it again"));
+        return assert_eq!(lines(), 1);
+    }
     wait_until("the service to start again", || lines() == starts);
     cluster.wait_for("the service to run", |status| {
         let task = status.tasks.into_iter().find(|task| task.tenant == tenant && task.name == "service")?;
@@ -37,14 +42,14 @@ fn check_service(cluster: &Cluster, tenant: &str, starts: usize) {
     });
 }
 
-fn check(cluster: &Cluster, starts: usize) {
+fn check(cluster: &Cluster, release: &str, starts: usize) {
     let status = cluster.wait_for("both volumes to be healthy", |status| {
         (status.volumes.iter().filter(|it| it.state == RegionHealth::Healthy).count() == 2).then_some(status)
     });
     let (rules, tenants): (Value, Value) = (cluster.json(&["fate", "rules"]), cluster.json(&["tenant", "list"]));
     for (tenant, number) in TENANTS {
         check_volume(cluster, tenant);
-        check_service(cluster, tenant, starts);
+        check_service(cluster, release, tenant, starts);
         let class = &rules["racks"][0]["classes"][tenant];
         assert_eq!([&class["restart"], &class["grace"]], ["true", &format!("{number}s")], "{rules}");
         let row = tenants.as_array().unwrap().iter().find(|row| row["name"] == tenant).unwrap();
@@ -71,6 +76,24 @@ fn a_folder_of_protocol_3_opens_whole_after_a_clean_stop_and_after_a_kill() {
     open_folders_of("protocol-3");
 }
 
+#[test]
+fn a_folder_of_protocol_5_opens_whole_after_a_clean_stop_and_after_a_kill() {
+    open_folders_of("protocol-5");
+}
+
+/// A backup has each service as the controller stores it.
+#[test]
+fn the_arguments_that_protocol_5_stored_in_plain_text_get_encrypted() {
+    let cluster = start("protocol-5", "stopped");
+    let folder = cluster.scratch("saved");
+    wait_until("a backup with the services' names and without their arguments", || {
+        cluster.ok(&["backup", folder.to_str().unwrap()]);
+        let manifest = std::fs::read(folder.join("manifest")).unwrap();
+        let manifest = String::from_utf8_lossy(&manifest);
+        manifest.contains("service") && !manifest.contains("exec sleep")
+    });
+}
+
 /// `tests/released/make-degraded` says what the folders hold.
 #[test]
 fn volumes_of_protocol_3_that_were_degraded_or_being_written_open_whole() {
@@ -81,6 +104,13 @@ fn volumes_of_protocol_3_that_were_degraded_or_being_written_open_whole() {
         cluster.ok(&["fate", "apply", spec.to_str().unwrap()]);
         for _ in 0..2 {
             let status = cluster.wait_for("every volume to be healthy", |status| {
+                // A missing mirror's copy has no history, so only the operator lets it be overwritten.
+                for volume in &status.volumes {
+                    let advice = format!("volume delete-copy {} r0-disk1", volume.name);
+                    if volume.cause.as_ref().is_some_and(|it| it.contains(&advice)) {
+                        cluster.ok(&Vec::from_iter(advice.split(' ')));
+                    }
+                }
                 status.volumes.iter().all(|it| it.state == RegionHealth::Healthy).then_some(status)
             });
             assert_eq!(status.volumes.len(), 3);
@@ -120,14 +150,14 @@ fn open_folders_of(release: &str) {
         let cluster = start(release, end);
         // Each replica answers in turn: one from its snapshot, and two from their whole logs.
         for _ in 0..2 {
-            check(&cluster, 2);
+            check(&cluster, release, 2);
             let last = leader(&cluster);
             cluster.ok(&["drain", &last]);
             wait_until("another leader", || leader(&cluster) != last);
         }
-        check(&cluster, 2);
+        check(&cluster, release, 2);
         cluster.ok(&["down"]);
         cluster.ok(&["up", "--detach"]);
-        check(&cluster, 3);
+        check(&cluster, release, 3);
     }
 }
