@@ -9,14 +9,16 @@ from harness import CONTROL, MIB, main, slow_disk
 from regressions.controller.area import Hosts, until
 
 BLADES = "racks.0 = { switches = 1, processors = 1, memory = 1, storage = 1 }"
-# The replica without a switch beside it becomes the leader.
 SHARES = {"a": 'controllers = ["ctl0"]', "b": f'controllers = ["ctl1"]\n{BLADES}', "c": f'controllers = ["ctl2"]\n{BLADES}'}
 
 
 def test():
     with Hosts(SHARES, slow=["a"], home="b") as rack:
         client, key = rack["b"], rack.path("old.key")
-        until("ctl0 to lead", lambda: client.settled(3) and client.serving() and client.leader() == "ctl0")
+        until("the rack to serve", lambda: client.settled(3) and client.serving())
+        while (leader := until("a leader", client.leader)) != "ctl0":
+            client("drain", leader)
+            until("another leader", lambda leader=leader: client.leader() != leader)
         client("credentials", "--tenant", "k", "--out", key)
         rack.started += [slow_disk(rack[host].pids()[name], 0.1) for host, name in (("b", "ctl1"), ("c", "ctl2"))]
         rack.delay.value = 0.1

@@ -40,7 +40,12 @@ impl Lone {
         let mut config = Config::new(Folder::at(dir.path()).unwrap(), "here");
         let me = Part { data_dir: Some(dir.path().to_owned()), ..part("c0", PartKind::Controller) };
         config.parts = vec![me.clone(), part("p0", PartKind::Processor)];
-        let replica = Replica::start(&config, &me, &Authority::generate().part("c0"), Arc::new(drop)).unwrap();
+        let front = |mail| {
+            if let Mail::Admit(claim, reply) = mail {
+                drop(reply.send(Ok(claim.acts_as())));
+            }
+        };
+        let replica = Replica::start(&config, &me, &Authority::generate().part("c0"), Arc::new(front)).unwrap();
         while replica.running(RACK).unwrap().read(|rack| rack.view().parts.len()).await != Ok(1) {
             sleep(Duration::from_millis(10)).await;
         }
