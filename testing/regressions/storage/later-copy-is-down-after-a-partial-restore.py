@@ -18,8 +18,9 @@ def test(rack):
     rack.start("ctl0", "ctl1", "ctl2")
     if not CONTROL:
         rack.start(*(name for name in rack.names() if name != NEW and not name.startswith("ctl")))
-        if not rack.attempt("export", "v").returncode or rack.volume("v")["state"] != "unavailable":
-            return True, "the backup is served unasked"
+        export = rack.attempt("export", "v")
+        if f"waits for {NEW}" not in export.stderr or rack.volume("v")["state"] != "unavailable":
+            return True, f"the volume is {rack.volume('v')['state']}, and an export says {export.stdout + export.stderr}"
         if f"waits for {NEW}" not in (said := rack("status")) or "fatewire controller proceed" not in said:
             return True, f"status says {said.splitlines()[0]}"
         rack("controller", "proceed")

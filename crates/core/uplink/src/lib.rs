@@ -360,7 +360,12 @@ impl Uplink {
                 let delay = if leader.is_some_and(|leader| leader != index) { Duration::ZERO } else { ELECTION_POLL };
                 self.retry(id, now + delay, hint.into_trouble().map(Refusal::NoMajority));
             }
-            FromController::Outcome(id, Err(busy @ Refusal::Busy(_))) => self.retry(id, now + RETRY_DELAY, Some(busy)),
+            FromController::Outcome(id, Err(busy @ Refusal::Busy(_))) => {
+                // A last try would reach the leader too late, and that refusal would hide what a held rack waits for.
+                let ends_soon = |it: &PendingCommand| it.deadline < now + self.timing.command_deadline() / 8;
+                let is_last = self.view.era.is_held() && self.pending.get(&id).is_some_and(ends_soon);
+                self.retry(id, if is_last { Time::NEVER } else { now + RETRY_DELAY }, Some(busy))
+            }
             FromController::Outcome(id, outcome) => {
                 if self.pending.remove(&id).is_some() || self.broadcast.take_if(|it| it.id == id).is_some() {
                     self.finish(now, id, outcome, io);
@@ -383,7 +388,7 @@ impl Uplink {
         pending.send_at = at;
         pending.sent_to = None;
         pending.refusal = refusal.or(pending.refusal.take());
-        self.pending_due = self.pending_due.min(at);
+        self.pending_due = self.pending_due.min(at).min(pending.deadline);
     }
 
     fn finish<M>(&mut self, now: Time, id: RequestId, outcome: Outcome, io: &mut impl Io<M>) {
