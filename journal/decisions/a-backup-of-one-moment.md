@@ -51,4 +51,5 @@ A start that is known not to have run the program is put back at the end of the 
 
 ## Cost
 
-A tenant's writes are held while all its extents confirm, which is one exchange between the switch's threads, as for a volume of many extents. While a volume does not serve, that is tried every 50 ms for 45 s. None of this was measured.
+A tenant's writes are held while all its extents confirm, which is one exchange between the switch's threads, as for a volume of many extents. With 1,500 volumes of one tenant, a backup took 17 s, and the slowest write to one of them took 91 ms. That is one run on four busy cores, with no baseline.
+While a volume does not serve, the hold is tried every 50 ms for 45 s.

@@ -3,24 +3,23 @@
 //! Whatever the check starts ends with it. A helper that stayed would keep the service's [reaper](crate::reaper) waiting, and so
 //! the service from starting again.
 
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::retry_on_intr;
 use rustix::process::{self, Pid, PidfdFlags, Signal, WaitOptions};
 use std::io;
 use std::process::Command;
-
-const TIMEOUT: Timespec = Timespec { tv_sec: 10, tv_nsec: 0 };
 
 /// Runs `check` until it exits, its time is up or this process's parent ends. Returns whether it has succeeded.
 pub fn run(check: &[String]) -> io::Result<bool> {
     let parent = process::pidfd_open(process::getppid().ok_or(io::ErrorKind::NotFound)?, PidfdFlags::empty())?;
     process::set_child_subreaper(Some(process::getpid()))?;
     // `env` unblocks the signals, which this process has all blocked.
-    let mut child = Command::new("/usr/bin/env").arg("--default-signal").args(check).spawn()?;
+    let limited = ["--default-signal", "/usr/bin/timeout", "--signal=KILL", "10"];
+    let mut child = Command::new("/usr/bin/env").args(limited).args(check).spawn()?;
     let mut await_end = || {
         let end = process::pidfd_open(Pid::from_child(&child), PidfdFlags::empty())?;
         let mut ends = [&end, &parent].map(|it| PollFd::new(it, PollFlags::IN));
-        retry_on_intr(|| poll(&mut ends, Some(&TIMEOUT)))?;
+        retry_on_intr(|| poll(&mut ends, None))?;
         child.try_wait()
     };
     let status = await_end();
