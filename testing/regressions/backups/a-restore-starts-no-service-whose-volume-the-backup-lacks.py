@@ -1,7 +1,10 @@
 """A first backup cannot save a service's `log`, and saves its `tables`. A restore must not start that service on the restored `tables`
-and the rack's present `log`, which are of different moments. It must start the others. CONTROL=1 damages nothing."""
+and the rack's present `log`, which are of different moments. It must start the others.
 
-from harness import CONTROL, expect
+With MODE=later an earlier backup has `log` but not `tables`, which is then saved only as `tables@later`. CONTROL=1 damages nothing."""
+# variants: MODE=later
+
+from harness import CONTROL, MODE, expect
 from regressions.storage.area import main_with_rack
 from regressions.storage.backups import write
 
@@ -12,6 +15,8 @@ def test(rack):
     for name, version in ("log", 1), ("tables", 2):
         rack("volume", "create", name, "--size", "16MiB")
         write(rack, version, name)
+        if MODE == "later" and name == "log":
+            rack("backup", saved)
     rack("down")
     for disk in [] if CONTROL else ["r0-disk0", "r0-disk1"]:
         rack.flip_page(disk, 0, 1)
@@ -22,7 +27,8 @@ def test(rack):
     rack("stop", "db"), rack("stop", "web")
     done = rack.attempt("restore", saved)
     running = sorted(it["name"] for it in rack.rows("tasks") if it["state"] == "running")
-    is_right = running == ["db", "web"] if CONTROL else running == ["web"] and "lacks its volume log" in done.stderr
+    cause = f"lacks its volume {'tables' if MODE == 'later' else 'log'}"
+    is_right = running == ["db", "web"] if CONTROL else running == ["web"] and cause in done.stderr
     return not is_right, f"{running} run, and the restore gave {done.returncode}: {done.stderr!r}"
 
 

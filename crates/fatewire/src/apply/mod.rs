@@ -16,11 +16,13 @@ use fatewire_control_state::query::{Answer, Query, ServiceStatus};
 use fatewire_spec::Problems;
 use fatewire_wire::command::{Command, NewRegion, Refusal, RegionName};
 use fatewire_wire::service::{Launch, Membership, Placed, Turn, Workload};
+use fatewire_wire::stop::TIMEOUT_MAX;
 use fatewire_wire::{RackId, ServiceId};
 use serde_json::json;
 use std::collections::VecDeque;
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::Duration;
 
 /// Make a tenant's volumes and services match a file
 ///
@@ -80,7 +82,7 @@ pub fn run(global: &Global, Args { file: path, dry_run }: Args) -> anyhow::Resul
         for gone in
             present.services.iter().rev().filter(|it| services.iter().all(|(name, _)| *name.get_ref() != it.name))
         {
-            applier.stop(&gone.name)?;
+            applier.stop(&gone.name, None)?;
         }
         let mut waiting = VecDeque::new();
         for (place, (name, service)) in (0..).zip(services) {
@@ -161,10 +163,10 @@ impl Applier {
         Ok(own)
     }
 
-    fn stop(&mut self, name: &str) -> anyhow::Result<()> {
+    fn stop(&mut self, name: &str, timeout: Option<Duration>) -> anyhow::Result<()> {
         let own = self.own()?;
         self.stopped.extend(own.iter().filter(|it| it.name == name).map(|it| it.id));
-        self.change("stop", "service", name, |it| stop::end(&it.global, name, None)?.check(name))
+        self.change("stop", "service", name, |it| stop::end(&it.global, name, timeout)?.check(name))
     }
 
     /// Matches a service after those that still mount one of its volumes. If two exchange volumes, one is stopped.
@@ -182,7 +184,8 @@ impl Applier {
         while let Some(holder) = self.own()?.into_iter().find(is_holder) {
             match waiting.iter().position(|(other, _)| *other == holder.name).and_then(|at| waiting.remove(at)) {
                 Some((other, launch)) => self.match_in_order(&other, launch, waiting)?,
-                None => self.stop(&holder.name)?,
+                // This is half of a restart, so it may take as long to save as it needs.
+                None => self.stop(&holder.name, Some(TIMEOUT_MAX))?,
             }
         }
         self.match_service(name, &launch)

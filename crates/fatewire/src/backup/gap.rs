@@ -24,7 +24,7 @@ pub struct Gap {
     /// When the tenant's volumes were saved, if those of an earlier backup have stayed.
     #[n(2)]
     pub kept_since: Option<u64>,
-    /// The unsaved volumes that the backup does not have under their own names.
+    /// The tenant's volumes that the backup does not have under their own names: unsaved ones, and those that it has only as a later copy.
     #[n(3)]
     pub lacking: Vec<String>,
 }

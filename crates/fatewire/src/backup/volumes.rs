@@ -41,14 +41,16 @@ pub fn save(
         let holder = Task::open_in(&session.config, &options)?;
         let mut share = Share::default();
         let outcome = share.save(session, archive, saved, &tenant, holder.admission().task);
-        // The snapshots also end with a task that has failed.
-        let _ = holder.close(0);
+        // The snapshots also end with a task that has failed, and then no volume is to blame.
+        let closed = holder.close(0);
         outcome?;
         written += share.written;
         if !share.unsaved.is_empty() {
+            closed.with_context(|| format!("cannot save tenant {tenant}"))?;
+            let sound = Vec::from_iter(share.volumes.iter().map(|((it, _), _)| it.name.clone()));
             let kept_since = earlier.and_then(|it| share.keep_earlier(it, saved.rack, &tenant));
             let is_lacking = |name: &&RegionName| share.volumes.iter().all(|((it, _), _)| it.name != **name);
-            let lacking = share.unsaved.keys().filter(is_lacking).map(|it| it.name.clone()).collect();
+            let lacking = share.unsaved.keys().chain(&sound).filter(is_lacking).map(|it| it.name.clone()).collect();
             saved.gaps.push(Gap { tenant, unsaved: share.unsaved.into_iter().collect(), kept_since, lacking });
         }
         for (volume, chunks) in share.volumes {
@@ -138,9 +140,6 @@ impl Share {
 
 /// Whether reading has failed for a reason that the other volumes need not share.
 fn is_volumes_fault(error: &anyhow::Error) -> bool {
-    use fatewire_client::Error::{Broken, Corrupt, Failed, Refused, TimedOut};
-    matches!(
-        error.downcast_ref(),
-        Some(Broken(_) | Corrupt(_) | Failed(_) | TimedOut(_) | Refused(Refusal::Invalid(_)))
-    )
+    use fatewire_client::Error::{Broken, Corrupt, Refused, TimedOut};
+    matches!(error.downcast_ref(), Some(Broken(_) | Corrupt(_) | TimedOut(_) | Refused(Refusal::Invalid(_))))
 }
