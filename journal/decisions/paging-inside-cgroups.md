@@ -10,7 +10,7 @@ An evictor is born in its program's cgroup. After `runc pause` it was frozen too
 | Give up on a silent evictor, and start another reclaimer | Each stuck reclaimer holds a link, and the pages must leave the cap. It is what the remaining case needs. |
 | **Move the evictor into `run`'s cgroup** | Chosen, for the unified hierarchy and for the first version's freezer. An evictor that starts before its program joins a cgroup is there already. |
 
-Only the last was built. The move takes milliseconds, so another thread makes it. The evictor's processor time is then no longer the container's.
+Only the last was built. In the unified hierarchy the evictor now [leaves only during a freeze](confining-the-evictor.md#the-cgroup). The move takes milliseconds, so another thread makes it. The evictor's processor time is then no longer the container's.
 An ordinary user may move it only within a delegated subtree, and outside one the stall remains. That has an expected failure.
 
 ## An automatic cap outgrew its cgroup

@@ -29,4 +29,4 @@ The stub is in the program's memory, and while it attaches it holds `/dev/userfa
 | A thread or a process shares the table of descriptors | The device is not lent. |
 | `pidfd_getfd` | It fails. Checking its target would race with the program's other threads. |
 
-A program that overwrites its launcher or its evictor can still use that one's userfaultfd, which is limited to faults from user mode. No code that runs in the program's memory can be kept from it.
+A program that overwrites its launcher or its evictor can still use that one's userfaultfd, which is limited to faults from user mode. No code that runs in the program's memory can be kept from it, so [it is confined](confining-the-evictor.md).

@@ -7,6 +7,7 @@ use crate::abi::area::BUFFER_BYTES;
 use crate::abi::{
     BATCH_PAGES, Command, LAUNCHER_FLAGS, OWNER, PAGE, STRANDED, THREAD_FLAGS, TOOK_ERROR, action, area, outcome,
 };
+use crate::filter::{self, UFFDIO_API, UFFDIO_MOVE, UFFDIO_REGISTER, UFFDIO_WRITEPROTECT};
 use crate::kernel::{self, EXECUTABLE, Fd, READABLE, Result, WRITABLE, call};
 
 const STAGING_BYTES: u64 = area::SCRATCH - area::STAGING;
@@ -18,10 +19,6 @@ const COPIED: u64 = 64;
 /// The exit code of a first launcher that has met an error in closing one.
 const LOOK_AGAIN: u64 = TOOK_ERROR - 1;
 
-const UFFDIO_API: u64 = 0xC018_AA3F;
-const UFFDIO_REGISTER: u64 = 0xC020_AA00;
-const UFFDIO_MOVE: u64 = 0xC028_AA05;
-const UFFDIO_WRITEPROTECT: u64 = 0xC018_AA06;
 const GROWS_DOWN: u64 = 0x100;
 const DONT_WAKE: u64 = 1;
 const ADVISE_DONTNEED: u64 = 4;
@@ -65,8 +62,8 @@ fn drop_descriptors(base: u64) -> Result<()> {
     match failed_closes(base).swap(failed, SeqCst) {
         0 if failed != 0 => Err(LOOK_AGAIN),
         former if former & !failed != 0 => Err(TOOK_ERROR),
-        // A seccomp filter may have refused some.
-        _ => close(kernel::CLOSE_RANGE, 0).map(drop),
+        // A seccomp filter may have refused some, which `confine` closes.
+        _ => Ok(()),
     }
 }
 
@@ -93,22 +90,18 @@ fn prepare(base: u64) -> Result<()> {
     const SET_NAME: u64 = 15;
     const USER_MODE_ONLY: u64 = 1;
     const FEATURE_MOVE: u64 = 1 << 16;
-    const IS_VERDICT_KNOWN: u64 = 2;
-    static ALLOW: u32 = 0x7FFF_0000;
     drop_descriptors(base)?;
     // SAFETY: each pointer is to a value of the size that its call expects, and the stack is the evictor's alone.
     unsafe {
         for resource in [CPU, DATA, PROCESSES, FILES, ADDRESS_SPACE] {
             raise_limit(resource)?;
         }
-        core::mem::forget(kernel::channel_to_pager(0)?);
         call(kernel::SETSID, [0; 5])?;
         // Leave the program's working directory, so that it can be unmounted later. A failure only prevents that.
         let _ = call(kernel::CHDIR, [c"/".as_ptr() as u64, 0, 0, 0, 0]);
-        // Check that seccomp works now. An evictor that failed to confine itself later would exit with commands
-        // unanswered.
-        call(kernel::SECCOMP, [IS_VERDICT_KNOWN, 0, &raw const ALLOW as u64, 0, 0])?;
         call(kernel::PRCTL, [SET_NAME, c"fatewire-evict".as_ptr() as u64, 0, 0, 0])?;
+        confine()?;
+        core::mem::forget(kernel::channel_to_pager(0)?);
         // The staging area has a userfaultfd of its own, so emptying it is not reported to the pager.
         call(kernel::USERFAULTFD, [USER_MODE_ONLY, 0, 0, 0, 0])?;
         let mut api = [0xAA, FEATURE_MOVE, 0_u64];
@@ -130,67 +123,18 @@ fn raise_limit(resource: u64) -> Result {
     }
 }
 
-/// Installs a seccomp filter that allows only the calls that eviction needs. The program can overwrite this code, and
-/// may later drop privileges that the evictor still has.
+/// Installs the evictor's [filter](crate::filter), and has the tracer check that. The launcher gets nothing before.
 fn confine() -> Result<()> {
     const NO_NEW_PRIVILEGES: u64 = 38;
     const SET_FILTER: u64 = 1;
     const ALLOW_SPECULATION: u64 = 4;
-    const CALLS: [u64; 16] = [
-        kernel::FUTEX,
-        kernel::RECVMSG,
-        kernel::SENDMSG,
-        kernel::CLOSE,
-        kernel::PKEY_MPROTECT,
-        kernel::READ,
-        kernel::WRITE,
-        kernel::NANOSLEEP,
-        kernel::GETRLIMIT,
-        kernel::SETRLIMIT,
-        kernel::MADVISE,
-        kernel::MMAP,
-        kernel::MPROTECT,
-        kernel::MREMAP,
-        kernel::MUNLOCK,
-        kernel::EXIT_GROUP,
-    ];
-    const STREAM: u64 = 1;
-    const KILL: usize = 14 + CALLS.len();
-    const ALLOW: usize = KILL + 1;
-    const fn load(offset: u64) -> u64 {
-        offset << 32 | 0x20
-    }
-    /// The instruction at `index` that compares with `value`, and goes on at one of two others.
-    const fn branch(index: usize, value: u64, if_equal: usize, otherwise: usize) -> u64 {
-        value << 32 | ((otherwise - index - 1) as u64) << 24 | ((if_equal - index - 1) as u64) << 16 | 0x15
-    }
-    static FILTER: [u64; ALLOW + 1] = {
-        let mut filter = [0; _];
-        // The calls of other architectures have other numbers.
-        (filter[0], filter[1], filter[2]) = (load(4), branch(1, 0xC000_003E, 2, KILL), load(0));
-        let mut index = 3;
-        while index < 3 + CALLS.len() {
-            filter[index] = branch(index, CALLS[index - 3], ALLOW, index + 1);
-            index += 1;
-        }
-        // Allow `clone` only for threads. A thread dies with the evictor, and a process would not.
-        filter[index] = branch(index, kernel::CLONE, index + 1, index + 3);
-        (filter[index + 1], filter[index + 2]) = (load(16), branch(index + 2, THREAD_FLAGS, ALLOW, KILL));
-        // A stream cannot send to an address, so no descriptor can pass between the evictor and the program.
-        filter[index + 3] = branch(index + 3, kernel::SOCKETPAIR, index + 4, index + 6);
-        (filter[index + 4], filter[index + 5]) = (load(24), branch(index + 5, STREAM, ALLOW, KILL));
-        (filter[index + 6], filter[index + 7]) = (branch(index + 6, kernel::IOCTL, index + 7, KILL), load(24));
-        filter[index + 8] = branch(index + 8, UFFDIO_MOVE, ALLOW, index + 9);
-        filter[index + 9] = branch(index + 9, UFFDIO_WRITEPROTECT, ALLOW, index + 10);
-        filter[index + 10] = branch(index + 10, kernel::NEW_USERFAULTFD, ALLOW, KILL);
-        (filter[KILL], filter[ALLOW]) = (0x8000_0000 << 32 | 0x06, 0x7FFF_0000 << 32 | 0x06);
-        filter
-    };
-    let program = [FILTER.len() as u64, &raw const FILTER as u64];
-    // SAFETY: `program` is laid out as `sock_fprog`, and each word of `FILTER` as `sock_filter`.
+    let program = [filter::PROGRAM.len() as u64, &raw const filter::PROGRAM as u64];
+    let [first, last, flags] = filter::DROP_ALL;
+    // SAFETY: `program` is laid out as `sock_fprog`, and each word of the filter as `sock_filter`.
     unsafe {
         call(kernel::PRCTL, [NO_NEW_PRIVILEGES, 1, 0, 0, 0])?;
-        call(kernel::SECCOMP, [SET_FILTER, ALLOW_SPECULATION, &raw const program as u64, 0, 0]).map(drop)
+        call(kernel::SECCOMP, [SET_FILTER, ALLOW_SPECULATION, &raw const program as u64, 0, 0])?;
+        call(kernel::CLOSE_RANGE, [first, last, flags, 0, 0]).map(drop)
     }
 }
 
@@ -198,7 +142,7 @@ fn confine() -> Result<()> {
 extern "C" fn serve(scratch: u64) -> ! {
     // The tracer assumes that an evictor leads its own process group, so leave the launcher's.
     // SAFETY: the call takes no arguments.
-    if unsafe { call(kernel::SETSID, [0; 5]) }.and_then(|_| confine()).is_ok() {
+    if unsafe { call(kernel::SETSID, [0; 5]) }.is_ok() {
         serve_channel(scratch | FIRST_CHANNEL);
     }
     kernel::exit(0)

@@ -5,36 +5,8 @@
 use core::arch::asm;
 
 use crate::abi::{TRAP_CALL, UNTRACED};
-
-pub const READ: u64 = 0;
-pub const WRITE: u64 = 1;
-pub const CLOSE: u64 = 3;
-pub const MMAP: u64 = 9;
-pub const MPROTECT: u64 = 10;
-pub const MUNMAP: u64 = 11;
-pub const IOCTL: u64 = 16;
-pub const MREMAP: u64 = 25;
-pub const MSYNC: u64 = 26;
-pub const MADVISE: u64 = 28;
-pub const NANOSLEEP: u64 = 35;
-pub const SENDMSG: u64 = 46;
-pub const RECVMSG: u64 = 47;
-pub const SOCKETPAIR: u64 = 53;
-pub const CLONE: u64 = 56;
-pub const WAIT4: u64 = 61;
-pub const CHDIR: u64 = 80;
-pub const GETRLIMIT: u64 = 97;
-pub const SETSID: u64 = 112;
-pub const MUNLOCK: u64 = 150;
-pub const PRCTL: u64 = 157;
-pub const SETRLIMIT: u64 = 160;
-pub const FUTEX: u64 = 202;
-pub const EXIT_GROUP: u64 = 231;
-pub const SECCOMP: u64 = 317;
-pub const USERFAULTFD: u64 = 323;
-pub const PKEY_MPROTECT: u64 = 329;
-pub const IO_URING_SETUP: u64 = 425;
-pub const CLOSE_RANGE: u64 = 436;
+pub use crate::filter::NEW_USERFAULTFD;
+pub use crate::numbers::*;
 
 pub const ENOENT: u64 = 2;
 pub const EINTR: u64 = 4;
@@ -44,9 +16,6 @@ pub const EFAULT: u64 = 14;
 pub const EBUSY: u64 = 16;
 pub const EEXIST: u64 = 17;
 pub const EMFILE: u64 = 24;
-
-/// The request that makes a userfaultfd from `/dev/userfaultfd`.
-pub const NEW_USERFAULTFD: u64 = 0xAA00;
 
 pub const READABLE: u64 = 1;
 pub const WRITABLE: u64 = 2;

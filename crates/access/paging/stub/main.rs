@@ -9,7 +9,9 @@
 #[allow(dead_code, reason = "some of it is for the pager")]
 mod abi;
 mod evictor;
+mod filter;
 mod kernel;
+mod numbers;
 
 use abi::{PAGE, area, job, trap};
 use kernel::{Fd, READABLE, Result, WRITABLE, call};

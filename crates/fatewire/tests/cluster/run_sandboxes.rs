@@ -90,6 +90,23 @@ fn a_stub_that_could_give_a_confined_program_a_userfaultfd_makes_no_call_but_its
 }
 
 #[test]
+fn an_evictor_starts_only_under_the_pagers_own_filter() {
+    let (cluster, scenes) = with_scenes();
+    let ended = output(cluster.command(&RUN).args([&scenes, "a_confined_process_overwrites_the_evictors_filter"]));
+    let is_refused = ["code in it was overwritten", "keeps its memory local"].map(|text| ended.stderr.contains(text));
+    assert!(ended.status.success() && is_refused == [true; 2], "{ended:?}");
+}
+
+#[test]
+fn a_filter_that_passes_for_the_pagers_gains_no_call() {
+    let (cluster, scenes) = with_scenes();
+    output(
+        cluster.command(&RUN).args([&scenes, "a_filter_that_passes_for_the_pagers_gains_no_call"]).env("PAGED", "1"),
+    )
+    .ok();
+}
+
+#[test]
 fn a_full_standard_error_does_not_stop_the_tracer() {
     let (cluster, scenes) = with_scenes();
     let script =

@@ -423,18 +423,46 @@ static void filters_like_a_containers_are_stacked(void) {
 
 static void map_shared_memory(void) { MUST(mmap(NULL, MIB, RW, MAP_SHARED | MAP_ANONYMOUS, -1, 0) != MAP_FAILED); }
 
-/* Overwrites the stub's entry with a call that the stub never makes, and then has the pager run it. */
-static void overwrite_the_stub(void) {
-    const unsigned char call_getppid[] = {0xB8, SYS_getppid, 0, 0, 0, 0x0F, 0x05, 0x0F, 0x0B};
+/* Makes the stub's code writable, and returns it. */
+static char *find_the_stub(void) {
     char line[256], name[256];
     unsigned long start;
     FILE *maps = fopen("/proc/self/maps", "r");
     while (fgets(line, sizeof line, maps))
         if (sscanf(line, "%lx-%*x r-xp %*s %*s %*s %255s", &start, name) == 1 && strstr(line, "r-xp")) {
-            MUST(!mprotect((void *)start, PAGE, RW | PROT_EXEC));
-            memcpy((void *)start, call_getppid, sizeof call_getppid);
+            MUST(!mprotect((void *)start, 2 * PAGE, RW | PROT_EXEC));
+            return (char *)start;
         }
+    WRONG("there is no stub");
+}
+
+/* Overwrites the stub's entry with a call that the stub never makes, and then has the pager run it. */
+static void overwrite_the_stub(void) {
+    const unsigned char call_getppid[] = {0xB8, SYS_getppid, 0, 0, 0, 0x0F, 0x05, 0x0F, 0x0B};
+    memcpy(find_the_stub(), call_getppid, sizeof call_getppid);
     map_shared_memory();
+}
+
+/* Makes the evictor's filter allow what it would kill for. Its child must get no evictor. */
+static void a_confined_process_overwrites_the_evictors_filter(void) {
+    filter(500, SYS_userfaultfd, SECCOMP_RET_ERRNO | EPERM);
+    struct sock_filter *steps = (void *)find_the_stub();
+    for (size_t at = 0; at < 2 * PAGE / sizeof *steps; at++)
+        if (steps[at].code == BPF_RET && steps[at].k == SECCOMP_RET_KILL_PROCESS) steps[at].k = SECCOMP_RET_ALLOW;
+    reap(spawn(grow, 0));
+}
+
+/* Its second filter allows the stub's own call, and gives the tag of the pager's filter to any other. */
+static void a_filter_that_passes_for_the_pagers_gains_no_call(void) {
+    struct sock_filter steps[] = {
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0), BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_userfaultfd, 0, 3),
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 16), BPF_JUMP(BPF_JMP | BPF_JEQ, 1, 1, 0),
+        BPF_STMT(BPF_RET, SECCOMP_RET_TRACE | 0xFA7E), BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW),
+    };
+    filter(500, SYS_userfaultfd, SECCOMP_RET_ERRNO | EPERM);
+    MUST(!prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){6, steps}));
+    MUST(syscall(SYS_userfaultfd, O_CLOEXEC | 1, 0, 0, 0, 0, 0xFA7E57ABL) == -1);
+    reap(spawn(grow, 0));
 }
 
 static void a_confined_process_overwrites_the_stub(void) {
@@ -537,7 +565,8 @@ static const struct scene scenes[] = {
     SCENE(nothing), SCENE(grow), SCENE(supervise), SCENE(check_descriptors), SCENE(grow_and_fork), SCENE(many_children),
     SCENE(hold_local_memory), SCENE(read_only_memory), SCENE(a_filter_kills_for_socketpair), SCENE(data_is_limited),
     SCENE(a_program_grows_with_a_file_open_that_its_own_thread_serves), SCENE(grow_without_gaining_a_call),
-    SCENE(a_confined_process_overwrites_the_stub),
+    SCENE(a_confined_process_overwrites_the_stub), SCENE(a_confined_process_overwrites_the_evictors_filter),
+    SCENE(a_filter_that_passes_for_the_pagers_gains_no_call),
     SCENE(a_filter_kills_for_close_range), SCENE(no_process_may_be_started), SCENE(an_exec_follows_an_unshare),
     SCENE(an_unpaged_process_waits), SCENE(standard_error_is_full), SCENE(each_call_is_forbidden_in_turn), SCENE(take_lock),
 };

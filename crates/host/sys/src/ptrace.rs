@@ -328,6 +328,18 @@ pub trait Tracee: Copy {
             .is_ok_and(|words| words[0].cast_signed() == signal && words[2].cast_signed() <= libc::SI_KERNEL)
     }
 
+    /// The seccomp filter that a stopped thread installed last, with a word for each instruction.
+    fn newest_filter(self) -> io::Result<Vec<u64>> {
+        const GET_FILTER: u64 = 0x420C;
+        let count = crate::proc::status_field(self.id(), "Seccomp_filters").and_then(|it| it.parse::<u64>().ok());
+        let index = count.and_then(|count| count.checked_sub(1)).ok_or(io::ErrorKind::NotFound)?;
+        let mut filter = vec![0; libc::BPF_MAXINSNS.cast_unsigned() as usize];
+        // SAFETY: no filter is longer than the buffer.
+        let length = unsafe { libc::syscall(libc::SYS_ptrace, GET_FILTER, self.id().0, index, filter.as_mut_ptr()) };
+        filter.truncate(usize::try_from(length).map_err(|_| io::Error::last_os_error())?);
+        Ok(filter)
+    }
+
     /// Whether the signal of a [`Stop::Signal`] was sent to this thread alone.
     fn is_signal_for_thread(self) -> bool {
         signal_information(self.id()).is_ok_and(|words| words[2].cast_signed() == libc::SI_TKILL)

@@ -37,6 +37,8 @@ pub struct Confinement {
     pub is_handed_over: bool,
     /// Whether a traced thread has only the light filter.
     pub is_light: bool,
+    /// Whether it is a launcher that has been seen to drop every descriptor under the evictor's filter.
+    pub is_evictors: bool,
 }
 
 impl Confinement {
@@ -107,6 +109,7 @@ impl Confinement {
             forbids_threads: self.forbids_threads || other.forbids_threads,
             is_handed_over: self.is_handed_over,
             is_light: self.is_light,
+            is_evictors: false,
         }
     }
 

@@ -4,6 +4,7 @@
 //! lets one run only at the step that needs it. The program's own calls get the filter's verdict.
 
 use fatewire_paging::abi::UNTRACED;
+use fatewire_paging::filter::PERMIT_TAG;
 use libc::{BPF_ABS, BPF_IMM, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET, SECCOMP_RET_TRACE};
 
 use super::bpf::{Instruction, encode};
@@ -11,9 +12,6 @@ use super::filter::{ARCHITECTURE, ARCHITECTURE_X86_64, NUMBER, argument};
 
 /// The calls that a copy leaves to the tracer.
 pub const CALLS: [i64; 2] = [libc::SYS_io_uring_setup, libc::SYS_userfaultfd];
-
-/// The `SECCOMP_RET_DATA` of its stops.
-pub const TAG: u32 = 0xFA7F;
 
 /// The instructions with which a copy begins.
 pub fn preface() -> [Instruction; 9] {
@@ -26,7 +24,7 @@ pub fn preface() -> [Instruction; 9] {
         encode(BPF_JMP | BPF_JEQ, second, 0, 3),
         encode(BPF_LD | BPF_ABS, argument(5), 0, 0),
         encode(BPF_JMP | BPF_JEQ, UNTRACED, 0, 1),
-        encode(BPF_RET, SECCOMP_RET_TRACE | TAG, 0, 0),
+        encode(BPF_RET, SECCOMP_RET_TRACE | PERMIT_TAG, 0, 0),
         // A filter starts with zero in its accumulator.
         encode(BPF_LD | BPF_IMM, 0, 0, 0),
     ]

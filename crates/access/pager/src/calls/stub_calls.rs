@@ -40,7 +40,6 @@ pub const EVICT: &[Call] = &[
     ("close_range", libc::SYS_close_range, &[0, 0xFFFF_FFFF, 2]),
     ("setsid", libc::SYS_setsid, &[]),
     ("chdir", libc::SYS_chdir, &[ADDRESS]),
-    ("seccomp", libc::SYS_seccomp, &[2, 0, ADDRESS]),
     ("seccomp", libc::SYS_seccomp, &[1, 4, ADDRESS]),
     ("prctl", libc::SYS_prctl, &[15, ADDRESS]),
     ("prctl", libc::SYS_prctl, &[38, 1]),

@@ -130,13 +130,7 @@ impl Tracer {
             (Phase::Running, Stop::Paused) if is_throttled => Err(Unhandled::Wait),
             (Phase::Finishing(_), _) if is_from_helper => self.follow_rest(id, Stop::Paused),
             (Phase::Finishing(_), _) => self.follow_rest(id, stop),
-            (&Phase::Evictor(place), Stop::Spawned) => {
-                let thread = id.other()?;
-                if thread.exists() {
-                    self.census.threads.insert(thread, Thread::new(thread, Phase::Evictor(place)));
-                }
-                Ok(id.resume(Resume::Run(0))?)
-            }
+            (&Phase::Evictor(place), Stop::Spawned) => self.add_evictor_thread(id, place),
             (Phase::Evictor(_), _) => Ok(id.resume(Resume::Run(0))?),
             (Phase::Substituting(_), _) => self.follow_substitute(id, stop),
             (Phase::Shielded(_), _) => self.follow_shielded(id, stop),

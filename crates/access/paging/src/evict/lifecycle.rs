@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Instant;
 
-use fatewire_sys::cgroup;
 use fatewire_sys::thread::Tid;
 
 use super::evictor::Evictor;
@@ -25,14 +24,9 @@ impl Space {
         *threads::write(&self.evictor) = Some(Evictor::new(channel.into(), self.origin.stub).into());
     }
 
-    /// Reports that the launcher has started the evictor as `process`. It leaves the program's cgroup, because it would be
-    /// frozen with that, and the reclaimers that all of the task's processes need would wait for it.
+    /// Reports that the launcher has started the evictor as `process`.
     pub fn evictor_started(&self, process: Tid) {
         self.evictor().iter().for_each(|evictor| evictor.set_process(process));
-        if cgroup::freezes_apart(process) {
-            // An ordinary user may not be allowed to move it.
-            let _ = std::thread::Builder::new().name("cgroup".into()).spawn(move || cgroup::freeze_together(process));
-        }
     }
 
     /// Whether a launcher has handed over a channel, and its evictor has not been forgotten.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use fatewire_paging::abi::{LAUNCHER_FLAGS, UNTRACED, job};
+use fatewire_paging::abi::{LAUNCHER_FLAGS, THREADS, UNTRACED, job};
 use fatewire_sys::proc;
 use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee};
 use fatewire_sys::thread::Tid;
@@ -98,11 +98,27 @@ impl Tracer {
         self.resume(id, Resume::Run(0))
     }
 
-    /// Handles a stop of an evictor's launcher. The launcher first hands over the evictor's channel, and then spawns
+    /// Records the thread that an evictor has made. No cgroup limits those while its program is frozen.
+    pub(in crate::trace) fn add_evictor_thread(&mut self, id: Tid, place: u32) -> Handled {
+        let thread = id.other()?;
+        if thread.exists() {
+            self.census.threads.insert(thread, Thread::new(thread, Phase::Evictor(place)));
+        }
+        if proc::threads(id).len() > THREADS { self.punish(id) } else { Ok(id.resume(Resume::Run(0))?) }
+    }
+
+    /// Handles a stop of an evictor's launcher. The launcher confines itself, hands over the evictor's channel, and then spawns
     /// the evictor.
     pub(in crate::trace) fn follow_launcher(&mut self, id: Tid, stop: Stop) -> Handled {
         match stop {
             Stop::Signal(signal) if signal == libc::SIGSYS || id.has_faulted() => id.signal_process(libc::SIGKILL)?,
+            Stop::CallExit => self.census.thread(id).confinement.is_evictors = id.registers()?.rax == 0,
+            Stop::CallEntry | Stop::Spawned if !self.census.thread(id).confinement.is_evictors => {
+                if stop == Stop::Spawned {
+                    let _ = id.other()?.signal_process(libc::SIGKILL);
+                }
+                return self.punish(id);
+            }
             // If this fails, as for a process that forbids inspection, the evictor finds its channel closed and exits.
             Stop::CallEntry => {
                 self.census.image(id).into_iter().for_each(|image| image.launched = None);

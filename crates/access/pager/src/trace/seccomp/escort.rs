@@ -46,7 +46,8 @@ impl Tracer {
         (!is_right).then(|| self.punish(id))
     }
 
-    fn punish(&mut self, id: Tid) -> Handled {
+    /// Kills a process whose stub has done what the real one never does.
+    pub(in crate::trace) fn punish(&mut self, id: Tid) -> Handled {
         if !proc::is_dying(id) {
             let subject = format!("{} (pid {}) is killed: ", proc::name(id), id.0);
             self.notices.say_once("the pager's code in it was overwritten".into(), &subject);

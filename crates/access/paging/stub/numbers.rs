@@ -1,0 +1,31 @@
+//! The numbers of the stub's system calls on x86-64.
+
+pub const READ: u64 = 0;
+pub const WRITE: u64 = 1;
+pub const CLOSE: u64 = 3;
+pub const MMAP: u64 = 9;
+pub const MPROTECT: u64 = 10;
+pub const MUNMAP: u64 = 11;
+pub const IOCTL: u64 = 16;
+pub const MREMAP: u64 = 25;
+pub const MSYNC: u64 = 26;
+pub const MADVISE: u64 = 28;
+pub const NANOSLEEP: u64 = 35;
+pub const SENDMSG: u64 = 46;
+pub const RECVMSG: u64 = 47;
+pub const SOCKETPAIR: u64 = 53;
+pub const CLONE: u64 = 56;
+pub const WAIT4: u64 = 61;
+pub const CHDIR: u64 = 80;
+pub const GETRLIMIT: u64 = 97;
+pub const SETSID: u64 = 112;
+pub const MUNLOCK: u64 = 150;
+pub const PRCTL: u64 = 157;
+pub const SETRLIMIT: u64 = 160;
+pub const FUTEX: u64 = 202;
+pub const EXIT_GROUP: u64 = 231;
+pub const SECCOMP: u64 = 317;
+pub const USERFAULTFD: u64 = 323;
+pub const PKEY_MPROTECT: u64 = 329;
+pub const IO_URING_SETUP: u64 = 425;
+pub const CLOSE_RANGE: u64 = 436;
