@@ -25,10 +25,13 @@ If the manager kills a held container, it sees SIGKILL for a task that ends clea
 
 Pid 1 is spared from a signal that it does not handle. To keep a script from going on to its next step, the pager stopped it at its first child's end. A server that logged through it then blocked.
 
-Now init runs on, and its children stay in their exit stops. Their descriptors are still open there, so init sees no end by `wait`, by SIGCHLD or by a pipe. The SIGSTOP is deleted.
+| Option | Verdict |
+| --- | --- |
+| Let init run on, and keep its children in their exit stops, where it sees no end by `wait`, by SIGCHLD or by a pipe | Built, and removed. It passed every test, but a kept child's pipes and locks stay open for its siblings too. A tester found in minutes that in `producer \| sink` the sink never saw the end of its input, and was killed unsaved (`a-stop-starves-a-sink-that-drains-its-input`). |
+| Let them end, but leave them unreaped | That hides them from `wait`, and not from an init that reads a step's output to its end. Choosing between the two needs a guess at who waits for whom. |
+| **Halt init as before, and have the pager discard what is written to it** | Built. |
 
-A child can reach its exit stop before init has taken the signal, so it is kept while that is pending too. That is bounded at a second, since init may block the signal for good.
-A thread that ends alone is never kept, or a server could not join it.
+It discards only from a pipe, a socket pair or a terminal that no other process can read, so it takes nothing from a sink. The lines that a halted init would have relayed are lost, as they were before.
 
 ## One SIGQUIT excused every later SIGKILL
 

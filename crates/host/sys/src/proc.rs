@@ -160,7 +160,7 @@ pub fn available_bytes() -> u64 {
 
 /// The type and device numbers of a descriptor's file. They never change, so the cached values are used and the file
 /// system is not asked.
-fn file_kind(id: Tid, fd: u64) -> Option<(FileType, u32, u32)> {
+pub fn file_kind(id: Tid, fd: u64) -> Option<(FileType, u32, u32)> {
     let path = format!("/proc/{}/fd/{}", id.0, fd & u64::from(u32::MAX));
     let file = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::TYPE).ok()?;
     Some((FileType::from_raw_mode(file.stx_mode.into()), file.stx_rdev_major, file.stx_rdev_minor))

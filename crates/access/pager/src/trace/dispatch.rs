@@ -87,8 +87,7 @@ impl Tracer {
             self.end_removal(id)?;
             self.note_last_state(id);
             let waits = self.helpers.must_go_later(id)
-                || leaves_launcher(&mut self.census, &self.control, id)
-                || self.init.hides_end(&self.census, &self.control, id);
+                || leaves_launcher(&mut self.census, &self.control, id);
             return if waits { Err(Unhandled::Wait) } else { self.finish_exit(id) };
         }
         if !self.control.dying && self.begin_forced_attach(id, stop)? {
