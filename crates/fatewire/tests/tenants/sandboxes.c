@@ -461,8 +461,9 @@ static void a_filter_that_passes_for_the_pagers_gains_no_call(void) {
     };
     filter(500, SYS_userfaultfd, SECCOMP_RET_ERRNO | EPERM);
     MUST(!prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){6, steps}));
-    MUST(syscall(SYS_userfaultfd, O_CLOEXEC | 1, 0, 0, 0, 0, 0xFA7E57ABL) == -1);
     reap(spawn(grow, 0));
+    /* This comes last, since the mark stays in its register for later calls. */
+    MUST(syscall(SYS_userfaultfd, O_CLOEXEC | 1, 0, 0, 0, 0, 0xFA7E57ABL) == -1);
 }
 
 static void a_confined_process_overwrites_the_stub(void) {

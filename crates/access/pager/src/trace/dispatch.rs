@@ -86,8 +86,7 @@ impl Tracer {
             self.record_killed_call(id)?;
             self.end_removal(id)?;
             self.note_last_state(id);
-            let waits = self.helpers.must_go_later(id)
-                || leaves_launcher(&mut self.census, &self.control, id);
+            let waits = self.helpers.must_go_later(id) || leaves_launcher(&mut self.census, &self.control, id);
             return if waits { Err(Unhandled::Wait) } else { self.finish_exit(id) };
         }
         if !self.control.dying && self.begin_forced_attach(id, stop)? {
