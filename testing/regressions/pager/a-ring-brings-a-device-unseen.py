@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-# expected to fail: nothing stops a thread when a request on its io_uring completes
+# expected to fail: For up to a second after an io_uring brings a paged process a FUSE device or a socket with kernel TLS, or an outsider turns that on for a shared socket, a read on it can be lost.
+# loss: the data of a read
 # race: a scan may come just then
 """A paged process opens a FUSE device through an io_uring. Its pages go on being evicted until the next scan."""
 
