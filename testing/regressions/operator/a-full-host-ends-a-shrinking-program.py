@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# timing: the program must free its memory before it next needs a new slot, and a slow start lets its pages' copies lapse
 # variants: MODE=late
 """A paged program frees most of its memory, so its pager would move the rest down and shrink the private region. A small
 cgroup around one blade stands for a host that has no room.

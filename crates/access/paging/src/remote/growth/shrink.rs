@@ -175,7 +175,9 @@ impl<'a> Mover<'a> {
                 return Ok(false);
             }
         }
-        lock(&self.pager.ledger.slots).discarded(page..page + 1);
+        let mut slots = lock(&self.pager.ledger.slots);
+        slots.discarded(page..page + 1);
+        slots.are_holes_refused = answers < 2;
         Ok(answers == 2)
     }
 
