@@ -7,7 +7,7 @@ I am a model, and wrote none of this code. I read the changes since 5d746d2a, an
 | Fault | Kind | Outcome |
 | --- | --- | --- |
 | At `fatewire stop`, the sink of a container's pipeline never saw the end of its input, and was killed unsaved. So was a process that waited for a sibling's `flock`. | Regression, loss | Fixed. Both scenes now save. |
-| A traced file that was closed during a `sendfile` stayed open for good if the process then took a POSIX lock on it, and so kept its `flock`. | Regression | Reported with a script. I did not run its fix. |
+| A traced file that was closed during a `sendfile` stayed open for good if the process then took a POSIX lock on it, and so kept its `flock`. | Regression | With its owner's fix the `flock` is released. A file that has no such lock of its own still leaks a descriptor. |
 | A `PAGEMAP_SCAN` that only reported `PAGE_IS_WRITTEN` showed 16 to 37 of 4,096 written pages. | Wrong answer | Fixed, and run again in both ways. |
 | Through the gate, an unaligned write to a mapped file fails with `EINVAL` if another thread replaces its descriptor meanwhile. The server takes an untraced thread for an outsider, and inspects its call. | Regression | Open: `gate/a-mapped-write-fails-beside-a-dup2.py` showed it in 27 of 30 runs. |
 
