@@ -17,7 +17,14 @@ All three are facts that the kernel has and ptrace does not give. `catch_woken_t
 Plain BPF programs, which never sleep, give those facts. At `sys_exit` a woken thread sends itself signal 33, which no other thread can take, and which the tracer treats as its own interrupt.
 At `sys_enter` the call's descriptors and files are noted. `catch_woken_threads` is gone, and with it one ptrace request at every stop.
 
-The five scripts hold on 7.3. The programs also load on the guest's 6.12. Linux 6.8 is untested.
+The five scripts hold on 7.3. Linux 6.8 is untested. These are single runs in the emulated guest, on 6.12:
+
+| Script | Before | After |
+| --- | --- | --- |
+| tracer-19 | 317 of 1,000 waits ended early | 0 |
+| trace-1 | Not run | 0 of 800 |
+| trace-3, a-resumed-call-keeps-its-file, a-brief-childs-exit-fails-a-splice | Not run | They hold. |
+| trace-15 | Not run | It was given up after some minutes, with no verdict. |
 
 ## Options
 
@@ -36,6 +43,7 @@ The five scripts hold on 7.3. The programs also load on the guest's 6.12. Linux 
 - `rt_sigtimedwait` clears the flag itself when its signal has gone, so its `EINTR` counts as a wake.
 - The nudge alone does not fix a-brief-childs-exit-fails-a-splice. It only turns a write to the wrong file into `EBADF`. So a `sendfile` or a `splice` now gets a second descriptor for a regular file too.
   Closing that would release POSIX locks that the process has taken since, so it stays open if there are any. A lock that is taken in the microseconds between that look and the close is still lost.
+  A tester then showed that a descriptor which stays open keeps its `flock` for good, so a file that holds such a lock gets none.
 
 ## What has no fix
 

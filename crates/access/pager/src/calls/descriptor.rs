@@ -173,8 +173,12 @@ pub fn has_posix_lock(id: Tid, fd: u64) -> bool {
     let Some(file) = file_id(id, fd).filter(|_| Closable::of(id, fd).is_none()) else { return false };
     let entries = std::fs::read_dir(format!("/proc/{}/fd", id.0)).into_iter().flatten().flatten();
     let mut others = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
-    let is_locked = |other| proc::read(id, &format!("fdinfo/{other}")).is_ok_and(|text| text.contains(" POSIX "));
-    others.any(|other| file_id(id, other) == Some(file) && is_locked(other))
+    others.any(|other| file_id(id, other) == Some(file) && holds_lock(id, other, &[" POSIX "]))
+}
+
+/// Whether a descriptor holds a lock of one of these kinds, as `/proc` names them.
+pub fn holds_lock(id: Tid, fd: u64, kinds: &[&str]) -> bool {
+    proc::read(id, &format!("fdinfo/{fd}")).is_ok_and(|text| kinds.iter().any(|kind| text.contains(kind)))
 }
 
 fn path(id: Tid, fd: u64) -> Option<String> {

@@ -14,7 +14,7 @@ use fatewire_sys::thread::Tid;
 use libc::{SYS_close, SYS_close_range, SYS_dup2, SYS_dup3};
 
 use super::state::{Argument, Close, Descriptors};
-use crate::calls::descriptor::Closable;
+use crate::calls::descriptor::{Closable, holds_lock};
 use crate::calls::inspect::parse_call;
 use crate::calls::outcome::{Handled, Unhandled};
 use crate::calls::registers::int;
@@ -77,7 +77,9 @@ impl Tracer {
         let mut users = match kind {
             Some(kind) if kind.may_block(id, fd) => proc::threads(id),
             None if self.blocking.has_copied => {
-                self.census.threads.iter().filter(|(_, it)| copies(it)).map(|(id, _)| *id).collect()
+                // An alias may have to stay open, and would keep its file's own lock for good.
+                let is_user = |it: &Thread| copies(it) && !holds_lock(id, fd.into(), &[" FLOCK ", " OFDLCK "]);
+                self.census.threads.iter().filter(|(_, it)| is_user(it)).map(|(id, _)| *id).collect()
             }
             _ => Vec::new(),
         };
