@@ -20,5 +20,6 @@ A task with `--map` was always traced, so it had all of the tracer's differences
 
 ## Cost
 
-The server knew the task's threads by tracing them. It now takes an untraced thread for an outsider, and reads its call from `/proc` for each request that is not aligned to a page. That was not measured.
+The server knew the task's threads by tracing them. I first let it inspect an untraced thread like an outsider, and a tester showed that an unaligned write then failed beside a `dup2`.
+It now reads the thread's ancestors from `/proc`, for each request that is not aligned to a page. That was not measured.
 An ordinary user's `--map` sets `no_new_privs`, which the gate needs and which takes nothing away in that user namespace.

@@ -1,6 +1,4 @@
 #!/usr/bin/env python3
-# expected to fail: Through the gate, a `read` or `write` of a mapped file that is not aligned to 4 KiB can fail with `EINVAL` if another thread closes or replaces its descriptor meanwhile.
-# race: the descriptor must be replaced between the call's start and the server's look at it
 """One thread writes to a mapped file while another points its descriptor elsewhere and back, as a log's rotation does. Every write
 must succeed. CONTROL=1 replaces nothing."""
 

@@ -24,11 +24,12 @@ pub struct Caller {
 }
 
 impl Caller {
-    /// Whether the thread is known to belong to the task. `waitid` succeeds only for the task's first thread and its traced
-    /// ones, among which is every thread that has submitted AIO. The calls of the others are inspected like an outsider's.
+    /// Whether the thread is known to belong to the task: this process traces it, or is among its ancestors.
     pub fn is_in_task(self) -> bool {
         let only_look = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+        let parent = |id: &u32| fatewire_sys::proc::status_field(Tid(id.cast_signed()), "PPid")?.parse().ok();
         Pid::from_raw(self.thread.cast_signed()).is_some_and(|thread| waitid(WaitId::Pid(thread), only_look).is_ok())
+            || std::iter::successors(parent(&self.thread), parent).any(|id| id == std::process::id())
     }
 
     /// Whether the thread is one of the kernel's, such as a loop device's.
