@@ -13,7 +13,7 @@
 enum { BYTES = 1 << 20 };
 static int file, ends[2];
 
-static void *send_it(void *unused) { return (void *)sendfile(ends[0], file, &(off_t){0}, BYTES); }
+static void *send_it(void *unused __attribute__((unused))) { return (void *)sendfile(ends[0], file, &(off_t){0}, BYTES); }
 
 int main(void) {
     static char data[BYTES];
