@@ -40,6 +40,7 @@ A mount that begins during a grace would undo that proof, as one that begins dur
 
 **After a stall, a mount writes nothing until its users' control pages show that they outlived it.** A thread notes the time every 50 ms, and each write checks that note. Asking `run` was dropped, since a suspended job would
 never answer. Asking the controller was dropped, since a busy host would then need a majority to write. Failing at every lapse of a lease was dropped, since a paused processor blade would take others' mounts along.
+The first version took a user that had left with no lease for dead, so by reading, a program that merely exited at a thaw could fail its mount. Its page is now awaited like any other. No script has shown that fault.
 
 **Every service records the folders of the mounts that it opens,** also other tenants'. One that a release before 1f194d9 stored has no record, and no longer starts on a guess. That deleted the query for a host's mount paths.
 
@@ -50,6 +51,8 @@ never answer. Asking the controller was dropped, since a busy host would then ne
 - A mount waits up to 10 s for graces, and then ends them.
 - A mount that stalls for 150 ms just as a user's processor blade dies or pauses may fail needlessly.
 - Each write of a `volume mount` takes a lock and reads the clock, and its process wakes 20 more times a second. Neither was measured.
+
+The first version also removed the stored field of watched mounts, which made older snapshots unreadable, since an unknown field is refused. The field stays, unread.
 
 ## What is left
 

@@ -19,10 +19,12 @@ default mode, a reader in the second folder saw half of a crashed transaction: a
 SQLite locks the same 510 bytes in every release. When it takes them exclusively, or shared on a database whose header says WAL, `run` has the rack record the path. When it gives up the exclusive lock and
 no journal is left, the record goes. Meanwhile the rack refuses that lock to every other path, with `EPERM`, since SQLite takes `ENOLCK` for a busy database. A path on a volume is named by its file system, so a service that moves with that keeps its database.
 
+The first version missed that with `synchronous = off` a journal is hot from the reserved lock on, so a dead writer's journal rolled back another folder's commit. That lock now makes a weaker record, which refuses only other writers.
+
 ## The cost, and what is left
 
-A read transaction takes one more commit and one more read, and a write two more commits again. That was not timed. Readers of one WAL database in two folders are refused, though they would do no harm.
+A read transaction takes one more commit and one more read, and a write up to four more commits again. That was not timed. Readers of one WAL database in two folders are refused, though they would do no harm.
 
 A snapshot or a backup of the volume lacks the journal, as a copy of any database file does. Other programs that keep files beside a mapped one are not recognised.
 
-**Test.** `mounts/sqlite-on-a-mapped-volume-misses-its-journal.py`.
+**Tests.** `mounts/sqlite-on-a-mapped-volume-misses-its-journal.py` and `mounts/sqlite-without-syncs-rolls-back-anothers-commit.py`.

@@ -29,3 +29,14 @@ A second attempt, on Linux 7.3, tried these on the dead file system:
 
 A mapped hole still read as zeros, and `fstat` still answered. Neither involves the device, so no handling of the cache can end this bug.
 What could: killing programs that never joined the rack, which now get errors and live, or serving the files through FUSE and not the kernel's ext4.
+
+## Refusing the next writer
+
+The old answers are right until somebody writes again. So a mount's entry in the host's list keeps a second name for as long as its loop device exists. Before a mount, an export or a map of that volume, `/proc` is searched for
+mappings and open folders on that device, and the command refuses and names their processes. The search runs only while such a device exists. `mounts/a-held-dead-mount-keeps-its-volume-unchanged.py` tests it.
+
+| Left open | Why |
+| --- | --- |
+| A class with `restart = true` | Any user's idle shell in the folder would keep a tenant's service down, against promise 10. The class counts as the operator's word. |
+| Another host | The rack cannot tell a host that is off from one whose processes of the cluster have all died. Waiting for its release would make every loss of a host need an operator. |
+| Ordinary users, and the library | They can read neither the list nor other users' processes. The processor blade could check for them. That is a fix that exists, and was not built. |

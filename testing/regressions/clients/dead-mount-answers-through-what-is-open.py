@@ -1,10 +1,10 @@
 #!/usr/bin/python3
 # id: access-8b
-# expected to fail: the kernel keeps the mapped pages and open folders of a dead mount
+# expected to fail: A program outside `run` gets old data through a dead `volume mount`'s mapped pages and open folders, once the mount has restarted by itself, or its volume is written from another host, by an ordinary user or through the library.
 """A failed mount that was shut down as designed still answers mapped reads, and `stat` in a folder that is open, with stale data.
 
-The mount is killed, the volume is mounted elsewhere and changed, and a program outside `run` looks at the old path.
-CONTROL=1 leaves the kill out, and makes the changes through the same mount."""
+The mount is killed, its class mounts the volume again, that is changed, and a program outside `run` looks at what it has kept open.
+CONTROL=1 leaves the kill out."""
 
 import mmap
 import os
@@ -13,26 +13,23 @@ import sys
 
 sys.dont_write_bytecode = True
 from harness import CONTROL, sh, until
-from regressions.clients.area import main_with_rack
+from regressions.clients.area import disk_of, is_replaced, main_with_rack
 
 
 def body(rack):
     rack.up()
     rack.fw("volume", "create", "data", "--size", "32MiB")
-    rack.mount("data", "m", "m")
+    rack.spec("[class.service]\nrestart = true\n")
+    rack.mount("data", rack.path("m"), "m", "--fate", "service")
     sh("sh", "-ec", "cd m; echo one > file; ln -s one current; touch gone; sync -f .; ls -l")
     mapped = mmap.mmap(os.open("m/file", os.O_RDWR), 3)
     mapped[:3]
     folder = os.open("m", os.O_RDONLY)
     if not CONTROL:
+        disk = disk_of("m")
         os.kill(rack.task("m")["pid"], signal.SIGKILL)
-        until(
-            "the failure",
-            lambda: rack.task("m")["state"] == "failed" and sh("cat", "m/file", check=False).returncode,
-            10,
-        )
-        until("the new mount", lambda: rack.fw("volume", "mount", "data", "m2", check=False).returncode == 0, 10)
-    sh("sh", "-ec", "echo twotwo 1<> file; ln -sfn two current; mv gone new; sync -f .", cwd="m" if CONTROL else "m2")
+        until("the new mount", lambda: is_replaced("m", disk), 30)
+    sh("sh", "-ec", "echo twotwo 1<> file; ln -sfn two current; mv gone new; sync -f .", cwd="m")
     stale = []
     for name, look, latest in [
         ("mmap", lambda: mapped[:3], b"two"),

@@ -3,7 +3,7 @@
 
 A service works on a mounted volume. Its file then gives it another folder, the mount is stopped and the volume is
 deleted. With MODE=declared the volume is kept, and the service declares it at another path. The next `apply` must
-leave a service running, old or new. CONTROL=1 never has the service work on the mount."""
+start the new service. CONTROL=1 never has the service work on the mount."""
 
 import os
 import signal
@@ -39,7 +39,7 @@ def test():
         else:
             rack("volume", "delete", "v")
             done = apply("new", 3)
-        runs = done.returncode == 0 or "runs on" in done.stderr
+        runs = done.returncode == 0 and any((it["name"], it["state"]) == ("db", "running") for it in rack.rows("tasks"))
         return not runs, f"`apply` gave {done.returncode}: {done.stderr.strip()!r}"
 
 

@@ -103,9 +103,20 @@ impl FileSystem {
 
     /// Whether ext4 has found an error since the last check. Unlike the other calls, this one never waits for the image.
     pub fn has_errors(self) -> bool {
-        let read = |path: String| std::fs::read_to_string(path).ok()?.trim().parse::<u64>().ok();
-        read(format!("/sys/fs/ext4/loop{}/errors_count", self.loop_number)).is_some_and(|count| count > 0)
-            && read(format!("/sys/block/loop{}/diskseq", self.loop_number)) == Some(self.disk_sequence)
+        read_number(format!("/sys/fs/ext4/loop{}/errors_count", self.loop_number)).is_some_and(|count| count > 0)
+            && self.exists()
+    }
+
+    /// Whether anything still keeps the file system. It does not wait for the image.
+    pub fn exists(self) -> bool {
+        read_number(format!("/sys/block/loop{}/diskseq", self.loop_number)) == Some(self.disk_sequence)
+    }
+
+    /// Names the processes that the file system would answer from its cache even after a shutdown.
+    pub fn holders(self) -> Vec<String> {
+        let device = std::fs::metadata(loop_device::path(self.loop_number)).ok().filter(|_| self.exists());
+        let holders = device.map(|it| crate::holders::of(it.rdev()));
+        holders.filter(|_| self.exists()).unwrap_or_default()
     }
 
     /// Writes what is cached.
@@ -172,6 +183,10 @@ impl FileSystem {
             Err(error) => Err(error),
         }
     }
+}
+
+fn read_number(path: String) -> Option<u64> {
+    std::fs::read_to_string(path).ok()?.trim().parse().ok()
 }
 
 /// Shuts a file system down, and releases the writers that wait in it for the end of an `fsfreeze`.

@@ -16,6 +16,9 @@ use std::sync::Mutex;
 /// SQLite has a shared lock on these bytes while it reads, and an exclusive one while it changes the file.
 const LOCKED: (u64, u64) = (0x4000_0002, 0x4000_01FF);
 
+/// It has an exclusive lock on this byte from before it writes a journal.
+const RESERVED: (u64, u64) = (0x4000_0001, 0x4000_0001);
+
 /// The byte of the header that says whether the database has a write-ahead log, and its value then.
 const HAS_LOG: (u64, u8) = (19, 2);
 
@@ -29,7 +32,7 @@ pub(crate) struct Journals {
     path: PathBuf,
     /// Names the path for all the hosts of the rack.
     place: String,
-    /// Who may be changing the file.
+    /// Who may be changing the file or its journal.
     writer: Option<Owner>,
     complain: Option<fn(&str)>,
 }
@@ -52,21 +55,25 @@ impl Journals {
     /// See [`Task::lock`].
     pub fn lock(&mut self, action: Action, lock: Lock) -> Result<Option<Lock>, Error> {
         let gives_way = action == Action::Release || action == Action::Take && !lock.is_exclusive;
-        let covers = lock.first <= LOCKED.0 && LOCKED.1 <= lock.last;
+        let covers = [LOCKED, RESERVED].iter().any(|(first, last)| lock.first <= *first && *last <= lock.last);
         if self.writer.take_if(|it| *it == lock.owner && gives_way && covers).is_some() && !self.has_journal() {
             // After an error the rack refuses other paths for longer than it has to.
             let _ = self.note(Journal::Gone);
         }
         let rival = self.task.lock(&self.mapping, action, lock)?;
-        if rival.is_none() && action == Action::Take && (lock.first, lock.last) == LOCKED {
+        if rival.is_none() && action == Action::Take && [LOCKED, RESERVED].contains(&(lock.first, lock.last)) {
             self.admit(lock).inspect_err(|_| drop(self.task.lock(&self.mapping, Action::Release, lock)))?;
         }
         Ok(rival)
     }
 
     fn admit(&mut self, lock: Lock) -> Result<(), Error> {
-        let may_keep = !self.mapping.is_read_only && (lock.is_exclusive || self.has_log()?);
-        let noted = self.note(if may_keep { Journal::Kept } else { Journal::Read });
+        let noted = self.note(match (lock.first, lock.last) {
+            _ if self.mapping.is_read_only => Journal::Read,
+            RESERVED => Journal::Begun,
+            _ if lock.is_exclusive || self.has_log()? => Journal::Kept,
+            _ => Journal::Read,
+        });
         if let Err(Error::Refused(Refusal::Invalid(why))) = &noted
             && let Some(complain) = self.complain.take()
         {

@@ -114,7 +114,8 @@ impl Namespace {
     /// the host's.
     pub fn watch(&self, task: &Task) -> Result<(), Error> {
         let (namespace, task) = (self.clone(), task.clone());
-        let own = mount_table::watch(Some(RENAME_POLL), move || namespace.check(&task));
+        let interval = Some(RENAME_POLL).filter(|_| !self.places().is_empty());
+        let own = mount_table::watch(interval, move || namespace.check(&task));
         own.and_then(|()| fences::follow(&self.0.table, &self.0.first_mounts, &self.0.lag)).map_err(Error::Namespace)
     }
 

@@ -83,8 +83,9 @@ impl Mount {
         ensure!(volume.durable, "it is a region; make a volume with `fatewire volume create`");
         let (events, dirty_bytes) = (task.events()?, crate::reclaim::avoid_deadlock(task));
         let real = folder.map(|it| it.canonicalize().unwrap_or_else(|_| it.into()).to_string_lossy().into());
-        let site = Site { volume: format!("{}/{tenant}/{name}", task.rack()), folder: real };
+        let site = Site { volume: Site::volume_of(task, (tenant, name)), folder: real };
         register::await_predecessors(&config.folder, &site);
+        register::refuse_held(&config.folder, task, (tenant, name))?;
         // A bad folder is refused before the volume is formatted.
         folder.map(MountPoint::open).transpose()?;
         let format = needs_format(&*Remote::new(task, volume))?;

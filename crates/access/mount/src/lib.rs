@@ -16,3 +16,4 @@ pub mod users;
 
 pub use daemon::keep;
 pub use register::volume_on;
+pub use register::{forget_held, refuse_held};

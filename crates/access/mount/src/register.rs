@@ -1,7 +1,11 @@
 //! The host's list of this cluster's mounted file systems, by which one is shut down after its guard has been killed.
 //!
 //! Each guard keeps an entry locked. Nothing is ever learnt by probing a mount, which may be another cluster's, and stuck.
+//!
+//! An entry has a second name, which stays for as long as anything keeps its file system.
 
+use anyhow::bail;
+use fatewire_client::Task;
 use fatewire_config::Folder;
 use fatewire_files::FileSystem;
 use fatewire_wire::RackId;
@@ -15,6 +19,9 @@ use std::time::{Duration, Instant};
 
 /// How long a new mount waits for its predecessor's file system to be shut down and replaced.
 const PREDECESSOR_WAIT: Duration = Duration::from_secs(5);
+/// How long a volume's next user waits for the processes that are dying with its last mount.
+const HOLDER_WAIT: Duration = Duration::from_secs(2);
+const REMAINS: &str = "remains";
 const POLL: Duration = Duration::from_millis(5);
 
 /// What a mount is of, and where it goes.
@@ -24,6 +31,13 @@ pub struct Site {
     pub volume: String,
     /// The real path of its folder on the host, or as much of that as is text.
     pub folder: Option<String>,
+}
+
+impl Site {
+    /// Names one of a task's volumes.
+    pub fn volume_of(task: &Task, (tenant, name): (&str, &str)) -> String {
+        format!("{}/{tenant}/{name}", task.rack())
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -72,7 +86,8 @@ impl Entry {
         draft.write_all(&serde_json::to_vec(&Record { origin, site, server, file_system })?)?;
         draft.as_file().lock()?;
         let path = cluster.mount_entry(rand::random());
-        Ok(Self { _lock: draft.persist(&path)?, path })
+        let entry = Self { _lock: draft.persist(&path)?, path };
+        fs::hard_link(&entry.path, entry.path.with_extension(REMAINS)).map(|()| entry)
     }
 }
 
@@ -125,4 +140,40 @@ pub fn await_predecessors(cluster: &Folder, site: &Site) {
             let _ = std::thread::Builder::new().spawn(move || helper.wait());
         }
     }
+}
+
+/// The file systems that earlier mounts of `volume` have left on this host, each with its entry. Only root sees any.
+fn remains(cluster: &Folder, volume: &str) -> Vec<(PathBuf, FileSystem)> {
+    let paths = cluster.mounts().read_dir().into_iter().flatten().flatten().map(|it| it.path());
+    let read = |path: PathBuf| match Record::read(&File::open(&path).ok()?).filter(|it| it.file_system.exists()) {
+        Some(record) => (record.site.volume == volume).then_some((path, record.file_system)),
+        None => fs::remove_file(path).ok().and(None),
+    };
+    paths.filter(|it| it.extension().is_some_and(|it| it == REMAINS)).filter_map(read).collect()
+}
+
+/// Fails if a change to one of the volumes of `task` would make the answers stale that a dead mount of it gives to a process of
+/// this host.
+pub fn refuse_held(cluster: &Folder, task: &Task, volume: (&str, &str)) -> anyhow::Result<()> {
+    let (remains, deadline) = (remains(cluster, &Site::volume_of(task, volume)), Instant::now() + HOLDER_WAIT);
+    loop {
+        let holders = Vec::from_iter(remains.iter().flat_map(|(_, file_system)| file_system.holders()));
+        if holders.is_empty() {
+            return Ok(());
+        }
+        if Instant::now() > deadline {
+            bail!(
+                "these processes have a folder open or a file mapped on the last mount of {}, which would give them old \
+                 data: {}; end them, or accept that with `fatewire volume mount --force`",
+                volume.1,
+                holders.join(", ")
+            );
+        }
+        std::thread::sleep(HOLDER_WAIT / 40);
+    }
+}
+
+/// Has [`refuse_held`] pass over the dead mounts of a volume from now on.
+pub fn forget_held(cluster: &Folder, task: &Task, volume: (&str, &str)) {
+    remains(cluster, &Site::volume_of(task, volume)).into_iter().for_each(|(path, _)| drop(fs::remove_file(path)));
 }

@@ -27,8 +27,8 @@ pub enum Fate {
     Late,
 }
 
-/// Judges the user with this control page, for a stall that began at `began`. `has_left` says whether its program has ended.
-pub fn judge(page: &ControlPage, has_left: bool, began: Time, now: Time) -> Fate {
+/// Judges the user with this control page, for a stall that began at `began`.
+pub fn judge(page: &ControlPage, began: Time, now: Time) -> Fate {
     let (state, lease) = (page.state(), page.lease());
     match state {
         // It was frozen before.
@@ -38,7 +38,6 @@ pub fn judge(page: &ControlPage, has_left: bool, began: Time, now: Time) -> Fate
         State::Failed if page.teardown() <= lease => Fate::Harmless,
         State::Failed => Fate::Late,
         _ if now < lease => Fate::Harmless,
-        _ if has_left => Fate::Late,
         _ => Fate::Unknown,
     }
 }

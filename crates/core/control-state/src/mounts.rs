@@ -89,16 +89,17 @@ impl Rack {
             return invalid(format!("the task has no mapping {mapping}, or its path is too long"));
         };
         let (journals, regions) = (&mut self.state.journals, &self.state.regions);
-        match (journals.get(&region).filter(|other| **other != place), journal) {
-            (Some(other), _) => {
+        match (journals.get(&region), journal) {
+            (Some((_, Journal::Begun)), Journal::Read) => {}
+            (Some((other, _)), _) if *other != place => {
                 return invalid(format!(
-                    "SQLite keeps part of that database in a journal beside {other}; map it there, or open and close it \
-                     there first. With --volume the journal stays with its database"
+                    "SQLite may keep part of that database in a journal beside {other}; map it there, or first run \
+                     `begin exclusive; commit` on it there. With --volume the journal stays with its database"
                 ));
             }
-            (None, Journal::Read) => {}
-            (None, Journal::Kept) => _ = journals.insert(region, place),
-            (None, Journal::Gone) => _ = journals.remove(&region),
+            (_, Journal::Read) | (Some((_, Journal::Kept)), Journal::Begun) => {}
+            (_, Journal::Begun | Journal::Kept) => _ = journals.insert(region, (place, journal)),
+            (_, Journal::Gone) => _ = journals.remove(&region),
         }
         journals.retain(|region, _| regions.contains_key(region));
         Ok(())

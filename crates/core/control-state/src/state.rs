@@ -89,9 +89,9 @@ pub(crate) struct State {
     /// The advisory locks on each region, by the mapping that holds them. Some of those mappings may have ended.
     #[cbor(n(180), default)]
     pub locks: BTreeMap<RegionId, BTreeMap<MapId, Vec<command::lock::Lock>>>,
-    /// Where the journal lies that the database in a region may be incomplete without. Some of the regions may have gone.
+    /// Where the database in a region may have a journal, and how far that has come. Some of the regions may have gone.
     #[cbor(n(1200), default)]
-    pub journals: BTreeMap<RegionId, String>,
+    pub journals: BTreeMap<RegionId, (String, fatewire_wire::service::Journal)>,
     #[n(760)]
     pub last_restore: Option<restore::Record>,
     /// The nonces of the last cuts that were cancelled, or whose volumes were deleted.

@@ -368,6 +368,10 @@ impl Restore {
             let lacking = racks.iter().flat_map(|it| &it.gaps).find_map(|it| it.lacking_for(service));
             let start = if lacks_mount && uses_unnamed_mount(service) {
                 Start::Refused(anyhow!("it may work on a mount that has not started"))
+            } else if uses_unnamed_mount(service) && self.has_several_hosts(rack)? {
+                Start::Refused(anyhow!(
+                    "the backup does not say on which host it used its mounts; detach it again there"
+                ))
             } else if let Some(volume) = lacking {
                 Start::Refused(anyhow!("the backup lacks its volume {volume}; put one in place, and start it yourself"))
             } else {
@@ -393,6 +397,11 @@ impl Restore {
             self.put_back(rack, Vec::new(), failed, true)?;
         }
         Ok(is_finished)
+    }
+
+    fn has_several_hosts(&mut self, rack: RackId) -> anyhow::Result<bool> {
+        let parts = self.session.current(rack, Listing::PARTS)?.parts;
+        Ok(BTreeSet::from_iter(parts.iter().filter(|it| it.kind == PartKind::Processor).map(|it| &it.host)).len() > 1)
     }
 
     /// Starts a service as if its user had detached it on its old host, or on this one if the cluster has no such host. The

@@ -38,6 +38,9 @@ pub struct Args {
     volume: String,
     /// The folder to mount it on, which is made if need be
     path: PathBuf,
+    /// Mount it even though processes that still use its last mount may then see old data
+    #[arg(long)]
+    force: bool,
     #[command(flatten)]
     task: TaskArgs,
 }
@@ -115,7 +118,8 @@ pub fn attempt(
     Mount { volume, path }: Mount,
     service: ServiceId,
 ) -> anyhow::Result<()> {
-    let args = Args { volume, path: path.into(), task };
+    // Its class asks for it to be mounted again, whoever has stayed in the last one.
+    let args = Args { volume, path: path.into(), force: true, task };
     keep(global, &args, Some(service), |task| {
         // This tells the processor blade that the attempt has started.
         task.control_page().gauge(Gauge::Pid).store(std::process::id().into(), Ordering::Relaxed);
@@ -134,6 +138,9 @@ fn keep(
     let config = global.config()?;
     let (tenant, _) = config.tenant(global.tenant.as_deref())?;
     let task = Task::open_as(&config, &args.options(global), service)?;
+    if args.force {
+        fatewire_mount::forget_held(&config.folder, &task, (&tenant, &args.volume));
+    }
     fatewire_mount::keep(&config, &task, (&tenant, &args.volume), &args.path, service.is_some(), || ready(&task))
 }
 

@@ -9,7 +9,7 @@
 //! logs/NAME.log    what each part logs
 //! logs/tasks/      what detached tasks print
 //! services/NAME/   credentials for each processor blade's detached tasks, each readable by its own user
-//! mounts/          an entry for each mounted volume, locked by its guard
+//! mounts/          an entry for each mounted volume, locked by its guard, and for each dead one that is still in use
 //! ```
 
 use crate::Error;

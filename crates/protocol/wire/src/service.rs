@@ -131,9 +131,12 @@ pub enum Journal {
     /// From now on the database may be incomplete without the journal.
     #[n(1)]
     Kept,
-    /// It has the database to itself, and there is no journal.
+    /// Its lock keeps every other writer out, and there is no journal.
     #[n(2)]
     Gone,
+    /// The database is still whole, but from now on the journal may undo what others write.
+    #[n(3)]
+    Begun,
 }
 
 impl Default for Program {
