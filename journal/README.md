@@ -26,6 +26,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A host with a few idle cores](decisions/a-few-idle-cores.md)
 - [A fork of the whole volume](decisions/a-fork-of-the-whole-volume.md)
 - [A full host](decisions/a-full-host.md)
+- [A lane for each test](decisions/a-lane-for-each-test.md)
 - [A leaving service is never killed](decisions/a-leaving-service-is-never-killed.md)
 - [A false death, and a lost core](decisions/a-lost-core.md)
 - [A miss on a full link](decisions/a-miss-on-a-full-link.md)
@@ -59,7 +60,9 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [Choosing victims, and reading ahead, without seeing reads](decisions/choosing-victims.md)
 - [Commands on a full rack](decisions/commands-on-a-full-rack.md)
 - [Commit latency and elections](decisions/commit-latency-and-elections.md)
+- [Confining the evictor](decisions/confining-the-evictor.md)
 - [Containers are tasks](decisions/containers-are-tasks.md)
+- [Containers stay traced](decisions/containers-stay-traced.md)
 - [Keeping copies on separate hosts](decisions/copies-on-separate-hosts.md)
 - [Cores without I/O, and four shared mechanisms](decisions/cores-without-io.md)
 - [Tasks declare their volumes](decisions/declared-volumes.md)
@@ -96,6 +99,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [What carries pages on one host](decisions/links-on-one-host.md)
 - [Links: who is there, and what it costs](decisions/links.md)
 - [Many requests of a mount](decisions/many-requests-of-a-mount.md)
+- [Maps run through the gate](decisions/maps-run-through-the-gate.md)
 - [Marks: who knows whether a volume lost writes](decisions/marks.md)
 - [NBD: one state machine, and where its threads run](decisions/nbd-threads.md)
 - [Notices when every rack fails at once](decisions/notices-in-a-fleet.md)
@@ -181,6 +185,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [The rack's share of a miss](measurements/the-racks-share-of-a-miss.md)
 - [The targets between hosts](measurements/the-targets-between-hosts.md)
 - [The time of one fault](measurements/the-time-of-one-fault.md)
+- [What ending the losses cost](measurements/what-ending-the-losses-cost.md)
 - [What is left of the tenants' targets](measurements/what-is-left-of-the-tenants-targets.md)
 - [What light paging costs](measurements/what-light-paging-costs.md)
 - [What the fixes cost](measurements/what-the-fixes-cost.md)
@@ -197,6 +202,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [An audit on separate machines](checks/audit-of-hosts.md)
 - [An audit from outside](checks/audit.md)
 - [Checks that had been loosened](checks/checks-that-had-been-loosened.md)
+- [Full runs](checks/full-runs.md)
 - [Leads from a test of the core](checks/leads-audit.md)
 - [Leads about programs and the library](checks/leads-client.md)
 - [Leads on the latest fixes of `run`](checks/leads-eighth.md)
@@ -227,7 +233,10 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A second reading of the changes to fifth-1 and recover-1](checks/second-reading-of-the-storage-tests.md)
 - [A second reading of the tracer's tests](checks/second-reading-of-the-tracers-tests.md)
 - [A second review](checks/second-review.md)
+- [A tester of backups, drains, exports and mounts](checks/testers-of-backups-and-mounts.md)
+- [A tester of credentials, the seal and the upgrade](checks/testers-of-keys-and-the-seal.md)
 - [Testers of the fixes of the known bugs](checks/testers-of-the-known-bugs-fixes.md)
+- [A tester of the pager's changes](checks/testers-of-the-pager.md)
 - [The gate and the tracer against their goals](checks/the-gate-and-the-tracer-against-their-goals.md)
 - [The last outside check](checks/the-last-outside-check.md)
 - [The Linux Test Project under `run`](checks/the-linux-test-project.md)
@@ -511,6 +520,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A failed discard kept remote pages (guest-5, eleventh-2, eleventh-3)](bugs/pager/a-failed-discard-kept-remote-pages.md)
 - [A limit on file size killed `run` (trace-13)](bugs/pager/a-file-size-limit-killed-run.md)
 - [A page that was filled beside a killed move was lost](bugs/pager/a-fill-beside-a-killed-move.md)
+- [A full queue of signals ended tasks](bugs/pager/a-full-queue-of-signals-ended-tasks.md)
 - [A full signal queue hung other tasks](bugs/pager/a-full-signal-queue-hung-other-tasks.md)
 - [A held pager prolonged a grace](bugs/pager/a-held-pager-prolonged-a-grace.md)
 - [A killed child's launcher kept its locks](bugs/pager/a-killed-childs-launcher-kept-its-locks.md)

@@ -8,10 +8,27 @@ Each run of the linters and the whole suite since 5d746d2a, with each failure's 
 
 | Failed | Cause |
 | --- | --- |
-| `an-earlier-log-wins-after-going-back`, `a-restarting-blade-keeps-a-cold-start-waiting`, `volume-waits-for-an-unrelated-patient-blade`, `a_new_log_neither_shows_nor_erases_…` | They met the new roll call and seal. |
+| `an-earlier-log-wins-after-going-back`, `a-restarting-blade-keeps-a-cold-start-waiting`, `volume-waits-for-an-unrelated-patient-blade`, `a_new_log_neither_shows_nor_erases_…` | They still expected the guesses that the roll call and the seal replace, such as a choice of logs by the clock. |
 | `a_folder_of_protocol_1_opens_whole_…`, `volumes_of_protocol_3_that_were_degraded_…` | They met two new refusals, and now follow their upgrade steps. |
 | `a_tenants_flood_of_queries_…` | A tenant's query now needs a majority, which its set-up lacked. |
 | `a-revoked-key-acts-through-a-new-leader` | The set-up of a new test that had not been admitted |
 | `every_link_and_source_path_exists` | The README linked three scripts that had moved. |
 
 The run missed the worst fault of that commit: a stored field had been dropped, so a snapshot of 5d746d2a would not have opened. Its author found that by reading. The suite now has a folder of that release.
+
+## Tests that joined without their repeats
+
+The cores did not suffice to give every changed test its 30 runs. Most new scripts had them. These had from one to ten:
+
+- About 65 scripts and five cluster tests in which the operator now accepts a loss or gives up a part
+- Most of the mounts' new and changed scripts, and the pager's on `pagemap`, tables, mutexes and a shrinking program
+- The upgrade tests, and five tests whose tenants now have users
+
+## Tests that are weaker
+
+Models who had not changed them read the changed tests. None hides a wrong answer, but these check less than before:
+
+- Scripts that asked for "tainted or the right data" now pass by the seal's taint, so only simulator scenarios test the rules behind the seal. Few assert that there was a loss to accept.
+- `a_blade_that_outstays_the_grace_…` has lost its check of the exact domain, and `locks::after_a_cold_start` two cases that old logs still replay.
+- The upgrade from protocol 1 expects its services to be refused, and nothing shows one starting after the upgrade step.
+- The tests of relocated tables demand a named end where a discarded page used to read as its file.

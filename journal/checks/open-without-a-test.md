@@ -16,7 +16,7 @@ Each fix's own entry has the smaller gaps that it leaves, and the files named `l
 ## Suspected loss or wrong answer
 
 - A resumed call takes the same file, opened again under the same number, for the first.
-- A task that starts during a `volume mount`, or a mount by other software, can hide a `--map` file.
+- A mount by other software can hide a `--map` file, which fails its task.
 - Two copies of a cluster's folder miss each other if they start at the same instant, or under different users or on different machines.
 - `Barrier::standing` trusts `epoll_wait` with no timeout from several threads, which older kernels may not honour.
 - `git gc` on a mount, under `run --local 16MiB`, got SIGSEGV in 3 of 299 runs at 481655a. It may have been tenant-8, and had no crash in 312 runs after that fix.

@@ -28,7 +28,7 @@ The first forecast was 61 minutes, because over 300 tests had no record and coun
 
 | Test | Result |
 | --- | --- |
-| `a-full-host-ends-a-shrinking-program` | A fault of the pager, which gave up its spare slots on a full host. It is fixed. |
+| `a-full-host-ends-a-shrinking-program` | A fault of the pager, which gave up its spare slots on a full host. That is fixed, but a new and harsher variant failed once in about five crowded runs, before a second suspect was mended. |
 | `only_the_task_that_keeps_growing_…` | 60 runs of 60 passed beside other work. The cause is still unknown. |
 | `supervisors_and_confined_programs_…` | 21 runs passed beside builds before the series was stopped for time. The cause is still unknown. |
 | `leases-6` | Not repeated. The cause is still unknown. |

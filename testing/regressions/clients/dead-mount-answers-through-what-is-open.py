@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 # id: access-8b
 # expected to fail: A program outside `run` gets old data through a dead `volume mount`'s mapped pages and open folders, once the mount has restarted by itself, or its volume is written from another host, by an ordinary user or through the library.
+# loss: old data
 """A failed mount that was shut down as designed still answers mapped reads, and `stat` in a folder that is open, with stale data.
 
 The mount is killed, its class mounts the volume again, that is changed, and a program outside `run` looks at what it has kept open.

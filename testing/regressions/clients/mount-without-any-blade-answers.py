@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 # id: nest-4b
 # expected to fail: If a `volume mount`, its guard and all its host's processor blades die together, its cache answers programs outside `run` until a processor blade starts there.
+# loss: old data
 """A mount, its guard and every processor blade of their host are killed at once. The failed mount still reads from its cache.
 
 CONTROL=1 spares one blade."""
