@@ -16,6 +16,15 @@ Each run of the linters and the whole suite since 5d746d2a, with each failure's 
 
 The run missed the worst fault of that commit: a stored field had been dropped, so a snapshot of 5d746d2a would not have opened. Its author found that by reading. The suite now has a folder of that release.
 
+## 5f7f9f49, dense, 25 minutes
+
+2,700 passed, 2 failed and 72 were skipped or failed as expected. Both failures were stray.
+
+| Failed | Cause | Change |
+| --- | --- | --- |
+| `the_arguments_that_protocol_5_…` | It ran beside another test of the same stored folder, and `up` rightly refused the second copy. | The two are one test, with the same checks. |
+| `database-survives-its-host` | It lost nothing, but answered after 8.9 s of its 5. All its threads waited 5.0 s for the disk, and PostgreSQL took 3.9 s to sync its files. Beside only each other, four runs took 2.4 to 2.9 s, and four of 5d746d2a took 2.2 to 2.8. | It runs alone, with the same limit, since a lane does not divide the disk. |
+
 ## Tests that joined without their repeats
 
 The cores did not suffice to give every changed test its 30 runs. Most new scripts had them. These had from one to ten:

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# timing: the database must answer again within 5 s
+# alone: the database must answer again within 5 s, and first syncs each of its files to the disk that all lanes share
 """PostgreSQL runs on a declared volume, with a quarter of its memory local, and commits rows. Its host dies.
 
 It must answer on another host within 5 s, with every row whose commit a client had heard of. CONTROL=1 kills nothing."""

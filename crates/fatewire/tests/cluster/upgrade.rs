@@ -76,14 +76,12 @@ fn a_folder_of_protocol_3_opens_whole_after_a_clean_stop_and_after_a_kill() {
     open_folders_of("protocol-3");
 }
 
+/// Both are in one test, because two copies of one folder refuse to run at once.
 #[test]
-fn a_folder_of_protocol_5_opens_whole_after_a_clean_stop_and_after_a_kill() {
+fn a_folder_of_protocol_5_opens_whole_and_its_plain_arguments_get_encrypted() {
     open_folders_of("protocol-5");
-}
 
-/// A backup has each service as the controller stores it.
-#[test]
-fn the_arguments_that_protocol_5_stored_in_plain_text_get_encrypted() {
+    // A backup has each service as the controller stores it.
     let cluster = start("protocol-5", "stopped");
     let folder = cluster.scratch("saved");
     wait_until("a backup with the services' names and without their arguments", || {
