@@ -25,6 +25,13 @@ The run missed the worst fault of that commit: a stored field had been dropped, 
 | `the_arguments_that_protocol_5_…` | It ran beside another test of the same stored folder, and `up` rightly refused the second copy. | The two are one test, with the same checks. |
 | `database-survives-its-host` | It lost nothing, but answered after 8.9 s of its 5. All its threads waited 5.0 s for the disk, and PostgreSQL took 3.9 s to sync its files. Beside only each other, four runs took 2.4 to 2.9 s, and four of 5d746d2a took 2.2 to 2.8. | It runs alone, with the same limit, since a lane does not divide the disk. |
 
+The quick tests that checked those changes had two more stray failures, in 1,818.
+
+| Failed | Cause | Change |
+| --- | --- | --- |
+| `volumes_of_protocol_3_…` | It followed the advice of `status` to delete a copy, and the controller had no such copy just then. | It accepts that one refusal, and still needs every volume healthy and whole. |
+| `an-exec-inherits-an-evictors-launcher`, through the gate | **Unknown.** The program hung for 300 s. Suspects are the launcher's new check of its filter, and the gate's table of notices. | None. It is among the known issues. |
+
 ## Tests that joined without their repeats
 
 The cores did not suffice to give every changed test its 30 runs. Most new scripts had them. These had from one to ten:

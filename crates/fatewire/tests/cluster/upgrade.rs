@@ -106,7 +106,11 @@ fn volumes_of_protocol_3_that_were_degraded_or_being_written_open_whole() {
                 for volume in &status.volumes {
                     let advice = format!("volume delete-copy {} r0-disk1", volume.name);
                     if volume.cause.as_ref().is_some_and(|it| it.contains(&advice)) {
-                        cluster.ok(&Vec::from_iter(advice.split(' ')));
+                        // The advice in `status` and the controller's record of the copy do not change in one step.
+                        let deleted = cluster.run(&Vec::from_iter(advice.split(' ')));
+                        if !deleted.status.success() {
+                            deleted.refused("has no copy set aside");
+                        }
                     }
                 }
                 status.volumes.iter().all(|it| it.state == RegionHealth::Healthy).then_some(status)
