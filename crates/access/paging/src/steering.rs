@@ -12,10 +12,10 @@ use crate::cap::overhead::Meter;
 use crate::evict;
 use crate::fault::server;
 use crate::fault::turns::Turns;
-use crate::pager::{Pager, Workers, threads_afforded};
-use crate::remote::Remote;
+use crate::pager::{Pager, Workers};
 use crate::remote::growth::shrink::Shrinker;
 use crate::remote::lapse::Lapses;
+use crate::remote::{Remote, growth};
 use crate::shmem::PinCheck;
 
 /// The state of the work that [`Pager::tick`] does.
@@ -65,17 +65,20 @@ impl Pager {
         let turns = chores.turns.tick(self);
         let Some(spaces) = spaces else { return Due { awake: turns, dozing: turns } };
         chores.shrinker.tick(self);
-        let dozing = turns.min(chores.lapses.tick(self));
+        self.note_demand();
+        let cut = self.cut_waits_for().unwrap_or(Duration::MAX);
+        if cut.is_zero() {
+            self.activate_reclaimer(1);
+        }
+        let dozing = turns.min(chores.lapses.tick(self)).min(cut.max(growth::RETRY));
         Due { awake: dozing.min(chores.meter.tick(self, spaces)), dozing }
     }
 
     /// Changes the cap. Reclaimers evict any excess in the background, and faults continue meanwhile.
     pub fn resize(self: &Arc<Self>, cap: i64) {
-        self.ledger.budget.set_cap(cap);
+        self.end_loan(cap);
         self.ledger.cache.follow_cap(&self.ledger.budget);
-        let (servers, reclaimers) = threads_afforded(cap, self.cores, self.links);
-        self.servers.set_most(servers);
-        self.reclaimers.set_most(reclaimers);
+        self.afford_threads();
         self.make_room();
         self.report();
     }

@@ -13,6 +13,8 @@ pub struct Gauges {
     /// The parts of the budget's pinned pages that belong to unpaged processes, and to shared memory.
     pub unpaged_pages: AtomicI64,
     pub shared_pages: AtomicI64,
+    /// The slots that were in use at the last report.
+    pub remote_pages: AtomicI64,
     /// The recent share of stalled time, and the budget for it, both in parts per million.
     pub stall_share: AtomicU64,
     pub stall_budget: AtomicU64,

@@ -2,5 +2,7 @@
 
 pub mod budget;
 pub mod gauges;
+pub mod loan;
 pub mod overhead;
 pub mod usage;
+pub mod worth;

@@ -44,7 +44,7 @@ impl Tracer {
         let mapped = image.space.mapped_pages();
         self.census.unevictable -= std::mem::take(&mut image.unevictable);
         if self.census.unevictable + self.pager.small_pages() + mapped
-            <= self.pager.ledger.budget.cap().cast_unsigned() / UNEVICTABLE_SHARE
+            <= self.pager.ledger.budget.unevictable_max(UNEVICTABLE_SHARE.cast_signed()).cast_unsigned()
         {
             image.unevictable = mapped;
             self.census.unevictable += mapped;

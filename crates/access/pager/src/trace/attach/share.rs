@@ -47,7 +47,7 @@ pub fn has_room(census: &Census, pager: &Pager, own: i64, more: i64) -> bool {
 
 /// How many pages small processes may add, counting `drawn` that have been charged already.
 pub fn allowance(census: &Census, pager: &Pager, drawn: i64) -> Allowance {
-    let share = pager.ledger.budget.cap() / UNEVICTABLE_SHARE.cast_signed();
+    let share = pager.ledger.budget.unevictable_max(UNEVICTABLE_SHARE.cast_signed());
     let limit =
         |most: i64| drawn + (most - unevictable_pages(census, pager).cast_signed()).min(pager.ledger.budget.free());
     Allowance { limit: limit(share - share / 4), limit_if_tiny: limit(share), tiny: share / TINY_SHARE }

@@ -69,6 +69,8 @@ impl Runtime {
 /// A requested cap that is waiting for processes to become pageable.
 pub struct Shrink {
     pub(super) cap: i64,
+    /// Whether it is a pool's grant, which the pager applies by itself.
+    pub(super) is_lent: bool,
     pub(super) due: Instant,
 }
 

@@ -129,7 +129,7 @@ impl Scans {
             // No system call is waiting here, so there is no need to wait for the evictions in progress.
             let _ = self.keep_space_local(census, place);
             let pages = census.images[&place].space.local_pages().load(std::sync::atomic::Ordering::Relaxed);
-            if pages > pager.ledger.budget.cap() / NOTICE_SHARE {
+            if pages > pager.ledger.budget.reach() / NOTICE_SHARE {
                 notices.say_once(reason.into(), "a process keeps its memory local, past the cap: ");
             }
         }

@@ -32,7 +32,7 @@ const RUN_PAGES_MIN: u64 = 16;
 impl Tracer {
     fn is_worth_copying(&self, pages: u64) -> bool {
         let budget = &self.pager.ledger.budget;
-        pages >= PAGES_MIN && (budget.has_evicted() || pages >= budget.cap().cast_unsigned() / CAP_SHARE)
+        pages >= PAGES_MIN && (budget.has_evicted() || pages >= budget.reach().cast_unsigned() / CAP_SHARE)
     }
 
     /// Chooses which of a process's `tables` it is to copy before it goes on.

@@ -189,7 +189,7 @@ impl Shared {
         }
 
         pager.count_local_shared(pages.values().sum());
-        for (reason, _) in pages.into_iter().filter(|(_, pages)| *pages > pager.ledger.budget.cap() / NOTICE_SHARE) {
+        for (reason, _) in pages.into_iter().filter(|(_, pages)| *pages > pager.ledger.budget.reach() / NOTICE_SHARE) {
             notices.say_once(reason.to_string(), "shared memory stays local: ");
         }
     }
@@ -198,7 +198,7 @@ impl Shared {
     /// Starts to page the segments whose ids have been freed.
     fn review_segments(&mut self, pager: &Pager) {
         let is_short =
-            pager.ledger.budget.has_evicted() || pager.ledger.budget.pinned() > pager.ledger.budget.cap() / 2;
+            pager.ledger.budget.has_evicted() || pager.ledger.budget.pinned() > pager.ledger.budget.reach() / 2;
         for segment in self.segments.iter_mut().filter(|segment| !segment.is_forgotten) {
             let may_page = !self.reasons.contains_key(&segment.object.file);
             segment.attachment.take_if(|_| may_page && is_short && segment.marked.elapsed() > GRACE);

@@ -1,0 +1,311 @@
+//! A cap that a host's pool lends: the [`Grant`] that the pager obeys, and the [`Demand`] that it answers with.
+//!
+//! A cut is obeyed only as far as the task can bear it. It waits while the rack refuses to take more pages, and until enough
+//! processes have become pageable. [`Demand::held`] says what has really been given back.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
+use std::sync::{Arc, Mutex, OnceLock};
+use std::time::{Duration, Instant};
+
+use super::budget::RESERVE_MAX;
+use super::worth::{Refaults, Worth, fading};
+use crate::ledger::ring;
+use crate::pager::Pager;
+use crate::threads::lock;
+
+/// A task wants room for this much of its present growth, which is about the time that a new grant takes.
+const LEAD: Duration = Duration::from_millis(12);
+const LEAD_PAGES_MIN: i64 = 256;
+/// The time over which its growth is averaged.
+const GROWTH_MEMORY: Duration = Duration::from_millis(30);
+/// The watcher hears of changes of this many pages, and after this many remote faults.
+const NOTABLE_PAGES: i64 = 128;
+const NOTABLE_FAULTS: u64 = 64;
+/// How often a task whose cuts have to wait asks the rack for room again.
+const ASK_AGAIN: Duration = Duration::from_secs(1);
+/// A task that can store no more pages asks for its use and `1 / RELIEF_SHARE` more.
+const RELIEF_SHARE: i64 = 4;
+
+/// What a pool gives a task, in pages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Grant {
+    /// The most that it may occupy, with its pager and the memory that cannot be evicted.
+    pub cap: i64,
+    /// What it could have without taking from others: its use and the pool's spare room, and at least its floor.
+    pub reach: i64,
+}
+
+/// What a task has of its pool and wants from it, in pages.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Demand {
+    /// The cap of the last [`Grant`], or zero.
+    pub granted: i64,
+    /// What it occupies, or may come to occupy without another grant. This is what counts against the pool.
+    pub held: i64,
+    /// What it occupies.
+    pub used: i64,
+    /// What it cannot do without at present.
+    pub least: i64,
+    /// The cap under which it would evict nothing until the next grant.
+    pub wanted: i64,
+    /// The pages that it has on the rack. Some of them may be local too.
+    pub remote: i64,
+    /// Whether it is at its cap, so that it evicts or waits.
+    pub is_waiting: bool,
+    /// The nanoseconds a second that one more page would save.
+    pub gain: u32,
+    /// The nanoseconds a second that one page less would cost.
+    pub loss: u32,
+}
+
+type Watcher = Box<dyn Fn(Demand) + Send + Sync>;
+
+#[derive(Default)]
+pub struct Loan {
+    terms: Mutex<Terms>,
+    pub refaults: Refaults,
+    watcher: OnceLock<Watcher>,
+    /// The use, the holding, the count of remote faults and the waiting of which the watcher last heard.
+    told: (AtomicI64, AtomicI64, AtomicU64, AtomicBool),
+}
+
+struct Terms {
+    grant: Option<Grant>,
+    /// See [`Pager::set_unevictable`].
+    unevictable: i64,
+    /// When the rack was last asked for more slots, if it refused.
+    refused: Option<Instant>,
+    worth: Worth,
+    /// The pages a second by which the task has grown lately, and [`crate::Budget::filled`] at the last look.
+    growth: f64,
+    filled: (i64, Instant),
+}
+
+impl Default for Terms {
+    fn default() -> Self {
+        let now = Instant::now();
+        Self { grant: None, unevictable: 0, refused: None, worth: Worth::new(now), growth: 0.0, filled: (0, now) }
+    }
+}
+
+impl Pager {
+    /// Obeys a grant, until the next one or a [`Pager::resize`]. Any thread may call it, every few milliseconds.
+    pub fn grant(self: &Arc<Self>, grant: Grant) {
+        let mut terms = lock(&self.loan.terms);
+        let is_new = terms.grant.replace(grant).is_none_or(|last| last.cap != grant.cap);
+        self.ledger.budget.set_reach(Some(grant.reach));
+        self.afford_threads();
+        self.obey(&terms);
+        if is_new {
+            self.tell(&mut terms);
+        }
+        drop(terms);
+        self.retry_faults();
+        self.make_room();
+        // The front end makes processes pageable.
+        if self.ledger.budget.cap() > grant.cap {
+            ring(&self.ledger.alarm);
+        }
+    }
+
+    /// The task's demand at this moment.
+    pub fn demand(&self) -> Demand {
+        self.measure_demand(&mut lock(&self.loan.terms))
+    }
+
+    /// Has `watcher` called with each notable change of the demand, in order. An idle task has none. The watcher runs on the
+    /// paths of faults, so it must be brief, and must not call the pager.
+    pub fn watch_demand(&self, watcher: impl Fn(Demand) + Send + Sync + 'static) {
+        let _ = self.loan.watcher.set(Box::new(watcher));
+        self.tell(&mut lock(&self.loan.terms));
+    }
+
+    /// Reports the pages that processes without an evictor may have. If they keep the task from obeying its grant, it returns
+    /// the grant's cap, and the front end must make them pageable.
+    pub fn set_unevictable(self: &Arc<Self>, pages: i64) -> Option<i64> {
+        let mut terms = lock(&self.loan.terms);
+        let (last, cap) = (std::mem::replace(&mut terms.unevictable, pages), terms.grant?.cap);
+        if pages != last {
+            self.obey(&terms);
+            drop(terms);
+            self.make_room();
+        }
+        (pages > 0 && self.ledger.budget.least() + pages > cap).then_some(cap)
+    }
+
+    /// Makes the cap the task's own again.
+    pub(crate) fn end_loan(&self, cap: i64) {
+        let mut terms = lock(&self.loan.terms);
+        terms.grant = None;
+        self.ledger.budget.set_reach(None);
+        self.ledger.budget.set_cap(cap);
+    }
+
+    /// Records whether the rack has just refused slots that are needed soon.
+    pub(crate) fn set_refused(&self, is_refused: bool) {
+        let mut terms = lock(&self.loan.terms);
+        if std::mem::replace(&mut terms.refused, is_refused.then(Instant::now)).is_some() || is_refused {
+            self.obey(&terms);
+            self.tell(&mut terms);
+        }
+    }
+
+    /// If cuts have to wait for slots, the time until the rack should be asked for them again.
+    pub(crate) fn cut_waits_for(&self) -> Option<Duration> {
+        let terms = lock(&self.loan.terms);
+        let refused = terms.refused.filter(|_| terms.grant.is_some())?;
+        Some(ASK_AGAIN.saturating_sub(refused.elapsed()))
+    }
+
+    /// Tells the watcher of the demand, if that has changed notably.
+    pub(crate) fn note_demand(&self) {
+        let (budget, (used, held, faults, is_waiting)) = (&self.ledger.budget, &self.loan.told);
+        if self.loan.watcher.get().is_some()
+            && ((budget.used() - used.load(Relaxed)).abs() >= NOTABLE_PAGES
+                || budget.held() != held.load(Relaxed)
+                || self.totals.remote_faults.load(Relaxed) >= faults.load(Relaxed) + NOTABLE_FAULTS
+                || (budget.excess() > 0) != is_waiting.load(Relaxed))
+        {
+            self.tell(&mut lock(&self.loan.terms));
+        }
+    }
+
+    /// Sets the cap to the grant, or as near to it as the task can bear. It never takes more than the task holds already.
+    fn obey(&self, terms: &Terms) {
+        let (budget, Some(grant)) = (&self.ledger.budget, terms.grant) else { return };
+        // With a smaller margin, each eviction would lower the cap and so cause another.
+        let margin = RESERVE_MAX + budget.used() / 8;
+        let needed = if terms.refused.is_some() { budget.used() + margin } else { budget.least() + terms.unevictable };
+        let cap = grant.cap.max(needed.min(budget.held()));
+        if cap != budget.cap() {
+            budget.set_cap(cap);
+            if self.ledger.cache.is_on() {
+                self.ledger.cache.follow_cap(budget);
+            }
+        }
+    }
+
+    fn tell(&self, terms: &mut Terms) {
+        let (Some(watcher), (used, held, faults, is_waiting)) = (self.loan.watcher.get(), &self.loan.told) else {
+            return;
+        };
+        let demand = self.measure_demand(terms);
+        used.store(demand.used, Relaxed);
+        held.store(demand.held, Relaxed);
+        faults.store(self.totals.remote_faults.load(Relaxed), Relaxed);
+        is_waiting.store(demand.is_waiting, Relaxed);
+        watcher(demand);
+    }
+
+    #[allow(
+        clippy::cast_possible_truncation,
+        clippy::cast_precision_loss,
+        clippy::cast_sign_loss,
+        reason = "estimates"
+    )]
+    fn measure_demand(&self, terms: &mut Terms) -> Demand {
+        let (budget, now) = (&self.ledger.budget, Instant::now());
+        let (filled, then) = std::mem::replace(&mut terms.filled, (budget.filled(), now));
+        let added = (terms.filled.0 - filled).max(0) as f64;
+        terms.growth = terms.growth * fading(now - then, GROWTH_MEMORY) + added / GROWTH_MEMORY.as_secs_f64();
+        let (used, remote) = (budget.used(), self.gauges.remote_pages.load(Relaxed));
+        let [gain, loss] = terms.worth.update(&self.loan.refaults, remote, now).map(|it| it as u32);
+        let least = if self.awaits_slots.load(Relaxed) {
+            used + used / RELIEF_SHARE
+        } else if terms.refused.is_some() {
+            used + budget.reserve()
+        } else {
+            0
+        };
+        let (least, lead) = (least.max(budget.least()), (terms.growth * LEAD.as_secs_f64()) as i64);
+        let wanted = (used + budget.reserve()).max(budget.least() + terms.unevictable) + lead.max(LEAD_PAGES_MIN);
+        Demand {
+            granted: terms.grant.map_or(0, |it| it.cap),
+            held: budget.held(),
+            used,
+            least,
+            wanted: wanted.max(least),
+            remote,
+            is_waiting: budget.excess() > 0,
+            gain,
+            loss,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::memory::table::PageCounts;
+    use crate::pager::Workers;
+    use crate::remote::heap::Heap;
+
+    /// A pager with a grant of 100,000 pages and 60,000 in use, whose threads do nothing.
+    fn pager() -> Arc<Pager> {
+        let (remote, work) =
+            (Arc::new(Heap::new(Duration::ZERO)), Workers { server: |_| Ok(()), reclaimer: |_| Ok(()) });
+        let pager = Pager::with_work(remote, 4096, 64, 32, Box::new(|_, _| Ok(Vec::new())), work).unwrap();
+        grant(&pager, 100_000);
+        charge(&pager, 60_000);
+        pager
+    }
+
+    fn grant(pager: &Arc<Pager>, cap: i64) {
+        pager.grant(Grant { cap, reach: cap });
+    }
+
+    fn charge(pager: &Pager, charged: i64) {
+        pager.ledger.budget.record(PageCounts::default(), PageCounts { charged, ..PageCounts::default() });
+        pager.report();
+    }
+
+    #[test]
+    fn the_watcher_hears_that_memory_is_back_only_once_the_task_cannot_take_it_again() {
+        let (pager, heard) = (pager(), Arc::new(Mutex::new(Demand::default())));
+        let (budget, ear) = (&pager.ledger.budget, Arc::clone(&heard));
+        pager.watch_demand(move |demand| *lock(&ear) = demand);
+        assert_eq!(lock(&heard).held, 100_000);
+        grant(&pager, 20_000);
+        let mut last = 100_000;
+        while budget.excess() > 0 {
+            let Demand { granted, held, is_waiting, .. } = *lock(&heard);
+            assert!(granted == 20_000 && is_waiting && (budget.used() + budget.free()..=last).contains(&held));
+            last = held;
+            charge(&pager, budget.free());
+            charge(&pager, -1000);
+        }
+        assert_eq!(lock(&heard).held, 20_000);
+    }
+
+    #[test]
+    fn a_cut_waits_while_the_rack_refuses_slots() {
+        let pager = pager();
+        grant(&pager, 20_000);
+        pager.set_refused(true);
+        let cap = pager.ledger.budget.cap();
+        assert!(cap >= 60_000 && pager.demand().least >= 60_000 && pager.cut_waits_for().is_some());
+        charge(&pager, -1000);
+        grant(&pager, 19_000);
+        assert_eq!((pager.ledger.budget.cap(), pager.demand().held), (cap, cap));
+        pager.set_refused(false);
+        assert_eq!((pager.ledger.budget.cap(), pager.cut_waits_for()), (19_000, None));
+    }
+
+    #[test]
+    fn a_cut_leaves_room_beside_processes_that_are_not_pageable_yet() {
+        let pager = pager();
+        assert_eq!(pager.set_unevictable(30_000), None);
+        grant(&pager, 20_000);
+        assert!(pager.ledger.budget.cap() > 30_000 && pager.set_unevictable(30_000) == Some(20_000));
+        assert_eq!((pager.set_unevictable(1000), pager.ledger.budget.cap()), (None, 20_000));
+    }
+
+    #[test]
+    fn a_lent_cap_covers_the_whole_overhead_and_pinned_pages() {
+        let (pager, pinned) = (pager(), PageCounts { pinned: 5000, ..PageCounts::default() });
+        pager.ledger.budget.set_overhead(700);
+        pager.ledger.budget.record(PageCounts::default(), pinned);
+        assert_eq!((pager.demand().used, pager.ledger.budget.free()), (65_700, 34_300));
+    }
+}
