@@ -528,6 +528,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A large reservation stalled its task](bugs/pager/a-large-reservation-stalled-its-task.md)
 - [A late `brk` zeroed the heap](bugs/pager/a-late-brk-zeroed-the-heap.md)
 - [A limit on processor time kills `run` (guest-6, open)](bugs/pager/a-limit-on-processor-time-kills-run.md)
+- [A look used up an exec's former id](bugs/pager/a-look-used-up-an-execs-former-id.md)
 - [A looped robust list held up the tracer (trace-14)](bugs/pager/a-looped-robust-list-held-up-the-tracer.md)
 - [A process that has forked waits for a turn (gate-7)](bugs/pager/a-process-that-has-forked-waits-for-a-turn.md)
 - [A reset read as the end of the stream (tracer-1)](bugs/pager/a-reset-read-as-the-end-of-the-stream.md)

@@ -30,7 +30,11 @@ The quick tests that checked those changes had two more stray failures, in 1,818
 | Failed | Cause | Change |
 | --- | --- | --- |
 | `volumes_of_protocol_3_…` | It followed the advice of `status` to delete a copy, and the controller had no such copy just then. | It accepts that one refusal, and still needs every volume healthy and whole. |
-| `an-exec-inherits-an-evictors-launcher`, through the gate | **Unknown.** The program hung for 300 s. Suspects are the launcher's new check of its filter, and the gate's table of notices. | None. It is among the known issues. |
+| `an-exec-inherits-an-evictors-launcher`, through the gate | The program hung for 300 s. We suspected the launcher's new check of its filter and the gate's table of notices, but the bug is older than both: [a look used up an exec's former id](../bugs/pager/a-look-used-up-an-execs-former-id.md). | None at first. It was fixed after the next run. |
+
+## 3c01fb46, default lanes, 44 minutes
+
+This was CI's run. Only `an-exec-inherits-an-evictors-launcher` failed, through the gate and in the same way.
 
 ## Tests that joined without their repeats
 

@@ -2,15 +2,19 @@
 
 use crate::harness::{Background, Cluster, FATEWIRE, output, signal, wait_until};
 use crate::tenant::{SMALL, await_pass, build, passes};
-use fatewire_gate::Pass;
+use fatewire_gate::calls::EXECS;
+use fatewire_gate::{Notice, Pass, Place};
 use fatewire_sys::packet::PacketSocket;
 use fatewire_sys::proc;
+use fatewire_sys::ptrace::registers_from;
 use fatewire_sys::thread::Tid;
 use rustix::process::Signal;
 use rustix::thread::CapabilitySet;
 use std::os::fd::AsFd;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 const NOBODY: u32 = 65534;
 
@@ -75,6 +79,47 @@ fn only_root_can_join_a_task_while_it_could_gain_privileges() {
         let is_nobody = |id: &Tid| proc::status_field(*id, "Uid") == Some(NOBODY.to_string());
         !proc::threads(Tid(std::process::id().cast_signed())).iter().any(is_nobody)
     });
+    drop(pass);
+    porter.wait().unwrap();
+}
+
+#[test]
+fn the_id_that_an_exec_gives_a_thread_is_reported_whoever_looks_at_it_first() {
+    const SCRIPT: &str = "import os, signal, threading
+threading.Thread(target=os.execv, args=('/bin/true', ['true'])).start()
+signal.pause()";
+    let (mut porter, pass) = new_porter();
+    let (steering, mut command) = (Arc::clone(pass.steering()), Command::new("/usr/bin/python3"));
+    let join = move || rustix::thread::set_no_new_privs(true).map_err(Into::into).and_then(|()| steering.join(false));
+    #[allow(unsafe_code, reason = "a program must join before it begins")]
+    // SAFETY: joining neither allocates nor takes a lock.
+    unsafe {
+        command.args(["-c", SCRIPT]).pre_exec(join)
+    };
+    let program = std::thread::spawn(move || command.status().unwrap());
+
+    // This stands in for a pager, which keeps its records by id.
+    let (mut known, mut first, mut is_renamed, began) = (Vec::new(), None, false, Instant::now());
+    while first.is_none() || !known.is_empty() {
+        assert!(began.elapsed() < Duration::from_secs(60), "{known:?} have not ended");
+        first.into_iter().for_each(|id: i32| drop(pass.steering().inspect(id.cast_unsigned())));
+        match pass.next_notice() {
+            Some(Notice::Stopped(ticket, stop)) => {
+                known.extend(first.is_none().then(|| *first.insert(stop.id)));
+                assert!(known.contains(&stop.id), "{} waits, and only {known:?} are known", stop.id);
+                let is_exec = EXECS.contains(&registers_from(&stop.registers).orig_rax.cast_signed());
+                pass.answer(ticket, is_exec && stop.place == Place::Entry);
+            }
+            Some(Notice::Spawned(_, child)) => known.push(child),
+            Some(Notice::Renamed(former, id)) => {
+                assert_eq!((known, Some(id)), (vec![former], first));
+                (known, is_renamed) = (vec![id], true);
+            }
+            Some(Notice::Ended(id, _)) => known.retain(|other| *other != id),
+            _ => {}
+        }
+    }
+    assert!(is_renamed && program.join().unwrap().success());
     drop(pass);
     porter.wait().unwrap();
 }

@@ -96,14 +96,17 @@ impl Pass {
                 Received::Packet(length, _) if let Ok(notice) = decode(&packet[..length]) => notice,
                 Received::Packet(..) | Received::End => Notice::Closed(KILLED.into()),
             };
-            let Notice::Stopped(ticket, _) = notice else {
+            let Notice::Stopped(ticket, stop) = notice else {
                 self.notices.update(|count| count + 1);
                 if let Notice::Ended(id, _) | Notice::Overdue(Stop { id, .. }) = notice {
                     callers.retain(|_, caller| caller.id != id);
                 }
                 return Some(notice);
             };
-            let Some(caller) = callers.get_mut(&ticket.bell) else { return Some(notice) };
+            // A newcomer can end unreported, and leave its call to the next thread that has its bell.
+            let Some(caller) = callers.get_mut(&ticket.bell).filter(|caller| caller.call == stop.mailed) else {
+                return Some(notice);
+            };
             caller.asleep = Some(ticket);
             if let Some(follows) = caller.answer {
                 callers.remove(&ticket.bell);

@@ -23,7 +23,7 @@ use foldhash::HashMap;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use crate::programs::requests::word;
-use crate::programs::{BORN, ENDED, HAS_LIST, LIST_BITS, MAY_DUMP, NOTICE_SIGNAL, OPEN, STEER, THREAD_BEGINS};
+use crate::programs::{BORN, ENDED, HAS_LIST, LIST_BITS, MAY_DUMP, NOTICE_SIGNAL, OPEN, RENAMED, STEER, THREAD_BEGINS};
 use crate::protocol::{Answer, Greeting, KILLED, Notice, PACKET_BYTES_MAX, Place, Ticket};
 use crate::steering::{Request, Steering};
 use crate::tally::word::NOTICES;
@@ -91,6 +91,7 @@ struct Porter {
 }
 
 struct Waiter {
+    id: i32,
     serial: u64,
     /// It is `None` between two rounds.
     sleeper: Option<Sleeper>,
@@ -157,7 +158,12 @@ impl Porter {
         let (counted, mut missed_since) = (self.steering.tally.word(NOTICES).load(SeqCst), None);
         while self.unsent.len() < UNSENT_MAX {
             if let Some(word) = self.gate.take_notice(self.steering.secret, self.taken) {
-                self.unsent.push_back(read_notice(word));
+                let notice = read_notice(word);
+                if let Notice::Ended(id, _) = notice {
+                    // It may have been killed between two rounds, by an exec whose thread now takes over its bell.
+                    self.waiters.retain(|_, waiter| waiter.id != id || waiter.sleeper.is_some());
+                }
+                self.unsent.push_back(notice);
                 (self.taken, self.notices, missed_since) = (self.taken + 1, self.notices + 1, None);
             } else if self.notices >= counted {
                 break;
@@ -202,9 +208,8 @@ impl Porter {
             Some(Waiter { sleeper: between @ None, .. }) if stop.place == Place::Summoned => *between = Some(sleeper),
             _ => {
                 self.serial += 1;
-                let (serial, is_at_entry) = (self.serial, stop.place == Place::Entry);
-                self.waiters
-                    .insert(bell, Waiter { serial, sleeper: Some(sleeper), is_at_entry, since: Instant::now() });
+                let (serial, is_at_entry, since) = (self.serial, stop.place == Place::Entry, Instant::now());
+                self.waiters.insert(bell, Waiter { id: stop.id, serial, sleeper: Some(sleeper), is_at_entry, since });
                 self.unsent.push_back(Notice::Stopped(Ticket { bell, serial }, stop));
             }
         }
@@ -261,6 +266,8 @@ fn read_notice(word: u64) -> Notice {
     } else if word & (HAS_LIST | ENDED) == HAS_LIST {
         let (bits, half) = (word >> 32 & ((1 << LIST_BITS) - 1), word >> (32 + LIST_BITS) & 1);
         Notice::HasList(lower, bits << (half * u64::from(LIST_BITS)))
+    } else if word & (RENAMED | ENDED) == RENAMED {
+        Notice::Renamed(lower, i32::try_from((word & !RENAMED) >> 32).unwrap_or(0))
     } else if word & ENDED == 0 {
         Notice::Spawned(lower, upper)
     } else {

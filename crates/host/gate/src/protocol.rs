@@ -50,8 +50,8 @@ pub struct Ticket {
 pub struct Stop {
     /// The thread's id.
     pub id: i32,
-    /// Its id at its previous wait, which an exec may have changed.
-    pub former_id: i32,
+    /// The call that it has put in a mailbox during this wait, or zero.
+    pub(crate) mailed: u64,
     /// Where it waits.
     pub place: Place,
     /// Its registers, as `user_regs_struct` begins.
@@ -73,6 +73,8 @@ pub enum Notice {
     Overdue(Stop),
     /// The first thread has made the second, which has yet to stop.
     Spawned(i32, i32),
+    /// An exec has given the thread with the first id the second. It has yet to stop.
+    Renamed(i32, i32),
     /// A newcomer for which the tally had no room. It has yet to stop.
     Born(Newcomer),
     /// A thread is about to end, and may hold robust mutexes. Two of these each have half of the bits of its list's address.
@@ -89,8 +91,8 @@ impl Notice {
     /// The ids of the threads that it concerns. They may be the same, and zero stands for none.
     pub fn threads(&self) -> [i32; 2] {
         match *self {
-            Self::Stopped(_, stop) | Self::Overdue(stop) => [stop.former_id, stop.id],
-            Self::Spawned(parent, child) => [parent, child],
+            Self::Stopped(_, stop) | Self::Overdue(stop) => [stop.id; 2],
+            Self::Spawned(first, second) | Self::Renamed(first, second) => [first, second],
             Self::HasList(id, _) | Self::Ended(id, _) | Self::MayDump(id) => [id; 2],
             Self::Born(newcomer) => [newcomer.id(); 2],
             Self::Closed(_) => [0; 2],

@@ -146,15 +146,14 @@ impl Steering {
         request.run(self.as_fd()).is_ok_and(|found| found.from(word::CALL)[0] == call)
     }
 
-    /// Describes the thread whose bell this is.
-    pub(crate) fn inspect(&self, bell: u32) -> io::Result<Stop> {
+    /// Describes the latest wait of the thread whose bell this is. A bell's number is its thread's global id.
+    pub fn inspect(&self, bell: u32) -> io::Result<Stop> {
         let found = self.run(action::INSPECT, (word::GLOBAL_ID, bell), false)?;
         let get = |offset| found.from(offset)[0];
-        let id = |offset| i32::try_from(get(offset)).unwrap_or(0);
         let place = [Place::Entry, Place::Exit].into_iter().find(|place| *place as u64 == get(word::PLACE));
         Ok(Stop {
-            id: id(word::ID),
-            former_id: id(word::FORMER_ID),
+            id: i32::try_from(get(word::ID)).unwrap_or(0),
+            mailed: get(word::MAILED),
             place: place.unwrap_or(Place::Summoned),
             registers: found.from(word::REGISTERS).try_into().expect("the registers come last"),
             is_killed: get(word::OWN_PENDING) >> (libc::SIGKILL - 1) & 1 == 1,

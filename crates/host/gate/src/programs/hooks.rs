@@ -12,7 +12,7 @@ use super::paces::{draft_child, enrol_child, pass_entry, repay, replace_newcomer
 use super::signals::{find_wait_after_kill, note_failure, report_new_core_limit};
 use super::steps::{DRAFT, draft_copy, drop_notices, notify, wait, wait_when_summoned};
 use super::steps::{SPARE, add, delete, find_own_record, helper, kill, read, read_id, require_open_task};
-use super::{Context, ENDED, HAS_LIST, LIST_BITS, record, role};
+use super::{Context, ENDED, HAS_LIST, LIST_BITS, RENAMED, record, role};
 use crate::Place;
 use crate::calls::{self, Row, Test, argument};
 
@@ -163,6 +163,7 @@ pub fn call_ends(code: &mut Assembler, context: &Context<'_>) {
         code.unless(R8, Equal, -libc::ENOSYS, |code| require_arrival(code, context, done));
     });
     code.place(waits);
+    report_new_id(code, context);
     wait(code, context, Place::Exit, done);
     code.place(done);
     code.store(R6, record::PASSED, 0);
@@ -170,6 +171,21 @@ pub fn call_ends(code: &mut Assembler, context: &Context<'_>) {
     code.place(stranger);
     code.give(0);
     wait_when_summoned(code, context);
+}
+
+/// Reports that the running member has taken the id of its process's first thread, if it has. Such an exec is always followed.
+/// It changes `R9`.
+fn report_new_id(code: &mut Assembler, context: &Context<'_>) {
+    read_id(code, context, R7);
+    code.load(R1, R6, record::ID);
+    code.unless(R0, Equal, R1, |code| {
+        code.store(R6, record::ID, R0);
+        code.apply(R0, ShiftLeft, 32);
+        code.apply(R0, Or, R1);
+        code.set_wide(R1, RENAMED);
+        code.apply(R0, Or, R1);
+        notify(code, context);
+    });
 }
 
 /// Makes a member's child a member, before it can run.

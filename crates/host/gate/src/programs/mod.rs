@@ -34,7 +34,7 @@ mod record {
     pub const HOLDER: i16 = 24;
     /// One of [`super::role`].
     pub const ROLE: i16 = 32;
-    /// The depth of the pager's pid namespace, and the id that the thread had there when the pager last heard of it.
+    /// The depth of the pager's pid namespace, and the id by which the pager knows the thread. Only the thread changes that, unless it is stopped.
     pub const LEVEL: i16 = 40;
     pub const ID: i16 = 48;
     /// Not zero if the thread is to wait when its call returns.
@@ -67,12 +67,14 @@ mod record {
     pub const PAGES_BEFORE: i16 = 168;
     /// The pages that its last call could not draw, while it waits for that reason.
     pub const OWED: i16 = 176;
+    /// The call that it has put in a mailbox during its latest wait, or zero.
+    pub const MAILED: i16 = 184;
     /// For a task, how many members it has. Its porter's end makes this negative.
     pub const MEMBERS: i16 = PAGES_BEFORE;
     /// For a task, how many notices have been posted.
     pub const POSTED: i16 = OWED;
 }
-pub const RECORD_BYTES: u16 = 184;
+pub const RECORD_BYTES: u16 = 192;
 
 /// The offsets of the pointers that a porter lends.
 mod lent {
@@ -100,6 +102,8 @@ pub const BORN: u64 = 1 << 61;
 /// With this bit alone, the upper half has [`LIST_BITS`] of the address of a robust list, and then a bit that says which ones.
 pub const HAS_LIST: u64 = 1 << 60;
 pub const LIST_BITS: u8 = 27;
+/// With this bit and none above it, the rest of the upper half is the id that an exec has given the thread.
+pub const RENAMED: u64 = 1 << 59;
 
 /// The kernel lends its functions only to programs under a licence that is compatible with the GPL.
 pub const LICENCE: &CStr = c"Dual MIT/GPL";

@@ -24,7 +24,7 @@ pub mod word {
     pub const FLAG: i16 = 32;
     // `INSPECT` fills in `ID`, and these.
     pub const PLACE: i16 = 40;
-    pub const FORMER_ID: i16 = 48;
+    pub const MAILED: i16 = 48;
     pub const OWN_PENDING: i16 = 56;
     /// `INSPECT` puts the record's `PASSED` and `OWED` in these two. `SET_PACE` fills in all three.
     pub const CALL: i16 = 64;
@@ -244,6 +244,7 @@ fn join(code: &mut Assembler, context: &Context<'_>, refused: Label) {
     code.go_to(refused);
 }
 
+/// This must change nothing, since the porter and the pager both look at threads whose waits they then do not report.
 fn inspect(code: &mut Assembler, context: &Context<'_>) {
     code.load(R0, R6, record::PLACE);
     code.store(R8, word::PLACE, R0);
@@ -251,10 +252,9 @@ fn inspect(code: &mut Assembler, context: &Context<'_>) {
     code.store(R8, word::DRAWN, R0);
     code.load(R0, R6, record::PASSED);
     code.store(R8, word::CALL, R0);
+    code.load(R0, R6, record::MAILED);
+    code.store(R8, word::MAILED, R0);
     code.load(R0, R6, record::ID);
-    code.store(R8, word::FORMER_ID, R0);
-    read_id(code, context, R7);
-    code.store(R6, record::ID, R0);
     code.store(R8, word::ID, R0);
     read(code, R7, context.kernel.own_pending, 8);
     code.store(R8, word::OWN_PENDING, R0);

@@ -233,6 +233,7 @@ fn spin(code: &mut Assembler, context: &Context<'_>, answered: Label) {
         code.apply(R1, ShiftLeft, 32);
         code.apply(R1, Or, R0);
         code.store(Stack, VALUE, R1);
+        code.store(R6, record::MAILED, R1);
         code.store(R6, record::ANSWERED, R1);
         code.apply(R0, And, i32::from(MAILBOX_COUNT) - 1);
         code.apply(R0, ShiftLeft, 3);
@@ -264,6 +265,7 @@ fn spin(code: &mut Assembler, context: &Context<'_>, answered: Label) {
 pub fn wait(code: &mut Assembler, context: &Context<'_>, place: Place, answered: Label) {
     let unanswered = code.label();
     code.store(R6, record::PLACE, place as i32);
+    code.store(R6, record::MAILED, 0);
     code.store(R6, record::ANSWERED, 0);
     if place != Place::Summoned {
         spin(code, context, answered);

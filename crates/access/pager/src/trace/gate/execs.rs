@@ -5,7 +5,7 @@
 //! | Trap | Remedy |
 //! | --- | --- |
 //! | Seizing any thread waits for the exec, which waits for the tracer to reap those that it has. | The thread is *detained*: it is seized later, if the exec leaves it alive. |
-//! | Nothing reports the end of a traced first thread. | Its successor's wait stands for that report. |
+//! | Nothing reports the end of a traced first thread. | The notice of its successor's new id stands for that report. |
 //! | A traced successor's stops can overtake the porter's notice that the first thread has ended. | They are put off until then. |
 
 use fatewire_sys::ptrace::{Stop, Tracee};
@@ -36,6 +36,7 @@ impl Tracer {
             self.handle(id, Stop::Killed(libc::SIGKILL));
         }
         let gate = self.control.gate();
+        gate.waits.rename(former, id);
         gate.errands.remove(&id);
         if let Some(errand) = gate.errands.remove(&former) {
             gate.errands.insert(id, errand);

@@ -62,12 +62,17 @@ impl Waits {
         self.threads.borrow_mut().remove(&id);
     }
 
+    pub fn rename(&self, former: Tid, id: Tid) {
+        let mut threads = self.threads.borrow_mut();
+        // It may have got a pace that was meant for the thread whose id it has taken.
+        let thread = Untraced { pace: None, ..threads.remove(&former).unwrap_or_default() };
+        threads.insert(id, thread);
+    }
+
     /// Records that a thread has begun to wait.
     pub fn begin(&self, ticket: Ticket, stop: &Stop) {
         let mut threads = self.threads.borrow_mut();
-        let Untraced { followed, pace, detention, .. } = threads.remove(&Tid(stop.former_id)).unwrap_or_default();
-        // It may have got a pace that was meant for the thread whose id it has taken.
-        let pace = pace.filter(|_| stop.former_id == stop.id);
+        let Untraced { followed, pace, detention, .. } = threads.remove(&Tid(stop.id)).unwrap_or_default();
         let (followed, owed) = (stop.passed.or(followed), stop.passed.map(|_| stop.owed));
         let wait = Some((ticket, stop.place, registers_from(&stop.registers)));
         threads
