@@ -8,7 +8,7 @@ use std::io::Write;
 use std::time::Duration;
 
 /// Prints on stderr, since stdout is the program's.
-pub fn print(global: &Global, task: &str, &Summary { elapsed, stalled, last, fullest }: &Summary) {
+pub fn print(global: &Global, task: &str, &Summary { elapsed, stalled, last, fullest, waits }: &Summary) {
     let (share, stall_seconds) =
         (stalled.div_duration_f64(elapsed), Duration::from_nanos(last.stall_nanos).as_secs_f64());
     if global.json {
@@ -18,6 +18,11 @@ pub fn print(global: &Global, task: &str, &Summary { elapsed, stalled, last, ful
             "faults": last.faults,
             "remote_faults": last.remote_faults,
             "stall_seconds": stall_seconds,
+            "room_stall_seconds": waits.room.as_secs_f64(),
+            "remote_stall_seconds": waits.remote.as_secs_f64(),
+            "first_touch_stall_seconds": waits.first_touch.as_secs_f64(),
+            "remote_fault_p50_us": waits.remote_p50.as_micros(),
+            "remote_fault_p99_us": waits.remote_p99.as_micros(),
             "stall_share": share,
             "local_limit_bytes": last.cap_bytes,
             "peak_local_bytes": fullest.total_bytes(),

@@ -14,3 +14,4 @@ pub mod server;
 pub mod spin_wait;
 pub mod stalls;
 pub mod turns;
+pub mod waits;

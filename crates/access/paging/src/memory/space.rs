@@ -121,11 +121,14 @@ pub struct Fault {
     pub is_spinning: bool,
     /// Whether [`Space::shared_uffd`] reported it.
     pub is_shared: bool,
+    /// Whether it has had to wait for eviction, because the cap was full.
+    pub has_lacked_room: std::cell::Cell<bool>,
 }
 
 impl Fault {
     pub fn new(space: &Arc<Space>, address: u64, write: bool, heard: Instant) -> Self {
-        Self { space: Arc::clone(space), address, write, thread: 0, heard, is_spinning: false, is_shared: false }
+        let (space, has_lacked_room) = (Arc::clone(space), false.into());
+        Self { space, address, write, thread: 0, heard, is_spinning: false, is_shared: false, has_lacked_room }
     }
 
     pub fn spinning(space: &Arc<Space>, address: u64, heard: Instant) -> Self {

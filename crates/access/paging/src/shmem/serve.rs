@@ -70,7 +70,10 @@ pub fn serve(pager: &Pager, fault: &Fault) -> Served {
     match entry.state() {
         _ if contents.removals > 0 => return Served::Later,
         State::Moving | State::Dropped | State::Filling => return Served::Later,
-        State::Absent if free == 0 && !must_not_wait => return Served::Later,
+        State::Absent if free == 0 && !must_not_wait => {
+            fault.has_lacked_room.set(true);
+            return Served::Later;
+        }
         State::Absent | State::Fetching => {}
         // The page should be in the file. Either the fault is stale, or only the kernel's page table lacked the page,
         // or the program has removed the page. The fill supplies zeros in the last case, and does nothing in the
@@ -97,6 +100,7 @@ pub fn serve(pager: &Pager, fault: &Fault) -> Served {
     let access = readahead::Access { address: offset, write: fault.write, now: pager.ledger.budget.now() };
     let plan = readahead::plan(table, &pager.neighbours, access, (free / 2).max(1));
     table.stalls.begin(page, fault.heard, entry.slot.is_some());
+    pager.totals.waits.count_room(fault, entry.slot.is_some());
     Served::By(object.runs(space, table, &plan))
 }
 
