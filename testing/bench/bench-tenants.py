@@ -4,7 +4,7 @@
 A native run gives the time, the answer and the peak anonymous memory. Later runs keep a share of that peak local.
 The systems take turns, and each figure is a median. Progress goes to stderr, and the result comes last, on stdout.
 A run that passes its limit, or that meets SIGINT or SIGTERM, says on stderr what its threads were doing.
-Run it as root, since it installs what the jobs need. `--swap` and `--zswap` change the machine's swap during their runs.
+Run it as root, since it installs what the jobs need. `--swap`, `--zswap` and `--zram` change the machine's swap.
 """
 
 import argparse
@@ -17,6 +17,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections import Counter
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field, replace
@@ -24,7 +25,8 @@ from functools import partial
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from tenancy import packages, stuck, systems
+from tenancy import packages, systems
+from tenancy.crowd import Crowd, PacedCache, Round, Tenant, memory_figures, record
 from tenancy.dram import weigh_native, weigh_paged
 from tenancy.fresh import FRESH
 from tenancy.jobs import JOBS, PROGRAMS, Cache, Failed, Job, ask_redis, call, compile_c, read_dump
@@ -87,16 +89,22 @@ def binaries(args: argparse.Namespace) -> dict[str, Path]:
     return {"new": args.fatewire} | ({"old": args.other} if args.other else {})
 
 
+def each_rival(
+    args: argparse.Namespace, pool: systems.Pool | None = None, folder: Path | None = None
+) -> Iterator[contextlib.AbstractContextManager[System]]:
+    """Only the new binary gets the pool."""
+    for links in args.links:
+        for name, binary in binaries(args).items():
+            its_pool = pool if name == "new" else None
+            label = ("pool" if its_pool else name) + ("" if links == "default" else f"/{links}")
+            yield systems.rack(label, binary, links, its_pool, folder)
+    yield from (systems.swap(name, args.swap_gib) for name in ("swap", "zswap", "zram") if vars(args)[name])
+
+
 @contextlib.contextmanager
 def rivals(args: argparse.Namespace) -> Iterator[list[System]]:
     with contextlib.ExitStack() as stack:
-        racks = [
-            systems.rack(name if links == "default" else f"{name}/{links}", binary, links)
-            for links in args.links
-            for name, binary in binaries(args).items()
-        ]
-        swaps = [systems.swap(name, args.swap_gib) for name in ("swap", "zswap") if vars(args)[name]]
-        yield [stack.enter_context(system) for system in racks + swaps]
+        yield [stack.enter_context(system) for system in each_rival(args)]
 
 
 def prepare(name: str, args: argparse.Namespace, scratch: Path) -> Job:
@@ -309,59 +317,59 @@ def bgsave(args: argparse.Namespace, scratch: Path) -> None:
 
 
 def crowd(args: argparse.Namespace, scratch: Path) -> None:
-    """Many tenants at once, each against its own time in a native crowd."""
-    names = [args.jobs[index % len(args.jobs)] for index in range(args.tenants)]
-    table: Table = {}
-    with ThreadPoolExecutor(args.tenants) as pool, rivals(args) as everyone:
-        jobs = dict(zip(args.jobs, pool.map(lambda name: prepare(name, args, scratch), args.jobs), strict=True))
+    """Many tenants at once, each against its own time in a native crowd. Every run has a new rack."""
+    cores = sorted(os.sched_getaffinity(0))
+    os.sched_setaffinity(0, cores[: args.cores])
+    with ThreadPoolExecutor(len(args.jobs)) as threads:
+        jobs = list(threads.map(lambda name: prepare(name, args, scratch), args.jobs))
         # Sampling a crowd often would slow it, so the peaks come from runs of their own.
-        alone = dict(zip(jobs, pool.map(lambda job: NATIVE.run(job, period=0.02), jobs.values()), strict=True))
+        kinds = list(map(Tenant, args.jobs, jobs, threads.map(lambda job: NATIVE.run(job, period=0.02), jobs)))
+    tenants = [kinds[index % len(kinds)] for index in range(args.tenants or len(cores[: args.cores]))]
+    paced = PacedCache(scratch, args.scale) if args.paced else None
+    paced_mib = cap_mib(NATIVE.run(paced.server.job(), period=0.02), args.paced) if paced else 0
+    host = Crowd(tenants, attempt, args.loop, args.account, set(cores[args.cores :] or cores), paced)
 
-        def together(system: System, percent: int, limit: float, cell: Cell) -> float:
-            """Adds one result for the whole crowd, whose time is the geometric mean. Returns the longest time."""
+    def play(label: str, system: System, caps: list[int], limit: float) -> Round:
+        played = host.play(system, caps, limit, paced_mib)
+        ends = ", ".join(
+            " ".join([kind, *(f"{its[0].seconds:.1f}" for its in played.runs[index :: len(kinds)] if its)])
+            for index, kind in enumerate(args.jobs)
+        )
+        print(f"... {label}, seconds: {ends}", *played.mishaps, file=sys.stderr)
+        if args.record:
+            record(args.record, label, played)
+        return played
 
-            def one(name: str) -> Result | str:
-                run = partial(system.run, jobs[name], cap_mib(alone[name], percent), limit, 0.5)
-                return attempt(system, alone[name], run)
+    natives = [play("native", NATIVE, [0] * len(tenants), 900)]
+    rounds: dict[tuple[str, int], list[Round]] = {}
+    for _ in range(args.repeats):
+        natives.append(play("native", NATIVE, [0] * len(tenants), 900))
+        if any(it.mishaps for it in natives):
+            raise Failed("a native run failed")
+        for percent in args.percents:
+            caps = [cap_mib(tenant.alone, percent) for tenant in tenants]
+            budget = sum(caps) + paced_mib
+            for rival in each_rival(args, systems.Pool(budget, args.floor) if args.pool else None, args.dir):
+                with rival as system:
+                    time.sleep(max(0, args.begin_at - time.time()))
+                    label = f"{system.name} {percent}%"
+                    played = play(label, system, caps, args.limit * max(natives[-1].seconds()))
+                rounds.setdefault((label, budget), []).append(played)
+    print(f"{len(tenants)} tenants, {'looping' if args.loop else 'once'}", *[f"floors of {args.floor}%"] * args.pool)
+    if args.account:
+        print(f"native, percent:\n{host.show_account(natives[-1])}")
+    for (label, budget), its in rounds.items():
+        if args.account:
+            print(f"{label}, percent:\n{host.show_account(its[-1])}")
+        rows = [memory_figures(it) if it.mishaps else host.figures(it, natives) for it in its]
+        names = dict.fromkeys(name for row in sorted(rows, key=len, reverse=True) for name in row)
+        cells = [f"{name}={','.join(number(row[name]) for row in rows if name in row)}" for name in names]
+        mishaps = Counter(mishap for it in its for mishap in it.mishaps)
+        print(f"{label}:", *cells, f"budget_MiB={budget}", *(f"({count} {what})" for what, count in mishaps.items()))
 
-            with system.ready():
-                before, stolen = system.shared_seconds(), stuck.stolen_seconds()
-                # If this is interrupted, the tenants report before their rack is stopped.
-                with ThreadPoolExecutor(args.tenants) as tenants:
-                    outcomes = list(tenants.map(one, names))
-                shared, stolen = system.shared_seconds() - before, stuck.stolen_seconds() - stolen
-            ends: dict[str, list[str]] = {}
-            for name, run in zip(names, outcomes, strict=True):
-                ends.setdefault(name, []).append(run if isinstance(run, str) else f"{run.seconds:.1f}")
-            times = ", ".join(f"{name} {' '.join(its)}" for name, its in ends.items())
-            print(
-                f"... {system.name} {percent}%, seconds: {times}; {stolen:.1f} stolen from the cores", file=sys.stderr
-            )
-            runs = [run for run in outcomes if isinstance(run, Result)]
-            if mishaps := [run for run in outcomes if isinstance(run, str)]:
-                cell.mishaps += [f"{mishaps.count(kind)} {kind}" for kind in set(mishaps)]
-                return limit
-            whole = Result(
-                seconds=statistics.geometric_mean(run.seconds for run in runs),
-                peak_mib=sum(alone[name].peak_mib for name in names),
-                processor_seconds=shared + sum(run.processor_seconds for run in runs),
-                faults=sum(run.faults for run in runs),
-                remote_faults=sum(run.remote_faults for run in runs),
-                stall_seconds=sum(run.stall_seconds for run in runs),
-            )
-            cell.results.append(whole)
-            return max(run.seconds for run in runs)
 
-        natives = Cell(Result(), 0)
-        together(NATIVE, 100, 900, natives)
-        for _ in range(args.repeats):
-            limit = args.limit * together(NATIVE, 100, 900, natives)
-            for percent, system in ((percent, system) for percent in args.percents for system in everyone):
-                cells = table.setdefault((f"{args.tenants} tenants", percent), {})
-                together(system, percent, limit, cells.setdefault(system.name, Cell(Result(), 0)))
-    for cell in (cell for cells in table.values() for cell in cells.values()):
-        cell.native = typical(natives.results)
-    show(table, f"geometric mean {TIME_AND_FAULTS}", time_and_faults)
+def number(value: float) -> str:
+    return f"{value:.0f}" if abs(value) >= 100 else f"{value:.2f}"
 
 
 def time_of(folder: Path, *command: str) -> float:
@@ -426,6 +434,7 @@ def main() -> None:
             sub.add_argument(
                 "--zswap", action="store_true", help="the same with zswap, whose pool the limit leaves out"
             )
+            sub.add_argument("--zram", action="store_true", help="the same on zram, whose size the limit leaves out")
             sub.add_argument("--swap-gib", type=int, default=20 if run is large else 8, help="the swap file's size")
             sub.add_argument("--limit", type=float, default=30, help="give up at this many times the native time")
         if run in (slowdown, memory, crowd):
@@ -443,7 +452,16 @@ def main() -> None:
     command(large, [25], ["memcached"])
     command(configure, [2000], ["configure"])
     sub = command(crowd, [50], ["redis", "memcached", "duckdb", "java", "go", "sqlite", "python", "sort"], 0.25)
-    sub.add_argument("--tenants", type=int, default=len(os.sched_getaffinity(0)))
+    sub.add_argument("--tenants", type=int, help="by default, one for each core")
+    sub.add_argument("--cores", type=int, help="use only the first cores, and sample from the others")
+    sub.add_argument("--pool", action="store_true", help="share the sum of the caps as one pool; --other keeps its caps")
+    sub.add_argument("--floor", type=int, default=40, help="the percent of its cap that a pooled tenant is sure of")
+    sub.add_argument("--loop", action="store_true", help="start each tenant again until all have ended once")
+    sub.add_argument("--paced", type=int, metavar="PERCENT", help="add a cache under a fixed load, sure of this share")
+    sub.add_argument("--account", action="store_true", help="say where the time goes, which takes most of a core")
+    sub.add_argument("--record", type=Path, metavar="FILE", help="append every run and sample, as lines of JSON")
+    sub.add_argument("--dir", type=Path, help="use the rack that runs in this cluster folder")
+    sub.add_argument("--begin-at", type=float, default=0, help="the Unix time at which several hosts' crowds begin")
     sub = command(cache, [50], ["redis"])
     sub.add_argument("--jobs", nargs="+", choices=["redis", "memcached"], default=["redis"])
     sub.add_argument("--rate", type=int, default=10_000, help="requests a second")
@@ -459,7 +477,8 @@ def main() -> None:
 
     args = parser.parse_args()
     args.jobs = [job for name in args.jobs for job in GROUPS.get(name, [name])]
-    packages.install([name.removesuffix("-bgsave") for name in args.jobs] + args.links)
+    paced = ["memcached"] if vars(args).get("paced") else []
+    packages.install([name.removesuffix("-bgsave") for name in args.jobs] + args.links + paced)
     if args.install:
         return
     for number in signal.SIGINT, signal.SIGTERM:

@@ -30,9 +30,10 @@ class Benchmark:
     """A pattern for each row of its output. `{name}` stands for a figure."""
     cores: int | None = None
 
-    def argv(self, binary: Path) -> list[str]:
+    def argv(self, binary: Path, is_other: bool = False) -> list[str]:
+        """The other binary keeps fixed caps, since the pool is measured against those."""
         cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[: self.cores]))
-        script, *words = (word.format(binary) for word in shlex.split(self.command))
+        script, *words = (word.format(binary) for word in shlex.split(self.command) if not (is_other and word == "--pool"))
         return [*(["taskset", "-c", cores] if self.cores else []), f"testing/{script}", *words]
 
     def figures(self, row: str, output: str) -> dict[str, float]:
@@ -52,18 +53,27 @@ def faults(words: str, rows: dict[str, str], cores: int | None = None) -> Benchm
     return Benchmark(f"bench/bench-faults.py {words} --repeats 1 --binary {{}}", rows, cores)
 
 
-def slowdowns(words: str, lines: dict[str, str], figures: str, swap: bool, cores: int | None = None) -> Benchmark:
+def slowdowns(words: str, lines: dict[str, str], figures: str, swap: bool) -> Benchmark:
     """Swap has rows of its own, which stay empty if it had a program killed or left one unfinished."""
     rows = {row: f"^{line} {figures}" for row, line in lines.items()}
     if swap:
         rows |= {f"swap {row}": rf"^{line} .* \| swap {{x}}x cpu {{cpu_x}}x" for row, line in lines.items()}
-    return tenants(f"{words} --swap" if swap else words, rows, cores)
+    return tenants(f"{words} --swap" if swap else words, rows)
 
 
-def crowd(jobs: str, *percents: int, swap: bool = False) -> Benchmark:
-    words = f"crowd {jobs} --percents {' '.join(map(str, percents))}"
-    figures = r"\({native_s}s .*: new {x}x cpu {cpu_x}x {faults_k}k\S* \S+ {cpu_us}cpu-us"
-    return slowdowns(words, {f"{percent}%": rf"\d+ tenants {percent}%" for percent in percents}, figures, swap, 16)
+def crowd(words: str, *percents: int, swap: bool = False) -> Benchmark:
+    """Swap and zram have rows of their own, which stay empty if they had a program killed or left one unfinished."""
+    names = ["x", "worst_kind_x", "worst_x", "p99_ms", "native_s", "cpu_x", "faults_k", "cpu_us"]
+    names += ["paced_p99_ms"] * ("--paced" in words) + ["local_mean_MiB", "local_peak_MiB"]
+
+    def row(system: str, percent: int, *more: str) -> str:
+        return rf"^{system}\S* {percent}%:" + "".join(f".*? {it}={{{it}}}" for it in [*names, *more, "budget_MiB"])
+
+    rows = {f"{percent}%": row("(?:new|pool)", percent) for percent in percents}
+    for percent in percents if swap else []:
+        rows |= {f"swap {percent}%": row("swap", percent), f"zram {percent}%": row("zram", percent, "zram_peak_MiB")}
+    shares = " ".join(map(str, percents))
+    return tenants(f"crowd {words} --cores 16 --percents {shares}{' --swap --zram' * swap}", rows)
 
 
 def alone(jobs: list[str], *percents: int, swap: bool = False) -> Benchmark:
@@ -95,6 +105,12 @@ BENCHMARKS = {
     "host/others": crowd("--jobs others", 50),
     "host/fresh": crowd(FRESH, 50),
     "host/default": crowd("", 50, 75),
+    "host/others-loop": crowd("--jobs others --loop", 50),
+    "pool/others": crowd("--jobs others --pool", 50),
+    "pool/others-loop": crowd("--jobs others --pool --loop", 50),
+    "pool/cache": crowd("--jobs others --pool --loop --paced 75", 50),
+    "pool/fresh": crowd(f"{FRESH} --pool", 50),
+    "pool/fresh-loop": crowd(f"{FRESH} --pool --loop", 50),
     "swap/others": crowd("--jobs others", 50, swap=True),
     "swap/fresh": crowd(FRESH, 50, swap=True),
     "swap/default": crowd("", 50, 75, swap=True),
@@ -158,9 +174,9 @@ BENCHMARKS = {
 }
 
 
-def run(benchmark: Benchmark, binary: Path, limit: int, log: Path) -> tuple[int, str]:
+def run(command: list[str], limit: int, log: Path) -> tuple[int, str]:
     """A benchmark that passes the limit is interrupted, so that it stops its racks."""
-    argv = ["timeout", "--foreground", "--signal=INT", "--kill-after=30", str(limit), *benchmark.argv(binary)]
+    argv = ["timeout", "--foreground", "--signal=INT", "--kill-after=30", str(limit), *command]
     with log.open("w") as file:
         status = subprocess.run(argv, cwd=ROOT, stdout=file, stderr=file, check=False).returncode
     return status, log.read_text(errors="replace")
@@ -175,7 +191,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("names", nargs="*", metavar="NAME")
     parser.add_argument("--fatewire", type=Path, default=Path("target/release/fatewire"), help="the binary")
-    parser.add_argument("--other", type=Path, help="a second binary, which takes turns with it")
+    parser.add_argument("--other", type=Path, help="a second binary, which takes turns with it, under fixed caps")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--limit", type=int, default=900, help="the seconds that one run may take")
     parser.add_argument("--logs", type=Path, default=ROOT / "target/figures", help="the folder for each run's output")
@@ -199,7 +215,7 @@ def main() -> None:
         table: dict[tuple[str, str], dict[str, list[float]]] = defaultdict(lambda: defaultdict(list))
         for turn, (label, binary) in enumerate(list(binaries.items()) * args.repeats):
             began, log = time.monotonic(), args.logs / f"{name.replace('/', '-')}.{turn}"
-            status, output = run(benchmark, binary.resolve(), args.limit, log)
+            status, output = run(benchmark.argv(binary.resolve(), bool(label)), args.limit, log)
             print(f"... {name}{label} took {time.monotonic() - began:.0f} s", file=sys.stderr)
             rows = {row: benchmark.figures(row, output) for row in benchmark.rows}
             for row, figures in rows.items():

@@ -69,7 +69,7 @@ class Cache:
         def client(folder: Path) -> str:
             call(folder, *self.load)
             between(folder)
-            call(folder, *self.load, self.keys)
+            (folder / "figures").write_text(call(folder, *self.load, self.keys))
             return ""
 
         return Job(self.command, client)

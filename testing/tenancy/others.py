@@ -23,7 +23,7 @@ def tarantool(inputs: Path, scale: float) -> Job:
 
     def client(folder: Path) -> str:
         call(folder, *load)
-        call(folder, *load, keys)
+        (folder / "figures").write_text(call(folder, *load, keys))
         return ""
 
     return Job(["tarantool", str(PROGRAMS / "cache.lua")], client)

@@ -21,8 +21,8 @@ from . import stuck
 from .jobs import Failed, Job
 from .usage import anonymous_mib, family, read
 
-SERVER = 'exec "$@" < /dev/null > out'
-BATCH = '"$@" < /dev/null > out; status=$?; echo; read -r _; exit $status'
+SERVER = ': > began; exec "$@" < /dev/null > out'
+BATCH = ': > began; "$@" < /dev/null > out; status=$?; echo; read -r _; exit $status'
 """Says when the command has ended, and then waits for the end of its input."""
 interrupted: list[int] = []
 """The signals that have come. Any ends every job as unfinished. A second handler could deadlock on an event's lock."""
@@ -31,6 +31,10 @@ interrupted: list[int] = []
 @dataclass
 class Result:
     seconds: float = 0
+    start_seconds: float = 0
+    """Until the job's own first command began."""
+    end_seconds: float = 0
+    """From the end of its work until its last process had gone. Only a batch job's `seconds` include it."""
     answer: str = ""
     peak_mib: float = 0
     """The most resident anonymous memory in the first process and its descendants, plus what the job shares."""
@@ -42,6 +46,8 @@ class Result:
     stall_seconds: float = 0
     figures: dict[str, float] = field(default_factory=dict)
     """What the job or its client left in the file `figures`."""
+    summary: dict[str, float] = field(default_factory=dict)
+    """What `run --json --summary` printed."""
 
 
 def common_options(scale: float = 1) -> argparse.ArgumentParser:
@@ -92,6 +98,7 @@ def measure(
     with tempfile.TemporaryDirectory(dir=job.home) as name:
         folder, began, said, complaint = Path(name), time.monotonic(), "", ""
         command = [*prefix, "sh", "-c", SERVER if job.client else BATCH, "sh", *job.command]
+        (folder / "asked").touch()
         with (folder / "err").open("w") as err:
             child = subprocess.Popen(command, cwd=folder, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=err)
         threading.Thread(target=watch, daemon=True).start()
@@ -106,7 +113,8 @@ def measure(
                 child.terminate()
             leaving = time.monotonic()
             child.communicate()
-            result.seconds += 0 if job.client else time.monotonic() - leaving
+            result.end_seconds = time.monotonic() - leaving
+            result.seconds += 0 if job.client else result.end_seconds
         except Failed as failure:
             complaint = str(failure)
         except KeyboardInterrupt as interrupt:
@@ -123,6 +131,9 @@ def measure(
             raise Failed(f"status {child.returncode}. {complaint} {context}".strip())
         answer = (folder / "out").read_text() + said + job.afterwards(folder)
         result.answer = hashlib.sha256(answer.encode()).hexdigest()
+        result.start_seconds = (folder / "began").stat().st_mtime - (folder / "asked").stat().st_mtime
+        summaries = [line for line in read(folder / "err").splitlines() if '"stall_share":' in line]
+        result.summary = json.loads(summaries[-1]) if summaries else {}
         result.figures = json.loads(read(folder / "figures") or "{}")
     return result
 

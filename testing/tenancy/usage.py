@@ -1,6 +1,7 @@
 """What a tree of processes takes of its host, as seen from outside."""
 
 import contextlib
+import os
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
@@ -45,24 +46,34 @@ def true_mib(group: Path) -> float:
     return user + rings + int(read(group / "memory.kmem.usage_in_bytes")) / 2**20
 
 
-def charged_mib(group: Path) -> float:
-    """The anonymous, shared and kernel memory that a cgroup is charged for."""
+def held_mib(group: Path) -> dict[str, float]:
+    """What a cgroup and those beneath it are charged for: `local` is anonymous and shared memory."""
     stat = dict(line.split() for line in read(group / "memory.stat").splitlines())
-    return (int(stat["total_rss"]) + int(stat["total_shmem"]) + int(read(group / "memory.kmem.usage_in_bytes"))) / 2**20
+    local, kernel = int(stat["total_rss"]) + int(stat["total_shmem"]), int(read(group / "memory.kmem.usage_in_bytes"))
+    return {"local": local / 2**20, "kernel": kernel / 2**20}
+
+
+def charged_mib(group: Path) -> float:
+    return sum(held_mib(group).values())
+
+
+def members(group: Path) -> list[int]:
+    """The processes of a cgroup and of those beneath it."""
+    return [int(pid) for folder, _, _ in os.walk(group) for pid in read(f"{folder}/cgroup.procs").split()]
 
 
 @contextlib.contextmanager
-def cgroup(controller: str) -> Iterator[Path]:
-    """A cgroup (version 1) beneath the caller's."""
+def cgroup(controller: str, parent: Path | None = None) -> Iterator[Path]:
+    """A cgroup (version 1) beneath `parent`, or else beneath the caller's."""
     lines = [line.split(":", 2) for line in read("/proc/self/cgroup").split()]
     own = [path for _, controllers, path in lines if controller in controllers.split(",")]
     if not own:
         raise SystemExit(f"this needs version 1 of the {controller} cgroup, which is not mounted")
-    group = Path(tempfile.mkdtemp(prefix="fatewire-", dir=f"/sys/fs/cgroup/{controller}{own[0]}"))
+    group = Path(tempfile.mkdtemp(prefix="fatewire-", dir=parent or f"/sys/fs/cgroup/{controller}{own[0]}"))
     try:
         yield group
     finally:
-        wait_for(lambda: not read(group / "cgroup.procs"))
+        wait_for(lambda: not members(group))
         group.rmdir()
 
 
