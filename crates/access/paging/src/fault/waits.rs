@@ -1,11 +1,7 @@
 //! What a task's faults have waited for, and how long single ones took.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
-
-use super::stalls::nanos;
-use crate::memory::space::Fault;
-use crate::pager::Pager;
+use std::time::{Duration, Instant};
 
 /// A wait is counted by its highest bit and this many more, so within an eighth.
 const PRECISION_BITS: u32 = 3;
@@ -40,10 +36,10 @@ impl Default for WaitCounts {
 }
 
 impl WaitCounts {
-    /// Is called when the fault's page is asked for.
-    pub fn count_room(&self, fault: &Fault, is_remote: bool) {
-        if fault.has_lacked_room.get() {
-            self.room_nanos[usize::from(is_remote)].fetch_add(nanos(fault.heard.elapsed()), Relaxed);
+    /// Is called when a fault's page is asked for, with the time since which it has lacked room, if it has.
+    pub fn count_room(&self, since: Option<Instant>, is_remote: bool) {
+        if let Some(since) = since {
+            self.room_nanos[usize::from(is_remote)].fetch_add(nanos(since.elapsed()), Relaxed);
         }
     }
 
@@ -65,22 +61,22 @@ impl WaitCounts {
         let shift = (bucket >> PRECISION_BITS).saturating_sub(1);
         Duration::from_nanos((bucket - (shift << PRECISION_BITS)) << shift)
     }
-}
 
-impl Pager {
-    /// What the task's faults have waited for so far.
-    pub fn waits(&self) -> Waits {
-        let (totals, read) = (&self.totals, |sum: &AtomicU64| Duration::from_nanos(sum.load(Relaxed)));
-        let [first_room, remote_room] = totals.waits.room_nanos.each_ref().map(read);
-        let [remote, all] = [&totals.remote_stall_nanos, &totals.stall_nanos].map(read);
+    /// Takes the sums of all waits, and of those for evicted pages.
+    pub fn split(&self, all: Duration, remote: Duration) -> Waits {
+        let [first_room, remote_room] = self.room_nanos.each_ref().map(|sum| Duration::from_nanos(sum.load(Relaxed)));
         Waits {
             room: first_room + remote_room,
             remote: remote.saturating_sub(remote_room),
             first_touch: all.saturating_sub(remote + first_room),
-            remote_p50: totals.waits.percentile(50),
-            remote_p99: totals.waits.percentile(99),
+            remote_p50: self.percentile(50),
+            remote_p99: self.percentile(99),
         }
     }
+}
+
+pub(super) fn nanos(span: Duration) -> u64 {
+    u64::try_from(span.as_nanos()).unwrap_or(u64::MAX)
 }
 
 #[cfg(test)]

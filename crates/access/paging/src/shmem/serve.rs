@@ -100,7 +100,7 @@ pub fn serve(pager: &Pager, fault: &Fault) -> Served {
     let access = readahead::Access { address: offset, write: fault.write, now: pager.ledger.budget.now() };
     let plan = readahead::plan(table, &pager.neighbours, access, (free / 2).max(1));
     table.stalls.begin(page, fault.heard, entry.slot.is_some());
-    pager.totals.waits.count_room(fault, entry.slot.is_some());
+    pager.totals.waits.count_room(fault.has_lacked_room.get().then_some(fault.heard), entry.slot.is_some());
     Served::By(object.runs(space, table, &plan))
 }
 
