@@ -62,6 +62,10 @@ impl Io<()> for Wire {
     }
 
     fn post(&mut self, _: Lane, (): ()) {}
+
+    fn is_elsewhere(&self, address: SocketAddr) -> bool {
+        !address.ip().is_loopback()
+    }
 }
 
 /// A lane of the part `switch`, with links from a task on `proc`, from the blade `mem` and from the operator.
@@ -219,4 +223,11 @@ fn only_the_operator_can_have_the_agent_started() {
 fn the_wrapped_machine_decides_whether_its_thread_may_poll() {
     let rig = Rig::new(Emulated::data);
     assert_eq!([Time(0), POLLS_FROM].map(|now| Machine::may_poll(&rig.lane, now)), [false, true]);
+}
+
+#[test]
+fn a_machine_learns_which_addresses_are_on_other_hosts() {
+    let mut rig = Rig::new(Emulated::data);
+    let io = Shaped { links: &mut rig.lane.links, io: &mut rig.wire, now: Time(0) };
+    assert_eq!(["10.0.0.2:1", "127.0.0.1:1"].map(|address| io.is_elsewhere(address.parse().unwrap())), [true, false]);
 }
