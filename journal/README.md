@@ -93,6 +93,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [Ids after a lost log](decisions/ids-after-a-lost-log.md)
 - [Keeping up with eviction](decisions/keeping-up-with-eviction.md)
 - [A key is checked where its command is applied](decisions/keys-are-checked-in-the-log.md)
+- [A large heap must not delay its own fate](decisions/large-heaps.md)
 - [Launching: no supervisor, and a lock for each part](decisions/launching.md)
 - [Leases without the leader](decisions/leases.md)
 - [Libraries for the pager's filter and locks](decisions/libraries-in-the-pager.md)

@@ -14,14 +14,15 @@ use rustix::event::{EventfdFlags, eventfd};
 use crate::PAGE_BYTES;
 use crate::cache::Cache;
 use crate::cap::budget::Budget;
-use crate::remote::slots::{DigestKey, Slot, Slots};
-use crate::threads::lock;
+use crate::remote::release::Backlog;
+use crate::remote::slots::{DigestKey, Slots};
 
 /// What a task has of local memory and of remote slots.
 pub struct Ledger {
     /// The cap, and what counts against it.
     pub budget: Budget,
     pub(crate) slots: Mutex<Slots>,
+    pub(crate) backlog: Mutex<Backlog>,
     pub(crate) cache: Cache,
     pub(crate) key: DigestKey,
     /// The table through which spinning threads post their faults. It holds `None` if the kernel refused to create it.
@@ -42,6 +43,7 @@ impl Ledger {
         Ok(Self {
             budget: Budget::new(cap),
             slots: Mutex::new(slots),
+            backlog: Mutex::default(),
             cache: Cache::new(usize::try_from(cap).unwrap_or(0).saturating_mul(PAGE_BYTES)),
             key: DigestKey::random(),
             spin_table: OnceLock::new(),
@@ -49,25 +51,6 @@ impl Ledger {
             has_starved: false.into(),
             alarm: doorbell()?,
         })
-    }
-
-    /// Gives up a reference to a slot.
-    pub(crate) fn release_slot(&self, slot: Slot) {
-        if lock(&self.slots).release(slot) {
-            self.cache.forget(slot, &self.budget);
-        }
-    }
-
-    /// Gives up a reference to each of these slots, and empties the list.
-    pub(crate) fn release_slots(&self, released: &mut Vec<Slot>) {
-        if !released.is_empty() {
-            let (mut slots, mut freed) = (lock(&self.slots), std::mem::take(released));
-            freed.retain(|slot| slots.release(*slot));
-            drop(slots);
-            for slot in freed {
-                self.cache.forget(slot, &self.budget);
-            }
-        }
     }
 
     /// No thread begins to spin while all cores are busy, and one that has begun soon stops by itself.

@@ -45,6 +45,11 @@ pub fn populated(page_map: &File, addresses: Range<u64>) -> io::Result<Vec<Range
     find(page_map, addresses, [0, 0, IS_PRESENT | IS_SWAPPED])
 }
 
+/// The parts of `addresses` that are present.
+pub fn present(page_map: &File, addresses: Range<u64>) -> io::Result<Vec<Range<u64>>> {
+    find(page_map, addresses, [0, IS_PRESENT, 0])
+}
+
 /// The parts of a private mapping that have been written, and so no longer follow its file.
 pub fn written(page_map: &File, addresses: Range<u64>) -> io::Result<Vec<Range<u64>>> {
     find(page_map, addresses, [IS_FILES | IS_ZERO_PAGE, 0, IS_PRESENT | IS_SWAPPED])

@@ -28,6 +28,9 @@ pub struct Image {
     /// The program break.
     pub heap_end: u64,
     pub has_had_evictor: bool,
+    /// Whether the first process is failing in it. Its evictor then goes last, so that the end is known before the kernel has
+    /// freed the memory. Nobody but the pager waits for that process.
+    pub has_crashed: bool,
     /// When the evictor's launcher started, until it has dropped the program's descriptors.
     pub launched: Option<Moment>,
     /// This space's part of [`Census::unevictable`].
@@ -99,6 +102,7 @@ impl Census {
             owner,
             heap_end,
             has_had_evictor: false,
+            has_crashed: false,
             launched: None,
             unevictable: 0,
             hides_from_forks,

@@ -112,6 +112,9 @@ impl Stops {
 
     fn take_one(&mut self, tracer: &mut Tracer, observer: &mut impl Observer, thread: Tid, stop: Stop) {
         self.note(tracer, observer, thread, stop);
+        if stop == Stop::Exiting && thread.is_failing_with(self.first) {
+            tracer.census.image(thread).into_iter().for_each(|image| image.has_crashed = true);
+        }
         match stop {
             Stop::Exiting => self.exiting.extend(tracer.threaded_creator(thread).map(|parent| (thread, parent))),
             Stop::Exited(_) | Stop::Killed(_) | Stop::Exec => self.exiting.retain(|(child, _)| *child != thread),

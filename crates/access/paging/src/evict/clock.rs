@@ -12,7 +12,7 @@ const RANKS_PER_DOUBLING: u8 = 4;
 pub type Moment = u16;
 
 /// The clock's state for one page.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Recency {
     /// When the page was last evicted.
     pub evicted: Moment,

@@ -116,7 +116,7 @@ fn advance(pager: &Pager, space: &Space, batch: usize, speedup: u64) -> Vec<u64>
     space.clock.fetch_max(pager.ledger.clock.fetch_max(space.clock.load(Relaxed), Relaxed), Relaxed);
     for _ in 0..CHUNKS_PER_BATCH_MAX {
         let mut table = space.table();
-        let Some(number) = table.next_chunk(*hand / CHUNK_PAGES) else {
+        let Some(number) = table.next_local_chunk(*hand / CHUNK_PAGES) else {
             *hand = 0;
             space.clock.fetch_add(1, Relaxed);
             break;

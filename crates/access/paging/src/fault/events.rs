@@ -124,13 +124,15 @@ impl Space {
         }
     }
 
-    fn fork(self: &Arc<Self>, pager: &Arc<Pager>, table: TableGuard<'_>, uffd: Uffd) -> Result<Arc<Space>, Failure> {
-        let child = table.fork();
-        let mut slots = lock(&pager.ledger.slots);
-        for slot in child.slots() {
-            slots.share(slot);
-        }
-        drop((slots, table));
+    fn fork(
+        self: &Arc<Self>,
+        pager: &Arc<Pager>,
+        mut table: TableGuard<'_>,
+        uffd: Uffd,
+    ) -> Result<Arc<Space>, Failure> {
+        let mut child = table.fork();
+        pager.ledger.settle(&mut child);
+        drop(table);
         let child = pager.add_space(uffd, Arc::clone(&self.origin), child)?;
         Family::add_child(self, &child);
         pager.make_room();

@@ -425,7 +425,7 @@ impl Drop for TableGuard<'_> {
         if self.table.is_paused() != self.space.is_paused.load(Relaxed) {
             self.space.is_paused.store(self.table.is_paused(), Relaxed);
         }
-        ledger.release_slots(&mut self.table.released);
+        ledger.settle(&mut self.table);
     }
 }
 

@@ -121,10 +121,14 @@ impl Lapses {
 /// Works like [`sweep`]. A page is compared with its shared copy once after it has been fetched, and whenever slots run out.
 fn sweep_space(space: &Space, from: u64, is_urgent: bool) -> Option<(u64, bool)> {
     let (ledger, mut table, mut shared) = (&space.ledger, space.table(), Vec::new());
+    // The slots of a chunk that is shared count as shared only once it has been copied.
+    let from = table.next_local_chunk(from)?;
+    table.chunk_mut(from);
+    ledger.settle(&mut table);
     let slots = lock(&ledger.slots);
     let swept = sweep(&mut table, from, is_urgent, |page, entry| {
         let slot = entry.slot.filter(|slot| slots.is_shared(*slot));
-        shared.extend(slot.filter(|_| is_urgent || !entry.has_stayed).map(|slot| (page, slot, slots.digest(slot))));
+        shared.extend(slot.filter(|_| is_urgent || !entry.has_stayed()).map(|slot| (page, slot, slots.digest(slot))));
         slot.is_some()
     });
     drop((slots, table));
@@ -143,18 +147,20 @@ fn sweep_space(space: &Space, from: u64, is_urgent: bool) -> Option<(u64, bool)>
     swept
 }
 
-/// Sweeps the first chunk from this number on. Returns its number, and whether it had a local page whose copy may lapse.
+/// Sweeps the first chunk from this number on that has a local page. Returns its number, and whether such a page's copy may
+/// lapse.
 fn sweep(
     table: &mut Table,
     from: u64,
     is_urgent: bool,
     mut is_shared: impl FnMut(u64, &Entry) -> bool,
 ) -> Option<(u64, bool)> {
-    let (number, mut lapsed, mut has_any) = (table.next_chunk(from)?, Vec::new(), false);
+    let (number, mut lapsed, mut has_any) = (table.next_local_chunk(from)?, Vec::new(), false);
     let entries = (number * CHUNK_PAGES..).zip(&mut table.chunk_mut(number)?.entries);
     for (page, entry) in entries.filter(|(_, entry)| entry.is_local() && entry.slot.is_some()) {
         let may_lapse = !is_shared(page, entry);
-        let has_stayed = std::mem::replace(&mut entry.has_stayed, true);
+        let has_stayed = entry.has_stayed();
+        entry.note_stay();
         has_any |= may_lapse || !has_stayed;
         if may_lapse && (has_stayed || is_urgent) {
             lapsed.extend(entry.slot.take());

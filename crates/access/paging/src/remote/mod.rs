@@ -5,6 +5,7 @@ pub(crate) mod growth;
 pub mod heap;
 pub(crate) mod lapse;
 pub(crate) mod rack;
+pub(crate) mod release;
 pub(crate) mod slots;
 
 use crate::Failure;

@@ -66,7 +66,7 @@ impl Object {
             if !contents.may_evict() || victims.len() * 2 >= batch {
                 break;
             }
-            let Some(number) = contents.table.next_chunk(contents.hand / CHUNK_PAGES) else {
+            let Some(number) = contents.table.next_local_chunk(contents.hand / CHUNK_PAGES) else {
                 contents.hand = 0;
                 break;
             };

@@ -203,6 +203,6 @@ impl Drop for Locked<'_> {
             contents.local = local;
             contents.booked = booked;
         }
-        pager.ledger.release_slots(&mut contents.table.released);
+        pager.ledger.settle(&mut contents.table);
     }
 }

@@ -185,9 +185,10 @@ impl Tracer {
             self.census.image(id).filter(|image| image.has_had_evictor && image.finished == image.users)
         {
             image.space.stop_evicting();
-            let place = image.space.place;
-            let killed = self.helpers.kill_evictor(&mut self.census, place);
-            self.census.thread(id).outlasts.extend(killed);
+            if let Some(place) = place.filter(|_| !image.has_crashed) {
+                let killed = self.helpers.kill_evictor(&mut self.census, place);
+                self.census.thread(id).outlasts.extend(killed);
+            }
         }
         // The evictor's SIGCHLD must have been removed too, or the one for this process would merge with it.
         let is_there = |evictor: &Tid| evictor.exists() || self.helpers.is_pausing_for(&self.control, *evictor, id);

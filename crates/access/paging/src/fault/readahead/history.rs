@@ -3,7 +3,7 @@
 use crate::evict::clock::Moment;
 
 /// How a page was last brought in.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 #[repr(C, packed)]
 pub struct FetchHistory {
     /// The value of [`Table::faults`] when the page was fetched.

@@ -5,11 +5,13 @@
 
 use std::ops::Range;
 
+use fatewire_sys::page_map;
+
 use super::Update;
 use crate::NotYet;
 use crate::evict::clock::Victim;
-use crate::memory::space::Space;
-use crate::memory::table::{Entry, Unsettled};
+use crate::memory::space::{Space, addresses, pages};
+use crate::memory::table::{State, Unsettled};
 
 impl Space {
     /// Announces that these pages may be dropped. They are neither evicted nor filled with their remote contents until
@@ -23,9 +25,17 @@ impl Space {
 
     /// The pages of `range` that the table calls local, with what the kernel says of each.
     fn observe_local(&self, range: Range<u64>) -> Vec<Victim> {
-        let is_local = |(page, entry): (u64, Entry)| entry.is_local().then_some(page);
-        let local: Vec<u64> = self.table().used_pages(range).filter_map(is_local).collect();
+        let local: Vec<u64> = self.table().pages_in(range, State::LOCAL).collect();
         self.observe_each(&local)
+    }
+
+    /// The pages of `range` that the table calls local, and that the kernel has. It is quick if the kernel has few.
+    fn find_present(&self, range: Range<u64>) -> Vec<u64> {
+        let first = self.table().pages_in(range.clone(), State::LOCAL).next();
+        let search = |(map, first)| page_map::present(map, addresses(first..range.end)).ok();
+        let found = self.page_map.get().zip(first).and_then(search);
+        let table = self.table();
+        found.into_iter().flatten().flat_map(|present| table.pages_in(pages(present), State::LOCAL)).collect()
     }
 }
 
@@ -34,7 +44,7 @@ impl Update<'_> {
     /// kernel dropped them.
     pub fn discarded(&self, range: Range<u64>) {
         let (space, mut start) = (self.space, range.start);
-        for Victim { page, .. } in space.observe_local(range.clone()).into_iter().filter(|it| it.seen.is_present()) {
+        for page in space.find_present(range.clone()) {
             space.table().discard(start..page);
             start = page + 1;
         }

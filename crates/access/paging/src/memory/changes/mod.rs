@@ -19,7 +19,7 @@ pub use self::mappings::Backing;
 pub use self::moves::{Move, Moving};
 use crate::NotYet;
 use crate::memory::space::{Events, Space};
-use crate::memory::table::{Entry, State};
+use crate::memory::table::State;
 
 /// A space whose table has caught up with its events. No event is read and no page is filled while this lives.
 pub struct Update<'a> {
@@ -64,8 +64,7 @@ impl Space {
     /// Waits until the evictor has answered for all of these pages.
     fn await_evictions(&self, pages: Range<u64>) -> Result<(), NotYet> {
         let table = self.table();
-        let is_claimed = |(_, entry): (u64, Entry)| matches!(entry.state(), State::Moving | State::Dropped);
-        NotYet::unless(pages.is_empty() || table.counts().moving == 0 || !table.used_pages(pages).any(is_claimed))
+        NotYet::unless(table.counts().moving == 0 || table.pages_in(pages, State::CLAIMED).next().is_none())
     }
 
     /// Whether every page of `range` that has contents is still registered, and every local one is still there.

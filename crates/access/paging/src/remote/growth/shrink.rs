@@ -17,7 +17,7 @@ use foldhash::HashMap;
 
 use super::GRAIN_PAGES;
 use super::state::GROWTH_PAGES_MIN;
-use crate::memory::table::{State, Table};
+use crate::memory::table::{Entry, State, Table};
 use crate::pager::Pager;
 use crate::remote::slots::{Slot, Stored};
 use crate::remote::{Link, Request};
@@ -309,8 +309,11 @@ impl<'a> Mover<'a> {
     /// chunk is left.
     fn redirect_chunk(&self, table: &mut Table, next: &mut u64) -> bool {
         let Some(number) = table.next_chunk(*next) else { return false };
-        let mut replaced = Vec::new();
-        for entry in table.chunk_mut(number).into_iter().flat_map(|chunk| &mut chunk.entries) {
+        let is_moved = |entry: &Entry| entry.slot.is_some_and(|slot| self.moved.contains_key(&slot));
+        let (has_any, mut replaced) =
+            (table.chunk(number).is_some_and(|it| it.entries.iter().any(is_moved)), Vec::new());
+        for entry in has_any.then(|| table.chunk_mut(number)).flatten().into_iter().flat_map(|chunk| &mut chunk.entries)
+        {
             if (entry.state() == State::Absent || entry.is_local())
                 && let Some(new) = entry.slot.and_then(|old| self.moved.get(&old))
             {

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use rangemap::RangeSet;
 
-use super::{Digest, RECORDS_PER_BLOCK, Slot, Slots, Stored};
+use super::{BEING_WRITTEN, Digest, RECORDS_PER_BLOCK, Slot, Slots, Stored};
 
 /// The stripes at the end of the region that take no new pages.
 pub struct Closed {
@@ -88,7 +88,7 @@ impl Slots {
     pub fn share_if_readable(&mut self, page: u32) -> Option<Slot> {
         let block = self.records.get(page as usize / RECORDS_PER_BLOCK)?.as_ref()?;
         let record = block[page as usize % RECORDS_PER_BLOCK];
-        if record.references == 0 || record.is_being_written {
+        if record.references() == 0 || record.is_being_written() {
             return None;
         }
         self.share(Slot::at(page));
@@ -98,8 +98,9 @@ impl Slots {
     /// Makes a slot unreadable if the caller has its only reference, so that it can be discarded. Returns whether it did.
     pub fn retire(&mut self, slot: Slot) -> bool {
         let record = self.record_mut(slot);
-        record.is_being_written |= record.references == 1;
-        record.references == 1
+        let is_only = record.references() == 1;
+        record.bits |= if is_only { BEING_WRITTEN } else { 0 };
+        is_only
     }
 
     /// Allocates a slot in an open stripe for the copy of a closed slot. If the open stripes have no more than `spare`
