@@ -534,6 +534,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A process that has forked waits for a turn (gate-7)](bugs/pager/a-process-that-has-forked-waits-for-a-turn.md)
 - [A reset read as the end of the stream (tracer-1)](bugs/pager/a-reset-read-as-the-end-of-the-stream.md)
 - [A resize restarted a dozing program's timeout](bugs/pager/a-resize-restarted-a-dozing-timeout.md)
+- [A sendfile's end dropped a lock](bugs/pager/a-sendfiles-end-dropped-a-lock.md)
 - [A session without an id](bugs/pager/a-session-without-an-id.md)
 - [A process that was killed in a call left its sharers wrong pages](bugs/pager/a-sharer-killed-in-a-call.md)
 - [A stopped `run` left its program running (fate-3, fate-k34, tracer-12)](bugs/pager/a-stopped-run-left-its-program-running.md)

@@ -42,7 +42,7 @@ The five scripts hold on 7.3. Linux 6.8 is untested. These are single runs in th
 - I meant to read a running thread's registers in place of a note. They show no call between a stop and the kernel's restart, which is just when a close does harm.
 - `rt_sigtimedwait` clears the flag itself when its signal has gone, so its `EINTR` counts as a wake.
 - The nudge alone does not fix a-brief-childs-exit-fails-a-splice. It only turns a write to the wrong file into `EBADF`. So a `sendfile` or a `splice` now gets a second descriptor for a regular file too.
-  Closing that would release POSIX locks that the process has taken since, so it stays open if there are any. A lock that is taken in the microseconds between that look and the close is still lost.
+  Closing that would release POSIX locks that the process has taken since, so it stays open if there are any. A lock that was taken between that look and the close was lost, [until the lookout watched for it](../bugs/pager/a-sendfiles-end-dropped-a-lock.md).
   A tester then showed that a descriptor which stays open keeps its `flock` for good, so a file that holds such a lock gets none.
 
 ## What has no fix

@@ -27,7 +27,7 @@ Our two earlier suspects, the launcher's check of its filter and the table of no
 | Four loops on four cores | Runs | Hangs |
 | --- | --- | --- |
 | Before | 1,334 | 16 |
-| After | 1,437 | 0 |
+| After | 3,429 | 0 |
 
 `the_id_that_an_exec_gives_a_thread_is_reported_whoever_looks_at_it_first` looks at the thread all through its exec. With the overwriting put back, it failed 9 times in 10.
 

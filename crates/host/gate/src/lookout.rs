@@ -78,6 +78,12 @@ impl Lookout {
         }
     }
 
+    /// Says whether each thread that the caller traces stops after an `fcntl`, whose call then counts as unfinished.
+    pub fn watch_locks(&self, is_wanted: bool) {
+        // This only changes the record that enlisting has made.
+        let _ = bpf::run(self.held[0].as_fd(), &mut [0, is_wanted.into(), 0]);
+    }
+
     /// The last call on descriptors of a thread that the caller traces, unless that is finished.
     pub fn unfinished_call(&self, thread: i32) -> Option<Unfinished> {
         let mut words = [thread.cast_unsigned().into(), 0, 0];

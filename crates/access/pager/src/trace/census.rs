@@ -10,6 +10,7 @@ use fatewire_sys::thread::Tid;
 use foldhash::HashMap;
 
 use super::attach::state::{Runtime, Small};
+use super::blocking::state::KeptAlias;
 use super::clock::Moment;
 use super::memory::call::Call;
 use super::thread::{Phase, Thread};
@@ -39,6 +40,7 @@ pub struct Image {
     pub hides_from_forks: bool,
     /// Whether `mlockall` may make the kernel fill a mapping before it is registered.
     pub locks_new_mappings: bool,
+    pub kept_aliases: Vec<KeptAlias>,
 }
 
 impl Image {
@@ -107,6 +109,7 @@ impl Census {
             unevictable: 0,
             hides_from_forks,
             locks_new_mappings,
+            kept_aliases: Vec::new(),
         };
         self.images.entry(image.space.place).insert_entry(image).into_mut()
     }

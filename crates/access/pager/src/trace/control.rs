@@ -65,6 +65,11 @@ impl Control {
         self.lookout.as_ref()?.unfinished_call(id.0)
     }
 
+    /// See [`Lookout::watch_locks`].
+    pub fn watch_locks(&self, is_wanted: bool) {
+        self.lookout.iter().for_each(|lookout| lookout.watch_locks(is_wanted));
+    }
+
     pub fn gate(&mut self) -> &mut Gate {
         self.gate.as_mut().expect("only a task that uses the gate has untraced threads")
     }

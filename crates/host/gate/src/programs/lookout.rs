@@ -9,7 +9,7 @@ use fatewire_sys::bpf::Trigger;
 use fatewire_sys::bpf::assembler::Arithmetic::{Add, And, Multiply, Or, ShiftLeft, Subtract};
 use fatewire_sys::bpf::assembler::Comparison::{Below, Equal, SharesBits, Unequal};
 use fatewire_sys::bpf::assembler::Register::{R0, R1, R6, R7, R8, R9, Stack};
-use fatewire_sys::bpf::assembler::{Assembler, Label, Register};
+use fatewire_sys::bpf::assembler::{Assembler, Atomic, Label, Register};
 use fatewire_sys::ptrace::NUDGE;
 
 use super::arrivals::find_file;
@@ -25,6 +25,8 @@ mod thread {
     pub const DEPTH: i16 = 0;
     /// The key of its call, or zero.
     pub const CALL_KEY: i16 = 8;
+    /// If it is a tracer, not zero while its threads are to stop after each `fcntl`.
+    pub const WATCHES_LOCKS: i16 = 16;
 }
 
 mod call {
@@ -65,7 +67,7 @@ fn identify_file(code: &mut Assembler, context: &Context<'_>) {
     code.apply(R0, Add, R8);
 }
 
-/// Takes three words. If the first is zero, it enlists the caller and returns one.
+/// Takes three words. If the first is zero, it enlists the caller with the second as its `WATCHES_LOCKS`, and returns one.
 ///
 /// Otherwise that is the id of a thread that the caller traces, and it returns one if that has an unfinished call. The other
 /// two words then have the call's descriptors, each with bit 32 set if it no longer refers to the same file.
@@ -104,6 +106,8 @@ fn answer(code: &mut Assembler, context: &Context<'_>) {
     read(code, R0, context.kernel.level, 4);
     code.apply(R0, Add, 1);
     code.store(R6, thread::DEPTH, R0);
+    code.load(R0, R9, 8);
+    code.atomic(R6, thread::WATCHES_LOCKS, Atomic::Swap, R0);
     code.give(1);
     code.place(none);
     code.give(0);
@@ -122,7 +126,7 @@ fn thread_ends(code: &mut Assembler, context: &Context<'_>) {
 }
 
 /// Goes to `stranger` unless the running thread's tracer has enlisted. Otherwise sets `R7` to the thread, and `R9` to the key
-/// of its call. It changes `R6`.
+/// of its call. It changes `R6`, and puts the tracer's `WATCHES_LOCKS` in the first word of the [`DRAFT`].
 fn require_enlisted_tracer(code: &mut Assembler, context: &Context<'_>, stranger: Label) {
     code.call(helper::OWN_THREAD);
     code.load_half(R0, R0, near(context.kernel.trace_flags));
@@ -132,6 +136,8 @@ fn require_enlisted_tracer(code: &mut Assembler, context: &Context<'_>, stranger
     read(code, R7, context.kernel.tracer, 8);
     code.set(R9, R0);
     look_up(code, context, R9, 0, stranger);
+    code.load(R1, R0, thread::WATCHES_LOCKS);
+    code.store(Stack, DRAFT, R1);
     code.load(R6, R0, thread::DEPTH);
     code.go_if(R6, Equal, 0, stranger);
     read(code, R9, context.kernel.global_id, 4);
@@ -211,6 +217,8 @@ fn call_ends(code: &mut Assembler, context: &Context<'_>) {
     code.go_if(R0, SharesBits, context.kernel.signal_flag, woken);
     own_registers(code);
     code.load_half(R8, R0, NUMBER);
+    code.load(R0, Stack, DRAFT);
+    code.unless(R0, Equal, 0, |code| code.go_if(R8, Equal, small(libc::SYS_fcntl), woken));
     code.load(R0, Stack, SPARE);
     // This call clears the flag when it finds that its signal has gone.
     code.unless(R8, Unequal, small(libc::SYS_rt_sigtimedwait), |code| code.go_if(R0, Equal, -libc::EINTR, woken));

@@ -2,13 +2,14 @@
 //! call's own thread makes that descriptor, and closes it when the call ends.
 
 use fatewire_sys::proc;
-use fatewire_sys::ptrace::{Registers, Stop};
+use fatewire_sys::ptrace::{Registers, Stop, Tracee};
 use fatewire_sys::thread::Tid;
 use libc::{SYS_close, SYS_fcntl};
 
-use super::state::{Alias, Argument, Descriptors};
-use crate::calls::outcome::Handled;
-use crate::calls::registers::int;
+use super::state::{Alias, Argument, Descriptors, KeptAlias};
+use crate::calls::descriptor::file_id;
+use crate::calls::outcome::{Handled, Unhandled};
+use crate::calls::registers::{again, int};
 use crate::trace::Tracer;
 use crate::trace::thread::Phase;
 
@@ -49,7 +50,28 @@ impl Tracer {
     /// is delivered afterwards.
     pub(super) fn close_alias(&mut self, id: Tid, stop: Stop, alias: Alias, mut after: Registers) -> Handled {
         let fd = std::mem::replace(alias.argument.of(&mut after), alias.given);
+        if !self.blocking.locks.begin_close(&mut self.census, &self.control, id, fd) {
+            id.set_registers(&after)?;
+            return Err(Unhandled::Anew(stop));
+        }
         self.census.thread(id).sleep = None;
         self.insert_call(id, stop, closing(fd, after), after)
+    }
+
+    /// Handles the entry to a call that closes `descriptors`, if it concerns a kept alias. A `close` of another descriptor of
+    /// that file releases its locks anyway, so the alias goes just before.
+    pub(super) fn close_kept_alias(&mut self, id: Tid, call: Registers, descriptors: &Descriptors) -> Option<Handled> {
+        let (process, is_close) = (self.census.thread(id).process, call.orig_rax.cast_signed() == SYS_close);
+        let kept = &mut self.census.image(id)?.kept_aliases;
+        let is_among = |it: &KeptAlias| it.process == process && descriptors.contains(&it.fd);
+        let is_open = |it: &KeptAlias| it.process == process && file_id(id, it.fd.into()) == Some(it.file);
+        if is_close && kept.iter().any(|it| is_among(it) && is_open(it)) {
+            // For the program, that number is not open.
+            return Some(self.answer(id, call, -libc::EBADF));
+        }
+        kept.retain(|it| !is_among(it));
+        let file = (is_close && !kept.is_empty()).then(|| file_id(id, call.rdi))??;
+        let alias = kept.swap_remove(kept.iter().position(|it| it.file == file && is_open(it))?);
+        Some(self.substitute(id, closing(alias.fd.into(), call), again(call)))
     }
 }

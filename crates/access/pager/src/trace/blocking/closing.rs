@@ -43,6 +43,9 @@ impl Tracer {
         }
         let call = id.registers()?;
         let Some(descriptors) = closed_by(&call) else { return self.resume(id, Resume::Run(0)) };
+        if let Some(handled) = self.close_kept_alias(id, call, &descriptors) {
+            return handled;
+        }
         let kind = if descriptors.start() == descriptors.end() {
             Closable::of(id, (*descriptors.start()).into())
         } else {

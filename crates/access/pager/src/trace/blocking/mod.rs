@@ -6,6 +6,7 @@ pub mod closing;
 pub mod dumps;
 pub mod finish;
 pub mod ignored;
+mod locks;
 pub mod shield;
 pub mod signals;
 pub mod sleep;
@@ -36,6 +37,7 @@ pub struct Blocking {
     closes: HashMap<Tid, Close>,
     /// Whether any thread has made a call that can block on a pipe or a socket while it holds a regular file.
     has_copied: bool,
+    locks: locks::Locks,
 }
 
 impl Blocking {

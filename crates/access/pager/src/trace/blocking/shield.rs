@@ -56,6 +56,7 @@ impl Tracer {
         }
         let now = id.registers()?;
         self.check_arrivals(id, &now)?;
+        self.blocking.locks.end_close(&self.census, &self.control, id);
         if let Phase::Shielded(shielded) = std::mem::replace(&mut self.census.thread(id).phase, Phase::Running) {
             id.swap_signal_mask(shielded.mask)?;
             let after = shielded.after.unwrap_or(now);

@@ -10,7 +10,7 @@ use fatewire_sys::thread::Tid;
 use super::dumps::forbid_dump;
 use super::sleepers::sampled_file;
 use crate::calls::outcome::{Handled, Unhandled};
-use crate::calls::registers::CALL_BYTES;
+use crate::calls::registers::{CALL_BYTES, again};
 use crate::calls::remainder::{INTERRUPTED, RESTART_AS_HANDLER_SAYS, RESTART_UNLESS_HANDLED};
 use crate::calls::signals::{dumps_core, is_unseen};
 use crate::trace::Tracer;
@@ -51,6 +51,10 @@ impl Tracer {
             self.release(id);
         }
         let mut registers = id.registers()?;
+        if self.blocking.locks.must_repeat(&self.census, id, &registers)? {
+            registers = again(registers);
+            id.set_registers(&registers)?;
+        }
         // The thread is about to make a call, which may be the kernel's restart of one that began long ago.
         if registers.orig_rax.cast_signed() < 0 && registers.rcx == registers.rip.wrapping_add(CALL_BYTES) {
             let rax = RESTART_AS_HANDLER_SAYS.cast_unsigned();

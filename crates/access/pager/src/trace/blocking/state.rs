@@ -98,6 +98,14 @@ pub struct Alias {
     pub given: u64,
 }
 
+/// An alias that has outlasted its call, because closing it would have released [locks](super::locks).
+#[derive(Clone, Copy)]
+pub struct KeptAlias {
+    pub(super) process: Tid,
+    pub(super) fd: u32,
+    pub(super) file: FileId,
+}
+
 /// The calls that can block on the descriptor in their first argument.
 pub const CALLS: [i64; 17] = [
     SYS_write,
