@@ -23,6 +23,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A bad sector, and a full disk](decisions/a-bad-sector.md)
 - [A storage blade's will](decisions/a-blades-will.md)
 - [A compressed cache inside the cap](decisions/a-compressed-cache.md)
+- [A drain asks before it stops](decisions/a-drain-asks-before-it-stops.md)
 - [A host with a few idle cores](decisions/a-few-idle-cores.md)
 - [A fork of the whole volume](decisions/a-fork-of-the-whole-volume.md)
 - [A full host](decisions/a-full-host.md)

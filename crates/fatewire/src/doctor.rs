@@ -73,6 +73,7 @@ fn examine(global: &Global) -> anyhow::Result<Vec<(&'static str, Finding)>> {
     match Config::load(&global.dir) {
         Ok(config) => {
             let cluster = cluster(&config, &mut serves);
+            serves = serves && !is_drained(global, &config);
             findings.extend([("memory", memory()), ("cluster", cluster)]);
         }
         Err(error @ fatewire_config::Error::NoCluster(_)) => {
@@ -83,6 +84,13 @@ fn examine(global: &Global) -> anyhow::Result<Vec<(&'static str, Finding)>> {
     findings.insert(1, ("gate", gate(global, serves)?));
     findings.push(("run", if serves { trial(global)? } else { privilege() }));
     Ok(findings)
+}
+
+/// Whether all of this host's processor blades in the default rack are drained, so that no trial can run.
+fn is_drained(global: &Global, config: &Config) -> bool {
+    let Ok(status) = crate::operate::Session::open(global).and_then(|it| it.status(false)) else { return false };
+    let mut local = config.rack(None).into_iter().flat_map(|rack| config.local_processors(rack)).peekable();
+    local.peek().is_some() && local.all(|part| status.parts.iter().any(|it| it.name == part.name && it.drained))
 }
 
 fn kernel() -> Finding {

@@ -62,6 +62,7 @@ commands! {
     Stop(tasks::stop::Args) => tasks::stop::run,
     Attempt(tasks::attempt::Args) => tasks::attempt::run,
     CheckReady(tasks::readiness::Args) => tasks::readiness::run,
+    CheckStart(tasks::readiness::CheckStart) => tasks::readiness::check_start,
     Unprivileged(tasks::unprivileged::Args) => tasks::unprivileged::run,
     Controller(launch::controller::Args) => launch::controller::run,
     Page(page::Args) => page::run,

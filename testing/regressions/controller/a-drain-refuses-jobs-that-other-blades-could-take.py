@@ -1,5 +1,4 @@
 # id: control-9 at 0ef09670
-# expected to fail: `run --detach` without `--on` fails with "r0-proc0 is drained", though another blade is free.
 """`run --detach` without `--on` starts its task while another processor blade is being drained, as `restart` does.
 
 CONTROL=1 drains nothing.

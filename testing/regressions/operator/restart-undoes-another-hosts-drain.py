@@ -1,6 +1,5 @@
 #!/usr/bin/python3
 # id: ops-13b
-# expected to fail: `restart` undoes a `drain` that another host gives meanwhile.
 """As ops-13, but `drain` runs on another host than `restart`. CONTROL=1 drains afterwards."""
 
 from harness import CONTROL, need, own_network, verdict

@@ -1,4 +1,3 @@
-# expected to fail: After a file has only been reordered, a drain still moves its services in the old order.
 """A file lists `web` and then `db`, and is applied again with `db` first. A drain moves services in the order of their
 file, so `db` must move first. CONTROL=1 has that order from the start."""
 

@@ -1,20 +1,22 @@
-//! The parent process of one run of a service's check of readiness.
+//! The parent process of one run of a service's `ready` or `before_stop` command.
 //!
 //! Whatever the check starts ends with it. A helper that stayed would keep the service's [reaper](crate::reaper) waiting, and so
 //! the service from starting again.
 
+use fatewire_wire::checks::KILLED;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::retry_on_intr;
 use rustix::process::{self, Pid, PidfdFlags, Signal, WaitOptions};
 use std::io;
 use std::process::Command;
+use std::time::Duration;
 
-/// Runs `check` until it exits, its time is up or this process's parent ends. Returns whether it has succeeded.
-pub fn run(check: &[String]) -> io::Result<bool> {
+/// Runs `check` until it exits, its time is up or this process's parent ends. Returns its exit status.
+pub fn run(check: &[String], timeout: Duration) -> io::Result<u8> {
     let parent = process::pidfd_open(process::getppid().ok_or(io::ErrorKind::NotFound)?, PidfdFlags::empty())?;
     process::set_child_subreaper(Some(process::getpid()))?;
     // `env` unblocks the signals, which this process has all blocked.
-    let limited = ["--default-signal", "/usr/bin/timeout", "--signal=KILL", "10"];
+    let limited = ["--default-signal", "/usr/bin/timeout", "--signal=KILL", &timeout.as_secs_f64().to_string()];
     let mut child = Command::new("/usr/bin/env").args(limited).args(check).spawn()?;
     let mut await_end = || {
         let end = process::pidfd_open(Pid::from_child(&child), PidfdFlags::empty())?;
@@ -24,7 +26,7 @@ pub fn run(check: &[String]) -> io::Result<bool> {
     };
     let status = await_end();
     kill_descendants()?;
-    Ok(status?.is_some_and(|it| it.success()))
+    Ok(status?.and_then(|it| it.code()?.try_into().ok()).unwrap_or(KILLED))
 }
 
 /// The children of a killed child become this process's own.

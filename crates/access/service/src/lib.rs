@@ -4,6 +4,7 @@
 //! child's output to the log, and [outlives all its descendants](reaper).
 
 pub mod check;
+pub mod files;
 pub mod needs;
 mod output;
 pub mod reaper;

@@ -27,6 +27,7 @@ fn screen_sender(sender: &Identity, command: &Command) -> Result<(), Refusal> {
     let owner = match command {
         Command::RemoveService { tenant, .. }
         | Command::MoveService { tenant, .. }
+        | Command::SetTerms { tenant, .. }
         | Command::FenceExports { tenant, .. } => Some(tenant),
         Command::Create(NewRegion { name, .. })
         | Command::Delete { name, .. }
@@ -158,9 +159,16 @@ impl Rack {
                         view.services.get(id).is_none_or(|row| row.attempt != *attempt || is(row.processor.part))
                     })
             }
+            Command::ReportAttempt { service, attempt, .. } => {
+                is_part
+                    && view.services.get(service).is_none_or(|row| row.attempt != *attempt || is(row.processor.part))
+            }
             Command::Tick | Command::Retired(Retired::ExpectDisks(_)) => is_part,
             Command::RemoveService { .. }
             | Command::MoveService { .. }
+            | Command::SetTerms { .. }
+            | Command::DrainBriefly(_)
+            | Command::EndBriefDrain(_)
             | Command::Create(_)
             | Command::Delete { .. }
             | Command::Choose { .. }

@@ -79,6 +79,9 @@ pub enum Feature {
     /// `delete-copy` also gives up a mirror's stale copy.
     #[n(1101)]
     KeptCopies,
+    /// A drained processor blade still passes on new services, and admits backups and the first attempts that it was given.
+    #[n(250)]
+    ErrandsOnDrainedBlades,
 }
 
 impl Feature {

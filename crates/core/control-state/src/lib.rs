@@ -234,6 +234,7 @@ impl Rack {
             Command::Rejoin { join, epoch } => return self.join(join, Some(epoch)).map(Some),
             Command::ConfirmDeath { dead, .. } => self.record_harmless(dead),
             Command::AddTask { processor, task } => {
+                self.check_processor(processor, task.tenant == fatewire_wire::restore::BACKUP_TENANT)?;
                 return self.add_task(processor, task).map(Reply::Admitted).map(Some);
             }
             Command::AddAttempt { processor, task, service } => {
@@ -301,6 +302,8 @@ impl Rack {
                 }
             }
             Command::MoveService { tenant, turn } => self.move_service(&tenant, &turn)?,
+            Command::SetTerms { tenant, service, terms } => self.set_terms(&tenant, service, terms)?,
+            Command::ReportAttempt { service, attempt, news } => self.report_attempt(service, attempt, news),
             Command::RemoveService { tenant, name } => {
                 self.remove_service(&tenant, &name)?;
                 self.release_from_restore(tenant, name);
@@ -329,6 +332,8 @@ impl Rack {
             }
             Command::ChangeFabric(change) => self.change_fabric(change)?,
             Command::Drain(part) => self.drain(&part)?,
+            Command::DrainBriefly(part) => self.drain_briefly(&part)?,
+            Command::EndBriefDrain(part) => self.end_brief_drain(&part)?,
             Command::Undrain(part) => self.undrain(&part)?,
             Command::Remove(part) => self.remove(&part)?,
             Command::DeclareDead { part, epoch } => self.declare_dead(&part, epoch)?,

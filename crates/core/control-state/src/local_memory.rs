@@ -12,7 +12,7 @@ use fatewire_wire::{PartId, TaskId};
 impl Rack {
     /// A processor blade's local memory in bytes. A blade that joined under an earlier release reported none, and has
     /// no limit.
-    fn local_capacity(&self, part: PartId) -> u64 {
+    pub(crate) fn local_capacity(&self, part: PartId) -> u64 {
         Some(bytes(self.state.parts[&part].capacity_pages)).filter(|bytes| *bytes > 0).unwrap_or(u64::MAX)
     }
 
@@ -21,7 +21,7 @@ impl Rack {
         self.local_capacity(part).saturating_sub(self.index.local_on.of(&part))
     }
 
-    fn room_on(&self, part: PartId) -> u64 {
+    pub(crate) fn room_on(&self, part: PartId) -> u64 {
         if self.state.parts[&part].overcommits { self.local_capacity(part) } else { self.local_free(part) }
     }
 

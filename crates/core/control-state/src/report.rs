@@ -34,6 +34,8 @@ impl Rack {
             Query::WhyRegion(name) => Answer::WhyRegion(self.why_region(asker, &name)),
             Query::Capacity => Answer::Capacity(self.capacity()),
             Query::Services => Answer::Services(self.declared_services(asker)),
+            Query::Trials(service) if *asker == Identity::Operator => Answer::Trials(self.trials(service)),
+            Query::Trials(_) => Answer::Trials(crate::invalid("only the operator may ask that")),
             Query::SharedUser { tenant, host, uid } => {
                 Answer::SharedUser(self.check_own_user(&tenant, &host, uid).err().filter(|_| may_see(asker, &tenant)))
             }
@@ -77,6 +79,7 @@ impl Rack {
             fabric: view.fabric.clone(),
             removed: self.state.removed.iter().cloned().collect(),
             services_down: self.services_down(asker),
+            services_unready: self.services_unready(asker),
         };
         let regions = only.map_or_else(
             || self.state.regions.keys().copied().collect(),
@@ -379,6 +382,7 @@ impl Rack {
 
     /// The names of a domain's members, each with the cause that its notice would carry.
     pub fn describe(&self, asker: &Identity, seeds: &Seeds, domain: &Domain) -> Description {
+        let stranded = self.stranded_services(asker, seeds, domain);
         let domain = &self.visible_part(asker, domain);
         let mut explanation = Explanation::of(&self.state, seeds, domain);
         let hurt = domain.hurt.iter().filter(|(id, _)| !domain.broken.contains_key(id));
@@ -409,6 +413,7 @@ impl Rack {
             tasks: explanation.tasks.iter().filter_map(task).collect(),
             regions: regions(&explanation.regions),
             hurt: regions(&hurt),
+            stranded,
         }
     }
 

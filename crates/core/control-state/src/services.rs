@@ -1,8 +1,11 @@
 //! Manages detached tasks, which are called services here. It decides on which processor blade and as which user each
 //! one runs, and when it restarts.
 
+mod amendments;
+mod apart;
 mod declared;
 mod down;
+mod forecast;
 mod hosts;
 mod sealing;
 mod turns;
@@ -114,6 +117,12 @@ struct Service {
     /// Whether the present attempt follows a move or a replacement.
     #[cbor(n(802), default)]
     is_moved: bool,
+    /// The processor blade that the attempt after a move prefers.
+    #[n(2400)]
+    next: Option<PartId>,
+    /// Why the present attempt did not leave when it was last told to.
+    #[n(2401)]
+    why_stayed: Option<String>,
 }
 
 impl Service {
@@ -184,7 +193,7 @@ impl Rack {
         past: Past,
     ) -> CommandResult<Placed> {
         let NewService { name, tenant, class, on, mut launch, replaces, claim } = new;
-        self.check_processor(via)?;
+        self.check_processor(via, true)?;
         check_name("tenant", &tenant)?;
         self.why_userless(&tenant).map_or(Ok(()), invalid)?;
         let name = match name {
@@ -229,6 +238,8 @@ impl Rack {
             is_leaving: false,
             successor: None,
             is_moved: false,
+            next: None,
+            why_stayed: None,
         };
         if service.origin.0 != self.host_of(via.part) || !service.volumes.is_empty() {
             self.check_restorable(&service)?;
@@ -244,7 +255,7 @@ impl Rack {
         }
         let part = match &on {
             Some(on) => self.named_processor(&service, on)?,
-            None => self.pick_processor(&service).unwrap_or(via.part),
+            None => self.pick_processor(&service).map_or_else(|| self.fall_back(&service, via.part), Ok)?,
         };
         service.last = Some(part).filter(|_| on.is_none() && self.follows(RULES_OF_PROTOCOL_3));
         self.check_local(&service.tenant, part, 0, self.local_bytes_of(&service))?;
@@ -255,6 +266,16 @@ impl Rack {
         self.state.services.all.insert(id, service);
         self.assign(id, part);
         Ok(Placed { service: id, name, processor: self.state.part_name(part).to_owned() })
+    }
+
+    /// The blade that was asked, for a new service that the rack has no place for. Its admission then says what it lacks.
+    fn fall_back(&self, service: &Service, via: PartId) -> CommandResult<PartId> {
+        let (name, why) = (&service.name, || self.why_unplaced(service));
+        if self.view().parts[&via].drained {
+            let via = self.state.part_name(via);
+            return invalid(format!("{via} is drained, and no other processor blade can take {name}: {}", why()));
+        }
+        self.rival_on(service, via).map_or(Ok(via), |_| invalid(format!("{name} has no place: {}", why())))
     }
 
     /// Checks that a restored service, which cannot fall back on the blade that was asked, has one to run on.
@@ -366,6 +387,11 @@ impl Rack {
 
     /// Works like [`Self::pick_processor`], as if the task `leaving` had ended.
     fn pick_processor_instead_of(&self, service: &Service, leaving: Option<TaskId>) -> Option<PartId> {
+        self.places_for(service, leaving).first().copied()
+    }
+
+    /// The processor blades that could take the service if the task `leaving` had ended, best first.
+    fn places_for(&self, service: &Service, leaving: Option<TaskId>) -> Vec<PartId> {
         let on = |part| self.view().services.iter().filter(move |(_, row)| row.processor.part == part);
         let load = |part| self.index.tasks_on.of(part).count() + on(part).count();
         // Attempts that have been placed but not yet admitted are not charged yet, so their caps are added here.
@@ -374,25 +400,30 @@ impl Rack {
             starting.map(|it| self.local_bytes_of(it)).fold(self.local_bytes_of(service), u64::saturating_add)
         };
         let (may_choose, preferred) = (self.choice_for(service), self.preferred_host(service));
-        let may_use = |part: &PartId| may_choose(*part) && self.missing_mount(service, *part).is_none();
+        let may_use = |part: &PartId| {
+            may_choose(*part) && self.missing_mount(service, *part).is_none() && self.rival_on(service, *part).is_none()
+        };
         let is_away = |part| preferred.is_some_and(|host| host != self.host_of(part));
         let has_room =
             |part: &PartId| self.local_bytes_of(service) <= self.local_room_without(&service.tenant, *part, leaving);
-        let usable = self.available(PartKind::Processor).filter(may_use).filter(has_room);
-        usable.min_by_key(|&part| {
+        let mut usable = Vec::from_iter(self.available(PartKind::Processor).filter(may_use).filter(has_room));
+        usable.sort_by_cached_key(|&part| {
             (
                 self.is_port_taken(service, part),
+                service.next != Some(part),
                 needed(part) > self.local_free(part),
                 is_away(part),
                 service.last == Some(part),
                 load(part),
             )
-        })
+        });
+        usable
     }
 
     /// Refuses an attempt that was launched before its service was stopped or moved.
     pub(crate) fn check_placed(&self, id: ServiceId, processor: Incarnation) -> CommandResult {
-        self.check_processor(processor)?;
+        // Whoever detached it would get an error, though the drain came later.
+        self.check_processor(processor, self.view().services.get(&id).is_some_and(|row| row.attempt == 0))?;
         match self.view().services.get(&id) {
             Some(row) if row.processor == processor => self
                 .why_userless(&row.tenant)
@@ -440,10 +471,10 @@ impl Rack {
         self.state.services.all.len() > self.view().services.len()
     }
 
-    fn assign(&mut self, id: ServiceId, part: PartId) {
-        let service = &self.state.services.all[&id];
+    /// The order for the service's present attempt on `part`.
+    fn row_for(&self, service: &Service, part: PartId) -> ServiceRow {
         let doubled = |times: u32| BACKOFF_FIRST.saturating_mul(2_u32.saturating_pow(times)).min(BACKOFF_MAX);
-        let row = ServiceRow {
+        ServiceRow {
             name: service.name.clone(),
             tenant: service.tenant.clone(),
             launch: service.launch.clone(),
@@ -453,7 +484,15 @@ impl Rack {
             backoff: service.streak.checked_sub(1).map_or(Duration::ZERO, doubled),
             grace: service.grace,
             is_leaving: false,
-        };
+            stays: 0,
+            is_unready: false,
+        }
+    }
+
+    fn assign(&mut self, id: ServiceId, part: PartId) {
+        let service = self.state.services.all.get_mut(&id).expect("it is being placed");
+        (service.next, service.why_stayed) = (None, None);
+        let row = self.row_for(&self.state.services.all[&id], part);
         if row.attempt > 0 {
             let predicate = format!("starts again on {} in {:?}", self.state.part_name(part), row.backoff);
             self.log_service(&row.tenant, &row.name, &predicate);
@@ -502,6 +541,7 @@ impl Rack {
         };
         self.state.services.all.remove(&id);
         self.record(Change::Service(id, None));
+        self.state.services.unsettled |= self.has_waiting_rival();
         Ok(())
     }
 

@@ -105,6 +105,9 @@ pub(crate) struct State {
     pub distant_past: Vec<(EraId, era::Progress)>,
     #[cbor(n(1100), default)]
     pub roll: crate::roll_call::Roll,
+    /// The parts that are drained only for as long as their restart takes.
+    #[cbor(n(2400), default)]
+    pub briefly_drained: BTreeSet<PartId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -269,6 +272,7 @@ impl State {
             parts: BTreeMap::new(),
             last_part: PartId(0),
             removed: BTreeSet::new(),
+            briefly_drained: BTreeSet::new(),
             tasks: BTreeMap::new(),
             last_task_group: TaskGroupId(0),
             services: Services::default(),

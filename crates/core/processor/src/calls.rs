@@ -71,7 +71,7 @@ impl<H: Host> Processor<H> {
     fn on_call(&mut self, now: Time, client: ClientId, id: Option<TaskId>, call: Call) -> Result<(), Refusal> {
         let id = match (id, &call) {
             (None, Call::Open { credential, task, service, .. }) => {
-                let processor = self.check_first_call(client, &task.tenant, credential)?;
+                let processor = self.check_first_call(client, &task.tenant, credential, service.is_none())?;
                 return self.open(now, client, processor, task, *service);
             }
             (None, _) => return Err(Refusal::Invalid("open a task first".into())),
@@ -120,8 +120,14 @@ impl<H: Host> Processor<H> {
     }
 
     /// Checks a client's first call, and returns this processor's incarnation. The refusals `Busy` and `Fenced` tell
-    /// the client to try another processor.
-    fn check_first_call(&mut self, client: ClientId, tenant: &str, credential: &[u8]) -> Result<Incarnation, Refusal> {
+    /// the client to try another processor. Whether a drained one may act for a service is left to the controller.
+    fn check_first_call(
+        &mut self,
+        client: ClientId,
+        tenant: &str,
+        credential: &[u8],
+        is_task: bool,
+    ) -> Result<Incarnation, Refusal> {
         let name = &self.name;
         if self.departure.is_some() {
             return Err(Refusal::Fenced(format!("{name} is dead until it reaches a switch; see `fatewire status`")));
@@ -136,7 +142,7 @@ impl<H: Host> Processor<H> {
         if self.shutdown.is_some() {
             return Err(Refusal::Fenced(format!("{name} is shutting down; use another, or `fatewire up`")));
         }
-        if row.drained {
+        if row.drained && is_task && tenant != fatewire_wire::restore::BACKUP_TENANT {
             return Err(Refusal::Fenced(format!("{name} is drained; use another, or `fatewire undrain {name}`")));
         }
         if self.proposals.admissions_of(tenant) >= ADMISSIONS_PER_TENANT_MAX {
@@ -150,7 +156,7 @@ impl<H: Host> Processor<H> {
     fn on_detach(&mut self, now: Time, client: ClientId, caller: Account, call: Call) {
         let Call::Detach { credential, mut service, expiry, .. } = call else { return };
         if self.clients.begin_call(client) {
-            match self.check_first_call(client, &service.tenant, &credential) {
+            match self.check_first_call(client, &service.tenant, &credential, false) {
                 Ok(_) if now >= expiry => self.answer(client, Ok(Answer::Expired(now))),
                 Ok(processor) => {
                     let present = self.uplink.view().generation(&service.tenant);

@@ -4,7 +4,7 @@ use fatewire_wire::command::Attachment;
 use fatewire_wire::control_page::ControlPage;
 use fatewire_wire::local::{Call, FromProcessor, FromTask};
 use fatewire_wire::pass::Generation;
-use fatewire_wire::processor::{Answer, LogRange};
+use fatewire_wire::processor::{Answer, Digest, LogRange, Trial};
 use fatewire_wire::service::{Account, ServiceRow};
 use fatewire_wire::view::View;
 use fatewire_wire::watermarks::Watermarks;
@@ -38,7 +38,7 @@ pub enum HostEvent {
         /// The exit status of the attempt's `fatewire run`.
         status: i32,
     },
-    /// The result of a [`BlockingJob::ReadLog`] or a [`BlockingJob::CompareSecrets`].
+    /// The result of a [`BlockingJob`] that answers a question.
     Reply(LinkId, Answer),
 }
 
@@ -50,7 +50,11 @@ pub enum BlockingJob {
     /// Reads a service's output, to answer the question that arrived on this link.
     ReadLog(LinkId, LogRange),
     /// Opens a service's secrets and compares their digest with this, to answer the question that arrived on this link.
-    CompareSecrets(LinkId, ServiceRow, Vec<u8>),
+    CompareSecrets(LinkId, ServiceRow, Digest),
+    /// Finds out whether an attempt could start, to answer the question that arrived on this link.
+    TryStart(LinkId, Box<Trial>),
+    /// Gives a launched attempt what its file now declares. It is done before any later job, and has no event.
+    Amend(ServiceId, ServiceRow),
 }
 
 /// A signal that a processor may send to a client's process.

@@ -361,7 +361,7 @@ impl<H: Host> Machine for Processor<H> {
         if self.advance_shutdown(now) {
             self.exit = Some(Exit::Stopped);
         }
-        let turn_due = self.give_turns(now);
+        let turn_due = self.give_turns(now).min(self.follow_checks(now));
         self.ring();
         let due = self
             .propose_endings(now)

@@ -48,6 +48,11 @@ impl<H: Host> Processor<H> {
                 }
                 None => Answer::Same(false),
             },
+            Question::BeforeStop(service) => self.before_stop(now, service, peer, true),
+            Question::AwaitBeforeStop(service) => self.before_stop(now, service, peer, false),
+            Question::TryStart(trial) if *peer == Identity::Operator => {
+                return self.blocking_jobs.push(BlockingJob::TryStart(link, trial));
+            }
             Question::Log(range) if acts_for(peer, &range.tenant) => {
                 return self.blocking_jobs.push(BlockingJob::ReadLog(link, range));
             }
@@ -59,9 +64,11 @@ impl<H: Host> Processor<H> {
             Question::Follow { switch_epoch, address } if let Some(name) = self.switch_name(peer) => {
                 return self.follow(Switch { switch_epoch, name: name.into(), address }, io);
             }
-            Question::Log(_) | Question::LastSignal | Question::HasGeneration(..) | Question::Follow { .. } => {
-                Answer::Refused("these credentials may not ask that".into())
-            }
+            Question::Log(_)
+            | Question::TryStart(_)
+            | Question::LastSignal
+            | Question::HasGeneration(..)
+            | Question::Follow { .. } => Answer::Refused("these credentials may not ask that".into()),
             Question::Resize(id, cap) => match self.tasks.get(&id).filter(|task| acts_for(peer, &task.tenant)) {
                 Some(task) if task.stage == Stage::Running => return self.resize(now, id, (cap, Some(link))),
                 _ => Answer::Refused("the task has ended, and only a running task can be resized".into()),
@@ -79,9 +86,11 @@ impl<H: Host> Processor<H> {
                 self.stop(now, id, timeout.filter(allowed));
                 Answer::Stopping(left(&self.tasks[&id]))
             }
+            Question::Move(id) if self.tasks[&id].stop_at.is_none() && self.services.must_prepare(id) => {
+                Answer::Preparing
+            }
             Question::Move(id) => {
-                self.services.start_again(id);
-                self.ask_to_leave(now, id);
+                self.leave(now, id);
                 Answer::Stopping(left(&self.tasks[&id]))
             }
             Question::AwaitStop(id) if self.tasks[&id].is_overdue(now) => Answer::Overdue(self.tasks[&id].stop_timeout),

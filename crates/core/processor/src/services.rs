@@ -3,12 +3,16 @@
 //! The controller decides whether and where a service runs again. An attempt is one run of a service. It is an ordinary
 //! `fatewire run` process, which names its service when it opens its task.
 
+mod checks;
+
+use self::checks::Farewell;
 use crate::Processor;
 use crate::endings::Batch;
 use crate::host::{BlockingJob, Host};
 use crate::proposals::Proposal;
 use crate::questions::acts_for;
-use crate::task::{Stage, Task};
+use crate::task::Stage;
+use fatewire_wire::checks::{Checks, Finding};
 use fatewire_wire::command::{Command, NewTask, Refusal};
 use fatewire_wire::control_page::Gauge;
 use fatewire_wire::service::{Ending, Progress, ServiceRow, name_is_taken};
@@ -80,6 +84,12 @@ struct Attempt {
     /// Whether the service is to run again, however its task ends.
     #[cbor(n(360), default)]
     is_moving: bool,
+    /// The last run of its `before_stop` command. After a handover it is run again.
+    #[cbor(skip)]
+    farewell: Option<Farewell>,
+    /// When the controller may next be told about it.
+    #[cbor(skip)]
+    report_at: Option<Time>,
 }
 
 impl Attempt {
@@ -134,9 +144,9 @@ impl Services {
         }
     }
 
-    /// Has the service of `task` run again once that has ended.
-    pub fn start_again(&mut self, task: TaskId) {
-        self.attempts.values_mut().filter(|it| it.task == Some(task)).for_each(|it| it.is_moving = true);
+    /// Whether `task` may be stopped for its service's next start only once its `before_stop` command has succeeded.
+    pub fn must_prepare(&self, task: TaskId) -> bool {
+        self.attempts.values().any(|it| it.task == Some(task) && it.has_before_stop())
     }
 
     /// Records that `task` is closing with `status` before it has started its program or mounted its file system.
@@ -186,13 +196,23 @@ impl<H: Host> Processor<H> {
         running.map(|(service, it)| (*service, it.row.attempt))
     }
 
+    /// Stops a task, and has its service run again once it has ended.
+    pub(crate) fn leave(&mut self, now: Time, task: TaskId) {
+        self.services.attempts.values_mut().filter(|it| it.task == Some(task)).for_each(|it| it.is_moving = true);
+        self.ask_to_leave(now, task);
+    }
+
     pub(crate) fn on_service_row(&mut self, now: Time, id: ServiceId, row: Option<ServiceRow>) {
         let row = row.filter(|row| Some(row.processor) == self.uplink.me());
         let Services { attempts, past, .. } = &mut self.services;
         if let Some(known) = attempts.get_mut(&id) {
             let number = row.as_ref().map(|row| row.attempt);
             if number == Some(known.row.attempt) && !known.withdrawn {
-                if row.is_some_and(|row| row.is_leaving) {
+                let old = std::mem::replace(&mut known.row, row.expect("it has a number"));
+                if old.launch != known.row.launch && known.launched && !known.exited {
+                    self.blocking_jobs.push(BlockingJob::Amend(id, known.row.clone()));
+                }
+                if known.row.is_leaving && !(known.has_before_stop() && known.task.is_some()) {
                     known.is_moving = true;
                     if let Some(task) = known.task.filter(|task| self.tasks.contains_key(task)) {
                         self.ask_to_leave(now, task);
@@ -226,30 +246,21 @@ impl<H: Host> Processor<H> {
                     exited: false,
                     withdrawn: false,
                     is_moving: false,
+                    farewell: None,
+                    report_at: None,
                 };
                 self.services.attempts.insert(id, attempt);
             }
         }
     }
 
-    pub(crate) fn check_again(&self, id: ServiceId, peer: &Identity) {
-        let attempt = self.services.attempts.get(&id).filter(|attempt| acts_for(peer, &attempt.row.tenant));
-        let has_check = |it: &&Attempt| it.row.launch.declared().is_some_and(|it| !it.ready.is_empty());
-        if let Some(task) = attempt.filter(has_check).and_then(|attempt| self.tasks.get(&attempt.task?)) {
-            task.control_page.gauge(Gauge::Ready).store(0, Relaxed);
-        }
-    }
-
     pub(crate) fn progress(&self, id: ServiceId, peer: &Identity) -> Progress {
         let attempt = self.services.attempts.get(&id).filter(|attempt| acts_for(peer, &attempt.row.tenant));
         let task = attempt.and_then(|attempt| self.tasks.get(&attempt.task?));
-        let is_ready = |task: &Task| {
-            task.stage == Stage::Running
-                && task.stop_at.is_none()
-                && task.control_page.gauge(Gauge::Ready).load(Relaxed) != 0
-        };
+        let finding = attempt.and_then(|it| it.serving(&self.tasks)).map(|it| Checks::of(&it.control_page).finding());
         match self.services.exits.iter().find(|(exited, tenant, _)| *exited == id && acts_for(peer, tenant)) {
-            _ if task.is_some_and(is_ready) => Progress::Ready,
+            _ if finding == Some(Finding::Steady) => Progress::Steady,
+            _ if finding == Some(Finding::Ready) => Progress::Ready,
             Some((.., status)) if UNSTARTED.contains(status) => Progress::Unstarted(*status),
             Some(_) => Progress::Started,
             None if task.is_some_and(|task| task.control_page.gauge(Gauge::Pid).load(Relaxed) != 0) => {

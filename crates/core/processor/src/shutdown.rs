@@ -101,7 +101,9 @@ impl<H: Host> Processor<H> {
         if !unmount && task.stop_at.is_none() {
             task.control_page.keep_folder_covered();
         }
-        self.stop(now, id, timeout);
+        if !self.stop_after_farewell(now, id, timeout) {
+            self.stop(now, id, timeout);
+        }
     }
 
     /// Advances the shutdown as far as possible, and returns whether it has finished.

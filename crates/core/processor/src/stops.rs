@@ -27,20 +27,29 @@ impl<H: Host> Processor<H> {
                 FailsOn::Crash => self.close(now, id, 0),
             };
         }
-        if task.stage != Stage::Running || (task.kill_at().is_some() && timeout.is_none()) {
-            return;
+        if task.stage == Stage::Running && (task.kill_at().is_none() || timeout.is_some()) {
+            self.begin_stop_timeout(now, id, timeout);
+            self.ask_to_stop(id);
         }
+    }
+
+    pub(crate) fn begin_stop_timeout(&mut self, now: Time, id: TaskId, timeout: Option<Duration>) {
+        let task = self.task(id);
         task.stop_timeout = timeout.unwrap_or(task.stop_timeout).min(TIMEOUT_MAX);
         let (at, answer) = (now + task.stop_timeout, Answer::Stopping(task.stop_timeout));
         (task.stop_at, task.is_leaving) = (Some(at), false);
+        self.tasks_due = self.tasks_due.min(at);
+        self.tell_stop_waiters(id, &answer);
+    }
+
+    pub(crate) fn ask_to_stop(&mut self, id: TaskId) {
+        let task = &self.tasks[&id];
         task.control_page.ask_stop();
         // A ring does not wake the pager of a suspended job.
         if let Some(client) = task.client.filter(|_| task.runs_program()) {
             self.host.signal(client, Signal::Continue);
         }
-        self.tasks_due = self.tasks_due.min(at);
         self.to_ring.push(id);
-        self.tell_stop_waiters(id, &answer);
     }
 
     /// Asks a service's program to end so that it can start again, unless it is stopping already.

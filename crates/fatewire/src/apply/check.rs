@@ -5,6 +5,7 @@ use crate::units::show_size;
 use fatewire_control_state::query::ServiceStatus;
 use fatewire_control_state::status::{Status, TaskHealth};
 use fatewire_files::VOLUME_BYTES_MIN;
+use fatewire_service::files::{self, Key, Lack};
 use fatewire_spec::{Problem, Spec, check_name};
 use fatewire_wire::service::LAUNCH_BYTES_MAX;
 use fatewire_wire::view::PartKind;
@@ -42,6 +43,11 @@ impl Present {
             found.extend(bad_name("service", name).into_iter().chain(self.unknown_class(&service.fate)));
             found.extend(service.group.iter().filter_map(|group| bad_name("group", group)));
             found.extend(unfit(name, service, home).or_else(|| self.too_large(name, service)));
+            let is_other = |it: &Spanned<String>| it != name && file.services().iter().any(|(other, _)| *other == it);
+            let strangers = service.apart.iter().filter(|it| !is_other(it));
+            found.extend(
+                strangers.map(|it| problem(it, "this is no other service of this file", "name one, or delete it")),
+            );
             let is_taken =
                 self.status.tasks.iter().any(|it| it.name == *name.get_ref() && it.state == TaskHealth::Running);
             if is_taken && !self.services.iter().any(|it| it.name == *name.get_ref()) {
@@ -90,30 +96,31 @@ impl Present {
     }
 }
 
-fn bad_name(noun: &str, name: &Spanned<String>) -> Option<Problem> {
+pub fn bad_name(noun: &str, name: &Spanned<String>) -> Option<Problem> {
     check_name(noun, name.get_ref()).err().map(|why| problem(name, why, "rename it"))
 }
 
 /// Finds what would keep a service from starting. Every host needs its files at the same paths, so this one stands for all.
 fn unfit(name: &Spanned<String>, service: &Service, home: &Path) -> Option<Problem> {
-    let (folder, environment) = (service.folder(home), service.environment());
-    let is_on_volume = |path: &Path| service.volumes.values().any(|mount| path.starts_with(folder.join(mount)));
-    let Some(program) = service.command.get_ref().first() else {
+    if service.command.get_ref().is_empty() {
         return Some(problem(&service.command, "the command is empty", "name a program, and then its arguments"));
-    };
-    let mut places = std::env::split_paths(if program.contains('/') { "" } else { &environment["PATH"] });
-    let may_run = |path: &Path| is_on_volume(path) || rustix::fs::access(path, rustix::fs::Access::EXEC_OK).is_ok();
-    match service.launch(home, 0, "") {
-        Err(error) => Some(problem(name, error.to_string(), "change this service")),
-        Ok(launch) if launch.bytes() > LAUNCH_BYTES_MAX - 1024 => {
-            Some(problem(name, "the command and environment are over 63 KiB", "move some of that into a file"))
-        }
-        _ if !is_on_volume(&folder) && !folder.is_dir() => {
-            Some(problem(name, format!("there is no folder {folder:?}"), "make it"))
-        }
-        _ if !places.any(|place| may_run(&folder.join(place).join(program))) => {
-            Some(problem(&service.command, format!("there is no program {program:?}"), "install it, or give its path"))
-        }
-        _ => None,
     }
+    if service.ready_every.is_some() && service.ready.as_ref().is_none_or(|it| it.get_ref().is_empty()) {
+        return Some(problem(name, "`ready_every` has no check to repeat", "add a `ready` command"));
+    }
+    let launch = match service.launch(home, 0, "") {
+        Ok(launch) if launch.bytes() <= LAUNCH_BYTES_MAX - 1024 => launch,
+        Ok(_) => {
+            return Some(problem(name, "the command and environment are over 63 KiB", "move some of that into a file"));
+        }
+        Err(error) => return Some(problem(name, error.to_string(), "change this service")),
+    };
+    let lack = files::lack(&launch)?;
+    let command = match lack {
+        Lack::Folder(..) => return Some(problem(name, lack.to_string(), "make it, or name another")),
+        Lack::Program(Key::Command, _) => &service.command,
+        Lack::Program(Key::Ready, _) => service.ready.as_ref()?,
+        Lack::Program(Key::BeforeStop, _) => service.before_stop.as_ref()?,
+    };
+    Some(problem(command, lack.to_string(), "install it, or give its path"))
 }

@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use toml::Spanned;
+use toml::de::DeTable;
 
 /// The `PATH` of a service whose file gives none.
 const PATH: &str = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
@@ -53,9 +54,16 @@ pub struct Service {
     pub volumes: BTreeMap<Spanned<String>, PathBuf>,
     port: Option<u16>,
     #[serde(default)]
-    ready: Vec<String>,
+    pub ready: Option<Spanned<Vec<String>>>,
     #[serde(default, deserialize_with = "time")]
     ready_timeout: Option<Duration>,
+    #[serde(default, deserialize_with = "time")]
+    pub ready_every: Option<Duration>,
+    #[serde(default, deserialize_with = "time")]
+    min_uptime: Option<Duration>,
+    pub before_stop: Option<Spanned<Vec<String>>>,
+    #[serde(default)]
+    pub apart: Vec<Spanned<String>>,
 }
 
 /// Declares functions that read a value as the command line would.
@@ -81,6 +89,7 @@ pub fn problem<T>(place: &Spanned<T>, what: impl Into<String>, fix: impl Into<St
 
 impl TenantFile {
     pub fn parse(text: &str) -> Result<Self, Problem> {
+        DeTable::parse(text).map_err(|error| fatewire_spec::syntax_problem(text, &error, "[service.NAME]"))?;
         toml::from_str(text).map_err(|error| Problem {
             span: error.span().unwrap_or_default(),
             what: error.message().into(),
@@ -101,11 +110,11 @@ impl Service {
     }
 
     /// Its working folder, if the file is in `home`.
-    pub fn folder(&self, home: &Path) -> PathBuf {
+    fn folder(&self, home: &Path) -> PathBuf {
         home.join(&self.folder).components().collect()
     }
 
-    pub fn environment(&self) -> BTreeMap<String, String> {
+    fn environment(&self) -> BTreeMap<String, String> {
         [("PATH".into(), PATH.into())].into_iter().chain(self.environment.clone()).collect()
     }
 
@@ -120,28 +129,28 @@ impl Service {
         let membership = Membership { class: text(&self.fate), group: text(&self.group) };
         let command = self.command.get_ref();
         let volumes: Vec<_> = self.volumes.iter().map(mount).collect();
-        let ready_timeout = self.ready_timeout.unwrap_or(READY_TIMEOUT);
-        let needs_restart = (
-            command,
-            &membership,
-            &folder,
-            &self.environment,
-            &volumes,
-            self.memory,
-            self.port,
-            &self.ready,
-            ready_timeout,
-        );
+        let words = |value: &Option<Spanned<Vec<String>>>| value.clone().map(Spanned::into_inner).unwrap_or_default();
+        let (ready, before_stop) = (words(&self.ready), words(&self.before_stop));
+        let beyond_terms =
+            (command, &membership, &folder, &self.environment, &volumes, self.memory, self.port, &ready, &before_stop);
         let key = ring::hmac::Key::new(ring::hmac::HMAC_SHA256, secret.as_bytes());
-        let fingerprint = ring::hmac::sign(&key, &serde_json::to_vec(&needs_restart)?).as_ref().into();
+        let declared = Declared {
+            fingerprint: ring::hmac::sign(&key, &serde_json::to_vec(&beyond_terms)?).as_ref().into(),
+            place,
+            port: self.port,
+            ready,
+            ready_timeout: self.ready_timeout.unwrap_or(READY_TIMEOUT),
+            ready_every: self.ready_every,
+            min_uptime: self.min_uptime,
+            apart: self.apart.iter().map(|it| it.get_ref().clone()).collect(),
+            before_stop,
+        };
         let program = Program {
             command: command.iter().map(Into::into).collect(),
             cap: self.cap()?,
             volumes,
             shown_memory: self.memory,
-            declared: Some(
-                Declared { fingerprint, place, port: self.port, ready: self.ready.clone(), ready_timeout }.into(),
-            ),
+            declared: Some(declared.into()),
             ..Program::default()
         };
         let environment = self.environment().into_iter().map(|(name, value)| (name.into(), value.into())).collect();

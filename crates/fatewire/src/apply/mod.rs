@@ -1,11 +1,13 @@
 //! `fatewire apply`.
 
 mod check;
+pub mod drain;
 mod file;
 pub mod pace;
 
 use self::check::Present;
 use self::file::{TenantFile, problem};
+use self::pace::{Difference, Want};
 use crate::cli::{FateArgs, Global, TaskArgs};
 use crate::operate::Session;
 use crate::tasks::{detach, resize, stop};
@@ -14,8 +16,9 @@ use anyhow::{Context, anyhow, bail};
 use fatewire_client::{Error, TaskKind};
 use fatewire_control_state::query::{Answer, Query, ServiceStatus};
 use fatewire_spec::Problems;
+use fatewire_wire::cap::Cap;
 use fatewire_wire::command::{Command, NewRegion, Refusal, RegionName};
-use fatewire_wire::service::{Launch, Membership, Placed, Turn, Workload};
+use fatewire_wire::service::{Declared, Launch, Membership, Placed, Terms, Turn, Workload};
 use fatewire_wire::stop::TIMEOUT_MAX;
 use fatewire_wire::{RackId, ServiceId};
 use serde_json::json;
@@ -47,6 +50,9 @@ pub fn run(global: &Global, Args { file: path, dry_run }: Args) -> anyhow::Resul
         Ok(file) => file,
         Err(problem) => return refuse(vec![problem]),
     };
+    if let Some(problem) = check::bad_name("tenant", &file.tenant) {
+        return refuse(vec![problem]);
+    }
     let tenant = file.tenant.get_ref();
     if let Some(other) = global.tenant.as_ref().filter(|other| *other != tenant) {
         return refuse(vec![problem(&file.tenant, format!("you are acting as {other}"), "change one of the two")]);
@@ -66,15 +72,17 @@ pub fn run(global: &Global, Args { file: path, dry_run }: Args) -> anyhow::Resul
         status: session.current(rack, true)?,
         services: pace::services(&mut session, rack)?,
     };
-    let real_path = path.canonicalize()?;
-    let home = real_path.parent().expect("a file is in a folder");
+    // A pipe is in no folder.
+    let real_path = path.canonicalize().ok().filter(|it| it.is_file());
+    let home = &real_path.and_then(|it| Some(it.parent()?.to_owned())).map_or_else(std::env::current_dir, Ok)?;
     let problems = present.problems(&file, home);
     if !problems.is_empty() {
         return refuse(problems);
     }
 
     let secret = session.credentials.token();
-    let mut applier = Applier { global, session, rack, dry_run, changes: Vec::new(), stopped: Vec::new() };
+    let mut applier =
+        Applier { global, session, rack, dry_run, changes: Vec::new(), stopped: Vec::new(), matched: Vec::new() };
     let mut apply = || {
         applier.match_volumes(&file, &present)?;
         // A service that has been renamed must give up its port and its volumes first.
@@ -109,6 +117,8 @@ struct Applier {
     changes: Vec<serde_json::Value>,
     /// The services that have given up their volumes, or would have if this were no dry run.
     stopped: Vec<ServiceId>,
+    /// The services that match the file by now, with what it declares of them.
+    matched: Vec<(String, Declared)>,
 }
 
 impl Applier {
@@ -166,7 +176,7 @@ impl Applier {
     fn stop(&mut self, name: &str, timeout: Option<Duration>) -> anyhow::Result<()> {
         let own = self.own()?;
         self.stopped.extend(own.iter().filter(|it| it.name == name).map(|it| it.id));
-        self.change("stop", "service", name, |it| stop::end(&it.global, name, timeout)?.check(name))
+        self.change("stop", "service", name, |it| stop::end(&it.global, name, timeout, false)?.check(name))
     }
 
     /// Matches a service after those that still mount one of its volumes. If two exchange volumes, one is stopped.
@@ -193,46 +203,102 @@ impl Applier {
 
     fn match_service(&mut self, name: &str, launch: &Launch) -> anyhow::Result<()> {
         let Workload::Run(_, program) = &launch.workload else { unreachable!("a file has only programs") };
-        let old = self.own()?.into_iter().find(|it| it.name == name);
-        let is_same = old.as_ref().map_or(Ok(false), |old| pace::is_same(&mut self.session, self.rack, old, launch))?;
-        match old {
-            Some(old) if is_same && old.cap == program.cap && old.processor.is_some() => {}
-            Some(old) if is_same && old.task.is_some() => {
-                self.change("resize", "service", name, |it| resize::set_cap(&it.global, name, program.cap))?;
-            }
+        let (own, declared) = (self.own()?, launch.declared().expect("a file has declared it"));
+        match own.iter().find(|it| it.name == name) {
             Some(old) => {
-                self.change("restart", "service", name, |it| it.replace(old.id, name, launch))?;
-                self.stopped.extend(self.dry_run.then_some(old.id));
+                let difference = pace::difference(&mut self.session, self.rack, old, launch)?;
+                let is_placed = if old.cap == program.cap { old.processor.is_some() } else { old.task.is_some() };
+                if difference == Difference::Program || !is_placed || self.is_beside_rival(old, declared, &own) {
+                    self.change("restart", "service", name, |it| it.restart(old, launch))?;
+                    self.stopped.extend(self.dry_run.then_some(old.id));
+                } else {
+                    self.adjust(old, launch, program.cap, difference)?;
+                }
             }
             None => self.change("start", "service", name, |it| it.await_start(it.submit(name, launch, None)?))?,
         }
+        self.matched.push((name.into(), declared.clone()));
         if self.dry_run {
             return Ok(());
         }
         let service = self.own()?.into_iter().find(|it| it.name == name);
         let service = service.with_context(|| format!("{name} has ended; `fatewire logs` may say why"))?;
-        pace::await_ready(&mut self.session, self.rack, &service, 0)
+        pace::await_state(&mut self.session, self.rack, &service, 0, Want::Ready)
+    }
+
+    /// Whether a service shares its host with an earlier one of the file from which it is to be kept apart.
+    fn is_beside_rival(&self, service: &ServiceStatus, declared: &Declared, own: &[ServiceStatus]) -> bool {
+        let is_rival =
+            |(name, its): &&(String, Declared)| declared.apart.contains(name) || its.apart.contains(&service.name);
+        self.matched
+            .iter()
+            .filter(is_rival)
+            .any(|(name, _)| own.iter().any(|it| it.name == *name && it.host == service.host))
+    }
+
+    /// Makes the changes that need no restart.
+    fn adjust(&mut self, old: &ServiceStatus, launch: &Launch, cap: Cap, difference: Difference) -> anyhow::Result<()> {
+        let (name, terms) = (&old.name, launch.declared().expect("a file has declared it").terms());
+        if old.cap != cap {
+            self.change("resize", "service", name, |it| resize::set_cap(&it.global, name, cap))?;
+        }
+        let is_only_moved = Terms { place: old.declared.place, ..terms.clone() } == old.declared.terms();
+        let command = Command::SetTerms { tenant: old.tenant.clone(), service: old.id, terms: terms.clone() };
+        if difference == Difference::Checks {
+            self.change("update", "service", name, |it| it.replace(old.id, name, launch, true))
+        } else if !is_only_moved {
+            self.change("update", "service", name, |it| it.session.commit(it.rack, command))
+        } else if terms.place != old.declared.place && !self.dry_run {
+            // Places shift whenever an earlier service comes or goes, which is no news.
+            self.session.commit(self.rack, command)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Restarts a service once those before it have stayed up, since they may be its replicas with the same new release.
+    fn restart(&mut self, old: &ServiceStatus, launch: &Launch) -> anyhow::Result<()> {
+        let own = self.own()?;
+        for (name, _) in &self.matched {
+            let earlier = own.iter().find(|it| it.name == *name);
+            let earlier = earlier.with_context(|| format!("{name} has ended; `fatewire logs` may say why"))?;
+            pace::await_state(&mut self.session, self.rack, earlier, 0, Want::Steady)?;
+        }
+        let is_new = |it: &&ServiceStatus| it.is_moved && self.matched.iter().any(|(name, _)| *name == it.name);
+        pace::check_all_again(&mut self.session, self.rack, own.iter().filter(is_new))?;
+        self.replace(old.id, &old.name, launch, false)
     }
 
     /// Has the controller stop the service `id` and start `launch` in its place, once no other command is moving one.
-    fn replace(&mut self, id: ServiceId, name: &str, launch: &Launch) -> anyhow::Result<()> {
+    ///
+    /// If it `is_amendment`, the service takes the new checks and runs on, unless its user would change.
+    fn replace(&mut self, id: ServiceId, name: &str, launch: &Launch, is_amendment: bool) -> anyhow::Result<()> {
         let (old, mut placed) = loop {
             let own = self.own()?;
             let Some(old) = own.iter().find(|it| it.name == name) else {
                 return self.await_start(self.submit(name, launch, None)?);
             };
-            if old.id != id && pace::is_same(&mut self.session, self.rack, old, launch)? {
+            if old.id != id && pace::difference(&mut self.session, self.rack, old, launch)? == Difference::None {
                 return Ok(());
             }
             // One that never gets ready may need this very change.
             for moved in own.iter().filter(|it| it.is_moved && it.id != old.id) {
-                drop(pace::await_ready(&mut self.session, self.rack, moved, 0));
+                drop(pace::await_state(&mut self.session, self.rack, moved, 0, Want::Ready));
             }
-            match self.submit(name, launch, Some(pace::turn(old, &own))) {
+            match self.submit(
+                name,
+                launch,
+                Some(Turn { is_amendment: is_amendment && old.id == id, ..pace::turn(old, &own) }),
+            ) {
                 Err(error) if matches!(error.downcast_ref(), Some(Error::Refused(Refusal::Stale(_)))) => {}
                 placed => break (old.clone(), placed?),
             }
         };
+        if placed.service == old.id {
+            let has_them = |it: &mut Self| pace::has_secrets(&mut it.session, it.rack, &old, launch, true);
+            crate::operate::parts::wait(|| Ok((!has_them(self)?).then(|| format!("{name} has its old checks"))))?;
+            return pace::check_all_again(&mut self.session, self.rack, [&old].into_iter());
+        }
         // One that dies while it stops is started again all the same.
         let killed = pace::await_leave(&mut self.session, self.rack, &old)?;
         let new = pace::services(&mut self.session, self.rack)?.into_iter().find(|it| it.id == placed.service);

@@ -1,18 +1,18 @@
-//! Waits for, moves and replaces the services that files have declared.
+//! Waits for and compares the services that files have declared.
 
 use crate::operate::Session;
 use crate::tasks::{self, Processor};
-use anyhow::{Context, bail};
+use anyhow::{Context, anyhow, bail};
 use fatewire_cluster::ready;
 use fatewire_control_state::query::{self, Query, ServiceStatus};
 use fatewire_control_state::status::PartHealth;
-use fatewire_wire::command::{Command, Refusal};
+use fatewire_wire::RackId;
 use fatewire_wire::processor::{Answer, Question};
-use fatewire_wire::service::{Declared, Launch, Progress, Turn, Workload};
-use fatewire_wire::{RackId, ServiceId};
+use fatewire_wire::service::{Launch, MIN_UPTIME, Progress, Turn, Workload};
 use std::time::Duration;
 
 const LEAVE_POLL: Duration = Duration::from_millis(10);
+const PREPARE_POLL: Duration = Duration::from_millis(50);
 
 /// The declared services that the caller may see, each tenant's in the order of its file.
 pub fn services(session: &mut Session, rack: RackId) -> anyhow::Result<Vec<ServiceStatus>> {
@@ -22,36 +22,58 @@ pub fn services(session: &mut Session, rack: RackId) -> anyhow::Result<Vec<Servi
     }
 }
 
-fn dial(session: &mut Session, rack: RackId, processor: &str) -> anyhow::Result<Processor> {
+pub fn dial(session: &mut Session, rack: RackId, processor: &str) -> anyhow::Result<Processor> {
     let parts = session.current(rack, false)?.parts;
     let part = parts.iter().find(|it| it.name == processor && it.state != PartHealth::Dead);
     Processor::dial(&session.credentials, part.with_context(|| format!("{processor} is dead"))?)
 }
 
-/// Waits until a start of the service, numbered `attempt` or higher, or one of its successor, has passed its check.
-pub fn await_ready(session: &mut Session, rack: RackId, service: &ServiceStatus, attempt: u32) -> anyhow::Result<()> {
-    let mut has_ended = false;
+/// What a service must have reached.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Want {
+    /// It has passed its check.
+    Ready,
+    /// It has been ready for its `min_uptime`, and does not fail during the wait.
+    Steady,
+}
+
+/// Waits for a start of the service that is numbered `attempt` or higher, or for one of its successor.
+pub fn await_state(
+    session: &mut Session,
+    rack: RackId,
+    service: &ServiceStatus,
+    attempt: u32,
+    want: Want,
+) -> anyhow::Result<()> {
+    let ServiceStatus { name, tenant, declared, .. } = service;
+    let (mut end, mut was_ready) = (None, None);
     let mut look = || {
-        let Some(now) =
-            services(session, rack)?.into_iter().find(|it| (&it.tenant, &it.name) == (&service.tenant, &service.name))
-        else {
-            has_ended = true;
+        let Some(now) = services(session, rack)?.into_iter().find(|it| (&it.tenant, &it.name) == (tenant, name)) else {
+            end = Some(format!("{name} has ended"));
             return Ok(None);
         };
-        let processor = now
-            .processor
-            .filter(|_| now.id != service.id || now.attempt >= attempt)
-            .context("it has no processor blade")?;
+        if was_ready.is_some_and(|it| it != (now.id, now.attempt)) && !now.is_moved {
+            end = Some(format!("{name} has failed soon after it started"));
+            return Ok(None);
+        }
+        let processor = now.processor.filter(|_| now.id != service.id || now.attempt >= attempt);
+        let processor = processor.context("it has no processor blade")?;
         match dial(session, rack, &processor)?.ask(&Question::Progress(now.id))? {
-            Answer::Progress(Progress::Ready) => Ok(None),
-            _ => bail!("its check has not passed"),
+            Answer::Progress(Progress::Steady) => Ok(None),
+            Answer::Progress(Progress::Ready) if want == Want::Ready => Ok(None),
+            Answer::Progress(Progress::Ready) => {
+                was_ready = Some((now.id, now.attempt));
+                bail!("it has not been up for its `min_uptime`")
+            }
+            Answer::Progress(Progress::Started) if !now.declared.ready.is_empty() => bail!("its check has not passed"),
+            _ => bail!("it has not started on {processor}"),
         }
     };
-    let ServiceStatus { name, tenant, declared, .. } = service;
-    let unmet = ready::wait(declared.ready_timeout, || {
+    let uptime = if want == Want::Steady { declared.min_uptime.unwrap_or(MIN_UPTIME) } else { Duration::ZERO };
+    let unmet = ready::wait(declared.ready_timeout.saturating_add(uptime), || {
         look().or_else(|why| Ok(Some(format!("{name} is not ready: {why:#}"))))
     })?;
-    match unmet.or(has_ended.then(|| format!("{name} has ended"))) {
+    match unmet.or(end) {
         Some(why) => bail!(
             "{why}; later services were left as they are, and `fatewire logs --tenant {tenant} {name}` may say why"
         ),
@@ -59,27 +81,69 @@ pub fn await_ready(session: &mut Session, rack: RackId, service: &ServiceStatus,
     }
 }
 
-/// Whether a service needs no restart to match `launch`. Its fingerprint is keyed with the credentials that applied it, so with
-/// any others its processor blade compares what is sealed.
-pub fn is_same(session: &mut Session, rack: RackId, old: &ServiceStatus, launch: &Launch) -> anyhow::Result<bool> {
+/// Waits until these services have passed their checks anew, since they may have hung.
+pub fn check_all_again<'a>(
+    session: &mut Session,
+    rack: RackId,
+    mut all: impl Iterator<Item = &'a ServiceStatus> + Clone,
+) -> anyhow::Result<()> {
+    for (id, processor) in all.clone().filter_map(|it| Some((it.id, it.processor.as_ref()?))) {
+        // A blade that does not answer this does not say that its service is ready either.
+        drop(dial(session, rack, processor).and_then(|mut it| it.ask(&Question::CheckAgain(id))));
+    }
+    all.try_for_each(|it| await_state(session, rack, it, 0, Want::Ready))
+}
+
+/// How a service differs from a launch, apart from its cap and its terms.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Difference {
+    None,
+    /// Only in its `ready` or `before_stop` command.
+    Checks,
+    /// In something that takes a restart.
+    Program,
+}
+
+/// Its fingerprint is keyed with the credentials that applied it, so with any others its processor blade compares what is sealed.
+pub fn difference(
+    session: &mut Session,
+    rack: RackId,
+    old: &ServiceStatus,
+    launch: &Launch,
+) -> anyhow::Result<Difference> {
     let (Workload::Run(was, had), Workload::Run(membership, program), Some(declared)) =
         (&old.workload, &launch.workload, launch.declared())
     else {
-        return Ok(false);
+        return Ok(Difference::Program);
     };
-    let Declared { port, ready, ready_timeout, .. } = &old.declared;
+    if declared.fingerprint == old.declared.fingerprint {
+        return Ok(Difference::None);
+    }
     let is_alike = (had.command.first(), &had.volumes, had.shown_memory)
         == (program.command.first(), &program.volumes, program.shown_memory)
-        && (port, ready.first(), ready_timeout) == (&declared.port, declared.ready.first(), &declared.ready_timeout)
+        && old.declared.port == declared.port
         && (&was.group, &old.folder) == (&membership.group, &launch.folder)
         && was.class == membership.class.clone().or_else(|| tasks::detach::default_class(session).ok());
-    let has_fingerprint = declared.fingerprint == old.declared.fingerprint;
-    let Some(processor) = old.processor.as_ref().filter(|_| is_alike && !has_fingerprint) else {
-        return Ok(has_fingerprint);
-    };
-    let question = Question::HasSecrets(old.id, fatewire_net::Keyring::digest(launch.clone()));
+    for (covers_checks, difference) in [(true, Difference::None), (false, Difference::Checks)] {
+        if is_alike && has_secrets(session, rack, old, launch, covers_checks)? {
+            return Ok(difference);
+        }
+    }
+    Ok(Difference::Program)
+}
+
+/// Whether the service's processor blade has the secrets of `launch` for it.
+pub fn has_secrets(
+    session: &mut Session,
+    rack: RackId,
+    service: &ServiceStatus,
+    launch: &Launch,
+    covers_checks: bool,
+) -> anyhow::Result<bool> {
+    let Some(processor) = &service.processor else { return Ok(false) };
+    let question = Question::HasSecrets(service.id, fatewire_net::Keyring::digest(launch.clone(), covers_checks));
     let answer = dial(session, rack, processor).and_then(|mut it| it.ask(&question));
-    Ok(answer.with_context(|| format!("cannot tell whether {} has changed", old.name))? == Answer::Same(true))
+    Ok(answer.with_context(|| format!("cannot tell whether {} has changed", service.name))? == Answer::Same(true))
 }
 
 /// The declared services of one tenant, once none of them is leaving.
@@ -87,18 +151,32 @@ pub fn settled(session: &mut Session, rack: RackId, tenant: &str) -> anyhow::Res
     loop {
         let own = Vec::from_iter(services(session, rack)?.into_iter().filter(|it| it.tenant == tenant));
         let Some(leaving) = own.iter().find(|it| it.is_leaving) else { return Ok(own) };
-        await_leave(session, rack, leaving)?;
+        await_turn(session, rack, leaving)?;
     }
 }
 
 /// The turn of `service`, which the controller grants only while its tenant's services are still `own`.
 pub fn turn(service: &ServiceStatus, own: &[ServiceStatus]) -> Turn {
-    Turn { service: service.id, seen: own.iter().map(|it| it.seen).collect() }
+    Turn { service: service.id, seen: own.iter().map(|it| it.seen).collect(), to: None, is_amendment: false }
 }
 
 /// Waits until an attempt that was told to leave has ended, and returns the cause if it did not end by itself. It fails
-/// if the attempt still runs after its stop timeout.
+/// if the attempt stays, or still runs after its stop timeout.
 pub fn await_leave(session: &mut Session, rack: RackId, old: &ServiceStatus) -> anyhow::Result<Option<String>> {
+    let killed = await_turn(session, rack, old)?;
+    let same = services(session, rack)?.into_iter().find(|it| (it.id, it.attempt) == (old.id, old.attempt));
+    same.and_then(|it| it.why_stayed).map_or(Ok(killed), |why| Err(runs_on(old, &why)))
+}
+
+fn runs_on(ServiceStatus { name, tenant, .. }: &ServiceStatus, why: &str) -> anyhow::Error {
+    anyhow!(
+        "{name} of {tenant} runs on, because {why}; `fatewire logs --tenant {tenant} {name}` has its output, and \
+         `fatewire stop --tenant {tenant} {name} --force` does without it"
+    )
+}
+
+/// Like [`await_leave`], but an attempt that stays is no failure.
+fn await_turn(session: &mut Session, rack: RackId, old: &ServiceStatus) -> anyhow::Result<Option<String>> {
     let (ServiceStatus { name, tenant, .. }, mut killed) = (old, None);
     while services(session, rack)?.iter().any(|it| (it.id, it.attempt) == (old.id, old.attempt) && it.is_leaving) {
         // The rack carries on by itself, so a link that breaks, as in a handover, is only dialled again.
@@ -107,6 +185,7 @@ pub fn await_leave(session: &mut Session, rack: RackId, old: &ServiceStatus) -> 
         {
             match tasks::stop::ask(&mut processor, &Question::Move(task), task, &session.config) {
                 Ok(Answer::Killed(cause)) => killed = Some(cause),
+                Ok(Answer::Preparing) => std::thread::sleep(PREPARE_POLL),
                 Ok(Answer::Overdue(timeout)) => bail!(
                     "{name} of {tenant} has not ended within its stop_timeout of {timeout:?}, and may still be saving, so it \
                      is left running; it starts again once it has ended, and you can then repeat this command; `fatewire \
@@ -120,40 +199,26 @@ pub fn await_leave(session: &mut Session, rack: RackId, old: &ServiceStatus) -> 
     Ok(killed)
 }
 
-/// Waits until each of `own` is ready. Those beside `mover` must pass their checks anew, since they may have hung.
-fn await_all_ready(session: &mut Session, rack: RackId, own: &[ServiceStatus], mover: ServiceId) -> anyhow::Result<()> {
-    for other in own.iter().filter(|it| it.id != mover) {
-        if let Some(processor) = &other.processor {
-            // A blade that does not answer this does not say that its service is ready either.
-            drop(dial(session, rack, processor).and_then(|mut it| it.ask(&Question::CheckAgain(other.id))));
-        }
-    }
-    own.iter().try_for_each(|it| await_ready(session, rack, it, 0))
-}
-
-/// Moves the declared services off drained processor blades, one at a time.
-pub fn move_off(session: &mut Session, rack: RackId, blades: &[String]) -> anyhow::Result<()> {
-    let is_there = |it: &ServiceStatus| it.processor.as_ref().is_some_and(|name| blades.contains(name));
-    loop {
-        let all = services(session, rack)?;
-        let Some(ServiceStatus { tenant, .. }) = all.iter().find(|it| is_there(it) && it.restarts) else {
-            for ServiceStatus { name, tenant, .. } in all.iter().filter(|it| is_there(it)) {
-                crate::cli::complain(&format!("{name} of {tenant} stays, since its class does not restart it"));
+/// Runs the `before_stop` commands of the rack's services that `is_meant`, the last of each file first, for a stop that is
+/// for good.
+pub fn prepare_stops(
+    session: &mut Session,
+    rack: RackId,
+    is_meant: impl Fn(&ServiceStatus) -> bool,
+) -> anyhow::Result<()> {
+    let all = services(session, rack)?;
+    for service in all.iter().rev().filter(|it| is_meant(it) && !it.declared.before_stop.is_empty()) {
+        let Some(processor) = service.processor.as_ref().filter(|_| service.seen.is_running) else { continue };
+        let mut prepare = || {
+            let mut processor = dial(session, rack, processor)?;
+            let mut answer = processor.ask(&Question::BeforeStop(service.id))?;
+            while answer == Answer::Preparing {
+                std::thread::sleep(PREPARE_POLL);
+                answer = processor.ask(&Question::AwaitBeforeStop(service.id))?;
             }
-            return Ok(());
+            anyhow::Ok(())
         };
-        let own = settled(session, rack, tenant)?;
-        let Some(service) = own.iter().find(|it| is_there(it) && it.restarts) else { continue };
-        // One that is down may be this one's replica.
-        await_all_ready(session, rack, &own, service.id)?;
-        match session.client.propose(rack, Command::MoveService { tenant: tenant.clone(), turn: turn(service, &own) }) {
-            Err(Refusal::Stale(_)) => continue,
-            outcome => outcome?,
-        };
-        let killed = await_leave(session, rack, service)?;
-        await_ready(session, rack, service, service.attempt + 1)?;
-        if let Some(cause) = killed {
-            bail!("{} of {tenant} has moved, but did not end cleanly: {cause}", service.name);
-        }
+        prepare().map_err(|why| runs_on(service, &format!("{why:#}")))?;
     }
+    Ok(())
 }

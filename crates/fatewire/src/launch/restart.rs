@@ -136,9 +136,6 @@ fn replace_process(
 fn restart_gently(global: &Global, session: &mut Session, part: &Part, stops: &mut Stops) -> anyhow::Result<()> {
     let name = &part.name;
     let config = session.config.clone();
-    // A `drain` need not wait for earlier rebuilds, which it may help to end.
-    await_rebuilds(session, part, u64::MAX)?;
-    let turn = fatewire_cluster::lock_drain(&config.folder, name);
     let before = await_rebuilds(session, part, u64::MAX)?;
     // A part that the operator had already drained stays drained. A part that is not live has nothing to hand over.
     let row = before.parts.iter().find(|row| row.name == *name);
@@ -153,13 +150,12 @@ fn restart_gently(global: &Global, session: &mut Session, part: &Part, stops: &m
         }
         replace_process(&config, part, stops, || spare::check(global, session, part))
     });
-    if undrain && let Err(refusal) = parts::undrain_part(session, name) {
+    if undrain && let Err(refusal) = parts::end_brief_drain(session, name) {
         bail!(
             "{:#}; {name} may still be drained, so run `fatewire undrain {name}`",
             restarted.err().unwrap_or(refusal)
         );
     }
-    drop(turn);
     restarted?;
     await_rebuilds(session, part, degraded_groups(&before)).map(drop)
 }
@@ -169,7 +165,7 @@ fn hand_over(global: &Global, session: &mut Session, part: &Part) -> anyhow::Res
     if matches!(part.kind, PartKind::Processor | PartKind::Controller) {
         spare::check(global, session, part)?;
     }
-    let Err(refusal) = parts::drain_part(session, &part.name, true) else { return Ok(()) };
+    let Err(refusal) = parts::drain_briefly(session, &part.name, true) else { return Ok(()) };
     if !matches!(refusal.downcast_ref(), Some(Refusal::Full(_) | Refusal::Invalid(_))) {
         return Err(refusal);
     }

@@ -126,7 +126,7 @@ fn check_replica(session: &mut Session, name: &str) -> anyhow::Result<()> {
         return Ok(());
     }
     let refusal = || format!("the other replicas could not do without {name}; start them first, or add --force");
-    parts::drain_part(session, name, false).with_context(refusal)?;
+    parts::drain_briefly(session, name, false).with_context(refusal)?;
     let committed = session.client.reports();
     let latest = |rack: RackId| {
         committed.values().flatten().flat_map(|it| &it.racks).filter(|it| it.rack == rack).map(|it| it.applied).max()

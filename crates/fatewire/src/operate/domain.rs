@@ -135,14 +135,14 @@ pub fn what_if(global: &Global, args: WhatIf) -> anyhow::Result<()> {
     let value = json!({
         "parts": parts, "rack": rack, "tasks": names(&description.tasks), "regions": names(&description.regions),
         "hurt": names(&description.hurt), "private": names(&description.private), "unavailable": names(&description.unavailable),
-        "outages": outages, "shortfalls": shortfalls, "details": description,
+        "stranded": names(&description.stranded), "outages": outages, "shortfalls": shortfalls, "details": description,
     });
     let warnings: Vec<_> = outages.into_iter().chain(shortfalls.into_iter().map(|it| it.warning)).collect();
     global.print(&value, || sections([forecast(&description), warnings.join("\n")]))
 }
 
 fn forecast(description: &Description) -> String {
-    let Description { tasks, regions, private, unavailable, .. } = description;
+    let Description { tasks, regions, private, unavailable, stranded, .. } = description;
     let rows = |header: &str, casualties: &[Casualty]| {
         table(&format!("{header},TENANT,CAUSE"), casualties.iter().cloned().map(|it| [it.name, it.tenant, it.cause]))
     };
@@ -154,9 +154,13 @@ fn forecast(description: &Description) -> String {
     if !unavailable.is_empty() {
         totals += &format!("; volumes that would be unavailable: {}", unavailable.len());
     }
+    if !stranded.is_empty() {
+        totals += &format!("; services that could not restart: {}", stranded.len());
+    }
     sections([
         totals,
         rows("WOULD FAIL", tasks),
+        rows("COULD NOT RESTART", stranded),
         rows("WOULD BREAK", regions),
         rows("WOULD BE UNAVAILABLE", unavailable),
         rows("WOULD LOSE A COPY", &hurt),

@@ -2,22 +2,23 @@
 
 use super::Session;
 use super::session::{find_part, is_in_rack};
+use super::table::some_of;
 use crate::cli::Global;
 use crate::units::show_size;
 use anyhow::{anyhow, bail};
-use fatewire_cluster::{lock_drain, ready};
-use fatewire_control_state::status::{PartHealth, PartStatus, Role, Status};
+use fatewire_cluster::ready;
+use fatewire_control_state::status::{PartHealth, PartStatus, Role, Status, TaskHealth};
 use fatewire_wire::RackId;
 use fatewire_wire::command::Command;
 use fatewire_wire::view::PartKind;
 use serde_json::json;
 use std::collections::BTreeSet;
-use std::fs::File;
 use std::time::{Duration, Instant};
 
-/// Move a part's data or role away with no one dying, and keep it idle
+/// Move a part's data or role away, and keep it idle
 ///
-/// Services that `apply` started move too, one at a time.
+/// Services that `apply` started are stopped one at a time, and start elsewhere with empty memory. Other tasks run on, and
+/// are named.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   fatewire drain r0-mem1
@@ -89,6 +90,9 @@ fn wait_on(
     wait(|| session.current(rack, false).map_or_else(|error| Ok(Some(error.to_string())), |status| lack(&status)))
 }
 
+/// The most tasks that `drain` names, except in JSON.
+const NAMES_MAX: usize = 20;
+
 fn done(global: &Global, part: &str, text: &str) -> anyhow::Result<()> {
     global.print(&json!({ "part": part }), || format!("{part} {text}"))
 }
@@ -126,20 +130,22 @@ fn still_holds(status: &Status, name: &str) -> anyhow::Result<ready::Unmet> {
 }
 
 /// Drains a part, and if asked waits until its data and its role have gone. A processor's tasks stay.
-pub fn drain_part(session: &mut Session, part: &str, wait: bool) -> anyhow::Result<()> {
-    drain_in_turn(session, part, wait, || None)
+fn drain_part(session: &mut Session, part: &str, wait: bool) -> anyhow::Result<()> {
+    drain_by(session, part, wait, Command::Drain)
 }
 
-/// Like [`drain_part`]. It holds the lock that `take_turn` returns while it gives a rack the order, but not while it waits.
-fn drain_in_turn(
-    session: &mut Session,
-    part: &str,
-    wait: bool,
-    take_turn: impl Fn() -> Option<File>,
-) -> anyhow::Result<()> {
+/// Drains a part for its restart. [`end_brief_drain`] undoes only that, and no drain that is given meanwhile.
+pub fn drain_briefly(session: &mut Session, part: &str, wait: bool) -> anyhow::Result<()> {
+    drain_by(session, part, wait, Command::DrainBriefly)
+}
+
+pub fn end_brief_drain(session: &mut Session, part: &str) -> anyhow::Result<()> {
+    racks_of(session, part)?.into_iter().try_for_each(|rack| session.commit(rack, Command::EndBriefDrain(part.into())))
+}
+
+fn drain_by(session: &mut Session, part: &str, wait: bool, order: fn(String) -> Command) -> anyhow::Result<()> {
     let may_be_switch = session.config.part(part).ok().is_none_or(|it| it.kind == PartKind::Switch);
     for rack in racks_of(session, part)? {
-        let turn = take_turn();
         let before = if wait || may_be_switch { session.current(rack, false).ok() } else { None };
         let holder = before.iter().flat_map(|it| &it.parts).find(|it| it.name == part && it.groups > 0);
         let epoch = holder.filter(|it| it.state != PartHealth::Dead).map(|it| it.epoch);
@@ -152,9 +158,9 @@ fn drain_in_turn(
         };
         if has_role(Role::Active, true).is_some_and(|it| it.name == part) && has_role(Role::Standby, false).is_some() {
             session.commit(rack, Command::Undrain(part.to_owned()))?;
+            session.commit(rack, Command::Drain(part.to_owned()))?;
         }
-        session.commit(rack, Command::Drain(part.to_owned()))?;
-        drop(turn);
+        session.commit(rack, order(part.to_owned()))?;
         if wait {
             wait_on(session, rack, |status| {
                 // A memory blade's death also leaves it with nothing, but has moved nothing.
@@ -171,31 +177,39 @@ fn drain_in_turn(
 }
 
 /// Puts a part back into use.
-pub fn undrain_part(session: &mut Session, part: &str) -> anyhow::Result<()> {
+fn undrain_part(session: &mut Session, part: &str) -> anyhow::Result<()> {
     racks_of(session, part)?.into_iter().try_for_each(|rack| session.commit(rack, Command::Undrain(part.to_owned())))
 }
 
 pub fn drain(global: &Global, args: Drain) -> anyhow::Result<()> {
     let mut session = Session::open_to_all_racks(global)?;
     let (config, parts) = (session.config.clone(), parts_meant(&mut session, &args.part)?);
-    let order = |session: &mut Session, part: &String, wait| {
-        drain_in_turn(session, part, wait, || {
-            lock_drain(&config.folder, &config.local().find(|it| it.name == *part)?.name)
-        })
-    };
     if let [part] = &parts[..] {
-        order(&mut session, part, !args.no_wait)?;
+        drain_part(&mut session, part, !args.no_wait)?;
     } else {
         // Every part gets the order first, so that nothing moves to another part of the same host.
-        parts.iter().try_for_each(|part| order(&mut session, part, false))?;
-        parts.iter().filter(|_| !args.no_wait).try_for_each(|part| order(&mut session, part, true))?;
+        parts.iter().try_for_each(|part| drain_part(&mut session, part, false))?;
+        parts.iter().filter(|_| !args.no_wait).try_for_each(|part| drain_part(&mut session, part, true))?;
+    }
+    if args.no_wait {
+        return done(global, &args.part, "is being drained");
     }
     let may_be_processor = |part: &&String| config.part(part).ok().is_none_or(|it| it.kind == PartKind::Processor);
-    let racks = parts.iter().filter(may_be_processor).filter(|_| !args.no_wait).map(|part| session.rack_of(part));
+    let racks = parts.iter().filter(may_be_processor).map(|part| session.rack_of(part));
+    let mut left = Vec::new();
     for rack in racks.collect::<anyhow::Result<BTreeSet<_>>>()? {
-        crate::apply::pace::move_off(&mut session, rack, &parts)?;
+        crate::apply::drain::move_off(&mut session, rack, &parts)?;
+        let tasks = session.current(rack, true)?.tasks.into_iter();
+        left.extend(tasks.filter(|it| it.state == TaskHealth::Running && parts.contains(&it.processor)));
     }
-    done(global, &args.part, if args.no_wait { "is being drained" } else { "is drained" })
+    let running =
+        Vec::from_iter(left.iter().map(|it| json!({ "name": it.name, "tenant": it.tenant, "rack": it.rack })));
+    global.print(&json!({ "part": args.part, "still_running": running }), || {
+        let names = Vec::from_iter(left.iter().map(|it| format!("{} of {}", it.name, it.tenant)));
+        let rest =
+            if names.is_empty() { String::new() } else { format!(", and still runs {}", some_of(&names, NAMES_MAX)) };
+        format!("{} is drained{rest}", args.part)
+    })
 }
 
 /// The parts of the host called `name`, or else just the part of that name.

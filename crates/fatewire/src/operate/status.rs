@@ -79,7 +79,9 @@ fn show(status: &Status, all: bool) -> String {
     };
     let down = status.racks.iter().flat_map(|rack| &rack.services_down);
     let down = down.map(|it| format!("detached task {} of {} is not running: {}", it.name, it.tenant, it.cause));
-    let troubled: Vec<_> = status.parts.iter().filter_map(PartStatus::complaint).chain(down).collect();
+    let unready = status.racks.iter().flat_map(|rack| &rack.services_unready);
+    let unready = unready.map(|it| format!("service {} of {} is not ready: {}", it.name, it.tenant, it.cause));
+    let troubled: Vec<_> = status.parts.iter().filter_map(PartStatus::complaint).chain(down).chain(unready).collect();
     sections([
         status.racks.iter().map(|rack| headline(status, rack) + "\n").collect(),
         status.racks.iter().filter_map(super::fabric::note).collect(),

@@ -36,6 +36,9 @@ pub struct Args {
     /// A folder that the service needs a volume on, and of which only this host knows
     #[arg(long)]
     needs: Vec<PathBuf>,
+    /// The inherited descriptor of the socket on which a service from a tenant's file hears of changes to that
+    #[arg(long)]
+    amendments: Option<u32>,
     /// This process is the child of the attempt's reaper
     #[arg(long)]
     reaped: bool,
@@ -105,9 +108,16 @@ fn run_workload(global: &Global, args: &Args) -> anyhow::Result<ExitCode> {
         Workload::Run(membership, mut program) => {
             let account = args.account.as_ref();
             account.map_or(Ok(()), |account| super::unprivileged::wrap(&mut program, account))?;
+            let amendments = args.amendments.map(fatewire_sys::exec::adopt).transpose()?.map(Into::into);
             let recorded = Vec::from_iter(program.folders.iter().flatten().map(|it| PathBuf::from(&it.0)));
-            let attempt =
-                crate::run::Attempt { service, account, folder: &args.folder, recorded: &recorded, needs: &args.needs };
+            let attempt = crate::run::Attempt {
+                service,
+                account,
+                folder: &args.folder,
+                recorded: &recorded,
+                needs: &args.needs,
+                amendments: amendments.as_ref(),
+            };
             crate::run::in_foreground(global, &args.task(membership), program, Some(attempt))
         }
         Workload::Mount(membership, mount) => {

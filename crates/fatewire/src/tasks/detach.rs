@@ -108,7 +108,7 @@ pub fn await_first_attempt(
         Err(error) => find_start(&global, service, deadline).ok_or(error).with_context(doubt)?,
     };
     match progress {
-        Progress::Started | Progress::Ready => Ok(Ok(Placed { service, name, processor })),
+        Progress::Started | Progress::Ready | Progress::Steady => Ok(Ok(Placed { service, name, processor })),
         Progress::Starting | Progress::Unknown => {
             bail!("{name} has yet to start; see `fatewire logs {name}`, or stop it")
         }

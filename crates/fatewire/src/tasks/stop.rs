@@ -1,7 +1,9 @@
 //! `fatewire stop`.
 
 use super::{ClusterSnapshot, Processor};
+use crate::apply::pace::prepare_stops;
 use crate::cli::Global;
+use crate::operate::Session;
 use anyhow::{bail, ensure};
 use fatewire_config::Config;
 use fatewire_control_state::status::{TaskHealth, TaskStatus};
@@ -26,6 +28,9 @@ pub struct Args {
     name: String,
     #[command(flatten)]
     limit: Timeout,
+    /// Do not run the `before_stop` command of a service from a tenant's file. Nor does a timeout of 0s
+    #[arg(long)]
+    force: bool,
 }
 
 /// The option of every command that stops tasks.
@@ -44,8 +49,8 @@ fn timeout(text: &str) -> Result<Duration, String> {
     Ok(timeout)
 }
 
-pub fn run(global: &Global, Args { name, limit }: Args) -> anyhow::Result<()> {
-    let stopped = end(global, &name, limit.timeout)?;
+pub fn run(global: &Global, Args { name, limit, force }: Args) -> anyhow::Result<()> {
+    let stopped = end(global, &name, limit.timeout, force || limit.timeout == Some(Duration::ZERO))?;
     let Stopped { killed, text } = &stopped;
     if killed.is_none() || global.json {
         let value = serde_json::json!({ "stopped": name, "killed": killed.is_some(), "cause": killed });
@@ -67,11 +72,15 @@ impl Stopped {
     }
 }
 
-/// Ends a task, and its service if it has one.
-pub fn end(global: &Global, name: &str, timeout: Option<Duration>) -> anyhow::Result<Stopped> {
+/// Ends a task, and its service if it has one. Without `force`, that one's `before_stop` command must succeed first.
+pub fn end(global: &Global, name: &str, timeout: Option<Duration>, force: bool) -> anyhow::Result<Stopped> {
     let (mut snapshot, mut target) = ClusterSnapshot::locate(global, name)?;
     let was_running = target.task.as_ref().is_some_and(|task| task.state == TaskHealth::Running);
     target.task.iter().filter(|task| task.mounted).try_for_each(|task| check_unused(global, task))?;
+    if was_running && !force {
+        let mut session = Session::open(&Global { rack: Some(target.rack), ..global.clone() })?;
+        prepare_stops(&mut session, target.rack, |it| it.name == name && it.tenant == target.tenant)?;
+    }
     let removal = Command::RemoveService { tenant: target.tenant.clone(), name: name.into() };
     let detached = match snapshot.client.propose(target.rack, removal) {
         Ok(_) => true,

@@ -105,17 +105,6 @@ fn open_maintenance_lock(folder: &Folder) -> anyhow::Result<File> {
     open_lock(&folder.lock(""), File::open)
 }
 
-/// Takes the lock that keeps `drain` of a part from coinciding with a `restart` of it, which would undo that drain along
-/// with its own. A full or read-only disk must stop neither command, so they go on without the lock if they cannot get it.
-pub fn lock_drain(folder: &Folder, part: &str) -> Option<File> {
-    let file = File::create(folder.lock(&format!(".{part}.drain"))).ok()?;
-    if let Err(TryLockError::WouldBlock) = file.try_lock() {
-        cli::complain(&format!("waiting: a `restart` or `drain` of {part} is at work in this folder"));
-        file.lock().ok()?;
-    }
-    Some(file)
-}
-
 fn open_lock<'a>(path: &'a Path, open: fn(&'a Path) -> std::io::Result<File>) -> anyhow::Result<File> {
     open(path).with_context(|| format!("cannot open {path:?}, which takes the user who started the cluster"))
 }

@@ -1,6 +1,7 @@
 //! Encrypts the environments and arguments of services, so that the controller's log and its copies hold none of their secrets.
 
 use crate::credentials::{Authority, CredentialsError, Key, Purpose, load, save};
+use fatewire_wire::processor::Digest;
 use fatewire_wire::service::{Launch, Secrets};
 use fatewire_wire::{decode, encode};
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
@@ -69,8 +70,11 @@ impl Keyring {
     }
 
     /// A digest by which the secrets of two launches that are not sealed can be compared.
-    pub fn digest(mut launch: Launch) -> Vec<u8> {
-        ring::digest::digest(&ring::digest::SHA256, &encode(&launch.take_secrets())).as_ref().into()
+    pub fn digest(mut launch: Launch, covers_checks: bool) -> Digest {
+        let checks = launch.declared().filter(|_| covers_checks).map(|it| (it.ready.clone(), it.before_stop.clone()));
+        let Secrets { variables, arguments, .. } = launch.take_secrets();
+        let hash = ring::digest::digest(&ring::digest::SHA256, &encode(&(variables, arguments, checks)));
+        Digest { covers_checks, hash: hash.as_ref().into() }
     }
 
     /// Seals a service's secrets under the present key, which every host of the cluster has.
@@ -84,7 +88,9 @@ impl Keyring {
     pub fn unseal(&self, tenant: &str, launch: &Launch) -> io::Result<Launch> {
         let mut plain = Launch { sealed: Vec::new(), sealed_variables: Vec::new(), ..launch.clone() };
         plain.environment.extend(self.decrypt::<Vec<_>>(tenant, &launch.sealed_variables)?);
-        plain.put_back(self.decrypt(tenant, &launch.sealed)?);
+        if !launch.sealed.is_empty() {
+            plain.put_back(self.decrypt(tenant, &launch.sealed)?);
+        }
         Ok(plain)
     }
 
@@ -106,14 +112,17 @@ impl Keyring {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use fatewire_wire::service::{Membership, Program, Workload};
+    use fatewire_wire::service::{Declared, Membership, Program, Workload};
 
     #[test]
     fn an_environment_opens_for_its_own_tenant_on_hosts_that_have_had_its_secret() {
         let hosts = tempfile::TempDir::new().unwrap();
         let keyring = |host: &str, authority| Keyring::open(&hosts.path().join(host), authority).unwrap();
         let (first, second) = (Authority::generate(), Authority::generate());
-        let program = Program { command: vec!["serve".into(), "swordfish".into()], ..Program::default() };
+        let words = |text: &str| text.split(' ').map(String::from).collect();
+        let declared = Declared { ready: words("ping sword1"), before_stop: words("save -a sword2"), ..<_>::default() };
+        let (command, declared) = (vec!["serve".into(), "swordfish".into()], Some(declared.into()));
+        let program = Program { command, declared, ..Program::default() };
         let workload = Workload::Run(Membership::default(), program);
         let plain = Launch { workload, environment: vec![("TOKEN".into(), "hunter2".into())], ..Launch::default() };
         let mut launch = plain.clone();

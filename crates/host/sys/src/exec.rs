@@ -3,8 +3,9 @@
 use rustix::io::{FdFlags, fcntl_getfd, fcntl_setfd};
 use std::ffi::CString;
 use std::io;
-use std::os::fd::{BorrowedFd, FromRawFd, OwnedFd, RawFd};
+use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::process::CommandExt;
 use std::process::Command;
 
 fn mark(number: u32, flags: FdFlags) -> io::Result<()> {
@@ -32,7 +33,15 @@ pub fn exec_keeping(command: &Command, arg0: &str, numbers: impl Iterator<Item =
     error
 }
 
-/// Takes ownership of a descriptor that [`exec_keeping`] has left open, and keeps it from this process's children.
+/// Leaves `descriptor` open in the process that `command` starts, and in no other. Returns its number.
+pub fn pass_on(command: &mut Command, descriptor: OwnedFd) -> u32 {
+    let number = descriptor.as_raw_fd().cast_unsigned();
+    // SAFETY: between fork and exec the closure only makes a system call, on a descriptor that it owns.
+    unsafe { command.pre_exec(move || Ok(fcntl_setfd(&descriptor, FdFlags::empty())?)) };
+    number
+}
+
+/// Takes ownership of a descriptor that [`exec_keeping`] or [`pass_on`] has left open, and keeps it from this process's children.
 pub fn adopt(number: u32) -> io::Result<OwnedFd> {
     let raw = RawFd::try_from(number).ok().filter(|raw| *raw > libc::STDERR_FILENO);
     // SAFETY: as in `mark`.

@@ -19,7 +19,7 @@ mod schema;
 pub use fatewire_wire::class::Spec;
 pub use keys::{describe, signal_name};
 pub use limits::{CLASSES_MAX, NAME_BYTES_MAX, check, check_name};
-pub use parse::{builtin, parse};
+pub use parse::{builtin, parse, syntax_problem};
 pub use problem::{Problem, Problems, nearest};
 pub use schema::schema;
 

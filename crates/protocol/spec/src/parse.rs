@@ -51,8 +51,8 @@ pub fn parse(text: &str) -> Result<Spec, Problems> {
 }
 
 fn parse_over(base: Spec, text: &str) -> Result<Spec, Problems> {
-    let document = DeTable::parse(text)
-        .map_err(|error| Problems(vec![syntax_problem(text, error.span().unwrap_or(0..0), error.message())]))?;
+    let document =
+        DeTable::parse(text).map_err(|error| Problems(vec![syntax_problem(text, &error, "[class.NAME]")]))?;
     let mut walk = Walk { spec: base, problems: Vec::new() };
     walk.document(document.get_ref());
     if walk.problems.is_empty() {
@@ -64,8 +64,9 @@ fn parse_over(base: Spec, text: &str) -> Result<Spec, Problems> {
 }
 
 /// Explains a syntax error. The TOML parser's own message misleads if the text has characters that were pasted from a
-/// web page or a word processor.
-fn syntax_problem(text: &str, span: Range<usize>, message: &str) -> Problem {
+/// web page or a word processor. `section` shows how the file's sections begin.
+pub fn syntax_problem(text: &str, error: &toml::de::Error, section: &str) -> Problem {
+    let span = error.span().unwrap_or_default();
     let start = text.get(..span.start).and_then(|before| before.rfind('\n')).map_or(0, |newline| newline + 1);
     let line = text[start..].split(['\n', '#']).next().unwrap_or_default();
     let is_foreign = |(at, letter): &(usize, char)| !letter.is_ascii() && (start + at, *letter) != (0, '\u{feff}');
@@ -75,10 +76,10 @@ fn syntax_problem(text: &str, span: Range<usize>, message: &str) -> Problem {
         return Problem { span: start + at..start + at + letter.len_utf8(), what, fix };
     }
     let fix = match line.trim_start().starts_with("```") {
-        true => "this line is a Markdown fence: delete it, and the one that matches it",
-        false => "this is not TOML: write sections as [class.NAME], and settings as key = \"value\", each once",
+        true => "this line is a Markdown fence: delete it, and the one that matches it".to_owned(),
+        false => format!("this is not TOML: write sections as {section}, and settings as key = \"value\", each once"),
     };
-    Problem { span, what: message.to_owned(), fix: fix.to_owned() }
+    Problem { span, what: error.message().to_owned(), fix }
 }
 
 fn suggest<'a>(word: &str, candidates: impl IntoIterator<Item = &'a str>) -> String {

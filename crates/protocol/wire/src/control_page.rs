@@ -113,7 +113,7 @@ pub enum Gauge {
     Failing,
     /// How often the guard of a pager has been woken, as the processor does when the pager is late to obey. It is a futex.
     Nudges,
-    /// Not zero once a service has passed its check of readiness. The processor blade clears it to have that repeated.
+    /// See [`Checks`](crate::checks::Checks).
     Ready,
     /// Not zero while a `run` task dozes. Its program is frozen and its ports are idle, and its pager reads the state and the
     /// lease after it has cleared this. So whoever writes those and *then* finds this set need not wake the task.

@@ -42,16 +42,41 @@ pub enum Question {
     Ping,
     /// Changes the cap of a `run` task. Answered by `Resized` once the controller has accepted the new cap.
     Resize(TaskId, Cap),
-    /// Works like `Stop`, but the task is not killed at its timeout, and a service whose class restarts it starts again.
+    /// Works like `Stop`, but the task is not killed at its timeout, and a service whose class restarts it starts again. One that
+    /// has a `before_stop` command leaves only as its row says, and until then the answer is `Preparing`.
     Move(TaskId),
     /// A switch tests whether large packets pass in both directions. Answered by `Echo`.
     Echo(Vec<u8>),
     /// Has a service pass its check of readiness anew. Answered by `Progress`.
     CheckAgain(ServiceId),
     /// Asks whether a service runs with the variables and arguments that have this digest. Answered by `Same`.
-    HasSecrets(ServiceId, Vec<u8>),
+    HasSecrets(ServiceId, Digest),
+    /// Has a service run its `before_stop` command, unless it is doing so. Answered as `AwaitBeforeStop` is.
+    BeforeStop(ServiceId),
+    /// Answered at once: by `Preparing` while that command runs, by `Prepared` if it has succeeded, or else by `Refused`.
+    AwaitBeforeStop(ServiceId),
+    /// The operator asks whether this attempt could start on this host. Answered by `Prepared` or `Refused`.
+    TryStart(Box<Trial>),
     /// The operator asks whether the processor's rows have this tenant's revocation, or a later one. Answered by `Same`.
     HasGeneration(String, crate::pass::Generation),
+}
+
+/// A hash of what is sealed in a service's launch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Digest {
+    /// Whether it also covers the `ready` and `before_stop` commands.
+    pub covers_checks: bool,
+    /// The hash.
+    pub hash: Vec<u8>,
+}
+
+/// A start that the rack would make if a service left its place now.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Trial {
+    /// The order that the processor blade would get.
+    pub row: crate::service::ServiceRow,
+    /// The address that must be free, if the service has a port and would change its host.
+    pub address: Option<SocketAddr>,
 }
 
 /// Names the part of a detached task's output to read.
@@ -97,6 +122,10 @@ pub enum Answer {
     Same(bool),
     /// The task was asked to move, has not ended within this timeout, and runs on.
     Overdue(Duration),
+    /// The service's `before_stop` command has yet to end.
+    Preparing,
+    /// Nothing is in the way.
+    Prepared,
 }
 
 /// The figures of a task that its processor blade knows and the controller does not.

@@ -16,6 +16,9 @@ pub const LAUNCH_BYTES_MAX: usize = 64 << 10;
 /// How many bytes are kept at the end of a service's log.
 pub const LOG_BYTES_KEPT: u64 = 16 << 20;
 
+/// The [`Declared::min_uptime`] of a service whose file gives none.
+pub const MIN_UPTIME: Duration = Duration::from_secs(5);
+
 /// Precedes the names of a program's variables while its attempt is root and the program is not. One such as `LD_LIBRARY_PATH`
 /// may name a folder that the program can write, and must not act on a process of root's.
 pub const DEFERRED_PREFIX: &str = "FATEWIRE_DEFERRED_";
@@ -82,10 +85,10 @@ pub struct Program {
 }
 
 /// What a tenant's file says of a service, beyond how to run it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 #[cbor(map)]
 pub struct Declared {
-    /// A keyed hash of all in the file that takes a restart to change.
+    /// A keyed hash of all in the file but the cap and the [`Terms`].
     #[cbor(n(0), with = "minicbor::bytes")]
     pub fingerprint: Vec<u8>,
     /// How many services came before it in the file.
@@ -100,6 +103,58 @@ pub struct Declared {
     /// How long that may take.
     #[n(4)]
     pub ready_timeout: Duration,
+    /// How often the check is repeated once it has passed.
+    #[n(2400)]
+    pub ready_every: Option<Duration>,
+    /// How long it must have been ready before the next service is stopped, if that is not [`MIN_UPTIME`].
+    #[n(2401)]
+    pub min_uptime: Option<Duration>,
+    /// The tenant's services with which it never shares a host.
+    #[cbor(n(2402), default)]
+    pub apart: Vec<String>,
+    /// A command that must succeed before a planned stop, or nothing.
+    #[cbor(n(2403), default)]
+    pub before_stop: Vec<String>,
+}
+
+/// The part of [`Declared`] that holds no secret and runs nothing, so that any of the tenant's credentials may change it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(map)]
+#[allow(missing_docs, reason = "the fields are those of `Declared`")]
+#[rustfmt::skip]
+pub struct Terms {
+    #[n(0)] pub place: u32,
+    #[n(1)] pub ready_timeout: Duration,
+    #[n(2)] pub ready_every: Option<Duration>,
+    #[n(3)] pub min_uptime: Option<Duration>,
+    #[n(4)] pub apart: Vec<String>,
+}
+
+impl Declared {
+    /// Its terms.
+    pub fn terms(&self) -> Terms {
+        let Self { place, ready_timeout, ready_every, min_uptime, apart, .. } = self.clone();
+        Terms { place, ready_timeout, ready_every, min_uptime, apart }
+    }
+
+    /// Replaces its terms.
+    pub fn set_terms(&mut self, terms: Terms) {
+        Terms {
+            place: self.place,
+            ready_timeout: self.ready_timeout,
+            ready_every: self.ready_every,
+            min_uptime: self.min_uptime,
+            apart: self.apart,
+        } = terms;
+    }
+
+    /// See [`Launch::bytes`].
+    fn bytes(&self) -> usize {
+        let Self { fingerprint, place, port, ready, ready_timeout, ready_every: _, min_uptime: _, apart, before_stop } =
+            self;
+        let words = apart.iter().chain(before_stop).map(|word| word.len() + 1);
+        crate::encode(&(fingerprint, place, port, ready, ready_timeout)).len() + words.sum::<usize>()
+    }
 }
 
 /// The real path of a folder that a volume is mounted on.
@@ -222,7 +277,7 @@ pub struct Secrets {
     pub variables: Vec<(OsString, OsString)>,
     /// What follows the program's name.
     pub arguments: Vec<OsString>,
-    /// What follows the first word of the check of readiness.
+    /// What follows the first word of the check of readiness, and then that of `before_stop`.
     pub check_arguments: Vec<String>,
 }
 
@@ -238,7 +293,7 @@ impl Launch {
                     program;
                 let mounts = volumes.iter().map(crate::encode).chain(folders.iter().flatten().map(crate::encode));
                 crate::encode(&(class, group, command, cap, maps, memory_on, summary)).len()
-                    + mounts.chain(declared.iter().map(crate::encode)).map(|it| it.len()).sum::<usize>()
+                    + mounts.map(|it| it.len()).chain(declared.iter().map(|it| it.bytes())).sum::<usize>()
             }
             Workload::Mount(Membership { class, group }, Mount { volume, path }) => {
                 crate::encode(&(class, group, volume, path)).len()
@@ -253,6 +308,11 @@ impl Launch {
         if let Workload::Run(_, program) = &self.workload { program.declared.as_deref() } else { None }
     }
 
+    /// Like [`Launch::declared`].
+    pub fn declared_mut(&mut self) -> Option<&mut Declared> {
+        if let Workload::Run(_, program) = &mut self.workload { program.declared.as_deref_mut() } else { None }
+    }
+
     /// Removes the secrets that are not sealed, and returns them.
     pub fn take_secrets(&mut self) -> Secrets {
         fn tail<T>(words: &mut Vec<T>) -> Vec<T> {
@@ -260,16 +320,24 @@ impl Launch {
         }
         let variables = self.environment.extract_if(.., |(name, _)| !name.is_empty()).collect();
         let Workload::Run(_, program) = &mut self.workload else { return Secrets { variables, ..Secrets::default() } };
-        let check_arguments = program.declared.as_mut().map(|it| tail(&mut it.ready)).unwrap_or_default();
+        let mut check_arguments = Vec::new();
+        if let Some(declared) = &mut program.declared {
+            check_arguments = tail(&mut declared.ready);
+            // These leave empty words behind, which show how many of the arguments are theirs.
+            check_arguments.extend(declared.before_stop.iter_mut().skip(1).map(std::mem::take));
+        }
         Secrets { variables, arguments: tail(&mut program.command), check_arguments }
     }
 
     /// Undoes [`Launch::take_secrets`].
-    pub fn put_back(&mut self, Secrets { variables, arguments, check_arguments }: Secrets) {
+    pub fn put_back(&mut self, Secrets { variables, arguments, mut check_arguments }: Secrets) {
         self.environment.extend(variables);
         let Workload::Run(_, program) = &mut self.workload else { return };
         program.command.extend(arguments);
         if let Some(declared) = &mut program.declared {
+            for word in declared.before_stop.iter_mut().skip(1).rev() {
+                *word = check_arguments.pop().unwrap_or_default();
+            }
             declared.ready.extend(check_arguments);
         }
     }
@@ -317,6 +385,12 @@ pub struct Turn {
     /// All of the file's services, as they were before the sender judged that this one can be spared.
     #[n(1)]
     pub seen: Vec<Seen>,
+    /// The processor blade on which the sender has found that the service can start.
+    #[n(2400)]
+    pub to: Option<crate::PartId>,
+    /// Whether the replacement differs only in what is [`Declared`], so that the service runs on unless its user would change.
+    #[cbor(n(2401), default)]
+    pub is_amendment: bool,
 }
 
 /// The state of a service, as far as a [`Turn`] depends on it.
@@ -378,6 +452,12 @@ pub struct ServiceRow {
     /// Whether the processor blade is to stop the attempt, and report its end once its processes have exited.
     #[cbor(n(800), default)]
     pub is_leaving: bool,
+    /// How often the attempt was to leave, and has stayed because its `before_stop` command failed.
+    #[cbor(n(2400), default)]
+    pub stays: u32,
+    /// Whether the processor blade has reported that the attempt [fails its check](crate::checks::Finding::Failing).
+    #[cbor(n(2401), default)]
+    pub is_unready: bool,
 }
 
 /// The controller's reply to a new service.
@@ -408,6 +488,20 @@ pub enum Progress {
     Unknown,
     /// The program is running, and has passed its check of readiness.
     Ready,
+    /// It has been ready for its `min_uptime`.
+    Steady,
+}
+
+/// What a processor blade reports of an attempt that runs on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(map)]
+#[allow(missing_docs, reason = "the variants explain their fields")]
+#[rustfmt::skip]
+pub enum AttemptNews {
+    /// The new value of [`ServiceRow::is_unready`].
+    #[n(0)] Unready(#[n(0)] bool),
+    /// It does not leave, because its `before_stop` command failed. This applies only while its row has these `stays`.
+    #[n(1)] Stays { #[n(0)] stays: u32, #[n(1)] why: String },
 }
 
 /// How an attempt ended.

@@ -39,6 +39,8 @@ pub enum Query {
     Services,
     /// Asks whether a new service of `tenant`, detached by `uid` on `host`, would share that user with another tenant's.
     SharedUser { tenant: String, host: String, uid: u32 },
+    /// The operator asks where a service could start if it left its place.
+    Trials(ServiceId),
     /// Asks for the room that is left.
     Capacity,
     /// Asks for the status that [`Listing::Named`] describes.
@@ -98,6 +100,7 @@ pub enum Answer {
     Inventory(Option<crate::inventory::Inventory>),
     Services(Vec<ServiceStatus>),
     SharedUser(Option<fatewire_wire::command::Refusal>),
+    Trials(Result<Vec<processor::Trial>, command::Refusal>),
     Capacity(crate::capacity::Capacity),
 }
 
@@ -128,6 +131,10 @@ pub struct ServiceStatus {
     pub is_leaving: bool,
     /// Whether the present attempt follows a move or a replacement.
     pub is_moved: bool,
+    /// Why the present attempt did not leave when it was last told to.
+    pub why_stayed: Option<String>,
+    /// The host of its processor blade.
+    pub host: Option<String>,
     /// What it runs.
     pub workload: fatewire_wire::service::Workload,
     /// Its working folder.
@@ -240,6 +247,8 @@ pub struct Description {
     pub private: Vec<Casualty>,
     /// The volumes in `hurt` for which some page has no reachable copy left.
     pub unavailable: Vec<Casualty>,
+    /// The services among `tasks` that their classes restart, and that would have no place to start.
+    pub stranded: Vec<Casualty>,
 }
 
 impl Description {
@@ -250,12 +259,13 @@ impl Description {
     }
 
     /// Adds the domain of another rack.
-    pub fn append(&mut self, Self { tasks, regions, hurt, private, unavailable }: Self) {
+    pub fn append(&mut self, Self { tasks, regions, hurt, private, unavailable, stranded }: Self) {
         self.tasks.extend(tasks);
         self.regions.extend(regions);
         self.hurt.extend(hurt);
         self.private.extend(private);
         self.unavailable.extend(unavailable);
+        self.stranded.extend(stranded);
     }
 }
 

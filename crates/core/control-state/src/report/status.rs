@@ -70,11 +70,13 @@ pub struct RackStatus {
     pub removed: Vec<String>,
     /// The detached tasks that should be running but are not. A tenant sees only its own.
     pub services_down: Vec<ServiceDown>,
+    /// The services that run, and fail their checks of readiness. A tenant sees only its own.
+    pub services_unready: Vec<ServiceDown>,
     /// The latency and bandwidth that the rack emulates.
     pub fabric: fabric::Fabric,
 }
 
-/// A detached task or a mount that its class restarts, and that is not running.
+/// A detached task or a mount that should serve, and does not.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ServiceDown {
     /// The name of the detached task or mount.

@@ -25,6 +25,8 @@ impl Rack {
                 seen: self.seen(*id, service),
                 is_leaving: service.is_leaving,
                 is_moved: service.is_moved,
+                why_stayed: service.why_stayed.clone(),
+                host: self.view().services.get(id).map(|row| self.host_of(row.processor.part).into()),
                 workload: service.launch.workload.clone(),
                 folder: service.launch.folder.clone(),
             })

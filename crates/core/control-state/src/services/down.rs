@@ -5,7 +5,7 @@ use crate::Rack;
 use crate::authority::may_see;
 use crate::status::ServiceDown;
 use bytesize::ByteSize;
-use fatewire_wire::service::Workload;
+use fatewire_wire::service::{ServiceRow, Workload};
 use fatewire_wire::view::PartKind;
 use fatewire_wire::{Identity, ServiceId};
 
@@ -17,6 +17,15 @@ impl Rack {
             Some(ServiceDown { name: service.name.clone(), tenant: service.tenant.clone(), cause })
         };
         visible.filter_map(down).collect()
+    }
+
+    pub(crate) fn services_unready(&self, asker: &Identity) -> Vec<ServiceDown> {
+        let unready = self.view().services.values().filter(|it| it.is_unready && may_see(asker, &it.tenant));
+        let describe = |ServiceRow { name, tenant, .. }: &ServiceRow| {
+            let cause = format!("its `ready` command fails; `fatewire logs --tenant {tenant} {name}` may say why");
+            ServiceDown { name: name.clone(), tenant: tenant.clone(), cause }
+        };
+        unready.map(describe).collect()
     }
 
     /// The name of each service that may start again, with the class that it names.
@@ -55,6 +64,14 @@ impl Rack {
         }
         let may_choose = self.choice_for(service);
         let usable: Vec<_> = self.available(PartKind::Processor).filter(|it| may_choose(*it)).collect();
+        let (rivals, usable): (Vec<_>, Vec<_>) =
+            usable.into_iter().partition(|it| self.rival_on(service, *it).is_some());
+        if let Some(rival) = rivals.iter().find_map(|it| self.rival_on(service, *it)).filter(|_| usable.is_empty()) {
+            return format!(
+                "it waits for a host that has no service from which it is kept apart, such as {}",
+                rival.name
+            );
+        }
         let missing: Option<Vec<_>> = usable.iter().map(|part| self.missing_mount(service, *part)).collect();
         let lacks_root = |part| self.user_on(service, part).is_none();
         match missing.as_deref() {

@@ -6,12 +6,17 @@
 use super::Service;
 use crate::{CommandResult, Feature, Rack, invalid};
 use fatewire_wire::command::Refusal;
+use fatewire_wire::processor::Trial;
 use fatewire_wire::service::{Ending, Placed, Seen, ServiceRow, Turn};
 use fatewire_wire::view::Change;
 use fatewire_wire::{PartId, RegionId, ServiceId};
+use std::net::SocketAddr;
+
+/// The most processor blades on which a move looks for a start that works.
+const TRIALS_MAX: usize = 16;
 
 impl Service {
-    fn port(&self) -> Option<u16> {
+    pub(super) fn port(&self) -> Option<u16> {
         self.launch.declared()?.port
     }
 
@@ -33,9 +38,33 @@ impl Rack {
         if !service.restart {
             return invalid(format!("the class of {} does not start it again", service.name));
         }
-        self.next_place(service, service)?;
+        let part = self.next_place(service, &Service { next: turn.to, ..service.clone() })?;
+        if turn.to.is_some_and(|to| to != part) {
+            return Err(Refusal::Stale(self.view().version));
+        }
+        self.state.services.all.get_mut(&turn.service).expect("it was checked").next = turn.to;
         self.dismiss(turn.service);
         Ok(())
+    }
+
+    /// The starts that could follow if the service `id` left its place, best first, or why there is none.
+    pub(crate) fn trials(&self, id: ServiceId) -> CommandResult<Vec<Trial>> {
+        let service = self.state.services.all.get(&id).ok_or(Refusal::Stale(self.view().version))?;
+        self.next_place(service, service)?;
+        let task = service.task.filter(|task| self.state.tasks.contains_key(task));
+        let is_away = |part| task.is_some_and(|task| !self.share_a_host(self.view().tasks[&task].processor, part));
+        let places = self.places_for(service, task);
+        // Hosts on loopback addresses share their ports with the present attempt.
+        let trial = |&part: &PartId| Trial {
+            row: self.row_for(service, part),
+            address: service
+                .port()
+                .map(|port| SocketAddr::new(self.view().parts[&part].address.ip(), port))
+                .filter(|address| is_away(part) && !address.ip().is_loopback()),
+        };
+        let is_port_taken = |part: &PartId| self.is_port_taken(service, *part);
+        let usable = places.iter().filter(|part| **part == places[0] || !is_port_taken(part));
+        Ok(usable.take(TRIALS_MAX).map(trial).collect())
     }
 
     /// Stops a service, and has `next` start in its place.
@@ -47,7 +76,13 @@ impl Rack {
         self.check_room_for_launch(&next.tenant, next.launch_bytes.saturating_sub(old.launch_bytes))?;
         // The service has run before, so a start that fails is repeated.
         (next.attempt, next.is_moved) = (1, true);
-        let part = self.next_place(old, &self.heir(old, next.clone()))?;
+        let heir = self.heir(old, next.clone());
+        if turn.is_amendment
+            && let Some(placed) = self.amend(turn.service, &heir)
+        {
+            return Ok(placed);
+        }
+        let part = self.next_place(&self.state.services.all[&turn.service], &heir)?;
         let (id, name) = (ServiceId(self.next_id()), next.name.clone());
         self.state.services.all.get_mut(&turn.service).expect("it was checked").successor = Some(Box::new((id, next)));
         self.dismiss(turn.service);
@@ -101,7 +136,7 @@ impl Rack {
     /// Ends a service's present attempt. One that runs is stopped in order by its processor blade, which reports the end.
     fn dismiss(&mut self, id: ServiceId) {
         let service = self.state.services.all.get_mut(&id).expect("it was checked");
-        service.is_leaving = true;
+        (service.is_leaving, service.why_stayed) = (true, None);
         let is_admitted = service.task.is_some();
         match self.view().services.get(&id).cloned() {
             Some(row) if is_admitted => self.record(Change::Service(id, Some(ServiceRow { is_leaving: true, ..row }))),

@@ -27,5 +27,6 @@ mod shrinking;
 mod spreading;
 mod stored;
 mod timelines;
+mod turns;
 mod users;
 mod walk;

@@ -132,6 +132,7 @@ impl Samples {
             let health = status.condition(rack).severity as u64;
             self.gauge("rack_health", "0 if the rack is healthy, 1 if degraded, and 3 if failing", &[], health);
             self.gauge("services_down", "Detached tasks that should run and do not", &[], rack.services_down.len());
+            self.gauge("services_unready", "Services that fail their checks", &[], rack.services_unready.len());
             self.gauge("rack_serving", "The active switch holds a lease", &[], rack.serving);
             self.gauge("groups_degraded", "Mirror groups that lack a copy or are colocated", &[], rack.degraded_groups);
             self.gauge("groups_colocated", "Whole mirror groups whose copies share a host", &[], rack.colocated_groups);

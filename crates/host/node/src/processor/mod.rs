@@ -12,6 +12,7 @@ mod relays;
 mod service_runner;
 mod shared_files;
 mod shortage;
+mod trial;
 
 pub use handover::try_takeover;
 

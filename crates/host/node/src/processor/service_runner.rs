@@ -16,12 +16,14 @@ use fatewire_wire::{RackId, ServiceId};
 use minicbor::{Decode, Encode};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::retry_on_intr;
+use rustix::net::SendFlags;
 use rustix::process::{self, Pid, PidfdFlags, WaitOptions, WaitStatus};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::{CString, OsString};
 use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt, chown, fchown};
+use std::os::unix::net::UnixDatagram;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -37,6 +39,8 @@ const ATTEMPTS_PER_TENANT_MAX: usize = 2048;
 /// Each tenant has one thread that reads its logs.
 static LOG_READERS: Workers<String> = Workers::new("logs");
 
+static TRIALS: Workers<String> = Workers::new("trials");
+
 pub(super) struct ServiceRunner {
     processor: String,
     rack: RackId,
@@ -51,7 +55,11 @@ pub(super) struct ServiceRunner {
     permits: Mutex<BTreeMap<String, Permits>>,
     /// The attempts whose processes have yet to be reaped, by process id. It changes only under a [`Pass`].
     running: Mutex<BTreeMap<i32, Arc<Attempt>>>,
+    amendments: Mutex<Amendments>,
 }
+
+/// The socket on which each attempt of a service from a tenant's file hears of changes to that.
+type Amendments = BTreeMap<(ServiceId, u32), Arc<UnixDatagram>>;
 
 /// One run of a service, with its open log.
 struct Attempt {
@@ -72,6 +80,8 @@ pub(super) struct SuspendedAttempt {
     row: ServiceRow,
     #[n(3)]
     log: Number,
+    #[n(2400)]
+    amendments: Option<Number>,
 }
 
 impl ServiceRunner {
@@ -104,8 +114,12 @@ impl ServiceRunner {
             mailbox,
             permits,
             running,
+            amendments: Mutex::default(),
         });
-        let adopt = |SuspendedAttempt { pid, service, row, log }| {
+        let adopt = |SuspendedAttempt { pid, service, row, log, amendments }| {
+            if let Some(socket) = amendments {
+                this.amendments().insert((service, row.attempt), Arc::new(exec::adopt(socket)?.into()));
+            }
             Ok((pid, Arc::new(Attempt { service, row, log: exec::adopt(log)?.into() })))
         };
         let adopted = predecessor.into_iter().flatten().map(adopt).collect::<io::Result<BTreeMap<_, _>>>()?;
@@ -138,6 +152,7 @@ impl ServiceRunner {
             service: it.service,
             row: it.row.clone(),
             log: bequest.descriptor(&it.log),
+            amendments: self.amendments().get(&(it.service, it.row.attempt)).map(|it| bequest.descriptor(it)),
         };
         self.running().iter().map(suspend).collect()
     }
@@ -155,16 +170,35 @@ impl ServiceRunner {
                 });
             }
             BlockingJob::CompareSecrets(link, row, digest) => {
-                let is_same =
-                    self.keyring.unseal(&row.tenant, &row.launch).is_ok_and(|it| Keyring::digest(it) == digest);
+                let launch = self.keyring.unseal(&row.tenant, &row.launch);
+                let is_same = launch.is_ok_and(|it| Keyring::digest(it, digest.covers_checks) == digest);
                 return self.mailbox.post(HostEvent::Reply(link, Answer::Same(is_same)));
+            }
+            BlockingJob::TryStart(link, trial) => {
+                return TRIALS.run(trial.row.tenant.clone(), move || {
+                    let outcome = super::trial::try_start(&runner.keyring, &trial);
+                    let answer = outcome.map_or_else(|why| Answer::Refused(why.to_string()), |()| Answer::Prepared);
+                    runner.mailbox.post(HostEvent::Reply(link, answer));
+                });
+            }
+            BlockingJob::Amend(service, row) => {
+                if let Err(error) = self.amend(service, &row) {
+                    tracing::warn!(name = row.name, %error, "a service keeps its old checks until it starts again");
+                }
+                return;
             }
             BlockingJob::Launch(service, row, generation) => (service, row, generation),
         };
         let failure = HostEvent::Exited { service, attempt: row.attempt, status: CANNOT_START };
+        // The file may change before the process has started.
+        let Ok(ends) = row.launch.declared().map(|_| UnixDatagram::pair()).transpose() else {
+            return self.mailbox.post(failure);
+        };
+        let (key, (near, far)) = ((service, row.attempt), ends.unzip());
+        self.amendments().extend(near.map(|it| (key, Arc::new(it))));
         let (permit, pass) = (self.permit(&row), Pass::take());
         let has_room = permit.is_some();
-        let work = move || match runner.launch(service, &row, generation) {
+        let work = move || match runner.launch(service, &row, generation, far) {
             Ok((pid, attempt)) => {
                 drop(pass);
                 runner.follow(pid, &attempt, permit);
@@ -173,6 +207,7 @@ impl ServiceRunner {
         };
         if !has_room || thread::Builder::new().name("service_runner".into()).spawn(work).is_err() {
             tracing::warn!(service = service.0, "no thread is left for a tenant's detached task");
+            self.amendments().remove(&key);
             self.mailbox.post(failure);
         }
     }
@@ -182,10 +217,27 @@ impl ServiceRunner {
         self.keys.join(format!("{service}-{}", row.attempt))
     }
 
+    /// Sends a running attempt what its file now declares.
+    fn amend(&self, service: ServiceId, row: &ServiceRow) -> io::Result<()> {
+        let socket = self.amendments().get(&(service, row.attempt)).cloned().ok_or(io::ErrorKind::NotFound)?;
+        let launch = self.keyring.unseal(&row.tenant, &row.launch)?;
+        Ok(rustix::net::send(socket, &fatewire_wire::encode(&launch.declared()), SendFlags::DONTWAIT).map(drop)?)
+    }
+
+    fn amendments(&self) -> MutexGuard<'_, Amendments> {
+        self.amendments.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
     /// Starts an attempt's process, or says in its log why not.
-    fn launch(&self, service: ServiceId, row: &ServiceRow, generation: Generation) -> io::Result<(i32, Arc<Attempt>)> {
+    fn launch(
+        &self,
+        service: ServiceId,
+        row: &ServiceRow,
+        generation: Generation,
+        amendments: Option<UnixDatagram>,
+    ) -> io::Result<(i32, Arc<Attempt>)> {
         let mut log = self.logs.open(service, row)?;
-        let pid = self.spawn(service, row, generation, &log).or_else(|error| {
+        let pid = self.spawn(service, row, generation, &log, amendments).or_else(|error| {
             let (name, folder) = (&row.name, Path::new(&row.launch.folder));
             writeln!(log, "fatewire: cannot start {name} on {} in {folder:?}: {error}", self.processor)?;
             Err(error)
@@ -213,6 +265,7 @@ impl ServiceRunner {
         self.logs.keep(row);
         let _ = fs::remove_file(workload_file(&key));
         let _ = fs::remove_file(key);
+        self.amendments().remove(&(service, row.attempt));
         log_exit(service, row, status);
         drop(permit);
         let status = *status.as_ref().unwrap_or(&CANNOT_START);
@@ -232,9 +285,16 @@ impl ServiceRunner {
     }
 
     /// Starts an attempt's process, and returns its id.
-    fn spawn(&self, service: ServiceId, row: &ServiceRow, generation: Generation, log: &File) -> io::Result<i32> {
+    fn spawn(
+        &self,
+        service: ServiceId,
+        row: &ServiceRow,
+        generation: Generation,
+        log: &File,
+        amendments: Option<UnixDatagram>,
+    ) -> io::Result<i32> {
         let key = &self.key(service, row);
-        let account = look_up(&row.user)?;
+        let account = account_for(&row.user)?;
         let terms =
             pass::Pass::Attempt { generation, processor: self.processor.clone(), service, attempt: row.attempt };
         self.authority.holder(&row.tenant, terms).save(key).map_err(io::Error::other)?;
@@ -271,15 +331,15 @@ impl ServiceRunner {
                 fchown(&workload, Some(uid), Some(gid))?;
                 account::become_user(&mut command, uid, gid, account.groups);
             }
-        } else if uid != process::geteuid().as_raw() {
-            return Err(io::Error::other(format!(
-                "it must run as user {uid}, which takes a cluster that root started"
-            )));
         }
         // The attempt enters its working folder itself, since that may lie on a mount that is not back yet.
         command.arg("--folder").arg(folder).current_dir("/");
         if let Some(folder) = row.launch.volume_folder() {
             command.arg("--volume-folder").arg(folder);
+        }
+        if let Some(socket) = amendments {
+            let number = exec::pass_on(&mut command, socket.into());
+            command.arg(format!("--amendments={number}"));
         }
         account::settle(&mut command, row.launch.umask);
 
@@ -307,6 +367,15 @@ fn log_exit(service: ServiceId, row: &ServiceRow, status: &io::Result<i32>) {
         Ok(status) => tracing::info!(service, name, attempt, status, "a detached task ended"),
         Err(error) => tracing::warn!(service, name, attempt, %error, "a detached task could not start"),
     }
+}
+
+/// The account of `user`, if this process can become it.
+pub(super) fn account_for(user: &User) -> io::Result<Account> {
+    let (account @ Account { uid, .. }, own) = (look_up(user)?, process::geteuid());
+    if !own.is_root() && uid != own.as_raw() {
+        return Err(io::Error::other(format!("it must run as user {uid}, which takes a cluster that root started")));
+    }
+    Ok(account)
 }
 
 fn look_up(user: &User) -> io::Result<Account> {

@@ -40,6 +40,7 @@ impl Status {
             (Severity::Failing, "regions broken", broken),
             (Severity::Failing, "regions unavailable", unavailable),
             (Severity::Failing, "detached tasks not running", rack.services_down.len() as u64),
+            (Severity::Failing, "services not ready", rack.services_unready.len() as u64),
             (Severity::Failing, "mirror groups whose requests wait", rack.stalled_groups),
             (Severity::Degraded, "mirror groups short of a copy", rack.degraded_groups - rack.colocated_groups),
             (Severity::Degraded, "degraded mirror groups whose copies share a host", rack.colocated_groups),

@@ -116,6 +116,7 @@ function partButton(part, picked, share) {
 
 function problems(rack, room) {
   const down = rack.services_down.map((it) => `detached task ${it.name} of ${it.tenant} is not running: ${it.cause}`);
+  down.push(...rack.services_unready.map((it) => `service ${it.name} of ${it.tenant} is not ready: ${it.cause}`));
   const lines = [...down, ...rack.problems, ...(room?.warnings ?? [])].map((line) => html("p", {}, line));
   const rest = lines.splice(PROBLEMS_MAX);
   return [lines, rest.length > 0 && html("details", { id: "more-problems" }, html("summary", {}, `${rest.length} more`), rest)];
