@@ -1,5 +1,4 @@
 # id: control-12 at 0ef09670
-# expected to fail: A replica behind a link of 20 Mbit/s never catches up with a log of 12 MB. It was sent 150 MB in a minute, and says only "is catching up".
 """A replica with an empty disk catches up over a link that works, though that takes more than three seconds.
 
 Its host receives 20 Mbit/s. The log has 12 MB, from 200 detached jobs with long arguments, so a copy takes five seconds.

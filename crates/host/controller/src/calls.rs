@@ -79,6 +79,8 @@ pub enum PeerCall {
     Confirm,
     /// Asks for the replica's life.
     Life,
+    /// A step of another call, which is too large for one frame or has such an answer.
+    Parcel(u64, crate::raft::parcels::Step),
 }
 
 /// A host's two clocks, read together.

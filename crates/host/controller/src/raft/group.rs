@@ -11,6 +11,7 @@ use super::disk::{Disk, DiskError};
 use super::lineage::Lineage;
 use super::log::Log;
 use super::machine::{self, Reader, StateMachine};
+use super::parcels::{Parcels, Step};
 use super::peers::{Network, Peers, Rejection};
 use super::recovery::{LogStatus, Recovery};
 use super::reversion::Reversions;
@@ -61,6 +62,7 @@ pub struct Group {
     elections: elections::Elections,
     changing_voters: Arc<tokio::sync::Mutex<()>>,
     redirected: relay::Redirected,
+    parcels: Parcels,
     outbox: Outbox,
     /// See [`LogStatus::in_touch`].
     in_touch: AtomicBool,
@@ -101,6 +103,7 @@ impl Group {
             elections: Default::default(),
             changing_voters: Arc::default(),
             redirected: Default::default(),
+            parcels: Parcels::default(),
             outbox,
             in_touch: AtomicBool::new(false),
             marked: Default::default(),
@@ -381,6 +384,7 @@ impl Group {
 
     /// Replaces all applied entries with a snapshot, if the log has grown by [`COMPACTION_BYTES`].
     pub async fn compact(&self) {
+        self.parcels.drop_abandoned();
         let Some(raft) = self.raft.get() else { return };
         let applied = raft.metrics().borrow_watched().last_applied;
         let Some(applied) = applied.filter(|_| self.log.take_growth(COMPACTION_BYTES)) else { return };
@@ -438,9 +442,22 @@ impl Group {
         (LogStatus { member, leads, forced, vote, last, partner, in_touch, origin }, Lineage::of(&image))
     }
 
-    /// Handles a call from another replica, and returns the frame with the answer. A replica that is still recovering
-    /// neither votes nor acknowledges entries.
+    /// Handles a call from another replica, and returns the frame with the answer.
     pub async fn answer(self: &Arc<Self>, serial: u64, call: PeerCall) -> Vec<u8> {
+        let piece = match call {
+            PeerCall::Parcel(id, Step::Put(offset, piece)) => self.parcels.put(id, offset, &piece),
+            PeerCall::Parcel(id, Step::Take(offset)) => self.parcels.take(id, offset),
+            PeerCall::Parcel(id, Step::Open) => match self.parcels.open(id) {
+                Ok(call) => self.parcels.pack(id, self.answer_whole(serial, call).await),
+                Err(error) => Err(error),
+            },
+            call => return self.answer_whole(serial, call).await,
+        };
+        calls::frame(serial, &piece)
+    }
+
+    /// A replica that is still recovering neither votes nor acknowledges entries.
+    async fn answer_whole(self: &Arc<Self>, serial: u64, call: PeerCall) -> Vec<u8> {
         fn frame(serial: u64, answer: Result<impl Serialize, impl ToString>) -> Vec<u8> {
             calls::frame(serial, &answer.map_err(|error| error.to_string()))
         }
@@ -454,6 +471,7 @@ impl Group {
                 let image = self.log.image().clone();
                 frame(serial, image.piece_after(last).ok_or("the log has changed"))
             }
+            (PeerCall::Parcel(..), _) => frame(serial, Err::<(), _>(fatewire_wire::Malformed)),
             (_, Err(reason)) => frame(serial, Err::<(), _>(reason)),
             (call, Ok(raft)) if self.is_overruled_by(raft, &call) => {
                 self.restart("a forced recovery gave up entries that this replica has applied");

@@ -12,7 +12,7 @@ use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::io;
-use std::ops::RangeBounds;
+use std::ops::{Range, RangeBounds};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use tokio::sync::oneshot;
@@ -66,13 +66,16 @@ impl Image {
     }
 
     fn piece(&self, from: u64) -> BTreeMap<u64, Entry> {
-        let mut bytes = 0;
-        let fits = |(_, entry): &(_, &Entry)| {
-            let before = bytes;
-            bytes += fatewire_wire::encode(entry).len();
-            before < PIECE_BYTES
-        };
-        self.entries.range(from..).take_while(fits).map(|(index, entry)| (*index, entry.clone())).collect()
+        self.entries_up_to(from..u64::MAX, PIECE_BYTES).map(|entry| (entry.log_id.index, entry.clone())).collect()
+    }
+
+    /// The first entries in `range`, up to the one that reaches `limit` bytes.
+    fn entries_up_to(&self, range: Range<u64>, limit: usize) -> impl Iterator<Item = &Entry> {
+        let (mut bytes, mut last) = (0, None);
+        self.entries.range(range).map(|(_, entry)| entry).take_while(move |entry| {
+            bytes += last.replace(*entry).map_or(0, |last| fatewire_wire::encode(last).len());
+            bytes < limit
+        })
     }
 
     /// Drops all entries if the snapshot is ahead of them, so that the next entry can directly follow [`Image::last`].
@@ -176,6 +179,10 @@ impl RaftLogReader<Types> for Log {
         let image = self.image();
         let from_start = image.entries.range((range.start_bound().cloned(), std::ops::Bound::Unbounded));
         Ok(from_start.take_while(|(index, _)| range.contains(index)).map(|(_, entry)| entry.clone()).collect())
+    }
+
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+        Ok(self.image().entries_up_to(start..end.max(start), super::parcels::PIECE_BYTES).cloned().collect())
     }
 
     async fn read_vote(&mut self) -> io::Result<Option<Vote>> {

@@ -8,6 +8,7 @@ pub mod group;
 mod lineage;
 mod log;
 mod machine;
+pub mod parcels;
 pub mod peers;
 mod reach;
 mod records;

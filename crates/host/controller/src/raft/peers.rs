@@ -2,6 +2,7 @@
 
 use super::campaign::{Campaign, Life};
 use super::log::Log;
+use super::parcels;
 use super::reach::Reachability;
 use super::reversion::Reversions;
 use super::{EncodedState, LogId, ReplicaId, Snapshot, Types, Vote, voters};
@@ -27,7 +28,7 @@ use std::time::Duration;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout_at};
 
-/// How long a call may take, even if it carries a whole log or snapshot.
+/// How long a call may take, even if it waits for a disk.
 pub const CALL_DEADLINE: Duration = Duration::from_secs(10);
 
 /// A probe's wait is split into this many sleeps, so that a pause of this process uses up at most one of them.
@@ -179,8 +180,8 @@ impl Peers {
         self.request(to, &Call::Peer(rack, call), deadline).await
     }
 
-    /// Makes a call that carries a snapshot or is answered with one. Only one such call to each peer runs at a time,
-    /// because a link cannot queue the snapshots of all racks at once.
+    /// Makes a call that carries a snapshot or is answered with one. It travels in [`parcels`], and only one such call to
+    /// each peer runs at a time, so that one piece at most is ahead of a heartbeat.
     pub async fn call_in_turn<T: DeserializeOwned>(
         &self,
         to: ReplicaId,
@@ -188,7 +189,7 @@ impl Peers {
         call: PeerCall,
     ) -> Result<T, String> {
         let _turn = self.turns[&to].lock().await;
-        self.call(to, rack, call, Instant::now() + CALL_DEADLINE).await
+        parcels::send(&call, |step| self.call(to, rack, step, Instant::now() + CALL_DEADLINE)).await
     }
 
     /// Makes one call of any kind.

@@ -145,7 +145,7 @@ async fn a_few_large_commands_do_not_leave_a_log_too_large_to_copy() {
     tokio::time::timeout(Duration::from_secs(120), scene).await.expect("the log stays large");
 }
 
-/// Starts a replica whose only peer is `source`, and checks that no answer exceeds the frame limit of a real link.
+/// Starts a replica whose only peer is `source`, and checks that every answer is small.
 fn replica_beside(source: Arc<Group>, disk: &Disk) -> Arc<Group> {
     let (calls, mut queue) = tokio::sync::mpsc::unbounded_channel();
     let outbox: Outbox = Arc::new(move |mail| drop(calls.send(mail)));
@@ -156,7 +156,7 @@ fn replica_beside(source: Arc<Group>, disk: &Disk) -> Arc<Group> {
             let (serial, body) = calls::split(&frame).unwrap();
             let Ok(Call::Peer(_, call)) = postcard::from_bytes(body) else { continue };
             let answer = source.answer(serial, call).await;
-            assert!(answer.len() <= 64 << 20, "a link cannot carry {} bytes", answer.len());
+            assert!(answer.len() <= 300 << 10, "a thin link takes too long over {} bytes", answer.len());
             peers.answered(0, &answer);
         }
     });
@@ -184,6 +184,23 @@ async fn a_log_that_outran_its_compaction_is_copied_in_pieces() {
     tokio::time::timeout(Duration::from_secs(120), recovery).await.expect("it never recovers");
     let copy = Log::load(&empty, RACK).unwrap().image().clone();
     assert_eq!((copy.last(), copy.entries.len()), (burst.last(), 70));
+}
+
+#[tokio::test]
+async fn entries_are_replicated_in_batches_of_few_bytes_but_at_least_one() {
+    use openraft::RaftLogReader;
+    let ((_dir, disk), mut large) = (disk(), image(1, 30));
+    for (serial, entry) in large.entries.iter_mut().skip(1) {
+        let tenant = "x".repeat(if *serial == 20 { 1 << 20 } else { 100 << 10 });
+        let (id, command) = (RequestId { client: 1, serial: *serial }, Command::SetUser { tenant, user: None });
+        entry.payload =
+            EntryPayload::Normal(Arc::new(Record::Command { sender: Identity::Operator, id, command, unix_ns: 0 }));
+    }
+    let mut log = Log::load(&disk, RACK).unwrap();
+    log.adopt(large).await.unwrap();
+    for (start, end, count) in [(1, 30, 3), (1, 3, 2), (20, 30, 1)] {
+        assert_eq!(log.limited_get_log_entries(start, end).await.unwrap().len(), count);
+    }
 }
 
 #[tokio::test]
