@@ -2,7 +2,8 @@
 """Kills a memory blade, the active switch and a processor blade, while the links between hosts lose and alter packets.
 
 `bench pages` loads the rack as hard as it can, through the library and NBD, and `chaos --no-faults` checks every
-promise beside it. No other blade may die. Each host is a network namespace. Needs root, iproute2 and nftables, and
+promise beside it. No other blade may die. With --flap nothing is killed, and one host after another is cut off for up
+to 0.6 s, again and again. Each host is a network namespace. Needs root, iproute2 and nftables, and
 for --delay vde-switch and vde-wirefilter.
 """
 
@@ -10,6 +11,7 @@ import argparse
 import contextlib
 import json
 import os
+import random
 import signal
 import subprocess
 import sys
@@ -46,6 +48,17 @@ def kill_in_turn(rack: Hosts, gap: float) -> None:
         rack.seen_from(part["host"]).must("start", part["name"])
 
 
+def flap_in_turn(rack: Hosts, seconds: float, dice: random.Random) -> None:
+    end = time.monotonic() + seconds
+    while time.monotonic() < end:
+        host, down, up = dice.choice(list(HOSTS)), dice.uniform(0.02, 0.6), dice.uniform(0.2, 1)
+        print(f"{time.strftime('%T')} {host} is down for {down:.2f} s and up for {up:.2f} s", file=sys.stderr)
+        for _ in range(dice.randint(1, 6)):
+            with rack.unplugged(host):
+                time.sleep(down)
+            time.sleep(up)
+
+
 def play(rack: Hosts, args: argparse.Namespace) -> list[str]:
     """Returns the failed checks."""
 
@@ -60,7 +73,10 @@ def play(rack: Hosts, args: argparse.Namespace) -> list[str]:
         rack.delaying("g", args.delay, args.delay) if args.delay else contextlib.nullcontext(),
         rack.damaging(args.lose, args.alter) as packets,
     ):
-        kill_in_turn(rack, args.seconds / 4)
+        if args.flap:
+            flap_in_turn(rack, args.seconds * 3 / 4, random.Random(args.seed))
+        else:
+            kill_in_turn(rack, args.seconds / 4)
     print("packets:", packets)
     failures = [f"no packet was {what}" for what, count in packets.items() if not count]
     for name, load in loads.items():
@@ -69,7 +85,7 @@ def play(rack: Hosts, args: argparse.Namespace) -> list[str]:
         broken = [it for it in report.get("promises", []) if it["violations"]]
         failures += [f"{name} failed: {broken}"] if load.returncode else []
     dead = {event["part"] for event in rack.seen_from("d").events("declared")}
-    needless = [part for part in dead if part and part not in BLADES and "switch" not in part]
+    needless = [part for part in dead if part and (args.flap or part not in BLADES) and "switch" not in part]
     rack.await_health()
     rack.ask("scrub")
     return failures + [f"{part} died" for part in needless]
@@ -83,6 +99,7 @@ def main() -> int:
     parser.add_argument("--lose", type=int, default=500, metavar="N", help="drop one packet in N")
     parser.add_argument("--alter", type=int, default=10_000, metavar="N", help="change one packet in N")
     parser.add_argument("--delay", type=int, default=0, metavar="MS", help="each way, for one host of blades")
+    parser.add_argument("--flap", action="store_true", help="make links flap, in place of the kills")
     parser.add_argument("--keep", type=Path, help="use this folder, and leave the hosts' logs in it")
     args = parser.parse_args()
     with started(args.binary, HOSTS, "d", args.keep) as rack:

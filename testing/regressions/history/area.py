@@ -39,6 +39,11 @@ class Hosts(SpreadRack, FaultyRack):
         }
         super().__init__(lines, "pipelines = 3", later=spares, home=home)
 
+    def hold_up(self, source, to, ports):
+        """Drops what `source` sends from these ports. Its probes of the path go too, or the links would be replaced."""
+        self.drop(source, to, f"tcp sport {{ {', '.join(ports)} }} drop")
+        self.drop(source, to, f"meta l4proto tcp @ih,0,32 0x{b'????'.hex()} drop")
+
 
 def told(rack, *kinds):
     """The causes of the events of these kinds."""

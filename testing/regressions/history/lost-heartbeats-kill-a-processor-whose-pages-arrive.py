@@ -23,7 +23,7 @@ def scene():
         exports = [rack.export("r", "--name", f"e{n}", "--socket", rack.root / f"s{n}")[0] for n in range(10)]
         client = connect(exports[-1])
         if not CONTROL:
-            rack.drop("c", "a", f"tcp sport {port} drop")
+            rack.hold_up("c", "a", [port])
         end, error = time.monotonic() + 2, None
         while not error and time.monotonic() < end:
             _, error = timed(lambda: client.pread(4096, 0))

@@ -73,7 +73,7 @@ def scene():
         ports = [it[3].split(":")[1] for it in links() if owner in it[-1] and it[4].startswith(rack.address["a"])]
         if not ports:
             raise SetUpFailed("the export has no link to the switch")
-        rack.drop("b", "a", f"tcp sport {{ {', '.join(ports)} }} drop")
+        rack.hold_up("b", "a", ports)
         timing_out = begin(first, OLD, 0)
         time.sleep(20)
         resent = begin(first, REFUSED, HOLE)

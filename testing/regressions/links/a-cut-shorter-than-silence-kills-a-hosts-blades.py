@@ -2,8 +2,6 @@
 
 Host c loses all packets for 0.72 s, and nothing else happens. The kernel times that. CONTROL=1 cuts it off for 0.2 s.
 """
-# expected to fail: TCP's backoff stretches a cut of 0.7 s to a whole `silence`, so the host's blades and tasks die.
-# race: It depends on when TCP repeats a heartbeat.
 
 import time
 

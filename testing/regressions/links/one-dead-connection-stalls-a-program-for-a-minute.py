@@ -1,5 +1,4 @@
 # id: links-1 at 0ef09670
-# expected to fail: If a task's or a relay's connection to the switch goes silent, programs stall for 60 s and exports give `EIO`, while `status` says `healthy`.
 """Service resumes by itself (P10), and a sound rack gives no I/O errors, also if one TCP connection stops carrying packets.
 
 The network swallows the established connections of two tasks, as a bad path of a bonded link or a firewall that has lost its state does.

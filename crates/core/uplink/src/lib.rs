@@ -21,7 +21,7 @@ use fatewire_wire::switch::ToSwitch;
 use fatewire_wire::timeouts::{LEADER_SILENCE, LINK_SILENCE, PING_INTERVAL};
 use fatewire_wire::view::{Change, PartKind, PartState, Update, View};
 use fatewire_wire::{
-    Endpoint, Epoch, EraId, Event, Incarnation, Io, LinkId, RackId, SwitchEpoch, TaskId, Time, Timing, decode,
+    Closure, Endpoint, Epoch, EraId, Event, Incarnation, Io, LinkId, RackId, SwitchEpoch, TaskId, Time, Timing, decode,
 };
 pub use handover::SuspendedUplink;
 use std::collections::{BTreeMap, VecDeque};
@@ -284,6 +284,9 @@ impl Uplink {
         match event {
             Event::Frame(_, frame) if let Ok(message) = decode(frame) => self.receive(now, index, message, io),
             _ => self.hang_up(now, index, io),
+        }
+        if matches!(event, Event::Closed { closure: Closure::Stuck, .. }) {
+            self.replicas[index].redial.skip_wait(now);
         }
         true
     }

@@ -8,6 +8,7 @@ use crate::link::{Deadlines, Table};
 use crate::link_quota::{LinkQuota, is_reserved};
 use crate::mail::Mailbox;
 use crate::queue::next_frame;
+use crate::revival::Echo;
 use crate::scratch::Scratch;
 use crate::stream::Stream;
 use crate::transport::{Medium, Side, tls};
@@ -154,6 +155,8 @@ enum Step {
     FirstByte,
     Hello,
     Proof(Challenged),
+    /// The connection is only a probe of the path.
+    Probe(Echo),
 }
 
 /// A connection whose handshake is in progress.
@@ -250,11 +253,16 @@ impl AcceptThread {
         if matches!(step, Step::FirstByte) && medium == Medium::Loopback {
             let mut first = [0];
             rustix::net::recv(stream.socket(), &mut first, rustix::net::RecvFlags::PEEK).map_err(io::Error::from)?;
-            // Everything from another host is parsed as TLS, so that plain text is never accepted from one.
-            if first == [tls::FIRST_BYTE] || !stream.is_local(*address)? {
-                stream.encrypt(rustls::ServerConnection::new(self.tls.clone())?);
-            }
             *step = Step::Hello;
+            // Everything else from another host is parsed as TLS, so that plain text is never accepted from one.
+            match (first, stream.is_local(*address)?) {
+                ([Echo::BYTE], false) => *step = Step::Probe(Echo::default()),
+                ([tls::FIRST_BYTE], _) | (_, false) => stream.encrypt(rustls::ServerConnection::new(self.tls.clone())?),
+                (_, true) => {}
+            }
+        }
+        if let Step::Probe(echo) = step {
+            return echo.answer(stream.socket()).map(|()| None);
         }
         let input = stream.read(Scratch::READ_BYTES, scratch, true)?;
         let mut bytes = input.bytes();
@@ -269,8 +277,8 @@ impl AcceptThread {
                 }
                 // A correct dialler waits for the answer to its hello. Refusing extra bytes limits what is buffered for
                 // an unauthenticated peer to one small frame.
-                Step::FirstByte | Step::Hello if !bytes.is_empty() => Err(LinkError::Malformed),
-                Step::FirstByte | Step::Hello => {
+                _ if !bytes.is_empty() => Err(LinkError::Malformed),
+                _ => {
                     let dialled = if medium == Medium::UnixSocket { *address } else { stream.own_address()? };
                     let (answer, verdict) = self.host.answer(frame, &stream.transport.binding(dialled)?);
                     if verdict.as_ref().is_ok_and(Challenged::is_port) && is_reserved(stream.socket()) {

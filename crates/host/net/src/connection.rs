@@ -19,6 +19,7 @@ impl Connection {
     /// Starts to dial `to`. If the dial fails, [`Connection::receive`] returns the error.
     pub fn open(credentials: &Credentials, to: &Endpoint) -> Result<Self, LinkError> {
         let mut driver = Driver::new(credentials)?;
+        driver.replaces_links = false;
         let link = driver.dial(to);
         Ok(Self { driver, link, frames: VecDeque::new(), ended: false })
     }

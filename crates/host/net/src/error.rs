@@ -19,6 +19,9 @@ pub enum LinkError {
     /// The peer did not answer in time.
     #[error("no answer in time")]
     TimedOut,
+    /// The connection carried nothing, while a new one did.
+    #[error("the connection was stuck")]
+    Stuck,
     /// A different part now listens at the address.
     #[error("another part listens at that address")]
     OtherPart,
@@ -76,6 +79,7 @@ impl LinkError {
         };
         match self {
             Self::Ended => Closure::Ended,
+            Self::Stuck => Closure::Stuck,
             _ if self.refused() => Closure::Refused,
             Self::Io(error) if Errno::from_io_error(error).is_some_and(is_shortage) => Closure::Exhausted,
             _ => Closure::Broken,

@@ -24,6 +24,7 @@ mod migration;
 mod polled;
 mod queue;
 mod read_priority;
+mod revival;
 mod ring;
 mod scratch;
 mod seal;

@@ -3,6 +3,7 @@
 use crate::handshake::Dialling;
 use crate::queue::Queue;
 use crate::read_priority::Traffic;
+use crate::revival::Vigil;
 use crate::stream::Stream;
 use fatewire_wire::machine::PART_FRAME_BYTES_MAX;
 use fatewire_wire::page::{PORT_FRAME_BYTES_MAX, SLOTS_PER_PORT};
@@ -69,6 +70,8 @@ pub struct Link {
     pub is_urgent: bool,
     /// The kind of input that last arrived, if the peer is a port.
     pub traffic: Option<Traffic>,
+    /// Present if this end has dialled another host.
+    pub vigil: Option<Box<Vigil>>,
     /// For a link that may be offered rings, the number of further reads after which it counts as busy, and when the
     /// count began.
     pub reads_left: Option<u32>,
@@ -142,10 +145,6 @@ pub struct Deadlines(VecDeque<(Time, LinkId)>);
 impl Deadlines {
     pub fn push(&mut self, deadline: Time, link: LinkId) {
         self.0.push_back((deadline, link));
-    }
-
-    pub fn pop(&mut self) {
-        self.0.pop_front();
     }
 
     /// Returns the first deadline for whose link `waits` is true, and discards those before it.

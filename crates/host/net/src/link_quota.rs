@@ -4,7 +4,7 @@ use fatewire_wire::permit::{Permit, Permits};
 use fatewire_wire::{Identity, PortId};
 use rustix::process::{Resource, getrlimit};
 use std::collections::HashMap;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd};
 
 /// The most links that one task may hold, over all of its ports.
 const TASK_LINKS_MAX: usize = 1024;
@@ -18,9 +18,9 @@ const RESERVED_MAX: u64 = 1024;
 
 /// Whether a new descriptor is one of those that are kept from tasks. The kernel hands out the lowest free number, so a
 /// high one shows that all below it were in use.
-pub fn is_reserved(descriptor: &impl AsRawFd) -> bool {
+pub fn is_reserved(descriptor: &impl AsFd) -> bool {
     let Some(limit) = getrlimit(Resource::Nofile).current else { return false };
-    u64::from(descriptor.as_raw_fd().unsigned_abs()) >= limit - RESERVED_MAX.min(limit / RESERVED_SHARE)
+    u64::from(descriptor.as_fd().as_raw_fd().unsigned_abs()) >= limit - RESERVED_MAX.min(limit / RESERVED_SHARE)
 }
 
 #[derive(Default)]

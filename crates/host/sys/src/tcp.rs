@@ -23,6 +23,55 @@ pub fn silence(socket: impl AsFd) -> std::io::Result<Duration> {
     Ok(Duration::from_millis(info[DATA].min(info[ACK]).into()))
 }
 
+/// What the kernel knows of the progress of a connection's output.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Flow {
+    /// Whether the peer has yet to answer the first packet.
+    pub is_connecting: bool,
+    /// Whether output waits for the network. Output for which the peer has no room does not.
+    pub is_waiting: bool,
+    /// Whether a timeout has passed since the last acknowledgement, and whether anything was ever lost or overtaken.
+    pub has_backed_off: bool,
+    /// See `has_backed_off`.
+    pub has_lost: bool,
+    /// The number of segments that are known to have arrived.
+    pub delivered: u32,
+    /// The smoothed round trip, and the shortest one.
+    pub round_trip: Duration,
+    /// See `round_trip`.
+    pub least_round_trip: Duration,
+}
+
+/// The state of a TCP connection. Any other socket has nothing waiting.
+pub fn flow(socket: impl AsFd) -> Flow {
+    // The words of `tcp_info`, of which `libc` has only the older ones.
+    const MSS: usize = 4;
+    const UNACKED: usize = 6;
+    const RTT: usize = 17;
+    const TOTAL_RETRANS: usize = 25;
+    const NOTSENT_BYTES: usize = 36;
+    const MIN_RTT: usize = 37;
+    const DELIVERED: usize = 48;
+    const RCV_OOOPACK: usize = 56;
+    const SND_WND: usize = 57;
+    const SYN_SENT: u8 = 2;
+    let Ok(info) = socket_option::<{ SND_WND + 1 }>(socket, libc::IPPROTO_TCP, libc::TCP_INFO) else {
+        return Flow::default();
+    };
+    let ([state, _, retransmits, probes], [backoff, ..]) = (info[0].to_ne_bytes(), info[1].to_ne_bytes());
+    // What this host's own firewall or queue has dropped counts as not sent.
+    let is_held_here = info[NOTSENT_BYTES] > 0 && info[SND_WND] >= info[MSS];
+    Flow {
+        is_connecting: state == SYN_SENT,
+        is_waiting: state == SYN_SENT || info[UNACKED] > 0 || is_held_here,
+        has_backed_off: retransmits > 0 || probes > 0 || backoff > 0,
+        has_lost: info[TOTAL_RETRANS] > 0 || info[RCV_OOOPACK] > 0,
+        delivered: info[DELIVERED],
+        round_trip: Duration::from_micros(info[RTT].into()),
+        least_round_trip: Duration::from_micros(info[MIN_RTT].into()),
+    }
+}
+
 /// How many bytes a blocking read of a stream socket waits for.
 pub fn receive_low_water(socket: impl AsFd) -> std::io::Result<u32> {
     socket_option(socket, libc::SOL_SOCKET, libc::SO_RCVLOWAT).map(|[bytes]| bytes)

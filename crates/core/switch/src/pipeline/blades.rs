@@ -222,7 +222,7 @@ impl Blades {
         let (incarnation, heard_at) = self.by_link.remove(&link)?;
         self.shortages.set(incarnation, None);
         let blade = self.blades.entry(incarnation).or_default();
-        if heard_at != Time::default() {
+        if heard_at != Time::default() && closure != Closure::Stuck {
             blade.flapping.get_or_insert_default().since_last = 0;
         }
         (blade.link, blade.dialling, blade.pinged, blade.room) = (None, None, false, None);
