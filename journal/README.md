@@ -41,6 +41,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A blade that is silent, or slow](decisions/a-silent-blade.md)
 - [A disk that stalls](decisions/a-slow-disk.md)
 - [A slow memory blade](decisions/a-slow-memory-blade.md)
+- [A stuck link is replaced](decisions/a-stuck-link-is-replaced.md)
 - [A ten-minute CI](decisions/a-ten-minute-ci.md)
 - [A tenant's file](decisions/a-tenants-file.md)
 - [A tenant's share of a processor blade](decisions/a-tenants-share-of-a-processor.md)
@@ -62,6 +63,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [Commands on a full rack](decisions/commands-on-a-full-rack.md)
 - [Commit latency and elections](decisions/commit-latency-and-elections.md)
 - [Confining the evictor](decisions/confining-the-evictor.md)
+- [Congestion is a measured delay](decisions/congestion-is-a-measured-delay.md)
 - [Containers are tasks](decisions/containers-are-tasks.md)
 - [Containers stay traced](decisions/containers-stay-traced.md)
 - [Keeping copies on separate hosts](decisions/copies-on-separate-hosts.md)
@@ -163,6 +165,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [Regions as files, and ext4 on volumes](decisions/volumes-as-files.md)
 - [Wake-ups and packets between hosts](decisions/wake-ups-between-hosts.md)
 - [Every way to change, share, pin or touch an address space](decisions/ways-to-change-memory.md)
+- [Who reaches whom](decisions/who-reaches-whom.md)
 - [Who wrote stays with the data](decisions/who-wrote-stays-with-the-data.md)
 - [Whole pages through FUSE](decisions/whole-pages-through-fuse.md)
 

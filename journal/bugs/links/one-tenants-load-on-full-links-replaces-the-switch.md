@@ -1,11 +1,11 @@
 # One tenants load on full links replaces the switch (links-11)
 
-Found by a model tester. It is open.
+Found by a model tester.
 
 **How it shows.** One tenant's load on slow links with deep queues can cause needless takeovers.
 
-**Cause.** By reading at 0ef09670: `sup/detector/second_opinion.rs`, `weigh`
+**Cause.** The queue before the switch held its grants up too, so it reported itself as slow before it had any reason to suspect congestion.
 
-**Fix.** None was attempted.
+**Fix.** [It waits for the queue to empty](../../decisions/congestion-is-a-measured-delay.md).
 
-**Test.** `testing/regressions/links/one-tenants-load-on-full-links-replaces-the-switch.py`, which is expected to fail.
+**Test.** `testing/regressions/links/one-tenants-load-on-full-links-replaces-the-switch.py`.

@@ -1,5 +1,4 @@
 # id: links-12 at 0ef09670
-# expected to fail: If a firewall on the standby's host drops new incoming connections, a `restart` of the active switch makes the switches take turns, and requests fail.
 """The two switches cannot keep replacing each other (docs/failures.md), and given a majority, a switch and a current copy, service resumes (P10).
 
 A firewall on the standby's host starts to drop new incoming connections. Established and outgoing ones work, as with most default rules.

@@ -1,5 +1,4 @@
 # id: links-8 at 0ef09670
-# expected to fail: With 256 tasks or more, even idle ones, a power cut of the active switch's host stalls writes for 10 s.
 """A silent blade is declared dead after 1 s (C8). Only a full network should lengthen that.
 
 Three hosts are laid out as in packaging/topology.toml. 260 idle exports run on the third, and the network is all but idle. The active switch's

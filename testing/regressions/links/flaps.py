@@ -1,6 +1,7 @@
 """What the scripts on short cuts share: a rack with a mirror on each switch's host, writers, and a link that flaps."""
 
 import contextlib
+import itertools
 import subprocess
 import threading
 import time
@@ -34,7 +35,7 @@ def start_writer(uri, gap):
 
 def longest_stall(times, began):
     seen = [began, *(it for it in times if it > began), time.monotonic()]
-    return max(b - a for a, b in zip(seen, seen[1:]))
+    return max(b - a for a, b in itertools.pairwise(seen))
 
 
 def flap(host, cut_ms, count, period):

@@ -1,5 +1,4 @@
 # id: links-13 at 0ef09670
-# expected to fail: If a firewall on the active switch's host drops new incoming connections, new programs hang and the standby does not take over.
 """Service resumes by itself, also while a switch's host is cut off from only some others (P10).
 
 A firewall on the active switch's host starts to drop new incoming connections. Established and outgoing ones work. A program then starts,

@@ -1,5 +1,4 @@
 # id: links-5 at 0ef09670
-# expected to fail: A blade that only the standby can reach is declared dead twice for one cut.
 """One lasting cut should cost a blade one death, and should not fail tasks that start after it.
 
 A memory blade's host is cut off from the active switch, and the standby from the processor blade, so that no takeover helps.

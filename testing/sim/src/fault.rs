@@ -63,6 +63,12 @@ pub enum Fault {
     SmallMtu(Vec<PartIndex>, Vec<PartIndex>),
     /// The present links for pages from the parts in the first list to those in the second go silent for good. New ones work.
     SwallowPageLinks(Vec<PartIndex>, Vec<PartIndex>),
+    /// Like `SwallowPageLinks`, but for a third of the links of any kind.
+    SwallowSome(Vec<PartIndex>, Vec<PartIndex>),
+    /// A firewall drops the dials from the parts in the first list to those in the second. Present links work.
+    DropDials(Vec<PartIndex>, Vec<PartIndex>),
+    /// This percentage of the packets from the parts in the first list to those in the second is lost, and sent again.
+    Lossy(Vec<PartIndex>, Vec<PartIndex>, u32),
     /// Frames from the parts in the first list to those in the second are delayed by this much.
     Slow(Vec<PartIndex>, Vec<PartIndex>, Nanos),
     /// The same, but only on the links that carry pages.
@@ -101,7 +107,9 @@ impl Fault {
             Cut(a, b) | Split(a, b) | CutPageLinks(a, b) | Reject(a, b) | Slow(a, b, _) | SlowPageLinks(a, b, _) => {
                 [&a[..], b].concat()
             }
-            SmallMtu(a, b) | SwallowPageLinks(a, b) => [&a[..], b].concat(),
+            SmallMtu(a, b) | SwallowPageLinks(a, b) | SwallowSome(a, b) | DropDials(a, b) | Lossy(a, b, _) => {
+                [&a[..], b].concat()
+            }
             Reset(a, b) | ResetAll(a, b) | ResetPageLinks(a, b) | SwapDisks(a, b) => vec![*a, *b],
             Rot(_) | RotPage(..) | LoseLeaf(..) | ReadsFail(_) | Short(..) | Election | Drain(_) | PauseTask(_) => {
                 Vec::new()
@@ -265,6 +273,11 @@ impl Rig {
             Fault::SwallowPageLinks(ref from, ref to) => {
                 self.set_links(from, to, |world, from, to, _| world.swallow_page_links(from, to), true);
             }
+            Fault::SwallowSome(ref from, ref to) => {
+                self.set_links(from, to, |world, from, to, _| world.swallow_some_links(from, to), true);
+            }
+            Fault::DropDials(ref from, ref to) => self.set_links(from, to, World::drop_dials, true),
+            Fault::Lossy(ref from, ref to, percent) => self.set_links(from, to, World::lose_packets, percent),
             Fault::Cut(..) | Fault::Split(..) => {}
         }
     }
@@ -304,6 +317,8 @@ impl Rig {
             Fault::CutPageLinks(ref from, ref to) => self.set_links(from, to, World::cut_page_links, false),
             Fault::SmallMtu(ref from, ref to) => self.set_links(from, to, World::shrink_mtu, false),
             Fault::Reject(ref from, ref to) => self.set_links(from, to, World::reject, false),
+            Fault::DropDials(ref from, ref to) => self.set_links(from, to, World::drop_dials, false),
+            Fault::Lossy(ref from, ref to, _) => self.set_links(from, to, World::lose_packets, 0),
             Fault::PauseTask(task) => self.world.resume(self.tasks[task].process),
             Fault::Replace(part) => {
                 let site = self.parts[part].replaced.take().expect("a part is replaced once at a time");
@@ -320,7 +335,13 @@ impl Rig {
         }
     }
 
-    fn set_links(&mut self, from: &[PartIndex], to: &[PartIndex], set: fn(&mut World, SiteId, SiteId, bool), on: bool) {
+    fn set_links<T: Copy>(
+        &mut self,
+        from: &[PartIndex],
+        to: &[PartIndex],
+        set: fn(&mut World, SiteId, SiteId, T),
+        on: T,
+    ) {
         for (from, to) in pairs(from, to) {
             set(&mut self.world, self.parts[from].site, self.parts[to].site, on);
         }

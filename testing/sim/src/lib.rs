@@ -4,6 +4,7 @@
 //! The network, the clocks, the disks and Raft are simulated. [`storm()`] generates a whole random run from a seed, and a
 //! [`Rig`] lets a test script a run.
 
+mod bad_links;
 mod client;
 mod consensus;
 mod disk;
@@ -23,6 +24,7 @@ mod takeover;
 pub mod trace;
 mod world;
 
+pub use bad_links::bad_links;
 pub use client::Verb;
 pub use fault::Fault;
 pub use greedy::{Greedy, GreedyTotals};

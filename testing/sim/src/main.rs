@@ -1,7 +1,7 @@
 //! The simulator's command line, which runs many seeds in parallel, or replays one with a trace.
 
 use clap::Parser;
-use fatewire_sim::{Report, storm, trace};
+use fatewire_sim::{Report, bad_links, storm, trace};
 use std::process::ExitCode;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -17,6 +17,9 @@ struct Args {
     /// How many seeds to run
     #[arg(long, default_value_t = 1)]
     seeds: u64,
+    /// Make only the link of one host bad, and require that no other host loses a part
+    #[arg(long)]
+    bad_links: bool,
     /// Stop once this many seeds have failed
     #[arg(long, default_value_t = 10)]
     failures: u64,
@@ -39,12 +42,13 @@ fn main() -> ExitCode {
     }));
     let (start, next, failed, total) =
         (Instant::now(), AtomicU64::new(0), AtomicU64::new(0), Mutex::new(Report::default()));
+    let play = if args.bad_links { bad_links } else { storm };
     let work = || {
         let _printing = args.trace.map(trace::print);
         let claim = |run| (run < args.seeds && failed.load(Relaxed) < args.failures).then_some(run + 1);
         while let Ok(run) = next.fetch_update(Relaxed, Relaxed, claim) {
             SEED.set(args.seed.wrapping_add(run));
-            let Ok(report) = std::panic::catch_unwind(|| storm(SEED.get())) else {
+            let Ok(report) = std::panic::catch_unwind(|| play(SEED.get())) else {
                 failed.fetch_add(1, Relaxed);
                 continue;
             };

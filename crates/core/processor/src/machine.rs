@@ -259,7 +259,7 @@ impl<H: Host> Processor<H> {
         let is_idle = self.tasks.is_empty() && self.proposals.is_empty() && !self.services.has_attempts();
         if is_idle && !self.was_reached {
             tracing::warn!("declared dead before any switch answered; waiting for one before joining again");
-            self.departure.get_or_insert_with(|| Departure::new(now, false));
+            self.departure.get_or_insert_with(|| Departure::new(now));
             return;
         }
         self.fail_all(now);

@@ -5,8 +5,9 @@ use crate::host::{BlockingJob, Host, HostEvent};
 use crate::task::{Stage, Task};
 use fatewire_wire::control_page::{Gauge, Switch};
 use fatewire_wire::processor::{Answer, Question, Usage};
+use fatewire_wire::switch::ToSwitch;
 use fatewire_wire::view::PartKind;
-use fatewire_wire::{Identity, Io, LinkId, TaskId, Time, encode, pass};
+use fatewire_wire::{Endpoint, Identity, Io, Lane, LinkId, TaskId, Time, encode, pass};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -64,11 +65,16 @@ impl<H: Host> Processor<H> {
             Question::Follow { switch_epoch, address } if let Some(name) = self.switch_name(peer) => {
                 return self.follow(Switch { switch_epoch, name: name.into(), address }, io);
             }
+            Question::CallBack(address) if let Identity::Part(name) = peer => {
+                let link = io.dial(&Endpoint { name: name.clone(), address, lane: Lane::Control });
+                return io.say(link, &ToSwitch::CalledBack);
+            }
             Question::Log(_)
             | Question::TryStart(_)
             | Question::LastSignal
             | Question::HasGeneration(..)
-            | Question::Follow { .. } => Answer::Refused("these credentials may not ask that".into()),
+            | Question::Follow { .. }
+            | Question::CallBack(_) => Answer::Refused("these credentials may not ask that".into()),
             Question::Resize(id, cap) => match self.tasks.get(&id).filter(|task| acts_for(peer, &task.tenant)) {
                 Some(task) if task.stage == Stage::Running => return self.resize(now, id, (cap, Some(link))),
                 _ => Answer::Refused("the task has ended, and only a running task can be resized".into()),

@@ -139,6 +139,7 @@ pub struct Tables {
     /// receive their notices.
     polling_resumes: AtomicU64,
     rebuilds_resume: AtomicU64,
+    carried: AtomicU64,
     index: RwLock<Index>,
     pub(crate) meters: ArcSwap<Meters>,
     /// The supervisor's description of what is wrong and which part is at fault. See [`Tables::explain`].
@@ -166,6 +167,7 @@ impl Tables {
             stamp: AtomicU64::new(0),
             polling_resumes: AtomicU64::new(0),
             rebuilds_resume: AtomicU64::new(0),
+            carried: AtomicU64::new(0),
             index: RwLock::default(),
             meters: ArcSwap::default(),
             diagnosis: ArcSwapOption::empty(),
@@ -234,6 +236,15 @@ impl Tables {
 
     pub(crate) fn pause_rebuilds(&self, until: Time) {
         self.rebuilds_resume.store(until.0, SeqCst);
+    }
+
+    /// The bytes that the pipelines have received or served so far. Each adds its own every few milliseconds.
+    pub(crate) fn carried(&self) -> u64 {
+        self.carried.load(SeqCst)
+    }
+
+    pub(crate) fn add_carried(&self, bytes: u64) {
+        self.carried.fetch_add(bytes, SeqCst);
     }
 
     /// A counter that [`Tables::changed`] increments whenever a waiting request might now pass. Pipelines poll it.

@@ -17,14 +17,13 @@ const DIALS_MAX: usize = 64;
 pub struct Departure {
     dial_at: Time,
     links: Vec<LinkId>,
-    was_reached: bool,
     is_answered: bool,
 }
 
 impl Departure {
-    /// Starts to ask at `dial_at`. `was_reached` says whether this incarnation ever had a link with an active switch.
-    pub fn new(dial_at: Time, was_reached: bool) -> Self {
-        Self { dial_at, links: Vec::new(), was_reached, is_answered: false }
+    /// Starts to ask at `dial_at`.
+    pub fn new(dial_at: Time) -> Self {
+        Self { dial_at, links: Vec::new(), is_answered: false }
     }
 
     /// Handles `event` if it is on a link to a switch that the blade has dialled, and returns whether it was.
@@ -45,7 +44,7 @@ impl Departure {
                     io.close(self.links.remove(0));
                 }
                 let link = io.dial(&switch.endpoint(Lane::Control));
-                io.say(link, &ToSwitch::MayRestart { was_reached: self.was_reached, page: vec![0; PAGE_SIZE] });
+                io.say(link, &ToSwitch::MayRestart { page: vec![0; PAGE_SIZE] });
                 self.links.push(link);
             }
             self.dial_at = now + DIAL_INTERVAL;

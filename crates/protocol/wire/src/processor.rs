@@ -1,6 +1,6 @@
 //! The questions that a part, the operator or a tenant can ask on a processor blade's control lane, and their answers.
 //!
-//! Each [`Question`] but `Follow` gets exactly one [`Answer`]. A tenant sees only its own tasks, and must
+//! Each [`Question`] but `Follow` and `CallBack` gets exactly one [`Answer`]. A tenant sees only its own tasks, and must
 //! read each answer before it asks again on that link.
 
 use crate::cap::Cap;
@@ -47,6 +47,8 @@ pub enum Question {
     Move(TaskId),
     /// A switch tests whether large packets pass in both directions. Answered by `Echo`.
     Echo(Vec<u8>),
+    /// A switch tests whether the processor can dial it at this address. It sends `CalledBack` there, and no answer here.
+    CallBack(SocketAddr),
     /// Has a service pass its check of readiness anew. Answered by `Progress`.
     CheckAgain(ServiceId),
     /// Asks whether a service runs with the variables and arguments that have this digest. Answered by `Same`.

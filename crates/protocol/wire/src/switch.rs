@@ -37,9 +37,10 @@ pub enum ToSwitch {
     /// A question from a controller replica or an operator, to which the switch replies with an [`Answer`].
     Ask(Question),
     /// A blade that has been declared dead asks whether to restart. The switch echoes the message if so, and otherwise
-    /// closes the link. `was_reached` says whether an active switch ever reached the dead incarnation. `page` fills the
-    /// message up, so that no answer comes while large packets are lost.
-    MayRestart { was_reached: bool, page: Vec<u8> },
+    /// closes the link. `page` fills the message up, so that no answer comes while large packets are lost.
+    MayRestart { page: Vec<u8> },
+    /// A processor's only message on a link that it has dialled for a `CallBack`. The switch closes the link.
+    CalledBack,
 }
 
 /// A processor blade's heartbeat, which asks for a lease.

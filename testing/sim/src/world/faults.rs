@@ -127,6 +127,31 @@ impl World {
         }
     }
 
+    /// Makes each link that `from` has dialled to `to` drop everything for good, with a chance of one in three.
+    pub fn swallow_some_links(&mut self, from: SiteId, to: SiteId) {
+        for index in (0..self.net.pipes.len()).step_by(2) {
+            let pipe = &self.net.pipes[index];
+            let ends = pipe.to.map(|to| (self.processes[pipe.from.process].site, self.processes[to.process].site));
+            if !pipe.local && !pipe.ended && ends == Some((from, to)) && self.net.random.random_ratio(1, 3) {
+                self.net.pipes[index..=index + 1].iter_mut().for_each(|pipe| pipe.severed = true);
+                self.hold_up(index);
+            }
+        }
+    }
+
+    /// Starts or stops dropping the dials from `from` to `to`.
+    pub fn drop_dials(&mut self, from: SiteId, to: SiteId, are_dropped: bool) {
+        self.net.dropped_dials.retain(|pair| *pair != (from, to));
+        self.net.dropped_dials.extend(are_dropped.then_some((from, to)));
+        self.net.retry_stuck(RETRANSMIT);
+    }
+
+    /// Sets the percentage of packets from `from` to `to` that are lost.
+    pub fn lose_packets(&mut self, from: SiteId, to: SiteId, percent: u32) {
+        self.net.losses.retain(|(a, b, _)| (*a, *b) != (from, to));
+        self.net.losses.extend((percent > 0).then_some((from, to, percent)));
+    }
+
     /// Starts or stops rejecting what `from` sends to `to`, as a firewall does.
     pub fn reject(&mut self, from: SiteId, to: SiteId, is_rejected: bool) {
         self.net.rejects.retain(|pair| *pair != (from, to));

@@ -7,6 +7,7 @@ mod clock;
 mod faults;
 mod net;
 mod program;
+mod revival;
 
 pub use clock::Clock;
 pub use net::{Latency, Sent};
@@ -50,6 +51,7 @@ enum Due {
     Deliver(usize),
     DialTimeout(usize),
     Turn(Thread),
+    Probe(usize),
 }
 
 /// Lets code that runs inside a machine's turn, and so cannot borrow the [`World`], read the true time and post mail to
@@ -130,6 +132,7 @@ pub struct World {
     world_handle: WorldHandle,
     /// The total number of turns that all threads have taken.
     pub turns: u64,
+    pub replaced_links: u64,
 }
 
 fn slot(lane: Lane) -> usize {
@@ -147,6 +150,7 @@ impl World {
             processes: Vec::new(),
             world_handle: WorldHandle::default(),
             turns: 0,
+            replaced_links: 0,
         }
     }
 
@@ -242,6 +246,7 @@ impl World {
             Due::Deliver(pipe) => self.deliver(pipe),
             Due::DialTimeout(pipe) if self.net.pipes[pipe].to.is_none() => self.fail_dial(pipe, Closure::Broken),
             Due::DialTimeout(_) => {}
+            Due::Probe(pipe) => self.probe(pipe),
             Due::Turn(thread) => {
                 if let Some(exit) = self.turn(thread, at) {
                     self.end(thread.process, faults::Ending::Exit);
@@ -300,9 +305,12 @@ impl World {
             return self.net.hang_up(index ^ 1, Closure::Broken);
         }
         if (cut || is_rejected) && !pipe.local {
+            self.hold_up(index);
             return self.net.stuck.push(index);
         }
-        if receiver.runners.is_empty() {
+        let is_deaf = receiver.runners.is_empty();
+        self.net.pipes[index].is_held_up &= self.net.pipes[index].severed;
+        if is_deaf {
             self.net.pipes[index].queue.clear();
             return self.net.hang_up(index ^ 1, Closure::Broken);
         }
@@ -335,7 +343,8 @@ impl World {
         let listens = target.is_some_and(|it| !it.runners.is_empty() && it.address == Some(endpoint.address));
         let listens = listens && !target.is_some_and(|it| self.net.rejects.contains(&(dialler.site, it.site)));
         let silent = target.is_some_and(|it| {
-            !self.sites[it.site].powered || !self.connected(it.site, dialler.site) || (listens && it.paused)
+            let is_dropped = self.net.dropped_dials.contains(&(dialler.site, it.site));
+            !self.sites[it.site].powered || !self.connected(it.site, dialler.site) || is_dropped || listens && it.paused
         });
         if silent || dialler.paused {
             self.net.stuck.push(index);

@@ -1,6 +1,7 @@
 //! The simulated network. Links and mailboxes are made of pipes, which can delay frames, stall, and drop their last
 //! frames, but never reorder them.
 
+use super::revival::BACK_OFF_MAX;
 use super::{Arrival, Due, ProcessId, SiteId, Thread};
 use fatewire_check::record::Nanos;
 use fatewire_wire::{Closure, Endpoint, Identity, Lane, LinkId};
@@ -41,6 +42,8 @@ pub(super) struct Pipe {
     /// Whether the pipe drops everything that is pushed into it from now on.
     pub severed: bool,
     pub local: bool,
+    /// Whether the network keeps the pipe from delivering, so that its link is probed.
+    pub is_held_up: bool,
     pub dialling: Option<Box<Endpoint>>,
 }
 
@@ -67,6 +70,12 @@ pub(super) struct Net {
     pub small_mtus: Vec<(SiteId, SiteId)>,
     /// The directed pairs of sites between which a firewall resets each link that is used, and refuses each dial.
     pub rejects: Vec<(SiteId, SiteId)>,
+    /// The directed pairs of sites between which a firewall drops dials, and nothing else.
+    pub dropped_dials: Vec<(SiteId, SiteId)>,
+    /// Directed pairs of sites, each with the percentage of packets that are lost.
+    pub losses: Vec<(SiteId, SiteId, u32)>,
+    /// See [`World::replace_stuck_links`](super::World::replace_stuck_links).
+    pub replaces_links: bool,
     /// Directed pairs of sites, each with the time that a fault adds to every frame between them, and whether it spares control links.
     pub delays: Vec<(SiteId, SiteId, Nanos, bool)>,
     /// The site of each process.
@@ -92,6 +101,9 @@ impl Net {
             page_cuts: Vec::new(),
             small_mtus: Vec::new(),
             rejects: Vec::new(),
+            dropped_dials: Vec::new(),
+            losses: Vec::new(),
+            replaces_links: false,
             delays: Vec::new(),
             sites: Vec::new(),
             back_off: 0,
@@ -114,7 +126,16 @@ impl Net {
     fn add_pair(&mut self, from: Thread, to: Option<Thread>) -> usize {
         for _ in 0..2 {
             let (queue, local) = (VecDeque::new(), to.is_some());
-            self.pipes.push(Pipe { from, to, queue, ended: false, severed: false, local, dialling: None });
+            self.pipes.push(Pipe {
+                from,
+                to,
+                queue,
+                ended: false,
+                severed: false,
+                local,
+                is_held_up: false,
+                dialling: None,
+            });
         }
         self.pipes.len() - 2
     }
@@ -131,12 +152,23 @@ impl Net {
         delays.map(|(_, _, delay, _)| delay).sum()
     }
 
+    /// How long TCP takes to get a frame through pipe `index`, if packets are lost there.
+    fn time_to_resend(&mut self, index: usize) -> Nanos {
+        let pipe = &self.pipes[index];
+        let Some(to) = pipe.to.filter(|_| !pipe.local && !self.losses.is_empty()) else { return 0 };
+        let ends = (self.sites[pipe.from.process], self.sites[to.process]);
+        let Some(&(.., percent)) = self.losses.iter().find(|(from, to, _)| (*from, *to) == ends) else { return 0 };
+        let first = if self.lane_dialled(link_of(index)) == Lane::Control { 30_000_000 } else { 200_000_000 };
+        let waits = std::iter::successors(Some(first), |wait| Some(BACK_OFF_MAX.min(2 * wait)));
+        waits.take_while(|_| self.random.random_ratio(percent, 100)).sum()
+    }
+
     pub fn push(&mut self, index: usize, arrival: Arrival) {
         if self.pipes[index].severed {
             return;
         }
         let last = self.pipes[index].queue.back().map(|(at, _)| *at);
-        let added = self.added_delay(index);
+        let added = self.added_delay(index) + self.time_to_resend(index);
         // Frames that leave together mostly arrive together.
         let at = match last {
             Some(last) if added == 0 && self.random.random_ratio(3, 4) => last,
@@ -199,6 +231,7 @@ impl Net {
     pub fn retry_stuck(&mut self, within: Nanos) {
         for index in std::mem::take(&mut self.stuck) {
             let back_off = if self.pipes[index].to.is_some() { self.back_off } else { 0 };
+            let within = if self.pipes[index].is_held_up { BACK_OFF_MAX / 4 } else { within };
             let at = self.now + back_off + self.random.random_range(0..=within);
             self.plan(at, Due::Deliver(index));
         }

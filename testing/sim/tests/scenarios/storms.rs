@@ -1,6 +1,6 @@
 //! A sample of the seeds that `fatewire-sim` runs by the hundred thousand.
 
-use fatewire_sim::{Report, storm};
+use fatewire_sim::{Report, bad_links, storm};
 use std::sync::Mutex;
 
 #[test]
@@ -33,6 +33,17 @@ fn two_thousand_storms_break_no_promise_and_reach_the_hard_cases() {
     ] {
         assert!(total.coverage[hard] > 100, "too few {hard}: {:?}", total.coverage);
     }
+}
+
+#[test]
+fn one_hosts_bad_link_costs_no_other_host_a_part() {
+    let mut total = Report::default();
+    for seed in 0..200 {
+        let report = bad_links(seed);
+        assert_eq!(report.tally.broken(), [], "replay with `fatewire-sim --bad-links --seed {seed}`\n{}", report.tally);
+        total.add(report);
+    }
+    assert!(total.coverage["stuck links replaced"] > 1000, "{:?}", total.coverage);
 }
 
 #[test]

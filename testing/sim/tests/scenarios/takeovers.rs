@@ -264,19 +264,39 @@ fn heartbeats_that_every_active_switch_loses_cause_one_takeover() {
 }
 
 #[test]
-fn a_crowd_whose_requests_do_not_get_through_counts_as_load_and_gets_more_patience() {
-    let mut it = Fixture::shaped(0, Shape { timing: NETWORK, tables: Default::default(), ..Shape::default() });
-    for _ in 0..256 {
-        it.rig.start_task(TaskSpec::on(it.rig.part("proc1"), &[]));
-    }
-    for millis in [700, 700, 700, 6000] {
-        it.fault(Fault::Cut(it.rig.host("proc0"), it.rig.host_of(it.rig.active_switch())));
-        it.rig.run_for(millis * MILLISECOND);
-        it.heal();
+fn a_loaded_switch_whose_parts_have_returned_from_long_silences_gets_more_patience() {
+    play_with(NETWORK, |it| {
+        let reader = it.rig.start_task(TaskSpec { depth: 256, ..TaskSpec::on(it.rig.part("proc1"), &[it.region]) });
+        for tenths in [7, 7, 25, 60] {
+            it.fault(Fault::Cut(it.rig.host("proc0"), it.rig.host_of(it.rig.active_switch())));
+            load(it, reader, tenths);
+            it.heal();
+            load(it, reader, 10);
+        }
+        assert_eq!(it.takeovers(), 1);
+        assert_no_blade_died(it);
+    });
+}
+
+#[test]
+fn neither_load_nor_idle_tasks_lengthen_the_stall_after_a_power_cut() {
+    for idle_tasks in [0, 256] {
+        let mut it = Fixture::shaped(0, Shape { timing: NETWORK, tables: Default::default(), ..Shape::default() });
+        for _ in 0..idle_tasks {
+            it.rig.start_task(TaskSpec::on(it.rig.part("proc1"), &[]));
+        }
+        let on = ["mem0", "mem2"].map(String::from).into();
+        let busy = it.rig.create(Class::MIRRORED, vec![0], |spec| spec.on = on).unwrap();
+        let reader = it.rig.start_task(TaskSpec { depth: 256, ..TaskSpec::on(it.rig.part("proc1"), &[busy]) });
         it.rig.run_for(SECOND);
+        it.fault(Fault::PowerLoss([it.active.clone(), it.rig.host("blades1")].concat()));
+        it.rig.request(it.tasks[0], Verb::Write, it.region, 0);
+        for _ in 0..12 {
+            (0..80).for_each(|_| it.rig.request(reader, Verb::Read, busy, 0));
+            it.rig.run_for(100 * MILLISECOND);
+        }
+        assert!(it.rig.task_idle(it.tasks[0]), "beside {idle_tasks} idle tasks, the write still waits");
     }
-    assert_eq!(it.takeovers(), 1);
-    assert_no_blade_died(&it);
 }
 
 #[test]
@@ -891,7 +911,7 @@ fn a_blade_that_only_the_standby_reaches_stays_dead_until_a_takeover_would_lose_
         let row = |rig: &Rig| rig.view().part_named("mem0").unwrap().1.clone();
         let first = row(&it.rig).epoch.0;
         it.rig.run_for(30 * SECOND);
-        assert_eq!((row(&it.rig).epoch.0 - first, it.takeovers()), (1, 0));
+        assert_eq!((row(&it.rig).epoch.0 - first, it.takeovers()), (0, 0));
         it.rig.lift(&cut);
         it.settles_after(1);
         assert_eq!(row(&it.rig).state, fatewire_wire::view::PartState::Live);
@@ -910,5 +930,50 @@ fn a_switch_without_a_majority_gives_way_although_a_part_has_since_joined_and_go
         assert_eq!(it.rig.view().part_named("mem3").unwrap().1.state, fatewire_wire::view::PartState::Live);
         it.fault(Fault::Pause(blade));
         it.settles_after(1);
+    });
+}
+
+#[test]
+fn a_switch_that_processors_can_no_longer_dial_gives_way_and_says_why() {
+    play(|it| {
+        let wall = Fault::DropDials(it.rig.parts(PartKind::Processor), it.rig.parts(PartKind::Switch));
+        it.rig.inject(&wall);
+        it.settles_after(0);
+        assert!(it.trouble().contains(" can make no new connection to switch"), "{}", it.trouble());
+        it.rig.lift(&wall);
+        it.fault(Fault::DropDials(it.rig.parts(PartKind::Processor), it.active.clone()));
+        it.settles_after(1);
+        assert_no_blade_died(it);
+    });
+}
+
+#[test]
+fn a_standby_that_processors_cannot_dial_relieves_no_drained_switch() {
+    play(|it| {
+        let wall = Fault::DropDials(it.rig.parts(PartKind::Processor), it.standby.clone());
+        it.rig.inject(&wall);
+        it.fault(Fault::Drain(it.rig.active_switch()));
+        it.settles_after(0);
+        it.rig.lift(&wall);
+        it.settles_after(1);
+    });
+}
+
+#[test]
+fn a_blade_whose_link_flaps_is_held_out_until_that_has_been_steady() {
+    play(|it| {
+        let epoch = |rig: &Rig| rig.view().part_named("mem1").unwrap().1.epoch.0;
+        let (host, first) = (it.rig.host("blades1"), epoch(&it.rig));
+        for _ in 0..10 {
+            it.fault(Fault::Split(host.clone(), it.all_but(&host)));
+            it.rig.run_for(1500 * MILLISECOND);
+            it.heal();
+            it.rig.run_for(2 * SECOND);
+        }
+        assert_eq!(epoch(&it.rig) - first, 2);
+        assert!(it.trouble().contains("and mem1 keeps failing, so after 3 deaths that blade is held out"));
+        it.rig.run_for(3 * SECOND);
+        assert_eq!((epoch(&it.rig) - first, it.trouble()), (3, String::new()));
+        it.settles_after(0);
     });
 }

@@ -20,6 +20,7 @@ use super::failover::announcer::Announcer;
 use super::failover::confirmation::Confirmation;
 use super::failover::lease::Lease;
 use super::failover::standby::Standby;
+use super::failover::trials::Trials;
 use super::failover::vouching::Vouching;
 use super::groups::Groups;
 use super::marks::MarkKeeper;
@@ -203,6 +204,10 @@ impl ActiveRole {
             || self.stalls.of_processors.handle(now, event, io)
     }
 
+    pub fn trials(&mut self) -> &mut Trials {
+        &mut self.stalls.of_processors
+    }
+
     pub fn accepted_link_closed(&mut self, base: &Base, link: LinkId) {
         self.processors.closed(link, |part| base.watch.is_silent(part));
         self.what_ifs.closed(link);
@@ -277,7 +282,6 @@ impl ActiveRole {
                 self.balancer.count(&report.requests);
                 let requests = report.requests.iter().map(|it| it.requests).sum();
                 base.watch.slowness.count_requests(requests);
-                self.lease.congestion.count(base, requests, !report.rebuilding.is_empty());
                 for (name, at) in &report.relays_heard {
                     if let Some(processor) = view.part_named(name).and_then(|(part, _)| view.incarnation(part)) {
                         base.watch.heard_by_pipeline(processor, now.since(*at));
@@ -340,12 +344,13 @@ impl ActiveRole {
     /// The first step in handling a failure: decides which parts are suspects, and holds their domain in the tables and
     /// at the processors.
     fn hold(&mut self, now: Time, base: &mut Base, io: &mut impl Io<Mail>) {
+        self.lease.measure_congestion(now, base);
         let mut lane_waits = LaneWaits::default();
         for (pipeline, report) in &self.reports {
             for (incarnation, at) in &report.heard {
                 base.watch.heard_by_pipeline(*incarnation, now.since(*at));
             }
-            lane_waits.add(*pipeline, report, self.lease.congestion.patience(base));
+            lane_waits.add(*pipeline, report, self.lease.congestion.patience());
             for (incarnation, _) in &report.unanswered {
                 if base.watch.returned.contains(incarnation) {
                     io.post(Lane::Data(*pipeline), Mail(Message::Redial(*incarnation)));

@@ -32,13 +32,14 @@ mod what_ifs;
 use crate::mail::Message;
 use crate::{Mail, Tables};
 use active::ActiveRole;
+use detector::probation::Probation;
 use detector::watch::Watch;
 use failover::standby::Standby;
 use fatewire_uplink::{Heard, Uplink};
 use fatewire_wire::machine::{Exit, StallProbe};
 use fatewire_wire::switch::{Answer, Health, Question, ToSwitch};
-use fatewire_wire::view::{Change, Update};
-use fatewire_wire::{Event, Identity, Io, LinkId, Machine, Malformed, Time, Timing, decode};
+use fatewire_wire::view::{Change, PartRow, Update};
+use fatewire_wire::{Event, Identity, Incarnation, Io, LinkId, Machine, Malformed, Time, Timing, decode};
 use lanes::Lanes;
 use loader::Loader;
 use std::collections::BTreeMap;
@@ -55,6 +56,7 @@ struct Base {
     lanes: Lanes,
     loader: Loader,
     watch: Watch,
+    probation: Probation,
 }
 
 enum Role {
@@ -90,6 +92,7 @@ impl Supervisor {
             loader: Loader::new(tables.clone()),
             tables,
             watch: Watch::new(Box::new(cores), timing),
+            probation: Probation::default(),
         };
         Self {
             base,
@@ -183,15 +186,25 @@ impl Supervisor {
             (ToSwitch::Ask(question), _, Role::Active(role)) => role.ask(now, base, link, question, io),
             (ToSwitch::Ask(Question::Health), _, Role::Standby(_)) => io.say(link, &Answer::Health(base.health())),
             (ToSwitch::Ask(_), _, Role::Standby(_)) => io.say(link, &Answer::NotActive),
-            (question @ ToSwitch::MayRestart { was_reached, .. }, Identity::Part(_), role) => {
-                if let Role::Standby(standby) = role
-                    && !standby.lets_restart(now, base, was_reached)
-                {
+            (question @ ToSwitch::MayRestart { .. }, Identity::Part(name), role) => {
+                let is_sound = if let Role::Standby(standby) = role { standby.lets_restart(now, base) } else { true };
+                if base.lets_restart(name, is_sound) {
+                    io.say(link, &question);
+                } else {
                     self.accepted.remove(&link);
                     io.close(link);
-                } else {
-                    io.say(link, &question);
                 }
+            }
+            (ToSwitch::CalledBack, Identity::Part(name), role) => {
+                if let Some((part, _)) = base.uplink.view().part_named(name) {
+                    base.watch.called_back(part);
+                    match role {
+                        Role::Standby(standby) => standby.trials.called_back(now, part, io),
+                        Role::Active(role) => role.trials().called_back(now, part, io),
+                    }
+                }
+                self.accepted.remove(&link);
+                io.close(link);
             }
             (ToSwitch::Renew(renewal), Identity::Part(name), Role::Standby(standby)) => {
                 standby.renew(now, base, Some(link), name, renewal, io);
@@ -214,6 +227,16 @@ impl Supervisor {
 }
 
 impl Base {
+    /// Whether the dead part called `name` may restart, given that this switch has nothing else against it if `is_sound`.
+    fn lets_restart(&mut self, name: &str, is_sound: bool) -> bool {
+        let view = self.uplink.view();
+        let is_distant =
+            |row: &PartRow| view.active_switch().is_some_and(|(_, it)| it.address.ip() != row.address.ip());
+        let Some((part, row)) = view.part_named(name).filter(|(_, row)| is_distant(row)) else { return is_sound };
+        let dead = Incarnation { part, epoch: row.epoch };
+        self.probation.admits(self.watch.clock(), dead, is_sound, self.timing.slack())
+    }
+
     /// The fields of [`Health`] that do not depend on the role.
     fn health(&self) -> Health {
         let (table_updates, table_backlog) = self.loader.progress();

@@ -27,7 +27,19 @@ fn describe(now: Time, base: &Base, lease: &Lease, second_opinion: &SecondOpinio
         let names: Vec<_> = found.filter_map(|(part, _)| Some(&*view.parts.get(part)?.name)).collect();
         (!names.is_empty()).then(|| names.join(", "))
     };
-    let pageless: Vec<_> = stalls.missed_by_pages(now).filter_map(|it| Some(&*view.alive(it)?.name)).collect();
+    let pageless = |wanted| {
+        let missed = stalls.missed_by_pages(now).filter(|(_, cannot_dial)| *cannot_dial == wanted);
+        let names: Vec<_> = missed.filter_map(|(it, _)| Some(&*view.alive(it)?.name)).collect();
+        (!names.is_empty()).then(|| names.join(", "))
+    };
+    let held_out = base.probation.held().filter_map(|(dead, deaths, steady)| {
+        let name = &view.parts.get(&dead.part).filter(|row| row.epoch == dead.epoch)?.name;
+        Some(format!(
+            "the link between {me} and {name} keeps failing, so after {deaths} deaths that blade is held out until the \
+             link has been steady for {} s",
+            steady.as_secs()
+        ))
+    });
     let sentences = [
         lease.started(now).is_none().then(|| {
             format!("{me} is taking over, and waits until the lease of the switch that failed must have ended")
@@ -48,13 +60,14 @@ fn describe(now: Time, base: &Base, lease: &Lease, second_opinion: &SecondOpinio
         }),
         (!missed.is_empty())
             .then(|| format!("{me} is drained, but serves on while the standby does not hear {}", missed.join(", "))),
-        (!pageless.is_empty()).then(|| {
-            format!("large packets are lost between {me} and {}, whose tasks wait; check the MTU", pageless.join(", "))
-        }),
+        pageless(false)
+            .map(|parts| format!("large packets are lost between {me} and {parts}, whose tasks wait; check the MTU")),
+        pageless(true)
+            .map(|parts| format!("{parts} can make no new connection to {me}, so new tasks wait; check the firewalls")),
         names(Some(true)).map(|parts| format!("{me} is cut off from {parts}, which the standby hears")),
         names(Some(false)).map(|parts| format!("neither switch hears {parts}")),
         names(None).map(|parts| format!("{me} does not hear {parts}, and it is not known which end is at fault")),
     ];
-    let sentences: Vec<_> = sentences.into_iter().flatten().collect();
+    let sentences: Vec<_> = sentences.into_iter().flatten().chain(held_out).collect();
     (!sentences.is_empty()).then(|| sentences.join("; "))
 }

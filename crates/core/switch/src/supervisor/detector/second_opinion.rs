@@ -79,6 +79,8 @@ pub struct SecondOpinion {
     /// The blades and processors whose heartbeats are overdue at this switch, and the processors that this switch's
     /// leases do not reach.
     unheard: Parts,
+    /// For each of those, the number of silence timeouts that it has begun.
+    silences: Vec<(Incarnation, u32)>,
     latest: Option<(Time, Opinion)>,
     /// The cached result of the last comparison: the parts unheard by this switch, those unheard by the standby, and
     /// whether the standby would lose less.
@@ -129,9 +131,17 @@ impl SecondOpinion {
             !self.compared.1.contains(it) && view.alive(*it).is_some_and(was_better)
         };
         if before.difference(&self.unheard).any(was_false_alarm) {
-            congestion.suspect(base);
+            congestion.suspect();
         }
-        self.patience = congestion.is_suspected(base).then(|| congestion.patience(base));
+        let silences = |(peer, row, quiet): (&Peer, &PartRow, Duration)| {
+            (peer.incarnation, quiet.as_nanos().div_ceil(row.detect.silence.as_nanos()).try_into().unwrap_or(u32::MAX))
+        };
+        for (part, silences) in std::mem::replace(&mut self.silences, overdue().map(silences).collect()) {
+            if !self.unheard.contains(&part) && view.alive(part).is_some() {
+                congestion.part_returned(silences);
+            }
+        }
+        self.patience = congestion.is_suspected().then(|| congestion.patience());
         if !self.given_up.is_empty() {
             base.watch.answering(view).for_each(|heard| _ = self.given_up.remove(&heard.part));
         }

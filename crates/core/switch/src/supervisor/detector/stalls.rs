@@ -39,9 +39,9 @@ const LOST_PAGES_MAX: Duration = Duration::from_secs(4);
 const OWN_FAULT_MAX: Duration =
     Duration::from_secs(1).saturating_add(LOST_PAGES_MAX).saturating_add(TAKEOVER_ALLOWANCE);
 
-/// Whether the blade is on the active switch's host.
-fn is_here(view: &View, blade: Incarnation) -> bool {
-    view.alive(blade).zip(view.active_switch()).is_some_and(|(row, (_, me))| row.address.ip() == me.address.ip())
+/// Whether the part is on the active switch's host.
+fn is_here(view: &View, part: Incarnation) -> bool {
+    view.alive(part).zip(view.active_switch()).is_some_and(|(row, (_, me))| row.address.ip() == me.address.ip())
 }
 
 /// All of its times are on the detector's clock.
@@ -144,10 +144,10 @@ impl Stalls {
     /// [`Stalls::weigh`].
     pub fn try_processors(&mut self, now: Time, base: &Base, processors: &Processors, io: &mut impl Io<Mail>) {
         let view = base.uplink.view();
-        let distant = living(view).filter(|it| processors.link(*it).is_some_and(|link| io.crosses_hosts(link)));
+        let distant = living(view).filter(|it| processors.link(*it).is_some() && !is_here(view, *it));
         let distant: Vec<_> = distant.map(|processor| (processor, Lane::Control)).collect();
-        self.of_processors.tick(now, view, &distant, io);
-        let losing_for = self.of_processors.losing_pages(now).map(|(_, span)| span).max().unwrap_or_default();
+        self.of_processors.tick(now, base, &distant, io);
+        let losing_for = self.of_processors.losing_pages(now).map(|(_, span, _)| span).max().unwrap_or_default();
         if self.asking_since.is_some() || losing_for < LOST_PAGES_MAX {
             return;
         }
@@ -171,9 +171,10 @@ impl Stalls {
         self.trials.extend(holders.into_iter().map(|blade| (blade, Lane::Data(PipelineId(0)))));
     }
 
-    /// The processors that pages have been missing for some time.
-    pub fn missed_by_pages(&self, now: Time) -> impl Iterator<Item = Incarnation> {
-        self.of_processors.losing_pages(now).filter(|(_, span)| *span >= LOST_PAGES_MAX).map(|(processor, _)| processor)
+    /// The processors that pages have been missing for some time, each with whether that is for want of new connections.
+    pub fn missed_by_pages(&self, now: Time) -> impl Iterator<Item = (Incarnation, bool)> {
+        let missed = self.of_processors.losing_pages(now).filter(|(_, span, _)| *span >= LOST_PAGES_MAX);
+        missed.map(|(processor, _, cannot_dial)| (processor, cannot_dial))
     }
 
     /// Whether the switch asks to be replaced in any case.

@@ -1,6 +1,7 @@
 //! Collects the evidence for the failure detector. It sends heartbeats to the control lanes of the rack's parts, and
 //! records how long each part has been quiet and whether its links have closed.
 
+use super::call_back::CallBack;
 use super::clock::DetectorClock;
 use super::liveness_link::LivenessLink;
 use super::slowness::Slowness;
@@ -13,6 +14,7 @@ use fatewire_wire::redial::{Backoff, Redial};
 use fatewire_wire::view::{Detect, PartKind, PartRow, PartState, View};
 use fatewire_wire::{Closure, Event, GroupId, Incarnation, Io, Lane, PartId, SwitchEpoch, Time, Timing, decode};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 /// The longest that the supervisor sleeps, so that it notices promptly when a silence timeout expires.
@@ -61,6 +63,7 @@ pub struct Peer {
     /// When the part last sent a frame to any pipeline, on the detector's clock.
     sent_pages_at: Time,
     liveness_link: LivenessLink,
+    call_back: CallBack,
     /// Whether the last dial was refused, because nothing listens at the part's address or because a firewall says so.
     pub refused: bool,
     /// The reason that the part gave, if it has reported its own failure.
@@ -128,6 +131,8 @@ pub struct Watch {
     /// Whether this switch pings the processors. They send heartbeats only to the active switch, so a standby that
     /// needs to hear them must ask.
     pings_processors: bool,
+    /// Where other parts dial this switch, once the rows list it.
+    pub own_address: Option<SocketAddr>,
     /// The epoch that this switch presents in its `Claim` on each link to a blade. It is zero on a standby.
     switch_epoch: SwitchEpoch,
     peers: BTreeMap<PartId, Peer>,
@@ -153,6 +158,7 @@ impl Watch {
             slack: timing.slack(),
             stale_after: timing.stale_link(),
             pings_processors: false,
+            own_address: None,
             switch_epoch: SwitchEpoch(0),
             peers: BTreeMap::new(),
             returned: Vec::new(),
@@ -187,6 +193,7 @@ impl Watch {
             {
                 peer.redial.close(io);
                 peer.greeted = false;
+                peer.call_back = CallBack::default();
                 peer.asked_at = None;
                 peer.due = peer.redial.next_dial();
             }
@@ -199,13 +206,21 @@ impl Watch {
     }
 
     /// The blades and processors that answer this switch's heartbeats. A processor must answer promptly too, because an
-    /// active switch counts one whose leases lag as unheard, and both switches must use the same measure.
+    /// active switch counts one whose leases lag as unheard, and both switches must use the same measure. And it must
+    /// dial this switch when asked to.
     pub fn answering<'a>(&'a self, view: &'a View) -> impl Iterator<Item = Incarnation> {
         let parts = self.peers(view).filter(|(_, row, _)| row.kind != PartKind::Switch);
         parts
             .filter(|(peer, row, quiet)| peer.greeted && !self.is_overdue(row, *quiet))
             .filter(|(peer, row, _)| is_blade(row) || !self.is_overdue(row, peer.round_trip))
+            .filter(|(peer, row, _)| {
+                is_blade(row) || !self.pings_processors || peer.call_back.works(self.clock.now(), self.slack)
+            })
             .map(|(peer, ..)| peer.incarnation)
+    }
+
+    pub fn called_back(&mut self, part: PartId) {
+        self.peers.entry(part).and_modify(|peer| peer.call_back.came());
     }
 
     fn fresh(&self, incarnation: Incarnation, heartbeat: Duration) -> Peer {
@@ -216,6 +231,7 @@ impl Watch {
             expected_at: self.clock.now(),
             sent_pages_at: Time(0),
             liveness_link: LivenessLink::default(),
+            call_back: CallBack::default(),
             refused: false,
             failed: None,
             greeted: false,
@@ -240,6 +256,7 @@ impl Watch {
     pub fn follow(&mut self, now: Time, view: &View, me: Incarnation, io: &mut impl Io<Mail>) {
         let blades = view.parts.values().filter(|row| is_blade(row) && row.state != PartState::Dead);
         self.slowness.follow(now, view);
+        self.own_address = view.alive(me).map(|row| row.address);
         let strictest = blades.map(|row| row.detect.heartbeat).min();
         for (_, peer) in self.peers.extract_if(.., |_, peer| view.alive(peer.incarnation).is_none()) {
             peer.close(io);
@@ -499,6 +516,9 @@ impl Watch {
                 peer.unanswered.push_back(now);
                 if !is_blade(row) {
                     io.say(link, &Question::Ping);
+                    if let Some(address) = self.own_address.filter(|_| peer.call_back.asks(clock)) {
+                        io.say(link, &Question::CallBack(address));
+                    }
                 } else if self.switch_epoch.0 != 0 && peer.sweep_at.max(peer.sweep_allowed_at) <= now {
                     peer.sweep_at = now + SWEEP_INTERVAL;
                     io.say(link, &ToBlade::List);

@@ -6,7 +6,7 @@
 //! majority knows.
 
 use super::lease_length::{self, LeaseLength};
-use super::standby::Standby;
+use super::standby::{Predecessor, Standby};
 use crate::Mail;
 use crate::supervisor::Base;
 use crate::supervisor::detector::congestion::Congestion;
@@ -70,9 +70,15 @@ pub struct Lease {
 
 impl Lease {
     pub fn new(now: Time, base: &Base, switch_epoch: SwitchEpoch, standby: &Standby) -> Self {
+        let mut congestion = Congestion::new(base.timing, base.watch.clock(), base.tables.carried());
+        match standby.predecessor {
+            Predecessor::Left => {}
+            Predecessor::GaveWay => congestion.suspect(),
+            Predecessor::WentSilent => congestion.predecessor_went_silent(),
+        }
         Self {
             isolation: Isolation::new(now, base),
-            congestion: if standby.may_follow_congestion { Congestion::inherited(base) } else { Congestion::default() },
+            congestion,
             length: LeaseLength::default(),
             timely_at: base.watch.clock(),
             relay_at: now,
@@ -110,19 +116,27 @@ impl Lease {
         base.watch.clock().since(self.timely_at) >= base.timing.switch_lease() * LEASES_UNTIL_SLOW
     }
 
+    /// Has [`Lease::congestion`] take this turn's measurements.
+    pub fn measure_congestion(&mut self, now: Time, base: &Base) {
+        let (clock, delay) = (base.watch.clock(), self.granted.map_or(Duration::ZERO, |asked| now.since(asked)));
+        self.congestion.measure(clock, base.tables.carried(), delay, clock.since(self.timely_at));
+    }
+
     fn take_grant(&mut self, now: Time, base: &Base, asked: Time) {
         let timely = now.since(asked) <= base.timing.switch_lease() / 2;
         if timely {
             self.timely_at = base.watch.clock();
         } else {
-            self.congestion.grant_was_late(base);
+            self.congestion.grant_was_late();
         }
         if self.granted < Some(asked) {
             self.isolation.granted(base);
             if self.granted.replace(asked).is_some_and(|last| now.since(last) > 2 * base.timing.switch_lease()) {
                 self.length.short_lease_lapsed(now);
             }
-            self.length.granted(now, timely);
+            if timely || !self.congestion.is_draining() {
+                self.length.granted(now, timely);
+            }
         }
     }
 
@@ -156,6 +170,7 @@ impl Lease {
         match message {
             Some(ToSwitch::Grant { switch, asked }) if switch == self.switch_epoch => {
                 base.watch.heard(standby.part);
+                self.congestion.standby_answered();
                 self.take_grant(now, base, asked);
                 self.owed.take_if(|owed| *owed <= asked);
             }
@@ -166,7 +181,9 @@ impl Lease {
                 io.close(link);
                 base.watch.closed(standby.part, matches!(event, Event::Closed { closure: Closure::Refused, .. }));
                 self.standby = None;
-                self.redial.failed(now, BACKOFF);
+                if !matches!(event, Event::Closed { closure: Closure::Stuck, .. }) {
+                    self.redial.failed(now, BACKOFF);
+                }
                 self.renew_at = now;
             }
         }
@@ -213,7 +230,7 @@ impl Lease {
             self.starts_at = Some(now + outlast(length));
         }
         self.isolation.probe(now, base, io);
-        let is_congested = self.congestion.is_suspected(base);
+        let is_congested = self.congestion.is_suspected();
         let begins_to_probe = !std::mem::replace(&mut self.probing, probe) && probe;
         if self.renew_at <= now || begins_to_probe {
             self.renew_at = now + length / RENEWALS;
@@ -266,7 +283,7 @@ impl Lease {
             }
         }
         if self.started(now).is_some() {
-            self.length.tick(now, base, active, is_congested);
+            self.length.tick(now, base, active, is_congested && !self.congestion.is_draining());
         }
         // The rows tell a successor how long to wait, so they must cover every lease that has not expired.
         let inherited_until = self.starts_at.map_or(Time::NEVER, |at| at + outlast(self.inherited.long_switch_lease()));

@@ -70,13 +70,22 @@ enum Reason {
     Stalled,
 }
 
+#[derive(Clone, Copy, Default)]
+pub enum Predecessor {
+    /// It crashed or was drained, which no full network causes.
+    #[default]
+    Left,
+    GaveWay,
+    WentSilent,
+}
+
 #[derive(Default)]
 pub struct Standby {
     contact: Option<Contact>,
     asking: Option<(RequestId, Command)>,
     ask_at: Time,
-    /// Whether it last asked for promotion because of trouble that a full network causes too.
-    pub may_follow_congestion: bool,
+    /// What had become of the active switch when the standby last asked for promotion.
+    pub predecessor: Predecessor,
     /// When the current period of probing began, on the detector's clock, and when it ends, in real time.
     probing: Option<(Time, Time)>,
     probe_at: Time,
@@ -85,7 +94,7 @@ pub struct Standby {
     /// The earliest times at which the next opinion may be sent directly (index 0) and through the controller's
     /// replicas (index 1).
     opinion_at: [Time; 2],
-    trials: Trials,
+    pub trials: Trials,
 }
 
 impl Standby {
@@ -182,13 +191,8 @@ impl Standby {
     }
 
     /// Whether a dead blade that reaches this standby should restart, in the hope of a takeover.
-    ///
-    /// If no active switch reached its last incarnation, that hope has failed once. It then waits until a takeover would
-    /// lose nothing, or it would die over and over.
-    pub fn lets_restart(&mut self, now: Time, base: &Base, was_reached: bool) -> bool {
-        if was_reached {
-            return true;
-        }
+    /// Unless that would lose nothing, none follows, and the blade would only die again.
+    pub fn lets_restart(&mut self, now: Time, base: &Base) -> bool {
         self.keep_probing(now, base.watch.clock());
         base.uplink.majority_is_quick(now) && self.hears_as_much(base)
     }
@@ -286,8 +290,12 @@ impl Standby {
         }
         tracing::info!(replacing = replacing.number(), ?reason, "asking to be promoted");
         let has_crashed = base.uplink.view().active.is_some_and(|it| base.watch.has_crashed(it.switch.part));
-        self.may_follow_congestion =
-            reason != Reason::Drained && !has_crashed && self.contact(base).is_some_and(|it| !it.hung_up);
+        let was_running = !has_crashed && self.contact(base).is_some_and(|it| !it.hung_up);
+        self.predecessor = match reason {
+            Reason::Slow | Reason::CutOff | Reason::NoMajority | Reason::Stalled if was_running => Predecessor::GaveWay,
+            Reason::Gone if was_running => Predecessor::WentSilent,
+            _ => Predecessor::Left,
+        };
         self.asking = Some((base.uplink.broadcast(command.clone()), command));
         Time::NEVER
     }
@@ -321,7 +329,7 @@ impl Standby {
                 due = now + left;
             }
         }
-        self.trials.tick(now, base.uplink.view(), wanted_trials(self.contact.as_ref()), io);
+        self.trials.tick(now, base, wanted_trials(self.contact.as_ref()), io);
         due.min(self.probe(now, base, io)).min(self.ask(now, base))
     }
 }
