@@ -75,6 +75,7 @@ commands! {
     Restore(backup::restore::Args) => backup::restore::run,
     Fate(operate::fate::Args) => operate::fate::run,
     Capacity(operate::capacity::Args) => operate::capacity::run,
+    Pool(operate::pool::Args) => operate::pool::run,
     WhatIf(operate::domain::WhatIf) => operate::domain::what_if,
     Why(operate::domain::Why) => operate::domain::why,
     Drain(operate::parts::Drain) => operate::parts::drain,

@@ -217,6 +217,7 @@ impl Rig {
             data_dir: String::new(),
             capacity: 1 << 40,
             overcommits: false,
+            pool: None,
             stamp: None,
         };
 
@@ -274,6 +275,7 @@ impl Rig {
             data_dir: String::new(),
             capacity,
             overcommits: false,
+            pool: None,
             stamp: None,
         }
     }

@@ -67,7 +67,7 @@ pub fn tenant_served(
             | Command::Grow { task, .. }
             | Command::Shrink { task, .. },
         ) => tenant_of(*task),
-        (_, Command::Resize { task, .. } | Command::ReserveLocal { task, .. }) => tenant_of(*task),
+        (_, Command::Resize { task, .. }) => tenant_of(*task),
         (
             _,
             Command::Lock { task, .. }
@@ -145,7 +145,9 @@ impl Rack {
             | Command::Unmap { task, .. }
             | Command::Grow { task, .. }
             | Command::Shrink { task, .. } => is_part && runs(task),
-            Command::Resize { task, .. } | Command::ReserveLocal { task, .. } => is_part && runs(task),
+            Command::Resize { task, .. } | Command::Retired(Retired::ReserveLocal { task, .. }) => {
+                is_part && runs(task)
+            }
             Command::Lock { task, .. }
             | Command::SetMounted { task, .. }
             | Command::UseMount { task, .. }
@@ -186,6 +188,7 @@ impl Rack {
             | Command::Retired(Retired::SetQuota { .. })
             | Command::ChangeQuota { .. }
             | Command::SetUser { .. }
+            | Command::SizePool { .. }
             | Command::SealService { .. }
             | Command::Revoke { .. }
             | Command::ChangeFabric(_)

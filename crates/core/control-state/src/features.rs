@@ -82,6 +82,9 @@ pub enum Feature {
     /// A drained processor blade still passes on new services, and admits backups and the first attempts that it was given.
     #[n(250)]
     ErrandsOnDrainedBlades,
+    /// An automatic cap is charged only for its floor, and the rows have the quotas within which the rest is lent.
+    #[n(210)]
+    Pools,
 }
 
 impl Feature {

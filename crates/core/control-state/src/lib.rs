@@ -46,7 +46,7 @@ mod spreading;
 mod state;
 mod tasks;
 
-use fatewire_wire::command::{Command, Outcome, Refusal, Reply};
+use fatewire_wire::command::{Command, Outcome, Refusal, Reply, Retired};
 use fatewire_wire::controller::RequestId;
 use fatewire_wire::restore::Past;
 use fatewire_wire::stored::{self, Unreadable};
@@ -112,7 +112,9 @@ fn check_name(what: &str, name: &str) -> CommandResult {
 fn may_change_no_row(sender: &Identity, command: &Command) -> bool {
     match command {
         Command::Tick | Command::Join(_) | Command::Rejoin { .. } | Command::ApplySpec { dry_run: true, .. } => false,
-        Command::ReserveLocal { .. } | Command::AddService { .. } | Command::SetMounted { .. } => true,
+        Command::Retired(Retired::ReserveLocal { .. }) | Command::AddService { .. } | Command::SetMounted { .. } => {
+            true
+        }
         Command::UseMount { .. } | Command::NeedMount { .. } => true,
         _ => !matches!(sender, Identity::Part(_)),
     }
@@ -312,7 +314,7 @@ impl Rack {
             Command::SetUser { tenant, user } => self.set_user(tenant, user)?,
             Command::SealService { service, sealed } => self.seal_service(service, sealed),
             Command::Resize { task, cap } => self.resize(task, cap)?,
-            Command::ReserveLocal { task, bytes } => return self.reserve_local(task, bytes).map(Some),
+            Command::SizePool { host, bytes } => self.size_pool(&host, bytes)?,
             Command::SetMounted { task, mounted } => self.set_mounted(task, mounted)?,
             Command::NeedMount { task, need } => self.need_mount(task, need)?,
             Command::UseMount { task, pid } => self.use_mount(task, pid)?,
@@ -325,7 +327,7 @@ impl Rack {
             Command::Untaint(name) => self.untaint(&name)?,
             Command::Reset(name) => self.reset(&name)?,
             Command::ApplySpec { spec, dry_run } => self.apply_spec(spec, dry_run)?,
-            Command::Retired(command) => self.replay_retired(command)?,
+            Command::Retired(command) => return self.replay_retired(command),
             Command::ChangeQuota { tenant, change } => {
                 let quota = change.of(self.quota(&tenant));
                 self.set_quota(tenant, quota)?

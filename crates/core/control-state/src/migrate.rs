@@ -9,7 +9,7 @@ mod numbered_terms;
 
 use crate::state::State;
 use crate::{CommandResult, Rack, Settings, invalid};
-use fatewire_wire::command::Retired;
+use fatewire_wire::command::{Reply, Retired};
 use fatewire_wire::service::{Launch, Workload};
 use fatewire_wire::view::PartKind;
 use std::sync::Arc;
@@ -80,8 +80,9 @@ impl Rack {
     }
 
     /// Applies a command that only old logs hold.
-    pub(crate) fn replay_retired(&mut self, command: Retired) -> CommandResult {
-        match command {
+    pub(crate) fn replay_retired(&mut self, command: Retired) -> CommandResult<Option<Reply>> {
+        let outcome = match command {
+            Retired::ReserveLocal { task, bytes } => return self.replay_reserve_local(task, bytes).map(Some),
             Retired::SetQuota { tenant, quota } => self.set_quota(tenant, quota),
             Retired::Settle { group, epoch, members, floor, lost_writes, .. } => {
                 self.replay_settle(group, epoch, members, floor, lost_writes)
@@ -95,7 +96,8 @@ impl Rack {
             }
             Retired::ExpectDisks(disks) => self.replay_expect_disks(disks),
             Retired::Doubt { group, epoch, members, .. } => self.replay_doubt(group, epoch, members),
-        }
+        };
+        outcome.map(|()| None)
     }
 
     /// Applies the entry with which a protocol 1 log picked the origin of its ids, from its replicas' random boot ids.

@@ -90,6 +90,7 @@ impl Rack {
         if self.view().meters.get(&meter) != quota.bandwidth.as_ref() {
             self.record(Change::Meter(meter, quota.bandwidth));
         }
+        self.list_local_quota(meter, quota.local);
         Ok(())
     }
 

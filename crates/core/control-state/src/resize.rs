@@ -13,19 +13,22 @@ impl Rack {
     pub(crate) fn resize(&mut self, task: TaskId, cap: Cap) -> CommandResult {
         let (info, part) = self.resizable(task)?;
         match cap {
-            Cap::Fixed(bytes) if bytes < CAP_BYTES_MIN => {
+            _ if cap.floor_bytes() < CAP_BYTES_MIN => {
                 return invalid(format!("a program needs at least {}", ByteSize(CAP_BYTES_MIN)));
             }
-            Cap::Fixed(bytes) => {
-                self.check_local(&info.tenant, part, info.local_bytes, bytes)?;
-                self.set_local_bytes(task, bytes);
+            _ if cap.max_bytes().is_some_and(|max| max < cap.floor_bytes()) => {
+                return invalid("a cap's maximum cannot be below its floor");
             }
-            // An automatic cap starts at the task's present size, so the charge does not change.
-            // A service's next attempt starts at the size of a new task, though.
-            Cap::Auto(_) if self.has(Feature::ServicesTakeTurns) && self.state.services.restarts(task) => {
-                self.check_local(&info.tenant, part, info.local_bytes, cap.first_bytes())?;
+            // Before pools, an automatic cap kept the task's present charge, and only a service's next attempt had another.
+            Cap::Auto(_) if !self.has(Feature::Pools) => {
+                if self.has(Feature::ServicesTakeTurns) && self.state.services.restarts(task) {
+                    self.check_local(&info.tenant, part, info.local_bytes, self.charge_for(cap))?;
+                }
             }
-            Cap::Auto(_) => {}
+            _ => {
+                self.check_local(&info.tenant, part, info.local_bytes, cap.floor_bytes())?;
+                self.set_local_bytes(task, cap.floor_bytes());
+            }
         }
         self.state.services.keep_cap(task, cap);
         if self.has(Feature::WitnessedTasks) {
@@ -34,8 +37,8 @@ impl Rack {
         Ok(())
     }
 
-    /// Charges a task whose cap is automatic for as much of `wanted` bytes as there is room for.
-    pub(crate) fn reserve_local(&mut self, task: TaskId, wanted: u64) -> CommandResult<Reply> {
+    /// See [`Retired::ReserveLocal`](fatewire_wire::command::Retired::ReserveLocal).
+    pub(crate) fn replay_reserve_local(&mut self, task: TaskId, wanted: u64) -> CommandResult<Reply> {
         let (TaskInfo { tenant, local_bytes, .. }, part) = self.resizable(task)?;
         let wanted = wanted.max(CAP_BYTES_MIN);
         let shortfall = self.check_local(tenant, part, *local_bytes, wanted).err().map(|refusal| refusal.to_string());

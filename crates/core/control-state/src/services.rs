@@ -300,7 +300,7 @@ impl Rack {
     fn local_bytes_of(&self, service: &Service) -> u64 {
         match &service.launch.workload {
             Workload::Run(_, program) if self.follows(RULES_OF_PROTOCOL_2) => {
-                service.resized.unwrap_or(program.cap).first_bytes()
+                self.charge_for(service.resized.unwrap_or(program.cap))
             }
             _ => 0,
         }

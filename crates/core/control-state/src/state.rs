@@ -131,6 +131,9 @@ pub(crate) struct PartInfo {
     /// Whether this incarnation of a memory blade has said that its host is short of memory.
     #[cbor(n(160), default)]
     pub is_short: bool,
+    /// See [`command::Join::pool`].
+    #[n(210)]
+    pub pool: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -148,7 +151,7 @@ pub(crate) struct TaskInfo {
     pub kind: TaskKind,
     #[n(5)]
     pub private: Option<MapId>,
-    /// The task's cap on local memory.
+    /// The task's fixed cap or floor of local memory.
     #[n(6)]
     pub local_bytes: u64,
     /// The process that opened the task.

@@ -45,7 +45,6 @@ impl<H: Host> Processor<H> {
             (FromTask::Frozen(hold), Some(id)) => self.on_frozen(id, hold),
             (FromTask::Waking(wants_turn), Some(id)) => self.on_waking(id, wants_turn),
             (FromTask::Signalled, Some(id)) => self.on_signalled(now, id),
-            (FromTask::ReserveLocal(bytes), Some(id)) => self.reserve_local(now, id, bytes),
             (FromTask::CacheWritten(cut), Some(id)) => _ = self.link.written_caches.insert(id, cut),
             (FromTask::Crash(cause), Some(id)) => self.crash(now, id, cause),
             _ => {}
@@ -58,6 +57,7 @@ impl<H: Host> Processor<H> {
         }
         let Some(id) = self.clients.remove(client) else { return };
         self.task(id).client = None;
+        self.seat(id);
         self.holds.excuse(id);
         self.on_waking(id, false);
         self.on_signalled(now, id);
@@ -263,6 +263,7 @@ impl<H: Host> Processor<H> {
         }
         task.control_page.set_lease(self.holds.lease());
         self.tasks.insert(id, task);
+        self.seat(id);
         self.clients.admit(client, id);
         if let Some(cause) = failure {
             self.notify_all(now, vec![(id, cause)]);

@@ -255,6 +255,10 @@ impl<H: Host> Processor<H> {
             task.client.into_iter().for_each(|client| self.clients.admit(ClientId(client), id));
             let control_page = memory(task.control_page)?;
             self.tasks.insert(id, task.resume(control_page));
+            self.seat(id);
+        }
+        for (tenant, bytes) in &self.uplink.view().local_quotas {
+            self.host.limit_loans(*tenant, Some(*bytes));
         }
         self.volumes.resume(volumes, memory)?;
         self.services.resume(services);

@@ -4,11 +4,12 @@ use fatewire_wire::command::Attachment;
 use fatewire_wire::control_page::ControlPage;
 use fatewire_wire::local::{Call, FromProcessor, FromTask};
 use fatewire_wire::pass::Generation;
+use fatewire_wire::pool::Totals;
 use fatewire_wire::processor::{Answer, Digest, LogRange, Trial};
 use fatewire_wire::service::{Account, ServiceRow};
 use fatewire_wire::view::View;
 use fatewire_wire::watermarks::Watermarks;
-use fatewire_wire::{LinkId, ServiceId, TaskId};
+use fatewire_wire::{LinkId, ServiceId, TaskId, TenantId};
 use std::time::Duration;
 
 /// One connection from a local process. A processor never sees the same id twice.
@@ -88,6 +89,24 @@ pub trait Host {
     /// long before its connection does. A host whose processes vanish at once need not say.
     fn is_exiting(&self, _control_page: &ControlPage) -> bool {
         false
+    }
+
+    /// Gives a `run` task a seat with this floor in the host's pool of local memory, or changes its floor. A host without a
+    /// pool need not.
+    fn seat(&mut self, _task: TaskId, _client: ClientId, _tenant: TenantId, _floor_bytes: u64) {}
+
+    /// Frees the seat of a task whose process has gone.
+    fn unseat(&mut self, _task: TaskId) {}
+
+    /// Keeps a tenant's loans within its quota of local memory, if it has one.
+    fn limit_loans(&mut self, _tenant: TenantId, _quota_bytes: Option<u64>) {}
+
+    /// Gives the pool a size, or has it follow what the host can spare.
+    fn size_pool(&mut self, _bytes: Option<u64>) {}
+
+    /// The pool as a whole.
+    fn pool(&mut self) -> Totals {
+        Totals::default()
     }
 
     /// Sends a message at once. `Ring` and `Advice` may be dropped if the client has left many messages unread.

@@ -180,6 +180,7 @@ impl<H: Host> Processor<H> {
                     TaskState::Condemned(_) => {}
                 },
                 Change::Service(id, row) => self.on_service_row(now, id, row),
+                Change::LocalQuota(tenant, bytes) => self.host.limit_loans(tenant, bytes),
                 _ => {}
             }
         }
@@ -221,7 +222,6 @@ impl<H: Host> Processor<H> {
             Some(Proposal::EndAttempts(attempts)) if outcome.is_err() => self.services.over.retry(now, attempts),
             Some(Proposal::Detach(client, _)) => self.detach_answered(client, outcome),
             Some(Proposal::Resize(id, order)) => self.resize_answered(now, id, order, outcome),
-            Some(Proposal::ReserveLocal(id)) => self.reserve_answered(now, id, outcome),
             Some(Proposal::End(tasks)) => self.ends_answered(now, tasks, &outcome),
             Some(Proposal::EndAttempts(_)) | None => {}
         }

@@ -23,7 +23,6 @@ pub(crate) enum Proposal {
     Detach(ClientId, String),
     EndAttempts(Vec<AttemptEnd>),
     Resize(TaskId, ResizeRequest),
-    ReserveLocal(TaskId),
 }
 
 /// An admission that the controller has yet to answer.

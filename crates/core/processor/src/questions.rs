@@ -61,6 +61,11 @@ impl<H: Host> Processor<H> {
             Question::HasGeneration(tenant, generation) if *peer == Identity::Operator => {
                 Answer::Same(self.uplink.view().generation(&tenant) >= generation)
             }
+            Question::Pool => Answer::Pool(self.host.pool()),
+            Question::SizePool(bytes) if *peer == Identity::Operator => {
+                self.host.size_pool(bytes);
+                Answer::Pool(self.host.pool())
+            }
             Question::Follow { .. } if is_part(peer) && self.own_row().is_none() => Answer::Joining(self.boot),
             Question::Follow { switch_epoch, address } if let Some(name) = self.switch_name(peer) => {
                 return self.follow(Switch { switch_epoch, name: name.into(), address }, io);
@@ -71,6 +76,7 @@ impl<H: Host> Processor<H> {
             }
             Question::Log(_)
             | Question::TryStart(_)
+            | Question::SizePool(_)
             | Question::LastSignal
             | Question::HasGeneration(..)
             | Question::Follow { .. }
@@ -141,6 +147,7 @@ impl<H: Host> Processor<H> {
             task: id,
             pid: if task.runs_program() { program.unwrap_or(0) } else { opener },
             paging: task.cap_state.amend(task.control_page.paging()),
+            standing: task.runs_program().then(|| task.cap_state.standing(task.control_page.seat())),
             waiting,
         })
     }

@@ -1,4 +1,4 @@
-//! Changes to a task's cap on local memory. A user or the task's pager asks for one, and the controller decides.
+//! Changes to a task's cap on local memory. A user asks for one, and the controller decides.
 //!
 //! Each task has at most one change in flight, so that the processor and the controller apply changes in the same
 //! order.
@@ -11,9 +11,10 @@ use crate::task::Stage;
 use fatewire_wire::cap::Cap;
 use fatewire_wire::command::{Command, Outcome, Refusal, Reply};
 use fatewire_wire::control_page::ControlPage;
+use fatewire_wire::pool::{BYTES_MAX, Demand, Seat, Standing};
 use fatewire_wire::processor::Answer;
 use fatewire_wire::usage::Paging;
-use fatewire_wire::{LinkId, TaskId, Time};
+use fatewire_wire::{LinkId, TaskId, TenantId, Time};
 use minicbor::{Decode, Encode};
 
 /// The cap that a user has asked for, and the link that waits for the answer, unless it has been answered already.
@@ -26,15 +27,15 @@ pub(crate) struct CapState {
     /// The cap, if it is not the one that the task was started with.
     #[n(0)]
     cap: Option<Cap>,
-    /// The bytes of local memory that the task may use. The controller charges the task for at least as many.
+    /// The local memory that the task is guaranteed.
     #[n(1)]
-    reserved_bytes: u64,
+    floor_bytes: u64,
     #[cbor(skip)]
     is_with_controller: bool,
     /// A user's request that waits for the change in flight.
     #[cbor(skip)]
     next: Option<ResizeRequest>,
-    /// Whether the task has been told that its cap cannot grow, and has had no request granted in full since.
+    /// Only earlier releases fill this in, and nothing reads it.
     #[n(2)]
     knows_of_shortfall: bool,
 }
@@ -42,13 +43,20 @@ pub(crate) struct CapState {
 impl CapState {
     /// The record of a new task that asked for `asked_bytes`. If its service has a `cap`, that applies instead.
     pub fn new(control_page: &ControlPage, asked_bytes: u64, cap: Option<Cap>) -> Self {
-        let cap_state = Self { cap, reserved_bytes: cap.map_or(asked_bytes, Cap::first_bytes), ..Self::default() };
+        let cap_state = Self { cap, floor_bytes: cap.map_or(asked_bytes, Cap::floor_bytes), ..Self::default() };
         cap_state.publish(control_page);
         cap_state
     }
 
     fn publish(&self, control_page: &ControlPage) {
-        control_page.set_cap(self.cap, self.reserved_bytes);
+        self.cap.into_iter().for_each(|cap| control_page.set_cap(cap));
+    }
+
+    /// The task's place in the pool, corrected as by [`CapState::amend`].
+    pub fn standing(&self, seat: Seat<'_>) -> Standing {
+        let demand = seat.demand();
+        let max = self.cap.map_or(demand.max, |cap| cap.max_bytes().unwrap_or(BYTES_MAX)).max(self.floor_bytes);
+        Standing { floor: self.floor_bytes, grant: seat.grant(), demand: Demand { max, ..demand } }
     }
 
     /// Returns the pager's figures, corrected for a change of cap that the pager may not have seen yet.
@@ -56,6 +64,10 @@ impl CapState {
         match self.cap {
             Some(Cap::Fixed(cap_bytes)) => Paging { cap_bytes, stall_budget: Default::default(), ..paging },
             Some(Cap::Auto(stall_budget)) => Paging { stall_budget, ..paging },
+            Some(Cap::Pooled { min, max }) => {
+                let cap_bytes = paging.cap_bytes.max(min).min(max.unwrap_or(u64::MAX));
+                Paging { cap_bytes, stall_budget: Default::default(), ..paging }
+            }
             None => paging,
         }
     }
@@ -74,21 +86,12 @@ impl<H: Host> Processor<H> {
         }
     }
 
-    /// Handles a request for more or less memory from a pager with an automatic cap. The request may be ignored, since
-    /// the pager repeats it.
-    pub(crate) fn reserve_local(&mut self, now: Time, id: TaskId, bytes: u64) {
-        let task = self.task(id);
-        let cap_state = &mut task.cap_state;
-        if task.stage == Stage::Running
-            && !cap_state.is_with_controller
-            && !matches!(cap_state.cap, Some(Cap::Fixed(_)))
-        {
-            // The command may commit even if its answer is lost, so a reduction applies to the task before it is
-            // proposed.
-            cap_state.is_with_controller = true;
-            cap_state.reserved_bytes = cap_state.reserved_bytes.min(bytes);
-            cap_state.publish(&task.control_page);
-            self.propose(now, Command::ReserveLocal { task: id, bytes }, Proposal::ReserveLocal(id));
+    /// Brings a task's seat in the host's pool up to date.
+    pub(crate) fn seat(&mut self, id: TaskId) {
+        let Some(task) = self.tasks.get(&id).filter(|task| task.runs_program()) else { return };
+        match task.client {
+            Some(client) => self.host.seat(id, client, TenantId::of(&task.tenant), task.cap_state.floor_bytes),
+            None => self.host.unseat(id),
         }
     }
 
@@ -98,9 +101,8 @@ impl<H: Host> Processor<H> {
                 self.tell(order, Answer::Resized);
                 let Some(task) = self.tasks.get_mut(&id) else { return };
                 task.cap_state.cap = Some(cap);
-                if let Cap::Fixed(bytes) = cap {
-                    task.cap_state.reserved_bytes = bytes;
-                }
+                task.cap_state.floor_bytes = cap.floor_bytes();
+                self.seat(id);
             }
             // The command may still commit, so it is repeated until the processor knows its outcome.
             Err(refusal @ Refusal::NoMajority(_)) => {
@@ -110,18 +112,6 @@ impl<H: Host> Processor<H> {
                 }
             }
             other => self.tell(order, Answer::Refused(refusal_in(other).to_string())),
-        }
-        self.finish_change(now, id);
-    }
-
-    pub(crate) fn reserve_answered(&mut self, now: Time, id: TaskId, outcome: Outcome) {
-        if let (Some(task), Ok(Reply::Reserved { bytes, shortfall })) = (self.tasks.get_mut(&id), outcome) {
-            task.cap_state.reserved_bytes = bytes;
-            let knew = std::mem::replace(&mut task.cap_state.knows_of_shortfall, shortfall.is_some());
-            if let Some(why) = shortfall.filter(|_| !knew) {
-                let text = format!("task {} needs more local memory to keep to its stall budget, but {why}", task.name);
-                self.on_advice(&[id], &text);
-            }
         }
         self.finish_change(now, id);
     }

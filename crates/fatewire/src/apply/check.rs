@@ -85,7 +85,7 @@ impl Present {
         let largest = blades.map(|it| if it.capacity_bytes == 0 { u64::MAX } else { it.capacity_bytes }).max();
         let limits = [(largest, "the capacity of every processor blade"), (self.local_quota, "the tenant's quota")];
         let (limit, what) =
-            limits.into_iter().find_map(|(limit, what)| Some((limit.filter(|it| cap.first_bytes() > *it)?, what)))?;
+            limits.into_iter().find_map(|(limit, what)| Some((limit.filter(|it| cap.floor_bytes() > *it)?, what)))?;
         Some(problem(name, format!("its cap is above {what}"), format!("set `local` to {} or less", show_size(limit))))
     }
 

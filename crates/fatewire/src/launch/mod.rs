@@ -37,8 +37,8 @@ fn blade_size(text: &str) -> Result<u64, String> {
     if bytes < BLADE_BYTES_MIN { Err("a blade holds at least 1MiB".to_owned()) } else { Ok(bytes) }
 }
 
-/// Parses a processor blade's capacity. See [`fatewire_config::Part::capacity`] for what zero means.
-fn local_capacity(text: &str) -> Result<u64, String> {
+/// Parses a processor blade's capacity or the size of a pool. `host` is zero: see [`fatewire_config::Part::capacity`].
+pub fn local_capacity(text: &str) -> Result<u64, String> {
     if text == "host" { Ok(0) } else { blade_size(text).map_err(|error| format!("{error}, or write `host`")) }
 }
 

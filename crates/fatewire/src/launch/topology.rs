@@ -38,6 +38,8 @@ pub struct Topology {
     blade_size: Option<u64>,
     #[serde(default, deserialize_with = "local_capacity")]
     local_capacity: Option<u64>,
+    #[serde(default, deserialize_with = "local_capacity")]
+    local_pool: Option<u64>,
     web_bind: Option<IpAddr>,
     tables: Option<TableSizes>,
     /// Parts that the counts below include, but that `fatewire remove` has taken out of the cluster.
@@ -58,6 +60,8 @@ struct Host {
     blade_size: Option<u64>,
     #[serde(default, deserialize_with = "local_capacity")]
     local_capacity: Option<u64>,
+    #[serde(default, deserialize_with = "local_capacity")]
+    local_pool: Option<u64>,
     data_dir: Option<PathBuf>,
     #[serde(default)]
     controllers: Vec<String>,
@@ -210,6 +214,7 @@ impl Topology {
             bail!("the topology has no host {this_host:?}; its first is {:?}", self.hosts().next().unwrap_or_default());
         };
         let mut config = self.unplaced(folder, this_host)?;
+        config.local_pool = here.local_pool.or(self.local_pool).or(old.and_then(|old| old.local_pool));
         for (name, host) in self.hosts.iter().filter(|(name, host)| *name == this_host || !host.controllers.is_empty())
         {
             let known = old.filter(|_| name != this_host).and_then(|old| old.parts.iter().find(|it| it.host == *name));

@@ -4,6 +4,7 @@ use super::loopback::{self, Counts};
 use super::topology::Topology;
 use super::{bundle, twin};
 use crate::cli::{self, Global};
+use crate::operate::{Session, pool};
 use anyhow::bail;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use fatewire_cluster::process::{self, Children, by_pid, idle};
@@ -46,6 +47,10 @@ pub struct Args {
     /// in this host's memory [default: as last time, or host]
     #[arg(long, value_name = "SIZE", conflicts_with = "topology", value_parser = super::local_capacity)]
     local_capacity: Option<u64>,
+    /// The local memory that this host's tasks may have together; with `host`, what it can spare [default: as last time, or
+    /// host]
+    #[arg(long, value_name = "SIZE", value_parser = super::local_capacity)]
+    local_pool: Option<u64>,
     /// Return once the cluster serves, and leave it running
     #[arg(long)]
     detach: bool,
@@ -123,6 +128,7 @@ pub fn bring_up(global: &Global, args: &Args, interrupted: &AtomicBool) -> anyho
     let mut config = describe(global, args, &folder)?;
     config.links = args.links.unwrap_or(config.links);
     config.busy_rate = args.busy_rate.unwrap_or(config.busy_rate);
+    config.local_pool = args.local_pool.or(config.local_pool).filter(|bytes| *bytes > 0);
     if args.topology.is_none() {
         let is_own_processor = |part: &Part| part.kind == PartKind::Processor && part.host == config.host;
         let usual = config.parts.iter().find(|part| is_own_processor(part)).map_or(0, |first| first.capacity);
@@ -154,6 +160,10 @@ pub fn bring_up(global: &Global, args: &Args, interrupted: &AtomicBool) -> anyho
     config.home = Some(Home::of(&folder)?);
     let usual = args.topology.as_deref().map(|file| bundle::beside(file).join(&config.host));
     bundle::install(&config, args.bundle.as_deref(), usual.as_deref(), running)?;
+    let has_pool = config.local().any(|part| part.kind == PartKind::Processor && !idle.contains(&part.name));
+    if has_pool && Config::load(folder.root()).is_ok_and(|old| old.local_pool != config.local_pool) {
+        pool::resize(&mut Session::open_as_operator(global)?, &config)?;
+    }
     // An unchanged description is not written again, so that a full disk does not keep the parts from starting.
     if Config::load(folder.root()).ok().as_ref() != Some(&config) {
         config.save()?;

@@ -10,6 +10,7 @@ mod hosts;
 pub mod mount;
 pub mod paging;
 pub mod parts;
+pub mod pool;
 pub mod region;
 pub mod revocation;
 pub mod roll_call;

@@ -10,10 +10,19 @@ pub fn percent(share: f64) -> String {
     format!("{:.1}%", share * 100.0)
 }
 
-/// The task's cap, with the budget of an automatic one.
+/// The task's cap, with its `--local` if it may borrow.
 pub fn cap(task: &TaskStatus) -> String {
-    let budget = task.stall_budget.map(|budget| format!(" (auto {})", percent(budget)));
-    show_size(task.local_limit_bytes) + &budget.unwrap_or_default()
+    let range = task.limited_by.map(|_| format!(" ({})", range(task)));
+    show_size(task.local_limit_bytes) + &range.unwrap_or_default()
+}
+
+/// The task's `--local`.
+pub fn range(task: &TaskStatus) -> String {
+    match (task.stall_budget, task.local_max_bytes) {
+        (Some(budget), _) => format!("auto {}", percent(budget)),
+        (None, Some(max)) if max == task.local_floor_bytes => show_size(max),
+        (None, max) => format!("{}..{}", show_size(task.local_floor_bytes), max.map(show_size).unwrap_or_default()),
+    }
 }
 
 /// Lists a task's local memory by the reason why it is local, largest first.

@@ -12,9 +12,9 @@ const STALL_MAX: f64 = 90.0;
 #[derive(Clone, Copy, Debug, clap::Args)]
 #[command(about = None, long_about = None)]
 pub struct CapArgs {
-    /// The most memory that it may take on its machine, over all its processes and the pager. With `auto` that is as
-    /// little as keeps it within --stall
-    #[arg(long, value_name = "SIZE|auto", value_parser = local)]
+    /// The most memory that it may take on its machine, over all its processes and the pager. With `MIN..` it is
+    /// guaranteed MIN, and borrows from its host's pool above that. With `auto` it borrows as little as keeps it within --stall
+    #[arg(long, value_name = "SIZE|MIN..[MAX]|auto", value_parser = local)]
     pub local: Cap,
     /// With `--local auto`: the share of the time for which it may wait for its memory [default: 5%]
     #[arg(long, value_name = "PERCENT", value_parser = stall)]
@@ -27,6 +27,7 @@ impl CapArgs {
             (cap, None) => Ok(cap),
             (Cap::Auto(_), Some(budget)) => Ok(Cap::Auto(budget)),
             (Cap::Fixed(_), Some(_)) => bail!("--stall is the budget of `--local auto`, and a fixed cap has none"),
+            (Cap::Pooled { .. }, Some(_)) => bail!("--stall is the budget of `--local auto`, and a range has none"),
         }
     }
 }
@@ -35,8 +36,18 @@ pub fn local(text: &str) -> Result<Cap, String> {
     if text == "auto" {
         return Ok(Cap::Auto(Share::of(STALL_DEFAULT / 100.0)));
     }
-    units::size(text).map_err(|advice| format!("{advice}, or auto"))?;
-    program_size(text).map(Cap::Fixed)
+    let Some((min, max)) = text.split_once("..") else {
+        units::size(text).map_err(|advice| format!("{advice}, a range such as 64MiB..1GiB, or auto"))?;
+        return program_size(text).map(Cap::Fixed);
+    };
+    if min.is_empty() || max.starts_with('.') {
+        return Err("write a range with its floor and two dots, such as 64MiB.. or 64MiB..1GiB".into());
+    }
+    match (program_size(min)?, Some(max).filter(|max| !max.is_empty()).map(units::size).transpose()?) {
+        (min, Some(max)) if max < min => Err("a range's maximum cannot be below its floor".into()),
+        (min, Some(max)) if max == min => Ok(Cap::Fixed(min)),
+        (min, max) => Ok(Cap::Pooled { min, max }),
+    }
 }
 
 /// Parses an amount of memory for a program.
@@ -52,5 +63,27 @@ pub fn stall(text: &str) -> Result<Share, String> {
     match text.strip_suffix('%').and_then(|number| number.trim().parse().ok()) {
         Some(percent @ STALL_MIN..=STALL_MAX) => Ok(Share::of(percent / 100.0)),
         _ => Err(format!("write a share from {STALL_MIN}% to {STALL_MAX}%, such as 5%")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_range_needs_a_floor_and_no_lower_maximum() {
+        let min = 8 << 20;
+        assert_eq!(local("8MiB.."), Ok(Cap::Pooled { min, max: None }));
+        assert_eq!(local("8MiB..1.5GiB"), Ok(Cap::Pooled { min, max: Some(3 << 29) }));
+        assert_eq!(local("8MiB..8MiB"), Ok(Cap::Fixed(min)));
+        for (text, complaint) in [
+            ("..8MiB", "with its floor"),
+            ("8MiB...5G", "two dots"),
+            ("8MiB..4MiB", "below its floor"),
+            ("4KiB..", "at least"),
+            ("8MiB..auto", "write a size"),
+        ] {
+            assert!(local(text).is_err_and(|error| error.contains(complaint)), "{text}");
+        }
     }
 }

@@ -17,6 +17,7 @@ use fatewire_wire::processor::Question;
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   fatewire resize cache --local 1GiB
+  fatewire resize cache --local 512MiB..4GiB
   fatewire resize cache --local auto --stall 2%")]
 pub struct Args {
     /// The task
@@ -31,12 +32,20 @@ pub fn run(global: &Global, Args { name, cap }: Args) -> anyhow::Result<()> {
     set_cap(global, &name, cap)?;
     let (bytes, budget, text) = match cap {
         Cap::Fixed(bytes) => (Some(bytes), None, format!("{name} may have {} of local memory", show_size(bytes))),
+        Cap::Pooled { min, max } => {
+            let most = max.map(|max| format!(" up to {}", show_size(max))).unwrap_or_default();
+            (None, None, format!("{name} is guaranteed {} of local memory, and may borrow{most}", show_size(min)))
+        }
         Cap::Auto(budget) => {
             let text = format!("{name} has an automatic cap, and may stall for {}", percent(budget.fraction()));
             (None, Some(budget.fraction()), text)
         }
     };
-    global.print(&serde_json::json!({ "task": name, "local_limit_bytes": bytes, "stall_budget": budget }), || text)
+    let value = serde_json::json!({
+        "task": name, "local_limit_bytes": bytes, "local_floor_bytes": cap.floor_bytes(), "local_max_bytes": cap.max_bytes(),
+        "stall_budget": budget,
+    });
+    global.print(&value, || text)
 }
 
 pub fn set_cap(global: &Global, name: &str, cap: Cap) -> anyhow::Result<()> {

@@ -24,6 +24,7 @@ mod nbd;
 mod neighbours;
 mod operate;
 mod page;
+mod pool;
 mod revocation;
 mod run;
 mod run_cap;

@@ -4,9 +4,10 @@ use fatewire_control_state::capacity::Capacity;
 use fatewire_control_state::status::{PartHealth, Status};
 use fatewire_net::{Credentials, Driver, LinkError, now};
 use fatewire_wire::blade::{FromBlade, ToBlade};
+use fatewire_wire::pool::{BYTES_MAX, Standing, Totals};
 use fatewire_wire::processor::{Answer, Question, Usage};
 use fatewire_wire::view::PartKind;
-use fatewire_wire::{Endpoint, Event, Io, Lane, RackId, TaskId, decode};
+use fatewire_wire::{Endpoint, Event, Io, Lane, PAGE_SIZE, RackId, TaskId, decode};
 use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
@@ -21,6 +22,17 @@ pub fn ask_for_tasks(
 ) -> io::Result<Vec<Result<Vec<Usage>, io::ErrorKind>>> {
     let read = |frame: &[u8]| if let Ok(Answer::Tasks(tasks)) = decode(frame) { Some(tasks) } else { None };
     ask_all(credentials, processors, &Question::Tasks, read, time_limit)
+}
+
+/// Puts a question about their pool to the processor blades of one host, and returns the first one's answer.
+pub fn ask_for_pool(
+    credentials: &Credentials,
+    processors: impl Iterator<Item = (String, SocketAddr)>,
+    question: &Question,
+    time_limit: Duration,
+) -> io::Result<Option<Totals>> {
+    let read = |frame: &[u8]| if let Ok(Answer::Pool(totals)) = decode(frame) { Some(totals) } else { None };
+    Ok(ask_all(credentials, processors, question, read, time_limit)?.into_iter().find_map(Result::ok))
 }
 
 /// Asks every live memory blade what it uses, and blocks for at most `time_limit`.
@@ -91,7 +103,7 @@ pub fn add_usage(credentials: &Credentials, status: &mut Status, time_limit: Dur
         }
     }
     for task in &mut status.tasks {
-        let Some(Usage { pid, paging, waiting, .. }) = usages.remove(&(task.rack, task.id)) else { continue };
+        let Some(Usage { pid, paging, standing, waiting, .. }) = usages.remove(&(task.rack, task.id)) else { continue };
         task.pid = Some(pid).filter(|pid| *pid != 0);
         // For a held task, keep the switch's explanation. The switch knows whose death the task is held for, and the
         // task does not.
@@ -107,6 +119,14 @@ pub fn add_usage(credentials: &Credentials, status: &mut Status, time_limit: Dur
         task.stall_share = paging.stall_share.fraction();
         task.stall_budget = Some(paging.stall_budget.fraction()).filter(|budget| *budget > 0.0);
         task.followed_by = (paging.cap_bytes > 0).then(|| paging.watch.describe().into());
+        if let Some(Standing { floor, grant, demand }) = standing {
+            task.local_floor_bytes = floor;
+            task.local_max_bytes = Some(demand.max).filter(|max| *max < BYTES_MAX);
+            task.loan_bytes = grant.cap.saturating_sub(floor);
+            task.owed_bytes = demand.held.saturating_sub(grant.cap.max(floor));
+            task.gain_per_mib = f64::from(demand.gain) * 1e-9 * ((1 << 20) / PAGE_SIZE) as f64;
+            task.limited_by = (demand.max > floor).then_some(grant.bound);
+        }
     }
     Ok(())
 }

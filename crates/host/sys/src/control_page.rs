@@ -78,18 +78,26 @@ pub fn open_watermarks(file: impl AsFd, extents: usize) -> io::Result<Watermarks
 
 /// Wakes whoever is in [`await_nudge`] on this control page.
 pub fn nudge(page: &ControlPage) {
-    page.gauge(Gauge::Nudges).fetch_add(1, SeqCst);
-    // SAFETY: the call only takes the address for a key, and touches no memory.
-    unsafe { libc::syscall(libc::SYS_futex, page.gauge(Gauge::Nudges).as_ptr(), libc::FUTEX_WAKE, i32::MAX) };
+    ring(page.gauge(Gauge::Nudges));
 }
 
 /// Sleeps until there have been more than `seen` of [`Gauge::Nudges`], for at most `limit`.
 pub fn await_nudge(page: &ControlPage, seen: u64, limit: Duration) {
+    await_ring(page.gauge(Gauge::Nudges), seen, limit);
+}
+
+/// Adds one to a word of shared memory, and wakes whoever is in [`await_ring`] on it.
+pub fn ring(bell: &AtomicU64) {
+    bell.fetch_add(1, SeqCst);
+    // SAFETY: the call only takes the address for a key, and touches no memory.
+    unsafe { libc::syscall(libc::SYS_futex, bell.as_ptr(), libc::FUTEX_WAKE, i32::MAX) };
+}
+
+/// Sleeps until `bell` is no longer `seen`, for at most `limit`.
+pub fn await_ring(bell: &AtomicU64, seen: u64, limit: Duration) {
     let limit = libc::timespec { tv_sec: limit.as_secs().cast_signed(), tv_nsec: limit.subsec_nanos().into() };
     // SAFETY: the call only reads the word and the limit.
-    unsafe {
-        libc::syscall(libc::SYS_futex, page.gauge(Gauge::Nudges).as_ptr(), libc::FUTEX_WAIT, seen, &raw const limit)
-    };
+    unsafe { libc::syscall(libc::SYS_futex, bell.as_ptr(), libc::FUTEX_WAIT, seen, &raw const limit) };
 }
 
 #[cfg(test)]

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 /// The smallest cap allowed. One instruction can need several pages at once, and so can each of many threads.
 pub const CAP_BYTES_MIN: u64 = 1 << 20;
 
-/// The initial size of an automatic cap.
-const AUTO_FIRST_BYTES: u64 = 64 << 20;
+/// The floor of an automatic cap. Below it the pager's own overhead would leave the program little.
+pub const AUTO_FLOOR_BYTES: u64 = 16 << 20;
 
 /// The value of `--local`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -19,21 +19,40 @@ pub enum Cap {
     /// A cap that the pager adjusts, to the smallest size at which the task stalls for at most this share of the time.
     #[n(1)]
     Auto(#[n(0)] Share),
+    /// A floor, above which the task borrows from its host's pool.
+    #[n(210)]
+    Pooled {
+        /// The bytes that are guaranteed.
+        #[n(0)]
+        min: u64,
+        /// The most that it may have with what it borrows.
+        #[n(1)]
+        max: Option<u64>,
+    },
 }
 
 impl Cap {
-    /// The size of the cap when the task is admitted.
-    pub fn first_bytes(self) -> u64 {
+    /// The local memory that the task is guaranteed, and that the controller charges it for.
+    pub fn floor_bytes(self) -> u64 {
         match self {
-            Self::Fixed(bytes) => bytes,
-            Self::Auto(_) => AUTO_FIRST_BYTES,
+            Self::Fixed(bytes) | Self::Pooled { min: bytes, .. } => bytes,
+            Self::Auto(_) => AUTO_FLOOR_BYTES,
+        }
+    }
+
+    /// The most local memory that the task may have, if that is limited.
+    pub fn max_bytes(self) -> Option<u64> {
+        match self {
+            Self::Fixed(bytes) => Some(bytes),
+            Self::Auto(_) => None,
+            Self::Pooled { max, .. } => max,
         }
     }
 
     /// The share of time for which the task may stall, if the cap is automatic.
     pub fn stall_budget(self) -> Option<Share> {
         match self {
-            Self::Fixed(_) => None,
+            Self::Fixed(_) | Self::Pooled { .. } => None,
             Self::Auto(budget) => Some(budget),
         }
     }

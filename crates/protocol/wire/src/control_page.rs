@@ -12,6 +12,7 @@
 use crate::cap::{Cap, Share};
 use crate::command::Attachment;
 use crate::domain::Edge;
+use crate::pool::Seat;
 use crate::usage::Paging;
 use crate::watermarks::Watermarks;
 use crate::{Generation, MapId, SwitchEpoch, Time};
@@ -33,15 +34,15 @@ const LEASE: usize = 2;
 const FLAGS: usize = 3;
 const CELLS_USED: usize = 4;
 const TEARDOWN: usize = 5;
-const CAP: usize = 6;
-const RESERVED: usize = 7;
 const GAUGES: usize = 8;
 const SHORTAGE: usize = 14;
 const PAGING: usize = 16;
 const SWITCH: Range<usize> = 32..64;
 const CAUSE: Range<usize> = 64..160;
 const WAITING: Range<usize> = 160..224;
-const CELLS: usize = 224;
+const SEAT: Range<usize> = 224..224 + Seat::WORDS;
+const CAP: Range<usize> = SEAT.end..SEAT.end + 4;
+const CELLS: usize = CAP.end;
 const _: () = assert!(PAGING + Paging::WORDS <= SWITCH.start);
 const WORDS: usize = CELLS + 2 * MAPPINGS_PER_TASK_MAX;
 
@@ -328,17 +329,31 @@ impl ControlPage {
         }
     }
 
-    /// The cap that a `run` task has been resized to, if any, and the bytes of local memory that it may have.
-    pub fn cap(&self) -> (Option<Cap>, u64) {
-        let (kind, reserved) = (self.word(CAP).load(SeqCst), self.word(RESERVED).load(SeqCst));
-        let cap = |budget| if budget == 0 { Cap::Fixed(reserved) } else { Cap::Auto(Share::from_ppm(budget)) };
-        (kind.checked_sub(1).map(cap), reserved)
+    /// The cap that a `run` task has been resized to. It is `None` if there is none, and while it is being written. The
+    /// doorbell rings after each change.
+    pub fn cap(&self) -> Option<Cap> {
+        let serial = || self.word(CAP.start).load(SeqCst);
+        let (before, [budget, min, max]) = (serial(), [1, 2, 3].map(|index| self.word(CAP.start + index).load(SeqCst)));
+        (before > 0 && before % 2 == 0 && before == serial()).then(|| match (budget, max) {
+            (1.., _) => Cap::Auto(Share::from_ppm(budget)),
+            _ if min == max => Cap::Fixed(min),
+            _ => Cap::Pooled { min, max: Some(max).filter(|max| *max > 0) },
+        })
     }
 
-    /// Sets the values that [`ControlPage::cap`] returns. For a fixed cap, `reserved_bytes` must equal the cap.
-    pub fn set_cap(&self, cap: Option<Cap>, reserved_bytes: u64) {
-        self.word(RESERVED).store(reserved_bytes, SeqCst);
-        self.word(CAP).store(cap.map_or(0, |cap| 1 + cap.stall_budget().map_or(0, Share::ppm)), SeqCst);
+    /// Sets [`ControlPage::cap`].
+    pub fn set_cap(&self, cap: Cap) {
+        self.word(CAP.start).fetch_or(1, SeqCst);
+        let words = [cap.stall_budget().map_or(0, Share::ppm), cap.floor_bytes(), cap.max_bytes().unwrap_or(0)];
+        for (index, value) in (CAP.start + 1..).zip(words) {
+            self.word(index).store(value, SeqCst);
+        }
+        self.word(CAP.start).fetch_add(1, SeqCst);
+    }
+
+    /// The task's seat in its host's pool of local memory.
+    pub fn seat(&self) -> Seat<'_> {
+        Seat(&(*self.words).as_ref()[SEAT])
     }
 
     /// The host's shortage, if it has one.

@@ -51,6 +51,7 @@ impl Interest {
             last_id: view.last_id,
             active: view.active,
             parts: view.parts.clone(),
+            local_quotas: view.local_quotas.clone(),
             tasks: tasks.map(|(id, row)| (*id, row.clone())).collect(),
             ..View::default()
         }
@@ -64,9 +65,10 @@ impl Interest {
                 Some(Change::Service(*id, row.as_ref().filter(|row| row.processor.part == part).cloned()))
             }
             (Self::Everything, _)
-            | (_, Change::Active(_) | Change::Part(..) | Change::Era(_) | Change::Generations(_)) => {
-                Some(change.clone())
-            }
+            | (
+                _,
+                Change::Active(_) | Change::Part(..) | Change::Era(_) | Change::Generations(_) | Change::LocalQuota(..),
+            ) => Some(change.clone()),
             (Self::Part(part), Change::Task(_, Some(row))) if row.processor == part => Some(change.clone()),
             _ => None,
         };

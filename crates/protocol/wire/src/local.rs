@@ -38,8 +38,8 @@ pub enum FromTask {
     ///
     /// Its encoding never changes, so that `down` works after the binary has been replaced.
     Shutdown(ShutdownOrder),
-    /// A pager with an automatic cap asks for this many bytes of local memory. The control page shows how many it gets.
-    ReserveLocal(u64),
+    /// A pager has written a demand in its [seat](crate::pool::Seat), which the arbiter was not watching.
+    Demand,
     /// A mount names the file system that the processor must shut down if this connection ends, as the argument of
     /// `fatewire volume guard fail`. It is ignored unless it comes from root.
     FileSystem(Option<String>),

@@ -61,6 +61,10 @@ pub enum Question {
     TryStart(Box<Trial>),
     /// The operator asks whether the processor's rows have this tenant's revocation, or a later one. Answered by `Same`.
     HasGeneration(String, crate::pass::Generation),
+    /// Asks for the pool of local memory on the processor's host. Answered by `Pool`.
+    Pool,
+    /// The operator gives that pool a size, or with `None` has it follow what the host can spare. Answered by `Pool`.
+    SizePool(Option<u64>),
 }
 
 /// A hash of what is sealed in a service's launch.
@@ -128,6 +132,8 @@ pub enum Answer {
     Preparing,
     /// Nothing is in the way.
     Prepared,
+    /// The host's pool.
+    Pool(crate::pool::Totals),
 }
 
 /// The figures of a task that its processor blade knows and the controller does not.
@@ -139,6 +145,8 @@ pub struct Usage {
     pub pid: u32,
     /// Where the task's memory is, and what paging costs it.
     pub paging: Paging,
+    /// A `run` task's place in its host's pool.
+    pub standing: Option<crate::pool::Standing>,
     /// Why the task is waiting, if it is.
     pub waiting: Option<String>,
 }

@@ -490,6 +490,9 @@ pub struct View {
     /// The tenants whose credentials have been revoked, each with the first generation that still counts.
     #[cbor(n(530), default)]
     pub generations: BTreeMap<String, crate::pass::Generation>,
+    /// The tenants' quotas of local memory, within which each host's pool keeps its loans.
+    #[cbor(n(210), default)]
+    pub local_quotas: BTreeMap<TenantId, u64>,
 }
 
 /// Sets one row of a [`View`], or removes it if the value is `None`.
@@ -516,6 +519,7 @@ pub enum Change {
     Unlisted,
     Cut(RegionId, Option<CutRow>),
     Generations(BTreeMap<String, crate::pass::Generation>),
+    LocalQuota(TenantId, Option<u64>),
 }
 
 /// The changes of one committed command, which take effect together.
@@ -556,6 +560,7 @@ impl View {
             Change::Meter(tenant, rate) => put(&mut self.meters, tenant, rate),
             Change::Era(era) => self.era = era.clone(),
             Change::Generations(all) => self.generations.clone_from(all),
+            Change::LocalQuota(tenant, bytes) => put(&mut self.local_quotas, tenant, bytes),
             Change::Unlisted => {}
             Change::Cut(id, row) => put(&mut self.cuts, id, row),
         }
@@ -593,6 +598,7 @@ impl View {
             .chain(rows(&self.links, &newer.links, Change::Link))
             .chain((self.fabric != newer.fabric).then(|| Change::Fabric(newer.fabric.clone())))
             .chain((self.generations != newer.generations).then(|| Change::Generations(newer.generations.clone())))
+            .chain(rows(&self.local_quotas, &newer.local_quotas, Change::LocalQuota))
             .chain(rows(&self.meters, &newer.meters, Change::Meter))
             .chain(rows(&self.cuts, &newer.cuts, Change::Cut))
             .chain(rows(&self.tombstones, &newer.tombstones, Change::Tombstone))

@@ -1,31 +1,32 @@
-//! Sets a task's cap, either to the size that its user asked for or by the control law in [`law`]. An automatic cap
-//! never exceeds the task's *reservation*, the local memory that the rack's controller has granted it. Nor does it
-//! exceed what its host and its cgroups have room for. On a host that is short, [`Restraint`] bounds either kind.
+//! Decides how much local memory a task may take. A fixed cap is applied here. Any other task gets what its host's pool grants,
+//! through the [`Borrower`], up to a *limit*: its maximum, or for `--local auto` what its [stall budget](budget) calls for.
+//! The limit never exceeds what its cgroups have room for. On a host that is short, [`Restraint`] bounds every kind.
 
 use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
+use bytesize::ByteSize;
 use fatewire_client::Task;
 use fatewire_paging::Reading;
 use fatewire_sys::host_memory::{Ceiling, HostMemory};
 use fatewire_wire::cap::{CAP_BYTES_MIN, Cap, Share};
+use fatewire_wire::pool::{BYTES_MAX, Bound};
 
-use super::law::{self, Sample, State};
+use super::borrower::{Borrower, Terms};
+use super::budget::{self, Sample, State};
 use super::restraint::Restraint;
 use crate::ProcessTree;
 
-/// The task asks to reserve this many times its automatic cap, so that only large changes reach the controller.
-const RESERVE_FACTOR: f64 = 1.125;
-/// The task asks for a smaller reservation once it has more than this many times its cap.
-const RELEASE_FACTOR: f64 = 1.25;
+/// The first limit of a new task with an automatic cap.
+const AUTO_FIRST_BYTES: u64 = 64 << 20;
+/// A task that waits for a grant looks again after a quarter of its wait so far, within these bounds.
+const GRANT_POLL: RangeInclusive<Duration> = Duration::from_micros(200)..=Duration::from_millis(100);
 /// When the rack takes no more pages, an automatic cap rises to this many times the memory in use.
 const RELIEF_FACTOR: f64 = 1.25;
-/// A request for a new reservation is repeated after this long, if the reservation has not changed.
-const RETRY: Duration = Duration::from_secs(2);
 /// A sample that spans more than this is ignored, because the pager itself must have been stopped.
 const GAP_MAX: Duration = Duration::from_secs(1);
 
-/// An automatic cap leaves this part of a cgroup's limit or of the host's memory free, within these bounds. That is for what
+/// A limit leaves this part of a cgroup's limit or of the host's memory free, within these bounds. That is for what
 /// the cap does not cover, and for what others take between two steps.
 const SPARE_SHARE: u64 = 8;
 const SPARE_BYTES: RangeInclusive<u64> = 8 << 20..=256 << 20;
@@ -54,113 +55,196 @@ fn sample(last: &Reading, now: &Reading) -> Sample {
 }
 
 pub struct Sizing {
-    /// The cap that the task was started with, which applies until it is resized.
-    first: Cap,
-    /// The cap in bytes and the stall budget that were last passed to [`ProcessTree::resize`].
-    bytes: u64,
-    budget: Option<Share>,
-    auto: Option<Auto>,
+    cap: Cap,
+    /// When the cap was set.
+    since: Instant,
+    /// The fixed cap that is in force, and the grant that it was derived from.
+    fixed: Option<(u64, u64)>,
+    limiter: Option<Limiter>,
+    borrower: Borrower,
     restraint: Restraint,
+    /// Whether the pool has yet to grant the floor with which the task started, and the present one.
+    awaits_first_floor: bool,
+    awaits_grant: bool,
+    /// What the user has been told keeps an automatic cap too low.
+    told: Vec<Bound>,
 }
 
-struct Auto {
-    state: State,
+/// The limit of a task that borrows.
+struct Limiter {
+    /// The limit that a stall budget calls for, if there is one.
+    auto: Option<State>,
+    /// What the host and the cgroups had room for at the last reading.
+    room: u64,
     last: Reading,
     host: HostMemory,
-    /// When the task last asked for a new reservation, and the reservation that it had then.
-    asked: Option<(Instant, u64)>,
 }
 
 impl Sizing {
-    pub fn new(first: Cap) -> Self {
-        Self { first, bytes: first.first_bytes(), budget: None, auto: None, restraint: Restraint::default() }
+    /// Sizes a program that has been started with the floor of `cap`.
+    pub fn new(task: &Task, cap: Cap, program: &mut ProcessTree) -> Self {
+        let floor = cap.floor_bytes();
+        let limiter = (!matches!(cap, Cap::Fixed(_))).then(|| Limiter::new(cap, AUTO_FIRST_BYTES, program.reading()));
+        program.set_stall_budget(cap.stall_budget());
+        let mut sizing = Self {
+            cap,
+            since: Instant::now(),
+            fixed: limiter.is_none().then_some((floor, 0)),
+            limiter,
+            borrower: Borrower::new(task, program.pager(), Terms { cap, limit: floor, keeps_loan: false }),
+            restraint: Restraint::default(),
+            awaits_first_floor: true,
+            awaits_grant: true,
+            told: Vec::new(),
+        };
+        sizing.tick(task, program, false);
+        sizing
     }
 
     /// Whether the cap would stay as it is for as long as the program sleeps.
     pub fn is_settled(&self) -> bool {
-        self.auto.as_ref().is_none_or(|auto| auto.state.cap.floor() <= law::CAP_MIN)
+        let is_low = |auto: State| auto.cap.floor() <= budget::CAP_MIN;
+        !self.awaits_grant && self.limiter.as_ref().is_none_or(|it| it.auto.is_none_or(is_low))
     }
 
-    /// Applies any resize, steps the control law if that is due, and returns how soon this must be called again.
-    ///
-    /// While `waits_for_rack` is true, as during a failover, the cap is not the cause of the stalls, so the law is not
-    /// stepped.
-    pub fn tick(&mut self, task: &Task, program: &mut ProcessTree, waits_for_rack: bool) -> Duration {
-        self.restraint.follow(task.control_page().shortage(), program);
-        let (resized, reserved) = task.control_page().cap();
-        let cap = resized.unwrap_or(self.first);
-        let (bytes, next) = match cap {
-            Cap::Fixed(bytes) => {
-                self.auto = None;
-                (bytes, Duration::MAX)
-            }
-            Cap::Auto(budget) => {
-                let auto = self.auto.get_or_insert_with(|| Auto::new(self.bytes, program.reading()));
-                if auto.is_due(program) {
-                    let least = if self.restraint.eviction_costs() { auto.state.cap } else { 0.0 };
-                    auto.step(program.reading(), budget, reserved, waits_for_rack);
-                    auto.state.cap = auto.state.cap.max(least).min(self.restraint.cap_max() as f64);
-                    if (!waits_for_rack || auto.last.is_out_of_room)
-                        && let Some(bytes) = auto.request(reserved)
-                    {
-                        task.reserve_local(bytes);
-                    }
-                }
-                (whole(auto.state.cap).min(reserved), law::PERIOD.saturating_sub(auto.last.time.elapsed()))
-            }
+    /// Why the program may not start yet, if it may not.
+    pub fn obstacle(&self) -> Option<String> {
+        self.awaits_first_floor.then(|| {
+            let floor = ByteSize(self.cap.floor_bytes());
+            format!("other tasks have yet to give back the memory for its {floor}; `fatewire pool` shows who owes it")
+        })
+    }
+
+    /// Says, once for each cause, that an automatic cap cannot rise far enough.
+    pub fn take_notice(&mut self, task: &Task) -> Option<String> {
+        let (budget, page) = (self.cap.stall_budget()?, task.control_page());
+        let bound = page.seat().grant().bound;
+        let why = match bound {
+            _ if self.told.contains(&bound) || page.paging().stall_share <= budget => return None,
+            Bound::Nothing | Bound::Own => return None,
+            Bound::Pool => "its host's pool is full",
+            Bound::Quota => "its tenant's local-memory quota is used up",
+            Bound::Capacity => "its processor blade's capacity is used up",
         };
-        let bytes = bytes.min(self.restraint.cap_max());
-        if (bytes, cap.stall_budget()) != (self.bytes, self.budget) {
-            (self.bytes, self.budget) = (bytes, cap.stall_budget());
-            program.resize(bytes, self.budget);
+        self.told.push(bound);
+        Some(format!("task {} needs more local memory to keep to its stall budget, but {why}", task.name()))
+    }
+
+    /// Applies any resize, moves the limit if that is due, and returns how soon this must be called again.
+    ///
+    /// While `waits_for_rack` is true, as during a failover, the cap is not the cause of the stalls, so they are not counted.
+    pub fn tick(&mut self, task: &Task, program: &mut ProcessTree, waits_for_rack: bool) -> Duration {
+        let (page, seat) = (task.control_page(), task.control_page().seat());
+        self.restraint.follow(page.shortage(), program);
+        if let Some(cap) = page.cap().filter(|cap| *cap != self.cap) {
+            self.change(cap, page.paging().cap_bytes, program);
+        }
+        let (cap, grant, floor) = (self.cap, seat.grant(), self.cap.floor_bytes());
+        let lacks_floor = seat.is_sized() && grant.cap < floor;
+        self.awaits_first_floor &= lacks_floor;
+        let (mut limit, mut next) = (cap.max_bytes().unwrap_or(BYTES_MAX), Duration::MAX);
+        if let Some(limiter) = &mut self.limiter {
+            next = limiter.tick(cap, program, &self.restraint, waits_for_rack, || self.borrower.is_busy());
+            limit = limit.min(limiter.auto.map_or(limiter.room.max(floor), |auto| whole(auto.cap)));
+        }
+        limit = limit.min(self.restraint.cap_max());
+        // In a pool of a set size, a larger fixed cap comes into force as its memory is granted.
+        if self.limiter.is_none() && lacks_floor && !self.awaits_first_floor {
+            limit = limit.min(grant.cap);
+        }
+        self.borrower.set_terms(Terms { cap, limit, keeps_loan: self.restraint.eviction_costs() });
+        self.awaits_grant = if self.limiter.is_some() {
+            self.awaits_first_floor || !self.borrower.has_thread()
+        } else {
+            self.keep_fixed(limit, grant.serial, program);
+            grant.cap != floor.min(BYTES_MAX)
+        };
+        if self.awaits_grant {
+            next = next.min((self.since.elapsed() / 4).clamp(*GRANT_POLL.start(), *GRANT_POLL.end()));
         }
         next
     }
+
+    fn change(&mut self, cap: Cap, present_bytes: u64, program: &mut ProcessTree) {
+        (self.cap, self.since) = (cap, Instant::now());
+        program.set_stall_budget(cap.stall_budget());
+        match (cap, &self.limiter) {
+            (Cap::Fixed(_), _) => self.limiter = None,
+            (Cap::Auto(_), Some(Limiter { auto: Some(_), .. })) => {}
+            _ => (self.limiter, self.fixed) = (Some(Limiter::new(cap, present_bytes, program.reading())), None),
+        }
+    }
+
+    /// Applies a fixed cap that takes account of the grant of this serial.
+    fn keep_fixed(&mut self, bytes: u64, serial: u64, program: &mut ProcessTree) {
+        let last = self.fixed.replace((bytes, serial));
+        if last.is_none_or(|(last, _)| last != bytes) {
+            program.resize(bytes);
+        }
+        if last != self.fixed {
+            self.borrower.confirm(serial);
+        }
+    }
 }
 
-impl Auto {
-    fn new(cap_bytes: u64, last: Reading) -> Self {
-        let mut auto = Self { state: State::new(cap_bytes as f64), last, host: HostMemory::find(), asked: None };
-        auto.fit();
-        auto
+impl Limiter {
+    fn new(cap: Cap, first_bytes: u64, last: Reading) -> Self {
+        let auto = cap.stall_budget().map(|_| State::new(first_bytes as f64));
+        let mut limiter = Self { auto, room: 0, last, host: HostMemory::find() };
+        limiter.fit();
+        limiter
+    }
+
+    /// Moves the limit if that is due, and returns how soon to call again.
+    fn tick(
+        &mut self,
+        cap: Cap,
+        program: &ProcessTree,
+        restraint: &Restraint,
+        waits_for_rack: bool,
+        is_busy: impl FnOnce() -> bool,
+    ) -> Duration {
+        match (self.auto, cap.stall_budget()) {
+            (Some(state), Some(budget)) if self.is_due(state, program) => {
+                let mut next = self.step(state, program.reading(), budget, waits_for_rack);
+                let least = if restraint.eviction_costs() { state.cap } else { 0.0 };
+                next.cap = next.cap.max(least).min(restraint.cap_max() as f64);
+                self.auto = Some(next);
+                self.fit();
+            }
+            (None, _) if !is_busy() => return Duration::MAX,
+            (None, _) if self.last.time.elapsed() >= budget::PERIOD => {
+                self.last = program.reading();
+                self.fit();
+            }
+            _ => {}
+        }
+        budget::PERIOD.saturating_sub(self.last.time.elapsed())
     }
 
     /// A program that grows fast wakes the pager often, and could pass its cap within a period.
-    fn is_due(&self, program: &ProcessTree) -> bool {
+    fn is_due(&self, state: State, program: &ProcessTree) -> bool {
         let grown = || (program.reading().grown_bytes - self.last.grown_bytes) as f64;
         let elapsed = self.last.time.elapsed();
-        elapsed >= law::PERIOD || (elapsed >= law::PERIOD / 10 && grown() > self.state.cap / 8.0)
+        elapsed >= budget::PERIOD || (elapsed >= budget::PERIOD / 10 && grown() > state.cap / 8.0)
     }
 
-    /// Lowers the cap to what there is room for, in the pager's cgroups and in those of the task's largest process.
+    /// Lowers the limit to what there is room for, in the pager's cgroups and in those of the task's largest process.
     fn fit(&mut self) {
         let theirs = self.last.largest_process.into_iter().flat_map(|process| self.host.ceilings_of(process));
-        let room = room(self.host.ceilings().into_iter().chain(theirs), self.last.used_bytes);
-        self.state.cap = self.state.cap.min(room as f64);
+        self.room = room(self.host.ceilings().into_iter().chain(theirs), self.last.used_bytes);
+        self.auto.iter_mut().for_each(|auto| auto.cap = auto.cap.min(self.room as f64));
     }
 
-    fn step(&mut self, reading: Reading, budget: Share, reserved: u64, waits_for_rack: bool) {
+    fn step(&mut self, mut state: State, reading: Reading, budget: Share, waits_for_rack: bool) -> State {
         let last = std::mem::replace(&mut self.last, reading);
         if !waits_for_rack && reading.time - last.time <= GAP_MAX {
-            self.state.cap = self.state.cap.min(reserved as f64);
-            self.state = law::step(self.state, budget.fraction(), sample(&last, &reading));
+            state = budget::step(state, budget.fraction(), sample(&last, &reading));
         }
         if reading.is_out_of_room {
-            self.state.cap = self.state.cap.max(reading.used_bytes as f64 * RELIEF_FACTOR);
+            state.cap = state.cap.max(reading.used_bytes as f64 * RELIEF_FACTOR);
         }
-        self.fit();
-    }
-
-    /// The reservation to ask for, if the present one no longer suits the cap.
-    fn request(&mut self, reserved: u64) -> Option<u64> {
-        let (cap, now) = (self.state.cap, self.last.time);
-        let suits = (cap..=cap * RELEASE_FACTOR).contains(&(reserved as f64));
-        let is_repeat = self.asked.is_some_and(|(when, had)| had == reserved && now - when < RETRY);
-        if suits || is_repeat {
-            return None;
-        }
-        self.asked = Some((now, reserved));
-        Some(whole(cap * RESERVE_FACTOR))
+        state
     }
 }
 

@@ -72,8 +72,16 @@ impl Rack {
             let neighbour = self.view().parts.iter().find(|(_, row)| is_unnamed && row.address.ip() == address.ip());
             let host = neighbour.map_or(host, |(id, _)| self.state.parts[id].host.clone());
             let id = self.new_part(&name, kind)?;
-            let info =
-                PartInfo { host, pid: 0, data_dir, capacity_pages: 0, past_boots, overcommits: false, is_short: false };
+            let info = PartInfo {
+                host,
+                pid: 0,
+                data_dir,
+                capacity_pages: 0,
+                past_boots,
+                overcommits: false,
+                is_short: false,
+                pool: None,
+            };
             self.state.parts.insert(id, info);
             let (epoch, state, detect) = (Epoch(0), PartState::Dead, self.detect_for(id));
             self.put_part(

@@ -199,6 +199,18 @@ pub struct TaskStatus {
     pub local: LocalMemory,
     /// The task's present cap. It is zero for a task that has no pager.
     pub local_limit_bytes: u64,
+    /// The local memory that the task is guaranteed: its fixed cap, or its floor.
+    pub local_floor_bytes: u64,
+    /// The most that its user allows it, if that is limited.
+    pub local_max_bytes: Option<u64>,
+    /// What its host's pool has lent it above its floor.
+    pub loan_bytes: u64,
+    /// What it has yet to give back to the pool.
+    pub owed_bytes: u64,
+    /// The seconds of stall each second that one more MiB would save it.
+    pub gain_per_mib: f64,
+    /// What keeps a task that may borrow from having more. It is `None` for any other.
+    pub limited_by: Option<fatewire_wire::pool::Bound>,
     /// The memory that the task has on memory blades.
     pub remote_bytes: u64,
     /// Local memory that cannot be evicted.

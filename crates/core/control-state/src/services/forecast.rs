@@ -18,6 +18,8 @@ struct Aftermath<'a> {
     placed: Vec<(&'a Service, PartId)>,
     /// The local memory that each processor blade would have left, or that one task could have there.
     room: BTreeMap<PartId, u64>,
+    /// What each host's pool would have left for floors.
+    pools: BTreeMap<&'a str, u64>,
 }
 
 impl Rack {
@@ -26,12 +28,15 @@ impl Rack {
         let rows = self.view().services.iter().map(|(id, row)| (&all[id], row.processor.part));
         let (failed, placed): (Vec<_>, _) =
             rows.partition(|(it, _)| it.task.is_some_and(|task| domain.failed.contains_key(&task)));
-        let mut after = Aftermath { rack: self, seeds, placed, room: BTreeMap::new() };
+        let mut after = Aftermath { rack: self, seeds, placed, room: BTreeMap::new(), pools: BTreeMap::new() };
         let survivors = self.available(PartKind::Processor).filter(|part| !after.dies(*part));
         after.room = survivors.map(|part| (part, self.room_on(part))).collect();
+        after.pools = after.room.keys().map(|part| (self.host_of(*part), self.room_in_pool(*part))).collect();
         for (task, info) in domain.failed.keys().filter_map(|task| Some((task, self.state.tasks.get(task)?))) {
-            let room = after.room.entry(self.view().tasks[task].processor);
-            room.and_modify(|room| *room = room.saturating_add(info.local_bytes));
+            let part = self.view().tasks[task].processor;
+            for room in after.room.get_mut(&part).into_iter().chain(after.pools.get_mut(self.host_of(part))) {
+                *room = room.saturating_add(info.local_bytes);
+            }
         }
         let stranded = failed.into_iter().filter(|(it, _)| it.restart).filter_map(|(service, from)| {
             let cause = after.place(service, from).err().filter(|_| may_see(asker, &service.tenant))?;
@@ -83,7 +88,7 @@ impl<'a> Aftermath<'a> {
         let has_port = |other: &Service| other.port().is_some() && other.port() == service.port();
         keep(&|part| lacks(part, &has_port), "its port would be taken on every host that it may use".into())?;
         keep(
-            &|part| bytes <= self.room[&part].min(rack.local_capacity(part)),
+            &|part| bytes <= self.room[&part].min(rack.local_capacity(part)).min(self.pools[rack.host_of(part)]),
             format!("no processor blade that it may use would have {} of local memory left", ByteSize(bytes)),
         )?;
         let load = |part: &PartId| {
@@ -93,6 +98,7 @@ impl<'a> Aftermath<'a> {
         if !rack.state.parts[&part].overcommits {
             self.room.entry(part).and_modify(|room| *room -= bytes);
         }
+        self.pools.entry(rack.host_of(part)).and_modify(|room| *room -= bytes);
         self.placed.push((service, part));
         Ok(())
     }

@@ -64,6 +64,31 @@ fn a_tenants_quota_covers_its_caps_on_all_processor_blades() {
 }
 
 #[test]
+fn floors_on_all_of_a_hosts_blades_fill_its_pool_and_loans_are_not_charged() {
+    let mut rig = rig(true);
+    for name in ["q0", "q1"] {
+        let join = Join { capacity: 500 * MIB, overcommits: true, pool: Some(100 * MIB), ..rig.joining("p8") };
+        rig.ok(Command::Join(Join { name: name.into(), host: "pooled".into(), ..join }));
+    }
+    let sizing = |mib: Option<u64>| Command::SizePool { host: "pooled".into(), bytes: mib.map(|mib| mib * MIB) };
+    let first = NewTask { kind: TaskKind::Run, local_bytes: 60 * MIB, ..task("first", "mirrored", &[]) };
+    let processor = rig.incarnation("q0");
+    let Reply::Admitted(Admission { task, .. }) = rig.ok(Command::AddTask { processor, task: first }) else { panic!() };
+    rig.refused(adding(&rig, "q1", "second", 41), "guaranteed 60.0 MiB of 100.0 MiB");
+    add(&mut rig, "p8", "elsewhere", 100);
+    rig.refused(sizing(Some(59)), "take 60.0 MiB");
+
+    rig.ok(Command::Resize { task, cap: cap::Cap::Pooled { min: 30 * MIB, max: Some(400 * MIB) } });
+    add(&mut rig, "q1", "second", 70);
+    rig.refused(Command::Resize { task, cap: cap::Cap::Pooled { min: 31 * MIB, max: None } }, "in the pool");
+    rig.ok(Command::Resize { task, cap: cap::Cap::Auto(cap::Share::of(0.05)) });
+    add(&mut rig, "q1", "third", 14);
+    rig.refused(adding(&rig, "q1", "fourth", 1), "in the pool");
+    rig.ok(sizing(None));
+    add(&mut rig, "q1", "fourth", 400);
+}
+
+#[test]
 fn a_service_goes_where_there_is_room_and_a_restart_waits_for_some() {
     let mut rig = rig(false);
     let spec = fatewire_spec::parse("[class.daemon]\nrestart = true").unwrap();

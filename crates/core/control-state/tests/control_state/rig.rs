@@ -168,6 +168,7 @@ impl Rig {
             data_dir: String::new(),
             capacity,
             overcommits: false,
+            pool: None,
         }
     }
 

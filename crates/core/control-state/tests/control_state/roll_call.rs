@@ -87,7 +87,7 @@ fn every_command_that_changes_no_row_still_shows_its_loss() {
         let mut rig = running();
         let task = rig.add(NewTask { kind: TaskKind::Run, ..task("t", "mirrored", &[]) }).task;
         let quota = Command::ChangeQuota { tenant: "ann".into(), change };
-        let commands = [set_user("nobody"), quota, Command::ReserveLocal { task, bytes: MIB }];
+        let commands = [set_user("nobody"), quota, Command::Resize { task, cap: cap::Cap::Fixed(MIB) }];
         let stamp = forget(&mut rig, commands.into_iter().nth(lost));
         answer(&mut rig, "d0", stamp);
         assert!(is_sealed(&rig), "{lost}");

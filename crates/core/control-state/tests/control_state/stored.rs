@@ -77,6 +77,7 @@ fn commands(spec: Spec) -> Vec<Command> {
             data_dir: name(),
             capacity: 16,
             overcommits: false,
+            pool: None,
         }),
         Command::Promote { switch: incarnation, replacing: switch, urgent: true },
         Command::Declare { switch, proposal },

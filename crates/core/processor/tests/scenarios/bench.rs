@@ -163,6 +163,7 @@ impl Bench {
             data_dir,
             capacity: 0,
             overcommits: false,
+            pool: None,
             stamp: None,
         };
         let processor = Processor::new(RackId(0), vec![controller], Timing::LOOPBACK, join, Machinery::default());

@@ -141,6 +141,7 @@ impl Loader {
                 | Change::PastSource(..)
                 | Change::Pending(..)
                 | Change::Fabric(_)
+                | Change::LocalQuota(..)
                 | Change::Generations(_) => continue,
                 Change::Tombstone(..) | Change::Cut(..) | Change::Era(_) | Change::Unlisted => continue,
             };

@@ -6,6 +6,7 @@ pub(super) use handover::SuspendedClients;
 
 use super::handover::Order;
 use super::orphans::fail_file_system;
+use super::pool::Pool;
 use super::privileged_helpers::{PrivilegedHelpers, offer_steps, serve_lookout, serve_porter};
 use super::shared_files::SharedFiles;
 use super::shortage;
@@ -13,16 +14,18 @@ use fatewire_net::{Authority, Driver, Interest, Keyring};
 use fatewire_processor::{ClientId, Host, HostEvent, Signal};
 use fatewire_sys::account::{peer_groups, peer_process};
 use fatewire_sys::packet::{PacketSocket, Received};
+use fatewire_sys::thread::Tid;
 use fatewire_sys::{control_page, untrusted};
 use fatewire_wire::command::{Attachment, Refusal};
 use fatewire_wire::control_page::{ControlPage, Gauge, Shortage, Words};
 use fatewire_wire::local::{Answer, Call, FromProcessor, FromTask, PACKET_BYTES_MAX, ShutdownOrder};
 use fatewire_wire::pass::admit;
+use fatewire_wire::pool::Totals;
 use fatewire_wire::service::Account;
 use fatewire_wire::stop::TIMEOUT_MAX;
 use fatewire_wire::view::View;
 use fatewire_wire::watermarks::Watermarks;
-use fatewire_wire::{Endpoint, Identity, RackId, TaskId, Time, decode, encode};
+use fatewire_wire::{Endpoint, Identity, RackId, TaskId, TenantId, Time, decode, encode};
 use rustix::net::UCred;
 use rustix::process::{self, Resource};
 use std::collections::{BTreeMap, BTreeSet};
@@ -110,6 +113,7 @@ pub(super) struct Clients {
     /// The clients that have been removed, until their descriptors are no longer watched.
     closing: Vec<Client>,
     pub shared_files: SharedFiles,
+    pub pool: Pool,
     /// The orders for a handover that have yet to be taken, and whether one is keeping calls from the processor.
     orders: Vec<Order>,
     defers: bool,
@@ -118,7 +122,7 @@ pub(super) struct Clients {
 }
 
 impl Clients {
-    pub fn new(name: &str, rack: RackId, authority: Authority, keyring: Keyring) -> Self {
+    pub fn new(name: &str, rack: RackId, authority: Authority, keyring: Keyring, pool: Pool) -> Self {
         let descriptors = process::getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let clients_max = descriptors.saturating_sub(DESCRIPTORS_RESERVED) / DESCRIPTORS_PER_CLIENT;
         let clients_max = clients_max.try_into().unwrap_or(usize::MAX);
@@ -139,6 +143,7 @@ impl Clients {
             lookouts: PrivilegedHelpers::default(),
             closing: Vec::new(),
             shared_files: SharedFiles::new(clients_max),
+            pool,
             orders: Vec::new(),
             defers: false,
             shortage: None,
@@ -226,6 +231,7 @@ impl Clients {
                 let serve = |connection: &_, _pass| serve_lookout(connection).map(|()| None);
                 self.lookouts.start(id, user.as_raw(), &client.socket, is_connected, serve);
             }
+            FromTask::Demand if client.has_task => self.pool.wake(),
             FromTask::FileSystem(file_system) if user.is_root() => {
                 self.clients.entry(id).and_modify(|client| client.file_system = file_system);
             }
@@ -376,6 +382,29 @@ impl Host for Clients {
 
     fn is_exiting(&self, page: &ControlPage) -> bool {
         page.is_locked() && self.shared_files.file_of(page.memory()).is_some_and(control_page::is_abandoned)
+    }
+
+    fn seat(&mut self, task: TaskId, client: ClientId, tenant: TenantId, floor_bytes: u64) {
+        if let Some(Client { control_page: Some(page), peer, .. }) = self.clients.get(&client) {
+            self.pool.seat(task, page.clone(), Tid(peer.pid.as_raw_pid()), tenant, floor_bytes);
+        }
+    }
+
+    fn unseat(&mut self, task: TaskId) {
+        self.pool.unseat(task);
+    }
+
+    fn limit_loans(&mut self, tenant: TenantId, quota_bytes: Option<u64>) {
+        self.pool.limit_loans(tenant, quota_bytes);
+    }
+
+    fn size_pool(&mut self, bytes: Option<u64>) {
+        self.pool.ledger.set_size(bytes);
+        self.pool.wake();
+    }
+
+    fn pool(&mut self) -> Totals {
+        self.pool.ledger.totals()
     }
 
     fn send(&mut self, id: ClientId, message: FromProcessor) {

@@ -7,6 +7,7 @@ mod clients;
 mod handover;
 mod logs;
 mod orphans;
+mod pool;
 mod privileged_helpers;
 mod relays;
 mod service_runner;
@@ -81,6 +82,7 @@ impl Blade<'_> {
             listener: bequest.descriptor(&self.listener),
             bind: self.part.bind,
             operator: operator.0,
+            pool: Some(bequest.descriptor(&self.processor.host().pool.file)),
         };
         Ok((estate, bequest))
     }
@@ -126,19 +128,22 @@ pub fn run(
     let sigterm = Termination::watch()?;
     driver.watch(&termination, TERMINATION, Interest::Read)?;
     let keyring = Keyring::open(&config.folder.environment_keys(), &authority).map_err(io::Error::other)?;
-    let mut clients = Clients::new(name, part.rack, authority.clone(), keyring.clone());
+    let ledger = estate.as_ref().and_then(|it| it.pool).map(exec::adopt).transpose()?;
+    let pool = pool::Pool::join(config, part, ledger)?;
+    let mut clients = Clients::new(name, part.rack, authority.clone(), keyring.clone(), pool);
     clients.relay.clone_from(&relays.endpoint);
     let mut processor = Processor::new(part.rack, config.controllers(), config.timing, join, clients);
     processor.share_host(config.local_processors(part.rack).count(), config.cores.len());
     let (mut events, mut handover, mut attempts) = (Vec::new(), None, None);
     if let Some(estate) = estate {
         let memories = estate.map_memories(&processor.host().shared_files)?;
-        processor.resume(estate.processor, &memories)?;
         processor.host().resume(estate.clients, &memories, &driver)?;
+        processor.resume(estate.processor, &memories)?;
         processor.host().defer_calls(false, &mut events);
         (handover, attempts) = (Some(Handover::resumed(ClientId(estate.operator))), Some(estate.attempts));
         tracing::info!(tasks = processor.task_count(), "took over");
     }
+    processor.host().pool.start()?;
     let service_runner = ServiceRunner::new(config, part, authority, keyring, driver.mailbox(), attempts)?;
     // This starts processes, so it waits until no inherited descriptor could reach them.
     orphans::watch(config.folder.clone())?;

@@ -19,6 +19,8 @@ pub enum Retired {
     #[n(47)] FailForgotten { #[n(0)] task: TaskId, #[n(1)] name: String, #[n(2)] wrote: Vec<(RegionId, Generation)> },
     /// If the rack has volumes, lists as dead each of these storage blades that it has never heard of.
     #[n(46)] ExpectDisks(#[n(0)] Vec<Join>),
+    /// Charges a task with an automatic cap for as much of `bytes` of local memory as fits.
+    #[n(35)] ReserveLocal { #[n(0)] task: TaskId, #[n(1)] bytes: u64 },
     /// Sets all of a tenant's limits.
     #[n(21)] SetQuota { #[n(0)] tenant: String, #[n(1)] quota: Quota },
     /// Sets the members of a volume's `group`, which must still be at `epoch`, to exactly `members`. All of them are

@@ -103,8 +103,6 @@ impl Clients {
             FromTask::Call(call) if !matches!(call, Call::Close(_)) => {
                 _ = self.clients.get_mut(&id)?.deferred.get_or_insert(call)
             }
-            // The pager repeats it.
-            FromTask::ReserveLocal(_) => {}
             message => return Some(message),
         }
         None

@@ -73,6 +73,9 @@ pub(in crate::processor) struct Estate {
     /// The client that ordered the handover, and waits for its result.
     #[n(7)]
     pub operator: u64,
+    /// The ledger of the host's pool.
+    #[n(210)]
+    pub pool: Option<Number>,
 }
 
 impl Estate {
@@ -92,7 +95,8 @@ impl Estate {
         let new = config.join(part, old.address);
         // The size of the host's memory can change by itself.
         let capacity = if new.overcommits { old.capacity } else { new.capacity };
-        let is_same = *old == Join { boot: old.boot, pid: old.pid, capacity, ..new } && estate.bind == part.bind;
+        let is_same =
+            *old == Join { boot: old.boot, pid: old.pid, pool: old.pool, capacity, ..new } && estate.bind == part.bind;
         ensure!(is_same, "its address or size has changed, which takes a fresh start");
         Ok(estate)
     }

@@ -1,5 +1,5 @@
-//! The control law of `--local auto`. It seeks the smallest cap at which a task stays within its *budget*, the share of
-//! its time for which it may be stalled on faults.
+//! How much `--local auto` asks of its host's pool. It seeks the smallest cap at which a task stays within its *budget*, the
+//! share of its time for which it may be stalled on faults. Whether the task gets that much is for the pool's law to say.
 //!
 //! As in Meta's Senpai, the cap falls while the task stalls less than its target, and rises while it stalls more, each
 //! in proportion to the difference. A burst far over the budget therefore stops eviction at once. Stall beyond the
@@ -13,8 +13,8 @@ use std::time::Duration;
 /// How often [`step`] should be called.
 pub const PERIOD: Duration = Duration::from_millis(100);
 
-/// The least automatic cap, in bytes. Below it the pager's own overhead would leave the program little.
-pub const CAP_MIN: f64 = (16 << 20) as f64;
+/// The least automatic cap, in bytes.
+pub const CAP_MIN: f64 = fatewire_wire::cap::AUTO_FLOOR_BYTES as f64;
 /// The cap is at most the memory in use times `HEADROOM_FACTOR`, plus `HEADROOM_BYTES`. A larger cap would reserve
 /// memory that other tasks could use.
 const HEADROOM_FACTOR: f64 = 1.25;

@@ -1,0 +1,195 @@
+//! The task's side of its host's pool of local memory: publishes the pager's demand, and has it obey each grant.
+//!
+//! The pager's own threads publish the demand as it changes. A task that may borrow has one more thread, which sleeps until a
+//! grant comes. The thread that follows the program could take too long, and cannot wait on a futex.
+
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use fatewire_client::Task;
+use fatewire_paging::abi::PAGE;
+use fatewire_paging::{self as paging, Pager};
+use fatewire_sys::control_page::{await_ring, ring};
+use fatewire_wire::cap::{CAP_BYTES_MIN, Cap};
+use fatewire_wire::pool::{BYTES_MAX, Demand, GAIN_MIN, REPORT_PERIOD, Seat};
+
+/// A task is busy for this long after it has grown, or has had to evict.
+const BUSY: Duration = Duration::from_millis(300);
+/// A task with a fixed cap does not report that it holds less than this beyond it.
+const FIXED_SLACK_BYTES: u64 = 1 << 20;
+const IDLE_SLEEP: Duration = Duration::from_secs(3600);
+
+/// What the task will take of its grants.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Terms {
+    pub cap: Cap,
+    /// The most that it will take now.
+    pub limit: u64,
+    /// Whether it puts off cuts, because an eviction could take more of a short host than it frees.
+    pub keeps_loan: bool,
+}
+
+pub struct Borrower {
+    shared: Arc<Shared>,
+    thread: Option<JoinHandle<()>>,
+}
+
+struct Shared {
+    pager: Arc<Pager>,
+    /// Held while the pager is told of a grant, and so taken before the reporter's lock.
+    loan: Mutex<Loan>,
+    reporter: Arc<Reporter>,
+}
+
+struct Loan {
+    terms: Terms,
+    /// What the pager was last told, unless its cap is fixed.
+    obeyed: Option<paging::Grant>,
+    is_over: bool,
+}
+
+/// Writes demands in the task's seat. The pager calls it, so it never calls the pager.
+struct Reporter {
+    task: Task,
+    state: Mutex<Report>,
+}
+
+struct Report {
+    terms: Terms,
+    /// The serial of the last grant that the pager has been told of.
+    obeyed: u64,
+    last: Demand,
+    busy_until: Instant,
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+fn pages(bytes: u64) -> i64 {
+    (bytes.clamp(CAP_BYTES_MIN, BYTES_MAX) / PAGE).cast_signed()
+}
+
+fn is_fixed(terms: Terms) -> bool {
+    matches!(terms.cap, Cap::Fixed(_))
+}
+
+impl Borrower {
+    pub fn new(task: &Task, pager: Arc<Pager>, terms: Terms) -> Self {
+        let state = Report { terms, obeyed: 0, last: Demand::default(), busy_until: Instant::now() + BUSY }.into();
+        let reporter = Arc::new(Reporter { task: task.clone(), state });
+        let watcher = Arc::downgrade(&reporter);
+        pager.watch_demand(move |demand| watcher.upgrade().into_iter().for_each(|it| it.report(demand, true)));
+        let loan = Loan { terms, obeyed: None, is_over: false }.into();
+        Self { shared: Arc::new(Shared { pager, loan, reporter }), thread: None }
+    }
+
+    /// Changes the terms. Once this has returned with a fixed cap, no grant reaches the pager.
+    pub fn set_terms(&mut self, terms: Terms) {
+        let is_new = std::mem::replace(&mut lock(&self.shared.loan).terms, terms) != terms;
+        let lacks_thread = !is_fixed(terms) && self.thread.is_none();
+        if is_new || lacks_thread {
+            lock(&self.shared.reporter.state).terms = terms;
+            self.shared.obey();
+            ring(self.shared.reporter.seat().bell());
+        }
+        if lacks_thread {
+            // Until a thread can be had, each call here obeys in its place.
+            let shared = Arc::clone(&self.shared);
+            self.thread = thread::Builder::new().name("pool".into()).spawn(move || shared.follow()).ok();
+        }
+    }
+
+    /// Confirms the grant of this serial, after the caller has applied a fixed cap that takes account of it.
+    pub fn confirm(&self, serial: u64) {
+        lock(&self.shared.reporter.state).obeyed = serial;
+        self.shared.reporter.report(self.shared.pager.demand(), false);
+    }
+
+    /// Whether the task has been bringing pages in lately.
+    pub fn is_busy(&self) -> bool {
+        lock(&self.shared.reporter.state).last.is_busy
+    }
+
+    /// Whether grants are obeyed without further calls.
+    pub fn has_thread(&self) -> bool {
+        self.thread.is_some()
+    }
+}
+
+impl Drop for Borrower {
+    fn drop(&mut self) {
+        if let Some(thread) = self.thread.take() {
+            lock(&self.shared.loan).is_over = true;
+            ring(self.shared.reporter.seat().bell());
+            let _ = thread.join();
+        }
+    }
+}
+
+impl Shared {
+    fn follow(&self) {
+        let bell = self.reporter.seat().bell();
+        while let rings = bell.load(SeqCst)
+            && !lock(&self.loan).is_over
+        {
+            self.obey();
+            // Bids fade by the clock, so they are reported until they have gone.
+            let Demand { is_busy, loss, .. } = lock(&self.reporter.state).last;
+            await_ring(bell, rings, if is_busy || loss >= GAIN_MIN { REPORT_PERIOD } else { IDLE_SLEEP });
+        }
+    }
+
+    fn obey(&self) {
+        let (mut loan, seat) = (lock(&self.loan), self.reporter.seat());
+        let (terms, grant) = (loan.terms, seat.grant());
+        if is_fixed(terms) {
+            loan.obeyed = None;
+            return;
+        }
+        let floor = if seat.is_sized() { 0 } else { terms.cap.floor_bytes() };
+        let kept = loan.obeyed.filter(|_| terms.keeps_loan).map_or(0, |it| it.cap);
+        let cap = pages(grant.cap.max(floor)).max(kept).min(pages(terms.limit));
+        let new = paging::Grant { cap, reach: pages(grant.reach.min(terms.limit)).max(cap) };
+        if loan.obeyed.replace(new) != Some(new) {
+            self.pager.grant(new);
+        }
+        lock(&self.reporter.state).obeyed = grant.serial;
+        self.reporter.report(self.pager.demand(), false);
+    }
+}
+
+impl Reporter {
+    fn seat(&self) -> Seat<'_> {
+        self.task.control_page().seat()
+    }
+
+    /// Publishes the pager's demand. With `is_news`, the pager has found that it has changed.
+    fn report(&self, demand: paging::Demand, is_news: bool) {
+        let (mut report, now) = (lock(&self.state), Instant::now());
+        let Report { terms, obeyed, last, .. } = *report;
+        let [least, used, wanted, held] =
+            [demand.least, demand.used, demand.wanted, demand.held].map(|pages| pages.max(0).cast_unsigned() * PAGE);
+        let max = terms.cap.max_bytes().unwrap_or(BYTES_MAX);
+        let own = Demand { obeyed, max, limit: terms.limit, ..Demand::default() };
+        let new = if is_fixed(terms) {
+            Demand { held: if held > terms.limit + FIXED_SLACK_BYTES { held } else { 0 }, ..own }
+        } else {
+            if is_news && (demand.is_waiting || used > last.used) {
+                report.busy_until = now + BUSY;
+            }
+            let (gain, loss, stall_budget) = (demand.gain, demand.loss, terms.cap.stall_budget().unwrap_or_default());
+            let is_busy = now < report.busy_until || gain >= GAIN_MIN;
+            Demand { least, used, wanted, held, gain, loss, is_busy, stall_budget, ..own }
+        };
+        report.last = new;
+        if (new != last || new.is_busy) && self.seat().set_demand(&new) {
+            self.task.wake_arbiter();
+        }
+        if new.is_busy && !last.is_busy {
+            ring(self.seat().bell());
+        }
+    }
+}

@@ -1,0 +1,131 @@
+//! An arbiter's record of one task, which turns the task's demands into a claim.
+
+use super::{Member, PATIENCE, Surroundings, signed};
+use crate::law::{Award, Claim};
+use crate::ledger::{Entry, Ledger};
+use fatewire_wire::Time;
+use fatewire_wire::pool::{Demand, GAIN_MIN, Grant};
+use std::time::Duration;
+
+/// A task without a budget of its own is in need from this share of stalled time. It then takes twice as long as it could.
+const NEED: f64 = 0.5;
+
+pub(super) struct Seated {
+    pub member: Member,
+    /// Its place in the ledger, unless that is full.
+    pub place: Option<usize>,
+    pub claim: Claim,
+    /// What the ledger says of it.
+    entry: Entry,
+    grant: Grant,
+    demand: Demand,
+    /// The number of its last demand, and when that was first seen.
+    reports: u64,
+    reported: Time,
+    /// What its seat says of the arbiter's period and of the pool.
+    period: Option<Duration>,
+    is_sized: Option<bool>,
+    /// When it last owed nothing, or gave something back.
+    progressed: Time,
+}
+
+impl Seated {
+    /// The record of a task, which goes on with any grant that this process made before it replaced its program.
+    pub fn new(member: Member, inherited: Option<(usize, Entry)>) -> Self {
+        let entry = inherited.map_or_else(Entry::default, |(_, entry)| entry);
+        let grant = Grant { cap: entry.claim.cap.cast_unsigned(), ..member.control_page.seat().grant() };
+        member.control_page.seat().set_period(None);
+        Self {
+            member,
+            place: inherited.map(|(place, _)| place),
+            claim: entry.claim,
+            entry,
+            grant,
+            demand: Demand::default(),
+            reports: 0,
+            reported: Time(0),
+            period: None,
+            is_sized: None,
+            progressed: Time::NEVER,
+        }
+    }
+
+    /// Brings the claim up to date. Returns whether the seat must be read again after `period`.
+    pub fn hear(&mut self, now: Time, period: Duration) -> bool {
+        let seat = self.member.control_page.seat();
+        let watch = |reported: Time| Some(period).filter(|_| now.since(reported) <= PATIENCE + period);
+        if self.period.take_if(|_| watch(self.reported).is_none()).is_some() {
+            seat.set_period(None);
+        }
+        if let reports = seat.reports()
+            && reports != self.reports
+        {
+            (self.reports, self.reported, self.demand) = (reports, now, seat.demand());
+            self.period = Some(period);
+            seat.set_period(self.period);
+        }
+
+        let (demand, cap, patience) = (&self.demand, signed(self.grant.cap), PATIENCE + 4 * period);
+        // Until it has seen the last grant, it may use up any earlier one.
+        let unconfirmed = if demand.obeyed == self.grant.serial { 0 } else { self.claim.held };
+        let held = signed(demand.held).max(cap).max(unconfirmed);
+        let is_owing = held > cap.max(signed(demand.least));
+        if !is_owing || held < self.claim.held || self.progressed == Time::NEVER {
+            self.progressed = now;
+        }
+        let is_busy = demand.is_busy && now.since(self.reported) < patience;
+        let need = Some(demand.stall_budget.fraction()).filter(|budget| *budget > 0.0).unwrap_or(NEED);
+        self.claim = Claim {
+            floor: signed(self.member.floor_bytes),
+            limit: signed(demand.limit),
+            least: signed(demand.least),
+            used: signed(demand.used),
+            wanted: signed(demand.wanted),
+            cap,
+            held,
+            gain: if is_busy { demand.gain } else { 0 },
+            loss: demand.loss,
+            is_busy,
+            is_in_need: is_busy
+                && demand.gain >= GAIN_MIN
+                && self.member.control_page.paging().stall_share.fraction() > need,
+            is_stuck: now.since(self.progressed) > patience,
+        };
+        self.period.is_some() || (is_owing && !self.claim.is_stuck)
+    }
+
+    /// Writes the claim in the ledger, with the rest of `entry`.
+    pub fn record(&mut self, ledger: &Ledger, entry: Entry) {
+        let entry = Entry { pager: self.member.pager, tenant: self.member.tenant, claim: self.claim, ..entry };
+        if let Some(place) = self.place.filter(|_| entry != self.entry) {
+            self.entry = entry;
+            ledger.write(place, &entry);
+        }
+    }
+
+    /// Makes a grant, and gives up whatever else has been reserved for it.
+    pub fn grant(&mut self, now: Time, award: Award, is_sized: bool, ledger: &Ledger, host: &impl Surroundings) {
+        let is_new = award.cap != self.claim.cap;
+        if self.claim.held == self.claim.cap {
+            self.progressed = now;
+        }
+        self.claim = Claim { cap: award.cap, held: self.claim.held.max(award.cap), ..self.claim };
+        self.record(ledger, self.entry);
+        self.place.into_iter().for_each(|place| ledger.set_held(place, self.claim.held));
+
+        let (seat, [cap, reach]) = (self.member.control_page.seat(), [award.cap, award.reach].map(i64::cast_unsigned));
+        if self.is_sized.replace(is_sized) != Some(is_sized) {
+            seat.set_sized(is_sized);
+        }
+        // An idle task reads its reach only when it wakes, so a rough figure will do.
+        let is_near = reach.abs_diff(self.grant.reach) <= if self.claim.is_busy { 0 } else { reach / 8 };
+        if is_new || !is_near || award.bound != self.grant.bound {
+            self.grant =
+                Grant { serial: self.grant.serial.wrapping_add(is_new.into()), cap, reach, bound: award.bound };
+            seat.set_grant(self.grant);
+        }
+        if is_new {
+            host.ring(seat.bell());
+        }
+    }
+}

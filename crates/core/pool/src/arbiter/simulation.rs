@@ -1,0 +1,299 @@
+//! Runs the arbiters of a host against model pagers, under seeded faults. A round is taken apart, so that other blades act, and
+//! faults strike, between its steps.
+
+use super::*;
+use fatewire_wire::cap::Share;
+use fatewire_wire::pool::Demand;
+use fatewire_wire::usage::Paging;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+const MIB: u64 = 1 << 20;
+const SIZE: u64 = 400 * MIB;
+const TICK: Duration = Duration::from_millis(2);
+const PERIOD: Duration = Duration::from_millis(4);
+/// What a pager fills or evicts in a tick.
+const PACE: u64 = MIB;
+
+#[derive(Default)]
+struct Host {
+    alive: BTreeSet<Process>,
+}
+
+impl Surroundings for Host {
+    fn is_alive(&self, process: Process) -> bool {
+        self.alive.contains(&process)
+    }
+
+    fn spare(&self) -> Spare {
+        Spare(1 << 40)
+    }
+
+    fn ring(&self, bell: &AtomicU64) {
+        bell.fetch_add(1, SeqCst);
+    }
+}
+
+struct Blade {
+    arbiter: Arbiter,
+    /// A round that is under way, and whether it has made its reservations.
+    round: Option<(Plan, bool)>,
+    due: Time,
+    rings: u64,
+    paused_until: Time,
+}
+
+struct Pager {
+    id: TaskId,
+    member: Member,
+    blade: Process,
+    /// What its program would use, and what each page that it lacks is worth.
+    size: u64,
+    worth: u32,
+    used: u64,
+    demand: Demand,
+    cap: u64,
+    stopped_until: Time,
+    has_had_floor: bool,
+}
+
+impl Pager {
+    /// Takes a step, and returns whether the arbiter must be woken.
+    fn run(&mut self, sees_grant: bool) -> bool {
+        let (page, mut obeyed) = (&self.member.control_page, self.demand.obeyed);
+        if sees_grant {
+            (obeyed, self.cap) = (page.seat().grant().serial, page.seat().grant().cap);
+        }
+        self.used = self.size.min(self.cap).clamp(self.used.saturating_sub(PACE), self.used + PACE);
+        let is_busy = self.used < self.size;
+        let gain = if is_busy { self.worth } else { 0 };
+        let (used, wanted, held) = (self.used, self.size.min(self.used + 4 * PACE), self.used.max(self.cap));
+        let new =
+            Demand { obeyed, limit: BYTES_MAX, used, wanted, held, gain, loss: gain, is_busy, ..Demand::default() };
+        page.set_paging(&Paging { stall_share: Share::of(1.0 - used as f64 / self.size as f64), ..Paging::default() });
+        (std::mem::replace(&mut self.demand, new) != new || is_busy) && page.seat().set_demand(&new)
+    }
+
+    /// What it has, or could take without another grant.
+    fn exposure(&self) -> u64 {
+        self.used.max(self.cap).max(self.member.control_page.seat().grant().cap)
+    }
+}
+
+struct World {
+    random: StdRng,
+    now: Time,
+    host: Host,
+    ledger: Ledger,
+    blades: Vec<Blade>,
+    pagers: Vec<Pager>,
+    last_id: u64,
+    /// Whether rounds are taken apart.
+    interleaves: bool,
+}
+
+impl World {
+    fn new(seed: u64, blades: usize) -> Self {
+        let ledger = Ledger::new(Arc::new(Vec::from_iter((0..Ledger::WORDS).map(|_| AtomicU64::new(0)))));
+        ledger.set_size(Some(SIZE));
+        let (random, host, now) = (StdRng::seed_from_u64(seed), Host::default(), Time(1 << 40));
+        let mut world =
+            Self { random, now, host, ledger, blades: vec![], pagers: vec![], last_id: 0, interleaves: false };
+        world.blades = (0..blades).map(|_| world.new_blade(None)).collect();
+        world
+    }
+
+    fn new_process(&mut self) -> Process {
+        self.last_id += 1;
+        self.host.alive.insert(Process(self.last_id));
+        Process(self.last_id)
+    }
+
+    /// A blade in a new process, or the next program of `process`, which has its tasks.
+    fn new_blade(&mut self, process: Option<Process>) -> Blade {
+        let me = process.unwrap_or_else(|| self.new_process());
+        let bell = self.ledger.take_bell(me, |it| self.host.is_alive(it)).unwrap();
+        let mut arbiter = Arbiter::new(self.ledger.clone(), me, bell, RackId(0), None);
+        self.pagers.iter().filter(|it| it.blade == me).for_each(|it| arbiter.seat(it.id, it.member.clone()));
+        Blade { arbiter, round: None, due: self.now, rings: 0, paused_until: self.now }
+    }
+
+    fn start(&mut self, blade: usize, floor: u64, size: u64, worth: u32) {
+        let (pager, control_page) = (self.new_process(), ControlPage::on_heap(&[]));
+        let (id, member) =
+            (TaskId(pager.0), Member { control_page, pager, tenant: TenantId(1), floor_bytes: floor * MIB });
+        let Blade { arbiter, due, .. } = &mut self.blades[blade];
+        arbiter.seat(id, member.clone());
+        *due = self.now;
+        let (blade, size, (used, demand, cap, stopped_until, has_had_floor)) =
+            (arbiter.blank.owner, size * MIB, Default::default());
+        self.pagers.push(Pager { id, member, blade, size, worth, used, demand, cap, stopped_until, has_had_floor });
+    }
+
+    fn end(&mut self, pager: usize) {
+        let pager = self.pagers.swap_remove(pager);
+        self.host.alive.remove(&pager.member.pager);
+        for blade in self.blades.iter_mut().filter(|it| it.arbiter.blank.owner == pager.blade) {
+            blade.arbiter.unseat(pager.id);
+            blade.due = self.now;
+        }
+    }
+
+    fn tick(&mut self) {
+        self.now = self.now + TICK;
+        for pager in self.pagers.iter_mut().filter(|it| it.stopped_until <= self.now) {
+            if pager.run(!self.interleaves || self.random.random_bool(0.7))
+                && let Some(blade) = self.blades.iter().find(|it| it.arbiter.blank.owner == pager.blade)
+            {
+                self.host.ring(self.ledger.bell(blade.arbiter.blank.bell));
+            }
+        }
+        for _ in 0..4 * self.blades.len() {
+            let chosen = self.random.random_range(0..self.blades.len());
+            self.step(chosen);
+            let exposure = self.pagers.iter().map(Pager::exposure).sum::<u64>();
+            assert!(exposure <= SIZE, "the tasks can have {} MiB", exposure / MIB);
+        }
+        for pager in &mut self.pagers {
+            let has_floor = pager.member.control_page.seat().grant().cap >= pager.member.floor_bytes;
+            assert!(has_floor || !pager.has_had_floor, "task {} has lost its floor", pager.id);
+            pager.has_had_floor = has_floor;
+        }
+    }
+
+    fn step(&mut self, blade: usize) {
+        let (Blade { arbiter, round, due, rings, paused_until }, now) = (&mut self.blades[blade], self.now);
+        let rung = self.ledger.bell(arbiter.blank.bell).load(SeqCst);
+        match round.take_if(|_| *paused_until <= now) {
+            Some((plan, false)) => {
+                arbiter.reserve(&plan);
+                *round = Some((plan, true));
+            }
+            Some((plan, true)) => _ = arbiter.grant(now, &plan, &self.host),
+            None if *paused_until > now || (*due > now && rung == *rings) => {}
+            None if self.interleaves => {
+                arbiter.hear(now, PERIOD);
+                (*round, *due, *rings) = (Some((arbiter.plan(now, PERIOD, &self.host), false)), now + PERIOD, rung);
+            }
+            None => (*due, *rings) = (arbiter.round(now, PERIOD, &self.host), rung),
+        }
+    }
+
+    fn run(&mut self, milliseconds: u64) {
+        (0..milliseconds / 2).for_each(|_| self.tick());
+    }
+
+    fn caps(&self) -> Vec<u64> {
+        self.pagers.iter().map(|it| it.cap / MIB).collect()
+    }
+
+    fn strike(&mut self) {
+        let (blade, pager) = (self.random.random_range(0..self.blades.len()), self.random.random_range(0..12));
+        let until = self.now + Duration::from_millis(self.random.random_range(1..1500));
+        let (me, is_between_rounds) =
+            (self.blades[blade].arbiter.blank.owner, self.blades.iter().all(|it| it.round.is_none()));
+        let floors = self.pagers.iter().map(|it| it.member.floor_bytes / MIB).sum::<u64>();
+        let (floor, size) = (self.random.random_range(1..120), self.random.random_range(1..300));
+        let worth = self.random.random_range(0..50_000);
+        match (self.random.random_range(0..12), self.pagers.get_mut(pager)) {
+            (0, _) => self.blades[blade].paused_until = until,
+            (1, _) => self.blades[blade] = self.new_blade(Some(me)),
+            (2, _) if self.random.random_bool(0.3) => {
+                self.host.alive.remove(&me);
+                self.blades[blade] = self.new_blade(None);
+            }
+            (3 | 4, Some(pager)) => pager.stopped_until = until,
+            (5, Some(pager)) => (pager.size, pager.worth) = (size * MIB, worth),
+            (6..=8, Some(_)) if is_between_rounds => self.end(pager),
+            (_, None) if (floors + floor) * MIB <= SIZE => self.start(blade, floor, size, worth),
+            _ => {}
+        }
+    }
+}
+
+#[test]
+fn the_total_and_the_floors_hold_under_any_faults_and_all_floors_are_met_after_them() {
+    for seed in 0..40 {
+        let mut world = World::new(seed, 1 + usize::try_from(seed).unwrap() % 4);
+        world.interleaves = true;
+        for _ in 0..150 {
+            world.strike();
+            let gap = world.random.random_range(0..60);
+            world.run(gap);
+        }
+        world.interleaves = false;
+        while let Some(orphan) = world.pagers.iter().position(|it| !world.host.is_alive(it.blade)) {
+            world.end(orphan);
+        }
+        world.run(1500 + 2000);
+        assert!(world.pagers.iter().all(|it| it.has_had_floor), "seed {seed}");
+        assert_eq!(world.ledger.entries().count(), world.pagers.len(), "seed {seed}");
+        let [used, sizes] =
+            [|it: &Pager| it.used, |it: &Pager| it.size].map(|f| world.pagers.iter().map(f).sum::<u64>());
+        let unused_floors = world.pagers.iter().map(|it| it.member.floor_bytes.saturating_sub(it.used)).sum::<u64>();
+        assert!(used == sizes || used + unused_floors >= SIZE - 16 * MIB, "seed {seed} leaves memory idle");
+    }
+}
+
+#[test]
+fn a_new_floor_is_met_within_two_seconds_beside_a_stopped_pager_and_a_stopped_blade() {
+    let mut world = World::new(0, 4);
+    [(0, 80), (1, 80), (2, 900)].into_iter().for_each(|(blade, size)| world.start(blade, 10, size, 50));
+    world.run(2000);
+    assert_eq!(world.caps(), [80, 80, 240]);
+    (world.pagers[0].stopped_until, world.blades[1].paused_until) = (Time::NEVER, Time::NEVER);
+    world.pagers[2].worth = u32::MAX;
+    world.run(10);
+    world.start(3, 200, 200, 0);
+    world.run(2000);
+    assert_eq!(world.caps(), [80, 80, 40, 200]);
+}
+
+#[test]
+fn a_dead_blades_tasks_count_until_they_have_gone_and_a_restart_changes_no_grant() {
+    let mut world = World::new(0, 2);
+    world.start(0, 10, 300, 50);
+    world.run(1000);
+    world.start(1, 10, 900, 50);
+    world.run(1000);
+    let [first, second] = [0, 1].map(|blade| world.blades[blade].arbiter.blank.owner);
+    let grants = |world: &World| Vec::from_iter(world.pagers.iter().map(|it| it.member.control_page.seat().grant()));
+    let before = grants(&world);
+    world.blades = vec![world.new_blade(Some(first)), world.new_blade(Some(second))];
+    world.run(1000);
+    assert_eq!(grants(&world), before);
+
+    world.host.alive.remove(&first);
+    world.blades.remove(0);
+    world.pagers[1].worth = 9000;
+    world.run(2000);
+    assert_eq!(world.caps(), [300, 100]);
+    world.end(0);
+    world.run(1000);
+    assert_eq!(world.caps(), [400]);
+}
+
+#[test]
+fn a_thrasher_takes_no_more_than_its_share_from_a_task_in_need() {
+    let mut world = World::new(0, 2);
+    world.start(0, 10, 100_000, u32::MAX);
+    world.run(2000);
+    assert_eq!(world.caps(), [400]);
+    world.start(1, 30, 1000, 200);
+    world.run(3000);
+    assert_eq!(world.caps(), [100, 300]);
+}
+
+#[test]
+fn an_idle_host_has_one_round_a_second() {
+    let mut world = World::new(0, 1);
+    (0..20).for_each(|_| world.start(0, 1, 5, 50));
+    world.run(1000);
+    let Blade { arbiter, .. } = &mut world.blades[0];
+    assert_eq!(arbiter.round(world.now, PERIOD, &world.host), world.now + IDLE_PERIOD);
+    world.pagers[0].size = 50 * MIB;
+    world.run(150);
+    assert_eq!(world.pagers[0].used, 50 * MIB);
+}

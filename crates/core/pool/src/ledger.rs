@@ -1,0 +1,188 @@
+//! The memory that a host's processor blades share: the pool's size, a bell for each arbiter, and an entry for each task.
+//!
+//! It has no lock. Only an entry's owner writes it, so a reader may see a mixture of old and new figures. That can make one
+//! round of the law a poor one. The total does not rest on it: an arbiter writes what its tasks will hold, *then* adds up the
+//! whole ledger, and only then grants. Of two that race, at least one so sees the other.
+
+use crate::law::Claim;
+use fatewire_wire::control_page::Words;
+use fatewire_wire::pool::Totals;
+use fatewire_wire::{TaskId, TenantId};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+
+const BELLS_MAX: usize = 1024;
+const ENTRIES_MAX: usize = 16_384;
+
+// The header, in words.
+const SIZE: usize = 0;
+const TOTAL: usize = 1;
+const ENTRIES_USED: usize = 2;
+const BELLS: usize = 8;
+const ENTRIES: usize = BELLS + BELLS_MAX * BELL_WORDS;
+
+// The words of a bell and of an entry. Both begin with their owner, which is zero while they are free.
+const OWNER: usize = 0;
+const RUNG: usize = 1;
+const HEARD: usize = 2;
+const BELL_WORDS: usize = 4;
+const HELD: usize = 1;
+const FIELDS: usize = 2;
+const ENTRY_WORDS: usize = FIELDS + 14;
+
+/// A process of the host. The number is never zero, and no later process has it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Process(pub u64);
+
+/// What the ledger says of one task.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Entry {
+    /// The processor blade, and the bell that wakes its arbiter.
+    pub owner: Process,
+    pub bell: usize,
+    pub task: TaskId,
+    pub pager: Process,
+    pub tenant: TenantId,
+    /// The tenant's quota and the blade's capacity, or zero where there is none.
+    pub quota: i64,
+    pub capacity: i64,
+    /// The rack, within which the quota applies.
+    pub rack: u16,
+    pub claim: Claim,
+}
+
+/// A handle to a host's ledger.
+#[derive(Clone)]
+pub struct Ledger(Words);
+
+impl Ledger {
+    /// The size of a ledger, in words.
+    pub const WORDS: usize = ENTRIES + ENTRIES_MAX * ENTRY_WORDS;
+
+    /// Interprets [`Ledger::WORDS`] words as a ledger. Zeroed memory is an empty pool without a set size.
+    pub fn new(words: Words) -> Self {
+        Self(words)
+    }
+
+    fn words(&self) -> &[AtomicU64] {
+        (*self.0).as_ref()
+    }
+
+    fn bell_words(&self, bell: usize) -> &[AtomicU64] {
+        &self.words()[BELLS + bell % BELLS_MAX * BELL_WORDS..][..BELL_WORDS]
+    }
+
+    fn entry_words(&self, place: usize) -> &[AtomicU64] {
+        &self.words()[ENTRIES + place * ENTRY_WORDS..][..ENTRY_WORDS]
+    }
+
+    fn places(&self) -> std::ops::Range<usize> {
+        0..usize::try_from(self.words()[ENTRIES_USED].load(SeqCst)).unwrap_or(0).min(ENTRIES_MAX)
+    }
+
+    /// The size that the operator has set.
+    pub fn size(&self) -> Option<u64> {
+        Some(self.words()[SIZE].load(SeqCst)).filter(|bytes| *bytes > 0)
+    }
+
+    /// Sets [`Ledger::size`]. An arbiter must then be rung.
+    pub fn set_size(&self, bytes: Option<u64>) {
+        self.words()[SIZE].store(bytes.unwrap_or(0), SeqCst);
+    }
+
+    /// Records what the pool had in the last round.
+    pub(crate) fn set_total(&self, bytes: i64) {
+        self.words()[TOTAL].store(bytes.cast_unsigned(), Relaxed);
+    }
+
+    /// The pool as a whole.
+    pub fn totals(&self) -> Totals {
+        let claims = Vec::from_iter(self.entries().map(|(_, entry)| entry.claim));
+        let sum = |figure: fn(&Claim) -> i64| claims.iter().map(figure).sum::<i64>().cast_unsigned();
+        Totals {
+            size_bytes: self.size().unwrap_or(self.words()[TOTAL].load(Relaxed)),
+            is_sized: self.size().is_some(),
+            floors_bytes: sum(|it| it.floor),
+            held_bytes: sum(|it| it.held),
+            owed_bytes: sum(|it| (it.held - it.cap).max(0)),
+        }
+    }
+
+    /// Finds the bell that `owner` had before it replaced its program, or else takes one that no live process has.
+    pub fn take_bell(&self, owner: Process, is_alive: impl Fn(Process) -> bool) -> Option<usize> {
+        let holder = |bell| &self.bell_words(bell)[OWNER];
+        (0..BELLS_MAX).find(|bell| holder(*bell).load(SeqCst) == owner.0).or_else(|| {
+            let take = |old| (old == 0 || !is_alive(Process(old))).then_some(owner.0);
+            (0..BELLS_MAX).find(|bell| holder(*bell).fetch_update(SeqCst, SeqCst, take).is_ok())
+        })
+    }
+
+    /// The futex on which an arbiter sleeps. It counts the rings.
+    pub fn bell(&self, bell: usize) -> &AtomicU64 {
+        &self.bell_words(bell)[RUNG]
+    }
+
+    /// The count of a bell's rings when its arbiter last began a round.
+    pub(crate) fn heard(&self, bell: usize) -> &AtomicU64 {
+        &self.bell_words(bell)[HEARD]
+    }
+
+    /// Takes a free entry, which holds nothing.
+    pub(crate) fn take(&self, owner: Process) -> Option<usize> {
+        let is_free = |place: &usize| self.entry_words(*place)[OWNER].load(Relaxed) == 0;
+        let place = (0..ENTRIES_MAX).filter(is_free).find(|place| self.take_over(*place, Process(0), owner))?;
+        self.words()[ENTRIES_USED].fetch_max(place as u64 + 1, SeqCst);
+        Some(place)
+    }
+
+    /// Makes `owner` the owner of an entry, if it is still `former`'s.
+    pub(crate) fn take_over(&self, place: usize, former: Process, owner: Process) -> bool {
+        self.entry_words(place)[OWNER].compare_exchange(former.0, owner.0, SeqCst, SeqCst).is_ok()
+    }
+
+    /// Frees one of the caller's entries.
+    pub(crate) fn free(&self, place: usize) {
+        self.entry_words(place).iter().rev().for_each(|word| word.store(0, SeqCst));
+    }
+
+    /// Writes one of the caller's entries.
+    pub(crate) fn write(&self, place: usize, entry: &Entry) {
+        let Entry { owner: _, bell, task, pager, tenant, quota, capacity, rack, claim } = *entry;
+        let Claim { floor, limit, least, used, wanted, cap, held, gain, loss, is_busy, is_in_need, is_stuck } = claim;
+        let flags = u64::from(is_busy) | u64::from(is_in_need) << 1 | u64::from(is_stuck) << 2 | u64::from(rack) << 16;
+        let sizes = [quota, capacity, floor, limit, least, used, wanted, cap].map(i64::cast_unsigned);
+        let others = [bell as u64, task.0, pager.0, tenant.0, u64::from(gain) << 32 | u64::from(loss), flags];
+        for (word, value) in self.entry_words(place)[FIELDS..].iter().zip(sizes.into_iter().chain(others)) {
+            word.store(value, Relaxed);
+        }
+        self.set_held(place, held);
+    }
+
+    pub(crate) fn set_held(&self, place: usize, bytes: i64) {
+        self.entry_words(place)[HELD].store(bytes.cast_unsigned(), SeqCst);
+    }
+
+    /// What all tasks hold.
+    pub(crate) fn held(&self) -> i64 {
+        self.places().map(|place| self.entry_words(place)[HELD].load(SeqCst).cast_signed()).sum()
+    }
+
+    /// The entries that are in use, with their places.
+    #[allow(clippy::cast_possible_truncation, reason = "words are taken apart")]
+    pub(crate) fn entries(&self) -> impl Iterator<Item = (usize, Entry)> {
+        self.places().filter_map(|place| {
+            let words = self.entry_words(place);
+            let owner = Process(Some(words[OWNER].load(SeqCst)).filter(|owner| *owner != 0)?);
+            let held = words[HELD].load(SeqCst).cast_signed();
+            let [sizes @ .., bell, task, pager, tenant, bids, flags]: [u64; ENTRY_WORDS - FIELDS] =
+                std::array::from_fn(|index| words[FIELDS + index].load(Relaxed));
+            let [quota, capacity, floor, limit, least, used, wanted, cap] = sizes.map(u64::cast_signed);
+            let (gain, loss, rack) = ((bids >> 32) as u32, bids as u32, (flags >> 16) as u16);
+            let [is_busy, is_in_need, is_stuck] = [1, 2, 4].map(|bit| flags & bit != 0);
+            let claim =
+                Claim { floor, limit, least, used, wanted, cap, held, gain, loss, is_busy, is_in_need, is_stuck };
+            let (bell, task, pager, tenant) = (bell as usize, TaskId(task), Process(pager), TenantId(tenant));
+            Some((place, Entry { owner, bell, task, pager, tenant, quota, capacity, rack, claim }))
+        })
+    }
+}

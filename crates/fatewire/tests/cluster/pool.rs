@@ -1,0 +1,73 @@
+//! A host's pool of local memory, on real processes. The law and the arbiters' races are tested in `fatewire-pool`.
+
+use crate::harness::{Background, Cluster, FATEWIRE, wait_until};
+use crate::tenant::{SMALL, build};
+use serde_json::Value;
+use std::io::Write;
+use std::process::Stdio;
+
+const MIB: u64 = 1 << 20;
+
+fn up(pool: &str) -> Cluster {
+    Cluster::up_with(&[SMALL, &["--local-pool", pool]].concat())
+}
+
+/// Starts a program that fills `mib` MiB, and then keeps reading all of it.
+fn borrow(cluster: &Cluster, name: &str, on: &str, mib: u64) -> Background {
+    let (program, size) = (build(cluster, "hot_set", &[]), mib.to_string());
+    let mut command = cluster.command(&["run", "--name", name, "--on", on, "--local", "8MiB..", "--", &program, &size]);
+    let mut run = Background::spawn(command.stdin(Stdio::piped()));
+    wait_until("its memory to be filled", || run.stdout() == "filled\n" || !run.is_running());
+    writeln!(run.child.stdin.as_mut().unwrap(), "{mib}").unwrap();
+    run
+}
+
+fn figure(cluster: &Cluster, name: &str) -> u64 {
+    cluster.json::<Value>(&["pool"])[name].as_u64().unwrap()
+}
+
+#[test]
+fn a_floor_on_one_blade_takes_a_loan_on_another_back_before_its_program_starts() {
+    let cluster = up("64MiB");
+    let borrower = borrow(&cluster, "batch", "r0-proc0", 40);
+    let task = cluster.wait_task("batch", |task| task.local.paged_bytes >= 40 * MIB);
+    assert!(task.loan_bytes >= 32 * MIB && task.local_floor_bytes == 8 * MIB, "{task:?}");
+    let too_large = ["run", "--on", "r0-proc1", "--local", "57MiB..", "--", "true"];
+    cluster.run(&too_large).refused("other tasks are guaranteed 8.0 MiB of 64.0 MiB");
+
+    // The whole of `cache` runs after its floor has been granted, so what it prints must show the loan to be back.
+    let show = [FATEWIRE, "pool", "--json"];
+    let cache = cluster.ok(&[&["run", "--on", "r0-proc1", "--local", "48MiB", "--"], &show[..]].concat());
+    let pool: Value = serde_json::from_str(&cache).unwrap();
+    let batch = pool["tasks"].as_array().unwrap().iter().find(|task| task["name"] == "batch").unwrap();
+    assert!(batch["local_limit_bytes"].as_u64().unwrap() <= 16 * MIB && batch["remote_bytes"] != 0, "{pool}");
+
+    cluster.wait_task("batch", |task| task.local.paged_bytes >= 40 * MIB);
+    assert_eq!(borrower.finish().ok(), "filled\nright\n");
+}
+
+#[test]
+fn a_pool_keeps_its_size_and_its_grants_through_restarts_and_is_resized_while_tasks_run() {
+    let cluster = up("64MiB");
+    let borrower = borrow(&cluster, "batch", "r0-proc0", 24);
+    cluster.run(&["pool", "--size", "4MiB"]).refused("take 8.0 MiB");
+    cluster.run(&["pool", "--size", "1GiB", "--tenant", "alice"]).refused("operator");
+    assert_eq!(figure(&cluster, "size_bytes"), 64 * MIB);
+
+    cluster.ok(&["pool", "--size", "20MiB"]);
+    cluster.wait_task("batch", |task| task.local_limit_bytes == 20 * MIB && task.remote_bytes > 0);
+    cluster.ok(&["restart", "r0-proc0"]);
+    cluster.kill("r0-proc1");
+    cluster.start("r0-proc1");
+    assert_eq!([figure(&cluster, "size_bytes"), figure(&cluster, "floors_bytes")], [20 * MIB, 8 * MIB]);
+    cluster.run(&["run", "--on", "r0-proc1", "--local", "13MiB", "--", "true"]).refused("of 20.0 MiB");
+
+    cluster.ok(&["up", "--detach", "--local-pool", "100MiB"]);
+    cluster.wait_task("batch", |task| task.local.paged_bytes >= 24 * MIB);
+    cluster.ok(&["resize", "batch", "--local", "4MiB..12MiB"]);
+    let task = cluster.wait_task("batch", |task| task.loan_bytes == 8 * MIB && task.local_bytes <= 12 * MIB);
+    assert_eq!((task.local_floor_bytes, task.local_max_bytes), (4 * MIB, Some(12 * MIB)));
+    cluster.ok(&["resize", "batch", "--local", "16MiB"]);
+    wait_until("the loan to end", || figure(&cluster, "held_bytes") == 16 * MIB);
+    assert_eq!(borrower.finish().ok(), "filled\nright\n");
+}

@@ -1,0 +1,197 @@
+//! Runs a processor blade's [`Arbiter`] on a thread of its own, and finds the ledger that the host's blades share.
+//!
+//! The ledger is a memory file that each of them keeps open. A blade that starts opens it through a running one's descriptor,
+//! which works even if that one is stopped. So it lasts exactly as long as any of them, and is never written to a disk.
+
+use anyhow::Context;
+use fatewire_config::{Config, Part};
+use fatewire_net::now;
+use fatewire_pool::{Arbiter, Ledger, Member, Process, Spare, Surroundings};
+use fatewire_sys::control_page::{await_ring, ring};
+use fatewire_sys::host_memory::HostMemory;
+use fatewire_sys::priority::{self, Priority};
+use fatewire_sys::proc;
+use fatewire_sys::shared::SharedWords;
+use fatewire_sys::thread::Tid;
+use fatewire_wire::control_page::ControlPage;
+use fatewire_wire::view::PartKind;
+use fatewire_wire::{TaskId, TenantId};
+use rustix::time::{ClockId, clock_gettime};
+use std::fs::{self, File};
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::mpsc::{Receiver, Sender, channel};
+use std::time::Duration;
+use std::{io, thread};
+
+const NAME: &str = "fatewire-pool-ledger";
+/// The time between rounds while tasks are busy. A program that faults without pause fills a few MiB in it.
+const PERIOD: Duration = Duration::from_millis(4);
+/// Arbiters rest for so many times their work, times their number. Together they so take a twentieth of a core at most.
+const REST_PER_WORK: u32 = 20;
+/// The part of the mean cost of a round that the last one makes up, as a divisor.
+const ROUNDS_IN_MEAN: u32 = 8;
+
+enum Order {
+    Seat { task: TaskId, control_page: ControlPage, pager: Tid, tenant: TenantId, floor_bytes: u64 },
+    Unseat(TaskId),
+    LimitLoans(TenantId, Option<u64>),
+}
+
+/// The blade's end of its arbiter. No call blocks.
+pub(super) struct Pool {
+    pub ledger: Ledger,
+    pub file: OwnedFd,
+    bell: usize,
+    orders: Sender<Order>,
+    unstarted: Option<Shell>,
+}
+
+impl Pool {
+    /// Joins the host's pool, whose ledger may have been handed over.
+    pub fn join(config: &Config, part: &Part, inherited: Option<OwnedFd>) -> anyhow::Result<Self> {
+        let (ledger, file) = match inherited {
+            Some(file) => (map(&file)?, file),
+            None => find_ledger(config, part).context("cannot open the pool of local memory")?,
+        };
+        let me = identify(Tid::own_process()).context("cannot read this process's start time")?;
+        let host = Host { has_memory_blades: config.local().any(|it| it.kind == PartKind::Memory) };
+        let bell = ledger.take_bell(me, |it| host.is_alive(it)).context("this host has too many processor blades")?;
+        let arbiter = Arbiter::new(ledger.clone(), me, bell, part.rack, Some(part.capacity).filter(|it| *it > 0));
+        let (orders, received) = channel();
+        let unstarted = Some(Shell { arbiter, host, ledger: ledger.clone(), bell, orders: received });
+        Ok(Self { ledger, file, bell, orders, unstarted })
+    }
+
+    /// Starts the arbiter. Every task that was handed over must have been seated.
+    pub fn start(&mut self) -> io::Result<()> {
+        let spawn = |shell: Shell| thread::Builder::new().name("arbiter".into()).spawn(|| shell.run()).map(drop);
+        self.unstarted.take().map_or(Ok(()), spawn)
+    }
+
+    /// Has the arbiter run a round soon.
+    pub fn wake(&self) {
+        ring(self.ledger.bell(self.bell));
+    }
+
+    fn order(&self, order: Order) {
+        let _ = self.orders.send(order);
+        self.wake();
+    }
+
+    pub fn seat(&self, task: TaskId, control_page: ControlPage, pager: Tid, tenant: TenantId, floor_bytes: u64) {
+        control_page.seat().set_sized(self.ledger.size().is_some());
+        self.order(Order::Seat { task, control_page, pager, tenant, floor_bytes });
+    }
+
+    pub fn unseat(&self, task: TaskId) {
+        self.order(Order::Unseat(task));
+    }
+
+    pub fn limit_loans(&self, tenant: TenantId, quota_bytes: Option<u64>) {
+        self.order(Order::LimitLoans(tenant, quota_bytes));
+    }
+}
+
+fn map(file: &OwnedFd) -> io::Result<Ledger> {
+    Ok(Ledger::new(Arc::new(SharedWords::open(file, Ledger::WORDS)?)))
+}
+
+/// Opens the ledger of another processor blade of this host, or makes one if none has it.
+fn find_ledger(config: &Config, part: &Part) -> anyhow::Result<(Ledger, OwnedFd)> {
+    // The lock makes blades that start together take turns. It is on a folder, which takes no room on a full disk,
+    // and on one that tenants cannot open.
+    let turn = File::open(config.folder.secrets())?;
+    turn.lock()?;
+    let now = Config::load(config.folder.root()).unwrap_or_else(|_| config.clone());
+    let others = now.local().filter(|it| it.kind == PartKind::Processor && it.name != part.name);
+    let pids = others.filter_map(|it| fatewire_cluster::lock::holder(&config.folder, &it.name).ok()?);
+    let link = format!("/memfd:{NAME} (deleted)");
+    let mut descriptors = pids.filter_map(|pid| fs::read_dir(format!("/proc/{pid}/fd")).ok()).flatten().flatten();
+    let found = descriptors.find_map(|it| {
+        fs::read_link(it.path()).ok().filter(|target| target.as_os_str() == &*link)?;
+        let file = File::options().read(true).write(true).open(it.path()).ok()?.into();
+        Some((map(&file).ok()?, file))
+    });
+    let create = || {
+        let (words, file) = SharedWords::create(NAME, Ledger::WORDS)?;
+        let ledger = Ledger::new(Arc::new(words));
+        ledger.set_size(now.local_pool);
+        Ok((ledger, file))
+    };
+    found.map_or_else(create, Ok)
+}
+
+/// A process by its id and its start time, unless it has ended.
+fn identify(id: Tid) -> Option<Process> {
+    const START_TIME: usize = 22;
+    // Reading `stat` can block while a process dies, and `status` cannot.
+    proc::state(id).filter(|state| !matches!(state, 'Z' | 'X'))?;
+    Some(Process(proc::stat_field::<u64>(id, START_TIME).ok()? << 32 | u64::from(id.0.cast_unsigned())))
+}
+
+struct Host {
+    has_memory_blades: bool,
+}
+
+impl Surroundings for Host {
+    #[allow(clippy::cast_possible_truncation, reason = "the id is the lower half")]
+    fn is_alive(&self, process: Process) -> bool {
+        identify(Tid((process.0 as u32).cast_signed())) == Some(process)
+    }
+
+    fn spare(&self) -> Spare {
+        let Some(host) = HostMemory::of_host() else { return Spare(0) };
+        // One slack more than the reserve, so that loans alone never make the host short.
+        let bytes = host.available.cast_signed() - 3 * host.slack().cast_signed();
+        // With memory blades on this host, an eviction can take more of it than it frees.
+        Spare(if self.has_memory_blades { bytes.max(0) } else { bytes })
+    }
+
+    fn ring(&self, bell: &AtomicU64) {
+        ring(bell);
+    }
+}
+
+/// What the arbiter's thread owns.
+struct Shell {
+    arbiter: Arbiter,
+    host: Host,
+    ledger: Ledger,
+    bell: usize,
+    orders: Receiver<Order>,
+}
+
+impl Shell {
+    fn run(mut self) {
+        // The programs that wait for memory may have every core. Its rests bound what this can take from them.
+        let _ = priority::set(Priority::Notice).or_else(|_| priority::shorten_slices(Duration::from_micros(100)));
+        let spent = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+        let (mut mean_rest, mut last_spent) = (Duration::ZERO, spent());
+        loop {
+            let rings = self.ledger.bell(self.bell).load(SeqCst);
+            while let Ok(order) = self.orders.try_recv() {
+                self.obey(order);
+            }
+            let due = self.arbiter.round(now(), PERIOD.max(mean_rest), &self.host);
+            let work = spent() - std::mem::replace(&mut last_spent, spent());
+            let rest = work * REST_PER_WORK * self.arbiter.busy_blades();
+            mean_rest = (mean_rest * (ROUNDS_IN_MEAN - 1) + rest) / ROUNDS_IN_MEAN;
+            thread::sleep(mean_rest);
+            await_ring(self.ledger.bell(self.bell), rings, due.since(now()));
+        }
+    }
+
+    fn obey(&mut self, order: Order) {
+        match order {
+            Order::Seat { task, control_page, pager, tenant, floor_bytes } => {
+                let pager = identify(pager).unwrap_or_default();
+                self.arbiter.seat(task, Member { control_page, pager, tenant, floor_bytes });
+            }
+            Order::Unseat(task) => self.arbiter.unseat(task),
+            Order::LimitLoans(tenant, quota_bytes) => self.arbiter.limit_loans(tenant, quota_bytes),
+        }
+    }
+}
