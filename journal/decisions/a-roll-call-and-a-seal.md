@@ -51,6 +51,15 @@ Generations now rise by random steps and must match exactly. So even when every 
 - **A memory blade that could not start held up `up`.** `up` has seen it exit, so it gives it up itself.
 - The simulator's check that a write had been flushed was true for a task that was never admitted. No task had been refused there before.
 
+## Two holes that were closed later
+
+**A revoked key could read during the roll call.** Only commands waited for the roll, so after a restore the key listed its tenant's regions and tasks until a witness came. Replicas and processor blades now refuse
+every revocable key while a part is absent. A replica first waits a second, since most roll calls end sooner. Only the rack that is asked counts: one that has not gone back knows of every revocation itself.
+The check is not in `pass::admit`, because the log applies that too, and commands must go on waiting there and not fail.
+
+**A wiped log that came into use with a new disk was never sealed.** A stamp of another origin was either from that or from a misplaced disk, and the rack guessed by whether it was in use.
+Comparing generations would not tell: a new revocation of any tenant hides the lost ones. A stamp now names its cluster and rack, and the blade drops that name if it is not its own. So the guess is left only for other racks' disks.
+
 ## A new rack
 
 A rack that is added has a log that lacks every quota and revocation, which is the same fault. `up` copied them afterwards, and only complained if it could not.
@@ -78,7 +87,7 @@ A cold start that a switch vouches for waits for nobody. Each running part commi
 If the log goes back together with every part that had heard of the lost commands, the rack is in a state in which it once really was, and no rule can tell. A command that no storage blade had synced before a power cut,
 and that no running part has heard of, is in that case too. That window is a quarter of a second, and needs the log to go back as well.
 
-Two rarer cases are left to the copies' lineages. Blades whose stamps are from before the log's last accepted loss are excused, even if a restore of every folder has put them on another history since.
-And once a wiped log has been accepted, the stamps are of another origin, so an old log that is put back afterwards is not compared with them.
+A rarer case is left to the copies' lineages. Blades whose stamps are from before the log's last accepted loss are excused, even if a restore of every folder has put them on another history since.
+A wiped log knows of no blade to wait for, so it takes a tenant's first credentials until an old disk returns.
 
 A blade's knowledge cannot be had while it is off, so giving it up takes the operator's word.

@@ -115,10 +115,10 @@ impl Rack {
     fn lacks(&self, stamp: &Stamp) -> bool {
         let present = self.view().stamp();
         if stamp.origin != present.origin {
-            // Either every log was lost, or a disk has come from another rack. A rack that is in use, and has had disks before,
-            // shows the latter.
+            // Either every log was lost, or a disk has come from another rack. If the stamp does not say, a rack that is in
+            // use, and has had disks before, shows the latter.
             let has_disks = self.view().parts.values().any(|row| row.kind == PartKind::Storage);
-            return !has_disks || self.state.regions.is_empty() && self.state.tasks.is_empty();
+            return stamp.home.is_some() || !has_disks || self.state.regions.is_empty() && self.state.tasks.is_empty();
         }
         stamp.era != present.era && !self.whole_past().follows_on(stamp.era, stamp.progress)
     }

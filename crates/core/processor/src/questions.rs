@@ -26,10 +26,12 @@ impl<H: Host> Processor<H> {
 
     pub(crate) fn on_question(&mut self, now: Time, link: LinkId, question: Question, io: &mut impl Io<HostEvent>) {
         let Some(claim) = self.question_queue.identity(link) else { return };
-        let peer = &match pass::admit(claim, [self.uplink.view()].into_iter()) {
-            Ok(peer) => peer,
-            Err(why) => return self.replies.push((link, Answer::Refused(why.into()))),
-        };
+        let view = self.uplink.view();
+        let peer =
+            &match pass::admit(claim, [view].into_iter()).and_then(|it| pass::check_roll(claim, view).map(|()| it)) {
+                Ok(peer) => peer,
+                Err(why) => return self.replies.push((link, Answer::Refused(why.into()))),
+            };
         let left = |task: &Task| task.stop_at.map_or(Duration::ZERO, |at| at.since(now));
         let answer = match question {
             Question::Tasks => {

@@ -83,12 +83,18 @@ impl Uplink {
     /// The stamp that a storage blade should have on its disk. A held rack's is left out, so that the later log can still be put
     /// back.
     pub fn stamp(&self) -> Option<Stamp> {
-        (self.view.version > Version(0) && !self.view.era.is_held()).then(|| self.view.stamp())
+        (self.view.version > Version(0) && !self.view.era.is_held())
+            .then(|| Stamp { home: self.home, ..self.view.stamp() })
+    }
+
+    /// Sets the [`Stamp::home`] of this part's rack.
+    pub fn with_home(self, home: u64) -> Self {
+        Self { home: Some(home), ..self }
     }
 
     /// Makes the join show this `stamp`.
     pub fn with_stamp(mut self, stamp: Option<Stamp>) -> Self {
-        self.join.stamp = stamp;
+        self.join.stamp = stamp.map(|it| Stamp { home: self.home.filter(|own| it.home == Some(*own)), ..it });
         self
     }
 

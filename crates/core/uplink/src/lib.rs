@@ -102,6 +102,7 @@ struct PendingCommand {
 /// A part's links to the controller.
 pub struct Uplink {
     rack: RackId,
+    home: Option<u64>,
     timing: Timing,
     join: Join,
     joining: Option<RequestId>,
@@ -148,6 +149,7 @@ impl Uplink {
         };
         Self {
             rack,
+            home: None,
             timing,
             join,
             joining: None,

@@ -14,7 +14,7 @@ use fatewire_net::{Credentials, Driver, LinkError, now};
 use fatewire_wire::command::{Command, Outcome, Refusal};
 use fatewire_wire::controller::{FromController, RequestId, ToController};
 use fatewire_wire::domain::Seeds;
-use fatewire_wire::pass::REVOKED;
+use fatewire_wire::pass::{CALLING_ROLL, REVOKED};
 use fatewire_wire::peer_clock::PeerClock;
 use fatewire_wire::{Endpoint, Event, Io, LinkId, RackId, Time, Version, decode, encode};
 use serde::de::DeserializeOwned;
@@ -185,7 +185,7 @@ impl Client {
             for (rack, last) in seen.iter_mut() {
                 match self.events_since(*rack, last) {
                     // The racks keep their recent events, so a later query gets them once the outage is over.
-                    Err(Refusal::NoMajority(_)) => {}
+                    Err(Refusal::NoMajority(_) | Refusal::Busy(_)) => {}
                     events => fresh.extend(events?),
                 }
             }
@@ -355,7 +355,11 @@ impl Client {
 
 /// The refusal of a call that no replica answered, for this reason.
 fn unanswered(why: String) -> Refusal {
-    if why == REVOKED { Refusal::Invalid(why) } else { Refusal::NoMajority(why) }
+    match why.as_str() {
+        REVOKED => Refusal::Invalid(why),
+        CALLING_ROLL => Refusal::Busy(why),
+        _ => Refusal::NoMajority(why),
+    }
 }
 
 /// Picks the most informative of the replicas' errors. A replica's own explanation ranks above what its link showed.

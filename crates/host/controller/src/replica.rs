@@ -40,6 +40,8 @@ const TENANT_COMMAND_BYTES_MAX: usize = 4096;
 const SWITCH_REST: Duration = Duration::from_millis(20);
 const JOIN_RETRY: Duration = Duration::from_millis(20);
 const REPORT_RETRY: Duration = Duration::from_millis(100);
+/// How long a tenant's query waits for a roll call, which usually ends in a moment.
+const ROLL_PATIENCE: Duration = Duration::from_secs(1);
 const CONFIRM_RETRY: Duration = Duration::from_millis(15);
 /// The part of a status call's time limit that is kept for asking the switch, however long the leader takes.
 const SWITCH_SHARE: Duration = Duration::from_millis(200);
@@ -287,6 +289,8 @@ impl Replica {
             let (group, (reply, admitted)) = (self.group(rack)?, oneshot::channel());
             group.has_caught_up()?;
             self.catch_up(&group, Instant::now() + within.min(self.config.timing.command_deadline())).await?;
+            // The part that ends a roll call may also seal the rack, so this comes first.
+            await_roll(&group, claim, Instant::now() + ROLL_PATIENCE.min(within / 2)).await?;
             (self.outbox)(Mail::Admit(claim.clone(), reply));
             admitted.await.unwrap_or(Err("the replica is stopping"))?;
         }
@@ -533,6 +537,17 @@ impl Replica {
                 calls::frame(serial, &Err::<(), _>("that needs the operator's credential"))
             }
         })
+    }
+}
+
+/// Waits until no roll call keeps the holder of `claim` from reading, or says so at the `deadline`.
+async fn await_roll(group: &Group, claim: &Identity, deadline: Instant) -> Result<(), String> {
+    loop {
+        let claim = claim.clone();
+        match group.read(move |rack| fatewire_wire::pass::check_roll(&claim, rack.view())).await? {
+            Err(_) if Instant::now() < deadline => sleep(CONFIRM_RETRY).await,
+            outcome => return Ok(outcome?),
+        }
     }
 }
 

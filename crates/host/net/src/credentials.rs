@@ -122,6 +122,11 @@ impl Authority {
         Ticket { rack, task, key: self.secret.derive(&Purpose::Task(rack, task)), public: self.public, relay: None }
     }
 
+    /// A number that tells `rack` from every other rack, also of other clusters. It is no secret.
+    pub fn home(&self, rack: RackId) -> u64 {
+        u64::from_le_bytes(*self.public.first_chunk().expect("a key is longer")) ^ u64::from(rack.0)
+    }
+
     /// Verifies a [`Credentials::token`], and returns the identity of its holder if it is genuine.
     pub fn check_token(&self, token: &str) -> Option<Identity> {
         self.bearer(token, &Purpose::Token)

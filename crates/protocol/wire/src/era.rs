@@ -60,6 +60,9 @@ pub struct Stamp {
     /// See [`View::latest_generation`].
     #[n(3)]
     pub generation: Generation,
+    /// Stands for the cluster and the rack whose log that was. A part leaves it out of a stamp from another rack's disk.
+    #[n(200)]
+    pub home: Option<u64>,
 }
 
 impl Cause {
@@ -73,7 +76,7 @@ impl View {
     /// The stamp of a part that has these rows.
     pub fn stamp(&self) -> Stamp {
         let progress = Progress { version: self.version, last_id: self.last_id };
-        Stamp { origin: self.era.origin, era: self.era.id, progress, generation: self.latest_generation() }
+        Stamp { origin: self.era.origin, era: self.era.id, progress, generation: self.latest_generation(), home: None }
     }
 
     /// The latest generation of any tenant's credentials.

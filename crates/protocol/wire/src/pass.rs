@@ -15,6 +15,9 @@ pub const REVOKED: &str = "these credentials have been revoked; ask the operator
 
 const SEALED: &str = "a rack is sealed because its log went back, and takes no tenant's credentials; ask the operator";
 
+/// The answer to a caller whose credentials cannot be checked yet.
+pub const CALLING_ROLL: &str = "after a cold start, the rack waits for some of its parts, and cannot check a tenant's credentials; ask the operator";
+
 /// In place of a tenant's name, this revokes every tenant's credentials.
 pub const EVERY_TENANT: &str = "*";
 
@@ -84,6 +87,12 @@ pub fn admit<'a>(claim: &Identity, racks: impl Iterator<Item = &'a View> + Clone
         return Err(SEALED);
     }
     pass.counts(tenant, racks).then(|| claim.acts_as()).ok_or(REVOKED)
+}
+
+/// Refuses to show a rack's rows to the holder of `claim` while a part that may know of its revocation has yet to answer the
+/// roll call. Commands wait for that in the log.
+pub fn check_roll(claim: &Identity, rack: &View) -> Result<(), &'static str> {
+    if claim.is_revocable() && !rack.era.absent.is_empty() { Err(CALLING_ROLL) } else { Ok(()) }
 }
 
 impl Identity {

@@ -145,15 +145,15 @@ fn a_loss_that_was_accepted_in_another_rack_excuses_none_in_this_one() {
 }
 
 #[test]
-fn a_disk_of_another_log_seals_only_a_rack_that_has_nothing() {
-    for is_in_use in [false, true] {
+fn a_disk_of_another_log_seals_only_its_own_rack_or_one_that_has_nothing() {
+    for (is_in_use, home) in [(false, None), (true, None), (true, Some(5))] {
         let mut rig = running();
         if is_in_use {
             rig.create(region("r", "mirrored", &[]));
         }
-        let stamp = Some(Stamp { origin: 77, ..rig.rack.view().stamp() });
+        let stamp = Some(Stamp { origin: 77, home, ..rig.rack.view().stamp() });
         rig.ok(Command::Join(Join { stamp, ..rig.joining("d9") }));
-        assert_eq!(is_sealed(&rig), !is_in_use);
+        assert_eq!(is_sealed(&rig), !is_in_use || home.is_some());
     }
 }
 

@@ -67,6 +67,18 @@ fn a_command_that_is_unanswered_fails_no_task_if_the_log_is_whole() {
 }
 
 #[test]
+fn a_tenants_key_gets_no_answer_during_a_roll_call() {
+    let (mut bench, link) = (Bench::new(), LinkId(90));
+    bench.event(Event::Accepted(link, Identity::Tenant("ann".into())));
+    for absent in [vec![PartId(9)], vec![]] {
+        bench.update(vec![Change::Era(Era { absent: absent.iter().copied().collect(), ..Era::default() })]);
+        bench.pass(std::time::Duration::from_millis(10));
+        bench.event(Event::Frame(link, &encode(&processor::Question::Tasks)));
+        assert_eq!(matches!(&bench.take(link)[..], [processor::Answer::Tasks(_)]), absent.is_empty());
+    }
+}
+
+#[test]
 fn a_processor_stays_out_of_a_log_that_was_begun_afresh() {
     let mut bench = Bench::new();
     bench.snapshot(View { era: Era { id: NEXT, origin: 9, ..Era::default() }, ..View::default() });

@@ -12,6 +12,7 @@ use fatewire_control_state::query::Listing;
 use fatewire_control_state::status::Status;
 use fatewire_net::now;
 use fatewire_wire::command::Refusal;
+use fatewire_wire::pass::CALLING_ROLL;
 use fatewire_wire::{RackId, Time};
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -33,7 +34,7 @@ impl Client {
     /// The status of these racks, including their switches' health and each controller replica's report on itself.
     ///
     /// A rack for which no replica can answer is listed as empty and stale. The call fails only if no replica answers
-    /// at all.
+    /// at all, or if a roll call keeps the caller from every rack.
     pub fn status(&mut self, racks: &[RackId], listing: impl Into<Listing>) -> Result<Status, Refusal> {
         self.status_of(|_| racks.to_vec(), &listing.into(), self.config.timing.command_deadline())
     }
@@ -94,6 +95,9 @@ impl Client {
                 threads.into_iter().map(|thread| thread.join().expect("a panic ends the process")).collect()
             })
         };
+        if !said.is_empty() && said.iter().all(|it| it.stale.as_deref() == Some(CALLING_ROLL)) {
+            return Err(Refusal::Busy(CALLING_ROLL.into()));
+        }
         for index in said.iter().flat_map(|said| &said.silent) {
             heard[*index] = Err(Unreached::Silent(self.replicas[*index].0.name.clone()));
         }
