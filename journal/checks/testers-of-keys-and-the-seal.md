@@ -12,9 +12,9 @@ A model that had written none of this code read it, and then tried to break it o
 | Accepting one rack's loss kept another rack from being sealed. | The revocation that it spreads also marked a loss as accepted. | Fixed |
 | A wiped log that had one region was never sealed, so a revoked key worked. | A stamp of another origin counted only in an empty rack. | Fixed |
 | A resize that was repeated after an accepted loss made 22 MiB of a synced file read as zeros. | The bar on growth had been deleted. | Fixed |
-| `run --detach --volume` succeeds for a missing program if the tenant's user is not root. | The program starts through a wrapper, whose own start counts. | [Open](../../testing/regressions/services/a-missing-program-passes-for-started.py) |
+| `run --detach --volume` succeeds for a missing program if the tenant's user is not root. | The program starts through a wrapper, whose own start counts. | Fixed. `run` first executes the program under a tracer that kills it before its first instruction. Searching the path would miss a bad interpreter. |
 | While a rack waits for a part, `run` blames the controller's majority. | Its retries end with a command that is too late. | Fixed by its author, and not tried again |
-| After `down`, a service's arguments were left in plain text under `services/`. | Not read. Only the file's owner can read it. | Seen once, with no script |
+| After `down`, a service's arguments were left in plain text under `services/`. | An attempt read them from a file, which stayed if its blade ended first. | Fixed. That file is in memory now, so no crash leaves it either. |
 
 ## What held
 

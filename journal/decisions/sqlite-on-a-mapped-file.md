@@ -25,6 +25,24 @@ The first version missed that with `synchronous = off` a journal is hot from the
 
 A read transaction takes one more commit and one more read, and a write up to four more commits again. That was not timed. Readers of one WAL database in two folders are refused, though they would do no harm.
 
-A snapshot or a backup of the volume lacks the journal, as a copy of any database file does. Other programs that keep files beside a mapped one are not recognised.
+Other programs that keep files beside a mapped one are not recognised.
 
 **Tests.** `mounts/sqlite-on-a-mapped-volume-misses-its-journal.py` and `mounts/sqlite-without-syncs-rolls-back-anothers-commit.py`.
+
+## Snapshots and backups
+
+A copy of the volume lacks the journal too. A snapshot beside a writer held half a transaction, and nothing said so. The rack's record already says when that can happen.
+
+| Option | Verdict |
+| --- | --- |
+| Give the copy the record, so that SQLite is refused there | The owner would learn at the restore that the backup is useless. |
+| Refuse the cut whenever there is a record, and let the command repeat | A busy writer has one most of the time, and a backup needs all its volumes free at one poll. |
+| Begin the cut again if a writer has come meanwhile | A busy writer starves it. |
+| Hold each volume's writers from its first free moment | A transaction on two attached databases deadlocks with a backup of both. |
+| **The cut waits until no source has a record, and only then do writers wait for it** | Chosen. Each end of a transaction is a chance, and nothing waits in a circle. |
+
+A record without an exclusive lock will not go by itself: the database is open in WAL mode, or its writer has crashed. The cut is then refused at once.
+A clone was the way out when the journal's host is gone, so it gets `--without-journal`.
+
+A writer waits for as long as the cut takes. If a backup is held up by another volume of the tenant, that can be 45 s, and SQLite then reports a busy database.
+`mounts/a-snapshot-of-a-mapped-database-is-whole.py` tests the wait and both refusals.

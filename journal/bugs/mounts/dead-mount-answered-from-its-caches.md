@@ -35,8 +35,23 @@ What could: killing programs that never joined the rack, which now get errors an
 The old answers are right until somebody writes again. So a mount's entry in the host's list keeps a second name for as long as its loop device exists. Before a mount, an export or a map of that volume, `/proc` is searched for
 mappings and open folders on that device, and the command refuses and names their processes. The search runs only while such a device exists. `mounts/a-held-dead-mount-keeps-its-volume-unchanged.py` tests it.
 
+Ordinary users and the library can read neither the list nor other users' processes, so their processor blade searches for them. The second names lie in a folder for each volume, which anyone can see,
+and a task asks only if that exists. `mounts/a-held-dead-mount-keeps-out-every-writer.py` tests that.
+
+A mount that restarts by itself has nobody to ask, and promise 10 wants it back.
+
+| Option | Verdict |
+| --- | --- |
+| Pass over every holder, as at first | A program goes on reading old file data. |
+| Wait for every holder | An idle shell in the folder keeps a service down, and such shells are common. |
+| Kill the holders, as cluster managers do | They never joined the rack, and may have unsaved work elsewhere. |
+| **Wait for mapped files, and pass over folders** | Chosen. Mappings outside `run` are rare, and only they give file data. |
+
+The cost is that any local user who can map a file there can keep the mount from restarting. Its log names the process. After 30 failed starts the rack gives the mount up, as it does any service.
+
 | Left open | Why |
 | --- | --- |
-| A class with `restart = true` | Any user's idle shell in the folder would keep a tenant's service down, against promise 10. The class counts as the operator's word. |
+| Listings and `stat` in an open folder, after such a restart | See above. A BPF security hook could refuse lookups on a dead device, on kernels that have those. It was not tried. |
 | Another host | The rack cannot tell a host that is off from one whose processes of the cluster have all died. Waiting for its release would make every loss of a host need an operator. |
-| Ordinary users, and the library | They can read neither the list nor other users' processes. The processor blade could check for them. That is a fix that exists, and was not built. |
+| Ordinary users and the library, if the processor blade is not root | Nothing that they can ask may read the list. |
+| The whole cache, if the mount, its guard and every processor blade of the host die together | Only a process can shut ext4 down, and the kernel allows every open once a watcher has gone. One more watcher would only add one more process to kill. |

@@ -1,13 +1,12 @@
 #!/usr/bin/python3
 # id: access-8b
-# expected to fail: A program outside `run` gets old data through a dead `volume mount`'s mapped pages and open folders, once the mount has restarted by itself, or its volume is written from another host, by an ordinary user or through the library.
+# expected to fail: A program outside `run` gets old listings through a dead `volume mount`'s open folders once the mount has restarted by itself. If the volume is written from another host, its mapped pages are old too.
 # loss: old data
-"""A failed mount that was shut down as designed still answers mapped reads, and `stat` in a folder that is open, with stale data.
+"""A failed mount that was shut down as designed still answers `stat` in a folder that is open, with stale data.
 
 The mount is killed, its class mounts the volume again, that is changed, and a program outside `run` looks at what it has kept open.
 CONTROL=1 leaves the kill out."""
 
-import mmap
 import os
 import signal
 import sys
@@ -23,25 +22,17 @@ def body(rack):
     rack.spec("[class.service]\nrestart = true\n")
     rack.mount("data", rack.path("m"), "m", "--fate", "service")
     sh("sh", "-ec", "cd m; echo one > file; ln -s one current; touch gone; sync -f .; ls -l")
-    mapped = mmap.mmap(os.open("m/file", os.O_RDWR), 3)
-    mapped[:3]
     folder = os.open("m", os.O_RDONLY)
     if not CONTROL:
         disk = disk_of("m")
         os.kill(rack.task("m")["pid"], signal.SIGKILL)
         until("the new mount", lambda: is_replaced("m", disk), 30)
     sh("sh", "-ec", "echo twotwo 1<> file; ln -sfn two current; mv gone new; sync -f .", cwd="m")
-    stale = []
-    for name, look, latest in [
-        ("mmap", lambda: mapped[:3], b"two"),
-        ("stat", lambda: os.stat("file", dir_fd=folder).st_size, 7),
-    ]:
-        try:
-            if (got := look()) != latest:
-                stale.append(f"{name} gave {got}")
-        except OSError:
-            pass
-    return bool(stale), "; ".join(stale) or "every answer was the latest, or an error"
+    try:
+        size = os.stat("file", dir_fd=folder).st_size
+    except OSError:
+        return False, "`stat` gave an error"
+    return size != 7, f"`stat` gave {size} bytes, and the file has 7"
 
 
 main_with_rack(body)

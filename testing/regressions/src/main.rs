@@ -29,6 +29,7 @@ fn main() {
                 lane.poll(Time::NEVER, |done| println!("{:?} after {:.0?}", done.result, start.elapsed()));
             }
         }
+        "map-data" => println!("{:?}", task.map("data").map(drop)),
         "beyond-blocking" => println!("{:?}", port.discard(&region, u64::MAX, 2)),
         _ => panic!("no case is named {case}"),
     }

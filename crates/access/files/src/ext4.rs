@@ -113,9 +113,9 @@ impl FileSystem {
     }
 
     /// Names the processes that the file system would answer from its cache even after a shutdown.
-    pub fn holders(self) -> Vec<String> {
+    pub fn holders(self, holding: crate::Holding) -> Vec<String> {
         let device = std::fs::metadata(loop_device::path(self.loop_number)).ok().filter(|_| self.exists());
-        let holders = device.map(|it| crate::holders::of(it.rdev()));
+        let holders = device.map(|it| crate::holders::of(it.rdev(), holding));
         holders.filter(|_| self.exists()).unwrap_or_default()
     }
 

@@ -5,10 +5,19 @@ use fatewire_sys::proc;
 use fatewire_sys::thread::Tid;
 use rustix::fs::{AtFlags, CWD, FileType, OFlags, StatxFlags, major, minor, statx};
 
-/// Names each process that has mapped a file of `device`, works in one of its folders, or has one open.
-pub(crate) fn of(device: u64) -> Vec<String> {
-    let holders =
-        proc::processes().map(proc::live_thread).filter(|id| has_folder(*id, device) || has_mapping(*id, device));
+/// What makes a process a holder.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Holding {
+    /// It has mapped a file.
+    Pages,
+    /// It has mapped a file, works in a folder, or has one open.
+    PagesOrFolders,
+}
+
+/// Names each process that is `holding` something of `device`.
+pub(crate) fn of(device: u64, holding: Holding) -> Vec<String> {
+    let holds = |id: &Tid| holding == Holding::PagesOrFolders && has_folder(*id, device) || has_mapping(*id, device);
+    let holders = proc::processes().map(proc::live_thread).filter(holds);
     holders.map(|id| format!("{} ({})", id.0, proc::name(id))).collect()
 }
 

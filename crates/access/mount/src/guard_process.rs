@@ -13,8 +13,8 @@ use crate::register::{self, Entry, Site};
 use anyhow::Context;
 use fatewire_client::pipelined;
 use fatewire_config::Folder;
-use fatewire_files::{Error, FileSystem, MountPoint, OpenWatcher, Turn, Unattached};
-use fatewire_wire::{RegionId, Time};
+use fatewire_files::{Error, FileSystem, Holding, MountPoint, OpenWatcher, Turn, Unattached};
+use fatewire_wire::{RackId, RegionId, Time};
 use serde::{Deserialize, Serialize};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use std::io::{self, Write};
@@ -106,6 +106,8 @@ enum Job {
     Fail { file_system: String },
     /// Shut down the file system of an entry that no guard has locked. Stdin holds its lock
     FailOrphan { entry: PathBuf },
+    /// Say who would get old data from a dead mount if its volume were written, if anybody would
+    Holders { cluster: PathBuf, number: u16, owner: String, volume: String },
 }
 
 /// The guard's entry point.
@@ -123,6 +125,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Job::Hold { disk } => hold(&disk).map_err(Into::into),
         Job::Fail { file_system } => serde_json::from_str::<FileSystem>(&file_system)?.fail().map_err(Into::into),
         Job::FailOrphan { entry } => register::fail_orphan(&entry).map_err(Into::into),
+        Job::Holders { cluster, number, owner, volume } => {
+            let found = register::refuse_held(
+                &Folder::at(&cluster)?,
+                RackId(number),
+                (&owner, &volume),
+                Holding::PagesOrFolders,
+            );
+            return Ok(found.or_else(|why| write!(io::stdout(), "{why}"))?);
+        }
     };
     report(Report::Done(outcome.map_err(|error| format!("{error:#}"))));
     Ok(())

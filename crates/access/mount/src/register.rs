@@ -2,18 +2,18 @@
 //!
 //! Each guard keeps an entry locked. Nothing is ever learnt by probing a mount, which may be another cluster's, and stuck.
 //!
-//! An entry has a second name, which stays for as long as anything keeps its file system.
+//! An entry has a second name, in a folder for its volume, which stays for as long as anything keeps its file system.
 
 use anyhow::bail;
-use fatewire_client::Task;
 use fatewire_config::Folder;
-use fatewire_files::FileSystem;
+use fatewire_files::{FileSystem, Holding};
 use fatewire_wire::RackId;
 use fatewire_wire::command::RegionName;
+use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -34,9 +34,14 @@ pub struct Site {
 }
 
 impl Site {
-    /// Names one of a task's volumes.
-    pub fn volume_of(task: &Task, (tenant, name): (&str, &str)) -> String {
-        format!("{}/{tenant}/{name}", task.rack())
+    /// Names one of a rack's volumes.
+    pub fn volume_of(rack: RackId, (tenant, name): (&str, &str)) -> String {
+        format!("{rack}/{tenant}/{name}")
+    }
+
+    fn parts(&self) -> Option<(RackId, (&str, &str))> {
+        let (rack, rest) = self.volume.split_once('/')?;
+        Some((RackId(rack.parse().ok()?), rest.split_once('/')?))
     }
 }
 
@@ -81,13 +86,20 @@ pub struct Entry {
 impl Entry {
     pub fn add(cluster: &Folder, site: Site, file_system: FileSystem) -> io::Result<Self> {
         fatewire_sys::folder::create(&cluster.mounts(), 0o700)?;
+        let list =
+            File::options().read(true).custom_flags(OFlags::NOFOLLOW.bits().cast_signed()).open(cluster.mounts())?;
+        rustix::fs::fchmod(list, 0o711.into())?;
+        let (rack, volume) = site.parts().ok_or(io::ErrorKind::InvalidInput)?;
+        let remains = cluster.mount_remains(rack, volume);
         let mut draft = tempfile::NamedTempFile::new_in(cluster.mounts())?;
         let (origin, server) = (Origin::of(draft.as_file())?, std::os::unix::process::parent_id());
         draft.write_all(&serde_json::to_vec(&Record { origin, site, server, file_system })?)?;
         draft.as_file().lock()?;
         let path = cluster.mount_entry(rand::random());
         let entry = Self { _lock: draft.persist(&path)?, path };
-        fs::hard_link(&entry.path, entry.path.with_extension(REMAINS)).map(|()| entry)
+        fatewire_sys::folder::create(&remains, 0o700)?;
+        let second_name = remains.join(entry.path.file_name().unwrap_or_default()).with_extension(REMAINS);
+        fs::hard_link(&entry.path, second_name).map(|()| entry)
     }
 }
 
@@ -110,9 +122,8 @@ pub fn volume_on(cluster: &Folder, device: u64) -> io::Result<Option<(RackId, Re
     }
     let mut records = cluster.mount_entries().into_iter().filter_map(|it| Record::read(&File::open(it).ok()?));
     Ok(records.find(|it| it.file_system.is_on(device)).and_then(|record| {
-        let (rack, (tenant, name)) =
-            record.site.volume.split_once('/').and_then(|it| Some((it.0, it.1.split_once('/')?)))?;
-        Some((RackId(rack.parse().ok()?), RegionName { tenant: tenant.into(), name: name.into() }))
+        let (rack, (tenant, name)) = record.site.parts()?;
+        Some((rack, RegionName { tenant: tenant.into(), name: name.into() }))
     }))
 }
 
@@ -142,22 +153,25 @@ pub fn await_predecessors(cluster: &Folder, site: &Site) {
     }
 }
 
-/// The file systems that earlier mounts of `volume` have left on this host, each with its entry. Only root sees any.
-fn remains(cluster: &Folder, volume: &str) -> Vec<(PathBuf, FileSystem)> {
-    let paths = cluster.mounts().read_dir().into_iter().flatten().flatten().map(|it| it.path());
+/// The file systems that earlier mounts of a volume have left in its `folder`, each with its entry. Only root sees any.
+fn remains(folder: &Path) -> Vec<(PathBuf, FileSystem)> {
+    let paths = folder.read_dir().into_iter().flatten().flatten().map(|it| it.path());
     let read = |path: PathBuf| match Record::read(&File::open(&path).ok()?).filter(|it| it.file_system.exists()) {
-        Some(record) => (record.site.volume == volume).then_some((path, record.file_system)),
+        Some(record) => Some((path, record.file_system)),
         None => fs::remove_file(path).ok().and(None),
     };
-    paths.filter(|it| it.extension().is_some_and(|it| it == REMAINS)).filter_map(read).collect()
+    let found = paths.filter(|it| it.extension().is_some_and(|it| it == REMAINS)).filter_map(read).collect();
+    // It fails unless the folder is empty.
+    let _ = fs::remove_dir(folder);
+    found
 }
 
-/// Fails if a change to one of the volumes of `task` would make the answers stale that a dead mount of it gives to a process of
-/// this host.
-pub fn refuse_held(cluster: &Folder, task: &Task, volume: (&str, &str)) -> anyhow::Result<()> {
-    let (remains, deadline) = (remains(cluster, &Site::volume_of(task, volume)), Instant::now() + HOLDER_WAIT);
+/// Fails if a change to a volume would make the answers stale that a dead mount of it gives to a process of this host, through
+/// what that is `holding`.
+pub fn refuse_held(cluster: &Folder, rack: RackId, volume: (&str, &str), holding: Holding) -> anyhow::Result<()> {
+    let (remains, deadline) = (remains(&cluster.mount_remains(rack, volume)), Instant::now() + HOLDER_WAIT);
     loop {
-        let holders = Vec::from_iter(remains.iter().flat_map(|(_, file_system)| file_system.holders()));
+        let holders = Vec::from_iter(remains.iter().flat_map(|(_, file_system)| file_system.holders(holding)));
         if holders.is_empty() {
             return Ok(());
         }
@@ -174,6 +188,6 @@ pub fn refuse_held(cluster: &Folder, task: &Task, volume: (&str, &str)) -> anyho
 }
 
 /// Has [`refuse_held`] pass over the dead mounts of a volume from now on.
-pub fn forget_held(cluster: &Folder, task: &Task, volume: (&str, &str)) {
-    remains(cluster, &Site::volume_of(task, volume)).into_iter().for_each(|(path, _)| drop(fs::remove_file(path)));
+pub fn forget_held(cluster: &Folder, rack: RackId, volume: (&str, &str)) {
+    remains(&cluster.mount_remains(rack, volume)).into_iter().for_each(|(path, _)| drop(fs::remove_file(path)));
 }

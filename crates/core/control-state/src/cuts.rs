@@ -49,10 +49,15 @@ impl Rack {
                 self.begin_cut(None, request, Vec::new())?
             }
         };
-        let CutRow { source, mount, refusal, .. } = self.view().cuts[&id].clone();
+        self.refuse_stranded(id)?;
+        let CutRow { source, mount, refusal, awaits_journal, .. } = self.view().cuts[&id].clone();
         if let Some(why) = refusal {
             self.drop_cut(id);
             return Err(Refusal::Full(why));
+        }
+        if awaits_journal {
+            let (name, source) = (name.name, self.state.regions[&source].title());
+            return Err(Refusal::Busy(format!("{name} waits for SQLite to end its transaction on {source}")));
         }
         let mount = mount.and_then(|task| self.state.tasks.get(&task));
         let mount = mount.map(|task| format!(", and for task {} to write its cache", task.name)).unwrap_or_default();
@@ -70,8 +75,10 @@ impl Rack {
             return Ok(None);
         }
         let is_ours = |row: &CutRow| row.holder == Some(holder) && row.volumes().map(|it| &it.request).eq(&requests);
-        let hindrances: Vec<_> = match self.view().cuts.iter().find(|(_, row)| is_ours(row)) {
-            Some((&id, row)) if row.is_refused() => {
+        let ours = self.view().cuts.iter().find(|(_, row)| is_ours(row)).map(|(id, _)| *id);
+        ours.into_iter().try_for_each(|id| self.refuse_stranded(id))?;
+        let hindrances: Vec<_> = match ours.map(|id| (id, &self.view().cuts[&id])) {
+            Some((id, row)) if row.is_refused() => {
                 let refused = row.volumes().filter_map(|it| Some((it.request.source.clone(), it.refusal.clone()?)));
                 let refused = refused.collect();
                 self.drop_cut(id);
@@ -153,6 +160,7 @@ impl Rack {
         } else if self.groups_of(id).any(|(_, row)| row.fork.is_some()) {
             return invalid(format!("{} waits for `fatewire volume choose`", source.title()));
         }
+        self.check_journal(id, request)?;
         self.check_table(Table::Protection, &tenant, 1)?;
         self.check_table(Table::Translation, &tenant, row.extents.len())?;
         let origin = Some(Origin { name: source.name.clone(), nonce: request.nonce });
@@ -223,7 +231,8 @@ impl Rack {
         let id = RegionId(self.next_id());
         let groups =
             self.groups_where(source, |_| true).into_iter().map(|old| (old, GroupId(self.next_id()))).collect();
-        (id, CutRow { request, source, groups, mount, refusal: None, holder: None, others: Vec::new() })
+        let awaits_journal = self.needed_journal(source, &request).is_some();
+        (id, CutRow { request, source, groups, mount, awaits_journal, refusal: None, holder: None, others: Vec::new() })
     }
 
     /// Cancels a cut, and has the blades free whatever it has left on them.

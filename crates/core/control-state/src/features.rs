@@ -85,6 +85,9 @@ pub enum Feature {
     /// An automatic cap is charged only for its floor, and the rows have the quotas within which the rest is lent.
     #[n(210)]
     Pools,
+    /// A service whose replacement no longer works in a mount depends on that only once it uses it.
+    #[n(201)]
+    LeftMounts,
 }
 
 impl Feature {

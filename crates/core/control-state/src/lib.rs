@@ -23,6 +23,7 @@ mod features;
 mod forks;
 mod ids;
 mod index;
+mod journals;
 mod local_memory;
 mod locks;
 mod marks;

@@ -37,6 +37,13 @@ impl Rack {
         all.values().map(Vec::len).sum()
     }
 
+    /// Whether a task has an exclusive lock on any part of `region`.
+    pub(crate) fn is_locked_exclusively(&self, region: RegionId) -> bool {
+        let is_live = |id| self.view().mappings.get(id).is_some_and(|row| self.state.tasks.contains_key(&row.task));
+        let mut all = self.state.locks.get(&region).into_iter().flatten();
+        all.any(|(id, locks)| is_live(id) && locks.iter().any(|it| it.is_exclusive && !it.owner.is_flock))
+    }
+
     /// Whether the tenant of `region` may hold one more lock.
     fn has_room_for_lock(&mut self, region: RegionId) -> bool {
         let tenant = |region| self.state.regions.get(region).map(|it| &it.tenant);

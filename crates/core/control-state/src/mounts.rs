@@ -9,20 +9,23 @@ use crate::{CommandResult, Feature, Rack, invalid};
 use fatewire_wire::class::DependsOn;
 use fatewire_wire::command::{Refusal, TaskKind};
 use fatewire_wire::domain::Cause;
-use fatewire_wire::service::{Journal, Need};
+use fatewire_wire::service::Need;
 use fatewire_wire::view::{Change, TaskState};
-use fatewire_wire::{MapId, PartId, TaskId};
+use fatewire_wire::{PartId, TaskId};
 
 /// The most mounts that one task may depend on.
 const MOUNTS_PER_TASK_MAX: usize = 64;
-
-/// The longest name of a journal's place.
-const PLACE_BYTES_MAX: usize = 8192;
 
 impl Rack {
     fn mount(&self, task: TaskId) -> CommandResult<&TaskInfo> {
         let info = self.running(task)?;
         if info.kind == TaskKind::Mount { Ok(info) } else { invalid(format!("task {} is not a mount", info.name)) }
+    }
+
+    /// The volume of `task`, if that is a mount.
+    pub(crate) fn volume_of(&self, task: TaskId) -> Option<fatewire_wire::RegionId> {
+        self.state.tasks.get(&task).filter(|it| it.kind == TaskKind::Mount)?;
+        self.index.maps_of_task.of(task).map(|id| self.view().mappings[&id].region).next()
     }
 
     /// Records that a mount's file system is now in place, or is about to be unmounted.
@@ -53,8 +56,7 @@ impl Rack {
         };
         let Some((&user, _)) = self.state.tasks.iter().rev().find(is_user) else { return Ok(()) };
         self.depend_on_mount(user, mount)?;
-        let volume = self.index.maps_of_task.of(mount).map(|id| self.view().mappings[&id].region).next();
-        if let Some(volume) = volume {
+        if let Some(volume) = self.volume_of(mount) {
             self.state.services.note_use(user, volume);
         }
         Ok(())
@@ -80,29 +82,6 @@ impl Rack {
                 self.note_folder(user, folder, mount.is_some_and(|it| !is_in_domain(&it)))
             }
         }
-    }
-
-    /// Refuses a program the database in a mapped file while its journal is in another place than that program's.
-    fn note_journal(&mut self, user: TaskId, mapping: MapId, place: String, journal: Journal) -> CommandResult {
-        let row = self.view().mappings.get(&mapping).filter(|row| row.task == user && place.len() <= PLACE_BYTES_MAX);
-        let Some(region) = row.map(|row| row.region) else {
-            return invalid(format!("the task has no mapping {mapping}, or its path is too long"));
-        };
-        let (journals, regions) = (&mut self.state.journals, &self.state.regions);
-        match (journals.get(&region), journal) {
-            (Some((_, Journal::Begun)), Journal::Read) => {}
-            (Some((other, _)), _) if *other != place => {
-                return invalid(format!(
-                    "SQLite may keep part of that database in a journal beside {other}; map it there, or first run \
-                     `begin exclusive; commit` on it there. With --volume the journal stays with its database"
-                ));
-            }
-            (_, Journal::Read) | (Some((_, Journal::Kept)), Journal::Begun) => {}
-            (_, Journal::Begun | Journal::Kept) => _ = journals.insert(region, (place, journal)),
-            (_, Journal::Gone) => _ = journals.remove(&region),
-        }
-        journals.retain(|region, _| regions.contains_key(region));
-        Ok(())
     }
 
     /// Makes a task fail with a mount of its host, unless its class depends on nothing.

@@ -123,6 +123,10 @@ struct Service {
     /// Why the present attempt did not leave when it was last told to.
     #[n(2401)]
     why_stayed: Option<String>,
+    /// Those of `volumes` that only a predecessor has used, which worked in a folder that this service has left. It may still
+    /// open files there, so it starts beside their mounts. But it does not depend on them until then.
+    #[cbor(n(200), default)]
+    unproven: BTreeSet<RegionId>,
 }
 
 impl Service {
@@ -180,6 +184,16 @@ impl Services {
     pub fn note_use(&mut self, task: TaskId, volume: RegionId) {
         if let Some(service) = self.all.values_mut().find(|service| service.task == Some(task)) {
             service.volumes.insert(volume);
+            service.unproven.remove(&volume);
+        }
+    }
+
+    /// The mount of `volume` has been stopped, so the running services that have not used it no longer need it.
+    pub fn release_unproven(&mut self, volume: RegionId) {
+        for service in self.all.values_mut().filter(|it| it.task.is_some()) {
+            if service.unproven.remove(&volume) {
+                service.volumes.remove(&volume);
+            }
         }
     }
 }
@@ -240,6 +254,7 @@ impl Rack {
             is_moved: false,
             next: None,
             why_stayed: None,
+            unproven: BTreeSet::new(),
         };
         if service.origin.0 != self.host_of(via.part) || !service.volumes.is_empty() {
             self.check_restorable(&service)?;
@@ -459,7 +474,7 @@ impl Rack {
             service.folders_mut();
         }
         service.volumes.retain(|volume| self.state.regions.contains_key(volume));
-        for volume in service.volumes.clone() {
+        for volume in &service.volumes - &service.unproven {
             // A refusal for too many mounts is ignored here. The program gets it when it first uses this mount.
             if let Some((mount, _)) = self.mount_of(volume) {
                 drop(self.depend_on_mount(task, mount));

@@ -33,6 +33,9 @@ impl<H: Host> Processor<H> {
             }
             HostEvent::Exited { service, attempt, status } => return self.services.on_exit(service, attempt, status),
             HostEvent::Reply(link, answer) => return self.replies.push((link, answer)),
+            HostEvent::Checked(client, found) => {
+                return self.answer(client, found.map(|()| Answer::Done).map_err(Refusal::Invalid));
+            }
             HostEvent::Detach(client, caller, call) => return self.on_detach(now, client, caller, call),
         };
         match (message, self.clients.task(client)) {
@@ -110,6 +113,10 @@ impl<H: Host> Processor<H> {
             Call::NeedMount(need) => self.propose(now, Command::NeedMount { task: id, need }, Proposal::Call(client)),
             Call::Lock { mapping, action, lock } => {
                 self.propose(now, Command::Lock { task: id, mapping, action, lock }, Proposal::Call(client))
+            }
+            Call::CheckHolders(name) => {
+                let volume = fatewire_wire::command::RegionName { tenant: self.tasks[&id].tenant.clone(), name };
+                self.blocking_jobs.push(crate::BlockingJob::CheckHolders(client, volume));
             }
             Call::Close(status) => {
                 self.clients.begin_close(client);

@@ -1,6 +1,6 @@
 //! The interface between a processor blade's state machine and the host on which its tasks run.
 
-use fatewire_wire::command::Attachment;
+use fatewire_wire::command::{Attachment, RegionName};
 use fatewire_wire::control_page::ControlPage;
 use fatewire_wire::local::{Call, FromProcessor, FromTask};
 use fatewire_wire::pass::Generation;
@@ -41,6 +41,8 @@ pub enum HostEvent {
     },
     /// The result of a [`BlockingJob`] that answers a question.
     Reply(LinkId, Answer),
+    /// The result of a [`BlockingJob::CheckHolders`].
+    Checked(ClientId, Result<(), String>),
 }
 
 /// Work that may block, and that the host therefore does on another thread. Each job ends with one [`HostEvent`].
@@ -56,6 +58,8 @@ pub enum BlockingJob {
     TryStart(LinkId, Box<Trial>),
     /// Gives a launched attempt what its file now declares. It is done before any later job, and has no event.
     Amend(ServiceId, ServiceRow),
+    /// Carries out a client's [`Call::CheckHolders`].
+    CheckHolders(ClientId, RegionName),
 }
 
 /// A signal that a processor may send to a client's process.

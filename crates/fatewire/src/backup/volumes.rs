@@ -113,6 +113,7 @@ impl Share {
                 is_read_only: true,
                 nonce,
                 recipient: Some(TENANT.into()),
+                ignores_journal: false,
             };
             let command = Command::CutTogether { holder, requests: snapshots.iter().map(request).collect() };
             let reply = session.commit_patiently(rack, &command);

@@ -9,6 +9,7 @@ use fatewire_client::{Options, Task, TaskKind};
 use fatewire_config::CREDENTIALS_VARIABLE;
 use fatewire_control_state::query::{Answer, Query};
 use fatewire_control_state::status::RegionStatus;
+use fatewire_files::Holding;
 use fatewire_wire::ServiceId;
 use fatewire_wire::class::Class;
 use fatewire_wire::service::{Mount, Workload};
@@ -61,9 +62,9 @@ impl Args {
 pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
     if !background::is_background_process() {
         let class = class_of(global, &args.task)?;
-        await_release(global, &args.task, &args.volume)?;
+        let is_free = await_release(global, &args.task, &args.volume)?;
         if class.is_some_and(|it| it.mitigation.restart) {
-            return start_service(global, &args);
+            return start_service(global, &args, is_free);
         }
     }
     background::detach(|caller| {
@@ -71,8 +72,8 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
     })
 }
 
-/// Waits a moment if the volume is in use, since `umount` returns before its mount's task has ended.
-fn await_release(global: &Global, task: &TaskArgs, volume: &str) -> anyhow::Result<()> {
+/// Waits a moment if the volume is in use, since `umount` returns before its mount's task has ended. Returns whether it is free.
+fn await_release(global: &Global, task: &TaskArgs, volume: &str) -> anyhow::Result<bool> {
     let mut session = Session::open_for_task(global, task.on.as_deref())?;
     let (tenant, deadline) = (session.tenant(), Instant::now() + RELEASE_WAIT);
     let is_held = |it: &RegionStatus| it.name == volume && it.tenant == tenant && it.tasks > 0;
@@ -81,7 +82,7 @@ fn await_release(global: &Global, task: &TaskArgs, volume: &str) -> anyhow::Resu
     {
         std::thread::sleep(RELEASE_POLL);
     }
-    Ok(())
+    Ok(Instant::now() < deadline)
 }
 
 /// The fate class that a task would get, if it exists.
@@ -93,7 +94,15 @@ pub fn class_of(global: &Global, task: &TaskArgs) -> anyhow::Result<Option<Class
 }
 
 /// Starts the mount as a service, so that a processor blade of this host restarts it when it fails.
-fn start_service(global: &Global, args: &Args) -> anyhow::Result<ExitCode> {
+fn start_service(global: &Global, args: &Args, is_free: bool) -> anyhow::Result<ExitCode> {
+    let session = Session::open_for_task(global, args.task.on.as_deref())?;
+    let (cluster, rack, tenant) = (&session.config.folder, session.racks[0], session.tenant());
+    match (is_free, args.force) {
+        // The rack says who has it.
+        (false, _) => {}
+        (true, true) => fatewire_mount::forget_held(cluster, rack, (&tenant, &args.volume)),
+        (true, false) => fatewire_mount::refuse_held(cluster, rack, (&tenant, &args.volume), Holding::PagesOrFolders)?,
+    }
     let mount = Mount { volume: args.volume.clone(), path: args.path.clone().into() };
     let workload = Workload::Mount(args.task.membership(), mount);
     let Ok(placed) = crate::tasks::detach::launch(global, &args.options(global), workload)? else {
@@ -118,8 +127,7 @@ pub fn attempt(
     Mount { volume, path }: Mount,
     service: ServiceId,
 ) -> anyhow::Result<()> {
-    // Its class asks for it to be mounted again, whoever has stayed in the last one.
-    let args = Args { volume, path: path.into(), force: true, task };
+    let args = Args { volume, path: path.into(), force: false, task };
     keep(global, &args, Some(service), |task| {
         // This tells the processor blade that the attempt has started.
         task.control_page().gauge(Gauge::Pid).store(std::process::id().into(), Ordering::Relaxed);
@@ -139,7 +147,7 @@ fn keep(
     let (tenant, _) = config.tenant(global.tenant.as_deref())?;
     let task = Task::open_as(&config, &args.options(global), service)?;
     if args.force {
-        fatewire_mount::forget_held(&config.folder, &task, (&tenant, &args.volume));
+        fatewire_mount::forget_held(&config.folder, task.rack(), (&tenant, &args.volume));
     }
     fatewire_mount::keep(&config, &task, (&tenant, &args.volume), &args.path, service.is_some(), || ready(&task))
 }
@@ -175,7 +183,6 @@ pub fn keep_declared(global: &Global, KeepArgs { volume, task }: &KeepArgs) -> a
     let config = global.config()?;
     let (tenant, _) = config.tenant(global.tenant.as_deref())?;
     let open = || Ok(Task::open_in(&config, &task.options(global, TaskKind::Mount, vec![volume.clone()]))?);
-    let open_when_free =
-        || open().or_else(|_: anyhow::Error| await_release(global, task, volume).and_then(|()| open()));
+    let open_when_free = || open().or_else(|_: anyhow::Error| await_release(global, task, volume).and_then(|_| open()));
     fatewire_mount::declared::serve(&config, (&tenant, volume), open_when_free)
 }

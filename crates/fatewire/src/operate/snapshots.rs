@@ -24,6 +24,9 @@ pub enum Action {
         source: String,
         /// The new volume
         new: String,
+        /// Copy a `--map` volume even though SQLite keeps part of it in a journal, which may leave the copy damaged
+        #[arg(long)]
+        without_journal: bool,
     },
     /// Make a volume larger. A file system on it grows at its next mount
     Resize {
@@ -47,13 +50,20 @@ pub fn run(global: &Global, action: Action) -> anyhow::Result<()> {
                 true,
             )
         }
-        Action::Clone { source, new } => (source.as_str(), new, false),
+        Action::Clone { source, new, .. } => (source.as_str(), new, false),
         Action::Resize { name, size } => return resize(global, name, *size),
     };
     let mut volumes = Regions::open(global, true)?;
     let (rack, full_name) = (volumes.rack_of(source)?, volumes.full_name(source));
-    let request =
-        NewCut { source: full_name, name: name.clone(), is_read_only, nonce: rand::random(), recipient: None };
+    let ignores_journal = matches!(action, Action::Clone { without_journal: true, .. });
+    let request = NewCut {
+        source: full_name,
+        name: name.clone(),
+        is_read_only,
+        nonce: rand::random(),
+        recipient: None,
+        ignores_journal,
+    };
     volumes.session.commit_patiently(rack, &Command::Cut(request))?;
     let noun = if is_read_only { "snapshot" } else { "volume" };
     global

@@ -4,8 +4,11 @@ use crate::cli::{self, FateArgs, Global, TaskArgs};
 use anyhow::{Context, bail};
 use fatewire_service::needs;
 use fatewire_service::reaper::{self, Start};
+use fatewire_sys::exec;
 use fatewire_wire::ServiceId;
 use fatewire_wire::service::{Account, Membership, Workload};
+use std::fs::File;
+use std::io::{Read, Seek};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Command, ExitCode};
@@ -46,8 +49,8 @@ pub struct Args {
     name: String,
     /// The processor blade that started this
     processor: String,
-    /// The file in which the processor blade has written what to do
-    workload: PathBuf,
+    /// The inherited descriptor of the file in which the processor blade has written what to do
+    workload: u32,
 }
 
 /// Makes one attempt. This process becomes the attempt's reaper, and runs itself again with `--reaped` as its child.
@@ -60,9 +63,10 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
 }
 
 impl Args {
-    fn workload(&self) -> anyhow::Result<Workload> {
-        let encoded = std::fs::read(&self.workload).with_context(|| format!("cannot read {:?}", self.workload))?;
-        Ok(fatewire_wire::decode(&encoded)?)
+    fn workload(&self) -> anyhow::Result<(Workload, File)> {
+        let (mut file, mut encoded) = (File::from(exec::adopt(self.workload)?), Vec::new());
+        file.rewind().and_then(|()| file.read_to_end(&mut encoded)).context("cannot read what to run")?;
+        Ok((fatewire_wire::decode(&encoded)?, file))
     }
 
     fn task(&self, Membership { class, group }: Membership) -> TaskArgs {
@@ -73,7 +77,8 @@ impl Args {
 /// Waits for the attempt's turn and for its mounts, and then runs it as a child.
 fn reap(args: &Args) -> anyhow::Result<ExitCode> {
     let start = Start::new(args.service, args.attempt);
-    let recorded = match args.workload()? {
+    let (workload, file) = args.workload()?;
+    let recorded = match workload {
         Workload::Run(_, program) => program.folders,
         _ => Some(Vec::new()),
     };
@@ -81,6 +86,7 @@ fn reap(args: &Args) -> anyhow::Result<ExitCode> {
         let stored = needs::stored_on_host(args.service).context("cannot read which mounts the task uses")?;
         let mut child = Command::new("/proc/self/exe");
         child.arg0("fatewire").args(["attempt", "--reaped"]).args(std::env::args_os().skip(2));
+        exec::pass_on(&mut child, file.into());
         for folder in stored.iter().flatten().filter(|_| recorded.is_none()) {
             child.arg("--needs").arg(folder);
         }
@@ -104,10 +110,10 @@ fn run_workload(global: &Global, args: &Args) -> anyhow::Result<ExitCode> {
     // Die with the reaper, whose lock is all that keeps this attempt from overlapping with the next one.
     rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
     let service = ServiceId(args.service);
-    match args.workload()? {
-        Workload::Run(membership, mut program) => {
+    let (workload, _) = args.workload()?;
+    match workload {
+        Workload::Run(membership, program) => {
             let account = args.account.as_ref();
-            account.map_or(Ok(()), |account| super::unprivileged::wrap(&mut program, account))?;
             let amendments = args.amendments.map(fatewire_sys::exec::adopt).transpose()?.map(Into::into);
             let recorded = Vec::from_iter(program.folders.iter().flatten().map(|it| PathBuf::from(&it.0)));
             let attempt = crate::run::Attempt {

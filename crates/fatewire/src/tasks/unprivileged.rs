@@ -3,6 +3,8 @@
 use crate::cli::{self, Global};
 use anyhow::Context;
 use fatewire_sys::account::become_user;
+use fatewire_sys::child::without_signals;
+use fatewire_sys::exec;
 use fatewire_wire::service::{Account, DEFERRED_PREFIX, Program};
 use rustix::fs::{AtFlags, Dir, Gid, Mode, OFlags, Uid, chownat, fstat, openat};
 use std::ffi::{OsStr, OsString};
@@ -30,14 +32,26 @@ pub fn account(json: &str) -> serde_json::Result<Account> {
     serde_json::from_str(json)
 }
 
-/// Has `program` start through this command.
-pub fn wrap(program: &mut Program, account: &Account) -> serde_json::Result<()> {
+/// The words that start `program` through this command.
+pub fn wrap(program: &Program, account: &Account) -> serde_json::Result<Vec<OsString>> {
     let mut words = Vec::from(["/proc/self/exe", "unprivileged", "--account"].map(OsString::from));
     words.push(serde_json::to_string(account)?.into());
     words.extend(program.volumes.iter().flat_map(|it| ["--volume".into(), it.path.clone()]));
     words.push("--".into());
-    program.command.splice(..0, words);
-    Ok(())
+    words.extend(program.command.iter().cloned());
+    Ok(words)
+}
+
+/// Fails if this command could not execute `words`. Its own start counts as the program's, so it would tell that too late.
+pub fn try_out(words: &[OsString], account: &Account) -> std::io::Result<()> {
+    let mut command = Command::new(&words[0]);
+    // The thread gives up privileges for good.
+    let trial = || confine(command.args(&words[1..]), account.clone()).and_then(|()| exec::try_out(&mut command));
+    std::thread::scope(|scope| {
+        without_signals(|| std::thread::Builder::new().spawn_scoped(scope, trial))?
+            .join()
+            .expect("a panic ends the process")
+    })
 }
 
 /// Makes `command` run as `account`, with the service's variables, and with no way back through a setuid program.

@@ -14,6 +14,7 @@
 
 use crate::Error;
 use fatewire_sys::folder;
+use fatewire_wire::RackId;
 use std::fs::Permissions;
 use std::io;
 use std::os::unix::fs::PermissionsExt;
@@ -122,6 +123,11 @@ impl Folder {
     /// An entry of that list.
     pub fn mount_entry(&self, id: u64) -> PathBuf {
         self.mounts().join(format!("{id:x}.{MOUNT_EXTENSION}"))
+    }
+
+    /// The folder that lists the file systems of one volume for as long as anything keeps them. Any user can see whether it exists.
+    pub fn mount_remains(&self, rack: RackId, (tenant, volume): (&str, &str)) -> PathBuf {
+        self.mounts().join(format!("{rack}+{tenant}+{volume}").replace('/', "+"))
     }
 
     /// The entries of that list.

@@ -1,6 +1,7 @@
-//! Replaces this process's program, and passes chosen descriptors to the next one.
+//! Executes programs, and passes chosen descriptors to them.
 
-use rustix::io::{FdFlags, fcntl_getfd, fcntl_setfd};
+use rustix::io::{FdFlags, fcntl_getfd, fcntl_setfd, retry_on_intr};
+use rustix::process::{Pid, WaitOptions, waitpid};
 use std::ffi::CString;
 use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
@@ -39,6 +40,28 @@ pub fn pass_on(command: &mut Command, descriptor: OwnedFd) -> u32 {
     // SAFETY: between fork and exec the closure only makes a system call, on a descriptor that it owns.
     unsafe { command.pre_exec(move || Ok(fcntl_setfd(&descriptor, FdFlags::empty())?)) };
     number
+}
+
+/// Returns the error that executing `command` would give, without running any of its code. Where tracing is forbidden, it finds none.
+pub fn try_out(command: &mut Command) -> io::Result<()> {
+    let stop_at_start = || {
+        // SAFETY: an empty set of signals is all zeros, and the request takes no pointers. A child that exits counts as started.
+        unsafe {
+            // The stop is a signal, which must not be blocked.
+            libc::sigprocmask(libc::SIG_SETMASK, &std::mem::zeroed(), std::ptr::null_mut());
+            if libc::ptrace(libc::PTRACE_TRACEME, 0, 0, 0) != 0 {
+                libc::_exit(0);
+            }
+        }
+        Ok(())
+    };
+    // SAFETY: between fork and exec the closure only makes system calls, and allocates nothing.
+    let mut child = unsafe { command.pre_exec(stop_at_start) }.spawn()?;
+    child.kill()?;
+    // A wait may first report the stop.
+    let wait = || retry_on_intr(|| waitpid(Some(Pid::from_child(&child)), WaitOptions::empty()));
+    while wait()?.is_some_and(|(_, status)| status.stopped()) {}
+    Ok(())
 }
 
 /// Takes ownership of a descriptor that [`exec_keeping`] or [`pass_on`] has left open, and keeps it from this process's children.

@@ -32,6 +32,9 @@ pub struct NewCut {
     /// since the new volume is about to be deleted. A volume that has the name is renamed, as restores in old logs need.
     #[n(4)]
     pub recipient: Option<String>,
+    /// Whether to take a mapped database even if part of it is in a journal outside the volume.
+    #[cbor(n(200), default)]
+    pub ignores_journal: bool,
 }
 
 impl NewCut {
@@ -66,6 +69,9 @@ pub struct CutRow {
     /// The other volumes of the same moment, by their new volumes' ids. These have no others themselves.
     #[cbor(n(1301), default)]
     pub others: Vec<(RegionId, CutRow)>,
+    /// Whether the source is a mapped database in the middle of a transaction, whose journal is outside the volume.
+    #[cbor(n(200), default)]
+    pub awaits_journal: bool,
 }
 
 impl CutRow {
@@ -77,6 +83,11 @@ impl CutRow {
     /// Each group of all its volumes, with the new one.
     pub fn all_groups(&self) -> impl Iterator<Item = (GroupId, GroupId)> {
         self.volumes().flat_map(|row| row.groups.iter().copied())
+    }
+
+    /// Whether any of its volumes awaits a journal. Once none does, the controller keeps it so.
+    pub fn awaits_journals(&self) -> bool {
+        self.volumes().any(|row| row.awaits_journal)
     }
 
     /// Whether the switch has given up, because of any of its volumes.

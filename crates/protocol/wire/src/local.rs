@@ -144,6 +144,8 @@ pub enum Call {
     NeedMount(crate::service::Need),
     /// See [`crate::command::Command::Lock`]. Answered by `Done` or `Rival`.
     Lock { mapping: MapId, action: crate::command::lock::Action, lock: crate::command::lock::Lock },
+    /// Answered by `Done`, unless a process of this host would get old data from a dead mount once this volume is written.
+    CheckHolders(String),
 }
 
 /// A message from a processor blade to a task.

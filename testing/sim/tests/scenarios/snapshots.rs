@@ -77,6 +77,7 @@ impl Writer {
             is_read_only: true,
             nonce: 1,
             recipient: None,
+            ignores_journal: false,
         };
         match self.rig.command(Command::Cut(request)) {
             Err(Refusal::Busy(_)) => false,
@@ -255,6 +256,7 @@ impl Backup {
             is_read_only: true,
             nonce: 1,
             recipient: Some(BACKUP_TENANT.into()),
+            ignores_journal: false,
         };
         let (requests, holder) = (self.volumes.map(request).into(), *self.rig.view().tasks.keys().next().unwrap());
         self.rig.command(Command::CutTogether { holder, requests })

@@ -7,7 +7,7 @@ use super::Service;
 use crate::{CommandResult, Feature, Rack, invalid};
 use fatewire_wire::command::Refusal;
 use fatewire_wire::processor::Trial;
-use fatewire_wire::service::{Ending, Placed, Seen, ServiceRow, Turn};
+use fatewire_wire::service::{Ending, Folder, Placed, Seen, ServiceRow, Turn};
 use fatewire_wire::view::Change;
 use fatewire_wire::{PartId, RegionId, ServiceId};
 use std::net::SocketAddr;
@@ -170,7 +170,15 @@ impl Rack {
         next.is_tied = old.is_tied;
         // Nothing says which folder was a volume's, so once one is no longer needed, the others are known only as volumes.
         let keeps_folders = old.volumes.iter().all(is_needed);
-        for folder in old.folders().iter().filter(|folder| keeps_folders && own.iter().all(|it| it.path != folder.0)) {
+        let is_left = |folder: &Folder| {
+            let rest = old.launch.folder.as_encoded_bytes().strip_prefix(folder.0.as_encoded_bytes());
+            let has_worked_in = matches!(rest, Some([] | [b'/', ..]));
+            self.has(Feature::LeftMounts) && !old.stays() && has_worked_in && !next.folders().contains(folder)
+        };
+        let (left, kept): (Vec<_>, Vec<_>) = old.folders().iter().partition(|it| is_left(it));
+        // A start opens the folders that are kept, which proves their volumes.
+        next.unproven = if left.is_empty() { &old.unproven & &next.volumes } else { next.volumes.clone() };
+        for folder in kept.into_iter().filter(|folder| keeps_folders && own.iter().all(|it| it.path != folder.0)) {
             if !next.folders().contains(folder) {
                 next.launch_bytes += fatewire_wire::encode(folder).len();
                 next.folders_mut().into_iter().for_each(|folders| folders.push(folder.clone()));

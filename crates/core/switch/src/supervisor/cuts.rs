@@ -20,7 +20,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 const BACKUP_PATIENCE: Duration = Duration::from_secs(45);
 
 enum Stage {
-    /// These mounts have yet to write their caches, and are asked at this time.
+    /// These mounts have yet to write their caches, and are asked at this time. Mapped databases end their transactions.
     WritingCaches(BTreeSet<TaskId>, Time),
     /// An attempt begins at this time.
     Due(Time),
@@ -63,6 +63,9 @@ impl Cut {
             Stage::WritingCaches(mounts, _) if volume.mount.is_some_and(|it| mounts.contains(&it)) => {
                 Some(format!("its mount has not written its cache within {BACKUP_PATIENCE:?}"))
             }
+            Stage::WritingCaches(..) if volume.awaits_journal => Some(format!(
+                "SQLite has not ended its transaction within {BACKUP_PATIENCE:?}, and its journal is not in the volume"
+            )),
             Stage::Due(_) if volume.groups.iter().any(is_out) => {
                 Some("one of its extents does not serve; `fatewire status` shows why".into())
             }
@@ -188,9 +191,10 @@ impl Cuts {
         for (id, cut) in &mut self.cuts {
             let view = base.uplink.view();
             if let Stage::WritingCaches(mounts, at) = &mut cut.stage {
+                cut.row.clone_from(&view.cuts[id]);
                 // A mount that has ended has written its cache, or lost it.
                 mounts.retain(|it| view.tasks.get(it).is_some_and(|row| row.state == TaskState::Running));
-                if mounts.is_empty() {
+                if mounts.is_empty() && !cut.row.awaits_journals() {
                     cut.stage = Stage::Due(now);
                 } else if *at <= now {
                     mounts.iter().for_each(|task| processors.tell(view, *task, VolumeNews::WriteCache(*id), io));

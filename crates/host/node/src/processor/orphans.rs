@@ -3,8 +3,11 @@
 
 use super::handover::Pass;
 use fatewire_config::Folder;
+use fatewire_wire::RackId;
+use fatewire_wire::command::RegionName;
 use std::fs::File;
 use std::os::unix::process::CommandExt;
+use std::path::Path;
 use std::process::{Command, Stdio};
 use std::thread;
 use std::time::Duration;
@@ -37,6 +40,15 @@ pub(super) fn fail_file_system(file_system: String) {
     let mut command = guard("fail");
     command.arg(file_system);
     start(command);
+}
+
+/// Fails if a process would get old data from a dead mount once `volume` is written.
+pub(super) fn check_holders(cluster: &Path, rack: RackId, volume: &RegionName) -> Result<(), String> {
+    let mut command = guard("holders");
+    command.arg("--").arg(cluster).args([&rack.to_string(), &volume.tenant, &volume.name]);
+    let output = command.output().map_err(|error| format!("cannot look for the users of its last mount: {error}"))?;
+    let said = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).trim().to_owned();
+    if output.status.success() && said.is_empty() { Ok(()) } else { Err(said) }
 }
 
 fn guard(job: &str) -> Command {

@@ -22,7 +22,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::{CString, OsString};
 use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt, chown, fchown};
+use std::os::unix::fs::{PermissionsExt, chown};
 use std::os::unix::net::UnixDatagram;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -40,6 +40,9 @@ const ATTEMPTS_PER_TENANT_MAX: usize = 2048;
 static LOG_READERS: Workers<String> = Workers::new("logs");
 
 static TRIALS: Workers<String> = Workers::new("trials");
+
+/// Each tenant has one thread that looks for the holders of its dead mounts.
+static HOLDER_CHECKS: Workers<String> = Workers::new("holders");
 
 pub(super) struct ServiceRunner {
     processor: String,
@@ -187,6 +190,15 @@ impl ServiceRunner {
                 }
                 return;
             }
+            BlockingJob::CheckHolders(client, volume) => {
+                // A handover would leave the call unanswered.
+                let pass = Pass::take();
+                return HOLDER_CHECKS.run(volume.tenant.clone(), move || {
+                    let found = super::orphans::check_holders(&runner.cluster, runner.rack, &volume);
+                    runner.mailbox.post(HostEvent::Checked(client, found));
+                    drop(pass);
+                });
+            }
             BlockingJob::Launch(service, row, generation) => (service, row, generation),
         };
         let failure = HostEvent::Exited { service, attempt: row.attempt, status: CANNOT_START };
@@ -261,11 +273,9 @@ impl ServiceRunner {
     }
 
     fn finish(&self, service: ServiceId, row: &ServiceRow, status: &io::Result<i32>, permit: Option<Permit>) {
-        let key = self.key(service, row);
         self.logs.keep(row);
-        let _ = fs::remove_file(workload_file(&key));
-        let _ = fs::remove_file(key);
         self.amendments().remove(&(service, row.attempt));
+        let _ = fs::remove_file(self.key(service, row));
         log_exit(service, row, status);
         drop(permit);
         let status = *status.as_ref().unwrap_or(&CANNOT_START);
@@ -298,7 +308,8 @@ impl ServiceRunner {
         let terms =
             pass::Pass::Attempt { generation, processor: self.processor.clone(), service, attempt: row.attempt };
         self.authority.holder(&row.tenant, terms).save(key).map_err(io::Error::other)?;
-        let mut workload = File::options().write(true).create_new(true).mode(0o600).open(workload_file(key))?;
+        // It has the arguments in plain text, so it must never reach a disk.
+        let mut workload = File::from(rustix::fs::memfd_create("workload", rustix::fs::MemfdFlags::CLOEXEC)?);
         let mut launch = self.keyring.unseal(&row.tenant, &row.launch)?;
         let (job, folder) = job_and_folder(&launch);
         workload.write_all(&fatewire_wire::encode(&job))?;
@@ -311,7 +322,8 @@ impl ServiceRunner {
         command.args(["--tenant", &row.tenant, "--rack", &self.rack.to_string(), &row.name, &self.processor]);
         // The rack places such a service only if root has detached it, so its paths are root's choice.
         let stays_root = account.uid != 0 && matches!(&job, Workload::Run(_, program) if !program.volumes.is_empty());
-        command.arg(workload_file(key)).env_clear();
+        let workload = exec::pass_on(&mut command, workload.into());
+        command.arg(workload.to_string()).env_clear();
         for (name, value) in launch.take_secrets().variables {
             let is_deferred = stays_root && !name.as_encoded_bytes().starts_with(b"FATEWIRE_");
             command.env(OsString::from_iter([if is_deferred { DEFERRED_PREFIX } else { "" }.into(), name]), value);
@@ -328,7 +340,6 @@ impl ServiceRunner {
             if stays_root {
                 command.arg("--account").arg(serde_json::to_string(&account)?);
             } else {
-                fchown(&workload, Some(uid), Some(gid))?;
                 account::become_user(&mut command, uid, gid, account.groups);
             }
         }
@@ -354,11 +365,6 @@ fn job_and_folder(launch: &Launch) -> (Workload, PathBuf) {
     let Workload::Mount(_, mount) = &mut job else { return (job, folder) };
     mount.path = folder.join(&mount.path).into();
     (job, "/".into())
-}
-
-/// The file from which an attempt reads what to do. It lies beside the attempt's credentials.
-fn workload_file(key: &Path) -> PathBuf {
-    key.with_extension("workload")
 }
 
 fn log_exit(service: ServiceId, row: &ServiceRow, status: &io::Result<i32>) {

@@ -1,0 +1,95 @@
+//! Tracks the journals that SQLite keeps beside mapped files, and keeps programs and cuts from taking a database without its own.
+//!
+//! A cut waits for a moment at which none of its sources needs a journal. From then until it is taken, writers wait for the cut.
+
+use crate::{CommandResult, Rack, invalid};
+use fatewire_wire::command::Refusal;
+use fatewire_wire::cut::{CutEnd, CutRow, NewCut};
+use fatewire_wire::service::Journal;
+use fatewire_wire::view::Change;
+use fatewire_wire::{MapId, RegionId, TaskId};
+use std::collections::BTreeMap;
+
+/// The longest name of a journal's place.
+const PLACE_BYTES_MAX: usize = 8192;
+
+fn concerns(row: &CutRow, region: RegionId) -> bool {
+    !row.is_refused() && row.volumes().any(|it| it.source == region && !it.request.ignores_journal)
+}
+
+impl Rack {
+    /// Refuses a program the database in a mapped file while its journal is in another place than that program's.
+    pub(crate) fn note_journal(
+        &mut self,
+        user: TaskId,
+        mapping: MapId,
+        place: String,
+        journal: Journal,
+    ) -> CommandResult {
+        let row = self.view().mappings.get(&mapping).filter(|row| row.task == user && place.len() <= PLACE_BYTES_MAX);
+        let Some(region) = row.map(|row| row.region) else {
+            return invalid(format!("the task has no mapping {mapping}, or its path is too long"));
+        };
+        let is_being_cut = self.view().cuts.values().any(|row| concerns(row, region) && !row.awaits_journals());
+        let (journals, regions) = (&mut self.state.journals, &self.state.regions);
+        match (journals.get(&region), journal) {
+            (Some((_, Journal::Begun)), Journal::Read) => {}
+            (Some((other, _)), _) if *other != place => {
+                return invalid(format!(
+                    "SQLite may keep part of that database in a journal beside {other}; map it there, or first run \
+                     `begin exclusive; commit` on it there. With --volume the journal stays with its database"
+                ));
+            }
+            (_, Journal::Read) | (Some((_, Journal::Kept)), Journal::Begun) => {}
+            (_, Journal::Kept) if is_being_cut => return Err(Refusal::Busy("a snapshot of it is being made".into())),
+            (_, Journal::Begun | Journal::Kept) => _ = journals.insert(region, (place, journal)),
+            (_, Journal::Gone) => _ = journals.remove(&region),
+        }
+        journals.retain(|region, _| regions.contains_key(region));
+        self.review_cuts(region);
+        Ok(())
+    }
+
+    /// Tells the cuts of `region` whether they must wait for it.
+    fn review_cuts(&mut self, region: RegionId) {
+        let cuts = self.view().cuts.iter().filter(|(_, row)| concerns(row, region));
+        for (id, mut row) in Vec::from_iter(cuts.map(|(id, row)| (*id, row.clone()))) {
+            let review = |it: &mut CutRow| it.awaits_journal = self.needed_journal(it.source, &it.request).is_some();
+            review(&mut row);
+            row.others.iter_mut().for_each(|(_, other)| review(other));
+            if row != self.view().cuts[&id] {
+                self.record(Change::Cut(id, Some(row)));
+            }
+        }
+    }
+
+    /// The place of the journal without which a cut of `source` may be incomplete now.
+    pub(crate) fn needed_journal(&self, source: RegionId, request: &NewCut) -> Option<&String> {
+        let (place, journal) = self.state.journals.get(&source)?;
+        (*journal == Journal::Kept && !request.ignores_journal).then_some(place)
+    }
+
+    /// Refuses a cut that needs a journal which no running transaction is about to give up.
+    pub(crate) fn check_journal(&self, source: RegionId, request: &NewCut) -> CommandResult {
+        match self.needed_journal(source, request) {
+            Some(place) if !self.is_locked_exclusively(source) => invalid(format!(
+                "SQLite keeps part of {} in a journal beside {place}, since it is open in WAL mode or its writer has \
+                 crashed; close it, or run `begin exclusive; commit` on it there. `fatewire volume clone \
+                 --without-journal` accepts the loss, and with --volume the journal stays with its database",
+                self.state.regions[&source].title()
+            )),
+            _ => Ok(()),
+        }
+    }
+
+    /// Refuses a cut if the transaction that it waits for has left its journal behind.
+    pub(crate) fn refuse_stranded(&mut self, id: RegionId) -> CommandResult {
+        let stranded = |it: &CutRow| Some((it.source, self.check_journal(it.source, &it.request).err()?.to_string()));
+        let row = &self.view().cuts[&id];
+        let reasons: BTreeMap<_, _> = row.volumes().filter_map(stranded).collect();
+        if reasons.is_empty() || row.is_refused() {
+            return Ok(());
+        }
+        self.end_cut(id, CutEnd::Hindered(reasons))
+    }
+}
