@@ -128,6 +128,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [Reads that do not pin](decisions/reads-that-do-not-pin.md)
 - [Rebuilding beside tenants](decisions/rebuilding-beside-tenants.md)
 - [Rebuilding with the whole rack](decisions/rebuilding-with-the-whole-rack.md)
+- [Refills](decisions/refills.md)
 - [Paging the loader's relocated tables](decisions/relocated-tables.md)
 - [Remote pages show as swapped](decisions/remote-pages-show-as-swapped.md)
 - [A volume's retry table on disk](decisions/retry-table-on-disk.md)

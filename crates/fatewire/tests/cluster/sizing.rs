@@ -214,3 +214,19 @@ fn a_task_is_not_called_unknown_while_the_replicas_cannot_say() {
     }
     cluster.ok(&["resize", "job", "--local", "32MiB"]);
 }
+
+#[test]
+fn with_room_a_heap_comes_back_in_bulk_to_a_parent_and_its_child() {
+    let cluster = Cluster::up_with(SMALL);
+    let program = build(&cluster, "walks", &[]);
+    let mut command =
+        cluster.command(&["run", "--name", "job", "--local", "8MiB", "--summary", "--json", "--", &program]);
+    let mut run = Background::spawn(command.stdin(Stdio::piped()));
+    wait_until("its memory to be filled", || run.stdout() == "filled\n" || !run.is_running());
+    cluster.ok(&["resize", "job", "--local", "128MiB"]);
+    let ended = run.finish();
+    let summary: Value = serde_json::from_str(ended.stderr.lines().last().unwrap()).unwrap();
+    assert_eq!(ended.ok(), "filled\nright\n");
+    // Each of the two has over 6,000 remote pages.
+    assert!((1..2500).contains(&summary["remote_faults"].as_u64().unwrap()), "{summary}");
+}

@@ -97,7 +97,7 @@ pub fn serve(pager: &Pager, fault: &Fault) -> Served {
     }
     contents.waiters.push(Waiter { page, space: Arc::clone(space), mapped_at });
     let table = &mut contents.table;
-    let access = readahead::Access { address: offset, write: fault.write, now: pager.ledger.budget.now() };
+    let access = pager.access(offset, fault.write);
     let plan = readahead::plan(table, &pager.neighbours, access, (free / 2).max(1));
     table.stalls.begin(page, fault.heard, entry.slot.is_some());
     pager.totals.waits.count_room(fault.has_lacked_room.get().then_some(fault.heard), entry.slot.is_some());

@@ -18,4 +18,16 @@ pub struct Access {
     pub address: u64,
     pub write: bool,
     pub now: Moment,
+    pub room: Room,
+}
+
+/// How freely pages may be brought in.
+#[derive(Clone, Copy, Default)]
+pub struct Room {
+    /// How many more pages the task could have without evicting any.
+    pub spare: u64,
+    /// Whether it has evicted nothing for a while.
+    pub is_calm: bool,
+    /// Whether earlier read-ahead is so far behind that a refill would keep later faults waiting.
+    pub is_behind: bool,
 }

@@ -67,7 +67,7 @@ impl Scene {
     }
 
     fn traits(&self, other: u64, entry: &Entry) -> Traits {
-        let (Access { address, write, now }, left) = (self.access, entry.recency.evicted);
+        let (Access { address, write, now, .. }, left) = (self.access, entry.recency.evicted);
         let distance = magnitude(u16::from(other.abs_diff(address / PAGE).to_le_bytes()[0]) - 1);
         let bearing = distance << 1 | u8::from(other > address / PAGE);
         let left_apart = magnitude(left.wrapping_sub(self.entry.recency.evicted).cast_signed().unsigned_abs());
