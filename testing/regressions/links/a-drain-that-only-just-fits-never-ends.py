@@ -1,6 +1,4 @@
 # id: links-6 at 0ef09670
-# expected to fail: A drain that only just fits is accepted, and stalls with one extent left while `status` says `healthy`.
-# race: Where the last copies go depends on the order in which the others finish.
 """`drain` returns once the copies are elsewhere, or refuses without room (O45).
 
 Five hosts each have a storage blade of 256 MiB. They hold COUNT volumes (54) of SIZE MiB (7), whose copies would fit on three blades,

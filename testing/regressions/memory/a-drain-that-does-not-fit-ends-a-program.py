@@ -1,6 +1,4 @@
 # id: memory-5 at 0ef09670
-# expected to fail: A drain that does not fit in the other host's memory is accepted, and leaves that host short. A program of constant size there is ended with 123.
-# race: The program lives if a copy that is given up frees room within its 3 s.
 """A drain whose copies do not fit in the other host's memory is accepted. It fills that host, and a program there is ended.
 
 r0-mem2 has a host of 640 MiB (a cgroup). A program of constant size pages to it. Another tenant has 640 MiB of small regions

@@ -1,6 +1,4 @@
 # id: memory-7 at 0ef09670
-# expected to fail: A `process` task that was placed on two named blades dies with a third, to which the rack had begun to move a slow blade's copy.
-# race: The third blade must die while the copy is being built.
 """A task that dies with any copy is moved off a slow blade, and then dies with a blade that never had a whole copy.
 
 Its region was placed on r0-mem0 and r0-mem1 by name, and both stay alive. Balancing and refills refuse such a move.

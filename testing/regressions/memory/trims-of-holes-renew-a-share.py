@@ -1,6 +1,4 @@
 # id: memory-6 at 0ef09670
-# expected to fail: A growing tenant that trims holes takes the whole reserve, and a small tenant's first page is refused.
-# race: The blades may give spare frames back just before the small tenant writes.
 """A tenant that trims unused space now and then is never held to its share of a short host, so a small tenant is refused.
 
 Both memory blades share a host of 512 MiB (a cgroup). Bob keeps growing, and trims each MiB before he first writes it, as

@@ -1,6 +1,5 @@
 #!/usr/bin/python3
 # id: ops-19
-# expected to fail: A copy that did not fit keeps its room until its volume is whole.
 """A rebuild does not fit on the only other blade, and is given up. The part that was copied keeps the disk full, so that
 blade's other volume cannot grow. CONTROL=1 starts no rebuild."""
 

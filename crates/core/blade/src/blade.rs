@@ -5,7 +5,7 @@ use crate::fence::Fence;
 use crate::freed::{Freed, is_older};
 use crate::replica::{Fault, Replica, pedigree_of};
 use crate::shelf::Shelf;
-use crate::store::{Pages, Store, StoreError};
+use crate::store::{Edit, Pages, Store, StoreError};
 use crate::window::{Exposure, Window};
 use fatewire_wire::blade::{Create, Room, Supply, ToBlade};
 use fatewire_wire::lineage::{Form, Pedigree};
@@ -190,6 +190,18 @@ impl<S: Store> Blade<S> {
 
     pub(crate) fn reclaim(&self) -> Result<(), StoreError> {
         self.store.reclaim()
+    }
+
+    /// Empties a partial copy that has not fitted on a disk, unless it shares its pages. The switch has it freed only once its
+    /// volume is whole, and the blade's other volumes need the room meanwhile.
+    pub(crate) fn give_room_back(&self, group: GroupId, copy: &mut Replica<S::Pages>) -> Result<(), StoreError> {
+        let is_alone = || !self.fallbacks.contains(group) && !self.sharing().contains(&group);
+        if copy.form() == Form::Partial && self.store.room().is_some() && is_alone() {
+            let position = copy.position();
+            copy.pages().commit(&[Edit::Discard(0..u32::MAX)], position)?;
+            self.reclaim()?;
+        }
+        Ok(())
     }
 
     pub(crate) fn slot(&self, group: GroupId) -> Option<SharedSlot<S>> {

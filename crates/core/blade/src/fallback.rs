@@ -36,7 +36,7 @@ impl Fallbacks {
         Self(Mutex::new(groups.filter(|group| !is_whole(*group) || store.remove(hidden(*group)).is_err()).collect()))
     }
 
-    fn contains(&self, group: GroupId) -> bool {
+    pub fn contains(&self, group: GroupId) -> bool {
         lock(&self.0).contains(&group)
     }
 

@@ -105,9 +105,12 @@ impl Rack {
 
     /// Whether losing one copy of the region fails no task. Only then is it safe to put it on one more blade for a while.
     pub(crate) fn outlives_a_blade(&self, region: RegionId) -> bool {
-        let class = self.state.class(&self.state.regions[&region].class);
-        let fragile = self.index.maps_of_region.of(region).any(|id| self.view().mappings[&id].rule.dies_when_hurt);
-        !fragile && class.dies_on != DiesOn::AnyCopy && class.replicas > 1
+        !self.dies_with_any_copy(region) && self.state.class(&self.state.regions[&region].class).replicas > 1
+    }
+
+    pub(crate) fn dies_with_any_copy(&self, region: RegionId) -> bool {
+        self.state.class(&self.state.regions[&region].class).dies_on == DiesOn::AnyCopy
+            || self.index.maps_of_region.of(region).any(|id| self.view().mappings[&id].rule.dies_when_hurt)
     }
 
     /// Moves a volume's copies from the slow blade `from` to those of the `offered` blades that have room.

@@ -37,6 +37,10 @@ pub enum Feature {
     /// A memory blade has several mirrors, large rebuilds borrow idle pipelines, and a blade that joins is refilled.
     #[n(440)]
     RackWideRebuilds,
+    /// No copy is built in room that a running program has given back, or moved to a host that is short. A drain that only just
+    /// fits moves other copies, and a region whose tasks die with any copy is not moved off a slow blade.
+    #[n(230)]
+    RoomForThoseWhoRun,
     /// A pipeline rebuilds many small groups at once.
     #[n(610)]
     SmallRebuildsTogether,

@@ -145,6 +145,8 @@ pub(crate) struct Index {
     pub pages_by_replicas: Tally<(PartKind, u8)>,
     /// For each pipeline and blade, the number of mirror groups that use the link between them.
     pub links: Tally<(PipelineId, PartId)>,
+    /// For each class, the sum of its regions' [`RegionInfo::given_back`].
+    pub given_back: Tally<String>,
     pub tenant_tasks: Tally<String>,
     /// The number of each tenant's regions and volumes, including private regions.
     pub tenant_regions: Tally<String>,
@@ -226,6 +228,7 @@ impl Index {
         }
         let usage = if info.kind == RegionKind::Volume { &mut self.tenant_storage } else { &mut self.tenant_memory };
         usage.count(direction, &info.tenant, info.pages);
+        self.given_back.count(direction, &info.class, info.given_back);
         self.tenant_regions.count(direction, &info.tenant, 1);
         if let Some(holder) = info.holder {
             self.snapshots_of.link(direction, holder, id);

@@ -39,6 +39,7 @@ mod report;
 mod resize;
 mod restore;
 mod roll_call;
+mod room;
 mod services;
 mod shares;
 mod shortage;

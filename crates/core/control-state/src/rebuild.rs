@@ -41,7 +41,7 @@ const SHORT_TICKS: u8 = 30;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Need {
     /// Whether the group has all its copies, and only needs to move one.
-    whole: bool,
+    pub whole: bool,
     copies: usize,
 }
 
@@ -158,14 +158,17 @@ impl Rack {
         self.settle_needless_rebuilds();
         self.return_pipelines();
         self.borrow_pipelines();
+        let mut parked = Vec::new();
         for pipeline in (0..self.state.settings.pipelines).map(PipelineId) {
             while let Some(id) = self.next_rebuild(pipeline) {
                 match self.rebuild_target_for(id).and_then(|blade| self.view().incarnation(blade)) {
                     Some(incarnation) => self.edit_group(id, |row| row.rebuild_target = Some(incarnation)),
                     None => self.with_needs_reindexed(&[id], |rack| rack.state.repairs.parked.extend([id])),
                 }
+                parked.extend(self.state.repairs.is_parked(id).then_some(id));
             }
         }
+        self.make_room_for_any(&parked);
         match (self.state.repairs.batch, self.index.rebuilding.total()) {
             (None, 1..) => {
                 self.state.repairs.batch = Some((0, 0));
@@ -238,13 +241,14 @@ impl Rack {
         };
         let request =
             PlacementRequest { pipeline: row.pipeline, pages: row.pages.into(), beside: &beside, prefer: &prefer };
-        let ring = Ring::of(self, kind).without_full_blades().without_aside(row);
+        let ring = Ring::of(self, kind).with_room_for_a_copy(request.pages).without_aside(row);
+        let ring = ring.only(|blade| !(self.refuses_moves(blade) && Need::of(&self.state, row).whole));
         let best = ring.pick(&request)?;
         // A blade on the host of one of the copies does not separate them.
         let separates = self.index.hosts.can_separate(&self.state, row) && !self.state.shares_host(best, &beside);
         (beside.len() < row.replicas.into() || separates)
             .then_some(best)
-            .or_else(|| self.quicker_blade(&ring, &request))
+            .or_else(|| self.quicker_blade(row, &ring, &request))
     }
 
     /// Whether a rebuild has lately found no room on this blade.

@@ -53,6 +53,7 @@ impl Rack {
             pages: 0,
             spread,
             retired_end: 0,
+            given_back: 0,
             origin: None,
             holder: None,
         })

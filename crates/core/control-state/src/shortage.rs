@@ -19,6 +19,10 @@ impl Rack {
                 "has memory again"
             };
             self.log_part(EventKind::Changed, blade.part, news);
+            self.call_off_moves(blade.part);
+            if !is_short && self.has(crate::Feature::RoomForThoseWhoRun) {
+                self.unpark();
+            }
         }
         Ok(())
     }

@@ -2,11 +2,11 @@
 //!
 //! A slow copy stays a member until its replacement is whole, and for good if no quicker blade can safely take it.
 
-use crate::Rack;
 use crate::place::{PlacementRequest, Ring};
 use crate::query::EventKind;
 use crate::state::State;
-use fatewire_wire::view::{PartKind, PartState};
+use crate::{Feature, Rack};
+use fatewire_wire::view::{GroupRow, PartKind, PartState};
 use fatewire_wire::{Incarnation, PartId};
 use std::time::Duration;
 
@@ -42,8 +42,12 @@ impl Rack {
     }
 
     /// The blade that should take over a slow one's copy, if one of `request.beside` is slow.
-    pub(crate) fn quicker_blade(&self, ring: &Ring, request: &PlacementRequest) -> Option<PartId> {
+    pub(crate) fn quicker_blade(&self, row: &GroupRow, ring: &Ring, request: &PlacementRequest) -> Option<PartId> {
         let slow = *request.beside.iter().find(|blade| self.state.is_slow(**blade))?;
+        // The new copy's blade would be one more with which its tasks die.
+        if self.has(Feature::RoomForThoseWhoRun) && self.dies_with_any_copy(row.region) {
+            return None;
+        }
         let beside: Vec<_> = request.beside.iter().copied().filter(|blade| *blade != slow).collect();
         let quick: Vec<_> = self.available(PartKind::Memory).filter(|blade| !self.state.is_slow(*blade)).collect();
         let preferred: Vec<_> = quick.iter().copied().filter(|blade| request.prefer.contains(blade)).collect();

@@ -168,7 +168,7 @@ impl Rack {
         let mirrors = groups.iter().flat_map(|(_, row)| row.copies()).map(|it| it.part).filter(|part| *part != from);
         let beside = Vec::from_iter(mirrors.collect::<BTreeSet<_>>());
         let request = PlacementRequest { pipeline, pages, beside: &beside, prefer: &[] };
-        Ring::of(self, PartKind::Memory).without_full_blades().pick_in_place_of(from, &[to], &request)?;
+        Ring::of(self, PartKind::Memory).with_room_for_a_copy(pages).pick_in_place_of(from, &[to], &request)?;
         let groups: Vec<_> = groups.into_iter().map(|(id, _)| id).collect();
         groups.iter().for_each(|id| self.move_to_blade(*id, from, to));
         Some(groups)

@@ -219,6 +219,9 @@ pub(crate) struct RegionInfo {
     /// that a switch with outdated rows cannot mistake a write to a new extent for one to a dropped extent.
     #[n(6)]
     pub retired_end: u64,
+    /// The pages by which a private region is smaller than it has been, on which its task has a [claim](crate::room).
+    #[cbor(n(230), default)]
+    pub given_back: u64,
     #[n(240)]
     pub origin: Option<Origin>,
     /// For a backup's snapshot: the task with which it ends. Such a volume takes none of its blades' capacity.

@@ -254,6 +254,11 @@ impl Core {
             .map(|(_, slot)| (slot.token, &slot.body[..]))
     }
 
+    /// How many writes have been refused, and wait to be sent again.
+    pub fn refused_writes(&self) -> usize {
+        self.taken().filter(|(_, slot)| matches!(slot.stage, SlotState::Refused)).count()
+    }
+
     /// Whether recent requests were for more pipelines than the port may have links to.
     pub fn is_scattered(&self) -> bool {
         self.links.is_scattered(&self.options)

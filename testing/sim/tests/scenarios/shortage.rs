@@ -25,6 +25,8 @@ fn each_task_may_fill_its_allowance_of_holes_and_overwrite_any_page() {
         assert_eq!([1, 2, 3, 0, 2].map(|page| fills(it, it.t0, page)), [true, true, false, true, true]);
         it.complete(it.t0, WriteHalf(true), 3);
         assert!(!it.rig.last_was_served(it.t0) && fills(it, it.t1, 4));
+        it.complete(it.t0, Discard(2), 5);
+        assert!(!fills(it, it.t0, 5), "a discard of holes frees nothing");
         it.complete(it.t0, Discard(1), 1);
         assert_eq!([5, 6].map(|page| fills(it, it.t0, page)), [true, false]);
         it.lift(&short);

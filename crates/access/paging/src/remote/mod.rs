@@ -87,6 +87,11 @@ pub trait Link: Send {
     /// Calls `visit` with the token and contents of each unanswered write.
     fn visit_writes(&mut self, visit: &mut dyn FnMut(u64, &[u8]));
 
+    /// How many writes have been refused for lack of room, and will be sent again.
+    fn refused_writes(&mut self) -> usize {
+        0
+    }
+
     /// Sleeps until [`Link::poll`] may have work, `also` is readable, or `limit` has passed.
     fn wait(&mut self, also: BorrowedFd<'_>, limit: Duration);
 }

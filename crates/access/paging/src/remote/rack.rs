@@ -216,6 +216,10 @@ impl Link for RackLink {
         }
     }
 
+    fn refused_writes(&mut self) -> usize {
+        self.port.pipelined().refused_writes()
+    }
+
     fn wait(&mut self, also: BorrowedFd<'_>, limit: Duration) {
         let port = self.port.pipelined();
         port.flush();

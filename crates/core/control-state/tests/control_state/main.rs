@@ -21,6 +21,7 @@ mod restores;
 mod retries;
 mod rig;
 mod roll_call;
+mod room;
 mod services;
 mod shares;
 mod shrinking;

@@ -35,6 +35,8 @@ impl Status {
         let regions = self.regions.iter().chain(&self.volumes).filter(|region| region.rack == rack.rack);
         let broken = regions.clone().filter(|it| it.state > RegionHealth::Unavailable).count() as u64;
         let unavailable = regions.filter(|it| it.state == RegionHealth::Unavailable).count() as u64;
+        let is_waiting = |it: &&PartStatus| it.drained && it.groups > 0 && it.state == PartHealth::Live;
+        let waiting = parts().filter(is_waiting).filter(|_| rack.rebuilding_groups == 0).count() as u64;
         let counts = [
             (Severity::Degraded, "parts not live", parts().filter(|it| it.state != PartHealth::Live).count() as u64),
             (Severity::Failing, "regions broken", broken),
@@ -46,6 +48,7 @@ impl Status {
             (Severity::Degraded, "degraded mirror groups whose copies share a host", rack.colocated_groups),
             (Severity::Degraded, "memory blades whose host is short of memory", rack.short_blades),
             (Severity::Degraded, "slow memory blades", rack.slow_blades),
+            (Severity::Degraded, "drained blades whose copies wait for room", waiting),
             (Severity::Degraded, "copies being built", rack.rebuilding_groups),
         ];
 
