@@ -32,7 +32,7 @@ pub use hosts::Layout;
 pub use parts::{PartIndex, Shape};
 pub use recovery::Report;
 pub use rig::{Rig, SINGLE, TaskSpec};
-pub use storm::{storm, timeouts};
+pub use storm::{storm, storm_on_disks, timeouts};
 
 use fatewire_check::record::Nanos;
 use fatewire_wire::RackId;

@@ -1,7 +1,7 @@
 //! The simulator's command line, which runs many seeds in parallel, or replays one with a trace.
 
 use clap::Parser;
-use fatewire_sim::{Report, bad_links, storm, trace};
+use fatewire_sim::{Report, bad_links, storm, storm_on_disks, trace};
 use std::process::ExitCode;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -26,6 +26,9 @@ struct Args {
     /// Threads to use [default: one for each core]
     #[arg(long)]
     jobs: Option<usize>,
+    /// Keep every second copy on a disk-memory blade
+    #[arg(long, conflicts_with = "bad_links")]
+    disk_memory: bool,
     /// Print the run: `info` for faults and commits, `debug` for frames too, `trace` for heartbeats too
     #[arg(long, value_name = "LEVEL", conflicts_with = "seeds")]
     trace: Option<tracing::Level>,
@@ -42,7 +45,13 @@ fn main() -> ExitCode {
     }));
     let (start, next, failed, total) =
         (Instant::now(), AtomicU64::new(0), AtomicU64::new(0), Mutex::new(Report::default()));
-    let play = if args.bad_links { bad_links } else { storm };
+    let play = if args.bad_links {
+        bad_links
+    } else if args.disk_memory {
+        storm_on_disks
+    } else {
+        storm
+    };
     let work = || {
         let _printing = args.trace.map(trace::print);
         let claim = |run| (run < args.seeds && failed.load(Relaxed) < args.failures).then_some(run + 1);

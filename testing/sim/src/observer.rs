@@ -355,7 +355,11 @@ impl Rig {
             let members = &view.groups[&extent.group].members;
             let members = members.iter().filter_map(|incarnation| self.holder(view, *incarnation));
             for part in members.filter(|part| part.kind == PartKind::Memory) {
-                let value = part.disk.peek(extent.group, page).flatten().map_or(0, |image| value_in(&*image, cell));
+                let value = match part.disk.peek(extent.group, page) {
+                    // A page that a scenario has made corrupt holds no value at all.
+                    Some(None) => continue,
+                    image => image.flatten().map_or(0, |image| value_in(&*image, cell)),
+                };
                 let (fresh, at) = (history.is_fresh(cell, value), fatewire_check::record::Clock(self.now()));
                 history.record.expect(Promise::WritesSurvive, fresh, || {
                     format!(

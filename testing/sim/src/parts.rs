@@ -22,16 +22,21 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+/// The stem of a disk-memory blade's name.
+const ON_DISK: &str = "memdisk";
+
 /// The index of a part in its [`Rig`].
 pub type PartIndex = usize;
 
-/// The size and settings of a simulated rack. Its parts are `ctl0…`, `switch0…`, `proc0…`, `mem0…` and `disk0…`.
+/// The size and settings of a simulated rack. Its parts are `ctl0…`, `switch0…`, `proc0…`, `mem0…`, `memdisk0…` and `disk0…`.
 #[derive(Clone, Copy, Debug)]
 #[allow(missing_docs, reason = "the counts explain themselves")]
 pub struct Shape {
     pub controllers: usize,
     pub processors: usize,
     pub memory: usize,
+    /// How many more memory blades are on disks. If any is, each class has its second copy there.
+    pub disk_memory: usize,
     pub storage: usize,
     pub layout: Layout,
     pub pipelines: u16,
@@ -53,6 +58,7 @@ impl Default for Shape {
             controllers: 3,
             processors: 2,
             memory: 3,
+            disk_memory: 0,
             storage: 0,
             layout: Layout::PartPerHost,
             pipelines: 2,
@@ -74,6 +80,7 @@ impl Shape {
             ("switch", PartKind::Switch, 2),
             ("proc", PartKind::Processor, self.processors),
             ("mem", PartKind::Memory, self.memory),
+            (ON_DISK, PartKind::Memory, self.disk_memory),
             ("disk", PartKind::Storage, self.storage),
         ];
         let layout = self.layout;
@@ -218,6 +225,7 @@ impl Rig {
             capacity: 1 << 40,
             overcommits: false,
             pool: None,
+            is_on_disk: name.starts_with(ON_DISK),
             stamp: None,
         };
 
@@ -274,6 +282,7 @@ impl Rig {
             pid: 0,
             data_dir: String::new(),
             capacity,
+            is_on_disk: false,
             overcommits: false,
             pool: None,
             stamp: None,

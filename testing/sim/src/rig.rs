@@ -147,6 +147,9 @@ impl Rig {
         for class in spec.classes.values_mut() {
             class.detect = self.shape.detect;
             class.rebuild_rate = self.shape.rebuild_rate;
+            if self.shape.disk_memory > 0 {
+                class.second_copy = class::SecondCopy::Disk;
+            }
         }
         class::Spec { floor: self.shape.detect, ..spec }
     }

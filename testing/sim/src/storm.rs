@@ -146,12 +146,22 @@ struct Storm {
 /// Runs one seed. Every fourth seed has so many tasks and regions that the tables fill up, and in every third seed the
 /// parts share hosts.
 pub fn storm(seed: u64) -> Report {
+    storm_with(seed, false)
+}
+
+/// Like [`storm`], with as many disk-memory blades as others, which hold every class's second copies.
+pub fn storm_on_disks(seed: u64) -> Report {
+    storm_with(seed, true)
+}
+
+fn storm_with(seed: u64, has_disk_memory: bool) -> Report {
     let mut random = SmallRng::seed_from_u64(seed);
     let theme = THEMES[usize::try_from(seed % 4).expect("below four")];
     let mut shape = shape(&mut random, theme);
     if seed % 3 == 2 {
         share_hosts(&mut random, &mut shape);
     }
+    shape.disk_memory = if has_disk_memory { shape.memory } else { 0 };
     tracing::info!("{theme:?} on {shape:?}");
     let mut storm =
         Storm { rig: Rig::new(shape, random.random()), random, regions: Vec::new(), theme, faults: Vec::new() };
@@ -174,6 +184,7 @@ fn shape(random: &mut SmallRng, theme: Theme) -> Shape {
             Theme::Blades(_) => 0,
             Theme::Anything | Theme::Crowd => *[0, 2, 3].choose(random).expect("not empty"),
         },
+        disk_memory: 0,
         layout: Layout::PartPerHost,
         pipelines: random.random_range(1..=3),
         tables: if crowded { full } else { usual.tables },

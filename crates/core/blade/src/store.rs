@@ -164,6 +164,7 @@ pub trait Pages: Send + 'static {
 
     /// Passes each of these ascending, filled pages to `found` as a restarted blade would find it, whatever is cached.
     fn read_uncached(&mut self, pages: &[u32], mut found: impl FnMut(u32, Content<'_>)) -> Result<(), StoreError> {
+        self.expect_copying(pages);
         for &page in pages {
             found(page, self.read(page)?);
         }
@@ -176,6 +177,9 @@ pub trait Pages: Send + 'static {
 
     /// Hints that these pages are about to be read, so that a store can have its disk fetch them together.
     fn expect_reads(&self, _pages: impl Iterator<Item = u32>) {}
+
+    /// The same, for the ascending pages of a chunk. A store that reads ahead by itself needs no hint.
+    fn expect_copying(&self, _pages: &[u32]) {}
 
     /// The first page from `page` on that is not a hole.
     fn next_filled(&self, page: u32) -> Option<u32>;

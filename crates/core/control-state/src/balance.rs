@@ -7,6 +7,7 @@
 use crate::place::{PlacementRequest, Ring};
 use crate::query::EventKind;
 use crate::state::RegionKind;
+use crate::tier::Tier;
 use crate::{CommandResult, Rack, invalid};
 use fatewire_wire::class::{DiesOn, Placement};
 use fatewire_wire::command::{MoveRequest, MoveRoute};
@@ -128,9 +129,7 @@ impl Rack {
                 row.copies().map(|incarnation| incarnation.part).filter(|part| *part != from).collect();
             let wanted =
                 PlacementRequest { pipeline: row.pipeline, pages: row.pages.into(), beside: &beside, prefer: &[] };
-            if let Some(to) = Ring::of(self, RegionKind::Volume.blade_kind())
-                .without_aside(row)
-                .pick_in_place_of(from, offered, &wanted)
+            if let Some(to) = Ring::of(self, Tier::Storage).without_aside(row).pick_in_place_of(from, offered, &wanted)
             {
                 self.move_to_blade(id, from, to);
                 targets.insert(self.state.part_title(to));
@@ -171,7 +170,7 @@ impl Rack {
     ) -> CommandResult<PipelineId> {
         let groups = self.bundle(region, |row| row.pipeline == from)?;
         let blades: Vec<_> = self.view().groups[&groups[0]].copies().map(|incarnation| incarnation.part).collect();
-        let ring = Ring::of(self, RegionKind::Region.blade_kind());
+        let ring = Ring::of(self, self.state.tier(blades[0]).unwrap_or(Tier::Memory));
         // Only a pipeline that the region does not use will do. A task's stripes are on different pipelines so that its
         // faults do not wait behind its evictions.
         let unused = |to: &PipelineId| self.groups_of(region).all(|(_, row)| row.pipeline != *to);
@@ -198,7 +197,9 @@ impl Rack {
         // The switch may offer a blade that has been removed since.
         offered.retain(|to| self.state.parts.contains_key(to));
         offered.retain(|to| !rows().any(|row| self.state.move_loses_a_host(row, from, *to)));
-        let Some(to) = Ring::of(self, RegionKind::Region.blade_kind()).pick_in_place_of(from, &offered, &wanted) else {
+        let Some(to) =
+            Ring::of(self, self.state.tier(from).unwrap_or(Tier::Memory)).pick_in_place_of(from, &offered, &wanted)
+        else {
             return invalid("none of those blades has room to spare, on a host apart from the mirror's");
         };
         for id in groups {

@@ -9,8 +9,9 @@ use crate::derived::{can_link, links_max};
 use crate::place::hosts::Hosts;
 use crate::rebuild::{Need, need};
 use crate::state::{RegionInfo, RegionKind, State, TaskInfo};
+use crate::tier::Tier;
 use fatewire_wire::derived::{Link, PastSource};
-use fatewire_wire::view::{Change, GroupRow, MappingRow, PartKind, PartRow, RegionRow, TaskRow};
+use fatewire_wire::view::{Change, GroupRow, MappingRow, PartRow, RegionRow, TaskRow};
 use fatewire_wire::*;
 use std::borrow::Borrow;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -141,12 +142,12 @@ pub(crate) struct Index {
     /// For each blade, the mirror groups of which it is a member, the rebuild target or a former member.
     pub groups_on: Relation<PartId, GroupId>,
     pub pages_on: Tally<PartId>,
-    /// For each kind of blade and number of copies, the pages of the mirror groups that ask for that many.
-    pub pages_by_replicas: Tally<(PartKind, u8)>,
+    /// For each tier and number of copies, the pages of the mirror groups that ask for that many there.
+    pub pages_by_replicas: Tally<(Tier, u8)>,
     /// For each pipeline and blade, the number of mirror groups that use the link between them.
     pub links: Tally<(PipelineId, PartId)>,
-    /// For each class, the sum of its regions' [`RegionInfo::given_back`].
-    pub given_back: Tally<String>,
+    /// For each class and [`RegionInfo::is_on_disk`], the sum of the regions' [`RegionInfo::given_back`].
+    pub given_back: Tally<(String, bool)>,
     pub tenant_tasks: Tally<String>,
     /// The number of each tenant's regions and volumes, including private regions.
     pub tenant_regions: Tally<String>,
@@ -206,10 +207,10 @@ impl Index {
         index
     }
 
-    /// The pages that blades of `kind` would hold if each group had `copies(replicas)` copies.
-    pub fn pages_wanted(&self, kind: PartKind, copies: impl Fn(u8) -> u64) -> u64 {
-        let of_kind = self.pages_by_replicas.0.iter().filter(|((it, _), _)| *it == kind);
-        of_kind.map(|((_, replicas), pages)| pages * copies(*replicas)).sum()
+    /// The pages that the blades of `tier` would hold if each group had `copies(replicas)` copies.
+    pub fn pages_wanted(&self, tier: Tier, copies: impl Fn(u8) -> u64) -> u64 {
+        let of_tier = self.pages_by_replicas.0.iter().filter(|((it, _), _)| *it == tier);
+        of_tier.map(|((_, replicas), pages)| pages * copies(*replicas)).sum()
     }
 
     fn class_on(&mut self, direction: Direction, part: PartId, class: &str) {
@@ -228,7 +229,7 @@ impl Index {
         }
         let usage = if info.kind == RegionKind::Volume { &mut self.tenant_storage } else { &mut self.tenant_memory };
         usage.count(direction, &info.tenant, info.pages);
-        self.given_back.count(direction, &info.class, info.given_back);
+        self.given_back.count(direction, &(info.class.clone(), info.is_on_disk), info.given_back);
         self.tenant_regions.count(direction, &info.tenant, 1);
         if let Some(holder) = info.holder {
             self.snapshots_of.link(direction, holder, id);
@@ -291,7 +292,9 @@ impl Index {
             self.pages_on.count(direction, &aside.blade, pages);
         }
         self.tenant_groups.count(direction, &region.tenant, 1);
-        self.pages_by_replicas.count(direction, &(region.kind.blade_kind(), row.replicas), pages);
+        for share in region.tiers(row.replicas) {
+            self.pages_by_replicas.count(direction, &share, pages);
+        }
         self.need(direction, state, id);
     }
 

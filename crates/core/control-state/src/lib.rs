@@ -47,6 +47,7 @@ mod slowness;
 mod spreading;
 mod state;
 mod tasks;
+mod tier;
 
 use fatewire_wire::command::{Command, Outcome, Refusal, Reply, Retired};
 use fatewire_wire::controller::RequestId;

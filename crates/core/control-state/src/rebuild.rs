@@ -12,9 +12,10 @@ use crate::query::EventKind;
 use crate::report::history::follow_up::CopyOutcome;
 use crate::spreading::Spreading;
 use crate::state::{State, count, show};
+use crate::tier::Tier;
 use crate::{CommandResult, Feature, Rack, invalid};
 use fatewire_wire::command::{Destination, Refusal};
-use fatewire_wire::view::{GroupRow, PartKind, PartState};
+use fatewire_wire::view::{GroupRow, PartState};
 use fatewire_wire::*;
 use minicbor::{Decode, Encode};
 use std::collections::{BTreeMap, BTreeSet};
@@ -241,14 +242,23 @@ impl Rack {
         };
         let request =
             PlacementRequest { pipeline: row.pipeline, pages: row.pages.into(), beside: &beside, prefer: &prefer };
-        let ring = Ring::of(self, kind).with_room_for_a_copy(request.pages).without_aside(row);
-        let ring = ring.only(|blade| !(self.refuses_moves(blade) && Need::of(&self.state, row).whole));
-        let best = ring.pick(&request)?;
-        // A blade on the host of one of the copies does not separate them.
-        let separates = self.index.hosts.can_separate(&self.state, row) && !self.state.shares_host(best, &beside);
-        (beside.len() < row.replicas.into() || separates)
-            .then_some(best)
-            .or_else(|| self.quicker_blade(row, &ring, &request))
+        let is_move = Need::of(&self.state, row).whole;
+        let in_tier = |(tier, copies): (Tier, u8)| {
+            let is_short = beside.iter().filter(|it| self.state.tier(**it) == Some(tier)).count() < copies.into();
+            if !is_short && beside.len() < row.replicas.into() {
+                return None;
+            }
+            let ring = Ring::of(self, tier).with_room_for_a_copy(request.pages).without_aside(row);
+            let ring = ring.only(|blade| !(is_move && self.refuses_moves(blade)));
+            let best = ring.pick(&request)?;
+            // A blade on the host of one of the copies does not separate them. Nor does one whose tier has no copy there.
+            let is_doubled = |it: &PartId| self.state.tier(*it) == Some(tier) && self.state.shares_host(*it, &beside);
+            let separates = self.index.hosts.can_separate(&self.state, row)
+                && !self.state.shares_host(best, &beside)
+                && beside.iter().any(is_doubled);
+            (is_short || separates).then_some(best).or_else(|| self.quicker_blade(row, &ring, &request))
+        };
+        self.state.regions[&row.region].tiers(row.replicas).find_map(in_tier)
     }
 
     /// Whether a rebuild has lately found no room on this blade.
@@ -260,8 +270,9 @@ impl Rack {
     pub(crate) fn abandon_rebuild(&mut self, id: GroupId, epoch: Epoch) -> CommandResult {
         let target = self.group_at(id, epoch)?.rebuild_target.ok_or(Refusal::Stale(self.view().version))?;
         self.edit_group(id, |row| row.rebuild_target = None);
-        let (ticks, news) = match self.view().parts[&target.part].kind {
-            PartKind::Memory => (SHORT_TICKS, "has no room in its host's memory for the copy that was being built"),
+        let (ticks, news) = match self.state.tier(target.part) {
+            Some(Tier::DiskMemory) => (SHORT_TICKS, "has no room on its disk for the copy that was being built"),
+            Some(Tier::Memory) => (SHORT_TICKS, "has no room in its host's memory for the copy that was being built"),
             _ => (FULL_TICKS, "has no room on its disk for the copy that was being built"),
         };
         if self.state.repairs.awaited.insert(target.part, ticks).is_none() {
@@ -301,7 +312,8 @@ impl Rack {
         // blade.
         let copies: Vec<_> = present(&self.state, row).chain([rebuild_target.part]).collect();
         let doubled = |blade: &PartId| self.state.separates_copies() && self.state.shares_host(*blade, &copies);
-        let surplus = present(&self.state, row).filter(doubled).last();
+        let tier = self.state.tier(rebuild_target.part);
+        let surplus = present(&self.state, row).filter(|it| doubled(it) && self.state.tier(*it) == tier).last();
         let keep_rank = |incarnation: &Incarnation| {
             let row = self.view().alive(*incarnation)?;
             Some((
@@ -312,10 +324,14 @@ impl Rack {
                 surplus != Some(incarnation.part),
             ))
         };
-        while members.len() >= row.replicas.into() {
+        let mut shares = self.state.regions[&row.region].tiers(row.replicas);
+        let wanted = shares.find(|it| Some(it.0) == tier).map_or(row.replicas, |it| it.1);
+        let is_peer = |it: &Incarnation| self.state.tier(it.part).is_none_or(|its| Some(its) == tier);
+        while members.iter().filter(|it| is_peer(it)).count() >= wanted.into() {
             let (least, _) = members
                 .iter()
                 .enumerate()
+                .filter(|(_, it)| is_peer(it))
                 .min_by_key(|(_, incarnation)| keep_rank(incarnation))
                 .expect("replicas is not zero");
             former.push(members.remove(least).part);
@@ -420,6 +436,8 @@ impl Rack {
                     || self.barred_from(row).contains(&target)
                 {
                     return invalid(format!("to move mirror group {id}, {from} must hold a copy and {to} must not"));
+                } else if let Some(tier) = self.state.tier(source).filter(|it| Some(*it) != self.state.tier(target)) {
+                    return invalid(format!("{from} is a {}, so its copy can move only to another", tier.noun()));
                 } else if self.free_pages(target) < row.pages.into() || self.quarantines_part(target) {
                     return Err(Refusal::Full(format!(
                         "{to} has no room for {}; pick another",

@@ -4,7 +4,7 @@ use crate::migrate::{RULES_OF_PROTOCOL_2, RULES_OF_PROTOCOL_3};
 use crate::shares::Table;
 use crate::state::{RegionInfo, RegionKind, count, show};
 use crate::{CommandResult, Rack, check_name, invalid};
-use fatewire_wire::class::Placement;
+use fatewire_wire::class::{Class, Placement, SecondCopy};
 use fatewire_wire::command::{NewRegion, Refusal, RegionName};
 use fatewire_wire::view::{Change, RegionRow, RegionState, Tombstone};
 use fatewire_wire::*;
@@ -44,16 +44,17 @@ impl Rack {
         class: &str,
     ) -> CommandResult<RegionInfo> {
         self.check_table(Table::Protection, tenant, 1)?;
-        let spread = self.state.class(class).placement == Placement::Spread;
+        let Class { placement, second_copy, .. } = *self.state.class(class);
         Ok(RegionInfo {
             name: name.into(),
             tenant: tenant.into(),
             class: class.into(),
             kind,
             pages: 0,
-            spread,
+            spread: placement == Placement::Spread,
             retired_end: 0,
             given_back: 0,
+            is_on_disk: kind != RegionKind::Volume && second_copy == SecondCopy::Disk,
             origin: None,
             holder: None,
         })

@@ -17,6 +17,7 @@ use crate::report::explanation::Explanation;
 use crate::report::history::Ended;
 use crate::state::{RegionInfo, RegionKind, TaskInfo, bytes};
 use crate::status::*;
+use crate::tier::Tier;
 use fatewire_wire::command::{RegionName, TaskKind};
 use fatewire_wire::domain::{Break, Cause, Domain, Seeds, Verdict};
 use fatewire_wire::view::{GroupRow, PartKind, PartRow, PartState, RegionState};
@@ -58,6 +59,9 @@ impl Rack {
         let view = self.view();
         let lacking = |row: &&GroupRow| present(&self.state, row).count() < row.replicas.into() && !row.is_missing();
         let colocated = self.index.colocated.iter().filter(|id| !lacking(&&view.groups[*id])).count() as u64;
+        let short = |tier| {
+            view.parts.iter().filter(|(id, row)| Tier::of(row) == Some(tier) && self.is_short(**id)).count() as u64
+        };
         let rack = RackStatus {
             rack: self.state.settings.rack,
             version: view.version,
@@ -71,9 +75,11 @@ impl Rack {
             colocated_groups: colocated,
             rebuilding_groups: self.index.rebuilding.total(),
             stalled_groups: 0,
-            lacks_room_to_rebuild: crate::place::Ring::of(self, PartKind::Memory)
-                .lacks_room_to_rebuild(PartKind::Memory),
-            short_blades: self.view().parts.keys().filter(|id| self.is_short(**id)).count() as u64,
+            lacks_room_to_rebuild: [Tier::Memory, Tier::DiskMemory]
+                .into_iter()
+                .any(|tier| crate::place::Ring::of(self, tier).lacks_room_to_rebuild()),
+            short_blades: short(Tier::Memory),
+            short_disks: short(Tier::DiskMemory),
             slow_blades: view.parts.keys().filter(|id| self.state.is_slow(**id)).count() as u64,
             copied_bytes: 0,
             fabric: view.fabric.clone(),

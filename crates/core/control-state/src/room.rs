@@ -7,8 +7,8 @@
 use crate::index::holders;
 use crate::place::{PlacementRequest, Ring};
 use crate::rebuild::{Need, present};
+use crate::tier::Tier;
 use crate::{Feature, Rack};
-use fatewire_wire::view::PartKind;
 use fatewire_wire::{GroupId, PartId};
 
 /// So many of the groups that have just found no blade are looked at for one that a move would help.
@@ -32,12 +32,13 @@ impl Claims {
 }
 
 impl Rack {
-    pub(crate) fn claims(&self, kind: PartKind) -> Claims {
+    pub(crate) fn claims(&self, tier: Tier) -> Claims {
         let (given_back, mut claims) = (&self.index.given_back, Claims::default());
-        for class in given_back.keys().filter(|_| kind == PartKind::Memory) {
-            let copies = self.available(kind).count().min(self.state.class(class).replicas.into());
-            claims.pages += given_back.of(class);
-            claims.total += given_back.of(class) * copies as u64;
+        for key @ (class, is_on_disk) in given_back.keys() {
+            for (_, copies) in Tier::shares(self.state.class(class).replicas, *is_on_disk).filter(|it| it.0 == tier) {
+                claims.pages += given_back.of(key);
+                claims.total += given_back.of(key) * self.available_in(tier).count().min(copies.into()) as u64;
+            }
         }
         claims
     }
@@ -70,29 +71,31 @@ impl Rack {
 
     fn move_that_helps(&self, id: GroupId) -> Option<(GroupId, PartId, PartId)> {
         let (row, parts) = (&self.view().groups[&id], &self.view().parts);
-        let kind = parts[&present(&self.state, row).find(|part| parts[part].drained)?].kind;
-        let (pages, free) = (u64::from(row.pages), self.available(kind).map(|it| self.free_pages(it)).sum::<u64>());
+        let tier = self.state.tier(present(&self.state, row).find(|part| parts[part].drained)?)?;
+        let (pages, free) = (u64::from(row.pages), self.available_in(tier).map(|it| self.free_pages(it)).sum::<u64>());
         let is_open = |blade: &PartId| !self.is_full(*blade) && !self.refuses_moves(*blade);
         let (mirrors, others): (Vec<_>, Vec<_>) =
-            self.available(kind).filter(is_open).partition(|blade| holders(row).any(|it| it == *blade));
-        if free < pages + self.claims(kind).total || others.iter().any(|it| self.free_pages(*it) >= pages) {
+            self.available_in(tier).filter(is_open).partition(|blade| holders(row).any(|it| it == *blade));
+        if free < pages + self.claims(tier).total || others.iter().any(|it| self.free_pages(*it) >= pages) {
             return None;
         }
         let usable = others.into_iter().filter(|blade| !self.barred_from(row).contains(blade));
-        usable.flat_map(|from| self.index.groups_on.of(from).map(move |other| (from, other))).find_map(|(from, other)| {
-            let row = &self.view().groups[&other];
-            let may_move = self.free_pages(from) + u64::from(row.pages) >= pages
-                && row.has_member(from)
-                && present(&self.state, row).all(|part| !parts[&part].drained)
-                && self.state.regions[&row.region].holder.is_none()
-                && self.state.pins.leaves_blades_free(row.region)
-                && self.outlives_a_blade(row.region)
-                && self.check_movable(other).is_ok();
-            let beside: Vec<_> = may_move.then(|| holders(row).collect())?;
-            let request =
-                PlacementRequest { pipeline: row.pipeline, pages: row.pages.into(), beside: &beside, prefer: &[] };
-            let to = Ring::of(self, kind).without_aside(row).only(|it| mirrors.contains(&it)).pick(&request)?;
-            (!self.state.move_loses_a_host(row, from, to)).then_some((other, from, to))
-        })
+        usable.flat_map(|from| self.index.groups_on.of(from).map(move |other| (from, other))).find_map(
+            |(from, other)| {
+                let row = &self.view().groups[&other];
+                let may_move = self.free_pages(from) + u64::from(row.pages) >= pages
+                    && row.has_member(from)
+                    && present(&self.state, row).all(|part| !parts[&part].drained)
+                    && self.state.regions[&row.region].holder.is_none()
+                    && self.state.pins.leaves_blades_free(row.region)
+                    && self.outlives_a_blade(row.region)
+                    && self.check_movable(other).is_ok();
+                let beside: Vec<_> = may_move.then(|| holders(row).collect())?;
+                let request =
+                    PlacementRequest { pipeline: row.pipeline, pages: row.pages.into(), beside: &beside, prefer: &[] };
+                let to = Ring::of(self, tier).without_aside(row).only(|it| mirrors.contains(&it)).pick(&request)?;
+                (!self.state.move_loses_a_host(row, from, to)).then_some((other, from, to))
+            },
+        )
     }
 }

@@ -4,19 +4,21 @@
 //! measure, and for the switch to enforce. The controller uses the blade's word to prefer others for new copies.
 
 use crate::query::EventKind;
+use crate::tier::Tier;
 use crate::{CommandResult, Rack};
-use fatewire_wire::view::{PartKind, PartState};
+use fatewire_wire::view::PartState;
 use fatewire_wire::{Incarnation, PartId};
 
 impl Rack {
     pub(crate) fn report_shortage(&mut self, blade: Incarnation, is_short: bool) -> CommandResult {
-        let is_alive = self.view().alive(blade).is_some();
+        let (is_alive, is_on_disk) = self.view().alive(blade).map_or((false, false), |row| (true, row.is_on_disk));
         if let Some(info) = self.state.parts.get_mut(&blade.part).filter(|it| is_alive && it.is_short != is_short) {
             info.is_short = is_short;
-            let news = if is_short {
-                "is short of memory, so tasks that keep growing are refused"
-            } else {
-                "has memory again"
+            let news = match (is_short, is_on_disk) {
+                (true, false) => "is short of memory, so tasks that keep growing are refused",
+                (true, true) => "is short of room on its disk, so tasks that keep growing are refused",
+                (false, false) => "has memory again",
+                (false, true) => "has room on its disk again",
             };
             self.log_part(EventKind::Changed, blade.part, news);
             self.call_off_moves(blade.part);
@@ -29,10 +31,13 @@ impl Rack {
 
     /// What `status` says of a blade that lacks room.
     pub(crate) fn lack_of_room(&self, blade: PartId) -> Option<&'static str> {
-        match self.view().parts[&blade].kind {
+        match self.state.tier(blade)? {
+            Tier::DiskMemory if self.is_short(blade) => {
+                Some("its disk is nearly full, so tasks that keep growing are refused")
+            }
             _ if self.is_short(blade) => Some("its host is short of memory, so tasks that keep growing are refused"),
             _ if !self.is_full(blade) => None,
-            PartKind::Memory => {
+            Tier::Memory => {
                 Some("a rebuild did not fit in its host's memory; free some, and it is tried again within a minute")
             }
             _ => Some("a rebuild did not fit on its disk; make room there, and it is tried again within two minutes"),

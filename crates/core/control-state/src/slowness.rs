@@ -5,6 +5,7 @@
 use crate::place::{PlacementRequest, Ring};
 use crate::query::EventKind;
 use crate::state::State;
+use crate::tier::Tier;
 use crate::{Feature, Rack};
 use fatewire_wire::view::{GroupRow, PartKind, PartState};
 use fatewire_wire::{Incarnation, PartId};
@@ -49,7 +50,7 @@ impl Rack {
             return None;
         }
         let beside: Vec<_> = request.beside.iter().copied().filter(|blade| *blade != slow).collect();
-        let quick: Vec<_> = self.available(PartKind::Memory).filter(|blade| !self.state.is_slow(*blade)).collect();
+        let quick: Vec<_> = self.available_in(Tier::Memory).filter(|blade| !self.state.is_slow(*blade)).collect();
         let preferred: Vec<_> = quick.iter().copied().filter(|blade| request.prefer.contains(blade)).collect();
         let request = PlacementRequest { beside: &beside, ..*request };
         [preferred, quick].iter().find_map(|among| ring.pick_in_place_of(slow, among, &request))

@@ -6,8 +6,9 @@
 use crate::place::{PlacementRequest, Ring};
 use crate::query::EventKind;
 use crate::state::show;
+use crate::tier::Tier;
 use crate::{Feature, Rack};
-use fatewire_wire::view::{GroupRow, PartKind};
+use fatewire_wire::view::GroupRow;
 use fatewire_wire::{GroupId, PartId, PipelineId};
 use minicbor::{Decode, Encode};
 use std::collections::{BTreeMap, BTreeSet};
@@ -97,15 +98,16 @@ impl Rack {
         Some(())
     }
 
-    /// The pages on each memory blade that may take or give copies.
-    fn memory_loads(&self) -> BTreeMap<PartId, u64> {
-        let blades = self.available(PartKind::Memory).filter(|blade| !self.state.is_slow(*blade));
+    /// The pages on each memory blade that may take or give copies, in the tier of `part`.
+    fn memory_loads(&self, part: PartId) -> BTreeMap<PartId, u64> {
+        let tier = self.state.tier(part).filter(|tier| *tier != Tier::Storage);
+        let blades = tier.into_iter().flat_map(|tier| self.available_in(tier)).filter(|it| !self.state.is_slow(*it));
         blades.map(|blade| (blade, self.index.pages_on.of(&blade))).collect()
     }
 
     /// Has a part refilled in a while, if it is a memory blade in use that holds much less than some other.
     pub(crate) fn plan_refill(&mut self, part: PartId) {
-        let loads = self.memory_loads();
+        let loads = self.memory_loads(part);
         let is_emptier = loads.get(&part).is_some_and(|own| loads.values().any(|it| is_worth_a_refill(*it, *own)));
         if is_emptier && self.has(Feature::RackWideRebuilds) {
             self.state.repairs.spreading.refills.insert(part, REFILL_TICKS);
@@ -118,8 +120,11 @@ impl Rack {
         refills.values_mut().for_each(|ticks| *ticks = ticks.saturating_sub(1));
         let due = refills.iter().find(|(_, ticks)| **ticks == 0).map(|(blade, _)| *blade);
         let Some(to) = due.filter(|_| self.index.rebuilding.total() == 0) else { return };
-        let (mut loads, before) = (self.memory_loads(), self.index.pages_on.of(&to));
-        let ring = Ring::of(self, PartKind::Memory);
+        let (mut loads, before) = (self.memory_loads(to), self.index.pages_on.of(&to));
+        let Some(ring) = self.state.tier(to).map(|tier| Ring::of(self, tier)) else {
+            self.state.repairs.spreading.refills.remove(&to);
+            return;
+        };
         let homes: Vec<_> =
             (0..self.state.settings.pipelines).map(|it| [0, 1].map(|nth| ring.home(PipelineId(it), nth))).collect();
         let copies = loads.keys().flat_map(|from| self.index.groups_on.of(*from).map(move |id| (*from, id)));
@@ -168,7 +173,7 @@ impl Rack {
         let mirrors = groups.iter().flat_map(|(_, row)| row.copies()).map(|it| it.part).filter(|part| *part != from);
         let beside = Vec::from_iter(mirrors.collect::<BTreeSet<_>>());
         let request = PlacementRequest { pipeline, pages, beside: &beside, prefer: &[] };
-        Ring::of(self, PartKind::Memory).with_room_for_a_copy(pages).pick_in_place_of(from, &[to], &request)?;
+        Ring::of(self, self.state.tier(from)?).with_room_for_a_copy(pages).pick_in_place_of(from, &[to], &request)?;
         let groups: Vec<_> = groups.into_iter().map(|(id, _)| id).collect();
         groups.iter().for_each(|id| self.move_to_blade(*id, from, to));
         Some(groups)

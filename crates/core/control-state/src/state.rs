@@ -219,6 +219,9 @@ pub(crate) struct RegionInfo {
     /// that a switch with outdated rows cannot mistake a write to a new extent for one to a dropped extent.
     #[n(6)]
     pub retired_end: u64,
+    /// Whether its copies after the first are on [disks](crate::tier). Its class decides that when it is made.
+    #[cbor(n(231), default)]
+    pub is_on_disk: bool,
     /// The pages by which a private region is smaller than it has been, on which its task has a [claim](crate::room).
     #[cbor(n(230), default)]
     pub given_back: u64,

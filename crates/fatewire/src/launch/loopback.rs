@@ -33,6 +33,9 @@ pub struct Counts {
     /// Memory blades in each rack [default: 4]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(0..=i64::from(COUNT_MAX)))]
     pub memory: Option<u16>,
+    /// Memory blades in each rack that keep their pages on disk, for classes with `second_copy = "disk"` [default: 0]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(0..=i64::from(COUNT_MAX)))]
+    pub disk_memory: Option<u16>,
     /// Storage blades in each rack [default: 3]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(0..=i64::from(COUNT_MAX)))]
     pub storage: Option<u16>,
@@ -77,14 +80,16 @@ impl Counts {
             bail!("there is no rack {rack}; racks count from 0, and --racks adds more");
         }
         let kinds = [
-            (PartKind::Switch, Some(2), 2, ""),
-            (PartKind::Memory, self.memory, 4, "--memory"),
-            (PartKind::Storage, self.storage, 3, "--storage"),
-            (PartKind::Processor, self.processors, 4, "--processors"),
+            (PartKind::Switch, false, Some(2), 2, ""),
+            (PartKind::Memory, false, self.memory, 4, "--memory"),
+            (PartKind::Memory, true, self.disk_memory, 0, "--disk-memory"),
+            (PartKind::Storage, false, self.storage, 3, "--storage"),
+            (PartKind::Processor, false, self.processors, 4, "--processors"),
         ];
         for &rack in old.iter().chain(&new) {
-            for (kind, asked, default, flag) in kinds {
-                let count = |rack| config.of_kind(kind).filter(|part| part.rack == rack).count();
+            for (kind, is_on_disk, asked, default, flag) in kinds {
+                let count =
+                    |rack| config.of_kind(kind).filter(|it| it.rack == rack && it.is_on_disk == is_on_disk).count();
                 let have = count(rack);
                 // An existing rack keeps its count by default, and a new rack copies the first rack's.
                 let usual = if old.contains(&rack) { have } else { old.first().copied().map_or(default, count) };
@@ -92,7 +97,7 @@ impl Counts {
                 if wanted < have {
                     bail!("rack {rack} already has {flag} {have}, and `up` removes no part; see `fatewire remove`");
                 }
-                self.add(config, kind, rack, wanted - have);
+                self.add(config, kind, is_on_disk, rack, wanted - have);
             }
         }
 
@@ -104,12 +109,13 @@ impl Counts {
         Ok(())
     }
 
-    fn add(&self, config: &mut Config, kind: PartKind, rack: RackId, count: usize) {
+    fn add(&self, config: &mut Config, kind: PartKind, is_on_disk: bool, rack: RackId, count: usize) {
         let usual = config.of_kind(kind).next().map_or(BLADE_BYTES, |first| first.capacity);
         let capacity = if holds_pages(kind) { self.blade_size.unwrap_or(usual) } else { 0 };
         // A removed part may never join again, so a name is not reused if a lock file of that name exists.
         let unused = |part: &Part| config.part(&part.name).is_err() && !config.folder.lock(&part.name).exists();
-        let parts = (0..).map(|number| Part { capacity, ..Part::new(kind, rack, number, ONLY_HOST) });
+        let parts =
+            (0..).map(|number| Part { capacity, ..Part::with_medium(kind, is_on_disk, rack, number, ONLY_HOST) });
         let parts: Vec<_> = parts.filter(unused).take(count).collect();
         config.parts.extend(parts);
     }

@@ -76,6 +76,7 @@ struct Share {
     switches: u16,
     processors: u16,
     memory: u16,
+    disk_memory: u16,
     storage: u16,
 }
 
@@ -180,11 +181,12 @@ impl Topology {
             parts.push(Part { name: replica.clone(), bind, http: Some(http), ..usual });
         }
         for (&rack, share) in &host.racks {
-            for (kind, count) in [
-                (PartKind::Switch, share.switches),
-                (PartKind::Memory, share.memory),
-                (PartKind::Storage, share.storage),
-                (PartKind::Processor, share.processors),
+            for (kind, is_on_disk, count) in [
+                (PartKind::Switch, false, share.switches),
+                (PartKind::Memory, false, share.memory),
+                (PartKind::Storage, false, share.storage),
+                (PartKind::Processor, false, share.processors),
+                (PartKind::Memory, true, share.disk_memory),
             ] {
                 ensure!(count <= COUNT_MAX, "a host has at most {COUNT_MAX} parts of one kind in a rack");
                 let capacity = match kind {
@@ -193,7 +195,7 @@ impl Topology {
                     _ => 0,
                 };
                 for number in 0..count.into() {
-                    let usual = Part::new(kind, RackId(rack), number, name);
+                    let usual = Part::with_medium(kind, is_on_disk, RackId(rack), number, name);
                     let name = format!("{name}-{}", usual.name);
                     parts.push(Part { name, capacity, bind: next(unknown)?, ..usual });
                 }

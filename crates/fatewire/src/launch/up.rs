@@ -287,13 +287,15 @@ fn describe(global: &Global, args: &Args, folder: &Folder) -> anyhow::Result<Con
 
 /// Describes the cluster's size in words.
 pub fn shape(config: &Config) -> String {
-    let count = |kind| config.of_kind(kind).count();
+    let count = |kind| config.of_kind(kind).filter(|part| !part.is_on_disk).count();
+    let on_disk = config.parts.iter().filter(|part| part.is_on_disk).count();
     let some = |count, one: &str, ending| format!("{count} {one}{}", if count == 1 { "" } else { ending });
     format!(
-        "{} of {} processor, {} memory and {} storage blades{}, with {} and {}",
+        "{} of {} processor, {} memory{} and {} storage blades{}, with {} and {}",
         some(config.racks().len(), "rack", "s"),
         count(PartKind::Processor),
         count(PartKind::Memory),
+        if on_disk > 0 { format!(", {on_disk} disk-memory") } else { String::new() },
         count(PartKind::Storage),
         if config.racks().len() > 1 { " in all" } else { "" },
         some(count(PartKind::Switch), "switch", "es"),

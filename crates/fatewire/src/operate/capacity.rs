@@ -41,7 +41,7 @@ pub fn of_rack(session: &mut Session, rack: RackId) -> anyhow::Result<Capacity> 
 fn hosts<'a>(racks: &'a [Capacity], status: &'a Status) -> BTreeMap<&'a str, Host> {
     let mut hosts = BTreeMap::<_, Host>::new();
     for blade in racks.iter().flat_map(|rack| &rack.blades) {
-        let Some(memory) = blade.memory else { continue };
+        let Some(memory) = blade.memory.filter(|_| !blade.is_on_disk) else { continue };
         let host = hosts.entry(&*blade.host).or_default();
         host.blades_bytes += memory.used_bytes;
         host.spare_bytes = Some(memory.spare_bytes.min(host.spare_bytes.unwrap_or(u64::MAX)));
@@ -83,10 +83,16 @@ pub fn run(global: &Global, _: Args) -> anyhow::Result<()> {
             let [size, placed] = [it.capacity_bytes, it.placed_bytes].map(show_size);
             [it.name.clone(), word(&it.kind), it.host.clone(), size, placed, cell(used), takes.into()]
         };
+        let disk = |it: &Blade| {
+            let (memory, wear) = (it.memory?, it.memory?.wear?);
+            let [spare, written, daily] = [memory.spare_bytes, wear.written_bytes, wear.bytes_a_day()].map(show_size);
+            Some([it.name.clone(), spare, written, daily])
+        };
         sections([
             table("RACK,ROOM FOR REGIONS,ROOM FOR VOLUMES", racks.iter().map(rack)),
             table("HOST,TASKS USE,BLADES USE,SPARE", hosts.iter().map(host)),
             table("BLADE,KIND,HOST,SIZE,PLACED,USED,TAKES COPIES", blades().map(blade)),
+            table("DISK-MEMORY BLADE,SPARE ON DISK,WRITTEN,WRITTEN A DAY", blades().filter_map(disk)),
             shortfalls.iter().flat_map(|it| [&it.warning, "\n"]).collect(),
         ])
     })

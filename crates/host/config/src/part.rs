@@ -33,6 +33,9 @@ pub struct Part {
     /// A processor blade with a capacity of zero accepts any cap that fits in its host's memory, whatever its other
     /// tasks have.
     pub capacity: u64,
+    /// Whether a memory blade keeps its pages on the disk of its data folder.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_on_disk: bool,
     /// The part's data folder, if that is outside the cluster folder. See [`crate::Config::data_dir`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub data_dir: Option<PathBuf>,
@@ -50,7 +53,13 @@ impl Part {
         };
         let (advertise, host) = (Ipv4Addr::LOCALHOST.into(), host.to_owned());
         let bind = SocketAddr::new(advertise, 0);
-        Self { name, kind, rack, host, bind, advertise, http: None, capacity: 0, data_dir: None }
+        Self { name, kind, rack, host, bind, advertise, http: None, capacity: 0, is_on_disk: false, data_dir: None }
+    }
+
+    /// Like [`Part::new`], or with `is_on_disk` the memory blade of this number that keeps its pages on a disk.
+    pub fn with_medium(kind: PartKind, is_on_disk: bool, rack: RackId, number: usize, host: &str) -> Self {
+        let usual = Self::new(kind, rack, number, host);
+        if is_on_disk { Self { name: format!("r{rack}-memdisk{number}"), is_on_disk, ..usual } } else { usual }
     }
 
     /// The address at which other parts reach this one, once it listens on `port`.

@@ -1,11 +1,13 @@
-//! The store of a memory blade.
+//! The stores of memory blades.
 
+mod disk;
 mod gauge;
 mod heat;
 mod packer;
 mod pages;
 mod window;
 
+pub use disk::{DiskMemoryPages, DiskMemoryStore};
 pub use packer::{pack_cold_pages, start_packer};
 pub use pages::MemoryPages;
 pub use window::PipelineEnd;

@@ -4,7 +4,7 @@ use crate::heat::Sampler;
 use crate::{Shared, packer};
 use fatewire_blade::{Content, Edit, Pages, StoreError};
 use fatewire_sys::cooperative::Yielder;
-use fatewire_sys::frames::{Frame, PageTable, SPAN, Stored};
+use fatewire_sys::frames::{Frame, Packing, PageTable, SPAN, Stored};
 use fatewire_wire::retry_table::RetryTable;
 use fatewire_wire::{GroupId, MapId, PAGE_SIZE, Page, Position, TaskId, packing};
 use std::io;
@@ -16,6 +16,9 @@ const PAGES_FREED_IN_LINE_MAX: usize = 4096;
 /// That thread frees this many pages between its chances to yield.
 const PAGES_FREED_AT_ONCE: u32 = 64;
 
+/// What a corrupt page is packed to. No page unpacks from it, so a window leaves the read to the blade.
+const CORRUPT: &[u8] = &[0xFF];
+
 /// One replica in memory.
 pub struct MemoryPages {
     shared: Arc<Shared>,
@@ -26,6 +29,10 @@ pub struct MemoryPages {
     /// The last packed page that was read. The packer takes it away, so an idle replica has none.
     pub(crate) unpacked: Option<Box<Page>>,
     sampler: Sampler,
+}
+
+fn out_of_memory(error: &io::Error) -> StoreError {
+    StoreError(format!("it is out of memory: {error}"))
 }
 
 impl MemoryPages {
@@ -41,7 +48,15 @@ impl MemoryPages {
         }
         self.shared.gauge.took(image.len());
         let placed = Frame::new(image).and_then(|frame| self.place(page, frame));
-        placed.map(drop).map_err(|error| StoreError(format!("it is out of memory: {error}")))
+        placed.map(drop).map_err(|error| out_of_memory(&error))
+    }
+
+    /// Makes a page corrupt, because the disk from which this replica is built has lost it.
+    fn poison(&mut self, page: u32) -> Result<(), StoreError> {
+        self.table.remove(page..page + 1);
+        self.write(page, &[0; _])?;
+        let packed = self.table.pack_now(page, &[(page, Packing::Packed(CORRUPT.into()))]);
+        packed.map(drop).map_err(|error| out_of_memory(&error))
     }
 
     /// Gives a page the image in `frame`, and returns the frame that it had.
@@ -98,6 +113,7 @@ impl Pages for MemoryPages {
             Stored::Hole => Content::Hole,
             Stored::Zeros => Content::Data(&[0; PAGE_SIZE]),
             Stored::Whole(image) => Content::Data(image),
+            Stored::Packed(CORRUPT) => Content::Corrupt(None),
             Stored::Packed(bytes) => {
                 if self.sampler.picks() {
                     self.shared.heat.add(self.group, page);
@@ -126,7 +142,7 @@ impl Pages for MemoryPages {
                 Edit::RetryTable(table) => self.retry_table.clone_from(table),
                 Edit::CleanShutdowns(_) | Edit::Pedigree(_) => {}
                 Edit::Clone(_) => unreachable!("this store cannot clone"),
-                Edit::Poison(page, _) => return Err(StoreError(format!("it was sent page {page} as corrupt"))),
+                Edit::Poison(page, _) => self.poison(*page)?,
             }
         }
         // A rebuild would outrun the packer, and be given up though its copy fits.
@@ -175,6 +191,24 @@ mod tests {
     use zerocopy::TryFromBytes;
 
     const GROUP: GroupId = GroupId(0);
+
+    #[test]
+    fn a_corrupt_page_is_read_through_no_window_and_stays_corrupt_until_it_is_written() {
+        let store = MemoryStore::new().unwrap();
+        let (mut pages, window) = (store.open(GROUP, 64).unwrap(), store.window().unwrap());
+        let (mut pipeline, root) = (PipelineEnd::open(&window.offer()).unwrap(), window.root(&mut pages).unwrap());
+        pipeline.expose(&Exposed { tag: Tag::Exposed, group: GROUP.0.into(), root: root.into(), generation: 0.into() });
+        let edits = [Edit::Write(0, &[1; _]), Edit::Write(1, &[1; _]), Edit::Poison(1, None), Edit::Poison(2, None)];
+        pages.commit(&edits, Position::default()).unwrap();
+        pages.pack_now(&[0, 1, 2]);
+        for page in [1, 2] {
+            pages.thaw(page);
+            assert_eq!(pages.read(page), Ok(Content::Corrupt(None)));
+            assert_eq!(pipeline.read(GROUP, page, &mut [0; _]), None);
+            pages.write(page, &[2; _]).unwrap();
+            assert!(pipeline.read(GROUP, page, &mut [0; _]) == Some(&[2; PAGE_SIZE]));
+        }
+    }
 
     #[test]
     fn a_posted_page_that_is_packed_is_not_read_from_its_old_frame_and_thaws_if_it_is_read_often() {

@@ -1,7 +1,7 @@
 //! The table of the keys that a class has. The parser, the limits, the JSON Schema and `fate rules` are all driven by
 //! it.
 
-use fatewire_wire::class::{Class, DependsOn, DiesOn, FailsOn, Placement};
+use fatewire_wire::class::{Class, DependsOn, DiesOn, FailsOn, Placement, SecondCopy};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -110,6 +110,13 @@ pub(crate) const KEYS: &[Key] = &[
         kind: Kind::Count(1..=3),
         get: |class| class.replicas.into(),
         set: |class, value| class.replicas = value.try_into().expect("within the key's range"),
+    },
+    Key {
+        name: "second_copy",
+        about: "For a new region: whether its copies after the first are in DRAM, or on disk-memory blades.",
+        kind: Kind::Word(&[("memory", 0), ("disk", 1)]),
+        get: |class| class.second_copy as u64,
+        set: |class, value| class.second_copy = if value == 0 { SecondCopy::Memory } else { SecondCopy::Disk },
     },
     Key {
         name: "placement",

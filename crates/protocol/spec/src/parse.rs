@@ -3,7 +3,7 @@
 use crate::keys::{DETECT_KEYS, KEYS, Key, Kind, nanos};
 use crate::limits::{Conflict, conflict};
 use crate::{BUILTIN, CLASSES_MAX, LANGUAGE_VERSION, Problem, Problems, check_name, nearest};
-use fatewire_wire::class::{Class, DependsOn, DiesOn, FailsOn, Placement, Spec};
+use fatewire_wire::class::{Class, DependsOn, DiesOn, FailsOn, Placement, SecondCopy, Spec};
 use fatewire_wire::command::Mitigation;
 use fatewire_wire::view::Detect;
 use std::collections::BTreeMap;
@@ -31,6 +31,7 @@ pub fn builtin() -> Spec {
         dies_on: DiesOn::AnyCopy,
         taintable: true,
         replicas: 0,
+        second_copy: SecondCopy::Disk,
         placement: Placement::Spread,
         rebuild_rate: 0,
         mitigation: Mitigation {

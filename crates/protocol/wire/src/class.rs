@@ -71,6 +71,20 @@ pub enum Placement {
     Fixed,
 }
 
+/// Where a region's copies are, other than the one that answers reads.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[serde(rename_all = "snake_case")]
+#[cbor(map)]
+pub enum SecondCopy {
+    /// In DRAM, like the first.
+    #[default]
+    #[n(0)]
+    Memory,
+    /// On memory blades that keep their pages on disks.
+    #[n(1)]
+    Disk,
+}
+
 /// A fate class, which sets how failures are detected, how far they spread, and what is done about them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 #[cbor(map)]
@@ -90,6 +104,9 @@ pub struct Class {
     /// For a region: the number of copies of each page.
     #[n(4)]
     pub replicas: u8,
+    /// For a new region: where its copies after the first are.
+    #[cbor(n(230), default)]
+    pub second_copy: SecondCopy,
     /// For a region: how its extents are distributed.
     #[n(5)]
     pub placement: Placement,

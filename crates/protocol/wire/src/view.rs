@@ -108,6 +108,9 @@ pub struct PartRow {
     /// The timeouts with which the switch detects the part's death.
     #[n(7)]
     pub detect: Detect,
+    /// Whether a memory blade keeps its pages on a disk.
+    #[cbor(n(230), default)]
+    pub is_on_disk: bool,
     /// Set while a memory blade answers this much later than its peers. Its copies then move away.
     #[n(440)]
     pub slow_by: Option<Duration>,

@@ -6,6 +6,7 @@
 mod balance;
 mod corruption;
 mod derived;
+mod disk_memory;
 mod failover;
 mod fate;
 mod folders;

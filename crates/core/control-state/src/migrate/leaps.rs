@@ -86,7 +86,18 @@ impl Rack {
             let (epoch, state, detect) = (Epoch(0), PartState::Dead, self.detect_for(id));
             self.put_part(
                 id,
-                Some(PartRow { name, kind, epoch, boot, address, state, drained: false, detect, slow_by: None }),
+                Some(PartRow {
+                    name,
+                    kind,
+                    epoch,
+                    boot,
+                    address,
+                    state,
+                    drained: false,
+                    detect,
+                    is_on_disk: false,
+                    slow_by: None,
+                }),
             );
             self.log_part(EventKind::Changed, id, "is in the cluster's description, and has not joined");
         }

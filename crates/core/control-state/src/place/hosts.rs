@@ -10,15 +10,16 @@ use crate::migrate::RULES_OF_PROTOCOL_2;
 use crate::query::EventKind;
 use crate::rebuild::present;
 use crate::state::State;
+use crate::tier::Tier;
 use fatewire_wire::PartId;
-use fatewire_wire::view::{Change, GroupRow, PartKind, PartState};
-use std::collections::BTreeMap;
+use fatewire_wire::view::{Change, GroupRow, PartState};
+use std::collections::{BTreeMap, BTreeSet};
 
 /// An index of the hosts that have memory or storage blades.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Hosts {
-    /// For each kind of blade and each host that has such blades, whether one of them can take a new copy.
-    usable: BTreeMap<PartKind, BTreeMap<String, bool>>,
+    /// For each tier and each host that has such blades, whether one of them can take a new copy.
+    usable: BTreeMap<Tier, BTreeMap<String, bool>>,
     /// A copy of [`State::separates_copies`].
     separates: bool,
 }
@@ -56,24 +57,26 @@ impl Hosts {
     pub fn of(state: &State) -> Self {
         let mut usable = BTreeMap::<_, BTreeMap<_, bool>>::new();
         for (id, row) in &state.view.parts {
-            if matches!(row.kind, PartKind::Memory | PartKind::Storage) {
-                let host = usable.entry(row.kind).or_default().entry(state.host(*id).to_owned()).or_default();
+            if let Some(tier) = Tier::of(row) {
+                let host = usable.entry(tier).or_default().entry(state.host(*id).to_owned()).or_default();
                 *host |= row.state == PartState::Live && !row.drained;
             }
         }
         Self { usable, separates: state.separates_copies() }
     }
 
-    /// The hosts that have the kind of blade that this group uses, or `None` if there is only one.
-    fn choices(&self, state: &State, row: &GroupRow) -> Option<&BTreeMap<String, bool>> {
-        self.usable.get(&state.regions[&row.region].kind.blade_kind()).filter(|hosts| hosts.len() > 1)
+    /// The hosts of each tier that this group uses.
+    fn choices(&self, state: &State, row: &GroupRow) -> impl Iterator<Item = (&String, &bool)> + use<'_> {
+        state.regions[&row.region].tiers(row.replicas).filter_map(|(tier, _)| self.usable.get(&tier)).flatten()
     }
 
     /// The host that has several of the group's copies, if they are colocated.
     pub fn colocated_on<'s>(&self, state: &'s State, row: &GroupRow) -> Option<&'s str> {
-        let hosts = self.choices(state, row)?;
+        let first = self.choices(state, row).next()?.0;
+        self.choices(state, row).find(|(host, _)| *host != first)?;
         let copies: Vec<_> = present(state, row).collect();
         let doubled = copies.iter().find(|blade| state.shares_host(**blade, &copies))?;
+        let hosts: BTreeSet<_> = self.choices(state, row).map(|(host, _)| host).collect();
         (state.host_count(&copies) < hosts.len()).then(|| state.host(*doubled))
     }
 
@@ -82,7 +85,7 @@ impl Hosts {
         let is_new = |host: &String| present(state, row).all(|blade| state.host(blade) != host);
         self.separates
             && self.colocated_on(state, row).is_some()
-            && self.choices(state, row).into_iter().flatten().any(|(host, usable)| *usable && is_new(host))
+            && self.choices(state, row).any(|(host, usable)| *usable && is_new(host))
     }
 }
 

@@ -41,13 +41,13 @@ impl Ring<'_> {
 
     /// The fewest stripes that are needed so that every blade, and every host, is missing from at least one of them.
     fn stripes_to_lie_apart(&self, copies: usize) -> usize {
-        let hosts = self.open().map(|blade| blade.host).collect::<BTreeSet<_>>().len();
         let needed = |places: usize| if places > copies { places.div_ceil(places - copies) } else { 1 };
-        needed(hosts).max(needed(self.open().count()))
+        needed(self.hosts()).max(needed(self.open().count()))
     }
 
+    /// New blades for those of the stripe that are in this ring, after the others.
     fn pick_all(&self, stripe: &Planned, prefer: &[PartId]) -> Option<Vec<PartId>> {
-        let mut blades = Vec::new();
+        let mut blades: Vec<_> = stripe.blades.iter().copied().filter(|id| !self.has(*id)).collect();
         while blades.len() < stripe.blades.len() {
             let request =
                 PlacementRequest { pipeline: stripe.pipeline, pages: stripe.pages.into(), beside: &blades, prefer };
@@ -108,7 +108,9 @@ impl Rack {
     /// `lanes`.
     pub(crate) fn stripe(&self, id: RegionId, plan: Vec<Planned>, lanes: u16) -> CommandResult<Vec<Planned>> {
         let region = &self.state.regions[&id];
-        let ring = Ring::of(self, region.kind.blade_kind());
+        let holds_any = |tier| plan.iter().flat_map(|it| &it.blades).any(|blade| self.state.tier(*blade) == Some(tier));
+        let rings: Vec<_> = self.tiers(region).filter(|it| holds_any(it.0)).map(|it| Ring::of(self, it.0)).collect();
+        let ring = &rings[0];
         let is_large = plan.iter().map(|it| u64::from(it.pages)).sum::<u64>() > STRIPE_PAGES_MIN.into();
         let apart = (lanes > 1 || self.has(Feature::StripesOnOnePipeline)) && is_large && self.may_lie_apart(id);
         let mut held = BTreeMap::<PipelineId, u64>::new();
@@ -139,7 +141,8 @@ impl Rack {
             let cut = |count: usize| pages.div_ceil(count.try_into().unwrap_or(1));
             let mut share = cut(held.len()).next_multiple_of(STRIPE_PAGES_MIN);
             if apart {
-                let most = cut(ring.stripes_to_lie_apart(blades.len())).next_multiple_of(GRAIN_PAGES);
+                let most = cut(ring.stripes_to_lie_apart(blades.iter().filter(|it| ring.has(**it)).count()))
+                    .next_multiple_of(GRAIN_PAGES);
                 share = share.min(most.max(STRIPE_PAGES_MIN));
             }
             for first in (0..pages).step_by(share as usize) {
@@ -153,8 +156,8 @@ impl Rack {
         if !apart {
             return Ok(stripes);
         }
-        let used = self.rows_of(id).map(|row| (row.pipeline, blades_of(row))).collect();
-        Ok(ring.set_apart(&stripes, used).unwrap_or(stripes))
+        let used = || self.rows_of(id).map(|row| (row.pipeline, blades_of(row))).collect();
+        Ok(rings.into_iter().fold(stripes, |stripes, ring| ring.set_apart(&stripes, used()).unwrap_or(stripes)))
     }
 
     /// The blades to prefer for a new copy of this group. They are the blades that its region already uses, so that the

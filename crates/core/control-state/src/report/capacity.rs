@@ -3,6 +3,7 @@
 use crate::Rack;
 use crate::place::Ring;
 use crate::state::bytes;
+use crate::tier::Tier;
 use bytesize::ByteSize;
 use fatewire_wire::RackId;
 use fatewire_wire::blade::MemoryUse;
@@ -35,6 +36,8 @@ pub struct Capacity {
 pub struct Blade {
     pub name: String,
     pub kind: PartKind,
+    /// Whether it is a memory blade that keeps its pages on a disk.
+    pub is_on_disk: bool,
     pub host: String,
     /// It is `None` if the blade is dead.
     pub address: Option<SocketAddr>,
@@ -64,7 +67,7 @@ impl Rack {
         let view = self.view();
         let rows = view.parts.iter().filter(|(_, row)| matches!(row.kind, PartKind::Memory | PartKind::Storage));
         let mut rows: Vec<_> = rows.collect();
-        rows.sort_by_key(|(_, row)| (row.kind, row.name.len(), &row.name));
+        rows.sort_by_key(|(_, row)| (Tier::of(row), row.name.len(), &row.name));
         let places: BTreeMap<_, _> = rows.iter().enumerate().map(|(place, (id, _))| (**id, place)).collect();
         let mut mirrors = BTreeMap::<_, u64>::new();
         for row in view.groups.values() {
@@ -76,6 +79,7 @@ impl Rack {
             Blade {
                 name: status.name,
                 kind: row.kind,
+                is_on_disk: row.is_on_disk,
                 host: status.host,
                 address: (row.state != PartState::Dead).then_some(status.address),
                 takes_copies: row.state == PartState::Live && !row.drained,
@@ -84,11 +88,11 @@ impl Rack {
                 memory: None,
             }
         });
-        let room = |kind| bytes(Ring::of(self, kind).room_for_mirrors(kind));
+        let room = |tier| bytes(Ring::of(self, tier).room_for_mirrors());
         Capacity {
             rack: self.state.settings.rack,
-            region_room_bytes: room(PartKind::Memory),
-            volume_room_bytes: room(PartKind::Storage),
+            region_room_bytes: room(Tier::Memory),
+            volume_room_bytes: room(Tier::Storage),
             blades: blades.collect(),
             mirrors: mirrors.into_iter().collect(),
         }
@@ -109,33 +113,37 @@ impl Capacity {
     ///
     /// A copy does not count if no other is left to rebuild it from, or if the rack has no further blade at all.
     pub fn without(&self, loss: &str, is_lost: impl Fn(&Blade) -> bool) -> Vec<Shortfall> {
-        let of_kind = |kind, noun| {
-            let (unplaced, unbacked) = self.rebuild(kind, &is_lost);
+        let of_tier = |(kind, is_on_disk, noun): (PartKind, bool, &str)| {
+            let (unplaced, unbacked) = self.rebuild(|it| (it.kind, it.is_on_disk) == (kind, is_on_disk), &is_lost);
+            let place = if is_on_disk { "on the hosts' disks" } else { "in the hosts' memory" };
             let (bytes, lack) = [
                 (unplaced, format!("would fit on no {noun} blade; add or undrain one")),
-                (unbacked, "would not fit in the hosts' memory; free some, or add a host".into()),
+                (unbacked, format!("would not fit {place}; free some, or add a host")),
             ]
             .into_iter()
             .find(|(bytes, _)| *bytes > 0)?;
             let warning = format!("without {loss}, {} of copies {lack}", ByteSize(bytes));
             Some(Shortfall { loss: loss.into(), kind, bytes, warning })
         };
-        of_kind(PartKind::Memory, "memory").into_iter().chain(of_kind(PartKind::Storage, "storage")).collect()
+        let (memory, storage) = (PartKind::Memory, PartKind::Storage);
+        let tiers = [(memory, false, "memory"), (memory, true, "disk-memory"), (storage, false, "storage")];
+        tiers.into_iter().filter_map(of_tier).collect()
     }
 
     /// Gives each lost copy to the emptiest blade that may have it. Returns the bytes that no blade's size admits, and
     /// those for which the hosts that could take them have no memory.
-    fn rebuild(&self, kind: PartKind, is_lost: impl Fn(&Blade) -> bool) -> (u64, u64) {
-        let of_kind = (0..self.blades.len()).filter(|place| self.blades[*place].kind == kind);
-        let (lost, left): (Vec<_>, Vec<_>) = of_kind.partition(|place| is_lost(&self.blades[*place]));
+    fn rebuild(&self, is_in_tier: impl Fn(&Blade) -> bool, is_lost: impl Fn(&Blade) -> bool) -> (u64, u64) {
+        let tier = (0..self.blades.len()).filter(|place| is_in_tier(&self.blades[*place]));
+        let (lost, left): (Vec<_>, Vec<_>) = tier.partition(|place| is_lost(&self.blades[*place]));
         let free = |it: &Blade| if it.takes_copies { it.capacity_bytes.saturating_sub(it.placed_bytes) } else { 0 };
         let mut free: Vec<_> = self.blades.iter().map(free).collect();
         let (mut unplaced, mut unbacked) = (0, 0);
         let hosts = left.iter().map(|place| &self.blades[*place]).filter(|it| it.takes_copies);
         let mut spare: BTreeMap<_, _> = hosts.filter_map(|it| Some((&it.host, it.memory?.spare_bytes))).collect();
         for (set, size) in &self.mirrors {
-            let (sources, targets): (Vec<usize>, Vec<_>) = left.iter().partition(|place| set.contains(place));
-            let counts = |place: &&usize| set.contains(place) && !sources.is_empty() && !targets.is_empty();
+            let targets: Vec<_> = left.iter().copied().filter(|place| !set.contains(place)).collect();
+            let has_source = set.iter().any(|place| !is_lost(&self.blades[*place]));
+            let counts = |place: &&usize| set.contains(place) && has_source && !targets.is_empty();
             for blade in lost.iter().filter(counts).map(|place| &self.blades[*place]) {
                 let mut rest = *size;
                 while rest > 0
@@ -176,12 +184,13 @@ mod tests {
         let blade = |(name, placed_bytes): (&str, u64)| Blade {
             name: name.into(),
             kind: PartKind::Memory,
+            is_on_disk: false,
             host: name.into(),
             address: Some(([127, 0, 0, 1], 1).into()),
             takes_copies: true,
             capacity_bytes: 100,
             placed_bytes,
-            memory: Some(MemoryUse { used_bytes: placed_bytes / 2, spare_bytes }),
+            memory: Some(MemoryUse { used_bytes: placed_bytes / 2, spare_bytes, wear: None }),
         };
         let blades = [("a", 60), ("b", 60), ("c", placed_on_third)].map(blade).into();
         let mirrors = vec![(vec![0, 1], 60), (vec![2], placed_on_third)];

@@ -60,6 +60,8 @@ pub struct RackStatus {
     pub stalled_groups: u64,
     /// The number of memory blades whose hosts are short of memory.
     pub short_blades: u64,
+    /// The disk-memory blades whose disk is nearly full.
+    pub short_disks: u64,
     /// The number of memory blades that are much slower than their peers.
     pub slow_blades: u64,
     /// Whether the memory blades are so unequal that the largest one's copies would not all fit on the others.

@@ -27,6 +27,7 @@ mod shares;
 mod shrinking;
 mod spreading;
 mod stored;
+mod tiers;
 mod timelines;
 mod turns;
 mod users;

@@ -146,12 +146,12 @@ impl Rig {
         refusal
     }
 
-    /// The request with which a new process would join as the part `name`.
+    /// The request with which a new process would join as the part `name`. Those named `k0..` are disk-memory blades.
     pub fn joining(&self, name: &str) -> Join {
         let kind = match &name[..1] {
             "s" => PartKind::Switch,
             "p" => PartKind::Processor,
-            "m" => PartKind::Memory,
+            "m" | "k" => PartKind::Memory,
             "c" => PartKind::Controller,
             _ => PartKind::Storage,
         };
@@ -169,6 +169,7 @@ impl Rig {
             capacity,
             overcommits: false,
             pool: None,
+            is_on_disk: name.starts_with('k'),
         }
     }
 

@@ -78,6 +78,7 @@ fn commands(spec: Spec) -> Vec<Command> {
             capacity: 16,
             overcommits: false,
             pool: None,
+            is_on_disk: false,
         }),
         Command::Promote { switch: incarnation, replacing: switch, urgent: true },
         Command::Declare { switch, proposal },

@@ -109,6 +109,7 @@ pub fn part(name: &str, kind: PartKind, state: PartState) -> Option<PartRow> {
         state,
         drained: false,
         detect,
+        is_on_disk: false,
         slow_by: None,
     })
 }
@@ -162,6 +163,7 @@ impl Bench {
             pid: 1,
             data_dir,
             capacity: 0,
+            is_on_disk: false,
             overcommits: false,
             pool: None,
             stamp: None,

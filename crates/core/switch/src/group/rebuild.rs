@@ -269,7 +269,7 @@ impl Group {
         }
         // The earlier writes reach the target with the chunks, and are synced in the `Sealing` step.
         let start_seq = self.stream.sequenced;
-        self.replicas.push(Replica::at(start_seq, target, link, false));
+        self.replicas.push(self.replica_at(start_seq, target, link, false));
         let (step, next) = (Step::Resting(turn.now), 0..0);
         let (imports, copied, has_corrupt_pages, is_untouched) = (0, 0, false, true);
         self.rebuild = Some(Rebuild {

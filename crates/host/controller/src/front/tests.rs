@@ -78,6 +78,7 @@ fn switch_row(state: PartState) -> PartRow {
         state,
         drained: false,
         detect,
+        is_on_disk: false,
         slow_by: None,
     }
 }

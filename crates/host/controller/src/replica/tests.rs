@@ -20,7 +20,18 @@ struct Lone {
 
 fn part(name: &str, kind: PartKind) -> Part {
     let (name, host, bind) = (name.to_owned(), "here".to_owned(), ([127, 0, 0, 1], 0).into());
-    Part { name, kind, rack: RACK, host, bind, advertise: bind.ip(), http: None, capacity: 0, data_dir: None }
+    Part {
+        name,
+        kind,
+        rack: RACK,
+        host,
+        bind,
+        advertise: bind.ip(),
+        http: None,
+        capacity: 0,
+        is_on_disk: false,
+        data_dir: None,
+    }
 }
 
 fn tenant(name: &str) -> Identity {

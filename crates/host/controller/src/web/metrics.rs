@@ -177,6 +177,9 @@ impl Samples {
             let labels = [("part", &*blade.name), ("host", &blade.host)];
             self.gauge("blade_used_bytes", "The memory that a memory blade really uses", &labels, memory.used_bytes);
             self.gauge("blade_spare_bytes", "What its host could still give it", &labels, memory.spare_bytes);
+            if let Some(wear) = memory.wear {
+                self.counter("blade_written_bytes", "What it has written to its disk", &labels, wear.written_bytes);
+            }
         }
         for it in capacity.shortfalls() {
             let labels = [("loss", &*it.loss), ("kind", &word(it.kind))];

@@ -147,7 +147,8 @@ pub fn run(
     let service_runner = ServiceRunner::new(config, part, authority, keyring, driver.mailbox(), attempts)?;
     // This starts processes, so it waits until no inherited descriptor could reach them.
     orphans::watch(config.folder.clone())?;
-    let (mailbox, has_memory_blades) = (driver.mailbox(), config.local().any(|it| it.kind == PartKind::Memory));
+    let (mailbox, has_memory_blades) =
+        (driver.mailbox(), config.local().any(|it| it.kind == PartKind::Memory && !it.is_on_disk));
     let shortages = shortage::watch(has_memory_blades, move || mailbox.wake())?;
     let processor = Emulated::control(processor, emulator);
     let mut blade = Blade { config, part, processor, service_runner, links: links_socket, listener, sigterm };

@@ -47,6 +47,7 @@ impl Status {
             (Severity::Degraded, "mirror groups short of a copy", rack.degraded_groups - rack.colocated_groups),
             (Severity::Degraded, "degraded mirror groups whose copies share a host", rack.colocated_groups),
             (Severity::Degraded, "memory blades whose host is short of memory", rack.short_blades),
+            (Severity::Degraded, "disk-memory blades whose disk is nearly full", rack.short_disks),
             (Severity::Degraded, "slow memory blades", rack.slow_blades),
             (Severity::Degraded, "drained blades whose copies wait for room", waiting),
             (Severity::Degraded, "copies being built", rack.rebuilding_groups),

@@ -84,7 +84,12 @@ pub struct Rig {
 pub fn holder(blade: u16) -> Holder {
     let (name, address) = (format!("blade{blade}"), ([127, 0, 0, 1], blade).into());
     let endpoint = Endpoint { name, address, lane: Lane::Data(PipelineId(0)) };
-    Holder { incarnation: Incarnation { part: PartId(blade), epoch: Epoch(1) }, boot: Boot(1), endpoint }
+    Holder {
+        incarnation: Incarnation { part: PartId(blade), epoch: Epoch(1) },
+        boot: Boot(1),
+        endpoint,
+        is_on_disk: false,
+    }
 }
 
 /// Returns the assignment for a group of `region`, with a replica on each of `blades`. Each region has its own tenant.

@@ -173,7 +173,8 @@ impl Balancer {
 
     fn choose(&mut self, now: Time, view: &View, requests: &Map<GroupId, u64>) -> Option<MoveRequest> {
         let open = view.parts.iter().filter(|(_, it)| it.kind == PartKind::Memory && it.state == PartState::Live);
-        let mut blades: Loads<_> = open.filter(|(_, it)| !it.drained).map(|(id, _)| (*id, BTreeMap::new())).collect();
+        let mut blades: Loads<_> =
+            open.filter(|(_, it)| !it.drained && !it.is_on_disk).map(|(id, _)| (*id, BTreeMap::new())).collect();
         let mut pipelines: Loads<_> =
             (0..self.settings.pipelines).map(|id| (PipelineId(id), BTreeMap::new())).collect();
         for (row, count) in requests.iter().filter_map(|(id, count)| Some((view.groups.get(id)?, *count))) {

@@ -141,10 +141,10 @@ impl Slowness {
         self.requests[0] += requests;
     }
 
-    /// Takes the live memory blades, and which of them are slow, from the rows.
+    /// Takes the live memory blades, and which of them are slow, from the rows. It leaves out those on disks, which always are.
     pub fn follow(&mut self, now: Time, view: &View) {
         self.blades.retain(|blade, _| view.alive(*blade).is_some());
-        for (part, row) in view.parts.iter().filter(|(_, row)| row.kind == PartKind::Memory) {
+        for (part, row) in view.parts.iter().filter(|(_, row)| row.kind == PartKind::Memory && !row.is_on_disk) {
             if let Some(blade) = view.incarnation(*part) {
                 self.follow_blade(now, blade, row.address.ip(), row.slow_by.is_some());
             }

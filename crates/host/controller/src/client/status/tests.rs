@@ -80,6 +80,7 @@ fn status_from(behaviours: [Behaviour; 3]) -> Status {
                 advertise,
                 http: None,
                 capacity: 0,
+                is_on_disk: false,
                 data_dir: None,
             });
             scope.spawn(move || mock(number, behaviour, &credentials, listener, is_over));

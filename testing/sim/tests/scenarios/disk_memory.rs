@@ -1,0 +1,99 @@
+//! Scenarios in which a region's second copy is on a disk-memory blade.
+
+use fatewire_check::oracle::Class;
+use fatewire_check::record::{RegionIndex, TaskIndex};
+use fatewire_sim::Verb::{self, Read, Write, WriteHalf};
+use fatewire_sim::{Fault, MILLISECOND, PartIndex, Rig, SECOND, Shape, TaskSpec, storm_on_disks};
+
+struct Tiers {
+    rig: Rig,
+    region: RegionIndex,
+    task: TaskIndex,
+    memory: PartIndex,
+    disk: PartIndex,
+}
+
+impl Tiers {
+    /// A region with three written pages on the first of two blades in each tier.
+    fn new() -> Self {
+        let mut rig = Rig::new(Shape { memory: 2, disk_memory: 2, ..Shape::default() }, 1);
+        let blades = ["mem0", "memdisk0"];
+        let region = rig.create(Class::MIRRORED, (0..8).collect(), |it| it.on = blades.map(Into::into).into()).unwrap();
+        let (task, [memory, disk]) =
+            (rig.start_task(TaskSpec::on(rig.part("proc0"), &[region])), blades.map(|name| rig.part(name)));
+        let mut tiers = Self { rig, region, task, memory, disk };
+        assert!((0..3).all(|page| tiers.is_served(Write, page)));
+        tiers
+    }
+
+    fn is_served(&mut self, verb: Verb, page: u64) -> bool {
+        let task = self.task;
+        self.rig.require("the task", |rig| rig.task_idle(task));
+        self.rig.request(task, verb, self.region, page);
+        self.rig.require("an answer", |rig| rig.task_idle(task));
+        self.rig.last_was_served(task)
+    }
+
+    /// Crashes a blade, and waits until the blade called `heir` has its copy.
+    fn replace(&mut self, blade: PartIndex, heir: &str) {
+        self.rig.inject(&Fault::Crash(blade));
+        let is_whole = |rig: &Rig| {
+            let members = &rig.view().groups.values().next().unwrap().members;
+            members.len() == 2 && members.iter().any(|it| rig.view().parts[&it.part].name == heir)
+        };
+        self.rig.require("a rebuild", is_whole);
+        self.rig.lift(&Fault::Crash(blade));
+    }
+
+    fn finish(self) {
+        let tally = self.rig.finish().tally;
+        assert_eq!(tally.broken(), [], "{tally}");
+    }
+}
+
+#[test]
+fn reads_do_not_wait_for_the_disk_and_writes_do() {
+    let mut it = Tiers::new();
+    it.rig.inject(&Fault::Pause(it.disk));
+    for (verb, is_answered) in [(Read, true), (Write, false)] {
+        it.rig.request(it.task, verb, it.region, 0);
+        it.rig.run_for(5 * MILLISECOND);
+        assert_eq!(it.rig.task_idle(it.task), is_answered);
+    }
+    it.rig.lift(&Fault::Pause(it.disk));
+    it.finish();
+}
+
+#[test]
+fn a_page_that_the_disk_has_lost_fails_alone_after_a_rebuild_from_it_until_it_is_written() {
+    let mut it = Tiers::new();
+    it.rig.inject(&Fault::RotPage(it.disk, 1));
+    it.replace(it.memory, "mem1");
+    assert_eq!([0, 1, 2].map(|page| it.is_served(Read, page)), [true, false, true]);
+    assert!(it.is_served(Write, 1) && it.is_served(Read, 1));
+    it.finish();
+}
+
+#[test]
+fn a_bad_page_on_the_disk_takes_a_partial_write_and_is_repaired_when_it_is_read() {
+    let mut it = Tiers::new();
+    it.rig.inject(&Fault::RotPage(it.disk, 1));
+    assert!(it.is_served(WriteHalf(true), 1));
+    it.rig.inject(&Fault::Pause(it.memory));
+    it.rig.request(it.task, Read, it.region, 1);
+    it.rig.run_for(100 * MILLISECOND);
+    it.rig.lift(&Fault::Pause(it.memory));
+    it.rig.run_for(SECOND);
+    assert!(it.is_served(Read, 1));
+    it.replace(it.memory, "mem1");
+    assert!(it.is_served(Read, 1));
+    it.finish();
+}
+
+#[test]
+fn storms_break_no_promise() {
+    for seed in 0..200 {
+        let tally = storm_on_disks(seed).tally;
+        assert_eq!(tally.broken(), [], "replay with `fatewire-sim --disk-memory --seed {seed} --trace debug`\n{tally}");
+    }
+}
