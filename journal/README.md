@@ -23,6 +23,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A bad sector, and a full disk](decisions/a-bad-sector.md)
 - [A storage blade's will](decisions/a-blades-will.md)
 - [A compressed cache inside the cap](decisions/a-compressed-cache.md)
+- [A second copy on disk](decisions/a-copy-on-disk.md)
 - [A drain asks before it stops](decisions/a-drain-asks-before-it-stops.md)
 - [A host with a few idle cores](decisions/a-few-idle-cores.md)
 - [A fork of the whole volume](decisions/a-fork-of-the-whole-volume.md)
@@ -133,6 +134,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [Remote pages show as swapped](decisions/remote-pages-show-as-swapped.md)
 - [A volume's retry table on disk](decisions/retry-table-on-disk.md)
 - [Revoking one tenant's credentials](decisions/revoking-credentials.md)
+- [Room for those who run](decisions/room-for-those-who-run.md)
 - [Scans that the model hid](decisions/scans-that-the-model-hid.md)
 - [Sealed pages](decisions/sealed-pages.md)
 - [Services come back](decisions/services-come-back.md)

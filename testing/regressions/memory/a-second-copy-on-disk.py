@@ -69,7 +69,7 @@ def rot(rack):
     with file_of(rack).open("r+b") as file:
         file.write(bytes(MIB))
     disk.pwrite(data[:512], 0)
-    said = rack.attempt("scrub", "r").stdout
+    said = rack("scrub")
     replace(rack, "r0-mem0")
     is_whole = disk.pread(len(data), 0) == data
     return SECRET in stored or not is_whole, f"the file {'shows' if SECRET in stored else 'hides'} the data; {said}"
