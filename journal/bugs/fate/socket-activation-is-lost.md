@@ -1,11 +1,11 @@
-# Socket activation is lost (use-8)
+# Socket activation was lost (use-8)
 
-Found by a model tester. It is open.
+Found by a model tester.
 
-**How it shows.** Socket activation fails under `fatewire run`, and under `fatewire-runc` without a manager, because `LISTEN_PID` names the pager.
+**How it showed.** Socket activation failed under `fatewire run`, and under `fatewire-runc` without a manager, because `LISTEN_PID` named the pager.
 
-**Cause.** By reading at 0ef09670: `access/pager/src/process_tree/launch.rs:66` starts a child, and `LISTEN_PID` still names the pager.
+**Cause.** The pager starts the program as its child, and a program takes the sockets only if that variable has its own id.
 
-**Fix.** None was attempted.
+**Fix.** If the variable has the id with which `fatewire` started, the child puts its own there before its exec. It also drops `LISTEN_PIDFDID`, which would contradict that.
 
-**Test.** `testing/regressions/containers/socket-activation-is-lost.py`, which is expected to fail.
+**Test.** `testing/regressions/containers/socket-activation-is-lost.py`. It does not try the runtime's `create`.

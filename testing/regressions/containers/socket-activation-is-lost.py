@@ -1,5 +1,4 @@
 # id: use-8 at 0ef09670
-# expected to fail: Socket activation fails under `fatewire run`, and under `fatewire-runc` without a manager, because `LISTEN_PID` names the pager.
 # variants: MODE=run
 """A listening socket that is passed as systemd does it, with LISTEN_FDS and LISTEN_PID, must reach the program.
 
