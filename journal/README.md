@@ -420,7 +420,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [Podman could not find runc (use-5)](bugs/fate/podman-could-not-find-runc.md)
 - [`podman stop` took a group down (use-4)](bugs/fate/podman-stop-took-a-group-down.md)
 - [Ports used up a switch's descriptors (lease-10)](bugs/fate/ports-used-up-a-switchs-descriptors.md)
-- [Socket activation is lost (use-8)](bugs/fate/socket-activation-is-lost.md)
+- [Socket activation was lost (use-8)](bugs/fate/socket-activation-is-lost.md)
 - [Stalls that caused no takeover (lease-7)](bugs/fate/stalls-that-caused-no-takeover.md)
 - [Suspected hangs of switches and links (lease-5, K36, K37)](bugs/fate/suspected-hangs-of-switches-and-links.md)
 - [Switches that disagreed on the round trip (controller-5)](bugs/fate/switches-that-disagreed-on-the-round-trip.md)

@@ -39,3 +39,9 @@ We then read every table that is keyed by a thread's id or bell. Two could hand 
 | --- | --- | --- |
 | The porter's waiters | A first thread is killed between two rounds of a long wait. Its successor's first summons passes for the next round, and is never reported. | A thread's end removes its waiter. |
 | The pager's callers | A newcomer is killed after the pager has taken its call, and its end is not reported. The porter's report of the next owner passes for a repeat. | Each report names the call that it repeats. |
+
+## A search for others
+
+We then ran a program whose threads map, discard, fork, spawn, exec and exit at random, and which is killed in a third of its rounds. It never hung, but 24 of 1,746 runs were ended with
+"a process was killed while it changed memory that another shares". In each, the other was a child of `vfork` from the time when its parent was small. Only the children of paged parents
+were marked as guests, which are killed with their host. Now both are, and 1,100 runs had no failure. `a-kill-beside-an-early-vfork-ends-the-task` shows it every time.

@@ -43,10 +43,13 @@ impl Tracer {
         self.census.threads.insert(child, Thread { confinement, small, runtime, clone_flags, ..new });
         if self.census.thread(child).leads_process {
             self.census.thread(child).creator = Some(id);
-            self.census.thread(child).is_guest = place.is_some() && !forked && self.control.is_untraced(id);
+            let [own, parents] = [child, id].map(|it| self.census.threads[&it].small.as_ref().map(Arc::as_ptr));
+            let shares = if own.is_some() { own == parents } else { place.is_some() && !forked };
+            let is_guest = shares && self.control.is_untraced(id);
+            self.census.thread(child).is_guest = is_guest;
             self.helpers.add_process(child);
             // Its parent's process is exiting, and the evictor may have gone. So it is as if that had exited a moment sooner.
-            if exists && self.census.thread(child).is_guest && self.census.thread(id).has_finished {
+            if exists && is_guest && place.is_some() && self.census.thread(id).has_finished {
                 let _ = child.signal_process(libc::SIGKILL);
             }
             for signal in signalled.iter().filter(|_| exists) {

@@ -116,9 +116,9 @@ impl Tracer {
         let process = newcomer.host().filter(|_| newcomer.is_thread()).map_or(id, Tid);
         // If every known thread of its process has ended, it becomes their deputy.
         let leads_process = !newcomer.is_thread() || host.is_none();
-        self.census
-            .threads
-            .insert(id, Thread { process, small, leads_process, confinement, ..Thread::new(id, Phase::Running) });
+        let is_guest = !newcomer.is_thread() && host.is_some();
+        let new = Thread::new(id, Phase::Running);
+        self.census.threads.insert(id, Thread { process, small, leads_process, is_guest, confinement, ..new });
         self.control.gate().waits.add(id);
         // Its host has been paged only if it still waits at its birth.
         if let Some(place) = place {
