@@ -67,6 +67,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [Congestion is a measured delay](decisions/congestion-is-a-measured-delay.md)
 - [Containers are tasks](decisions/containers-are-tasks.md)
 - [Containers stay traced](decisions/containers-stay-traced.md)
+- [Copies between blades, and pages packed once](decisions/copies-between-blades.md)
 - [Keeping copies on separate hosts](decisions/copies-on-separate-hosts.md)
 - [Cores without I/O, and four shared mechanisms](decisions/cores-without-io.md)
 - [Tasks declare their volumes](decisions/declared-volumes.md)

@@ -43,3 +43,18 @@ With the slots out of the way, a crash of 8 GiB was still declared after 0.11 s.
 A chunk is packed into runs when its last local page leaves, and loses nothing, so no policy changes. One whose slots are scattered stays whole.
 
 A digest of 8 bytes was rejected. It decides whether a page is written at all, and a fleet compares 10^15 of them a year. The kernel's tables hold the markers that make `pagemap` truthful, so they stay too.
+
+## Figures
+
+These are single runs of `testing/bench/bench-large-heap.py`, with 512 MiB local, on four cores of an overloaded machine. The new build had assertions and little optimisation, and the old one was a release build.
+
+| | Before, 4 GiB | After, 8 GiB |
+| --- | --- | --- |
+| From a kill to its declaration | 157 ms | 5 to 6 ms, at 6 GiB, traced or not |
+| Another thread's stall at a discard | 169 ms | 7 ms |
+| At an unmap | 278 ms | 144 ms |
+| At a fork | 34 ms | 17 ms |
+| The pager's own memory | 39 MiB | 39 MiB |
+
+**Left.** An unmap now stalls other threads for as long as the kernel takes over it, because that refuses every fill until the call's event has been read. Discarding a large range before it is unmapped would end that,
+and needs a stop at `munmap`. A container's init still frees its memory before its end is known, since the kernel waits for every process of its namespace. Nothing above 8 GiB has been measured.
