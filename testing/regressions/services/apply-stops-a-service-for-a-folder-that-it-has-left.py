@@ -31,7 +31,6 @@ def test():
         apply("new" if CONTROL else "old", 1)
         wait((rack.root / ("new" if CONTROL else "old") / "starts").exists)
         apply("new", 2)
-        # `stop` would refuse, since the rack cannot tell that the service has left the mount.
         os.kill(rack.task("mount")["pid"], signal.SIGTERM)
         until("the mount's end", lambda: rack.task("mount")["state"] != "running")
         if MODE == "declared":
