@@ -30,3 +30,16 @@ A rebuild from a disk can bring a page that has failed its tag, and a DRAM blade
 The page is stored as one packed byte from which nothing unpacks. The switch then falls back to the link, and an overwrite or a discard clears it with no code of its own.
 
 A partial write to a corrupt page leaves it corrupt. The other copy has the write, and a repair takes it from there.
+
+## Figures
+
+These are two runs of `testing/bench/bench-disk-memory.py --mib 512`, on four cores of an overloaded machine with a virtual disk, in a build with assertions and little optimisation. Only the DRAM means much.
+
+| | Both in DRAM | Second on disk |
+| --- | --- | --- |
+| DRAM over native, with a quarter local: just after a pass · at rest | 2.25 · 2.24 | 1.26 · 1.10 |
+| Thousands of operations a second, half of them writes | 647 and 705 | 283 and 275 |
+| A rebuild after the DRAM blade's death, GiB/s | 0.27 and 0.66 | 0.22 and 0.26 |
+
+The DRAM is from the second run. The first summed the blades' mapped pages, which missed most of their memory at rest. Both columns exceed the arithmetic, probably because fetched pages keep their remote copies for a while.
+The goal of 1.05 is so not shown yet, and the rate of writes has not been profiled. The first things to try are one write for a batch of pages, and a file for each lane.
