@@ -4,20 +4,24 @@
 `prepare` writes a topology and its credentials into a folder. Copy that to every machine, and run `fatewire up` there.
 Then start `play` on the processors' machines. It needs root and cc. Once its programs are full, it prints a line of
 JSON each second. Break machines meanwhile. At SIGTERM it checks every page, and exits with 1 unless all are right.
+`watch` prints what any machine has spent so far, each second.
 """
 
 import argparse
 import json
+import os
 import signal
 import subprocess
 import sys
 import tempfile
-import threading
 import time
+from collections import Counter
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from harness.driver import Rack
+from tenancy.account import cores_seconds
+from tenancy.usage import read
 
 
 def prepare(args: argparse.Namespace) -> int:
@@ -41,11 +45,12 @@ def progress(program: subprocess.Popen[bytes]) -> list[int]:
 
 
 def play(args: argparse.Namespace) -> int:
-    rack, is_over, began = Rack(args.binary, args.dir), threading.Event(), time.monotonic()
-    signal.signal(signal.SIGTERM, lambda *_: is_over.set())
+    rack, began = Rack(args.binary, args.dir), time.monotonic()
+    signals: list[int] = []  # Setting an event in a handler can deadlock.
+    signal.signal(signal.SIGTERM, lambda number, _: signals.append(number))
 
     def report(**figures: object) -> None:
-        print(json.dumps({"seconds": round(time.monotonic() - began, 1), **figures}), flush=True)
+        print(json.dumps({"at": time.time(), "seconds": round(time.monotonic() - began, 1), **figures}), flush=True)
 
     with tempfile.TemporaryDirectory() as folder:
         source = Path(__file__).parents[1] / "tenancy/programs/hold.c"
@@ -53,7 +58,8 @@ def play(args: argparse.Namespace) -> int:
         argv = [*rack.command, "run", f"--local={args.mib // 4}MiB", "--", f"{folder}/hold", str(args.mib)]
         pipe = subprocess.PIPE
         programs = [subprocess.Popen(argv, stdin=pipe, stdout=pipe, bufsize=0) for _ in range(args.programs)]
-        while not is_over.wait(1):
+        while not signals:
+            time.sleep(1)
             touches, micros = zip(*map(progress, programs), strict=True)
             status = rack.status()
             report(
@@ -69,6 +75,22 @@ def play(args: argparse.Namespace) -> int:
         statuses = [program.wait() for program in programs]
     report(statuses=statuses)
     return int(any(statuses))
+
+
+def watch(_: argparse.Namespace) -> int:
+    """In seconds and bytes. A process that ends leaves its name's sum."""
+    tick, cores = os.sysconf("SC_CLK_TCK"), os.sched_getaffinity(0)
+    while True:
+        names: Counter[str] = Counter()
+        for stat in Path("/proc").glob("[0-9]*/stat"):
+            name, _name_ends, rest = read(stat).partition("(")[2].rpartition(") ")
+            names[name] += sum(map(int, rest.split()[11:13]))
+        row = {"at": time.time(), "cores": len(cores)} | {it: us / 1e6 for (_all, it), us in cores_seconds(cores).items()}
+        links = [line.replace(":", " ").split() for line in read("/proc/net/dev").splitlines()[2:]]
+        traffic = {link[0]: {"received": int(link[1]), "sent": int(link[9])} for link in links}
+        busy = {name: ticks / tick for name, ticks in names.most_common(8)}
+        print(json.dumps({**row, "processes": busy, "links": traffic}), flush=True)
+        time.sleep(1)
 
 
 def main() -> int:
@@ -87,6 +109,7 @@ def main() -> int:
     step.add_argument("--programs", type=int, default=8)
     step.add_argument("--mib", type=int, default=3072, help="each program's memory, of which a quarter is local")
     step.set_defaults(step=play)
+    steps.add_parser("watch").set_defaults(step=watch)
     args = parser.parse_args()
     return int(args.step(args))
 
