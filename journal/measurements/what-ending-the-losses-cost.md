@@ -20,7 +20,16 @@ testing/bench/figures.py host/others local/start --repeats 1
 
 The slowdown follows the native crowd's time, which varies by a fifth. [The marks](../decisions/remote-pages-show-as-swapped.md) have their own figures.
 
+A later series timed 5f7f9f49 in the same way. The full host was slower in two pairs of three, and all ranges overlap.
+
+| What | 5d746d2a | 5f7f9f49 |
+| --- | --- | --- |
+| A full host of `others`, half local: slowdown | 2.56, 2.53, 2.34 | 2.52, 3.00, 2.85 |
+| Page operations in shared memory, millions a second | 8.89, 9.30, 9.44 | 10.01, 8.84, 8.95 |
+| A container's start, ms | 74.6, 88.1, 83.3 | 88.1, 82.0, 88.2 |
+| Kill to the last notice of 3,000 programs, ms | 73, 79, 65 | 58, 67, 76 |
+
 The cost in availability is the [roll call and the seal](../../docs/restoring.md#a-sealed-rack), which wait for an operator after a cold start that lacks a part or whose log went back.
 A container's exit with 0, and a tenant's `status`, now need a majority.
 
-Not timed: later commits, anything through the gate or between hosts, page rates, mounts, containers and backups.
+Not timed: anything through the gate or between hosts, mounts and backups.
