@@ -199,6 +199,8 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [What light paging costs](measurements/what-light-paging-costs.md)
 - [What the fixes cost](measurements/what-the-fixes-cost.md)
 - [What the fixes of the known bugs cost](measurements/what-the-known-bugs-fixes-cost.md)
+- [Where a full host's time goes](measurements/where-a-full-hosts-time-goes.md)
+- [Where a rack's time goes](measurements/where-a-racks-time-goes.md)
 
 ## Checks
 
