@@ -23,6 +23,7 @@ Only the last was built. The others lost on argument.
 - **Only the dialler can dial, and the stuck data is often the listener's.** A request is acknowledged, and its answer meets the cut. So a link that may be owed an answer sends a
   *nudge*, a frame that nobody reads, and any cut then shows as the dialler's own unacknowledged data. A lone request that has had its answer needs none. The first nudge was an
   empty frame, until a test showed that those are legal.
+- **The driver cannot know all that is owed.** A greeting or a reason for a wait looks like an answer, and the link then rested while its connection was lost. So a port or a relay says when a request has waited for a second.
 - **A probe is as large as a packet can be,** in both directions. Otherwise a small MTU would have its links replaced for ever, and hide the stall that leads to a takeover.
 - **A probe has no key.** A forged echo can only cause a dial, and whoever can forge one can also reset the link.
 - **A full network must not be fed.** A probe queues behind the link's data, so a deep queue acknowledges the data first. A probe that was itself delayed or lost a packet counts only after 2 s.
@@ -43,5 +44,8 @@ Hosts were network namespaces on four shared cores, in a build with assertions. 
 | An export's connection, or a trunk, goes silent | 60 s, and `EIO` | 0.3 s |
 
 A paged program has several links, and meets each silent one in turn: three cost it 0.8 to 1.4 s. With eight such racks on the four cores, its longest stall was 7 s.
+
+Under 45,000 checked requests a second, with lost and altered packets, a minute of random flaps of up to 0.6 s killed no blade, broke no promise, and stalled no client for more than 0.74 s
+(`check-bad-links.py --flap`). It showed that one altered packet on the link for leases passed for the active switch's crash. Now only the liveness link says that.
 
 Three older scripts hold one connection up to delay a write or a heartbeat. They now drop the probes too, or they would test nothing.

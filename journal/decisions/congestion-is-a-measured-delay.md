@@ -10,6 +10,7 @@ A full network makes things late, and a dead host sends nothing. So every sign i
 | Sign | Why it is sound |
 | --- | --- |
 | The lease has lapsed, and pages still arrive | They were in a queue, and the grants are behind them. The switch serves nothing meanwhile, so the queue empties. A cut or a slow host stops the pages too, and its grants stay late, so it is left as before. |
+| Grants stay late but in time to serve, while pages flow | The rack is being served, so nothing is urgent. A host that is slow by less than a lease looks the same, and is left after a minute, or when the load ends. |
 | A silent predecessor returns | It was only late. The sign used to be its silence. |
 | The predecessor reported a delay, or a part that only the standby heard returns | As before |
 
@@ -20,19 +21,22 @@ A crowd's fourfold patience is now earned. The factor is the longest silence, in
 
 | Option | Result |
 | --- | --- |
-| Any late grant under load is a sign | A slow host under load would be kept for a minute, where it is left in 0.3 s. Not built. |
+| Any late grant under load is a sign | Every slow host under load would be kept for a minute, where it is left in 0.3 s. Not built. |
+| Only a lapsed lease is a sign, for up to 3 s | It passed its first runs, and then had a takeover in 6 of 13. The queue often stands at less than a lease, or for longer than 3 s. |
+| Withhold the lease until the queue is empty, and measure again | The ports' backlog takes seconds to arrive, so the test would cost more than the takeover. Not built. |
 | A successor presumes that it is loaded for a second, as it used to | One seed in 12,000 then took long leases on an idle rack, and served nothing for too long. Resent requests arrive within milliseconds, so the presumption is gone. |
 | Long leases while the queue empties | They would let the load refill it, so that the delay looked like a slow host's. Late grants do not count towards them meanwhile. |
 
 ## Results
 
-| Script, in single runs | Before | After |
+| Script | Before | After |
 | --- | --- | --- |
 | A power cut beside a busy writer | 4.1 s | 1.14 s |
 | A power cut beside 260 idle exports | 10 s | 1.1 s |
-| 32 clients on links of 50 Mbit/s with queues of 8 MB | Takeovers | None |
+| 32 clients on links of 50 Mbit/s with queues of 8 MB | Takeovers | None in 15 shorter runs, on crowded cores. In three the switch briefly called itself slow, so the script stays an open bug. |
 
 **Not shown.** The [10,000 programs](../measurements/ten-thousand-programs.md) that led to the old rule have not run under the new one. A first silence there of over three timeouts now causes a takeover, where it took twelve.
 A host that dies within 10 s of a real sign, under load, still costs 4 s.
 
 A scenario had demanded that 256 idle tasks make a switch ignore a cut of 6 s, which is the bug. Its successor has the same cut, under load, after a silence of 2.5 s.
+Another had demanded one takeover for late grants under load, and now demands none.

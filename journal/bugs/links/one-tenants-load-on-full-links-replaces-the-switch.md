@@ -6,6 +6,6 @@ Found by a model tester.
 
 **Cause.** The queue before the switch held its grants up too, so it reported itself as slow before it had any reason to suspect congestion.
 
-**Fix.** [It waits for the queue to empty](../../decisions/congestion-is-a-measured-delay.md).
+**Fix.** [It waits for the queue to empty](../../decisions/congestion-is-a-measured-delay.md). Near misses remain on crowded cores, so the bug is still listed.
 
 **Test.** `testing/regressions/links/one-tenants-load-on-full-links-replaces-the-switch.py`.

@@ -77,6 +77,8 @@ pub enum Fault {
     Reset(PartIndex, PartIndex),
     /// Every link between the two parts breaks.
     ResetAll(PartIndex, PartIndex),
+    /// Every link that the first part has dialled to the second breaks.
+    ResetDialled(PartIndex, PartIndex),
     /// All links between the two parts that carry pages break. Their control links are not affected.
     ResetPageLinks(PartIndex, PartIndex),
     /// The controller's leader stands down.
@@ -110,7 +112,7 @@ impl Fault {
             SmallMtu(a, b) | SwallowPageLinks(a, b) | SwallowSome(a, b) | DropDials(a, b) | Lossy(a, b, _) => {
                 [&a[..], b].concat()
             }
-            Reset(a, b) | ResetAll(a, b) | ResetPageLinks(a, b) | SwapDisks(a, b) => vec![*a, *b],
+            Reset(a, b) | ResetAll(a, b) | ResetDialled(a, b) | ResetPageLinks(a, b) | SwapDisks(a, b) => vec![*a, *b],
             Rot(_) | RotPage(..) | LoseLeaf(..) | ReadsFail(_) | Short(..) | Election | Drain(_) | PauseTask(_) => {
                 Vec::new()
             }
@@ -247,10 +249,13 @@ impl Rig {
                 }
             }
             Fault::PauseTask(task) => self.world.pause(self.tasks[task].process, self.random.random()),
-            Fault::Reset(a, b) => self.world.reset_links(self.parts[a].site, self.parts[b].site, |_| true, 0.6),
-            Fault::ResetAll(a, b) => self.world.reset_links(self.parts[a].site, self.parts[b].site, |_| true, 1.0),
+            Fault::Reset(a, b) => self.world.reset_links(self.parts[a].site, self.parts[b].site, |_, _| true, 0.6),
+            Fault::ResetAll(a, b) => self.world.reset_links(self.parts[a].site, self.parts[b].site, |_, _| true, 1.0),
+            Fault::ResetDialled(a, b) => {
+                self.world.reset_links(self.parts[a].site, self.parts[b].site, |_, by_a| by_a, 1.0)
+            }
             Fault::ResetPageLinks(a, b) => {
-                self.world.reset_links(self.parts[a].site, self.parts[b].site, |lane| lane != Lane::Control, 1.0);
+                self.world.reset_links(self.parts[a].site, self.parts[b].site, |lane, _| lane != Lane::Control, 1.0);
             }
             Fault::Election => self.consensus.depose(),
             Fault::Drain(part) => _ = self.consensus.order(Command::Drain(self.parts[part].name.clone())),

@@ -37,7 +37,7 @@ impl Rig {
         let pause = Fault::Pause(index);
         self.inject(&pause);
         for other in self.parts.iter().map(|part| part.site).filter(|other| *other != site) {
-            self.world.reset_links(site, other, |lane| lane == fatewire_wire::Lane::Control, 1.0);
+            self.world.reset_links(site, other, |lane, _| lane == fatewire_wire::Lane::Control, 1.0);
         }
         pause
     }

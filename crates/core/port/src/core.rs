@@ -682,6 +682,9 @@ impl Core {
         }
         let oldest = self.taken().map(|(_, slot)| slot).min_by_key(|slot| slot.since);
         let waiting = oldest.filter(|slot| now.since(slot.since) >= EXPLAIN_AFTER).map(|slot| self.reason(slot));
+        if waiting.is_some() {
+            self.links.expect_answers(|link| self.slots.iter().any(|slot| slot.stage == SlotState::Sent(link)), io);
+        }
         let quiet_for = self.options.deadline.map_or(EXPLAIN_AFTER, |deadline| deadline.min(EXPLAIN_AFTER));
         self.needs_review_at = oldest.map_or(now, |slot| slot.since) + quiet_for;
         self.publish(waiting);

@@ -156,6 +156,10 @@ impl Links {
         self.links.iter().any(|link| link.greeted)
     }
 
+    pub fn expect_answers<Mail>(&self, is_owing: impl Fn(LinkId) -> bool, io: &mut impl Io<Mail>) {
+        self.links.iter().filter(|link| is_owing(link.id)).for_each(|link| io.expect_answer(link.id));
+    }
+
     pub fn forget(&mut self, id: LinkId) {
         self.links.retain(|link| link.id != id);
     }

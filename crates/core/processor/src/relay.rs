@@ -14,11 +14,15 @@ use fatewire_wire::trunk::{Channel, Frame, Signal, Via};
 use fatewire_wire::{
     Endpoint, Event, Identity, Io, Lane, LinkId, Machine, Malformed, PipelineId, PortId, RackId, Time, decode,
 };
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
+use std::time::Duration;
 
 /// The most requests in flight on a first trunk, apart from demand reads. Light loads fit, and so stay in one batch.
 const SPARE_PLACES: usize = 32;
+
+/// How often a relay whose ports wait checks that the network has not lost their trunks.
+const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Which of the trunks to a pipeline a request takes.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -98,12 +102,15 @@ pub struct Relay {
     trunks: Trunks,
     /// A port's channels have the number of its link.
     ports: BTreeMap<LinkId, Port>,
+    /// Whether a request may be unanswered, and when to look.
+    is_owed: bool,
+    review_at: Option<Time>,
 }
 
 impl Relay {
     /// A relay for a rack with this many pipelines.
     pub fn new(rack: RackId, pipelines: u16) -> Self {
-        Self { rack, pipelines, trunks: Trunks::default(), ports: BTreeMap::new() }
+        Self { rack, pipelines, trunks: Trunks::default(), ports: BTreeMap::new(), is_owed: false, review_at: None }
     }
 
     fn port_frame(&mut self, link: LinkId, frame: &[u8], io: &mut impl Io<Switch>) -> Result<(), Malformed> {
@@ -121,6 +128,7 @@ impl Relay {
             return Err(Malformed);
         }
         port.unanswered += 1;
+        self.is_owed = true;
         let is_bulk = Pace::of(request.op, port.unanswered) == Pace::Bulk;
         let way = if request.op == Op::Read && port.count(Place::Demand) < DEMAND_DEPTH {
             port.places.push((request.slot.get(), Place::Demand));
@@ -223,8 +231,14 @@ impl Machine for Relay {
         }
     }
 
-    fn tick(&mut self, _: Time, _: &mut impl Io<Switch>) -> Time {
-        Time::NEVER
+    fn tick(&mut self, now: Time, io: &mut impl Io<Switch>) -> Time {
+        if self.review_at.take_if(|at| *at <= now).is_some() {
+            let waiting = self.ports.values().filter(|port| port.unanswered > 0);
+            let owing: BTreeSet<_> = waiting.flat_map(|port| port.trunks.values().copied()).collect();
+            self.is_owed = !owing.is_empty();
+            owing.into_iter().for_each(|trunk| io.expect_answer(trunk));
+        }
+        if self.is_owed { *self.review_at.get_or_insert(now + REVIEW_INTERVAL) } else { Time::NEVER }
     }
 }
 

@@ -171,14 +171,17 @@ impl World {
         }
     }
 
-    /// Resets each link between sites `a` and `b` whose lane passes `lanes`, with probability `chance`. The last frames
+    /// Resets each link between sites `a` and `b` that is `wanted`, given its lane and whether `a` dialled it, with probability `chance`. The last frames
     /// in flight may be lost.
-    pub fn reset_links(&mut self, a: SiteId, b: SiteId, lanes: impl Fn(Lane) -> bool, chance: f64) {
+    pub fn reset_links(&mut self, a: SiteId, b: SiteId, wanted: impl Fn(Lane, bool) -> bool, chance: f64) {
         for index in (0..self.net.pipes.len()).step_by(2) {
             let pipe = &self.net.pipes[index];
-            let Some(to) = pipe.to.filter(|to| !pipe.local && !pipe.ended && lanes(to.lane)) else { continue };
+            let Some(to) = pipe.to.filter(|_| !pipe.local && !pipe.ended) else { continue };
             let ends = (self.processes[pipe.from.process].site, self.processes[to.process].site);
-            if (ends == (a, b) || ends == (b, a)) && self.net.random.random_bool(chance) {
+            if (ends == (a, b) || ends == (b, a))
+                && wanted(to.lane, ends == (a, b))
+                && self.net.random.random_bool(chance)
+            {
                 for (index, ends) in [(index, ends), (index + 1, (ends.1, ends.0))] {
                     self.net.lose_tail(index, self.net.cuts.contains(&ends));
                     self.net.hang_up(index, Closure::Broken);

@@ -323,13 +323,24 @@ fn a_congested_switch_without_a_standby_waits_longer_for_a_silent_blade() {
 }
 
 #[test]
-fn grants_that_every_active_switch_gets_late_cause_one_takeover() {
+fn grants_that_every_active_switch_gets_late_under_load_cause_no_takeover() {
     play_with(NETWORK, |it| {
         congest(it, 9, |it, host| Fault::Slow(host.clone(), it.all_but(&host), 30 * MILLISECOND));
-        assert_eq!(it.takeovers(), 1);
+        assert_eq!(it.takeovers(), 0);
         // A host that stays slow when the load has ended is left.
-        it.slow_down(it.standby.clone(), 50);
-        it.settles_after(2);
+        it.slow_down(it.active.clone(), 50);
+        it.settles_after(1);
+    });
+}
+
+#[test]
+fn a_host_too_slow_for_a_lease_is_left_under_load_too() {
+    play_with(NETWORK, |it| {
+        let reader = it.rig.start_task(TaskSpec { depth: 64, ..TaskSpec::on(it.rig.part("proc1"), &[it.region]) });
+        load(it, reader, 10);
+        it.slow_down(it.active.clone(), 80);
+        load(it, reader, 6);
+        assert_eq!(it.takeovers(), 1);
     });
 }
 
@@ -974,6 +985,17 @@ fn a_blade_whose_link_flaps_is_held_out_until_that_has_been_steady() {
         assert!(it.trouble().contains("and mem1 keeps failing, so after 3 deaths that blade is held out"));
         it.rig.run_for(3 * SECOND);
         assert_eq!((epoch(&it.rig) - first, it.trouble()), (3, String::new()));
+        it.settles_after(0);
+    });
+}
+
+#[test]
+fn a_link_for_leases_that_breaks_causes_no_takeover() {
+    play(|it| {
+        for _ in 0..20 {
+            it.rig.inject(&Fault::ResetDialled(it.rig.active_switch(), *it.standby.last().unwrap()));
+            it.rig.run_for(330 * MILLISECOND);
+        }
         it.settles_after(0);
     });
 }

@@ -17,7 +17,7 @@ use std::time::Duration;
 /// All that a probe sends. It fills a jumbo frame, and fits in TCP's first window.
 static FILLING: [u8; 10 << 10] = [Echo::BYTE; _];
 
-/// Probes follow each other after a sixteenth of the time for which the path has been probed, within these bounds.
+/// Probes follow each other after a sixteenth of the time since one passed, within these bounds.
 const INTERVAL_MIN: Duration = Duration::from_millis(20);
 const INTERVAL_MAX: Duration = Duration::from_millis(250);
 const PAUSE_AFTER_PASS: Duration = Duration::from_millis(60);
@@ -147,7 +147,7 @@ impl Probes {
                     Err(_) => (None, true),
                 };
                 if pass.is_some_and(|it| it.echo.is_some()) {
-                    (path.launched, path.next_at) = (0, path.next_at.max(now + PAUSE_AFTER_PASS));
+                    (path.began, path.launched, path.next_at) = (now, 0, now + PAUSE_AFTER_PASS + 2 * path.round_trip);
                 }
                 passes.extend(pass.map(|pass| (*address, pass)));
                 if has_ended {

@@ -90,7 +90,14 @@ impl Vigil {
     /// Records that a frame is sent. Returns whether the link has rested, and must be listed for looks again.
     #[inline]
     pub fn sent(&mut self) -> bool {
-        (self.frames, self.is_answered) = (self.frames.saturating_add(1), false);
+        self.frames = self.frames.saturating_add(1);
+        self.expect_answer()
+    }
+
+    /// Like [`Vigil::sent`], for an answer to an earlier frame.
+    #[inline]
+    pub fn expect_answer(&mut self) -> bool {
+        self.is_answered = false;
         let has_rested = !std::mem::replace(&mut self.is_listed, true);
         self.has_heard |= has_rested;
         has_rested

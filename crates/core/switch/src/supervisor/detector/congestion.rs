@@ -23,14 +23,18 @@ const FLOW_WITHIN: Duration = Duration::from_millis(64);
 /// A sign counts for this long after pages have stopped, since congestion stops them too.
 const LOADED_FOR: Duration = Duration::from_secs(1);
 
-/// The deepest queue that the switch waits out.
-const DRAINING_MAX: Duration = Duration::from_secs(3);
+/// How long a switch without a lease waits for its queue to empty, before it takes that for a standing one.
+const DRAINING_MAX: Duration = Duration::from_secs(1);
+
+/// Grants count as queued when none has been timely for this many leases. That comes before the switch would call itself slow.
+const LEASES_UNTIL_QUEUED: u32 = 3;
 
 const PATIENCE_MAX: u32 = 4;
 
 pub struct Congestion {
     timing: Timing,
     clock: Time,
+    late_for: Duration,
     sign_at: Time,
     until: Time,
     /// Until when the return of the switch that this one has replaced shows that it was only late.
@@ -39,8 +43,6 @@ pub struct Congestion {
     counted: (Time, u64),
     flowed_at: Option<Time>,
     is_draining: bool,
-    /// Whether pages have kept arriving for a while since the lease lapsed.
-    has_queued: bool,
     /// The most silence timeouts for which a part has been away, and has returned, during the present suspicion.
     survived: u32,
 }
@@ -51,13 +53,13 @@ impl Congestion {
         Self {
             timing,
             clock,
+            late_for: Duration::ZERO,
             sign_at: Time(0),
             until: Time(0),
             awaits_predecessor_until: Time(0),
             counted: (clock, carried),
             flowed_at: None,
             is_draining: false,
-            has_queued: false,
             survived: 1,
         }
     }
@@ -76,7 +78,7 @@ impl Congestion {
     /// Takes the turn's measurements. `delay` is the age of the last request for a lease that has been granted, and `late_for` the
     /// time since a grant was timely.
     pub fn measure(&mut self, clock: Time, carried: u64, delay: Duration, late_for: Duration) {
-        self.clock = clock;
+        (self.clock, self.late_for) = (clock, late_for);
         if carried - self.counted.1 >= FLOW_BYTES {
             (self.counted, self.flowed_at) = ((clock, carried), Some(clock));
         } else if clock.since(self.counted.0) >= FLOW_WITHIN {
@@ -84,15 +86,10 @@ impl Congestion {
         }
         let lease = self.timing.switch_lease();
         // Pages that keep arriving after the lease has lapsed were in a queue, and the grants are behind them.
-        self.is_draining = delay > lease
-            && self.flowed_within(FLOW_WITHIN + lease)
-            && late_for < DRAINING_MAX
-            && self.timing != Timing::LOOPBACK;
-        // A queue keeps them coming until the grants are timely again. A cut stops them at once, and a slow host soon.
-        if delay > lease {
-            let has_outlasted = self.flowed_at.is_some_and(|at| delay >= 2 * lease + clock.since(at));
-            self.has_queued = self.is_draining && (self.has_queued || has_outlasted);
-        } else if late_for < lease && std::mem::take(&mut self.has_queued) {
+        let flows = self.timing != Timing::LOOPBACK && self.flowed_within(FLOW_WITHIN + lease);
+        // Once the lease has lapsed, a cut or a slow host soon stops the pages. Those that keep arriving were in a queue.
+        self.is_draining = flows && delay > lease && late_for < DRAINING_MAX;
+        if flows && !self.is_draining && (lease * LEASES_UNTIL_QUEUED..LATE_GRANTS_MAX).contains(&late_for) {
             self.suspect();
         }
         if self.until <= clock {
@@ -112,7 +109,7 @@ impl Congestion {
 
     /// Records that a grant of the switch's lease has come late.
     pub fn grant_was_late(&mut self) {
-        if self.has_sign() {
+        if self.has_sign() && self.late_for < LATE_GRANTS_MAX {
             self.until = (self.clock + MEMORY).min(self.sign_at + LATE_GRANTS_MAX);
         }
     }
@@ -194,7 +191,19 @@ mod tests {
         let mut switch = Switch::new();
         switch.run(500, 15, true);
         assert!(!switch.run(130, 0, false) && !switch.run(500, 15, true));
-        assert!(!switch.run(3000, 15, false));
+    }
+
+    #[test]
+    fn a_standing_queue_that_is_shorter_than_a_lease_is_congestion_for_about_a_minute() {
+        let mut switch = Switch::new();
+        for (millis, is_suspected) in [(100, false), (100, true), (60_000, true), (60_000, false)] {
+            for _ in 0..millis / 10 {
+                (switch.clock, switch.late_for) = (switch.clock + 10 * MS, switch.late_for + 10 * MS);
+                switch.carried += 1 << 20;
+                switch.congestion.measure(switch.clock, switch.carried, 30 * MS, switch.late_for);
+            }
+            assert_eq!(switch.congestion.is_suspected(), is_suspected);
+        }
     }
 
     #[test]

@@ -18,7 +18,7 @@ const BACKOFF: Backoff = Backoff::Fixed(Duration::from_millis(100));
 pub struct LivenessLink {
     pub redial: Redial,
     /// Whether the part has answered on the current link.
-    established: bool,
+    pub established: bool,
     /// Whether the part has closed an established link in order, and no new one has been established since.
     pub ended: bool,
 }

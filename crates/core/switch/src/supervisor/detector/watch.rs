@@ -337,6 +337,11 @@ impl Watch {
         self.peers.get(&part).is_some_and(Peer::has_crashed)
     }
 
+    /// Whether a crash of the part would close a liveness link.
+    pub fn shows_crash(&self, part: PartId) -> bool {
+        self.peers.get(&part).is_some_and(|peer| peer.liveness_link.established)
+    }
+
     /// Records that a frame has arrived directly from `part`.
     pub fn heard(&mut self, part: PartId) {
         let Some(peer) = self.peers.get_mut(&part) else { return };

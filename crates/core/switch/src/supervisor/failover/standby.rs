@@ -267,7 +267,9 @@ impl Standby {
             }
             _ => {}
         }
-        let hung_up = contact.is_some_and(|contact| contact.hung_up) || base.watch.has_crashed(active.switch.part);
+        // One altered packet ends the link for leases too, so that counts only while no liveness link can tell.
+        let hung_up = contact.is_some_and(|contact| contact.hung_up) && !base.watch.shows_crash(active.switch.part)
+            || base.watch.has_crashed(active.switch.part);
         let is_regular = contact.is_some_and(|contact| contact.renewal.condition != Condition::Congested);
         let has_stopped = is_regular && is_quick && quiet >= self.timing(base).switch_silence();
         let is_gone = hung_up || has_stopped || quiet >= silence;
