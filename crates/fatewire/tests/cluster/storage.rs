@@ -512,6 +512,9 @@ fn a_new_log_neither_shows_nor_erases_the_volumes_of_a_lost_one_nor_repeats_its_
     for log in &logs {
         fs::remove_dir_all(log).and_then(|()| fs::rename(log.with_extension("lost"), log)).unwrap();
     }
+    // The old log lacks all that the new one committed.
+    cluster.run(&["up", "--detach"]).refused("is sealed");
+    cluster.accept_loss();
     cluster.ok(&["up", "--detach"]);
     assert_eq!(Client::open(&cluster, "old").unwrap().read(0).unwrap(), 1);
 }
