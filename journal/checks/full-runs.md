@@ -36,6 +36,14 @@ The quick tests that checked those changes had two more stray failures, in 1,818
 
 This was CI's run. Only `an-exec-inherits-an-evictors-launcher` failed, through the gate and in the same way.
 
+## c9eb3544, dense, 29 minutes
+
+2,830 passed, 1 failed and 53 were skipped or failed as expected. It was the first run with the pool, the probes of links, safe drains and copies on disk. No failure was stray.
+
+| Failed | Cause | Change |
+| --- | --- | --- |
+| `a_new_log_neither_shows_nor_erases_…` | It put an old log back after a wiped one had been used, and expected the rack to serve at once. That was the hole which stamps that name their rack have closed. | It expects the seal, accepts the loss, and then checks the same data. |
+
 ## Tests that joined without their repeats
 
 The cores did not suffice to give every changed test its 30 runs. Most new scripts had them. These had from one to ten:
