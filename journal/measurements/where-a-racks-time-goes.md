@@ -82,10 +82,10 @@ The hosts of the last two rows ended up to 6 and 11 s apart, so their sums are u
 
 ## The hard cases that it found
 
-- **Three quarters of the hosts' bytes were writes, and the switch sends each twice.** Once only Tarantool and the builds were left, a host sent six times what it received. So evictions fill the link, and misses queue behind them. Writing less is worth more here than reading ahead.
+- **Three quarters of the hosts' bytes were writes, and the switch sends each twice.** Once only Tarantool and the builds were left, a host sent six times what it received. So it is mostly evictions that fill the link, and we take it that misses queue behind them.
 - **A full link is shared unevenly.** With the same load, one host got six times another's rate, and the p99 was 15 times the median.
-- **Overload passes for a fault.** Nobody touched the switch during the crowd, yet the standby took over once. Three times a memory blade was judged slow for 10 to 20 s, and its copies were moved off and then back, which put 2 GiB more on the full link. The hypervisor's pauses may have begun each; we did not find out.
-- **Copies lay unevenly.** Six blades held twice as much as the other ten, and those that were judged slow were among the six.
+- **Overload passes for a fault.** Nobody touched the switch during the crowd, yet the standby took over once. Three times a memory blade was judged slow for 10 to 20 s, and its copies began to move off. Twice copies were then balanced back, and those two rounds put 2 GiB more on the full link. The hypervisor's pauses may have begun each; we did not find out.
+- **Copies lay unevenly.** Seven blades held twice as much as the other nine, and both that were judged slow were among the seven.
 - **The switch polls where nothing is gained.** At 12,000 operations a second it kept five cores busy, beside the tunnel that set its speed.
 
 What stands in the way of the limit is that link. Small frames got 295 MB/s out of it, where large ones get 747. Whether the switch's cores bind on a fast network cannot be measured on these machines.
