@@ -999,3 +999,20 @@ fn a_link_for_leases_that_breaks_causes_no_takeover() {
         it.settles_after(0);
     });
 }
+
+#[test]
+fn a_blade_with_a_volumes_only_copy_is_never_held_out() {
+    let mut it = Fixture::shaped(0, Shape { storage: 2, ..Shape::default() });
+    let only = |spec: &mut fatewire_wire::command::NewRegion| (spec.durable, spec.on) = (true, vec!["disk0".into()]);
+    it.rig.create(Class::UNMIRRORED, vec![0], only).unwrap();
+    let blade = vec![it.rig.part("disk0")];
+    let epoch = |rig: &Rig| rig.view().part_named("disk0").unwrap().1.epoch.0;
+    for _ in 0..5 {
+        let before = epoch(&it.rig);
+        it.fault(Fault::Split(blade.clone(), it.all_but(&[])));
+        it.rig.run_for(1500 * MILLISECOND);
+        it.heal();
+        it.rig.run_for(2 * SECOND);
+        assert_eq!(epoch(&it.rig), before + 1);
+    }
+}

@@ -38,7 +38,7 @@ use failover::standby::Standby;
 use fatewire_uplink::{Heard, Uplink};
 use fatewire_wire::machine::{Exit, StallProbe};
 use fatewire_wire::switch::{Answer, Health, Question, ToSwitch};
-use fatewire_wire::view::{Change, PartRow, Update};
+use fatewire_wire::view::{Change, GroupRow, PartRow, Update};
 use fatewire_wire::{Event, Identity, Incarnation, Io, LinkId, Machine, Malformed, Time, Timing, decode};
 use lanes::Lanes;
 use loader::Loader;
@@ -234,7 +234,12 @@ impl Base {
             |row: &PartRow| view.active_switch().is_some_and(|(_, it)| it.address.ip() != row.address.ip());
         let Some((part, row)) = view.part_named(name).filter(|(_, row)| is_distant(row)) else { return is_sound };
         let dead = Incarnation { part, epoch: row.epoch };
-        self.probation.admits(self.watch.clock(), dead, is_sound, self.timing.slack())
+        let is_admitted = self.probation.admits(self.watch.clock(), dead, is_sound, self.timing.slack());
+        // A volume that has no live copy can only gain by the blade's return.
+        let is_needed = |row: &GroupRow| {
+            row.members.iter().any(|it| it.part == part) && row.members.iter().all(|it| view.alive(*it).is_none())
+        };
+        is_admitted || is_sound && view.groups.values().any(is_needed)
     }
 
     /// The fields of [`Health`] that do not depend on the role.

@@ -32,7 +32,7 @@ fn describe(now: Time, base: &Base, lease: &Lease, second_opinion: &SecondOpinio
         let names: Vec<_> = missed.filter_map(|(it, _)| Some(&*view.alive(it)?.name)).collect();
         (!names.is_empty()).then(|| names.join(", "))
     };
-    let held_out = base.probation.held().filter_map(|(dead, deaths, steady)| {
+    let held_out = base.probation.held(base.watch.clock()).filter_map(|(dead, deaths, steady)| {
         let name = &view.parts.get(&dead.part).filter(|row| row.epoch == dead.epoch)?.name;
         Some(format!(
             "the link between {me} and {name} keeps failing, so after {deaths} deaths that blade is held out until the \

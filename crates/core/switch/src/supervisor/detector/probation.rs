@@ -21,6 +21,9 @@ const STEADY_MAX: Duration = Duration::from_secs(32);
 /// A longer gap between two questions ends a steady time. It is just under three of their intervals.
 const GAP_MAX: Duration = Duration::from_millis(700);
 
+/// A blade that has not asked for this long may have been stopped, and is no longer named as held out.
+const SHOWN_FOR: Duration = Duration::from_secs(10);
+
 struct Record {
     epoch: Epoch,
     deaths: u32,
@@ -56,9 +59,9 @@ impl Probation {
         is_sound && !record.is_held
     }
 
-    /// The incarnations that were last told to wait, each with its deaths in a row and the steady time that it needs.
-    pub fn held(&self) -> impl Iterator<Item = (Incarnation, u32, Duration)> {
-        let held = self.0.iter().filter(|(_, record)| record.is_held);
+    /// The incarnations that have lately been told to wait, each with its deaths in a row and the steady time that it needs.
+    pub fn held(&self, clock: Time) -> impl Iterator<Item = (Incarnation, u32, Duration)> {
+        let held = self.0.iter().filter(move |(_, record)| record.is_held && clock.since(record.asked_at) < SHOWN_FOR);
         held.map(|(part, record)| (Incarnation { part: *part, epoch: record.epoch }, record.deaths, record.needed()))
     }
 }
@@ -90,6 +93,7 @@ mod tests {
     fn a_link_that_keeps_flapping_keeps_its_blade_out() {
         let (mut probation, mut clock) = (Probation::default(), Time(0));
         assert_eq!([1, 2, 3].map(|epoch| wait(&mut probation, &mut clock, epoch, 4)), [Some(0), Some(0), None]);
-        assert_eq!(probation.held().map(|(_, deaths, _)| deaths).collect::<Vec<_>>(), [3]);
+        assert_eq!(probation.held(clock).map(|(_, deaths, _)| deaths).collect::<Vec<_>>(), [3]);
+        assert_eq!(probation.held(clock + SHOWN_FOR).count(), 0);
     }
 }

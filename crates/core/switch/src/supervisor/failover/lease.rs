@@ -118,8 +118,9 @@ impl Lease {
 
     /// Has [`Lease::congestion`] take this turn's measurements.
     pub fn measure_congestion(&mut self, now: Time, base: &Base) {
-        let (clock, delay) = (base.watch.clock(), self.granted.map_or(Duration::ZERO, |asked| now.since(asked)));
-        self.congestion.measure(clock, base.tables.carried(), delay, clock.since(self.timely_at));
+        let (clock, late_for) = (base.watch.clock(), base.watch.clock().since(self.timely_at));
+        let delay = self.granted.map_or(late_for, |asked| now.since(asked));
+        self.congestion.measure(clock, base.tables.carried(), delay, late_for);
     }
 
     fn take_grant(&mut self, now: Time, base: &Base, asked: Time) {
