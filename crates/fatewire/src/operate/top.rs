@@ -114,11 +114,11 @@ pub fn run(global: &Global, Args { interval, count, follow }: Args) -> anyhow::R
 fn show(Listing { warnings, tasks }: &Listing<'_>) -> String {
     let row = |Row { task, faults_per_second, remote_faults_per_second }: &Row<'_>| {
         let [faults, remote_faults] = [faults_per_second, remote_faults_per_second].map(|it| cell(it.map(f64::round)));
-        let [local, remote] = [task.local_bytes, task.remote_bytes].map(show_size);
+        let [local, loan, remote] = [task.local_bytes, task.loan_bytes, task.remote_bytes].map(show_size);
         let (stall, cap, why) = (paging::percent(task.stall_share), paging::cap(task), paging::reasons(&task.local));
-        [task.name.clone(), task.tenant.clone(), stall, faults, remote_faults, local, cap, remote, why]
+        [task.name.clone(), task.tenant.clone(), stall, faults, remote_faults, local, cap, loan, remote, why]
     };
-    let rows = table("TASK,TENANT,STALL,FAULTS/S,REMOTE/S,LOCAL,CAP,REMOTE,LOCAL MEMORY", tasks.iter().map(row));
+    let rows = table("TASK,TENANT,STALL,FAULTS/S,REMOTE/S,LOCAL,CAP,LOAN,REMOTE,LOCAL MEMORY", tasks.iter().map(row));
     let warnings: String = warnings.iter().map(|warning| format!("{warning}\n")).collect();
     warnings + if rows.is_empty() { "no program is running" } else { &rows }
 }

@@ -127,7 +127,6 @@ fn find_ledger(config: &Config, part: &Part) -> anyhow::Result<(Ledger, OwnedFd)
 /// A process by its id and its start time, unless it has ended.
 fn identify(id: Tid) -> Option<Process> {
     const START_TIME: usize = 22;
-    // Reading `stat` can block while a process dies, and `status` cannot.
     proc::state(id).filter(|state| !matches!(state, 'Z' | 'X'))?;
     Some(Process(proc::stat_field::<u64>(id, START_TIME).ok()? << 32 | u64::from(id.0.cast_unsigned())))
 }

@@ -24,10 +24,12 @@ const COUNTERS: [Metric; 3] = [
     ("remote_faults", "Faults on evicted pages", |task| Some(task.remote_faults as f64)),
     ("stall_seconds", "Waits for faults, summed over its threads", |task| Some(task.stall_seconds)),
 ];
-const GAUGES: [Metric; 4] = [
+const GAUGES: [Metric; 6] = [
     ("stall_share", "The share of the last five seconds in which a thread waited", |task| Some(task.stall_share)),
     ("stall_budget", "The share that an automatic cap keeps to", |task| task.stall_budget),
     ("local_limit_bytes", "Its cap", |task| Some(task.local_limit_bytes as f64)),
+    ("local_floor_bytes", "Its fixed cap or floor", |task| Some(task.local_floor_bytes as f64)),
+    ("loan_bytes", "What its host's pool has lent it", |task| Some(task.loan_bytes as f64)),
     ("remote_bytes", "Its memory on memory blades", |task| Some(task.remote_bytes as f64)),
 ];
 
