@@ -41,6 +41,8 @@ pub struct Options {
     pub maps: Vec<String>,
     /// For a `run` task: its cap on local memory, for which its processor blade and its tenant must have room.
     pub local_bytes: u64,
+    /// For a `run` task: whether that is the floor of a range, which its host must be able to guarantee.
+    pub has_floor: bool,
 }
 
 impl Options {
@@ -55,6 +57,7 @@ impl Options {
             memory_on: self.memory_on.clone(),
             maps: self.maps.clone(),
             local_bytes: self.local_bytes,
+            has_floor: self.has_floor,
             pid: 0,
             claim: None,
         }

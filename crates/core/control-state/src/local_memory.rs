@@ -35,6 +35,23 @@ impl Rack {
         info.pool.map_or(u64::MAX, |pool| pool.saturating_sub(self.floors_on(&info.host)))
     }
 
+    /// Checks that a host can guarantee a floor that rises from `old` to `new`. Without a set size, its pool takes any number
+    /// of fixed caps, which promise nothing, but no floor beyond its memory.
+    pub(crate) fn check_floor(&self, part: PartId, old: u64, new: u64) -> CommandResult {
+        let (info, memory) = (&self.state.parts[&part], self.local_capacity(part));
+        let others = self.floors_on(&info.host).saturating_sub(old);
+        if info.overcommits && new > old && others.saturating_add(new) > memory {
+            return Err(Refusal::NoLocalRoom(format!(
+                "a floor of {} does not fit on {}, where other tasks' floors and caps take {} of its {}; ask for less, or stop one",
+                ByteSize(new),
+                info.host,
+                ByteSize(others),
+                ByteSize(memory)
+            )));
+        }
+        Ok(())
+    }
+
     /// Applies [`Command::SizePool`](fatewire_wire::command::Command::SizePool).
     pub(crate) fn size_pool(&mut self, host: &str, bytes: Option<u64>) -> CommandResult {
         let floors = self.floors_on(host);

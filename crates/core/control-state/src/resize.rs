@@ -27,6 +27,9 @@ impl Rack {
             }
             _ => {
                 self.check_local(&info.tenant, part, info.local_bytes, cap.floor_bytes())?;
+                if cap.is_range() {
+                    self.check_floor(part, info.local_bytes, cap.floor_bytes())?;
+                }
                 self.set_local_bytes(task, cap.floor_bytes());
             }
         }

@@ -274,6 +274,9 @@ impl Rack {
         };
         service.last = Some(part).filter(|_| on.is_none() && self.follows(RULES_OF_PROTOCOL_3));
         self.check_local(&service.tenant, part, 0, self.local_bytes_of(&service))?;
+        if let Some(program) = service.program().filter(|it| it.cap.is_range()) {
+            self.check_floor(part, 0, program.cap.floor_bytes())?;
+        }
         if namesake.is_some() {
             self.remove_service(&service.tenant, &name)?;
         }

@@ -34,9 +34,14 @@ pub trait Surroundings {
     fn ring(&self, bell: &AtomicU64);
 }
 
-/// The bytes that a host could give beyond what is in use. They are negative if loans should come back.
+/// The bytes that could be given beyond what is in use. They are negative if loans should come back.
 #[derive(Clone, Copy, Debug)]
-pub struct Spare(pub i64);
+pub struct Spare {
+    /// On the host.
+    pub host: i64,
+    /// In the blade's cgroups, if those have a limit.
+    pub cgroup: Option<i64>,
+}
 
 /// A task that has a seat in the pool.
 #[derive(Clone, Debug)]
@@ -49,6 +54,8 @@ pub struct Member {
     pub tenant: TenantId,
     /// What it is guaranteed.
     pub floor_bytes: u64,
+    /// Whether it is under the limit of the blade's cgroups.
+    pub is_in_cgroup: bool,
 }
 
 /// See the [crate](crate).
@@ -61,8 +68,8 @@ pub struct Arbiter {
     /// The entries that this process wrote before it replaced its program. Those that no task has by the first round are freed.
     inherited: BTreeMap<TaskId, (usize, Entry)>,
     peers: Peers,
-    /// When the host's memory was last read, and what all loans could then add up to.
-    lendable: Option<(Time, i64)>,
+    /// When the host's memory was last read, and what the loans could then add up to.
+    lendable: Option<(Time, Spare)>,
 }
 
 /// A round whose grants have yet to be made.
@@ -153,15 +160,22 @@ impl Arbiter {
         let mut entries = Vec::from_iter(self.ledger.entries());
         self.peers.review(now, PATIENCE + 4 * period, &self.ledger, self.blank.owner, &mut entries, host);
         let claims = Vec::from_iter(entries.iter().map(|(_, entry)| entry.claim));
-        if self.lendable.is_none_or(|(read, _)| now.since(read) >= SPARE_PERIOD) {
-            let lent = claims.iter().map(|it| (it.used - it.floor).max(0)).sum::<i64>();
-            self.lendable = Some((now, (lent + host.spare().0).max(0)));
-        }
-        let floors = claims.iter().map(|it| it.floor).sum::<i64>();
-        let size = self.ledger.size();
-        let total = (floors + self.lendable.map_or(0, |(_, bytes)| bytes)).min(size.map_or(i64::MAX, signed));
-        self.ledger.set_total(total);
-        let mut awards = law::award(&claims, &groups(&entries), total);
+        let inside = Vec::from_iter((0..entries.len()).filter(|member| entries[*member].1.is_in_cgroup));
+        let sums = |figure: fn(&Claim) -> i64| {
+            (claims.iter().map(figure).sum::<i64>(), inside.iter().map(|member| figure(&claims[*member])).sum::<i64>())
+        };
+        self.lendable.take_if(|(read, _)| now.since(*read) >= SPARE_PERIOD);
+        let (_, lendable) = *self.lendable.get_or_insert_with(|| {
+            let (spare, (lent, lent_inside)) = (host.spare(), sums(|it| (it.used - it.floor).max(0)));
+            (now, Spare { host: (lent + spare.host).max(0), cgroup: spare.cgroup.map(|it| (lent_inside + it).max(0)) })
+        });
+        let ((floors, floors_inside), size) = (sums(|it| it.floor), self.ledger.size());
+        let total = (floors + lendable.host).min(size.map_or(i64::MAX, signed));
+        let cgroup = lendable.cgroup.map(|it| Group { members: inside, limit: floors_inside + it, bound: Bound::Pool });
+        self.ledger.set_total(cgroup.as_ref().map_or(total, |it| it.limit.min(total)));
+        let mut groups = groups(&entries);
+        groups.extend(cgroup);
+        let mut awards = law::award(&claims, &groups, total);
         if size.is_none() {
             // The host's slack covers a new floor until loans have come back.
             awards.iter_mut().zip(&claims).for_each(|(award, claim)| award.cap = award.cap.max(claim.floor));

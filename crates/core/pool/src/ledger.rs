@@ -48,6 +48,8 @@ pub(crate) struct Entry {
     pub capacity: i64,
     /// The rack, within which the quota applies.
     pub rack: u16,
+    /// See [`crate::Member::is_in_cgroup`].
+    pub is_in_cgroup: bool,
     pub claim: Claim,
 }
 
@@ -147,9 +149,10 @@ impl Ledger {
 
     /// Writes one of the caller's entries.
     pub(crate) fn write(&self, place: usize, entry: &Entry) {
-        let Entry { owner: _, bell, task, pager, tenant, quota, capacity, rack, claim } = *entry;
+        let Entry { owner: _, bell, task, pager, tenant, quota, capacity, rack, is_in_cgroup, claim } = *entry;
         let Claim { floor, limit, least, used, wanted, cap, held, gain, loss, is_busy, is_in_need, is_stuck } = claim;
-        let flags = u64::from(is_busy) | u64::from(is_in_need) << 1 | u64::from(is_stuck) << 2 | u64::from(rack) << 16;
+        let flags = u64::from(is_busy) | u64::from(is_in_need) << 1 | u64::from(is_stuck) << 2;
+        let flags = flags | u64::from(is_in_cgroup) << 3 | u64::from(rack) << 16;
         let sizes = [quota, capacity, floor, limit, least, used, wanted, cap].map(i64::cast_unsigned);
         let others = [bell as u64, task.0, pager.0, tenant.0, u64::from(gain) << 32 | u64::from(loss), flags];
         for (word, value) in self.entry_words(place)[FIELDS..].iter().zip(sizes.into_iter().chain(others)) {
@@ -178,11 +181,11 @@ impl Ledger {
                 std::array::from_fn(|index| words[FIELDS + index].load(Relaxed));
             let [quota, capacity, floor, limit, least, used, wanted, cap] = sizes.map(u64::cast_signed);
             let (gain, loss, rack) = ((bids >> 32) as u32, bids as u32, (flags >> 16) as u16);
-            let [is_busy, is_in_need, is_stuck] = [1, 2, 4].map(|bit| flags & bit != 0);
+            let [is_busy, is_in_need, is_stuck, is_in_cgroup] = [1, 2, 4, 8].map(|bit| flags & bit != 0);
             let claim =
                 Claim { floor, limit, least, used, wanted, cap, held, gain, loss, is_busy, is_in_need, is_stuck };
             let (bell, task, pager, tenant) = (bell as usize, TaskId(task), Process(pager), TenantId(tenant));
-            Some((place, Entry { owner, bell, task, pager, tenant, quota, capacity, rack, claim }))
+            Some((place, Entry { owner, bell, task, pager, tenant, quota, capacity, rack, is_in_cgroup, claim }))
         })
     }
 }

@@ -9,6 +9,9 @@ const STALL_DEFAULT: f64 = 5.0;
 const STALL_MIN: f64 = 0.1;
 const STALL_MAX: f64 = 90.0;
 
+/// A lower floor counts as this one. A borrower cannot give back its pager and a few MiB to work in, so admission must count them.
+const FLOOR_BYTES_MIN: u64 = 8 << 20;
+
 #[derive(Clone, Copy, Debug, clap::Args)]
 #[command(about = None, long_about = None)]
 pub struct CapArgs {
@@ -45,8 +48,8 @@ pub fn local(text: &str) -> Result<Cap, String> {
     }
     match (program_size(min)?, Some(max).filter(|max| !max.is_empty()).map(units::size).transpose()?) {
         (min, Some(max)) if max < min => Err("a range's maximum cannot be below its floor".into()),
-        (min, Some(max)) if max == min => Ok(Cap::Fixed(min)),
-        (min, max) => Ok(Cap::Pooled { min, max }),
+        (min, Some(max)) if max <= min.max(FLOOR_BYTES_MIN) => Ok(Cap::Fixed(max)),
+        (min, max) => Ok(Cap::Pooled { min: min.max(FLOOR_BYTES_MIN), max }),
     }
 }
 
@@ -76,6 +79,7 @@ mod tests {
         assert_eq!(local("8MiB.."), Ok(Cap::Pooled { min, max: None }));
         assert_eq!(local("8MiB..1.5GiB"), Ok(Cap::Pooled { min, max: Some(3 << 29) }));
         assert_eq!(local("8MiB..8MiB"), Ok(Cap::Fixed(min)));
+        assert_eq!([local("1MiB.."), local("1MiB..2MiB")], [local("8MiB.."), local("2MiB")]);
         for (text, complaint) in [
             ("..8MiB", "with its floor"),
             ("8MiB...5G", "two dots"),

@@ -64,9 +64,9 @@ fn a_pool_keeps_its_size_and_its_grants_through_restarts_and_is_resized_while_ta
 
     cluster.ok(&["up", "--detach", "--local-pool", "100MiB"]);
     cluster.wait_task("batch", |task| task.local.paged_bytes >= 24 * MIB);
-    cluster.ok(&["resize", "batch", "--local", "4MiB..12MiB"]);
-    let task = cluster.wait_task("batch", |task| task.loan_bytes == 8 * MIB && task.local_bytes <= 12 * MIB);
-    assert_eq!((task.local_floor_bytes, task.local_max_bytes), (4 * MIB, Some(12 * MIB)));
+    cluster.ok(&["resize", "batch", "--local", "10MiB..14MiB"]);
+    let task = cluster.wait_task("batch", |task| task.loan_bytes == 4 * MIB && task.local_bytes <= 14 * MIB);
+    assert_eq!((task.local_floor_bytes, task.local_max_bytes), (10 * MIB, Some(14 * MIB)));
     cluster.ok(&["resize", "batch", "--local", "16MiB"]);
     wait_until("the loan to end", || figure(&cluster, "held_bytes") == 16 * MIB);
     assert_eq!(borrower.finish().ok(), "filled\nright\n");

@@ -40,6 +40,11 @@ impl Cap {
         }
     }
 
+    /// Whether its user has asked for a floor.
+    pub fn is_range(self) -> bool {
+        matches!(self, Self::Pooled { .. })
+    }
+
     /// The most local memory that the task may have, if that is limited.
     pub fn max_bytes(self) -> Option<u64> {
         match self {

@@ -25,7 +25,7 @@ const IDLE_SLEEP: Duration = Duration::from_secs(3600);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Terms {
     pub cap: Cap,
-    /// The most that it will take now.
+    /// The most that it will take now, apart from what [a fixed cap leaves out](Reporter::uncapped).
     pub limit: u64,
     /// Whether it puts off cuts, because an eviction could take more of a short host than it frees.
     pub keeps_loan: bool,
@@ -149,10 +149,11 @@ impl Shared {
             loan.obeyed = None;
             return;
         }
+        let limit = terms.limit.saturating_add(self.reporter.uncapped());
         let floor = if seat.is_sized() { 0 } else { terms.cap.floor_bytes() };
         let kept = loan.obeyed.filter(|_| terms.keeps_loan).map_or(0, |it| it.cap);
-        let cap = pages(grant.cap.max(floor)).max(kept).min(pages(terms.limit));
-        let new = paging::Grant { cap, reach: pages(grant.reach.min(terms.limit)).max(cap) };
+        let cap = pages(grant.cap.max(floor)).max(kept).min(pages(limit));
+        let new = paging::Grant { cap, reach: pages(grant.reach.min(limit)).max(cap) };
         if loan.obeyed.replace(new) != Some(new) {
             self.pager.grant(new);
         }
@@ -164,6 +165,13 @@ impl Shared {
 impl Reporter {
     fn seat(&self) -> Seat<'_> {
         self.task.control_page().seat()
+    }
+
+    /// The whole MiB of locked pages and of processes that cannot be paged. The pool must count them, but as with a fixed cap, they
+    /// take nothing of the task's own floor or limit.
+    fn uncapped(&self) -> u64 {
+        let local = self.task.control_page().paging().local;
+        (local.locked_bytes + local.unpaged_process_bytes) >> 20 << 20
     }
 
     /// Publishes the pager's demand. With `is_news`, the pager has found that it has changed.
@@ -182,7 +190,9 @@ impl Reporter {
             }
             let (gain, loss, stall_budget) = (demand.gain, demand.loss, terms.cap.stall_budget().unwrap_or_default());
             let is_busy = now < report.busy_until || gain >= GAIN_MIN;
-            Demand { least, used, wanted, held, gain, loss, is_busy, stall_budget, ..own }
+            let uncapped = self.uncapped();
+            let (least, limit) = (least.max(terms.cap.floor_bytes() + uncapped), terms.limit.saturating_add(uncapped));
+            Demand { limit, least, used, wanted, held, gain, loss, is_busy, stall_budget, ..own }
         };
         report.last = new;
         if (new != last || new.is_busy) && self.seat().set_demand(&new) {

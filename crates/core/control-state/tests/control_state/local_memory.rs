@@ -53,6 +53,19 @@ fn without_a_configured_capacity_only_each_cap_must_fit() {
 }
 
 #[test]
+fn without_a_set_pool_floors_must_fit_in_the_hosts_memory() {
+    let mut rig = rig(true);
+    add(&mut rig, "p8", "fixed", 60);
+    let processor = rig.incarnation("p8");
+    let ranged = |mib| {
+        let task = NewTask { local_bytes: mib * MIB, has_floor: true, ..task("ranged", "mirrored", &[]) };
+        Command::AddTask { processor, task }
+    };
+    rig.refused(ranged(41), "take 60.0 MiB of its 100.0 MiB");
+    rig.ok(ranged(40));
+}
+
+#[test]
 fn a_tenants_quota_covers_its_caps_on_all_processor_blades() {
     let mut rig = rig(true);
     let change = QuotaChange { local: Some(Some(90 * MIB)), ..QuotaChange::default() };

@@ -96,7 +96,8 @@ impl Seated {
 
     /// Writes the claim in the ledger, with the rest of `entry`.
     pub fn record(&mut self, ledger: &Ledger, entry: Entry) {
-        let entry = Entry { pager: self.member.pager, tenant: self.member.tenant, claim: self.claim, ..entry };
+        let Member { pager, tenant, is_in_cgroup, .. } = self.member;
+        let entry = Entry { pager, tenant, is_in_cgroup, claim: self.claim, ..entry };
         if let Some(place) = self.place.filter(|_| entry != self.entry) {
             self.entry = entry;
             ledger.write(place, &entry);

@@ -20,6 +20,7 @@ const PACE: u64 = MIB;
 #[derive(Default)]
 struct Host {
     alive: BTreeSet<Process>,
+    cgroup_spare: Option<i64>,
 }
 
 impl Surroundings for Host {
@@ -28,7 +29,7 @@ impl Surroundings for Host {
     }
 
     fn spare(&self) -> Spare {
-        Spare(1 << 40)
+        Spare { host: 1 << 40, cgroup: self.cgroup_spare }
     }
 
     fn ring(&self, bell: &AtomicU64) {
@@ -122,8 +123,10 @@ impl World {
 
     fn start(&mut self, blade: usize, floor: u64, size: u64, worth: u32) {
         let (pager, control_page) = (self.new_process(), ControlPage::on_heap(&[]));
-        let (id, member) =
-            (TaskId(pager.0), Member { control_page, pager, tenant: TenantId(1), floor_bytes: floor * MIB });
+        let (id, member) = (
+            TaskId(pager.0),
+            Member { control_page, pager, tenant: TenantId(1), floor_bytes: floor * MIB, is_in_cgroup: blade < 2 },
+        );
         let Blade { arbiter, due, .. } = &mut self.blades[blade];
         arbiter.seat(id, member.clone());
         *due = self.now;
@@ -284,6 +287,20 @@ fn a_thrasher_takes_no_more_than_its_share_from_a_task_in_need() {
     world.start(1, 30, 1000, 200);
     world.run(3000);
     assert_eq!(world.caps(), [100, 300]);
+}
+
+#[test]
+fn tasks_in_the_blades_cgroup_share_its_room_and_others_are_not_bound_by_it() {
+    let mut world = World::new(0, 3);
+    (0..3).for_each(|blade| world.start(blade, 10, 200, 200));
+    for _ in 0..1000 {
+        let used = world.pagers[0].used + world.pagers[1].used;
+        assert!(used <= 125 * MIB, "{} MiB", used / MIB);
+        world.host.cgroup_spare = Some(signed(100 * MIB) - signed(used));
+        world.tick();
+    }
+    let caps = world.caps();
+    assert!((95..=100).contains(&(caps[0] + caps[1])) && caps[2] >= 200, "{caps:?}");
 }
 
 #[test]

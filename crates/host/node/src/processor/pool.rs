@@ -8,15 +8,16 @@ use fatewire_config::{Config, Part};
 use fatewire_net::now;
 use fatewire_pool::{Arbiter, Ledger, Member, Process, Spare, Surroundings};
 use fatewire_sys::control_page::{await_ring, ring};
-use fatewire_sys::host_memory::HostMemory;
+use fatewire_sys::host_memory::{Ceiling, HostMemory};
 use fatewire_sys::priority::{self, Priority};
 use fatewire_sys::proc;
 use fatewire_sys::shared::SharedWords;
 use fatewire_sys::thread::Tid;
 use fatewire_wire::control_page::ControlPage;
 use fatewire_wire::view::PartKind;
-use fatewire_wire::{TaskId, TenantId};
+use fatewire_wire::{TaskId, TenantId, Time};
 use rustix::time::{ClockId, clock_gettime};
+use std::cell::Cell;
 use std::fs::{self, File};
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
@@ -33,6 +34,7 @@ const PERIOD: Duration = Duration::from_millis(4);
 const REST_PER_WORK: u32 = 20;
 /// The part of the mean cost of a round that the last one makes up, as a divisor.
 const ROUNDS_IN_MEAN: u32 = 8;
+const CGROUP_PERIOD: Duration = Duration::from_secs(1);
 
 enum Order {
     Seat { task: TaskId, control_page: ControlPage, pager: Tid, tenant: TenantId, floor_bytes: u64 },
@@ -57,7 +59,8 @@ impl Pool {
             None => find_ledger(config, part).context("cannot open the pool of local memory")?,
         };
         let me = identify(Tid::own_process()).context("cannot read this process's start time")?;
-        let host = Host { has_memory_blades: config.local().any(|it| it.kind == PartKind::Memory) };
+        let has_memory_blades = config.local().any(|it| it.kind == PartKind::Memory);
+        let host = Host { has_memory_blades, memory: HostMemory::find(), is_unlimited_until: Cell::default() };
         let bell = ledger.take_bell(me, |it| host.is_alive(it)).context("this host has too many processor blades")?;
         let arbiter = Arbiter::new(ledger.clone(), me, bell, part.rack, Some(part.capacity).filter(|it| *it > 0));
         let (orders, received) = channel();
@@ -133,6 +136,28 @@ fn identify(id: Tid) -> Option<Process> {
 
 struct Host {
     has_memory_blades: bool,
+    memory: HostMemory,
+    /// When to look again for a limit of the blade's cgroups, if they had none.
+    is_unlimited_until: Cell<Time>,
+}
+
+impl Host {
+    /// The ceiling of the blade's cgroups that has least left.
+    fn cgroup(&self) -> Option<Ceiling> {
+        if now() < self.is_unlimited_until.get() {
+            return None;
+        }
+        let tightest = self.memory.cgroup_ceilings(Tid::own_process()).into_iter().min_by_key(|it| self.spare_of(*it));
+        self.is_unlimited_until.set(if tightest.is_none() { now() + CGROUP_PERIOD } else { Time(0) });
+        tightest
+    }
+
+    fn spare_of(&self, ceiling: Ceiling) -> i64 {
+        // Half a slack more than the reserve, so that loans alone never make the host short.
+        let bytes = ceiling.available.cast_signed() - (ceiling.slack() * 5 / 2).cast_signed();
+        // With memory blades on this host, an eviction can take more of it than it frees.
+        if self.has_memory_blades { bytes.max(0) } else { bytes }
+    }
 }
 
 impl Surroundings for Host {
@@ -142,11 +167,8 @@ impl Surroundings for Host {
     }
 
     fn spare(&self) -> Spare {
-        let Some(host) = HostMemory::of_host() else { return Spare(0) };
-        // One slack more than the reserve, so that loans alone never make the host short.
-        let bytes = host.available.cast_signed() - 3 * host.slack().cast_signed();
-        // With memory blades on this host, an eviction can take more of it than it frees.
-        Spare(if self.has_memory_blades { bytes.max(0) } else { bytes })
+        let [host, cgroup] = [HostMemory::of_host(), self.cgroup()].map(|it| it.map(|it| self.spare_of(it)));
+        Spare { host: host.unwrap_or(0), cgroup }
     }
 
     fn ring(&self, bell: &AtomicU64) {
@@ -186,8 +208,10 @@ impl Shell {
     fn obey(&mut self, order: Order) {
         match order {
             Order::Seat { task, control_page, pager, tenant, floor_bytes } => {
+                let has = |own: Ceiling| self.host.memory.cgroup_ceilings(pager).iter().any(|it| it.total == own.total);
+                let is_in_cgroup = self.host.cgroup().is_some_and(has);
                 let pager = identify(pager).unwrap_or_default();
-                self.arbiter.seat(task, Member { control_page, pager, tenant, floor_bytes });
+                self.arbiter.seat(task, Member { control_page, pager, tenant, floor_bytes, is_in_cgroup });
             }
             Order::Unseat(task) => self.arbiter.unseat(task),
             Order::LimitLoans(tenant, quota_bytes) => self.arbiter.limit_loans(tenant, quota_bytes),
