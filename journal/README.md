@@ -112,6 +112,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [Numbered fields for what the controller stores](decisions/numbered-stored-formats.md)
 - [One checker, and one rack driver in each language](decisions/one-checker.md)
 - [One harness, and a place for each tool](decisions/one-harness.md)
+- [One pool of local memory for a host](decisions/one-pool-for-a-host.md)
 - [One rule for which copy is current](decisions/one-rule-for-which-copy-is-current.md)
 - [Only the operator destroys a possible last copy](decisions/only-the-operator-destroys-a-possible-last-copy.md)
 - [A call that is overdue at the gate](decisions/overdue-calls.md)

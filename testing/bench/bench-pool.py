@@ -65,7 +65,8 @@ def crowd(args: argparse.Namespace) -> None:
     with Host(8 * args.tasks + 512) as host:
         for number in range(args.tasks):
             on = PROCESSORS[number % len(PROCESSORS)]
-            host("run", "--detach", "--on", on, "--local", "8MiB..", "--", "sleep", "1d")
+            host.launch(*host.argv("run", "--on", on, "--local", "8MiB..", "--", "sleep", "1d"))
+            time.sleep(0.01)
         time.sleep(10)
         print(f"{len(host.pool()['tasks'])} asleep:", arbiters_share(host, args.seconds))
         for on in 2 * PROCESSORS:

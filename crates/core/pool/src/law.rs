@@ -15,7 +15,7 @@ const MIB: i64 = 1 << 20;
 /// Spare memory is not taken from or given to a task in smaller amounts, since each change wakes it.
 const GRANULE: i64 = MIB / 4;
 /// A bid only tells of the next few pages. So a task owes at most this much to higher bidders, or that part of its use.
-const STEP: i64 = 4 * MIB;
+pub const STEP: i64 = 4 * MIB;
 const USED_PER_STEP: i64 = 64;
 /// A page moves only if it saves this many times what it costs. Moving it takes time too, and bids are noisy.
 const MARGIN: f64 = 1.3;

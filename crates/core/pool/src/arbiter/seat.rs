@@ -1,7 +1,7 @@
 //! An arbiter's record of one task, which turns the task's demands into a claim.
 
 use super::{Member, PATIENCE, Surroundings, signed};
-use crate::law::{Award, Claim};
+use crate::law::{Award, Claim, STEP};
 use crate::ledger::{Entry, Ledger};
 use fatewire_wire::Time;
 use fatewire_wire::pool::{Demand, GAIN_MIN, Grant};
@@ -9,6 +9,9 @@ use std::time::Duration;
 
 /// A task without a budget of its own is in need from this share of stalled time. It then takes twice as long as it could.
 const NEED: f64 = 0.5;
+/// That must have lasted this long, less the time for which it has been better since. When all want more for a moment, equal shares
+/// make all thrash, and it is quicker for all to let the highest bidder finish.
+const NEED_TIME: Duration = Duration::from_secs(5);
 
 pub(super) struct Seated {
     pub member: Member,
@@ -27,6 +30,9 @@ pub(super) struct Seated {
     is_sized: Option<bool>,
     /// When it last owed nothing, or gave something back.
     progressed: Time,
+    /// For how long it has stalled too much, up to twice [`NEED_TIME`], as of the last round.
+    hardship: Duration,
+    heard: Time,
 }
 
 impl Seated {
@@ -47,6 +53,8 @@ impl Seated {
             period: None,
             is_sized: None,
             progressed: Time::NEVER,
+            hardship: Duration::ZERO,
+            heard: Time::NEVER,
         }
     }
 
@@ -75,20 +83,28 @@ impl Seated {
         }
         let is_busy = demand.is_busy && now.since(self.reported) < patience;
         let need = Some(demand.stall_budget.fraction()).filter(|budget| *budget > 0.0).unwrap_or(NEED);
+        let stall = if is_busy && demand.gain >= GAIN_MIN {
+            self.member.control_page.paging().stall_share.fraction()
+        } else {
+            0.0
+        };
+        let span = now.since(std::mem::replace(&mut self.heard, now));
+        self.hardship =
+            if stall > need { (self.hardship + span).min(2 * NEED_TIME) } else { self.hardship.saturating_sub(span) };
+        // A bid speaks for the next few MiB, so it asks for those, and need not wait for a round after each fault.
+        let more = if is_busy && demand.gain >= GAIN_MIN { STEP } else { 0 };
         self.claim = Claim {
             floor: signed(self.member.floor_bytes),
             limit: signed(demand.limit),
             least: signed(demand.least),
             used: signed(demand.used),
-            wanted: signed(demand.wanted),
+            wanted: signed(demand.wanted) + more,
             cap,
             held,
             gain: if is_busy { demand.gain } else { 0 },
             loss: demand.loss,
             is_busy,
-            is_in_need: is_busy
-                && demand.gain >= GAIN_MIN
-                && self.member.control_page.paging().stall_share.fraction() > need,
+            is_in_need: stall > need && self.hardship >= NEED_TIME,
             is_stuck: now.since(self.progressed) > patience,
         };
         self.period.is_some() || (is_owing && !self.claim.is_stuck)

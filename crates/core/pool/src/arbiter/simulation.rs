@@ -286,6 +286,8 @@ fn a_thrasher_takes_no_more_than_its_share_from_a_task_in_need() {
     assert_eq!(world.caps(), [400]);
     world.start(1, 30, 1000, 200);
     world.run(3000);
+    assert_eq!(world.caps(), [370, 30]);
+    world.run(5000);
     assert_eq!(world.caps(), [100, 300]);
 }
 
