@@ -37,12 +37,16 @@ impl Tiers {
     /// Crashes a blade, and waits until the blade called `heir` has its copy.
     fn replace(&mut self, blade: PartIndex, heir: &str) {
         self.rig.inject(&Fault::Crash(blade));
+        self.await_copy_on(heir);
+        self.rig.lift(&Fault::Crash(blade));
+    }
+
+    fn await_copy_on(&mut self, heir: &str) {
         let is_whole = |rig: &Rig| {
             let members = &rig.view().groups.values().next().unwrap().members;
             members.len() == 2 && members.iter().any(|it| rig.view().parts[&it.part].name == heir)
         };
         self.rig.require("a rebuild", is_whole);
-        self.rig.lift(&Fault::Crash(blade));
     }
 
     fn finish(self) {
@@ -87,6 +91,39 @@ fn a_bad_page_on_the_disk_takes_a_partial_write_and_is_repaired_when_it_is_read(
     assert!(it.is_served(Read, 1));
     it.replace(it.memory, "mem1");
     assert!(it.is_served(Read, 1));
+    it.finish();
+}
+
+#[test]
+fn a_move_that_reads_from_the_disk_takes_a_bad_page_from_the_blade_that_it_leaves() {
+    let mut it = Tiers::new();
+    it.rig.inject(&Fault::RotPage(it.disk, 1));
+    it.rig.inject(&Fault::Pause(it.memory));
+    assert!(it.is_served(Read, 0));
+    it.rig.inject(&Fault::Drain(it.memory));
+    it.rig.run_for(300 * MILLISECOND);
+    it.rig.lift(&Fault::Pause(it.memory));
+    it.await_copy_on("mem1");
+    assert!(!it.rig.has_died(it.memory) && it.is_served(Read, 1));
+    it.rig.lift(&Fault::Drain(it.memory));
+    // The disk's page has been repaired too.
+    it.replace(it.rig.part("mem1"), "mem0");
+    assert!(it.is_served(Read, 1));
+    it.finish();
+}
+
+#[test]
+fn a_takeover_does_not_catch_a_good_page_up_with_a_bad_one() {
+    let mut it = Tiers::new();
+    let switch = it.rig.active_switch();
+    let faults = [Fault::Cut(vec![switch], vec![it.memory]), Fault::PowerLoss(vec![switch])];
+    it.rig.inject(&Fault::RotPage(it.disk, 1));
+    it.rig.inject(&faults[0]);
+    it.rig.request(it.task, WriteHalf(true), it.region, 1);
+    it.rig.run_for(5 * MILLISECOND);
+    it.rig.inject(&faults[1]);
+    assert!(it.is_served(Read, 1));
+    faults.iter().for_each(|fault| it.rig.lift(fault));
     it.finish();
 }
 
