@@ -72,22 +72,25 @@ SCENARIOS: dict[str, Scenario] = {
     "builds": builds.play,
     "squeezed": squeezed.play,
 }
+# The scenarios that name no memory blade for a copy, and so also work with `--disk-memory`.
+ON_ANY_BLADES = ["storm", "rebuilds", "crowds", "sharers", "floods", "resets", "dozers", "builds"]
 UPGRADES = {f"upgrade-{stop}": stop for stop in upgrade.STOPS}
 
 
-def play(name: str, binary: str, seed: int, seconds: float, links: str, previous: str, library: Path | None) -> Scorecard:
+def play(name: str, binary: str, library: Path | None, args: argparse.Namespace) -> Scorecard:
     """Runs one scenario on a new rack. One that cannot go on has found a rack that did not resume."""
     score = Scorecard(name)
-    rack = AuditRack(previous if name in UPGRADES else binary, Path(tempfile.mkdtemp(prefix=f"fatewire-audit-{name}-")))
-    rack.library = library
+    folder = Path(tempfile.mkdtemp(prefix=f"fatewire-audit-{name}-"))
+    rack = AuditRack(args.upgrade_from if name in UPGRADES else binary, folder)
+    rack.library, rack.has_disk_memory = library, args.disk_memory and name not in UPGRADES
     try:
         options = {"crowds": crowds.OPTIONS, "packed": packed.OPTIONS}.get(name, [])
-        rack.up("--links", links, *options, pipelines=packed.PIPELINES if name == "packed" else 2)
-        draw = random.Random(f"{seed} {name}")
+        rack.up("--links", args.links, *options, pipelines=packed.PIPELINES if name == "packed" else 2)
+        draw = random.Random(f"{args.seed} {name}")
         if name in UPGRADES:
             upgrade.play(rack, score, draw, binary, UPGRADES[name])
         else:
-            SCENARIOS[name](rack, score, draw, seconds)
+            SCENARIOS[name](rack, score, draw, args.seconds)
     except Exception:  # noqa: BLE001 - reported as a failure, so that the other scenarios' verdicts survive
         score.check("10", False, f"the scenario could not go on: {traceback.format_exc(limit=-4)}")
     finally:
@@ -105,7 +108,8 @@ def main() -> int:
     parser.add_argument("--seed", type=int, default=1, help="fixes the faults and graphs, but not their timing")
     parser.add_argument("--seconds", type=float, default=90, help="how long to keep drawing faults")
     parser.add_argument("--links", choices=["sockets", "shared"], default="shared", help="as for `fatewire up`")
-    parser.add_argument("--only", nargs="*", choices=SCENARIOS, default=list(SCENARIOS))
+    parser.add_argument("--only", nargs="*", choices=SCENARIOS)
+    parser.add_argument("--disk-memory", action="store_true", help="keep second copies on disks, in the scenarios that can")
     parser.add_argument("--upgrade-from", metavar="BINARY", help="also upgrade a rack from this earlier release")
     parser.add_argument("--library", metavar="CHECKOUT", type=Path, help="also build tasks on this checkout's client")
     parser.add_argument("--self-test", action="store_true", help="only show that the checkers reject wrong records")
@@ -119,12 +123,12 @@ def main() -> int:
     if binary is None or shutil.which("redis-server") is None:
         parser.error(f"needs redis-server and {args.binary}; name another build with --binary")
     total = Scorecard("all")
-    names = args.only + list(UPGRADES) * bool(args.upgrade_from)
+    usual = ON_ANY_BLADES if args.disk_memory else list(SCENARIOS)
+    names = (usual if args.only is None else args.only) + list(UPGRADES) * bool(args.upgrade_from)
     library = build_puppet(args.library.resolve()) if args.library else None
     with ProcessPoolExecutor(len(names)) as pool:
         binary = str(Path(binary).resolve())
-        options = args.seed, args.seconds, args.links, args.upgrade_from, library
-        runs = [pool.submit(play, name, binary, *options) for name in names]
+        runs = [pool.submit(play, name, binary, library, args) for name in names]
         for run in runs:
             total.absorb(run.result())
     print(total.report())

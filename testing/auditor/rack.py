@@ -10,7 +10,7 @@ import time
 from datetime import datetime
 from pathlib import Path
 
-from harness.driver import Json, Rack, wait_for
+from harness.driver import SECOND_COPIES_ON_DISK, Json, Rack, wait_for
 
 from .nbd import Disk
 from .scorecard import Scorecard
@@ -44,6 +44,7 @@ class AuditRack(Rack):
         super().__init__(binary, cluster or folder / "rack")
         self.folder = folder
         self.programs: list[Program] = []
+        self.has_disk_memory = False  # Whether `up` has every class keep its second copies on disks.
         self.library: Path | None = None  # A build of `puppet.rs`.
 
     def log(self, text: str) -> None:
@@ -82,8 +83,9 @@ class AuditRack(Rack):
         return times
 
     def up(self, *options: str, pipelines: int = 2) -> None:
+        options += ("--disk-memory", "3") * self.has_disk_memory
         self.must("up", "--detach", f"--pipelines={pipelines}", "--processors", "3", "--blade-size", "2GiB", *options)
-        (self.folder / "fate.toml").write_text(SPECIFICATION)
+        (self.folder / "fate.toml").write_text(SPECIFICATION + SECOND_COPIES_ON_DISK * self.has_disk_memory)
         self.must("fate", "apply", str(self.folder / "fate.toml"))
         self.heal()
 

@@ -8,13 +8,14 @@ import random
 import socket
 import threading
 import time
+from collections.abc import Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 
 from harness.driver import wait_for
 
 from .history import Op, late_acks, stamp, unfenced, unlinearizable, value_of
 from .nbd import PAGE, Disk, Refused
-from .rack import EDGES, MEMORY, PROCESSORS, SIZE, AuditRack, Program
+from .rack import EDGES, PROCESSORS, SIZE, AuditRack, Program
 from .scorecard import Scorecard
 
 TARGETS = {"two": ("region", "mirrored"), "three": ("region", "triple"), "disk": ("volume", "mirrored")}
@@ -152,11 +153,12 @@ class Load:
             score.check("7", excused or task not in self.refused, f"{task} got an error, and was not declared")
 
 
-def inject_faults(rack: AuditRack, score: Scorecard, draw: random.Random, kinds: list[str], memory: list[str] = MEMORY) -> None:
+def inject_faults(rack: AuditRack, score: Scorecard, draw: random.Random, kinds: list[str], memory: Sequence[str] = ()) -> None:
     """Fails one part of each kind, close together, and brings them back."""
     began = time.time_ns()
     status = rack.status()
     storage = [blade for volume in status["volumes"] for blade in volume["blades"]]
+    memory = memory or [part["name"] for part in status["parts"] if part["kind"] == "memory"]
     copies = {"memory": memory, "storage": storage, "processor": PROCESSORS}
     victims = [draw.choice(copies[kind]) if kind in copies else rack.having(kind) for kind in kinds]
     faults = [

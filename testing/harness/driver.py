@@ -13,6 +13,11 @@ from harness.held import Held
 
 Json = dict[str, Any]
 
+# A specification for every built-in class with mirrors, and so for those that extend one.
+SECOND_COPIES_ON_DISK = "".join(
+    f'[class.{name}]\nsecond_copy = "disk"\n' for name in ["mirrored", "process", "tainted", "complete", "independent"]
+)
+
 
 def wait_for(condition: Callable[[], object], seconds: float = 60) -> bool:
     deadline = time.monotonic() + seconds

@@ -12,10 +12,11 @@ import signal
 import subprocess
 import sys
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+from harness.driver import SECOND_COPIES_ON_DISK
 from harness.namespaces import Host, Hosts, Status, both_ways, signal_host, started
 
 SERVERS = {
@@ -58,6 +59,25 @@ class Faults:
         with self.rack.delaying(host, self.dice.choice([20, 50, 100]), self.dice.choice([0, 50])):
             self.linger()
 
+    def flap(self, host: str, cuts: Sequence[float]) -> None:
+        """Unplugs a host several times, each for one of these numbers of seconds."""
+        for _ in range(self.dice.randint(3, 8)):
+            with self.rack.unplugged(host):
+                time.sleep(self.dice.choice(cuts))
+            time.sleep(self.dice.choice([0.3, 0.6, 1]))
+
+    def blink(self, host: str) -> None:
+        """Makes cuts that are too short to kill anything."""
+        before = self.rack.await_health()
+        self.flap(host, [0.05, 0.1, 0.3, 0.5])
+        time.sleep(1.5)
+        self.require_no_death(before, f"short cuts of {host}")
+
+    def require_no_death(self, before: Status, fault: str) -> None:
+        after = epochs(self.rack.await_health())
+        if dead := sorted(name for name, epoch in epochs(before).items() if epoch != after[name]):
+            sys.exit(f"{', '.join(dead)} died of {fault}")
+
     def spare_everyone(self) -> None:
         """Cuts the active switch's host off from the client's host only. A takeover restores service, so no blade may
         die.
@@ -68,9 +88,7 @@ class Faults:
         with self.rack.dropping(self.dice.choice([[(host, CLIENT)], [(CLIENT, host)], both_ways([host], [CLIENT])])):
             time.sleep(2)
             self.rack.wait_until("a takeover", lambda it: active_host(it) not in (host, None))
-        before, after = epochs(status), epochs(self.rack.await_health())
-        if dead := sorted(name for name in before if before[name] != after[name]):
-            sys.exit(f"{', '.join(dead)} died of a cut between {host} and {CLIENT}, which a takeover mends")
+        self.require_no_death(status, f"a cut between {host} and {CLIENT}, which a takeover mends")
 
     def lose(self, host: str, disk_too: bool) -> None:
         with self.rack.without_power(host, disk_too):
@@ -89,6 +107,9 @@ class Faults:
             "is slow": lambda: self.slow_down(host),
             f"cannot send to {peer}": lambda: self.cut([(host, peer)]),
             "looks on as the active switch is cut from the client": self.spare_everyone,
+            "blinks": lambda: self.blink(host),
+            "looks on as the client blinks": lambda: self.blink(CLIENT),
+            "flaps": lambda: self.flap(host, [0.1, 0.5, 0.9, 1.5]),
             "pauses": lambda: self.pause(host),
             "goes dark": lambda: self.lose(host, disk_too=False),
             "is replaced": lambda: self.lose(host, disk_too=True),
@@ -106,9 +127,14 @@ def main() -> int:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=int, default=120)
     parser.add_argument("--keep", type=Path, help="use this folder, and leave the hosts' logs in it")
+    parser.add_argument("--disk-memory", action="store_true", help="keep every region's second copy on a disk")
     parser.add_argument("chaos", nargs="*", help="more arguments for `fatewire chaos`, after --")
     args = parser.parse_args()
-    with started(args.binary, {**SERVERS, CLIENT: Host("processors = 3")}, CLIENT, args.keep) as rack:
+    servers = {name: Host(f"{it.share}, disk_memory = {args.disk_memory:d}", it.controller) for name, it in SERVERS.items()}
+    with started(args.binary, {**servers, CLIENT: Host("processors = 3")}, CLIENT, args.keep) as rack:
+        if args.disk_memory:
+            (rack.folder / "fate.toml").write_text(SECOND_COPIES_ON_DISK)
+            rack.ask("fate", "apply", str(rack.folder / "fate.toml"))
         faults = Faults(rack, random.Random(args.seed))
         end = time.monotonic() + args.seconds
         load = ["chaos", "--no-faults", f"--seed={args.seed}", f"--seconds={args.seconds}", *args.chaos]
