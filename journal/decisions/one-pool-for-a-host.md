@@ -42,3 +42,43 @@ first, since taking memory back must never end a task, and that lets such a task
 
 A price for each automatic task, below which it sells, was considered. It would need the same feedback on measured stalls, with the same debt and the same lead
 for growth. So that feedback stays, and only sets the task's maximum. Reservations and their command are gone.
+
+## The law's terms
+
+Eight tenants on eight cores of a quiet machine, with tracing. Cells are each run's mean slowdown. The *rush* is Redis, memcached, clang and Polars, which all peak in the first seconds.
+
+| Variant | `others`, once | The rush |
+| --- | --- | --- |
+| Bids, with shares for any task that stalls for half of its time | 1.47, 1.57 | 1.7 to 3.3 in eight runs, mean 2.4 |
+| Shares from a quarter of the time | | 3.2, 3.2, 2.9, 3.1 |
+| A standing bid that favours small tasks: weak · strong | 1.76, 1.71 · 1.67, 1.81 | 2.3, 2.7, 3.3, 2.6 · 1.8, 2.7, 2.6, 1.8 |
+| Bids times the square of the slowdown | 1.64, 1.62 | 2.7, 2.3, 1.7, 1.9 |
+| A margin of 2, not 1.3 | | 2.6, 2.9, 1.8, 2.7 |
+| A bid asks for 4 MiB, not for 12 ms of growth | | 1.8, 2.0, 3.1, 2.0 |
+
+I had expected more fairness to help the worst tenant. It did the opposite: the rush had two states, and earlier shares always led to the bad one. Once tasks stall enough to claim shares,
+each gets too little, and so all go on stalling. With no shares at all, though, one looping Tarantool took 6.6 times native. So shares stay, against a need that has lasted five seconds.
+
+On four cores of a busy machine, with Redis, memcached, Polars and DuckDB:
+
+| | Misses, thousands | Slowdown |
+| --- | --- | --- |
+| Shares at once | 48, 119, 112, 95 | 3.6, 5.6, 4.7, 4.7 |
+| Shares after 5 s | 29, 17, 34, 36 | 4.3, 2.5, 3.2, 3.1 |
+| And bids ask for 4 MiB | 22, 20, 12, 16 | 3.0, 2.8, 2.5, 2.6 |
+
+## What testers found
+
+- A floor was granted piece by piece. One that could never be completed kept free memory idle, and so ended a borrower that needed some. It is now granted whole or not at all.
+- A task that waited for its floor was frozen, and so deaf to Ctrl-C.
+- Locked pages came out of an automatic cap, which then thrashed in 4 MiB.
+
+## The pool itself
+
+`bench-pool.py`: a floor of 1 GiB came back from a busy borrower in 0.99, 0.39 and 0.49 s, so two seconds cover a few GiB, and no more. Under 20 s of pauses, restarts and kills,
+the kernel counted at most 497 MiB of a pool of 512, and 474 on average.
+
+## Open
+
+A paced memcached with a floor of three quarters had a p99 of 17 and 68 ms, against 7 and 8 under a fixed cap of that size. The guess, not tested: with its loan it never misses,
+so its clock learns nothing, and a cut then evicts hot pages. A fixed cap avoids it.

@@ -116,7 +116,8 @@ fn share(claims: &[Claim], total: i64, spare: i64) -> Vec<i64> {
 
     market.serve_floors();
     let shares = shares(claims, total);
-    let mut bidders = Vec::from_iter((0..claims.len()).filter(|it| claims[*it].is_busy && !claims[*it].is_stuck));
+    let bids = |it: &Claim| it.is_busy && it.cap >= it.floor;
+    let mut bidders = Vec::from_iter((0..claims.len()).filter(|it| bids(&claims[*it]) && !claims[*it].is_stuck));
     bidders.sort_by_key(|place| Reverse(claims[*place].gain));
     let mut victims = market.victims(|place| shares[place].max(claims[place].least_after_step()));
     for &place in bidders.iter().filter(|place| claims[**place].is_in_need) {
@@ -128,7 +129,7 @@ fn share(claims: &[Claim], total: i64, spare: i64) -> Vec<i64> {
         market.serve(place, claims[place].want(), &mut victims, claims[place].gain.into());
     }
     for (place, claim) in claims.iter().enumerate() {
-        if claim.is_busy && market.free > 0 && (claim.is_stuck || market.caps[place] + GRANULE < ahead(claim, 1)) {
+        if bids(claim) && market.free > 0 && (claim.is_stuck || market.caps[place] + GRANULE < ahead(claim, 1)) {
             market.raise(place, ahead(claim, 2));
         }
     }
@@ -189,12 +190,21 @@ impl<'a> Market<'a> {
     fn serve_floors(&mut self) {
         let mut victims = self.victims(|_| 0);
         self.collect(-self.free, None, &mut victims, f64::INFINITY);
-        for (place, claim) in self.claims.iter().enumerate().filter(|(_, it)| it.cap < it.floor) {
-            self.serve(place, claim.floor, &mut victims, f64::INFINITY);
+        let claims = self.claims.iter().enumerate();
+        for (place, claim) in claims.clone().filter(|(_, it)| (it.floor..it.base()).contains(&it.cap)) {
+            self.serve(place, claim.base(), &mut victims, f64::INFINITY);
         }
-        for (place, claim) in self.claims.iter().enumerate().filter(|(_, it)| it.cap < it.base()) {
-            let target = if self.caps[place] < claim.floor { 0 } else { claim.base() };
-            self.serve(place, target, &mut victims, f64::INFINITY);
+        // A floor is granted whole. While it cannot be had, nothing is kept idle for it.
+        for (place, claim) in claims.clone().filter(|(_, it)| it.cap < it.floor) {
+            let (lack, free) = (claim.floor - claim.held.max(claim.cap), self.free.max(0));
+            let loans =
+                claims.clone().filter(|(_, it)| !it.is_stuck).map(|(place, it)| (self.caps[place] - it.base()).max(0));
+            if lack <= free {
+                self.raise(place, claim.floor);
+            } else if lack <= free + self.coming + loans.sum::<i64>() {
+                self.free -= free;
+                self.collect(lack - free, Some(place), &mut victims, f64::INFINITY);
+            }
         }
     }
 

@@ -31,6 +31,8 @@ const GAP_MAX: Duration = Duration::from_secs(1);
 const SPARE_SHARE: u64 = 8;
 const SPARE_BYTES: RangeInclusive<u64> = 8 << 20..=256 << 20;
 
+const ROOM_PER_STEP: u64 = 4;
+
 /// The largest cap that fits under these ceilings, for a task that has `used_bytes` of them.
 fn room(ceilings: impl Iterator<Item = Ceiling>, used_bytes: u64) -> u64 {
     let spare = |it: &Ceiling| (it.total / SPARE_SHARE).clamp(*SPARE_BYTES.start(), *SPARE_BYTES.end());
@@ -74,7 +76,7 @@ pub struct Sizing {
 struct Limiter {
     /// The limit that a stall budget calls for, if there is one.
     auto: Option<State>,
-    /// What the host and the cgroups had room for at the last reading.
+    /// What the host and the cgroups let a range have until the next reading.
     room: u64,
     last: Reading,
     host: HostMemory,
@@ -86,12 +88,17 @@ impl Sizing {
         let floor = cap.floor_bytes();
         let limiter = (!matches!(cap, Cap::Fixed(_))).then(|| Limiter::new(cap, AUTO_FIRST_BYTES, program.reading()));
         program.set_stall_budget(cap.stall_budget());
+        // The first terms are fixed, since the cap that a borrower starts with is not memory that it holds.
         let mut sizing = Self {
             cap,
             since: Instant::now(),
             fixed: limiter.is_none().then_some((floor, 0)),
             limiter,
-            borrower: Borrower::new(task, program.pager(), Terms { cap, limit: floor, keeps_loan: false }),
+            borrower: Borrower::new(
+                task,
+                program.pager(),
+                Terms { cap: Cap::Fixed(floor), limit: floor, keeps_loan: false },
+            ),
             restraint: Restraint::default(),
             awaits_first_floor: true,
             awaits_grant: true,
@@ -141,7 +148,9 @@ impl Sizing {
         }
         let (cap, grant, floor) = (self.cap, seat.grant(), self.cap.floor_bytes());
         let lacks_floor = seat.is_sized() && grant.cap < floor;
-        self.awaits_first_floor &= lacks_floor;
+        // A program must run to take a signal. It then has no more than its grant.
+        self.awaits_first_floor =
+            self.awaits_first_floor && lacks_floor && !page.stop_asked() && !program.was_told_to_end();
         let (mut limit, mut next) = (cap.max_bytes().unwrap_or(BYTES_MAX), Duration::MAX);
         if let Some(limiter) = &mut self.limiter {
             next = limiter.tick(cap, program, &self.restraint, waits_for_rack, || self.borrower.is_busy());
@@ -234,6 +243,9 @@ impl Limiter {
         let theirs = self.last.largest_process.into_iter().flat_map(|process| self.host.ceilings_of(process));
         self.room = room(self.host.ceilings().into_iter().chain(theirs), self.last.used_bytes);
         self.auto.iter_mut().for_each(|auto| auto.cap = auto.cap.min(self.room as f64));
+        // Other borrowers may see the same room, so a range takes only a part of it before it looks again.
+        let (used, left) = (self.last.used_bytes, self.room.saturating_sub(self.last.used_bytes));
+        self.room = self.room.min(used + (left / ROOM_PER_STEP).max(*SPARE_BYTES.start()));
     }
 
     fn step(&mut self, mut state: State, reading: Reading, budget: Share, waits_for_rack: bool) -> State {

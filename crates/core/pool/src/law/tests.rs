@@ -43,6 +43,12 @@ fn a_new_floor_takes_back_all_that_it_needs_at_once_from_those_that_answer() {
 }
 
 #[test]
+fn a_floor_that_cannot_be_had_keeps_nothing_from_others() {
+    let (stuck, waiting) = (Claim { is_stuck: true, ..idle(10, 60) }, Claim { is_busy: true, ..newcomer(50) });
+    assert_eq!(caps(&[stuck, waiting, newcomer(15), Claim { least: 20 * MIB, ..idle(10, 15) }], 100), [60, 0, 15, 20]);
+}
+
+#[test]
 fn a_pool_that_has_shrunk_takes_back_the_cheapest_loans() {
     assert_eq!(caps(&[bidder(10, 50, 9000), idle(10, 50)], 55), [45, 10]);
 }
