@@ -66,6 +66,7 @@ impl Pager {
         let Some(spaces) = spaces else { return Due { awake: turns, dozing: turns } };
         chores.shrinker.tick(self);
         self.note_demand();
+        self.watch_request();
         let cut = self.cut_waits_for().unwrap_or(Duration::MAX);
         if cut.is_zero() {
             self.activate_reclaimer(1);

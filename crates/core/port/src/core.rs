@@ -259,6 +259,11 @@ impl Core {
         self.taken().filter(|(_, slot)| matches!(slot.stage, SlotState::Refused)).count()
     }
 
+    /// Changes [`Options::room_wait`], also for the writes that are under way.
+    pub fn set_room_wait(&mut self, room_wait: Duration) {
+        self.options.room_wait = room_wait;
+    }
+
     /// Whether recent requests were for more pipelines than the port may have links to.
     pub fn is_scattered(&self) -> bool {
         self.links.is_scattered(&self.options)

@@ -24,6 +24,8 @@ const NOTABLE_PAGES: i64 = 128;
 const NOTABLE_FAULTS: u64 = 64;
 /// How often a task whose cuts have to wait asks the rack for room again.
 const ASK_AGAIN: Duration = Duration::from_secs(1);
+/// A request for slots that takes longer than this, as it does without a majority, counts as refused meanwhile.
+const ANSWER_WAIT: Duration = Duration::from_millis(250);
 /// A task that can store no more pages asks for its use and `1 / RELIEF_SHARE` more.
 const RELIEF_SHARE: i64 = 4;
 
@@ -74,8 +76,12 @@ struct Terms {
     grant: Option<Grant>,
     /// See [`Pager::set_unevictable`].
     unevictable: i64,
-    /// When the rack was last asked for more slots, if it refused.
+    /// When a grant last lowered the cap.
+    cut: Option<Instant>,
+    /// When the rack last refused slots or writes, unless it has had room since.
     refused: Option<Instant>,
+    /// When the request for slots that is under way began.
+    asked: Option<Instant>,
     worth: Worth,
     /// The pages a second by which the task has grown lately, and [`crate::Budget::filled`] at the last look.
     growth: f64,
@@ -85,7 +91,16 @@ struct Terms {
 impl Default for Terms {
     fn default() -> Self {
         let now = Instant::now();
-        Self { grant: None, unevictable: 0, refused: None, worth: Worth::new(now), growth: 0.0, filled: (0, now) }
+        Self {
+            grant: None,
+            unevictable: 0,
+            cut: None,
+            asked: None,
+            refused: None,
+            worth: Worth::new(now),
+            growth: 0.0,
+            filled: (0, now),
+        }
     }
 }
 
@@ -93,11 +108,14 @@ impl Pager {
     /// Obeys a grant, until the next one or a [`Pager::resize`]. Any thread may call it, every few milliseconds.
     pub fn grant(self: &Arc<Self>, grant: Grant) {
         let mut terms = lock(&self.loan.terms);
-        let is_new = terms.grant.replace(grant).is_none_or(|last| last.cap != grant.cap);
+        let last = terms.grant.replace(grant);
+        if last.is_some_and(|last| grant.cap < last.cap) {
+            terms.cut = Some(Instant::now());
+        }
         self.ledger.budget.set_reach(Some(grant.reach));
         self.afford_threads();
         self.obey(&terms);
-        if is_new {
+        if last.is_none_or(|last| last.cap != grant.cap) {
             self.tell(&mut terms);
         }
         drop(terms);
@@ -142,12 +160,32 @@ impl Pager {
         self.ledger.budget.set_cap(cap);
     }
 
-    /// Records whether the rack has just refused slots that are needed soon.
+    pub(crate) fn was_cut_within(&self, span: Duration) -> bool {
+        lock(&self.loan.terms).cut.is_some_and(|cut| cut.elapsed() < span)
+    }
+
+    /// Records whether the rack has just refused writes, or failed to give slots that are needed soon.
     pub(crate) fn set_refused(&self, is_refused: bool) {
         let mut terms = lock(&self.loan.terms);
         if std::mem::replace(&mut terms.refused, is_refused.then(Instant::now)).is_some() || is_refused {
             self.obey(&terms);
             self.tell(&mut terms);
+        }
+    }
+
+    /// Runs a request for slots, which [`Pager::watch_request`] times.
+    pub(crate) fn while_asking<T>(&self, request: impl FnOnce() -> T) -> T {
+        lock(&self.loan.terms).asked = Some(Instant::now());
+        let answer = request();
+        lock(&self.loan.terms).asked = None;
+        answer
+    }
+
+    /// Puts off any cut if a request for slots is overdue. Its reclaimer makes no room meanwhile.
+    pub(crate) fn watch_request(&self) {
+        if lock(&self.loan.terms).asked.is_some_and(|asked| asked.elapsed() >= ANSWER_WAIT) {
+            self.set_refused(true);
+            self.retry_faults();
         }
     }
 
@@ -240,11 +278,15 @@ mod tests {
     use crate::memory::table::PageCounts;
     use crate::pager::Workers;
     use crate::remote::heap::Heap;
+    use crate::remote::{Link, NoRoom, Remote, growth};
 
     /// A pager with a grant of 100,000 pages and 60,000 in use, whose threads do nothing.
     fn pager() -> Arc<Pager> {
-        let (remote, work) =
-            (Arc::new(Heap::new(Duration::ZERO)), Workers { server: |_| Ok(()), reclaimer: |_| Ok(()) });
+        pager_on(Arc::new(Heap::new(Duration::ZERO)))
+    }
+
+    fn pager_on(remote: Arc<dyn Remote>) -> Arc<Pager> {
+        let work = Workers { server: |_| Ok(()), reclaimer: |_| Ok(()) };
         let pager = Pager::with_work(remote, 4096, 64, 32, Box::new(|_, _| Ok(Vec::new())), work).unwrap();
         grant(&pager, 100_000);
         charge(&pager, 60_000);
@@ -290,6 +332,49 @@ mod tests {
         assert_eq!((pager.ledger.budget.cap(), pager.demand().held), (cap, cap));
         pager.set_refused(false);
         assert_eq!((pager.ledger.budget.cap(), pager.cut_waits_for()), (19_000, None));
+    }
+
+    /// A rack that answers each request to grow with this, if there is anything.
+    struct Grudging(Heap, Mutex<Option<NoRoom>>);
+
+    impl Remote for Grudging {
+        fn link(&self, room_wait: Duration) -> Result<Box<dyn Link>, String> {
+            self.0.link(room_wait)
+        }
+
+        fn stripes(&self) -> Vec<u32> {
+            self.0.stripes()
+        }
+
+        fn grow(&self, pages: u32, lanes: u16) -> Result<(), NoRoom> {
+            lock(&self.1).clone().map_or_else(|| self.0.grow(pages, lanes), Err)
+        }
+
+        fn shrink(&self, pages: u32) -> bool {
+            self.0.shrink(pages)
+        }
+
+        fn report(&self, _: &fatewire_wire::usage::Paging) {}
+
+        fn set_waiting(&self, reason: &str) {
+            assert_eq!(reason, "", "a cut must not make its task wait");
+        }
+    }
+
+    #[test]
+    fn a_cut_stops_with_slots_to_spare_and_goes_on_once_the_region_can_grow() {
+        for answer in [NoRoom::Refused("the quota is full".into()), NoRoom::Later("there is no majority".into())] {
+            let rack = Arc::new(Grudging(Heap::new(Duration::ZERO), Mutex::new(Some(answer))));
+            rack.0.grow(2560, 1).unwrap();
+            let pager = pager_on(rack.clone());
+            grant(&pager, 20_000);
+            assert!(!growth::grow_ahead(&pager) && pager.ledger.budget.excess() <= 0);
+            growth::ask_again(&pager);
+            assert!(pager.ledger.budget.cap() > 60_000);
+            *lock(&rack.1) = None;
+            growth::ask_again(&pager);
+            assert!(pager.ledger.budget.cap() == 20_000 && growth::grow_ahead(&pager));
+        }
     }
 
     #[test]

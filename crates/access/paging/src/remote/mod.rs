@@ -92,6 +92,9 @@ pub trait Link: Send {
         0
     }
 
+    /// Has refused writes sent again for as long as it takes.
+    fn insist(&mut self) {}
+
     /// Sleeps until [`Link::poll`] may have work, `also` is readable, or `limit` has passed.
     fn wait(&mut self, also: BorrowedFd<'_>, limit: Duration);
 }

@@ -220,6 +220,10 @@ impl Link for RackLink {
         self.port.pipelined().refused_writes()
     }
 
+    fn insist(&mut self) {
+        self.port.pipelined().set_room_wait(Duration::MAX);
+    }
+
     fn wait(&mut self, also: BorrowedFd<'_>, limit: Duration) {
         let port = self.port.pipelined();
         port.flush();
