@@ -19,6 +19,9 @@ With room, a miss brings back the largest aligned block around it that has at mo
 
 Room is what the pool could lend. Under a task's own cap it counts only after 200 ms without an eviction.
 
+A full pool has no room, but a task that outbids others gets its heap back all the same, at the pace of its misses. So one that has evicted nothing for 100 ms, while its cap rose by 2 MiB, gets refills of 16 pages.
+Those pages do not count towards its bid. Calm alone is not enough: a cache that misses seldom is calm between any two batches, and would trade its hot pages for guesses.
+
 ## Figures
 
 These are misses after the cap was raised, in single runs with refills of up to 128 pages.
@@ -41,10 +44,14 @@ Crowds had eight tenants on eight cores, traced, with four crowds side by side o
 
 Refills so remove a third or more of a pool's misses, and about 7% of the time of `others`. Nearly all of that goes to the cache with random keys, which fell from 2.7 to 1.8 in the loop. The second crowd's times are within their noise.
 
+Refills for a calm task in a full pool were measured with calm alone as the test, at 50 ms, on a machine that lost up to a fifth of its time to its host. Its times are no use. Misses went from 94,000 to 93,000 for `others`,
+from 45,000 to 39,000 for the default crowd, and from 123,000 to 74,000 for Redis, memcached, rustc and Polars.
+
 ## What lost
 
 | Idea | Result |
 | --- | --- |
 | Refills into any free part of a fixed cap | A build frees a compiler's memory several times a second, and needs it again at once. In single runs on a busy machine, g++ at 25% took 2.6 times its native processor time against 2.1, and the Go build had an eighth more misses. |
 | Untouched pages without trials whenever the pool has room | 72,000 first touches against 77,000, for pages that the pool may want the next moment. It now needs the 200 ms too. |
+| A block of 8 pages for every first touch of a calm task | 65,000 first touches against 77,000 for `others`, and no clear change in time |
 | A thread that fetches the whole heap once there is room | Not built. It would bring back what nobody wants, for the pool to take again. |

@@ -10,7 +10,9 @@ use std::time::{Duration, Instant};
 
 use super::budget::RESERVE_MAX;
 use super::worth::{Refaults, Worth, fading};
+use crate::fault::readahead::Plan;
 use crate::ledger::ring;
+use crate::memory::table::Entry;
 use crate::pager::Pager;
 use crate::threads::lock;
 
@@ -66,7 +68,7 @@ type Watcher = Box<dyn Fn(Demand) + Send + Sync>;
 #[derive(Default)]
 pub struct Loan {
     terms: Mutex<Terms>,
-    pub refaults: Refaults,
+    refaults: Refaults,
     watcher: OnceLock<Watcher>,
     /// The use, the holding, the count of remote faults and the waiting of which the watcher last heard.
     told: (AtomicI64, AtomicI64, AtomicU64, AtomicBool),
@@ -150,6 +152,14 @@ impl Pager {
             self.make_room();
         }
         (pages > 0 && self.ledger.budget.least() + pages > cap).then_some(cap)
+    }
+
+    /// Counts a fault on the page that had this `entry` towards the task's bid. A refill's pages are not known to be wanted.
+    pub(crate) fn count_refault(&self, entry: Entry, plan: &Plan) {
+        let budget = &self.ledger.budget;
+        if entry.slot.is_some() && budget.is_lent() {
+            self.loan.refaults.count(budget.evicted_since(entry.recency.evicted), plan.pages.len() - plan.refilled);
+        }
     }
 
     /// Makes the cap the task's own again.

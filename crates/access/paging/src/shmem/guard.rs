@@ -123,7 +123,8 @@ impl EvictionGuard {
         for page in &missing {
             contents.table.set(*page, State::Fetching);
         }
-        let runs = object.runs(space, &contents.table, &Plan { pages: missing, is_scan: false, awaited: None });
+        let runs =
+            object.runs(space, &contents.table, &Plan { pages: missing, refilled: 0, is_scan: false, awaited: None });
         drop(contents);
         if !runs.is_empty() {
             let mut readahead_queue = lock(&object.pager.readahead_queue);

@@ -101,6 +101,7 @@ pub fn serve(pager: &Pager, fault: &Fault) -> Served {
     let plan = readahead::plan(table, &pager.neighbours, access, (free / 2).max(1));
     table.stalls.begin(page, fault.heard, entry.slot.is_some());
     pager.totals.waits.count_room(fault.has_lacked_room.get().then_some(fault.heard), entry.slot.is_some());
+    pager.count_refault(entry, &plan);
     Served::By(object.runs(space, table, &plan))
 }
 

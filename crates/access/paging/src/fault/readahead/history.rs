@@ -28,6 +28,8 @@ pub struct Room {
     pub spare: u64,
     /// Whether it has evicted nothing for a while.
     pub is_calm: bool,
+    /// Whether its pool has kept raising its cap meanwhile.
+    pub is_winning: bool,
     /// Whether earlier read-ahead is so far behind that a refill would keep later faults waiting.
     pub is_behind: bool,
 }
