@@ -110,6 +110,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [NBD: one state machine, and where its threads run](decisions/nbd-threads.md)
 - [Notices when every rack fails at once](decisions/notices-in-a-fleet.md)
 - [Numbered fields for what the controller stores](decisions/numbered-stored-formats.md)
+- [Obeying a lent cap](decisions/obeying-a-lent-cap.md)
 - [One checker, and one rack driver in each language](decisions/one-checker.md)
 - [One harness, and a place for each tool](decisions/one-harness.md)
 - [One pool of local memory for a host](decisions/one-pool-for-a-host.md)

@@ -226,6 +226,7 @@ impl Pager {
         let margin = RESERVE_MAX + budget.used() / 8;
         let needed = if terms.refused.is_some() { budget.used() + margin } else { budget.least() + terms.unevictable };
         let cap = grant.cap.max(needed.min(budget.held()));
+        budget.is_put_off.store(terms.refused.is_some(), Relaxed);
         if cap != budget.cap() {
             budget.set_cap(cap);
             if self.ledger.cache.is_on() {
@@ -377,6 +378,7 @@ mod tests {
             let rack = Arc::new(Grudging(Heap::new(Duration::ZERO), Mutex::new(Some(answer))));
             rack.0.grow(2560, 1).unwrap();
             let pager = pager_on(rack.clone());
+            pager.ledger.budget.count_evictions(10_000);
             grant(&pager, 20_000);
             assert!(!growth::grow_ahead(&pager) && pager.ledger.budget.excess() <= 0);
             growth::ask_again(&pager);
