@@ -43,7 +43,9 @@ Hosts were network namespaces on four shared cores, in a build with assertions. 
 | A cut of 0.72 s | The host's blades and tasks die | Nothing dies |
 | An export's connection, or a trunk, goes silent | 60 s, and `EIO` | 0.3 s |
 
-A paged program has several links, and meets each silent one in turn: three cost it 0.8 to 1.4 s. With eight such racks on the four cores, its longest stall was 7 s.
+A paged program has several links, and meets each silent one in turn: three cost it 0.8 to 1.4 s. With five to eight racks on the four cores, its longest stall was 2 to 7 s, of which we do not know the load's share.
+On cores that were stalled for a fifth to two thirds of the time, the scripts for a blink and a flap failed in 6 runs, and once a processor blade died. That was before ports said what they were owed, and neither has failed in 54 runs since.
+What the vigil costs in throughput has not been measured. It adds a test to each frame that a dialler sends, a reading of the clock to each turn, and a look every 25 ms.
 
 Under 45,000 checked requests a second, with lost and altered packets, a minute of random flaps of up to 0.6 s killed no blade, broke no promise, and stalled no client for more than 0.74 s
 (`check-bad-links.py --flap`). It showed that one altered packet on the link for leases passed for the active switch's crash. Now only the liveness link says that.

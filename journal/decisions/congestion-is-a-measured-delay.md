@@ -32,6 +32,7 @@ A crowd's fourfold patience is now earned. The factor is the longest silence, in
 | Script | Before | After |
 | --- | --- | --- |
 | A power cut beside a busy writer | 4.1 s | 1.14 s |
+| A power cut at 46,000 requests a second: a task with a copy on that host · one without | Not run | 1.14 s · 0.17 s |
 | A power cut beside 260 idle exports | 10 s | 1.1 s |
 | 32 clients on links of 50 Mbit/s with queues of 8 MB | Takeovers | None in 15 shorter runs, on crowded cores. In three the switch briefly called itself slow, so the script stays an open bug. |
 
