@@ -247,6 +247,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A second reading of the tracer's tests](checks/second-reading-of-the-tracers-tests.md)
 - [A second review](checks/second-review.md)
 - [A tester of backups, drains, exports and mounts](checks/testers-of-backups-and-mounts.md)
+- [Testers of copies on disk and of bad links](checks/testers-of-copies-on-disk-and-bad-links.md)
 - [A tester of credentials, the seal and the upgrade](checks/testers-of-keys-and-the-seal.md)
 - [Testers of the fixes of the known bugs](checks/testers-of-the-known-bugs-fixes.md)
 - [A tester of the pager's changes](checks/testers-of-the-pager.md)
