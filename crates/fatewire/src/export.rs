@@ -122,14 +122,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
         let (place, listener) = Endpoint::open(&args)?;
         let task = Task::open_in(&config, &args.task.options(global, TaskKind::Export, args.names.clone()))?;
         let (tenant, _) = config.tenant(global.tenant.as_deref())?;
-        let refuse_held = |name: &String| {
-            fatewire_mount::refuse_held(
-                &config.folder,
-                task.rack(),
-                (&tenant, name),
-                fatewire_files::Holding::PagesOrFolders,
-            )
-        };
+        let refuse_held = |name: &String| fatewire_mount::refuse_held(&config.folder, task.rack(), (&tenant, name));
         args.names.iter().try_for_each(refuse_held).inspect_err(|_| drop(task.close(0)))?;
         if args.exclusive {
             fence_earlier_exports(global, &task).inspect_err(|_| drop(task.close(0)))?;

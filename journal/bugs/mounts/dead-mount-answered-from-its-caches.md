@@ -47,7 +47,15 @@ A mount that restarts by itself has nobody to ask, and promise 10 wants it back.
 | Kill the holders, as cluster managers do | They never joined the rack, and may have unsaved work elsewhere. |
 | **Wait for mapped files, and pass over folders** | Chosen. Mappings outside `run` are rare, and only they give file data. |
 
-The cost is that any local user who can map a file there can keep the mount from restarting. Its log names the process. After 30 failed starts the rack gives the mount up, as it does any service.
+The cost is that any local user who can map a file there can keep the mount from restarting. At first each start failed, so after 30 the rack gave the mount up, and only its log named the process.
+
+| How to wait | Verdict |
+| --- | --- |
+| Fail each start, and do not count those | Up to 30 s late, and each start adds an event and an ended task, which push out the rest. |
+| Wait before the task is opened | Without a task it hears of no `stop` or `down`, and has no way to tell the controller. |
+| **Wait as an admitted task** | Chosen. It also keeps other hosts from writing the volume. It must answer a snapshot's request to write its cache, and `--force` needs a `stop` first. |
+
+`mounts/a-restarting-mount-waits-for-a-mapping.py` tests the wait.
 
 | Left open | Why |
 | --- | --- |

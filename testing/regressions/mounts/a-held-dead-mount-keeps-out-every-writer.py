@@ -1,14 +1,13 @@
-# variants: MODE=restart
-"""While a process has a file of a dead mount mapped, neither an ordinary user nor the library may write its volume on that host. With
-MODE=restart the mount's class does not bring it back either. All of them may once the process has let go. CONTROL=1 lets go first."""
+"""While a process has a file of a dead mount mapped, neither an ordinary user nor the library may write its volume on that host.
+Both may once the process has let go. CONTROL=1 lets go first."""
 
 import mmap
 import os
 import shutil
 import signal
 
-from harness import CONTROL, FATEWIRE, MODE, NOBODY, expect, sh, until, wait
-from regressions.clients.area import LIBRARY_TASK, disk_of, is_replaced, main_with_rack
+from harness import CONTROL, FATEWIRE, NOBODY, expect, sh, until
+from regressions.clients.area import LIBRARY_TASK, main_with_rack
 
 
 def body(rack):
@@ -22,20 +21,13 @@ def body(rack):
     shutil.copy(FATEWIRE, "fatewire")
     user = {"user": NOBODY, "group": NOBODY, "env": os.environ | {"FATEWIRE_CREDENTIALS": rack.path("key")}}
     writers = [lambda: sh("./fatewire", "export", "data", "--socket", "own/nbd", check=False, **user), lambda: sh(LIBRARY_TASK, "map-data")]
-    rack.spec("[class.service]\nrestart = true\n")
-    rack.mount("data", rack.path("m"), "m", *["--fate", "service"] * bool(MODE))
+    rack.mount("data", rack.path("m"), "m")
     with open("m/file", "w+b", buffering=0) as file:
         file.write(b"one"), os.fsync(file)
-        held, disk, holder = mmap.mmap(file.fileno(), 3), disk_of("m"), f"{os.getpid()} ("
+        held, holder = mmap.mmap(file.fileno(), 3), f"{os.getpid()} ("
     if CONTROL:
         held.close()
     os.kill(rack.task("m")["pid"], signal.SIGKILL)
-    if MODE:
-        if not CONTROL:
-            until("the next start", lambda: holder in rack("logs", "m") or is_replaced("m", disk), 30)
-            expect("a new mount beside the mapping", bool(is_replaced("m", disk)), False)
-        held.close()
-        return not wait(lambda: is_replaced("m", disk), 30), "the mount waited for the mapping's end"
     until("the mount's end", lambda: not rack.volume("data")["tasks"])
     for write in [] if CONTROL else writers:
         said = (done := write()).stdout + done.stderr

@@ -2,13 +2,14 @@
 
 use crate::guard::{Guard, Target};
 use crate::guard_process::{Disk, Order};
+use crate::predecessors;
 use crate::register::{self, Site};
 use crate::users::{ClusterId, Users};
 use anyhow::{Context, bail, ensure};
 use fatewire_client::pipelined;
 use fatewire_client::{Cause, Event, Events, Task};
 use fatewire_config::Config;
-use fatewire_files::{Device, Error, Holding, Image, MountPoint, Remote, grow, needs_format, repair, settle_growth};
+use fatewire_files::{Device, Error, Image, MountPoint, Remote, grow, needs_format, repair, settle_growth};
 use fatewire_wire::cut::VolumeNews;
 use rustix::event::{PollFd, PollFlags, poll};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
@@ -45,9 +46,14 @@ pub fn keep(
         for signal in [SIGHUP, SIGINT, SIGTERM] {
             signal_hook::low_level::pipe::register(signal, raised.try_clone()?)?;
         }
-        // An idle shell in the last mount must not keep a service down.
-        let holding = if is_service { Holding::Pages } else { Holding::PagesOrFolders };
-        let mount = Mount::start(config, task, (tenant, volume), Some(&std::path::absolute(folder)?), holding)?;
+        let folder = std::path::absolute(folder)?;
+        let site = predecessors::clear_site(config, task, (tenant, volume), Some(&folder));
+        if !is_service {
+            register::refuse_held(&config.folder, task.rack(), (tenant, volume))?;
+        } else if !predecessors::await_release(config, task, (tenant, volume), signalled.as_fd())? {
+            return Ok(());
+        }
+        let mount = Mount::start(config, task, (tenant, volume), Some(&folder), site)?;
         if let Err(error) = task.set_mounted(true).map_err(Into::into).and_then(|()| ready()) {
             let unmount = !mount.guard.has_replaced;
             // The first error is the one to report.
@@ -80,15 +86,11 @@ impl Mount {
         task: &Task,
         (tenant, name): (&str, &str),
         folder: Option<&Path>,
-        holding: Holding,
+        site: Site,
     ) -> anyhow::Result<Self> {
         let volume = &task.maps()[0];
         ensure!(volume.durable, "it is a region; make a volume with `fatewire volume create`");
         let (events, dirty_bytes) = (task.events()?, crate::reclaim::avoid_deadlock(task));
-        let real = folder.map(|it| it.canonicalize().unwrap_or_else(|_| it.into()).to_string_lossy().into());
-        let site = Site { volume: Site::volume_of(task.rack(), (tenant, name)), folder: real };
-        register::await_predecessors(&config.folder, &site);
-        register::refuse_held(&config.folder, task.rack(), (tenant, name), holding)?;
         // A bad folder is refused before the volume is formatted.
         folder.map(MountPoint::open).transpose()?;
         let format = needs_format(&*Remote::new(task, volume))?;

@@ -50,12 +50,14 @@ pub fn serve(
     // `run` may have been started with this ignored, and no child could then be waited for.
     signal_hook::flag::register(signal_hook::consts::SIGCHLD, Arc::default())?;
     let describe = |error: anyhow::Error| format!("{error:#}");
-    let start =
-        |task: Task| match Mount::start(config, &task, (tenant, volume), None, fatewire_files::Holding::PagesOrFolders)
-        {
+    let start = |task: Task| {
+        let site = crate::predecessors::clear_site(config, &task, (tenant, volume), None);
+        let free = crate::refuse_held(&config.folder, task.rack(), (tenant, volume));
+        match free.and_then(|()| Mount::start(config, &task, (tenant, volume), None, site)) {
             Ok(mount) => Ok((task, mount)),
             Err(error) => Err(error).inspect_err(|_| drop(task.close(0))),
-        };
+        }
+    };
     let (task, mount) = match open().and_then(start) {
         Ok(started) => started,
         Err(error) => return Ok(send(io::stdout(), &Err::<Ready, _>(describe(error)))?),

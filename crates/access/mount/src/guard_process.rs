@@ -13,7 +13,7 @@ use crate::register::{self, Entry, Site};
 use anyhow::Context;
 use fatewire_client::pipelined;
 use fatewire_config::Folder;
-use fatewire_files::{Error, FileSystem, Holding, MountPoint, OpenWatcher, Turn, Unattached};
+use fatewire_files::{Error, FileSystem, MountPoint, OpenWatcher, Turn, Unattached};
 use fatewire_wire::{RackId, RegionId, Time};
 use serde::{Deserialize, Serialize};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
@@ -126,12 +126,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Job::Fail { file_system } => serde_json::from_str::<FileSystem>(&file_system)?.fail().map_err(Into::into),
         Job::FailOrphan { entry } => register::fail_orphan(&entry).map_err(Into::into),
         Job::Holders { cluster, number, owner, volume } => {
-            let found = register::refuse_held(
-                &Folder::at(&cluster)?,
-                RackId(number),
-                (&owner, &volume),
-                Holding::PagesOrFolders,
-            );
+            let found = register::refuse_held(&Folder::at(&cluster)?, RackId(number), (&owner, &volume));
             return Ok(found.or_else(|why| write!(io::stdout(), "{why}"))?);
         }
     };

@@ -9,6 +9,7 @@ pub mod declared;
 mod guard;
 pub mod guard_process;
 mod notes;
+mod predecessors;
 mod reclaim;
 mod register;
 mod stalls;

@@ -166,12 +166,17 @@ fn remains(folder: &Path) -> Vec<(PathBuf, FileSystem)> {
     found
 }
 
-/// Fails if a change to a volume would make the answers stale that a dead mount of it gives to a process of this host, through
-/// what that is `holding`.
-pub fn refuse_held(cluster: &Folder, rack: RackId, volume: (&str, &str), holding: Holding) -> anyhow::Result<()> {
-    let (remains, deadline) = (remains(&cluster.mount_remains(rack, volume)), Instant::now() + HOLDER_WAIT);
+/// Names the processes of this host that are `holding` something of a volume's dead mounts.
+pub fn holders(cluster: &Folder, rack: RackId, volume: (&str, &str), holding: Holding) -> Vec<String> {
+    let remains = remains(&cluster.mount_remains(rack, volume));
+    remains.iter().flat_map(|(_, file_system)| file_system.holders(holding)).collect()
+}
+
+/// Fails if a change to a volume would make the answers stale that a dead mount of it gives to a process of this host.
+pub fn refuse_held(cluster: &Folder, rack: RackId, volume: (&str, &str)) -> anyhow::Result<()> {
+    let deadline = Instant::now() + HOLDER_WAIT;
     loop {
-        let holders = Vec::from_iter(remains.iter().flat_map(|(_, file_system)| file_system.holders(holding)));
+        let holders = holders(cluster, rack, volume, Holding::PagesOrFolders);
         if holders.is_empty() {
             return Ok(());
         }

@@ -5,6 +5,7 @@
 //! by the pid of its `fatewire run` process.
 
 use crate::state::TaskInfo;
+use crate::tasks::one_line;
 use crate::{CommandResult, Feature, Rack, invalid};
 use fatewire_wire::class::DependsOn;
 use fatewire_wire::command::{Refusal, TaskKind};
@@ -62,10 +63,15 @@ impl Rack {
         Ok(())
     }
 
-    /// Records a mount that a program's own `run` process reports.
+    /// Records a mount that a program's own `run` process reports, or what a mount waits for.
     pub(crate) fn need_mount(&mut self, user: TaskId, need: Need) -> CommandResult {
         let info = self.running(user)?;
         match need {
+            Need::Release(holders) => {
+                self.mount(user)?;
+                self.state.tasks.get_mut(&user).expect("it is running").holders = holders.as_deref().map(one_line);
+                Ok(())
+            }
             _ if info.kind != TaskKind::Run => invalid(format!("task {} runs no program", info.name)),
             Need::Declared(mount) if self.state.tasks.get(&mount).is_none_or(|it| it.tenant != info.tenant) => {
                 invalid("the mount of its volume has ended")

@@ -160,6 +160,9 @@ pub(crate) struct TaskInfo {
     /// Whether the task is a mount whose file system is mounted now.
     #[n(8)]
     pub mounted: bool,
+    /// The processes for which a mount waits, since they have a file of its dead predecessor mapped.
+    #[n(201)]
+    pub holders: Option<String>,
     /// A past source that has been tainted. The task can no longer give up a taintable region that it has written.
     #[n(200)]
     pub spoiled_by: Option<RegionId>,

@@ -9,7 +9,6 @@ use fatewire_client::{Options, Task, TaskKind};
 use fatewire_config::CREDENTIALS_VARIABLE;
 use fatewire_control_state::query::{Answer, Query};
 use fatewire_control_state::status::RegionStatus;
-use fatewire_files::Holding;
 use fatewire_wire::ServiceId;
 use fatewire_wire::class::Class;
 use fatewire_wire::service::{Mount, Workload};
@@ -101,7 +100,7 @@ fn start_service(global: &Global, args: &Args, is_free: bool) -> anyhow::Result<
         // The rack says who has it.
         (false, _) => {}
         (true, true) => fatewire_mount::forget_held(cluster, rack, (&tenant, &args.volume)),
-        (true, false) => fatewire_mount::refuse_held(cluster, rack, (&tenant, &args.volume), Holding::PagesOrFolders)?,
+        (true, false) => fatewire_mount::refuse_held(cluster, rack, (&tenant, &args.volume))?,
     }
     let mount = Mount { volume: args.volume.clone(), path: args.path.clone().into() };
     let workload = Workload::Mount(args.task.membership(), mount);

@@ -174,6 +174,8 @@ pub enum Need {
     #[n(1)] Folder { #[n(0)] folder: Folder, #[n(1)] mount: Option<(RackId, TaskId)> },
     /// The program has a database in a mapped file, whose journal it expects beside the path that `place` names.
     #[n(1200)] Journal { #[n(0)] mapping: crate::MapId, #[n(1)] place: String, #[n(2)] journal: Journal },
+    /// The task is a mount that waits for these processes to let go of its dead predecessor, or no longer for any.
+    #[n(201)] Release(#[n(0)] Option<String>),
 }
 
 /// What a program does about the journal of a mapped database.

@@ -3,6 +3,7 @@
 use super::{STREAK_MAX, Service};
 use crate::Rack;
 use crate::authority::may_see;
+use crate::state::TaskInfo;
 use crate::status::ServiceDown;
 use bytesize::ByteSize;
 use fatewire_wire::service::{ServiceRow, Workload};
@@ -45,6 +46,11 @@ impl Rack {
         match service.task.map(|task| (task, self.state.tasks.get(&task))) {
             Some((task, None)) => self.state.history.failure(task).map(|(_, cause)| cause),
             Some((_, Some(info))) if info.mounted || !service.is_mount() => None,
+            Some((_, Some(TaskInfo { holders: Some(holders), .. }))) => Some(format!(
+                "it waits for these processes of host {}, which have a file of its last mount mapped and would get old \
+                 data: {holders}",
+                self.host_of(row.processor.part)
+            )),
             _ if service.attempt == 0 => None,
             _ => Some(format!("it is starting again on {processor}; `fatewire logs {name}` shows how that goes")),
         }
