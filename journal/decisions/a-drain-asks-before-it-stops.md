@@ -15,6 +15,8 @@ could not enter its folder on the other host, a hung Redis counted as healthy fo
 
 The report is repeated until the row shows it, and names how often the attempt has stayed, so a late copy cannot cancel the next turn.
 
+A success is reported too, and the controller then looks again. A model tester pointed out that a replica or the next host may die during a long save, and the service was stopped all the same.
+
 A shutdown cannot be refused, since a service manager would kill it. There the command gets half of the timeout: with all of it, a hung command would cost a program the SIGTERM that it had before.
 
 ## Changes without a restart

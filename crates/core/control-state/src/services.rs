@@ -17,7 +17,7 @@ use fatewire_wire::cap::Cap;
 use fatewire_wire::command::Refusal;
 use fatewire_wire::restore::Past;
 use fatewire_wire::service::{
-    Account, Ending, LAUNCH_BYTES_MAX, Launch, NewService, Placed, ServiceRow, Workload, name_is_taken,
+    Account, Ending, LAUNCH_BYTES_MAX, Launch, NewService, Placed, Seen, ServiceRow, Workload, name_is_taken,
 };
 use fatewire_wire::view::{Change, PartKind};
 use fatewire_wire::{Incarnation, PartId, RegionId, ServiceId, TaskId, stored};
@@ -123,6 +123,9 @@ struct Service {
     /// Why the present attempt did not leave when it was last told to.
     #[n(2401)]
     why_stayed: Option<String>,
+    /// Its tenant's other declared services that were serving when it was last told to leave.
+    #[cbor(n(2403), default)]
+    peers: Vec<Seen>,
     /// Those of `volumes` that only a predecessor has used, which worked in a folder that this service has left. It may still
     /// open files there, so it starts beside their mounts. But it does not depend on them until then.
     #[cbor(n(200), default)]
@@ -254,6 +257,7 @@ impl Rack {
             is_moved: false,
             next: None,
             why_stayed: None,
+            peers: Vec::new(),
             unproven: BTreeSet::new(),
         };
         if service.origin.0 != self.host_of(via.part) || !service.volumes.is_empty() {
@@ -504,6 +508,7 @@ impl Rack {
             is_leaving: false,
             stays: 0,
             is_unready: false,
+            is_cleared: false,
         }
     }
 

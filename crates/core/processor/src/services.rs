@@ -211,6 +211,10 @@ impl<H: Host> Processor<H> {
                 let old = std::mem::replace(&mut known.row, row.expect("it has a number"));
                 if old.launch != known.row.launch && known.launched && !known.exited {
                     self.blocking_jobs.push(BlockingJob::Amend(id, known.row.clone()));
+                    let uptime = |row: &ServiceRow| row.launch.declared().map(|it| it.min_uptime);
+                    if let Some(task) = known.serving(&self.tasks).filter(|_| uptime(&old) != uptime(&known.row)) {
+                        Checks::of(&task.control_page).doubt();
+                    }
                 }
                 if known.row.is_leaving && !(known.has_before_stop() && known.task.is_some()) {
                     known.is_moving = true;

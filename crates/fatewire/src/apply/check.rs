@@ -108,7 +108,7 @@ fn unfit(name: &Spanned<String>, service: &Service, home: &Path) -> Option<Probl
     if service.ready_every.is_some() && service.ready.as_ref().is_none_or(|it| it.get_ref().is_empty()) {
         return Some(problem(name, "`ready_every` has no check to repeat", "add a `ready` command"));
     }
-    let launch = match service.launch(home, 0, "") {
+    let launch = match service.launch(home, 0, Vec::new(), "") {
         Ok(launch) if launch.bytes() <= LAUNCH_BYTES_MAX - 1024 => launch,
         Ok(_) => {
             return Some(problem(name, "the command and environment are over 63 KiB", "move some of that into a file"));

@@ -97,6 +97,15 @@ impl TenantFile {
         })
     }
 
+    /// The services from which one is kept apart, whichever names the other. The rack must know of them before they have started.
+    pub fn rivals(&self, name: &str) -> Vec<String> {
+        let names = |one: &str, other: &str| {
+            self.service.get(one).is_some_and(|it| it.apart.iter().any(|it| it.get_ref() == other))
+        };
+        let all = self.service.keys().map(|it| it.get_ref().clone());
+        all.filter(|other| names(name, other) || names(other, name)).collect()
+    }
+
     pub fn services(&self) -> Vec<(&Spanned<String>, &Service)> {
         let mut all = Vec::from_iter(&self.service);
         all.sort_by_key(|(name, _)| name.span().start);
@@ -119,7 +128,7 @@ impl Service {
     }
 
     /// What the rack stores. The fingerprint covers the environment, which may hold secrets, so it is keyed with `secret`.
-    pub fn launch(&self, home: &Path, place: u32, secret: &str) -> anyhow::Result<Launch> {
+    pub fn launch(&self, home: &Path, place: u32, apart: Vec<String>, secret: &str) -> anyhow::Result<Launch> {
         let folder = self.folder(home);
         let mount = |(volume, path): (&Spanned<String>, _)| Mount {
             volume: volume.get_ref().clone(),
@@ -142,7 +151,7 @@ impl Service {
             ready_timeout: self.ready_timeout.unwrap_or(READY_TIMEOUT),
             ready_every: self.ready_every,
             min_uptime: self.min_uptime,
-            apart: self.apart.iter().map(|it| it.get_ref().clone()).collect(),
+            apart,
             before_stop,
         };
         let program = Program {
@@ -161,5 +170,16 @@ impl Service {
             umask: 0o022,
             ..Launch::default()
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn apart_binds_the_service_that_is_named() {
+        let service = |name, more| format!("[service.{name}]\ncommand = ['true']\nlocal = '16MiB'\n{more}\n");
+        let text = ["tenant = 'web'\n".into(), service("a", ""), service("b", "apart = ['a']"), service("c", "")];
+        let file = super::TenantFile::parse(&text.concat()).unwrap();
+        assert_eq!(["a", "b", "c"].map(|name| file.rivals(name).concat()), ["b", "a", ""]);
     }
 }

@@ -94,7 +94,8 @@ pub fn run(global: &Global, Args { file: path, dry_run }: Args) -> anyhow::Resul
         }
         let mut waiting = VecDeque::new();
         for (place, (name, service)) in (0..).zip(services) {
-            waiting.push_back((name.get_ref().clone(), service.launch(home, place, &secret)?));
+            let name = name.get_ref();
+            waiting.push_back((name.clone(), service.launch(home, place, file.rivals(name), &secret)?));
         }
         while let Some((name, launch)) = waiting.pop_front() {
             applier.match_in_order(&name, launch, &mut waiting)?;
@@ -117,8 +118,8 @@ struct Applier {
     changes: Vec<serde_json::Value>,
     /// The services that have given up their volumes, or would have if this were no dry run.
     stopped: Vec<ServiceId>,
-    /// The services that match the file by now, with what it declares of them.
-    matched: Vec<(String, Declared)>,
+    /// The services that match the file by now.
+    matched: Vec<String>,
 }
 
 impl Applier {
@@ -217,7 +218,7 @@ impl Applier {
             }
             None => self.change("start", "service", name, |it| it.await_start(it.submit(name, launch, None)?))?,
         }
-        self.matched.push((name.into(), declared.clone()));
+        self.matched.push(name.into());
         if self.dry_run {
             return Ok(());
         }
@@ -228,12 +229,8 @@ impl Applier {
 
     /// Whether a service shares its host with an earlier one of the file from which it is to be kept apart.
     fn is_beside_rival(&self, service: &ServiceStatus, declared: &Declared, own: &[ServiceStatus]) -> bool {
-        let is_rival =
-            |(name, its): &&(String, Declared)| declared.apart.contains(name) || its.apart.contains(&service.name);
-        self.matched
-            .iter()
-            .filter(is_rival)
-            .any(|(name, _)| own.iter().any(|it| it.name == *name && it.host == service.host))
+        let is_rival = |it: &&ServiceStatus| self.matched.contains(&it.name) && declared.apart.contains(&it.name);
+        own.iter().filter(is_rival).any(|it| it.host == service.host)
     }
 
     /// Makes the changes that need no restart.
@@ -259,12 +256,12 @@ impl Applier {
     /// Restarts a service once those before it have stayed up, since they may be its replicas with the same new release.
     fn restart(&mut self, old: &ServiceStatus, launch: &Launch) -> anyhow::Result<()> {
         let own = self.own()?;
-        for (name, _) in &self.matched {
+        for name in &self.matched {
             let earlier = own.iter().find(|it| it.name == *name);
             let earlier = earlier.with_context(|| format!("{name} has ended; `fatewire logs` may say why"))?;
             pace::await_state(&mut self.session, self.rack, earlier, 0, Want::Steady)?;
         }
-        let is_new = |it: &&ServiceStatus| it.is_moved && self.matched.iter().any(|(name, _)| *name == it.name);
+        let is_new = |it: &&ServiceStatus| it.is_moved && self.matched.contains(&it.name);
         pace::check_all_again(&mut self.session, self.rack, own.iter().filter(is_new))?;
         self.replace(old.id, &old.name, launch, false)
     }

@@ -110,6 +110,9 @@ impl Watch {
                 checks.report(if is_steady { Finding::Steady } else { Finding::Ready });
             } else if is_steady {
                 checks.mature();
+            } else if finding == Finding::Steady {
+                // Its `min_uptime` has been raised.
+                checks.doubt();
             }
             std::thread::sleep(PAUSE_WHEN_READY);
         }

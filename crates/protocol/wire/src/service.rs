@@ -460,6 +460,9 @@ pub struct ServiceRow {
     /// Whether the processor blade has reported that the attempt [fails its check](crate::checks::Finding::Failing).
     #[cbor(n(2401), default)]
     pub is_unready: bool,
+    /// Whether an attempt that is leaving may still do so, now that its `before_stop` command has succeeded.
+    #[cbor(n(2404), default)]
+    pub is_cleared: bool,
 }
 
 /// The controller's reply to a new service.
@@ -504,6 +507,8 @@ pub enum AttemptNews {
     #[n(0)] Unready(#[n(0)] bool),
     /// It does not leave, because its `before_stop` command failed. This applies only while its row has these `stays`.
     #[n(1)] Stays { #[n(0)] stays: u32, #[n(1)] why: String },
+    /// Its `before_stop` command has succeeded. This too applies only while its row has these `stays`.
+    #[n(2)] Prepared { #[n(0)] stays: u32 },
 }
 
 /// How an attempt ended.

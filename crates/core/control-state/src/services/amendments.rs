@@ -52,12 +52,19 @@ impl Rack {
 
     pub(crate) fn report_attempt(&mut self, id: ServiceId, attempt: u32, news: AttemptNews) {
         let Some(mut row) = self.view().services.get(&id).filter(|row| row.attempt == attempt).cloned() else { return };
+        let is_undecided = |stays| row.is_leaving && !row.is_cleared && stays == row.stays;
         let predicate = match news {
+            AttemptNews::Prepared { stays } if is_undecided(stays) => {
+                return match self.obstacle_to_leaving(id) {
+                    Some(why) => self.report_attempt(id, attempt, AttemptNews::Stays { stays, why }),
+                    None => self.record(Change::Service(id, Some(ServiceRow { is_cleared: true, ..row }))),
+                };
+            }
             AttemptNews::Unready(is_unready) if is_unready != row.is_unready => {
                 row.is_unready = is_unready;
                 if is_unready { "fails its check of readiness" } else { "passes its check of readiness" }.to_owned()
             }
-            AttemptNews::Stays { stays, why } if row.is_leaving && stays == row.stays => {
+            AttemptNews::Stays { stays, why } if is_undecided(stays) => {
                 (row.is_leaving, row.stays) = (false, stays.wrapping_add(1));
                 let service = self.state.services.all.get_mut(&id).expect("a row has its service");
                 (service.is_leaving, service.successor, service.next) = (false, None, None);

@@ -98,6 +98,29 @@ impl Rack {
         all.get(&turn.service).filter(|it| it.tenant == tenant && is_as_seen).ok_or(Refusal::Stale(self.view().version))
     }
 
+    /// The other declared services of a service's tenant that run and do not fail their checks.
+    fn serving_peers(&self, id: ServiceId) -> Vec<Seen> {
+        let all = &self.state.services.all;
+        let peers = all.iter().filter(|(_, it)| it.tenant == all[&id].tenant && it.launch.declared().is_some());
+        let is_ready = |other| self.view().services.get(other).is_some_and(|row| !row.is_unready);
+        let ready = peers.filter(|(other, _)| **other != id && is_ready(*other));
+        ready.map(|(other, it)| self.seen(*other, it)).filter(|it| it.is_running).collect()
+    }
+
+    /// What has changed since the service `id` was given its turn, so that it must not leave after all.
+    pub(super) fn obstacle_to_leaving(&self, id: ServiceId) -> Option<String> {
+        let (all, serving) = (&self.state.services.all, self.serving_peers(id));
+        let service = &all[&id];
+        if let Some(lost) = service.peers.iter().find(|it| !serving.contains(it)) {
+            let name = all.get(&lost.service).map_or("another service", |it| &it.name);
+            return Some(format!("{name} has stopped serving during its `before_stop`"));
+        }
+        let heir = service.successor.as_ref().map(|successor| self.heir(service, successor.1.clone()));
+        let place = self.next_place(service, heir.as_ref().unwrap_or(service));
+        let has_place = place.is_ok_and(|part| service.next.is_none_or(|tried| tried == part));
+        (!has_place).then(|| "the place for its next start has gone during its `before_stop`".into())
+    }
+
     /// Where `next` would start once the present attempt of `old` has ended.
     fn next_place(&self, old: &Service, next: &Service) -> CommandResult<PartId> {
         let (name, tenant) = (&old.name, &old.tenant);
@@ -135,8 +158,9 @@ impl Rack {
 
     /// Ends a service's present attempt. One that runs is stopped in order by its processor blade, which reports the end.
     fn dismiss(&mut self, id: ServiceId) {
+        let peers = self.serving_peers(id);
         let service = self.state.services.all.get_mut(&id).expect("it was checked");
-        (service.is_leaving, service.why_stayed) = (true, None);
+        (service.is_leaving, service.why_stayed, service.peers) = (true, None, peers);
         let is_admitted = service.task.is_some();
         match self.view().services.get(&id).cloned() {
             Some(row) if is_admitted => self.record(Change::Service(id, Some(ServiceRow { is_leaving: true, ..row }))),

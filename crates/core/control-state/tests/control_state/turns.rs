@@ -151,3 +151,25 @@ fn a_brief_drain_ends_only_if_no_other_was_given() {
         assert_eq!(rig.rack.view().part_named("p0").unwrap().1.drained, stays);
     }
 }
+
+#[test]
+fn a_service_stays_if_its_replica_or_its_next_place_goes_during_before_stop() {
+    for (loss, why) in [(None, None), (Some("replica"), Some("replica has stopped")), (Some("place"), Some("place"))] {
+        let mut rig = two_hosts();
+        rig.ok(Command::Drain("p3".into()));
+        let [service, replica] = ["primary", "replica"].map(|name| start(&mut rig, name, 16, <_>::default()).service);
+        rig.ok(Command::Undrain("p3".into()));
+        rig.ok(Command::Drain("p2".into()));
+        rig.ok(Command::MoveService { tenant: DEFAULT_TENANT.into(), turn: turn(&rig, service) });
+        match loss {
+            Some("replica") => rig.crash(all(&rig).iter().find(|it| it.id == replica).unwrap().task.unwrap()),
+            Some(_) => rig.kill(&["p3"]),
+            None => {}
+        }
+        rig.ok(Command::ReportAttempt { service, attempt: 0, news: AttemptNews::Prepared { stays: 0 } });
+        let row = &rig.rack.view().services[&service];
+        assert_eq!((row.is_leaving, row.is_cleared), (why.is_none(), why.is_none()));
+        let said = all(&rig).into_iter().find(|it| it.id == service).unwrap().why_stayed.unwrap_or_default();
+        assert!(said.contains(why.unwrap_or_default()), "{said}");
+    }
+}

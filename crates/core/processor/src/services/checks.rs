@@ -1,5 +1,5 @@
 //! Follows the checks of services from tenants' files. It tells the controller which are not ready, and lets one leave only
-//! once its `before_stop` command has succeeded.
+//! once its `before_stop` command has succeeded, and the controller has looked at the rack again.
 
 use super::Attempt;
 use crate::Processor;
@@ -135,14 +135,16 @@ impl<H: Host> Processor<H> {
             let Some(task) = attempt.serving(&self.tasks).filter(|_| !attempt.withdrawn) else { continue };
             let is_failing = Checks::of(&task.control_page).finding() == Finding::Failing;
             let mut news = (is_failing != attempt.row.is_unready).then_some(AttemptNews::Unready(is_failing));
-            if attempt.row.is_leaving && attempt.has_before_stop() {
+            if attempt.row.is_cleared {
+                leaving.extend(attempt.task);
+            } else if attempt.row.is_leaving && attempt.has_before_stop() {
                 let stays = attempt.row.stays;
                 attempt.farewell.take_if(|it| it.occasion != Occasion::Turn(stays));
                 let farewell =
                     attempt.farewell.get_or_insert_with(|| Farewell::begin(now, task, Occasion::Turn(stays)));
                 match farewell.outcome(now, task) {
                     None => due = now + ANSWER_POLL,
-                    Some(Ok(())) => leaving.extend(attempt.task),
+                    Some(Ok(())) => news = Some(AttemptNews::Prepared { stays }),
                     Some(Err(why)) => news = Some(AttemptNews::Stays { stays, why }),
                 }
             }
