@@ -10,7 +10,7 @@ Both came from reading the code or from its author's doubts. The random faults f
 | Fault | Cause | Now |
 | --- | --- | --- |
 | A `region move` lost 8 pages for good, though a live copy had them. The disk's copy had rotted, and the DRAM blade paused for half a second. With three copies, a rebuild took 128 bad pages from one disk that the other could read. | A region's copier dates from when no page in memory could be corrupt, and asked one source. The new copy then replaced the good one. | It asks every member first, and repairs the source. `scenarios::disk_memory` fails without that. |
-| A volume gave `EIO` while both of its hosts flapped. Before blades were held out, its longest wait in the same scene was 2 s. | Both blades were held out, although the volume had no other copy. | A blade is not held out while a volume has no live copy without it. |
+| A volume gave `EIO` while both of its hosts flapped. Before blades were held out, its longest wait in the same scene was 2 s. | Both blades were held out, although the volume had no other copy. | A blade is not held out while a volume has no live copy without it. The same scene then waited at most 1.7 s. |
 
 A region whose page is corrupt on every copy is still called `healthy`. That is in the known issues.
 
