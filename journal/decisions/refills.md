@@ -17,10 +17,7 @@ With room, a miss brings back the largest aligned block around it that has at mo
 - The size is multiplied by the square of the share of its remote pages that would fit. With half the room a refill has 16 pages, and with an eighth none.
 - None begins while 16 runs are queued, so a thread that faults on a queued page waits for about a millisecond at most.
 
-Room is what the pool could lend. Under a task's own cap it counts only after 200 ms without an eviction.
-
-A full pool has no room, but a task that outbids others gets its heap back all the same, at the pace of its misses. So one that has evicted nothing for 100 ms, while its cap rose by 2 MiB, gets refills of 16 pages.
-Those pages do not count towards its bid. Calm alone is not enough: a cache that misses seldom is calm between any two batches, and would trade its hot pages for guesses.
+Room is what the pool could lend, or what is free under a task's own cap. It counts only after a second without an eviction, or 200 ms under a task's own cap.
 
 ## Figures
 
@@ -44,8 +41,17 @@ Crowds had eight tenants on eight cores, traced, with four crowds side by side o
 
 Refills so remove a third or more of a pool's misses, and about 7% of the time of `others`. Nearly all of that goes to the cache with random keys, which fell from 2.7 to 1.8 in the loop. The second crowd's times are within their noise.
 
-Refills for a calm task in a full pool were measured with calm alone as the test, at 50 ms, on a machine that lost up to a fifth of its time to its host. Its times are no use. Misses went from 94,000 to 93,000 for `others`,
-from 45,000 to 39,000 for the default crowd, and from 123,000 to 74,000 for Redis, memcached, rustc and Polars.
+In those crowds a pool's spare room counted at once. **That was wrong**, and a memcached under a fixed load showed it, with a floor of 75% beside `others`. This series lost 7% of its processor time to its host.
+
+| Four runs each | The cache's p99, ms | The crowd | Misses, k |
+| --- | --- | --- | --- |
+| No refills | 11, 14, 42, 51 | 1.86 (1.78–1.99) | 139 |
+| Refills whenever the pool has room | 55, 92, 248, 797 | 1.95 (1.76–2.18) | 119 |
+| Also 16 pages for a task that is winning memory from a full pool (b38bff77b) | 202, 630, 692, 831 | 2.10 (1.82–2.41) | 163 |
+
+We suppose that the cache refills whenever a neighbour ends, is cut again, and so keeps its one server busy. So a pooled task must now have evicted nothing for a second. **That rule has not been timed in a crowd**, and it may give up the 7%.
+
+A JVM's full collection of 1.5 million shuffled objects, after its cap had been 250 MiB and was then raised, took 325 ms against 174 natively with G1, and 728 against 726 with the serial collector. Those are single runs.
 
 ## What lost
 

@@ -26,10 +26,6 @@ pub struct Access {
 pub struct Room {
     /// How many more pages the task could have without evicting any.
     pub spare: u64,
-    /// Whether it has evicted nothing for a while.
-    pub is_calm: bool,
-    /// Whether its pool has kept raising its cap meanwhile.
-    pub is_winning: bool,
     /// Whether earlier read-ahead is so far behind that a refill would keep later faults waiting.
     pub is_behind: bool,
 }

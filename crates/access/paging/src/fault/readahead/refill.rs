@@ -3,8 +3,6 @@
 //! A page that comes in bulk costs a tenth of a miss, and with room it displaces nothing. So the guess need not be good, and a walk
 //! of the heap in any order costs little more than one in order. See `journal/decisions/refills.md`.
 
-use super::history::Room;
-use crate::RUN_PAGES_MAX;
 use crate::memory::table::{CHUNK_PAGES, State, Table, index};
 
 /// With fewer spare pages than this, a task has no room.
@@ -25,14 +23,12 @@ pub struct Refill {
     remote: u64,
 }
 
-/// Records a miss, and returns how many pages it may bring back.
+/// Records a miss, and returns how many pages it may bring back, if the task could have `spare` more.
 ///
 /// If not all would fit, a wrong guess takes the place of a page that is wanted later. So refills shrink quickly with the room.
-/// A task that is winning memory has room though none is spare, until the pool fails to keep up with it.
-pub fn size(table: &mut Table, Room { spare, is_winning, .. }: Room) -> usize {
-    let least = if is_winning { RUN_PAGES_MAX as u64 } else { 0 };
+pub fn size(table: &mut Table, spare: u64) -> usize {
     let Refill { misses, mut remote } = std::mem::take(&mut table.refill);
-    if spare < SPARE_MIN && least == 0 {
+    if spare < SPARE_MIN {
         return 0;
     }
     if misses.is_multiple_of(MISSES_PER_COUNT) {
@@ -41,7 +37,7 @@ pub fn size(table: &mut Table, Room { spare, is_winning, .. }: Room) -> usize {
     }
     table.refill = Refill { misses: misses + 1, remote };
     let fitting = |pages: u64| pages * spare.min(remote) / remote;
-    usize::try_from(fitting(fitting(PAGES_MAX)).max(least).min(PAGES_AT_FIRST + misses)).unwrap_or(0)
+    usize::try_from(fitting(fitting(PAGES_MAX)).min(PAGES_AT_FIRST + misses)).unwrap_or(0)
 }
 
 /// Up to `count` remote pages of the chunk that has `page`, from the smallest aligned block around it that has as many.
