@@ -40,4 +40,4 @@ A crowd's fourfold patience is now earned. The factor is the longest silence, in
 A host that dies within 10 s of a real sign, under load, still costs 4 s.
 
 A scenario had demanded that 256 idle tasks make a switch ignore a cut of 6 s, which is the bug. Its successor has the same cut, under load, after a silence of 2.5 s.
-Another had demanded one takeover for late grants under load, and now demands none.
+Another had demanded one takeover for late grants under load, and now demands none. The first scenario for a power cut under load passed without the change, since its reader was never served. It now checks that.

@@ -24,7 +24,7 @@ switch's host, and made the switches take turns on the standby's. And a blade re
 
 `--bad-links` gives one host a link that flaps, loses packets, passes one way, or drops large packets, new connections or some connections. It models the driver's replacement of stuck links, with
 the late frames of a replaced control link. At first 13 of 1,900 seeds killed a sound host's blade behind the active switch's small MTU. The switch had taken a trial of its own host's processor
-as proof that its pages leave the host, because every simulated link claims to cross hosts. It now compares addresses.
+as proof that its pages leave the host, because every simulated link claims to cross hosts. It now compares addresses, and 10,000 seeds have passed since.
 
 ## What remains
 

@@ -282,12 +282,14 @@ fn a_loaded_switch_whose_parts_have_returned_from_long_silences_gets_more_patien
 fn neither_load_nor_idle_tasks_lengthen_the_stall_after_a_power_cut() {
     for idle_tasks in [0, 256] {
         let mut it = Fixture::shaped(0, Shape { timing: NETWORK, tables: Default::default(), ..Shape::default() });
+        // The reader's one copy is on the host that stays.
+        let busy = it.rig.create(Class::UNMIRRORED, vec![0], |spec| spec.on = vec!["mem0".into()]).unwrap();
+        let reader = it.rig.start_task(TaskSpec { depth: 256, ..TaskSpec::on(it.rig.part("proc1"), &[busy]) });
+        it.rig.request(reader, Verb::Write, busy, 0);
+        it.rig.run_for(SECOND);
         for _ in 0..idle_tasks {
             it.rig.start_task(TaskSpec::on(it.rig.part("proc1"), &[]));
         }
-        let on = ["mem0", "mem2"].map(String::from).into();
-        let busy = it.rig.create(Class::MIRRORED, vec![0], |spec| spec.on = on).unwrap();
-        let reader = it.rig.start_task(TaskSpec { depth: 256, ..TaskSpec::on(it.rig.part("proc1"), &[busy]) });
         it.rig.run_for(SECOND);
         it.fault(Fault::PowerLoss([it.active.clone(), it.rig.host("blades1")].concat()));
         it.rig.request(it.tasks[0], Verb::Write, it.region, 0);
@@ -296,6 +298,7 @@ fn neither_load_nor_idle_tasks_lengthen_the_stall_after_a_power_cut() {
             it.rig.run_for(100 * MILLISECOND);
         }
         assert!(it.rig.task_idle(it.tasks[0]), "beside {idle_tasks} idle tasks, the write still waits");
+        assert!(it.rig.task_was_served(reader), "the reader made no load");
     }
 }
 
