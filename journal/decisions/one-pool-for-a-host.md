@@ -76,7 +76,8 @@ On four cores of a busy machine, with Redis, memcached, Polars and DuckDB:
 ## The pool itself
 
 `bench-pool.py`: a floor of 1 GiB came back from a busy borrower in 0.99, 0.39 and 0.49 s, so two seconds cover a few GiB, and no more. Under 20 s of pauses, restarts and kills,
-the kernel counted at most 497 MiB of a pool of 512, and 474 on average.
+the kernel counted at most 497 MiB of a pool of 512, and 474 on average. With 1,000 sleeping borrowers, four arbiters together took 0.9% of a core, and 4.4% beside eight that fought
+for the pool, on a busy machine and without full optimization.
 
 ## Open
 
