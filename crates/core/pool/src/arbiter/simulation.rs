@@ -306,6 +306,22 @@ fn tasks_in_the_blades_cgroup_share_its_room_and_others_are_not_bound_by_it() {
 }
 
 #[test]
+fn a_grant_that_a_pager_took_just_before_it_stopped_stays_counted() {
+    let mut world = World::new(0, 1);
+    world.start(0, 10, 900, 50);
+    world.run(200);
+    world.pagers[0].stopped_until = Time::NEVER;
+    world.ledger.set_size(Some(2 * SIZE));
+    world.run(20);
+    world.pagers[0].cap = world.pagers[0].member.control_page.seat().grant().cap;
+    assert!(world.pagers[0].cap > world.pagers[0].demand.held);
+    world.ledger.set_size(Some(SIZE));
+    world.start(0, 10, 900, 9000);
+    world.run(2000);
+    assert_eq!(world.pagers[0].cap + world.pagers[1].cap, SIZE);
+}
+
+#[test]
 fn an_idle_host_has_one_round_a_second() {
     let mut world = World::new(0, 1);
     (0..20).for_each(|_| world.start(0, 1, 5, 50));
