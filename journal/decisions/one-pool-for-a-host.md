@@ -82,4 +82,4 @@ for the pool, on a busy machine and without full optimization.
 ## Open
 
 A paced memcached with a floor of three quarters had a p99 of 17 and 68 ms, against 7 and 8 under a fixed cap of that size. I guessed that with its loan it never misses,
-so that its clock learns nothing and a cut evicts hot pages. Much of it turned out to be [refills](refills.md): without them it had 11 to 51 ms. The guess is untested for the rest. A fixed cap avoids it.
+so that its clock learns nothing and a cut evicts hot pages. Much of it turned out to be [refills](refills.md): in other runs it had 55 to 797 ms with them, and 11 to 51 without. The guess is untested for the rest. A fixed cap avoids it.
