@@ -49,7 +49,8 @@ In those crowds a pool's spare room counted at once. **That was wrong**, and a m
 | Refills whenever the pool has room | 55, 92, 248, 797 | 1.95 (1.76–2.18) | 119 |
 | Also 16 pages for a task that is winning memory from a full pool (b38bff77b) | 202, 630, 692, 831 | 2.10 (1.82–2.41) | 163 |
 
-We suppose that the cache refills whenever a neighbour ends, is cut again, and so keeps its one server busy. So a pooled task must now have evicted nothing for a second. **That rule has not been timed in a crowd**, and it may give up the 7%.
+We suppose that the cache refills whenever a neighbour ends, is cut again, and so keeps its one server busy. So a pooled task must now have evicted nothing for a second. In another series that gave a p99 of 13, 25, 36 and 51 ms against 11, 11, 18 and 19 without refills,
+and 1.74 (1.61–2.00) against 1.78 (1.65–2.01) for the crowd. So most of the 7% is gone, and refills may still double such a cache's tail.
 
 A JVM's full collection of 1.5 million shuffled objects, after its cap had been 250 MiB and was then raised, took 325 ms against 174 natively with G1, and 728 against 726 with the serial collector. Those are single runs.
 
