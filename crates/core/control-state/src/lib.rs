@@ -225,7 +225,6 @@ impl Rack {
         }
         self.begin_pins();
         self.start_rebuilds();
-        self.settle_bequests();
         self.settle_services();
         self.refresh_detect();
         if !self.changes.is_empty() {

@@ -16,7 +16,6 @@ mod hosts;
 mod lateness;
 mod lineage;
 mod marks;
-mod moves;
 mod path;
 mod rebuild;
 mod scene;
