@@ -44,6 +44,16 @@ This was CI's run. Only `an-exec-inherits-an-evictors-launcher` failed, through 
 | --- | --- | --- |
 | `a_new_log_neither_shows_nor_erases_…` | It put an old log back after a wiped one had been used, and expected the rack to serve at once. That was the hole which stamps that name their rack have closed. | It expects the seal, accepts the loss, and then checks the same data. |
 
+## 2e59122c, dense, 27 minutes
+
+2,847 passed, none failed and 55 were skipped or failed as expected.
+
+Thirteen scripts on links then had their repeats beside load. One run failed:
+
+| Failed | Cause | Change |
+| --- | --- | --- |
+| `a-cut-shorter-than-silence-kills-a-hosts-blades`, once in 30 | **Unproven.** A storage blade was declared silent after a cut of 0.72 s, which leaves 0.28 s to spare. All the test's threads waited 0.5 s for cores in its 7.5 s. | It is not admitted, so its bug is open again, with the same limits and workload. |
+
 ## Tests that joined without their repeats
 
 The cores did not suffice to give every changed test its 30 runs. Most new scripts had them. These had from one to ten:

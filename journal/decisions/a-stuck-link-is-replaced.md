@@ -40,7 +40,7 @@ Hosts were network namespaces on four shared cores, in a build with assertions. 
 | One cut of 0.22 s at the switch's host · eight | 1.15 s · 4.2 to 5.6 s | 0.24 s · 0.27 s |
 | A task's host is down for half of each second | 22 to 24 s | 0.6 to 0.7 s |
 | Cuts of 0.28 s twice a second | A blade and its region are lost | 0.3 s, and no blade dies |
-| A cut of 0.72 s | The host's blades and tasks die | Nothing dies |
+| A cut of 0.72 s | The host's blades and tasks die | Nothing dies in 29 runs of 30 on crowded cores. A storage blade died in the other. |
 | An export's connection, or a trunk, goes silent | 60 s, and `EIO` | 0.3 s |
 
 A paged program has several links, and meets each silent one in turn: three cost it 0.8 to 1.4 s. With five to eight racks on the four cores, its longest stall was 2 to 7 s, of which we do not know the load's share.
