@@ -1,6 +1,6 @@
 # Where a full host's time goes
 
-**Under fixed caps the host is bound by its own cores, which it spends on 1.5 million misses, while 60% of the capped memory lies idle.** It takes 2.2 times the limit. [With the pool](#with-the-pool) it takes 1.5 times its limit, and first touches cost more than misses.
+**Under fixed caps the host is bound by its own cores, which it spends on 1.5 million misses, while 60% of the capped memory lies idle.** It takes 2.2 times the limit. [With the pool](#with-the-pool) it takes 1.55 times its limit, and first touches cost more than misses.
 
 Sixteen tenants of `others` shared 16 cores with their load generators and the rack, each with half of its native peak local. That is one host of the full size's 768; [a whole rack](where-a-racks-time-goes.md) has its own table.
 The machine was a quiet virtual one (AMD EPYC, Linux 6.18), whose kernel has no gate, so programs were traced. Every answer was right.
@@ -113,6 +113,6 @@ It then took turns with the release 5d746d2a under fixed caps, without the sampl
 | Thousands of misses | 121, 116, 87 | 1,576, 1,545, 1,541 | 246, 247 | 1,557, 1,614 |
 | The highest sample of local memory, MiB | 1,702 of 1,740 | 1,731 | 1,858 of 1,908 | 1,901 |
 
-The two bold cells are worse with the pool, and the cause is not known.
+The two bold cells are worse with the pool. The rules for refills and shares then changed, and [the next timing](the-pool-halfway.md) had the memcached at 10 to 11 ms.
 
 **What stands in the way** is no longer the misses. Of the 0.57 over native, 0.28 is there with nothing remote. The pagers' threads wait for a core 1.7 times as long as they run, and first touches are over half of the waits that they count.
