@@ -34,7 +34,14 @@ from tenancy.others import OTHERS
 from tenancy.runs import Result, common_options, interrupted, measure, paged, scratch_rack
 from tenancy.systems import System
 
-GROUPS = {"five": ["go", "memcached", "java", "redis", "gcc"], "others": list(OTHERS), "fresh": list(FRESH)}
+GROUPS = {
+    "five": ["go", "memcached", "java", "redis", "gcc"],
+    "others": list(OTHERS),
+    "fresh": list(FRESH),
+    # Unlike `others`, these keep their memory to the end, so that a pool is really short.
+    "steady": ["redis-long", "java-long", "clang", "duckdb-long"],
+    "dense": ["memcached-long", "go-long", "gcc", "polars-long"],
+}
 NATIVE = System()
 FAULTS_MIN = 1000
 wrong_answers: list[str] = []
@@ -478,7 +485,7 @@ def main() -> None:
     args = parser.parse_args()
     args.jobs = [job for name in args.jobs for job in GROUPS.get(name, [name])]
     paced = ["memcached"] if vars(args).get("paced") else []
-    packages.install([name.removesuffix("-bgsave") for name in args.jobs] + args.links + paced)
+    packages.install([name.split("-")[0] for name in args.jobs] + args.links + paced)
     if args.install:
         return
     for number in signal.SIGINT, signal.SIGTERM:

@@ -8,6 +8,7 @@ import sys
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 from .packages import KEPT
@@ -65,11 +66,13 @@ class Cache:
         server = {"redis": REDIS, "memcached": "memcached -u root -s socket -t 4 -M -m 65536"}[name]
         self.command = ["sh", "-c", f"exec {server}"]
 
-    def job(self, between: Callable[[Path], object] = lambda _: None) -> Job:
+    def job(self, between: Callable[[Path], object] = lambda _: None, passes: int = 1) -> Job:
+        """It stores each key, and then makes `passes` requests for each on average."""
+
         def client(folder: Path) -> str:
             call(folder, *self.load)
             between(folder)
-            (folder / "figures").write_text(call(folder, *self.load, self.keys))
+            (folder / "figures").write_text(call(folder, *self.load, self.keys * passes))
             return ""
 
         return Job(self.command, client)
@@ -135,14 +138,14 @@ def sandbox(inputs: Path, scale: float) -> Job:
     return Job(["sh", "-c", script, "sh", *gcc(inputs, scale).command])
 
 
-def duckdb(_: Path, scale: float) -> Job:
+def duckdb(_: Path, scale: float, passes: int = 1) -> Job:
     script = f"""
 import duckdb
 db = duckdb.connect(config={{"threads": 4}})
 db.sql("SET enable_progress_bar = false")
 db.sql('''CREATE TABLE sales AS SELECT i AS id, hash(i) % 50000 AS shop, hash(i + 1) % 365 AS day,
           hash(i + 2) % 100000 AS cents, md5(i::TEXT) AS receipt FROM range({int(8_000_000 * scale)}) AS t(i)''')
-for month in range(6):
+for month in [*range(6)] * {passes}:
     print(db.sql(f'''SELECT day % 7, sum(cents), max(receipt) FROM sales WHERE day // 30 <> {{month}}
                      GROUP BY ALL ORDER BY ALL''').fetchall())
     print(db.sql(f'''SELECT count(*), sum(id) FROM sales
@@ -152,16 +155,17 @@ for month in range(6):
     return Job([sys.executable, "-c", script])
 
 
-def java(inputs: Path, scale: float) -> Job:
+def java(inputs: Path, scale: float, passes: int = 6) -> Job:
     call(inputs, "javac", "-d", ".", PROGRAMS / "Records.java")
     heap = f"-Xmx{int(32 + 800 * scale)}m"
-    return Job(["java", heap, "-XX:ActiveProcessorCount=4", "-cp", str(inputs), "Records", str(int(300_000 * scale))])
+    sizes = str(int(300_000 * scale)), str(passes)
+    return Job(["java", heap, "-XX:ActiveProcessorCount=4", "-cp", str(inputs), "Records", *sizes])
 
 
-def go(inputs: Path, scale: float) -> Job:
+def go(inputs: Path, scale: float, passes: int = 6) -> Job:
     shutil.copy(PROGRAMS / "records.go", inputs)
     call(inputs, "env", f"GOCACHE={KEPT}/go", "go", "build", "records.go")
-    return Job(["env", "GOMAXPROCS=4", str(inputs / "records"), str(int(200_000 * scale))])
+    return Job(["env", "GOMAXPROCS=4", str(inputs / "records"), str(int(200_000 * scale)), str(passes)])
 
 
 def clang(inputs: Path, _: float) -> Job:
@@ -175,7 +179,7 @@ def clang(inputs: Path, _: float) -> Job:
     return Job(["make", "-sj4", "-f", str(inputs / "Makefile")])
 
 
-def polars(_: Path, scale: float) -> Job:
+def polars(_: Path, scale: float, passes: int = 1) -> Job:
     """A log of visits in which few users make most of them: groups, joins and sorts."""
     script = f"""
 import polars as pl
@@ -183,7 +187,7 @@ def draw(salt): return (pl.col("id").hash(salt) % 1_000_000).cast(pl.Int64)
 visits = pl.select(id=pl.int_range({int(12_000_000 * scale)})).with_columns(
     user=draw(1) * draw(2) // 1_000_000 * draw(3) // 1_000_000, day=draw(4) % 90, ms=draw(5) % 5000)
 users = pl.select(id=pl.int_range(1_000_000)).select(user="id", country=draw(6) * draw(7) // 10**10)
-for week in range(8):
+for week in [*range(8)] * {passes}:
     recent = visits.lazy().filter(pl.col("day") >= 90 - 7 * (week + 1))
     by_country = recent.join(users.lazy(), on="user").group_by("country").agg(pl.len(), pl.col("ms").sum())
     print(by_country.sort("country").collect().rows())
@@ -257,6 +261,13 @@ JOBS: dict[str, Callable[[Path, float], Job]] = {
     "memcached": lambda inputs, scale: Cache("memcached", inputs, scale).job(),
     **{job.__name__: job for job in (gcc, clang, rustc, sandbox, duckdb, polars)},
     **{job.__name__: job for job in (java, go, sqlite, postgres, python, sort, configure, large)},
+    # These work on for several times as long as they take to fill their memory.
+    "redis-long": lambda inputs, scale: Cache("redis", inputs, scale).job(passes=6),
+    "memcached-long": lambda inputs, scale: Cache("memcached", inputs, scale).job(passes=8),
+    "java-long": partial(java, passes=72),
+    "go-long": partial(go, passes=60),
+    "duckdb-long": partial(duckdb, passes=3),
+    "polars-long": partial(polars, passes=2),
 }
 
 
