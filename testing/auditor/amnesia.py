@@ -80,6 +80,10 @@ def lose_logs(rack: AuditRack, volume: Volume, draw: random.Random, running: boo
     for replica in REPLICAS:
         shutil.rmtree(parts / replica)
         (rack.folder / f"{replica}.earlier").rename(parts / replica)
+    # The disks have served another log since, so this one has gone back too.
+    sealed = "is sealed" in rack.call("up", "--detach").stderr
+    score.check("9", sealed, f"{context}: the earlier log serves unsealed")
+    rack.must("controller", "proceed", "--accept-loss")
     rack.must("up", "--detach")
     volume.verify("2", context)
     wait_for(lambda: not rack.call("region", "delete", "memory").returncode, 10)

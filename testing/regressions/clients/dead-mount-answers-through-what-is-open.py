@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 # id: access-8b
-# expected to fail: A program outside `run` gets old listings through a dead `volume mount`'s open folders once the mount has restarted by itself. If the volume is written from another host, its mapped pages are old too.
+# expected to fail: A program outside `run` gets old listings through a dead `volume mount`'s open folders once the mount has restarted by itself.
 # loss: old data
 """A failed mount that was shut down as designed still answers `stat` in a folder that is open, with stale data.
 

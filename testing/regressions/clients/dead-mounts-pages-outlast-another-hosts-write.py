@@ -1,0 +1,53 @@
+# expected to fail: A program outside `run` reads old data from the mapped pages of a dead `volume mount`, once another host has written the volume.
+# loss: old data
+"""A program has mapped a file of a mount on one host. The mount is killed, and another host changes that file.
+The program must then get the new bytes or SIGBUS. CONTROL=1 changes the file through the first mount, and kills nothing."""
+
+import os
+import signal
+from subprocess import PIPE
+
+from harness import CONTROL, main, need, own_mounts, send, sh, until
+from harness.spread import SpreadRack
+
+READER = """
+import mmap, os, sys
+pages = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, prot=mmap.PROT_READ)
+for _ in sys.stdin:
+    print(pages[:3].decode(), flush=True)
+"""
+SHARES = {
+    "a": 'controllers = ["ctl0"]\nracks.0 = { switches = 1, processors = 1, memory = 1, storage = 1 }',
+    "b": "racks.0 = { switches = 1, processors = 1, memory = 1, storage = 1 }",
+}
+
+
+def test():
+    with SpreadRack(SHARES) as rack:
+        first, second = rack.path("first"), rack.path("second")
+        mount = lambda host, path: rack[host]("volume", "mount", "data", path, "--name", os.path.basename(path))
+        write = lambda path, text: sh("sh", "-ec", f"echo {text} 1<> file; sync -f .", cwd=path)
+        rack("volume", "create", "data", "--size", "32MiB")
+        mount("a", first)
+        write(first, "old")
+        reader = rack.launch("python3", "-c", READER, f"{first}/file", stdin=PIPE, stdout=PIPE, text=True)
+
+        def read():
+            print(file=reader.stdin, flush=True)
+            return reader.stdout.readline().strip()
+
+        need(read() == "old", "the file was not mapped")
+        if not CONTROL:
+            send(rack.task("first")["pid"], signal.SIGKILL)
+            until("the mount's failure", lambda: rack.task("first")["state"] == "failed", 10)
+            mount("b", second)
+        write(first if CONTROL else second, "new")
+        found = read()
+        reader.kill()
+        reader.wait()
+        rack.attempt("stop", "first" if CONTROL else "second")
+        return found == "old", f"the mapped page holds {found!r}"
+
+
+own_mounts()
+main(test)
