@@ -68,6 +68,16 @@ fn random_memory_calls_agree_with_a_model() {
 }
 
 #[test]
+fn random_calls_on_large_ranges_agree_with_a_model() {
+    let cluster = Cluster::up_with(SMALL);
+    let model = build(&cluster, "large_ranges", &[]);
+    assert_eq!(output(cluster.program(&model).args(["1", "2", "100"])).ok(), "right\n", "the model is wrong");
+    for (local, seed) in [("24MiB", "1"), ("16MiB..96MiB", "2")] {
+        assert_eq!(cluster.ok(&["run", "--local", local, "--", &model, seed, "2", "100"]), "right\n");
+    }
+}
+
+#[test]
 fn redis_keeps_its_data_and_saves_it_from_a_fork() {
     let cluster = Cluster::up_with(SMALL);
     let cli =
