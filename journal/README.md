@@ -107,6 +107,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [Many requests of a mount](decisions/many-requests-of-a-mount.md)
 - [Maps run through the gate](decisions/maps-run-through-the-gate.md)
 - [Marks: who knows whether a volume lost writes](decisions/marks.md)
+- [Moving a service with its memory](decisions/moving-a-service.md)
 - [NBD: one state machine, and where its threads run](decisions/nbd-threads.md)
 - [Notices when every rack fails at once](decisions/notices-in-a-fleet.md)
 - [Numbered fields for what the controller stores](decisions/numbered-stored-formats.md)

@@ -44,4 +44,5 @@ need_test_programs() {
         strace:strace bindfs:bindfs mkfs.xfs:xfsprogs pkg-config:pkg-config \
         runc:runc podman:podman containerd:containerd busybox:busybox-static promtool:prometheus
     need_packages python3-pytest libnbd-dev liburing-dev libaio-dev libfuse3-dev
+    testing/install/unpack-criu target/criu > /dev/null
 }

@@ -2,6 +2,7 @@
 
 use crate::cli::Global;
 use crate::units::show_size;
+use fatewire_checkpoint::Criu;
 use fatewire_cluster::ready;
 use fatewire_config::Config;
 use fatewire_control_state::status::PartHealth;
@@ -69,6 +70,7 @@ pub fn run(global: &Global, _: Args) -> anyhow::Result<ExitCode> {
 fn examine(global: &Global) -> anyhow::Result<Vec<(&'static str, Finding)>> {
     let mut findings =
         vec![("paging", paging()), ("files", files()), ("descriptors", descriptors()), ("priority", priority())];
+    findings.push(("moves", moves()));
     let mut serves = false;
     match Config::load(&global.dir) {
         Ok(config) => {
@@ -119,6 +121,16 @@ fn paging() -> Finding {
         }
         Ok(true) => (Verdict::Ok, "userfaultfd can move pages".into()),
     }
+}
+
+/// Only movable services need CRIU, so a host without it is not at fault.
+fn moves() -> Finding {
+    let detail = match rustix::process::geteuid().is_root().then(|| Criu::of_this_process().check()) {
+        None => "it takes root to test CRIU".into(),
+        Some(Ok(())) => "CRIU passes its check".into(),
+        Some(Err(why)) => format!("services cannot move here with their memory, since {why:#}"),
+    };
+    (Verdict::Ok, detail)
 }
 
 /// Says how programs are followed, and why. If no cluster `serves`, it tests the gate with a porter of this process's own.

@@ -59,6 +59,7 @@ commands! {
     Logs(tasks::logs::Args) => tasks::logs::run,
     Debug(debug::Args) => debug::run,
     Resize(tasks::resize::Args) => tasks::resize::run,
+    Move(tasks::moving::Args) => tasks::moving::run,
     Stop(tasks::stop::Args) => tasks::stop::run,
     Attempt(tasks::attempt::Args) => tasks::attempt::run,
     CheckReady(tasks::readiness::Args) => tasks::readiness::run,

@@ -133,9 +133,15 @@ impl Consensus {
 
     /// Queues the operator's command.
     pub fn order(&mut self, command: Command) -> RequestId {
+        self.order_as(Identity::Operator, command)
+    }
+
+    /// Queues a command as if `sender` had proposed it.
+    pub fn order_as(&mut self, sender: Identity, command: Command) -> RequestId {
         self.orders += 1;
         let id = RequestId { client: 0, serial: self.orders };
         self.order_again(id, command);
+        self.open.back_mut().expect("it was just queued").sender = sender;
         id
     }
 

@@ -55,6 +55,11 @@ fn index_in(name: &str) -> usize {
     name[1..].parse().expect("the rig made this name")
 }
 
+/// The numbers in `names`, without the movable service and its region, which keep their own record.
+fn recorded(names: &[String]) -> impl Iterator<Item = usize> {
+    names.iter().filter(|name| *name != crate::moves::SERVICE).map(|name| index_in(name))
+}
+
 impl Rig {
     pub(crate) fn cover(&mut self, what: &'static str) {
         *self.observer.coverage.entry(what).or_default() += 1;
@@ -267,8 +272,7 @@ impl Rig {
         self.observer.last_event = events.last().map_or(self.observer.last_event, |event| event.seq);
         let declared: Vec<_> = events.iter().filter(|event| event.event == EventKind::Declared).collect();
         let Some(first) = declared.first() else { return };
-        let tasks: Vec<TaskIndex> =
-            first.tasks.iter().map(|name| index_in(name)).filter(|it| !self.had_ended(*it)).collect();
+        let tasks: Vec<TaskIndex> = recorded(&first.tasks).filter(|it| !self.had_ended(*it)).collect();
         let took_its_edges = self.ends_unreported_processor(&commit.command);
         let death = Death {
             declared: Span::at(self.now()),
@@ -288,7 +292,7 @@ impl Rig {
                 .map(|(region, _)| *region)
                 .collect(),
             tasks: tasks.clone(),
-            regions: first.regions.iter().map(|name| index_in(name)).collect(),
+            regions: recorded(&first.regions).collect(),
         };
         self.cover("declarations");
         for (volume, id) in &self.observer.regions {

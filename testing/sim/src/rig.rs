@@ -88,6 +88,8 @@ pub struct Rig {
     pub(crate) parts: Vec<Part>,
     /// The tasks, in the same order as in the history's record.
     pub(crate) tasks: Vec<TaskProcess>,
+    /// The attempts of the movable service, in a run that has one.
+    pub(crate) attempts: Option<crate::moves::Attempts>,
     pub(crate) history: Shared<History>,
     pub(crate) observer: Observer,
     pub(crate) cores: Cores,
@@ -117,6 +119,7 @@ impl Rig {
             world,
             random,
             tasks: Vec::new(),
+            attempts: None,
             history: Shared::default(),
             observer: Observer::default(),
             cores: Cores::default(),
@@ -224,6 +227,7 @@ impl Rig {
                 Step::Idle | Step::Busy => {}
                 Step::Exited(process, exit) => self.exited(process, exit),
             }
+            self.host_attempts();
             self.look_at_frames();
             self.audit_copies();
         }

@@ -15,8 +15,14 @@ fn main() -> Result<ExitCode, Box<dyn Error>> {
     let mut number = || arguments.next().and_then(|text| text.to_str()?.parse::<u64>().ok()).ok_or("expected a number");
     let (local_mib, delay) = (number()?, Duration::from_micros(number()?));
     let (command, heap) = (arguments.collect::<Vec<_>>(), Arc::new(Heap::new(delay)));
-    let mut tenant =
-        ProcessTree::start(&command, local_mib << 20, &Default::default(), heap, Box::new(OwnPrivilege::new()?), None)?;
+    let mut tenant = ProcessTree::start(
+        fatewire_pager::Beginning::Command(&command),
+        local_mib << 20,
+        &Default::default(),
+        heap,
+        Box::new(OwnPrivilege::new()?),
+        None,
+    )?;
     loop {
         if let Some(failure) = tenant.failure() {
             return Err(failure.to_string().into());

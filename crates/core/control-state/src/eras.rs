@@ -37,6 +37,7 @@ impl Rack {
             let absent = if is_in_doubt { self.begin_roll_call() } else { BTreeSet::new() };
             self.record(Change::Era(Era { absent, ..era }));
             self.forget_cuts();
+            self.call_off_service_moves();
             if self.has(Feature::UnhinderedBackups) {
                 let distant = &mut self.state.distant_past;
                 distant.extend(dropped);

@@ -225,6 +225,7 @@ impl Rack {
         }
         self.begin_pins();
         self.start_rebuilds();
+        self.settle_bequests();
         self.settle_services();
         self.refresh_detect();
         if !self.changes.is_empty() {

@@ -35,8 +35,11 @@ impl Rack {
             Query::WhyRegion(name) => Answer::WhyRegion(self.why_region(asker, &name)),
             Query::Capacity => Answer::Capacity(self.capacity()),
             Query::Services => Answer::Services(self.declared_services(asker)),
-            Query::Trials(service) if *asker == Identity::Operator => Answer::Trials(self.trials(service)),
-            Query::Trials(_) => Answer::Trials(crate::invalid("only the operator may ask that")),
+            Query::Trials { service, is_warm } if *asker == Identity::Operator => {
+                Answer::Trials(self.trials(service, is_warm))
+            }
+            Query::Movable => Answer::Services(self.movable_services(asker)),
+            Query::Trials { .. } => Answer::Trials(crate::invalid("only the operator may ask that")),
             Query::SharedUser { tenant, host, uid } => {
                 Answer::SharedUser(self.check_own_user(&tenant, &host, uid).err().filter(|_| may_see(asker, &tenant)))
             }

@@ -3,6 +3,7 @@
 
 mod amendments;
 mod apart;
+mod bequests;
 mod declared;
 mod down;
 mod forecast;
@@ -61,6 +62,9 @@ pub(crate) struct Services {
     /// service.
     #[n(2)]
     pub unsettled: bool,
+    /// The private region of each service that is between two attempts of a move.
+    #[cbor(n(2400), default)]
+    bequests: BTreeMap<ServiceId, (RegionId, fatewire_wire::moving::Bequest)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -130,6 +134,9 @@ struct Service {
     /// open files there, so it starts beside their mounts. But it does not depend on them until then.
     #[cbor(n(200), default)]
     unproven: BTreeSet<RegionId>,
+    /// Whether it can move with its memory, as its class said when it was detached.
+    #[cbor(n(2402), default)]
+    is_movable: bool,
 }
 
 impl Service {
@@ -259,6 +266,7 @@ impl Rack {
             why_stayed: None,
             peers: Vec::new(),
             unproven: BTreeSet::new(),
+            is_movable: mitigation.movable && mitigation.restart,
         };
         if service.origin.0 != self.host_of(via.part) || !service.volumes.is_empty() {
             self.check_restorable(&service)?;
@@ -509,13 +517,15 @@ impl Rack {
             stays: 0,
             is_unready: false,
             is_cleared: false,
+            first_pid: None,
+            is_warm: false,
         }
     }
 
     fn assign(&mut self, id: ServiceId, part: PartId) {
         let service = self.state.services.all.get_mut(&id).expect("it is being placed");
         (service.next, service.why_stayed) = (None, None);
-        let row = self.row_for(&self.state.services.all[&id], part);
+        let row = ServiceRow { first_pid: self.first_pid(id), ..self.row_for(&self.state.services.all[&id], part) };
         if row.attempt > 0 {
             let predicate = format!("starts again on {} in {:?}", self.state.part_name(part), row.backoff);
             self.log_service(&row.tenant, &row.name, &predicate);

@@ -49,6 +49,7 @@ impl<H: Host> Processor<H> {
             (FromTask::Waking(wants_turn), Some(id)) => self.on_waking(id, wants_turn),
             (FromTask::Signalled, Some(id)) => self.on_signalled(now, id),
             (FromTask::CacheWritten(cut), Some(id)) => _ = self.link.written_caches.insert(id, cut),
+            (FromTask::Moved(serial, answer), Some(id)) => self.services.on_moved(id, serial, answer),
             (FromTask::Crash(cause), Some(id)) => self.crash(now, id, cause),
             _ => {}
         }
@@ -343,6 +344,7 @@ impl<H: Host> Processor<H> {
             self.to_ring.push(id);
             self.services.task_ended(id, self.shutdown.is_some());
             let end = match &self.tasks[&id].killed {
+                None if let Some(end) = self.services.bequest_of(id).filter(|_| status == 0) => end,
                 None if self.services.has_finished(id) => TaskEnd::Finished(status),
                 killed => TaskEnd::Exited { status, cause: killed.as_ref().map(|what| format!("it {what}")) },
             };

@@ -211,6 +211,7 @@ impl<H: Host> Processor<H> {
             let doing = match task.stage {
                 Stage::Running if self.holds.is_held(*id) => "is held",
                 Stage::Running if task.stop_at.is_some() => "is stopping",
+                Stage::Running if self.services.is_departing(*id) => "is moving",
                 Stage::Running => continue,
                 _ if task.forgotten && task.pending_signal.is_none() && task.stop_waiters.is_empty() => continue,
                 _ => "is ending",

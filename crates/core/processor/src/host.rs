@@ -56,6 +56,8 @@ pub enum BlockingJob {
     CompareSecrets(LinkId, ServiceRow, Digest),
     /// Finds out whether an attempt could start, to answer the question that arrived on this link.
     TryStart(LinkId, Box<Trial>),
+    /// Finds what the program with this process id needs of a host, to answer the question that arrived on this link.
+    Survey(LinkId, ServiceRow, u32),
     /// Gives a launched attempt what its file now declares. It is done before any later job, and has no event.
     Amend(ServiceId, ServiceRow),
     /// Carries out a client's [`Call::CheckHolders`].

@@ -4,6 +4,7 @@
 //! `fatewire run` process, which names its service when it opens its task.
 
 mod checks;
+mod moves;
 
 use self::checks::Farewell;
 use crate::Processor;
@@ -87,6 +88,8 @@ struct Attempt {
     /// The last run of its `before_stop` command. After a handover it is run again.
     #[cbor(skip)]
     farewell: Option<Farewell>,
+    #[cbor(skip)]
+    departure: Option<moves::Departure>,
     /// When the controller may next be told about it.
     #[cbor(skip)]
     report_at: Option<Time>,
@@ -144,9 +147,9 @@ impl Services {
         }
     }
 
-    /// Whether `task` may be stopped for its service's next start only once its `before_stop` command has succeeded.
+    /// Whether `task` may not simply be stopped for its service's next start, because it has a `before_stop` command or is movable.
     pub fn must_prepare(&self, task: TaskId) -> bool {
-        self.attempts.values().any(|it| it.task == Some(task) && it.has_before_stop())
+        self.attempts.values().any(|it| it.task == Some(task) && (it.has_before_stop() || it.row.first_pid.is_some()))
     }
 
     /// Records that `task` is closing with `status` before it has started its program or mounted its file system.
@@ -216,7 +219,7 @@ impl<H: Host> Processor<H> {
                         Checks::of(&task.control_page).doubt();
                     }
                 }
-                if known.row.is_leaving && !(known.has_before_stop() && known.task.is_some()) {
+                if known.row.is_leaving && !known.row.is_warm && !(known.has_before_stop() && known.task.is_some()) {
                     known.is_moving = true;
                     if let Some(task) = known.task.filter(|task| self.tasks.contains_key(task)) {
                         self.ask_to_leave(now, task);
@@ -251,6 +254,7 @@ impl<H: Host> Processor<H> {
                     withdrawn: false,
                     is_moving: false,
                     farewell: None,
+                    departure: None,
                     report_at: None,
                 };
                 self.services.attempts.insert(id, attempt);

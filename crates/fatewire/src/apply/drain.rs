@@ -1,22 +1,25 @@
-//! Moves the services that files have declared off drained processor blades.
+//! Moves services off drained processor blades.
 
 use super::pace::{self, Want};
+use super::places::find_place;
+use crate::cli::complain;
 use crate::operate::Session;
-use anyhow::{Context, bail};
-use fatewire_control_state::query::{Answer, Query, ServiceStatus};
+use crate::tasks::moving::{self, Moved};
+use anyhow::bail;
+use fatewire_control_state::query::ServiceStatus;
+use fatewire_wire::RackId;
 use fatewire_wire::command::{Command, Refusal};
-use fatewire_wire::processor::Question;
 use fatewire_wire::service::Turn;
-use fatewire_wire::{PartId, RackId};
 
 /// Moves them one at a time.
 pub fn move_off(session: &mut Session, rack: RackId, blades: &[String]) -> anyhow::Result<()> {
     let is_there = |it: &ServiceStatus| it.processor.as_ref().is_some_and(|name| blades.contains(name));
+    carry_off(session, rack, is_there)?;
     loop {
         let all = pace::services(session, rack)?;
         let Some(ServiceStatus { tenant, .. }) = all.iter().find(|it| is_there(it) && it.restarts) else {
             for ServiceStatus { name, tenant, .. } in all.iter().filter(|it| is_there(it)) {
-                crate::cli::complain(&format!("{name} of {tenant} stays, since its class does not restart it"));
+                complain(&format!("{name} of {tenant} stays, since its class does not restart it"));
             }
             return Ok(());
         };
@@ -28,7 +31,7 @@ pub fn move_off(session: &mut Session, rack: RackId, blades: &[String]) -> anyho
         }
         pace::check_all_again(session, rack, own.iter().filter(|it| it.id != service.id))?;
         pace::await_state(session, rack, service, 0, Want::Ready)?;
-        let Some(to) = find_place(session, rack, service)? else { continue };
+        let Some(to) = find_place(session, rack, service, None, false)? else { continue };
         let turn = Turn { to: Some(to), ..pace::turn(service, &own) };
         match session.client.propose(rack, Command::MoveService { tenant: tenant.clone(), turn }) {
             Err(Refusal::Stale(_)) => continue,
@@ -42,22 +45,21 @@ pub fn move_off(session: &mut Session, rack: RackId, blades: &[String]) -> anyho
     }
 }
 
-/// The best processor blade that has all that the service needs in order to start, or `None` if the service has gone.
-fn find_place(session: &mut Session, rack: RackId, service: &ServiceStatus) -> anyhow::Result<Option<PartId>> {
-    let trials = match session.client.query_majority(rack, Query::Trials(service.id))? {
-        Answer::Trials(Err(Refusal::Stale(_))) => return Ok(None),
-        Answer::Trials(trials) => trials?,
-        _ => bail!("the controller gave an unexpected answer"),
-    };
-    let (parts, mut refusals) = (session.current(rack, false)?.parts, Vec::new());
-    for trial in trials {
-        let id = trial.row.processor.part;
-        let name = &parts.iter().find(|it| it.id == id).context("a processor blade has just been removed")?.name;
-        match pace::dial(session, rack, name).and_then(|mut it| it.ask(&Question::TryStart(trial.into()))) {
-            Ok(_) => return Ok(Some(id)),
-            Err(why) => refusals.push(format!("on {name}, {why:#}")),
-        }
+/// Moves the movable services with their memory, and says which of the declared ones are left to start afresh.
+fn carry_off(session: &mut Session, rack: RackId, is_there: impl Fn(&ServiceStatus) -> bool) -> anyhow::Result<()> {
+    for service in moving::movable(session, rack)?.iter().filter(|it| is_there(it)) {
+        let ServiceStatus { name, tenant, .. } = service;
+        complain(&match moving::carry(session, rack, service, None)? {
+            Ok(Moved { processor, pause }) => {
+                format!("moved {name} of {tenant} to {processor}, with a pause of {pause:?}")
+            }
+            Err(why) => format!("{why:#}"),
+        });
     }
-    refusals.truncate(3);
-    bail!("{} of {} could not start elsewhere, so it runs on: {}", service.name, service.tenant, refusals.join("; "))
+    for ServiceStatus { name, tenant, .. } in
+        pace::services(session, rack)?.iter().filter(|it| is_there(it) && it.restarts)
+    {
+        complain(&format!("{name} of {tenant} is to start again with empty memory"));
+    }
+    Ok(())
 }

@@ -4,6 +4,7 @@ mod check;
 pub mod drain;
 mod file;
 pub mod pace;
+pub mod places;
 
 use self::check::Present;
 use self::file::{TenantFile, problem};

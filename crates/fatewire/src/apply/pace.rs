@@ -157,7 +157,13 @@ pub fn settled(session: &mut Session, rack: RackId, tenant: &str) -> anyhow::Res
 
 /// The turn of `service`, which the controller grants only while its tenant's services are still `own`.
 pub fn turn(service: &ServiceStatus, own: &[ServiceStatus]) -> Turn {
-    Turn { service: service.id, seen: own.iter().map(|it| it.seen).collect(), to: None, is_amendment: false }
+    Turn {
+        service: service.id,
+        seen: own.iter().map(|it| it.seen).collect(),
+        to: None,
+        is_amendment: false,
+        is_warm: false,
+    }
 }
 
 /// Waits until an attempt that was told to leave has ended, and returns the cause if it did not end by itself. It fails

@@ -17,8 +17,8 @@ use std::time::{Duration, Instant};
 
 /// Move a part's data or role away, and keep it idle
 ///
-/// Services that `apply` started are stopped one at a time, and start elsewhere with empty memory. Other tasks run on, and
-/// are named.
+/// Movable services go with their memory. Others that `apply` started are stopped one at a time, and start elsewhere with
+/// empty memory. The remaining tasks run on, and are named.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   fatewire drain r0-mem1

@@ -2,6 +2,8 @@
 
 use crate::cli::{self, FateArgs, Global, TaskArgs};
 use anyhow::{Context, bail};
+use fatewire_checkpoint::{Criu, Nest};
+use fatewire_pager::Movable;
 use fatewire_service::needs;
 use fatewire_service::reaper::{self, Start};
 use fatewire_sys::exec;
@@ -42,6 +44,12 @@ pub struct Args {
     /// The inherited descriptor of the socket on which a service from a tenant's file hears of changes to that
     #[arg(long)]
     amendments: Option<u32>,
+    /// For a movable service, the process id from which it numbers its own processes
+    #[arg(long, requires = "criu")]
+    first_pid: Option<u32>,
+    /// The host's CRIU
+    #[arg(long)]
+    criu: Option<std::ffi::OsString>,
     /// This process is the child of the attempt's reaper
     #[arg(long)]
     reaped: bool,
@@ -115,6 +123,9 @@ fn run_workload(global: &Global, args: &Args) -> anyhow::Result<ExitCode> {
         Workload::Run(membership, program) => {
             let account = args.account.as_ref();
             let amendments = args.amendments.map(fatewire_sys::exec::adopt).transpose()?.map(Into::into);
+            let nest = args.first_pid.map(Nest::enter).transpose().context("cannot make a process id namespace")?;
+            let volumes = program.volumes.iter().map(|it| it.path.clone().into()).collect();
+            let movable = nest.zip(args.criu.clone()).map(|(nest, criu)| Movable { nest, criu: Criu(criu), volumes });
             let recorded = Vec::from_iter(program.folders.iter().flatten().map(|it| PathBuf::from(&it.0)));
             let attempt = crate::run::Attempt {
                 service,
@@ -123,6 +134,7 @@ fn run_workload(global: &Global, args: &Args) -> anyhow::Result<ExitCode> {
                 recorded: &recorded,
                 needs: &args.needs,
                 amendments: amendments.as_ref(),
+                movable: movable.as_ref(),
             };
             crate::run::in_foreground(global, &args.task(membership), program, Some(attempt))
         }

@@ -6,6 +6,7 @@ pub mod cap;
 pub mod detach;
 pub mod ending;
 pub mod logs;
+pub mod moving;
 pub mod readiness;
 pub mod resize;
 pub mod stop;

@@ -166,6 +166,13 @@ pub(crate) const KEYS: &[Key] = &[
         get: |class| class.mitigation.restart.into(),
         set: |class, value| class.mitigation.restart = value != 0,
     },
+    Key {
+        name: "movable",
+        about: "For a detached task that restarts: whether `move` and `drain` can move it with its memory.",
+        kind: Kind::Flag,
+        get: |class| class.mitigation.movable.into(),
+        set: |class, value| class.mitigation.movable = value != 0,
+    },
 ];
 
 impl Kind {

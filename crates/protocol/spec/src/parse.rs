@@ -38,6 +38,7 @@ pub fn builtin() -> Spec {
             signal: 0,
             grace: Duration::ZERO,
             restart: true,
+            movable: true,
             fails_on: FailsOn::Crash,
             stop_timeout: fatewire_wire::stop::DEFAULT_TIMEOUT,
         },

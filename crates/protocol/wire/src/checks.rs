@@ -1,5 +1,5 @@
 //! The word of the control page through which a service from a tenant's file reports on its checks, and is asked to run its
-//! `before_stop` command.
+//! `before_stop` command. A movable service is also asked to move through it.
 
 use crate::control_page::{ControlPage, Gauge};
 use std::sync::atomic::AtomicU64;
@@ -33,6 +33,9 @@ const FINDING: usize = 0;
 const ASKED: usize = 1;
 const ANSWERED: usize = 2;
 const STATUS: usize = 3;
+const MOVE: usize = 4;
+/// The last three bytes are one more than the pause in milliseconds, or zero.
+const PAUSE: usize = 5;
 
 /// A view of that word.
 #[derive(Clone, Copy)]
@@ -103,6 +106,29 @@ impl<'a> Checks<'a> {
     /// Answers a request with the command's exit status.
     pub fn answer(self, serial: Serial, status: u8) {
         self.edit(|word| (word[ANSWERED], word[STATUS]) = (serial, status));
+    }
+
+    /// Asks the task to move.
+    pub fn ask_to_move(self) -> Serial {
+        let serial = self.move_request().checked_add(1).unwrap_or(1);
+        self.edit(|word| word[MOVE] = serial);
+        serial
+    }
+
+    /// The last request to move, or zero if there has been none.
+    pub fn move_request(self) -> Serial {
+        self.read()[MOVE]
+    }
+
+    /// For an heir, how long its program ran on no host.
+    pub fn pause(self) -> Option<Duration> {
+        (self.0.load(SeqCst) >> (8 * PAUSE)).checked_sub(1).map(Duration::from_millis)
+    }
+
+    /// Sets [`Checks::pause`].
+    pub fn set_pause(self, pause: Duration) {
+        let bytes = (pause.as_millis() + 1).min(0xFF_FFFF).to_le_bytes();
+        self.edit(|word| word[PAUSE..].copy_from_slice(&bytes[..3]));
     }
 
     /// The status with which the task has answered this request.

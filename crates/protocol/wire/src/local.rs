@@ -59,6 +59,9 @@ pub enum FromTask {
     Waking(bool),
     /// A pager asks, once, for a channel on which it gets the lookout that its tracer needs.
     Lookout,
+    /// A pager answers the [request to move](crate::checks::Checks::move_request) with this serial. With a bequest, it will
+    /// never let its program run again, and closes next. Otherwise the program runs on, for this reason.
+    Moved(crate::checks::Serial, Result<crate::moving::Bequest, String>),
 }
 
 /// The longest that a turn of [`FromTask::Waking`] keeps the next task waiting.

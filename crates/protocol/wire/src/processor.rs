@@ -59,6 +59,10 @@ pub enum Question {
     AwaitBeforeStop(ServiceId),
     /// The operator asks whether this attempt could start on this host. Answered by `Prepared` or `Refused`.
     TryStart(Box<Trial>),
+    /// The operator asks what a movable service would need of another host. Answered by `Survey`, or by `Refused` if it cannot move.
+    Survey(ServiceId),
+    /// Asks for how long an heir's program was paused. Answered by `Pause`, or by `Preparing` until the program runs.
+    Pause(ServiceId),
     /// The operator asks whether the processor's rows have this tenant's revocation, or a later one. Answered by `Same`.
     HasGeneration(String, crate::pass::Generation),
     /// Asks for the pool of local memory on the processor's host. Answered by `Pool`.
@@ -83,6 +87,8 @@ pub struct Trial {
     pub row: crate::service::ServiceRow,
     /// The address that must be free, if the service has a port and would change its host.
     pub address: Option<SocketAddr>,
+    /// What its program needs, if that is to go on there.
+    pub survey: Option<crate::moving::Survey>,
 }
 
 /// Names the part of a detached task's output to read.
@@ -128,12 +134,16 @@ pub enum Answer {
     Same(bool),
     /// The task was asked to move, has not ended within this timeout, and runs on.
     Overdue(Duration),
-    /// The service's `before_stop` command has yet to end.
+    /// What was asked about has yet to happen.
     Preparing,
     /// Nothing is in the way.
     Prepared,
     /// The host's pool.
     Pool(crate::pool::Totals),
+    /// What the service needs.
+    Survey(Box<crate::moving::Survey>),
+    /// The pause, or `None` unless the service's attempt here has continued a program.
+    Pause(Option<Duration>),
 }
 
 /// The figures of a task that its processor blade knows and the controller does not.

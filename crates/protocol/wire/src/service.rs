@@ -393,6 +393,9 @@ pub struct Turn {
     /// Whether the replacement differs only in what is [`Declared`], so that the service runs on unless its user would change.
     #[cbor(n(2401), default)]
     pub is_amendment: bool,
+    /// Whether the service is to move with its memory, and is not stopped.
+    #[cbor(n(2402), default)]
+    pub is_warm: bool,
 }
 
 /// The state of a service, as far as a [`Turn`] depends on it.
@@ -454,7 +457,7 @@ pub struct ServiceRow {
     /// Whether the processor blade is to stop the attempt, and report its end once its processes have exited.
     #[cbor(n(800), default)]
     pub is_leaving: bool,
-    /// How often the attempt was to leave, and has stayed because its `before_stop` command failed.
+    /// How often the attempt was to leave, and has stayed because its `before_stop` command or its move failed.
     #[cbor(n(2400), default)]
     pub stays: u32,
     /// Whether the processor blade has reported that the attempt [fails its check](crate::checks::Finding::Failing).
@@ -463,6 +466,12 @@ pub struct ServiceRow {
     /// Whether an attempt that is leaving may still do so, now that its `before_stop` command has succeeded.
     #[cbor(n(2404), default)]
     pub is_cleared: bool,
+    /// If the service is movable, the process id from which the attempt numbers its own processes.
+    #[n(2402)]
+    pub first_pid: Option<u32>,
+    /// Whether the attempt leaves with its memory.
+    #[cbor(n(2403), default)]
+    pub is_warm: bool,
 }
 
 /// The controller's reply to a new service.
@@ -505,7 +514,7 @@ pub enum Progress {
 pub enum AttemptNews {
     /// The new value of [`ServiceRow::is_unready`].
     #[n(0)] Unready(#[n(0)] bool),
-    /// It does not leave, because its `before_stop` command failed. This applies only while its row has these `stays`.
+    /// It does not leave, for this reason. This applies only while its row has these `stays`.
     #[n(1)] Stays { #[n(0)] stays: u32, #[n(1)] why: String },
     /// Its `before_stop` command has succeeded. This too applies only while its row has these `stays`.
     #[n(2)] Prepared { #[n(0)] stays: u32 },

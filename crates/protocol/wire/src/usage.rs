@@ -64,16 +64,19 @@ pub enum Watch {
     TracerForLocks,
     /// With ptrace, because the task is a container.
     TracerForContainer,
+    /// With ptrace, because the task is movable.
+    TracerForMoves,
 }
 
 impl Watch {
-    const ALL: [Self; 6] = [
+    const ALL: [Self; 7] = [
         Self::Tracer,
         Self::Gate,
         Self::TracerWithoutLookout,
         Self::TracerForWantOfGate,
         Self::TracerForLocks,
         Self::TracerForContainer,
+        Self::TracerForMoves,
     ];
 
     /// A few words for the user.
@@ -81,6 +84,7 @@ impl Watch {
         match self {
             Self::Tracer => "tracer (gate off)",
             Self::Gate => "gate",
+            Self::TracerForMoves => "tracer (movable)",
             Self::TracerForWantOfGate => "tracer (no gate; see doctor)",
             Self::TracerForLocks => "tracer (inherited lock)",
             Self::TracerForContainer => "tracer (container)",

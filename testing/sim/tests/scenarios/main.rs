@@ -16,6 +16,7 @@ mod hosts;
 mod lateness;
 mod lineage;
 mod marks;
+mod moves;
 mod path;
 mod rebuild;
 mod scene;

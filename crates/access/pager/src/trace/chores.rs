@@ -15,6 +15,7 @@ impl Tracer {
             let Some((id, stop)) = self.waiting.pop_front() else { break };
             self.attempt(id, stop);
         }
+        self.follow_arrival();
         self.keep_tally();
         self.progressed |= self.starvation.relieve_starvation(&self.census, &self.pager);
         self.attaching.count_unpaged(&self.census, &self.pager);

@@ -125,7 +125,7 @@ impl Tracer {
             (Phase::Unclaimed(_), _) if is_lost_launcher => Ok(id.signal_process(libc::SIGKILL)?),
             (Phase::Unclaimed(_), _) => Err(Unhandled::Wait),
             _ if waits_for_dump => Err(Unhandled::Wait),
-            (Phase::Running, Stop::Paused) if is_throttled => Err(Unhandled::Wait),
+            (Phase::Running, Stop::Paused) if is_throttled || self.moving.is_holding() => Err(Unhandled::Wait),
             (Phase::Finishing(_), _) if is_from_helper => self.follow_rest(id, Stop::Paused),
             (Phase::Finishing(_), _) => self.follow_rest(id, stop),
             (&Phase::Evictor(place), Stop::Spawned) => self.add_evictor_thread(id, place),

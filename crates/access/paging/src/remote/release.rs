@@ -98,7 +98,7 @@ impl Ledger {
         }
     }
 
-    fn release_slots(&self, mut released: Vec<Slot>) {
+    pub(crate) fn release_slots(&self, mut released: Vec<Slot>) {
         if !released.is_empty() {
             released.sort_unstable();
             lock(&self.slots).release_all(&mut released);

@@ -39,8 +39,10 @@ pub enum Query {
     Services,
     /// Asks whether a new service of `tenant`, detached by `uid` on `host`, would share that user with another tenant's.
     SharedUser { tenant: String, host: String, uid: u32 },
-    /// The operator asks where a service could start if it left its place.
-    Trials(ServiceId),
+    /// The operator asks where a service could start if it left its place, or if it `is_warm`, where it could go on.
+    Trials { service: ServiceId, is_warm: bool },
+    /// Asks for the services whose classes let them move with their memory, declared or not. It is answered as `Services` is.
+    Movable,
     /// Asks for the room that is left.
     Capacity,
     /// Asks for the status that [`Listing::Named`] describes.

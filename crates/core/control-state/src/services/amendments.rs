@@ -65,7 +65,7 @@ impl Rack {
                 if is_unready { "fails its check of readiness" } else { "passes its check of readiness" }.to_owned()
             }
             AttemptNews::Stays { stays, why } if is_undecided(stays) => {
-                (row.is_leaving, row.stays) = (false, stays.wrapping_add(1));
+                (row.is_leaving, row.is_warm, row.stays) = (false, false, stays.wrapping_add(1));
                 let service = self.state.services.all.get_mut(&id).expect("a row has its service");
                 (service.is_leaving, service.successor, service.next) = (false, None, None);
                 format!("runs on, because {}", service.why_stayed.insert(one_line(&why)))

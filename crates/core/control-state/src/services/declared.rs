@@ -1,5 +1,6 @@
 //! Reports on the services that a tenant's file has declared.
 
+use super::Service;
 use crate::Rack;
 use crate::authority::may_see;
 use crate::query::ServiceStatus;
@@ -9,11 +10,19 @@ use std::net::SocketAddr;
 impl Rack {
     /// Each tenant's are in the order of its file.
     pub(crate) fn declared_services(&self, asker: &Identity) -> Vec<ServiceStatus> {
-        let visible = self.state.services.all.iter().filter(|(_, it)| may_see(asker, &it.tenant));
+        self.service_statuses(|it| may_see(asker, &it.tenant) && it.launch.declared().is_some())
+    }
+
+    pub(crate) fn movable_services(&self, asker: &Identity) -> Vec<ServiceStatus> {
+        self.service_statuses(|it| may_see(asker, &it.tenant) && it.is_movable)
+    }
+
+    fn service_statuses(&self, is_wanted: impl Fn(&Service) -> bool) -> Vec<ServiceStatus> {
+        let visible = self.state.services.all.iter().filter(|(_, it)| is_wanted(it));
         let statuses = visible.filter_map(|(id, service)| {
             let program = service.program()?;
             Some(ServiceStatus {
-                declared: *program.declared.clone()?,
+                declared: *program.declared.clone().unwrap_or_default(),
                 id: *id,
                 name: service.name.clone(),
                 tenant: service.tenant.clone(),

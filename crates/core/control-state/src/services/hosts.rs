@@ -10,7 +10,7 @@ use fatewire_wire::view::{PartKind, PartState};
 use fatewire_wire::{PartId, RegionId, TaskId};
 use std::sync::Arc;
 
-const ROOT: &str = "root";
+pub(super) const ROOT: &str = "root";
 
 impl Service {
     pub(super) fn program(&self) -> Option<&Program> {

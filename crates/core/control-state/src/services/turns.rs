@@ -12,9 +12,6 @@ use fatewire_wire::view::Change;
 use fatewire_wire::{PartId, RegionId, ServiceId};
 use std::net::SocketAddr;
 
-/// The most processor blades on which a move looks for a start that works.
-const TRIALS_MAX: usize = 16;
-
 impl Service {
     pub(super) fn port(&self) -> Option<u16> {
         self.launch.declared()?.port
@@ -38,25 +35,45 @@ impl Rack {
         if !service.restart {
             return invalid(format!("the class of {} does not start it again", service.name));
         }
+        if turn.is_warm && !self.warm_places(service)?.into_iter().any(|part| turn.to == Some(part)) {
+            return Err(Refusal::Stale(self.view().version));
+        }
         let part = self.next_place(service, &Service { next: turn.to, ..service.clone() })?;
         if turn.to.is_some_and(|to| to != part) {
             return Err(Refusal::Stale(self.view().version));
         }
         self.state.services.all.get_mut(&turn.service).expect("it was checked").next = turn.to;
-        self.dismiss(turn.service);
+        self.dismiss(turn.service, turn.is_warm);
         Ok(())
     }
 
+    /// The processor blades to which a service could move with its memory, best first.
+    fn warm_places(&self, service: &Service) -> CommandResult<Vec<PartId>> {
+        self.check_can_carry(service)?;
+        self.next_place(service, service)?;
+        let from = service.task.map(|task| self.view().tasks[&task].processor);
+        let mut places = self.places_for(service, service.task);
+        places.retain(|part| Some(*part) != from && self.is_root_on(service, *part));
+        if places.is_empty() {
+            return invalid(format!(
+                "{} cannot move with its memory, because no other processor blade that has room for it would run it as root",
+                service.name
+            ));
+        }
+        Ok(places)
+    }
+
     /// The starts that could follow if the service `id` left its place, best first, or why there is none.
-    pub(crate) fn trials(&self, id: ServiceId) -> CommandResult<Vec<Trial>> {
+    pub(crate) fn trials(&self, id: ServiceId, is_warm: bool) -> CommandResult<Vec<Trial>> {
         let service = self.state.services.all.get(&id).ok_or(Refusal::Stale(self.view().version))?;
         self.next_place(service, service)?;
         let task = service.task.filter(|task| self.state.tasks.contains_key(task));
         let is_away = |part| task.is_some_and(|task| !self.share_a_host(self.view().tasks[&task].processor, part));
-        let places = self.places_for(service, task);
+        let places = if is_warm { self.warm_places(service)? } else { self.places_for(service, task) };
         // Hosts on loopback addresses share their ports with the present attempt.
         let trial = |&part: &PartId| Trial {
             row: self.row_for(service, part),
+            survey: None,
             address: service
                 .port()
                 .map(|port| SocketAddr::new(self.view().parts[&part].address.ip(), port))
@@ -64,7 +81,7 @@ impl Rack {
         };
         let is_port_taken = |part: &PartId| self.is_port_taken(service, *part);
         let usable = places.iter().filter(|part| **part == places[0] || !is_port_taken(part));
-        Ok(usable.take(TRIALS_MAX).map(trial).collect())
+        Ok(usable.map(trial).collect())
     }
 
     /// Stops a service, and has `next` start in its place.
@@ -85,7 +102,7 @@ impl Rack {
         let part = self.next_place(&self.state.services.all[&turn.service], &heir)?;
         let (id, name) = (ServiceId(self.next_id()), next.name.clone());
         self.state.services.all.get_mut(&turn.service).expect("it was checked").successor = Some(Box::new((id, next)));
-        self.dismiss(turn.service);
+        self.dismiss(turn.service, false);
         Ok(Placed { service: id, name, processor: self.state.part_name(part).to_owned() })
     }
 
@@ -95,7 +112,9 @@ impl Rack {
         let declared = all.iter().filter(|(_, it)| it.tenant == tenant && it.launch.declared().is_some());
         let is_as_seen = declared.clone().all(|(id, it)| !it.is_leaving && turn.seen.contains(&self.seen(*id, it)))
             && declared.count() == turn.seen.len();
-        all.get(&turn.service).filter(|it| it.tenant == tenant && is_as_seen).ok_or(Refusal::Stale(self.view().version))
+        all.get(&turn.service)
+            .filter(|it| it.tenant == tenant && is_as_seen && !it.is_leaving)
+            .ok_or(Refusal::Stale(self.view().version))
     }
 
     /// The other declared services of a service's tenant that run and do not fail their checks.
@@ -157,13 +176,15 @@ impl Rack {
     }
 
     /// Ends a service's present attempt. One that runs is stopped in order by its processor blade, which reports the end.
-    fn dismiss(&mut self, id: ServiceId) {
+    fn dismiss(&mut self, id: ServiceId, is_warm: bool) {
         let peers = self.serving_peers(id);
         let service = self.state.services.all.get_mut(&id).expect("it was checked");
         (service.is_leaving, service.why_stayed, service.peers) = (true, None, peers);
         let is_admitted = service.task.is_some();
         match self.view().services.get(&id).cloned() {
-            Some(row) if is_admitted => self.record(Change::Service(id, Some(ServiceRow { is_leaving: true, ..row }))),
+            Some(row) if is_admitted => {
+                self.record(Change::Service(id, Some(ServiceRow { is_leaving: true, is_warm, ..row })))
+            }
             Some(row) => self.end_attempt(id, row.attempt, Ending::Failed),
             None => {
                 let service = self.state.services.all.remove(&id).expect("it was checked");

@@ -1,6 +1,7 @@
 //! Tests the state machine by sending it the commands that a switch, processor blades and an operator would send.
 
 mod balance;
+mod bequests;
 mod deaths;
 mod departures;
 mod derived;

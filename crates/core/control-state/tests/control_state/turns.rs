@@ -47,7 +47,7 @@ fn all(rig: &Rig) -> Vec<ServiceStatus> {
 }
 
 fn turn(rig: &Rig, service: ServiceId) -> Turn {
-    Turn { service, seen: all(rig).iter().map(|it| it.seen).collect(), to: None, is_amendment: false }
+    Turn { service, seen: all(rig).iter().map(|it| it.seen).collect(), to: None, is_amendment: false, is_warm: false }
 }
 
 /// The causes for which services could not restart after the death of a processor blade.

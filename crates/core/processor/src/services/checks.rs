@@ -114,7 +114,8 @@ impl<H: Host> Processor<H> {
     /// Acts on what the attempts' checks have found, and returns when to call again.
     pub(crate) fn follow_checks(&mut self, now: Time) -> Time {
         let (mut due, mut leaving, mut stopping) = (Time::NEVER, Vec::new(), Vec::new());
-        let declared = self.services.attempts.iter_mut().filter(|(_, it)| it.row.launch.declared().is_some());
+        let declared =
+            self.services.attempts.iter_mut().filter(|(_, it)| it.row.launch.declared().is_some() || it.row.is_warm);
         for (&service, attempt) in declared {
             if let Some(farewell) = attempt.farewell.as_mut().filter(|it| it.occasion == Occasion::Shutdown)
                 && let Some((&id, task)) = attempt.task.and_then(|id| self.tasks.get_key_value(&id))
@@ -135,7 +136,9 @@ impl<H: Host> Processor<H> {
             let Some(task) = attempt.serving(&self.tasks).filter(|_| !attempt.withdrawn) else { continue };
             let is_failing = Checks::of(&task.control_page).finding() == Finding::Failing;
             let mut news = (is_failing != attempt.row.is_unready).then_some(AttemptNews::Unready(is_failing));
-            if attempt.row.is_cleared {
+            if attempt.row.is_warm {
+                news = attempt.follow_move(task, &mut self.to_ring);
+            } else if attempt.row.is_cleared {
                 leaving.extend(attempt.task);
             } else if attempt.row.is_leaving && attempt.has_before_stop() {
                 let stays = attempt.row.stays;

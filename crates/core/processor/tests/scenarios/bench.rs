@@ -138,6 +138,7 @@ pub fn admitted(id: u64) -> Outcome {
         extents: Vec::new(),
     };
     let mitigation = Mitigation {
+        movable: false,
         signal: 9,
         grace: Duration::ZERO,
         restart: false,
@@ -145,7 +146,15 @@ pub fn admitted(id: u64) -> Outcome {
         stop_timeout: fatewire_wire::stop::DEFAULT_TIMEOUT,
     };
     let (task, name) = (TaskId(id), format!("task{id}"));
-    Ok(Reply::Admitted(Admission { task, name, mitigation, private: Some(private), maps: Vec::new(), cap: None }))
+    Ok(Reply::Admitted(Admission {
+        task,
+        name,
+        mitigation,
+        private: Some(private),
+        maps: Vec::new(),
+        cap: None,
+        bequest: None,
+    }))
 }
 
 impl Bench {

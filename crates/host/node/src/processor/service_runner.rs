@@ -184,6 +184,14 @@ impl ServiceRunner {
                     runner.mailbox.post(HostEvent::Reply(link, answer));
                 });
             }
+            BlockingJob::Survey(link, row, pid) => {
+                return TRIALS.run(row.tenant.clone(), move || {
+                    let refuse = |why| Answer::Refused(format!("{why:#}"));
+                    let answer =
+                        super::trial::take_survey(&row, pid).map_or_else(refuse, |it| Answer::Survey(it.into()));
+                    runner.mailbox.post(HostEvent::Reply(link, answer));
+                });
+            }
             BlockingJob::Amend(service, row) => {
                 if let Err(error) = self.amend(service, &row) {
                     tracing::warn!(name = row.name, %error, "a service keeps its old checks until it starts again");
@@ -347,6 +355,12 @@ impl ServiceRunner {
         command.arg("--folder").arg(folder).current_dir("/");
         if let Some(folder) = row.launch.volume_folder() {
             command.arg("--volume-folder").arg(folder);
+        }
+        if let Some(first_pid) = row.first_pid.filter(|_| uid == 0) {
+            command
+                .arg(format!("--first-pid={first_pid}"))
+                .arg("--criu")
+                .arg(fatewire_checkpoint::Criu::of_this_process().0);
         }
         if let Some(socket) = amendments {
             let number = exec::pass_on(&mut command, socket.into());

@@ -1,17 +1,20 @@
-//! Finds out whether a service could start on this host, before it is stopped on another.
+//! Finds out whether a service could start on this host, before it is stopped on another, and what one would need of another.
 
 use super::service_runner::account_for;
+use fatewire_checkpoint::{Criu, survey};
 use fatewire_net::Keyring;
 use fatewire_sys::account;
+use fatewire_sys::thread::Tid;
+use fatewire_wire::moving::Survey;
 use fatewire_wire::processor::Trial;
-use fatewire_wire::service::{Account, Workload};
+use fatewire_wire::service::{Account, ServiceRow, Workload};
 use std::io::{self, Write};
 use std::net::TcpListener;
 use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
 
 /// The files are looked at by `fatewire check-start`, which runs as the service's user.
-pub(super) fn try_start(keyring: &Keyring, Trial { row, address }: &Trial) -> io::Result<()> {
+pub(super) fn try_start(keyring: &Keyring, Trial { row, address, survey }: &Trial) -> io::Result<()> {
     let Account { uid, gid, groups } = account_for(&row.user)?;
     let launch = keyring.unseal(&row.tenant, &row.launch)?;
     let is_root = rustix::process::geteuid().is_root();
@@ -22,6 +25,11 @@ pub(super) fn try_start(keyring: &Keyring, Trial { row, address }: &Trial) -> io
         && TcpListener::bind(address).is_err_and(|error| error.kind() == io::ErrorKind::AddrInUse)
     {
         return Err(io::Error::other(format!("another program listens on {address}")));
+    }
+    if let Some(survey) = survey {
+        let check =
+            || Criu::of_this_process().check().and(survey::compare(survey)).and(survey::check_addresses(survey));
+        check().map_err(|why| io::Error::other(format!("{why:#}")))?;
     }
     let mut command = Command::new("/proc/self/exe");
     command.arg0("fatewire").arg("check-start").env_clear().current_dir("/");
@@ -35,4 +43,14 @@ pub(super) fn try_start(keyring: &Keyring, Trial { row, address }: &Trial) -> io
         return sent;
     }
     Err(io::Error::other(format!("for user {uid}, {}", String::from_utf8_lossy(&output.stdout).trim())))
+}
+
+/// What the program of a movable service needs of a host.
+pub(super) fn take_survey(row: &ServiceRow, pid: u32) -> anyhow::Result<Survey> {
+    // The task has named the process.
+    anyhow::ensure!(account_for(&row.user)?.uid == 0, "it does not run as root");
+    let Workload::Run(_, program) = &row.launch.workload else { anyhow::bail!("it is no program") };
+    let volumes = Vec::from_iter(program.volumes.iter().map(|it| it.path.clone().into()));
+    Criu::of_this_process().check()?;
+    survey::take(Tid(pid.try_into()?), &volumes, &Survey::default())
 }

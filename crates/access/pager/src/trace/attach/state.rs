@@ -31,6 +31,15 @@ pub struct Cloning {
 }
 
 impl Small {
+    pub fn locks_new_mappings(&self) -> bool {
+        self.locks_new_mappings.load(Relaxed)
+    }
+
+    /// Allows for advice about forks that the tracer has not seen.
+    pub fn assume_advice(&self) {
+        self.hides_from_forks.store(true, Relaxed);
+    }
+
     pub fn charge(&self, pages: i64) {
         self.pages.fetch_add(pages, Relaxed);
         self.pager.charge_small(pages);

@@ -249,6 +249,7 @@ impl Tracer {
             self.choose_tables(id, layout.tables);
         }
         let mappings = layout.segments.into_iter().map(pages);
-        self.census.images[&place].space.adopt(id, mappings, has_run).map_err(to("register a program's memory"))
+        self.census.images[&place].space.adopt(id, mappings, has_run).map_err(to("register a program's memory"))?;
+        self.inherit_table(id).map_err(to("take over a program's remote pages"))
     }
 }

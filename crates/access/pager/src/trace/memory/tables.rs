@@ -32,7 +32,10 @@ const RUN_PAGES_MIN: u64 = 16;
 impl Tracer {
     fn is_worth_copying(&self, pages: u64) -> bool {
         let budget = &self.pager.ledger.budget;
-        pages >= PAGES_MIN && (budget.has_evicted() || pages >= budget.reach().cast_unsigned() / CAP_SHARE)
+        // An heir would take a lost page of a copy for zeros.
+        !self.moving.is_possible
+            && pages >= PAGES_MIN
+            && (budget.has_evicted() || pages >= budget.reach().cast_unsigned() / CAP_SHARE)
     }
 
     /// Chooses which of a process's `tables` it is to copy before it goes on.

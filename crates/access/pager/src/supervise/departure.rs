@@ -1,0 +1,223 @@
+//! The source's side of a [move](fatewire_wire::moving).
+//!
+//! | Step | If it fails |
+//! | --- | --- |
+//! | The program is surveyed, and most of its memory is evicted while it serves. | It runs on. |
+//! | Its threads are held, and its remote pages listed. | It runs on. |
+//! | It is parked, CRIU saves it, and that is stored in the region. | It is taken back. If CRIU was killed or that fails, so does the task. |
+//! | The processor blade is given the bequest, and the program is killed. | It never runs here again, whatever the rack decides. |
+
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, anyhow, bail, ensure};
+use fatewire_checkpoint::{free_pid, survey};
+use fatewire_paging::{Failure, Pinned};
+use fatewire_sys::child::without_signals;
+use fatewire_sys::thread::Tid;
+use fatewire_wire::checks::{Checks, Serial};
+use fatewire_wire::moving::{Bequest, Survey};
+
+use super::Supervisor;
+use super::will::{Movable, POLL, Will, beside};
+use crate::trace::{Lists, SavedProcess};
+
+/// The cap under which a program is emptied.
+pub const EMPTY_BYTES: u64 = 16 << 20;
+/// Emptying ends once local memory has not fallen by this much for so long.
+const PROGRESS_BYTES: u64 = 1 << 20;
+const STALEMATE: Duration = Duration::from_millis(100);
+/// Its first eviction may have to wait for an evictor.
+const EMPTYING_MIN: Duration = Duration::from_millis(300);
+/// The longest that some threads are held while others are not.
+const HOLD_WAIT: Duration = Duration::from_secs(2);
+const EMPTYING_POLL: Duration = Duration::from_millis(5);
+
+/// A move that has not parked its program yet.
+pub struct Departure {
+    serial: Serial,
+    step: Step,
+}
+
+enum Step {
+    Surveying(std::thread::JoinHandle<anyhow::Result<Survey>>),
+    /// It has the least local memory so far, and when that counts as final.
+    Emptying(Survey, u64, Instant),
+    Holding(Survey, Instant, SystemTime),
+}
+
+impl Supervisor<'_> {
+    /// Takes the next step of a move, if one has been asked for, and returns how soon to call again.
+    pub(super) fn follow_move(&mut self) -> Duration {
+        let (Some(movable), serial) = (self.movable, Checks::of(self.task.control_page()).move_request()) else {
+            return Duration::MAX;
+        };
+        let (serial, step) = match self.departure.take() {
+            Some(Departure { serial, step }) => (serial, Some(step)),
+            None if std::mem::replace(&mut self.last_move, serial) != serial => (serial, None),
+            None => return Duration::MAX,
+        };
+        match self.advance(movable, serial, step) {
+            Ok(Some(step)) => {
+                let poll = if matches!(step, Step::Holding(..)) { POLL } else { EMPTYING_POLL };
+                self.departure = Some(Departure { serial, step });
+                return poll;
+            }
+            Ok(None) => {}
+            Err(why) => {
+                self.sizing.is_emptying = false;
+                // The threads of an heir that is still arriving stay held.
+                if !self.tree.tracer.moving.is_arriving() {
+                    self.tree.tracer.end_hold();
+                }
+                // A task that has failed does not run on, and its end is the answer.
+                if self.tree.failure().is_none() {
+                    self.task.moved(serial, Err(format!("{why:#}")));
+                }
+            }
+        }
+        Duration::ZERO
+    }
+
+    fn check_running(&self) -> anyhow::Result<()> {
+        ensure!(!self.stopping && !self.task.control_page().stop_asked(), "it is being stopped");
+        let has_ended = self.fate.is_some() || self.overdue || self.tree.first_exit().is_some();
+        ensure!(!has_ended && self.tree.failure().is_none(), "it has ended");
+        ensure!(self.tree.has_started(), "it has not started yet");
+        Ok(())
+    }
+
+    /// Returns the next step, or `None` once the program has been left to an heir.
+    fn advance(&mut self, movable: &Movable, serial: Serial, step: Option<Step>) -> anyhow::Result<Option<Step>> {
+        self.check_running()?;
+        let (first, now) = (Tid(self.tree.pid()), Instant::now());
+        let check = |it: &Self| it.tree.tracer.obstacle_to_moving(first).map_or(Ok(()), |why| Err(anyhow!(why)));
+        Ok(Some(match step {
+            None => {
+                check(self)?;
+                let volumes = movable.volumes.clone();
+                let take = move || survey::take(first, &volumes, &Survey::default());
+                Step::Surveying(without_signals(|| std::thread::Builder::new().name("move".into()).spawn(take))?)
+            }
+            Some(Step::Surveying(worker)) if worker.is_finished() => {
+                let survey = worker.join().expect("a panic ends the process")?;
+                self.sizing.is_emptying = true;
+                Step::Emptying(survey, u64::MAX, now + EMPTYING_MIN)
+            }
+            Some(Step::Emptying(survey, least, due)) => match self.tree.reading().used_bytes {
+                used if used <= EMPTY_BYTES || now >= due => {
+                    // A fault of CRIU's must find room, since nothing is evicted from now on.
+                    self.sizing.is_emptying = false;
+                    Step::Holding(survey, now + HOLD_WAIT, SystemTime::now())
+                }
+                used if used + PROGRESS_BYTES <= least => Step::Emptying(survey, used, due.max(now + STALEMATE)),
+                _ => Step::Emptying(survey, least, due),
+            },
+            Some(Step::Holding(survey, due, paused)) => {
+                let is_held = self.tree.tracer.hold();
+                if let Some(lists) = is_held.then(|| self.tree.tracer.list_remote().ok()).flatten() {
+                    check(self)?;
+                    return self.leave(movable, serial, lists, &survey, paused).map(|()| None);
+                } else if now >= due {
+                    bail!(if is_held {
+                        "its last pages were not stored in time"
+                    } else {
+                        "its threads did not come to rest"
+                    });
+                }
+                Step::Holding(survey, due, paused)
+            }
+            Some(step) => step,
+        }))
+    }
+
+    fn leave(
+        &mut self,
+        movable: &Movable,
+        serial: Serial,
+        lists: Lists,
+        earlier: &Survey,
+        paused: SystemTime,
+    ) -> anyhow::Result<()> {
+        self.tree.freeze();
+        let (mut processes, listed) = self.tree.tracer.park(lists).map_err(|error| self.give_up(error))?;
+        match self.save(movable, &mut processes, earlier, paused).and_then(|it| self.check_running().map(|()| it)) {
+            Ok((bequest, stored)) => {
+                // The program's end frees its other slots, and those may be discarded before the rack has fenced this task.
+                std::mem::forget((listed, stored));
+                self.task.moved(serial, Ok(bequest));
+                self.tree.before_failure(|| {});
+                self.tree.pager().shut_down();
+                self.tree.tracer.kill_parked();
+                self.has_left = true;
+                Ok(())
+            }
+            Err(why) if self.tree.failure().is_some() || self.tree.tracer.control.dying => {
+                self.tree.tracer.kill_parked();
+                Err(why)
+            }
+            Err(why) => {
+                self.tree.tracer.unpark(&processes).map_err(|error| self.give_up(error))?;
+                Err(why)
+            }
+        }
+    }
+
+    /// Fails a task whose program can go on neither here nor elsewhere.
+    fn give_up(&mut self, error: std::io::Error) -> anyhow::Error {
+        let why = anyhow!("{error}");
+        self.tree.fail(Failure::step("move it")(error));
+        self.tree.tracer.kill_parked();
+        why
+    }
+
+    /// Stores a parked program's state in the region.
+    fn save(
+        &mut self,
+        movable: &Movable,
+        processes: &mut Vec<SavedProcess>,
+        earlier: &Survey,
+        paused: SystemTime,
+    ) -> anyhow::Result<(Bequest, Pinned)> {
+        let (first, pager) = (Tid(self.tree.pid()), self.tree.pager());
+        // CRIU's own descriptors and mappings must not be in the survey.
+        let survey = beside(|| survey::take(first, &movable.volumes, earlier), || self.wait_parked())??;
+        let mut run = movable.criu.dump(first)?;
+        while !run.has_ended() {
+            self.wait_parked();
+            // CRIU could wait for it for ever.
+            if processes.iter().any(|it| fatewire_sys::proc::is_dying(Tid(it.id))) {
+                drop(run);
+                return Err(self.give_up(std::io::Error::other("one of its processes was killed")));
+            }
+        }
+        if !run.has_tidied_up() {
+            return Err(self.give_up(std::io::Error::other("CRIU was killed, and may have left the program damaged")));
+        }
+        let ids = processes.iter().flat_map(SavedProcess::thread_ids);
+        let ids = ids.flat_map(|id| [Some(id.0), id.group(), id.session()]).flatten();
+        let free_pid = free_pid(ids.map(i32::cast_unsigned));
+        let store = |pager: Arc<fatewire_paging::Pager>| {
+            let will =
+                Will { first: first.0, images: run.images()?, processes: std::mem::take(processes), survey, paused };
+            let state = postcard::to_stdvec(&will);
+            *processes = will.processes;
+            pager.bequeath(state?).context("cannot store its state")
+        };
+        let (bequest, pinned) = beside(|| store(pager), || self.wait_parked())??;
+        Ok((Bequest { free_pid, ..bequest }, pinned))
+    }
+
+    /// Waits for a moment while the program is parked, and obeys the rack meanwhile.
+    fn wait_parked(&mut self) {
+        match self.events.next(Some(POLL)) {
+            Some(event) => self.obey(event),
+            None => std::thread::yield_now(),
+        }
+        self.mounts.attend();
+        if self.tree.failure().is_some() {
+            // CRIU may be waiting for a page.
+            self.tree.signal(libc::SIGKILL);
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! What the source of a [move](fatewire_wire::moving) stores for its heir, and how the heir turns that into parked processes.
+
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+
+use anyhow::Context;
+use fatewire_checkpoint::{Criu, Images, Nest, survey};
+use fatewire_client::{Event, Events, Task};
+use fatewire_paging::Inheritance;
+use fatewire_paging::remote::Remote;
+use fatewire_sys::child::without_signals;
+use fatewire_sys::thread::Tid;
+use fatewire_wire::moving::{Bequest, Survey};
+use serde::{Deserialize, Serialize};
+
+use crate::Beginning;
+use crate::trace::SavedProcess;
+
+/// How often a pager whose program is parked looks whether a step has ended.
+pub const POLL: Duration = Duration::from_micros(250);
+
+/// What a service needs in order to move with its memory.
+pub struct Movable {
+    /// The namespace that this process has entered.
+    pub nest: Nest,
+    /// The host's CRIU.
+    pub criu: Criu,
+    /// The folders of the service's own volumes.
+    pub volumes: Vec<PathBuf>,
+}
+
+/// All of a program's state but the contents of its remote pages.
+#[derive(Serialize, Deserialize)]
+pub struct Will {
+    pub first: i32,
+    pub processes: Vec<SavedProcess>,
+    pub images: Images,
+    pub survey: Survey,
+    /// When the program's threads began to be held.
+    pub paused: SystemTime,
+}
+
+/// Does `work` on another thread, and calls `wait` until that has ended.
+pub fn beside<T: Send>(work: impl FnOnce() -> T + Send, mut wait: impl FnMut()) -> anyhow::Result<T> {
+    std::thread::scope(|scope| {
+        let worker = without_signals(|| std::thread::Builder::new().name("move".into()).spawn_scoped(scope, work))?;
+        while !worker.is_finished() {
+            wait();
+        }
+        Ok(worker.join().expect("a panic ends the process"))
+    })
+}
+
+/// Restores the program that `bequest` leads to, and also returns when its pause began. Nothing runs yet, so holds and notices
+/// are simply confirmed.
+pub fn restore(
+    task: &Task,
+    remote: &dyn Remote,
+    bequest: &Bequest,
+    movable: Option<&Movable>,
+) -> anyhow::Result<(Beginning<'static>, SystemTime)> {
+    let criu = &movable.context("it does not run as root on this host")?.criu;
+    let mut events: Events = task.events()?;
+    let mut wait = || match events.next(Some(POLL)) {
+        Some(Event::Held(number)) => task.frozen(number),
+        Some(Event::Failed(_)) => task.signalled(),
+        Some(_) => {}
+        // It returns at once after the task's last event.
+        None => std::thread::yield_now(),
+    };
+    let Inheritance { state, key } = beside(|| Inheritance::read(remote, bequest), &mut wait)??;
+    let Will { first, processes, images, survey, paused } = postcard::from_bytes(&state)?;
+    drop(state);
+    let mut run = criu.restore(images)?;
+    beside(|| survey::compare(&survey), &mut wait)??;
+    while !run.has_ended() {
+        wait();
+    }
+    run.outcome()?;
+    Ok((Beginning::Restored(Tid(first), processes, key), paused))
+}

@@ -1,0 +1,119 @@
+//! Steers stopped threads whose own registers have been saved. Each step waits for the thread, which needs no page for it.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::time::{Duration, Instant};
+
+use fatewire_checkpoint::PARKING_PLACE;
+use fatewire_paging::abi::PAGE;
+use fatewire_sys::ptrace::{Registers, Resume, Stop, Tracee, Wait};
+use fatewire_sys::thread::Tid;
+
+use super::state::SavedThread;
+
+/// `mov eax, 34; syscall; jmp` back.
+const LOOP: [u8; 9] = [0xB8, 34, 0, 0, 0, 0x0F, 0x05, 0xEB, 0xF7];
+const SYSCALL: [u8; 2] = [0x0F, 0x05];
+
+const STOP_WAIT: Duration = Duration::from_secs(10);
+const SPIN: Duration = Duration::from_micros(200);
+
+fn await_stop(id: Tid) -> io::Result<Stop> {
+    let began = Instant::now();
+    loop {
+        match id.next_stop() {
+            Some(Wait::Stopped(_, stop)) => return Ok(stop),
+            _ if began.elapsed() > STOP_WAIT || !id.exists() => return Err(io::Error::other("a thread did not stop")),
+            _ if began.elapsed() > SPIN => std::thread::sleep(SPIN / 4),
+            _ => std::thread::yield_now(),
+        }
+    }
+}
+
+/// A thread that makes system calls for the tracer.
+pub struct Caller {
+    id: Tid,
+    /// The address of a `syscall` instruction.
+    instruction: u64,
+}
+
+impl Caller {
+    pub fn new(id: Tid) -> io::Result<Self> {
+        let ([vdso], mut code) = (fatewire_sys::proc::starts_of(id, ["[vdso]"])?, [0; 8192]);
+        let length = id.read(vdso, &mut code)?;
+        let offset = code[..length].array_windows().position(|it| *it == SYSCALL).ok_or(io::ErrorKind::NotFound)?;
+        Ok(Self { id, instruction: vdso + offset as u64 })
+    }
+
+    pub fn call(&self, number: i64, [rdi, rsi, rdx, r10, r8]: [u64; 5]) -> io::Result<u64> {
+        let (id, rip, rax) = (self.id, self.instruction, number.cast_unsigned());
+        id.set_registers(&Registers {
+            rip,
+            rax,
+            orig_rax: u64::MAX,
+            rdi,
+            rsi,
+            rdx,
+            r10,
+            r8,
+            r9: 0,
+            ..id.registers()?
+        })?;
+        loop {
+            id.resume(Resume::UntilCallExit)?;
+            match await_stop(id)? {
+                Stop::CallExit if !id.is_entering_call() => break,
+                Stop::CallExit | Stop::CallEntry | Stop::Paused => {}
+                other => return Err(io::Error::other(format!("a thread met {other:?} in a call of the pager's"))),
+            }
+        }
+        let result = id.registers()?.rax;
+        crate::trace::attach::traps::succeeded(result.wrapping_neg()).map(|()| result)
+    }
+
+    pub fn unmap(&self, address: u64, bytes: u64) -> io::Result<()> {
+        self.call(libc::SYS_munmap, [address, bytes, 0, 0, 0]).map(drop)
+    }
+
+    /// Maps the loop in which parked threads wait.
+    pub fn map_parking_place(&self) -> io::Result<()> {
+        let flags = (libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_FIXED_NOREPLACE).cast_unsigned().into();
+        let access = (libc::PROT_READ | libc::PROT_EXEC).cast_unsigned().into();
+        self.call(libc::SYS_mmap, [PARKING_PLACE, PAGE, access, flags, u64::MAX])?;
+        File::options().write(true).open(format!("/proc/{}/mem", self.id.0))?.write_all_at(&LOOP, PARKING_PLACE)
+    }
+
+    /// Brings the thread back to a [`Stop::Paused`], at which the kernel would restart a call that its registers show as interrupted.
+    pub fn finish(self) -> io::Result<()> {
+        aim_at_parking_place(self.id)?;
+        self.id.interrupt()?;
+        self.id.resume(Resume::Run(0))?;
+        await_parked(self.id)
+    }
+}
+
+pub fn aim_at_parking_place(id: Tid) -> io::Result<()> {
+    id.set_registers(&Registers { rip: PARKING_PLACE, orig_rax: u64::MAX, ..id.registers()? })
+}
+
+/// Seizes parked threads, and waits until each has stopped.
+pub fn take_back(threads: &[SavedThread]) -> io::Result<()> {
+    let ids = || threads.iter().map(|it| Tid(it.id));
+    ids().try_for_each(|id| id.seize().and_then(|()| id.interrupt()))?;
+    ids().try_for_each(await_parked)
+}
+
+fn await_parked(id: Tid) -> io::Result<()> {
+    let is_parked =
+        await_stop(id)? == Stop::Paused && (PARKING_PLACE..PARKING_PLACE + PAGE).contains(&id.registers()?.rip);
+    if is_parked { Ok(()) } else { Err(io::Error::other("a parked thread has been stopped or killed")) }
+}
+
+impl SavedThread {
+    /// Gives a thread that is at a [`Stop::Paused`] its own state back.
+    pub(super) fn give_back(&self) -> io::Result<()> {
+        Tid(self.id).set_state(&self.state)?;
+        Tid(self.id).swap_signal_mask(self.signal_mask).map(drop)
+    }
+}

@@ -1,0 +1,104 @@
+//! Passes a service's private region from one attempt to the next, when it [moves with its memory](fatewire_wire::moving).
+//!
+//! The commit that ends the source also ends its mapping, and keeps the region here. The commit that admits the heir takes the
+//! region out again. So a program's state is given to at most one task, and only once its last one is fenced.
+
+use super::Service;
+use crate::state::TaskInfo;
+use crate::{CommandResult, Rack, invalid};
+use fatewire_wire::moving::{Bequest, INDEX_PAGES_MAX};
+use fatewire_wire::service::{AttemptNews, Ending, User};
+use fatewire_wire::view::RegionState;
+use fatewire_wire::{PartId, RegionId, ServiceId, TaskId};
+
+/// The first process id of a movable service's first attempt. The one before is its namespace's init.
+const FIRST_PID: u32 = 2;
+
+impl Rack {
+    /// Why a service cannot move with its memory, whatever the other host.
+    pub(super) fn check_can_carry(&self, service: &Service) -> CommandResult {
+        let task = service.task.and_then(|task| Some((self.view().tasks.get(&task)?, self.state.tasks.get(&task)?)));
+        let why = match (service.program(), task) {
+            _ if !service.is_movable => "its class lacked `movable = true` or `restart = true` when it was detached",
+            (None, _) => "it is a mount",
+            (_, None) => "it is not running",
+            (Some(program), _) if !program.maps.is_empty() => "it has a `--map`",
+            (_, Some((_, info))) if info.group.is_some() => "it is in a group",
+            _ if service.is_tied || !service.volumes.is_empty() || !service.folders().is_empty() => {
+                "it uses a mount of its host"
+            }
+            (_, Some((row, _))) if !self.is_root_on(service, row.processor) => "it does not run as root",
+            _ => return Ok(()),
+        };
+        invalid(format!("{} cannot move with its memory, because {why}", service.name))
+    }
+
+    pub(super) fn is_root_on(&self, service: &Service, part: PartId) -> bool {
+        self.user_on(service, part).is_some_and(|user| match user {
+            User::Caller(account) => account.uid == 0,
+            User::Named(name) => name == super::hosts::ROOT,
+        })
+    }
+
+    /// See [`ServiceRow::first_pid`](fatewire_wire::service::ServiceRow::first_pid).
+    pub(super) fn first_pid(&self, id: ServiceId) -> Option<u32> {
+        let bequeathed = self.state.services.bequests.get(&id).map(|(_, it)| it.free_pid);
+        self.state.services.all[&id].is_movable.then_some(bequeathed.unwrap_or(FIRST_PID))
+    }
+
+    /// Takes the private region from a task that is about to be retired, and queues its heir. If the move has been called off,
+    /// the region stays with the task, and the service starts afresh once its processor blade has reported the attempt's end.
+    pub(crate) fn bequeath(&mut self, task: TaskId, bequest: &Bequest) {
+        let is_source = |(id, _): &(&ServiceId, &Service)| self.view().services.get(id).is_some_and(|row| row.is_warm);
+        let mut services = self.state.services.all.iter().filter(|(_, it)| it.task == Some(task));
+        let Some((&id, &Service { attempt, .. })) = services.find(is_source) else { return };
+        let private = &mut self.state.tasks.get_mut(&task).expect("it is running").private;
+        if let Some(mapping) = private.take_if(|_| bequest.pages.len() <= INDEX_PAGES_MAX) {
+            let region = self.view().mappings[&mapping].region;
+            self.state.services.bequests.insert(id, (region, bequest.clone()));
+        }
+        self.end_attempt(id, attempt, Ending::Failed);
+    }
+
+    /// The region that waits for a service's next task, if that is to be a `task` with a pager.
+    pub(crate) fn inheritance(&self, id: ServiceId, task: &TaskInfo) -> CommandResult<Option<RegionId>> {
+        let waiting = self.state.services.bequests.get(&id).filter(|_| task.local_bytes > 0);
+        waiting.map(|&(region, _)| self.check_not_quarantined(region).map(|()| region)).transpose()
+    }
+
+    /// Removes what waits for a service's next task, once that has been given the region.
+    pub(crate) fn take_bequest(&mut self, id: ServiceId) -> Option<Bequest> {
+        self.state.services.bequests.remove(&id).map(|(_, bequest)| bequest)
+    }
+
+    /// Frees the regions that no heir will get.
+    pub(crate) fn settle_bequests(&mut self) {
+        for (id, region) in Vec::from_iter(self.state.services.bequests.iter().map(|(id, it)| (*id, it.0))) {
+            let is_wanted = self.state.services.all.get(&id).is_some_and(|it| !it.is_given_up() && it.task.is_none());
+            match self.view().regions[&region].state.clone() {
+                RegionState::Sound if is_wanted => {}
+                RegionState::Sound => self.drop_bequest(id, "it has not started again"),
+                RegionState::Tainted(why) | RegionState::Lost(why) => self.drop_bequest(id, &why),
+            }
+        }
+    }
+
+    /// Ends every move. A log that has gone back may have forgotten an heir, whose work a second one would undo.
+    pub(crate) fn call_off_service_moves(&mut self) {
+        const WHY: &str = "the controller has had a cold start";
+        for id in Vec::from_iter(self.state.services.bequests.keys().copied()) {
+            self.drop_bequest(id, WHY);
+        }
+        let moving = self.view().services.iter().filter(|(_, row)| row.is_warm);
+        for (id, attempt, stays) in Vec::from_iter(moving.map(|(id, row)| (*id, row.attempt, row.stays))) {
+            self.report_attempt(id, attempt, AttemptNews::Stays { stays, why: WHY.into() });
+        }
+    }
+
+    fn drop_bequest(&mut self, id: ServiceId, why: &str) {
+        let (region, _) = self.state.services.bequests.remove(&id).expect("it waits");
+        let info = self.state.regions[&region].clone();
+        self.log_service(&info.tenant, &info.name, &format!("has lost its memory in a move: {why}"));
+        self.free_region(region);
+    }
+}

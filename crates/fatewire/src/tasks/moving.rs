@@ -1,0 +1,124 @@
+//! `fatewire move`.
+
+use crate::apply::pace;
+use crate::apply::places::find_place;
+use crate::cli::Global;
+use crate::operate::{Session, parts};
+use anyhow::{Context, anyhow, bail};
+use fatewire_control_state::query::{self, Query, ServiceStatus};
+use fatewire_wire::RackId;
+use fatewire_wire::command::{Command, Refusal};
+use fatewire_wire::processor::{Answer, Question};
+use fatewire_wire::service::Turn;
+use std::time::Duration;
+
+/// Move a running service to another processor blade, with its memory
+///
+/// Its class must have `movable = true`, it must run as root, and both hosts need CRIU. What cannot move is refused before
+/// anything stops. Its listeners go on, and its connections are closed.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  fatewire move cache
+  fatewire move cache --tenant shop --to b-r0-proc0")]
+pub struct Args {
+    /// The service
+    #[arg(value_name = "TASK")]
+    name: String,
+    /// The processor blade to move it to [default: the least busy one that can take it]
+    #[arg(long, value_name = "PROCESSOR")]
+    to: Option<String>,
+}
+
+pub fn run(global: &Global, Args { name, to }: Args) -> anyhow::Result<()> {
+    let (tenant, rack) = super::place_of(global, &name)?;
+    let mut session = Session::open_as_operator(global).context("`move` needs the operator's credential")?;
+    let service = find(&mut session, rack, &tenant, &name)?.with_context(|| {
+        format!("{name} is no detached task whose class had `movable = true` and `restart = true` when it was detached")
+    })?;
+    let Moved { processor, pause } = carry(&mut session, rack, &service, to.as_deref())??;
+    let address =
+        session.current(rack, &*name)?.tasks.into_iter().find(|it| it.tenant == tenant).and_then(|it| it.address);
+    let value = serde_json::json!({
+        "task": name, "from": service.processor, "to": processor, "address": address, "pause_ms": pause.as_millis(),
+    });
+    global.print(&value, || format!("moved {name} to {processor}, with a pause of {pause:?}"))
+}
+
+/// The rack's movable services.
+pub fn movable(session: &mut Session, rack: RackId) -> anyhow::Result<Vec<ServiceStatus>> {
+    match session.client.query_majority(rack, Query::Movable)? {
+        query::Answer::Services(services) => Ok(services),
+        _ => bail!("the controller gave an unexpected answer"),
+    }
+}
+
+fn find(session: &mut Session, rack: RackId, tenant: &str, name: &str) -> anyhow::Result<Option<ServiceStatus>> {
+    Ok(movable(session, rack)?.into_iter().find(|it| it.tenant == tenant && it.name == name))
+}
+
+pub struct Moved {
+    pub processor: String,
+    pub pause: Duration,
+}
+
+/// Moves a service with its memory. After an inner error it runs on as it did.
+pub fn carry(
+    session: &mut Session,
+    rack: RackId,
+    service: &ServiceStatus,
+    to: Option<&str>,
+) -> anyhow::Result<anyhow::Result<Moved>> {
+    let ServiceStatus { id, name, tenant, attempt, .. } = service;
+    let is_same = |it: &ServiceStatus| (it.id, it.attempt) == (*id, *attempt);
+    loop {
+        let own = pace::settled(session, rack, tenant)?;
+        if !find(session, rack, tenant, name)?.is_some_and(|it| is_same(&it) && !it.is_leaving) {
+            bail!("{name} has just ended, or another command is moving it");
+        }
+        let to = match find_place(session, rack, service, to, true) {
+            Ok(Some(to)) => Some(to),
+            Ok(None) => continue,
+            Err(why) => return Ok(Err(why)),
+        };
+        let turn = Turn { to, is_warm: true, ..pace::turn(service, &own) };
+        match session.client.propose(rack, Command::MoveService { tenant: tenant.clone(), turn }) {
+            Err(Refusal::Stale(_)) => {}
+            Err(refusal @ Refusal::Invalid(_)) => return Ok(Err(refusal.into())),
+            outcome => break outcome.map(drop)?,
+        }
+    }
+    let mut outcome = None;
+    parts::wait(|| {
+        // The rack carries on by itself, so an election or a handover only prolongs the wait.
+        let Ok(found) = find(session, rack, tenant, name) else {
+            return Ok(Some("the controller does not answer".into()));
+        };
+        let now = found.filter(|it| it.id == *id).with_context(|| format!("{name} has been stopped or replaced"))?;
+        outcome = match (now.attempt - attempt, &now.processor) {
+            (0, _) if now.is_leaving => return Ok(Some(format!("{name} is being written out"))),
+            (0, _) => Some(Err(anyhow!("{name} of {tenant} runs on, because {}", now.why_stayed.unwrap_or_default()))),
+            (_, None) => return Ok(Some(format!("{name} waits for a processor blade"))),
+            (_, Some(processor)) => match pause_of(session, rack, &now, processor) {
+                Ok(Some(pause)) => Some(Ok(Moved { processor: processor.clone(), pause })),
+                Ok(None) => bail!("{name} of {tenant} has started again with empty memory; `fatewire events` says why"),
+                Err(_) => return Ok(Some(format!("{name} has yet to run on {processor}"))),
+            },
+        };
+        Ok(None)
+    })?;
+    Ok(outcome.expect("the wait ends with one"))
+}
+
+/// The pause of a service that has continued on `processor`, or `None` if it has started afresh. It fails until either is so.
+fn pause_of(
+    session: &mut Session,
+    rack: RackId,
+    service: &ServiceStatus,
+    processor: &str,
+) -> anyhow::Result<Option<Duration>> {
+    let mut processor = pace::dial(session, rack, processor)?;
+    match processor.ask(&Question::Pause(service.id))? {
+        Answer::Pause(pause) => Ok(pause),
+        _ => bail!("it has not started"),
+    }
+}

@@ -1,0 +1,9 @@
+//! What a host does so that a program can [move](fatewire_wire::moving), apart from paging.
+
+mod clocks;
+mod criu;
+mod nest;
+pub mod survey;
+
+pub use self::criu::{CRIU_VARIABLE, Criu, Images, Run};
+pub use self::nest::{Nest, PARKING_PLACE, free_pid};

@@ -1,0 +1,193 @@
+//! Finds what a running program needs of its host, and whether another host has all of that.
+//!
+//! CRIU refuses much by itself while the program can still go on. This covers what it would find only as it restores, or never.
+
+use anyhow::{Context, bail, ensure};
+use fatewire_sys::proc;
+use fatewire_sys::thread::Tid;
+use fatewire_wire::moving::{File, Host, Survey};
+use procfs::net::TcpState;
+use procfs::process::{FDTarget, MMapPath, Process};
+use std::collections::BTreeSet;
+use std::fs;
+use std::io::{self, Read};
+use std::net::{TcpListener, UdpSocket};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+/// The devices that are alike on every host.
+const DEVICES: [&str; 5] = ["/dev/null", "/dev/zero", "/dev/full", "/dev/random", "/dev/urandom"];
+
+/// How `/proc` ends the path of a file that has no name any more.
+const DELETED: &str = " (deleted)";
+
+fn this_host() -> io::Result<Host> {
+    let cores = fs::read_to_string("/proc/cpuinfo")?;
+    let flags = cores.lines().find(|line| line.starts_with("flags")).and_then(|line| line.split_once(':'));
+    Ok(Host {
+        kernel: fatewire_sys::kernel::release(),
+        features: flags.unwrap_or_default().1.split_whitespace().map(Into::into).collect(),
+        release: format!("{} with protocol {}", env!("CARGO_PKG_VERSION"), fatewire_wire::PROTOCOL_VERSION),
+        boot: fs::read_to_string("/proc/sys/kernel/random/boot_id")?,
+        network: fs::metadata("/proc/self/ns/net")?.ino(),
+    })
+}
+
+fn hash(path: &Path) -> io::Result<[u8; 32]> {
+    let (mut file, mut hash, mut buffer) =
+        (fs::File::open(path)?, ring::digest::Context::new(&ring::digest::SHA256), vec![0; 1 << 18]);
+    while let bytes @ 1.. = file.read(&mut buffer)? {
+        hash.update(&buffer[..bytes]);
+    }
+    Ok(hash.finish().as_ref().try_into().expect("that is its length"))
+}
+
+/// Surveys the process `first` and its descendants, or says why they cannot move. What lies on `volumes` goes along. A file
+/// that has not changed since an `earlier` survey is not read again.
+pub fn take(first: Tid, volumes: &[PathBuf], earlier: &Survey) -> anyhow::Result<Survey> {
+    let mut taker = Taker { survey: Survey { host: this_host()?, ..Survey::default() }, volumes, earlier };
+    let (mut queue, mut sockets) = (vec![first], BTreeSet::new());
+    while let Some(id) = queue.pop() {
+        queue.extend(proc::children(id, true));
+        match taker.add_process(id, &mut sockets) {
+            // It has ended meanwhile.
+            Err(_) if id != first && proc::is_dying(id) => {}
+            added => added.with_context(|| format!("its process {}", proc::name(id)))?,
+        }
+    }
+    let process = Process::new(first.0)?;
+    let tcp = process.tcp()?.into_iter().chain(process.tcp6().unwrap_or_default());
+    let tcp = tcp.filter(|it| it.state == TcpState::Listen).map(|it| (it.inode, it.local_address));
+    let udp =
+        process.udp()?.into_iter().chain(process.udp6().unwrap_or_default()).map(|it| (it.inode, it.local_address));
+    taker.survey.addresses = [Vec::from_iter(tcp), Vec::from_iter(udp)]
+        .map(|all| all.into_iter().filter(|(inode, _)| sockets.contains(inode)).map(|(_, it)| it).collect());
+    let paths = process.unix()?.into_iter().filter(|it| sockets.contains(&it.inode)).filter_map(|it| it.path);
+    for path in paths.filter(|path| path.is_absolute() && !volumes.iter().any(|it| path.starts_with(it))) {
+        taker.survey.folders.extend(path.parent().map(Into::into));
+    }
+    Ok(taker.survey)
+}
+
+struct Taker<'a> {
+    survey: Survey,
+    volumes: &'a [PathBuf],
+    earlier: &'a Survey,
+}
+
+impl Taker<'_> {
+    fn add_process(&mut self, id: Tid, sockets: &mut BTreeSet<u64>) -> anyhow::Result<()> {
+        let (process, links) = (Process::new(id.0)?, PathBuf::from(format!("/proc/{}", id.0)));
+        let status = process.status()?;
+        ensure!([status.ruid, status.euid, status.suid] == [0; 3], "it does not run as root");
+        if status.state.starts_with('Z') && status.threads == 1 {
+            return Ok(());
+        }
+        self.add(&links.join("cwd"))?;
+        for map in process.maps()? {
+            match &map.pathname {
+                MMapPath::Vsys(_) => bail!("it has System V shared memory"),
+                MMapPath::Path(_) => {
+                    self.add(&links.join(format!("map_files/{:x}-{:x}", map.address.0, map.address.1)))?
+                }
+                _ => {}
+            }
+        }
+        for descriptor in process.fd()? {
+            let descriptor = descriptor?;
+            match descriptor.target {
+                FDTarget::Path(_) => self.add(&links.join(format!("fd/{}", descriptor.fd)))?,
+                FDTarget::Socket(inode) => _ = sockets.insert(inode),
+                FDTarget::AnonInode(kind) => ensure!(kind != "[io_uring]", "it has an io_uring"),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds what a link in `/proc` leads to, unless that has gone meanwhile.
+    fn add(&mut self, link: &Path) -> anyhow::Result<()> {
+        let (Ok(path), Ok(metadata)) = (fs::read_link(link), fs::metadata(link)) else { return Ok(()) };
+        let text = path.to_string_lossy();
+        let is_memory = !path.is_absolute() || text.starts_with("/memfd:") || text == format!("/dev/zero{DELETED}");
+        if is_memory || DEVICES.contains(&&*text) || path.starts_with("/proc") {
+            return Ok(());
+        }
+        ensure!(
+            metadata.nlink() > 0,
+            "it uses {:?}, which has been deleted or replaced",
+            text.trim_end_matches(DELETED)
+        );
+        ensure!(metadata.is_dir() || metadata.is_file(), "it has the device or named pipe {path:?} open");
+        let Survey { files, folders, .. } = &mut self.survey;
+        if self.volumes.iter().any(|it| path.starts_with(it)) || files.iter().any(|it| it.path == path) {
+            return Ok(());
+        } else if metadata.is_dir() || path.starts_with("/sys") {
+            folders.push(path.into());
+            return Ok(());
+        }
+        let (id, stamp) = ((metadata.dev(), metadata.ino()), (metadata.len(), metadata.ctime(), metadata.ctime_nsec()));
+        let known = self.earlier.files.iter().find(|it| (it.id, it.stamp) == (id, stamp));
+        let hash =
+            known.map_or_else(|| hash(link), |it| Ok(it.hash)).with_context(|| format!("cannot read {path:?}"))?;
+        files.push(File { path: path.into(), id, stamp, hash });
+        Ok(())
+    }
+}
+
+/// Fails unless this host is like the one that was surveyed, and has the same files.
+pub fn compare(Survey { host, files, folders, .. }: &Survey) -> anyhow::Result<()> {
+    let own = this_host()?;
+    ensure!(own.kernel == host.kernel, "the kernel is {}, and not {}", own.kernel, host.kernel);
+    ensure!(own.release == host.release, "Fatewire is {}, and not {}", own.release, host.release);
+    let [here, there] = [&own, host].map(|it| BTreeSet::from_iter(&it.features));
+    if let Some(feature) = here.symmetric_difference(&there).next() {
+        bail!("the cores differ in features such as {feature}");
+    }
+    for folder in folders {
+        fs::metadata(folder).with_context(|| format!("there is no {folder:?}"))?;
+    }
+    for File { path, id, stamp: (bytes, ..), hash: wanted } in files {
+        let metadata = fs::metadata(path).with_context(|| format!("there is no file {path:?}"))?;
+        let is_itself = own.boot == host.boot && (metadata.dev(), metadata.ino()) == *id;
+        let is_alike = || metadata.len() == *bytes && hash(path.as_ref()).is_ok_and(|it| it == *wanted);
+        ensure!(is_itself || is_alike(), "the file {path:?} has other contents");
+    }
+    Ok(())
+}
+
+/// Fails unless the program's addresses exist here, and are free or its own.
+pub fn check_addresses(Survey { host, addresses: [tcp, udp], .. }: &Survey) -> anyhow::Result<()> {
+    let own = this_host()?;
+    if (own.boot, own.network) != (host.boot.clone(), host.network) {
+        let tries = tcp.iter().map(|it| (it, TcpListener::bind(it).map(drop)));
+        for (address, bound) in tries.chain(udp.iter().map(|it| (it, UdpSocket::bind(it).map(drop)))) {
+            bound.with_context(|| format!("it could not listen on {address}"))?;
+        }
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn another_host_must_have_the_same_contents_under_the_same_path() {
+        let folder = tempfile::TempDir::new().unwrap();
+        let (path, copy) = (folder.path().join("table"), folder.path().join("copy"));
+        fs::write(&path, "one").unwrap();
+        let file = fs::File::open(&path).unwrap();
+        let link = format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&file));
+        let survey = Survey { host: this_host().unwrap(), ..Survey::default() };
+        let mut taker = Taker { survey, volumes: &[], earlier: &Survey::default() };
+        taker.add(link.as_ref()).unwrap();
+        for (contents, is_alike) in [("one", true), ("two", false)] {
+            fs::write(&copy, contents).and_then(|()| fs::rename(&copy, &path)).unwrap();
+            assert_eq!(compare(&taker.survey).is_ok(), is_alike);
+        }
+        assert!(taker.add(link.as_ref()).unwrap_err().to_string().contains("deleted or replaced"));
+        taker.survey.host.features.push("warp".into());
+        assert!(compare(&taker.survey).unwrap_err().to_string().contains("warp"));
+    }
+}

@@ -1,0 +1,49 @@
+"""Each program has something that cannot move. `move` must name that, and the same process must go on with its memory.
+
+CRIU itself refuses the netlink socket with unread answers, so that program is parked and taken back. CONTROL=1 gives them nothing of the kind."""
+# one way: a movable service is always traced
+
+from harness import CONTROL, Rack, eventually, main, own_network
+from movable import CLASS, use_criu
+
+OBSTACLES = {
+    "paged shared memory": "kept = mmap.mmap(-1, 48 << 20); kept.write(b's' * len(kept))",
+    "deleted": "kept = tempfile.TemporaryFile()",
+    "/dev/ptmx": "kept = os.openpty()",
+    "CRIU failed": "kept = socket.socket(socket.AF_NETLINK, socket.SOCK_RAW); kept.send(struct.pack('IHH12x', 20, 18, 0x301))",
+    "an io_uring": "kept = ctypes.CDLL(None).syscall(425, 4, ctypes.create_string_buffer(120))",
+}
+PROGRAM = """import ctypes, itertools, mmap, os, socket, struct, tempfile, time
+heap = bytearray(os.urandom(1 << 20) * 40)
+{}
+for count in itertools.count():
+    print(count, heap.count(heap[:4096]))
+    time.sleep(0.2)
+"""
+
+
+def test():
+    with Rack("--processors", 2, "--memory", 2, "--pipelines", 1) as rack:
+        rack.spec(CLASS)
+        wrong = []
+
+        def lines():
+            return rack("logs", "stuck").split()[1::2]
+
+        for cause, obstacle in OBSTACLES.items():
+            program = ["/usr/bin/python3", "-uc", PROGRAM.format("" if CONTROL else obstacle)]
+            rack("run", "--detach", "--name", "stuck", "--fate", "svc", "--local", "32MiB", "--", *program, cwd=rack.root)
+            eventually("its first line", lambda: len(lines()) > 0)
+            pid, moved = rack.task("stuck")["pid"], rack.fw("move", "stuck", check=False)
+            count = len(lines())
+            eventually("two more lines", lambda count=count: len(lines()) > count + 1)
+            outcome = moved.returncode, cause in moved.stderr, rack.task("stuck")["pid"] == pid, set(lines())
+            if outcome != ((0, False, False, {"40"}) if CONTROL else (1, True, True, {"40"})):
+                wrong.append(f"{cause}: {outcome} {moved.stderr}")
+            rack("stop", "stuck")
+        return wrong, f"wrong outcomes: {wrong}"
+
+
+use_criu()
+own_network()
+main(test)
