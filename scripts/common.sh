@@ -44,5 +44,6 @@ need_test_programs() {
         strace:strace bindfs:bindfs mkfs.xfs:xfsprogs pkg-config:pkg-config \
         runc:runc podman:podman containerd:containerd busybox:busybox-static promtool:prometheus
     need_packages python3-pytest libnbd-dev liburing-dev libaio-dev libfuse3-dev
-    testing/install/unpack-criu target/criu > /dev/null
+    # Without it only the tests of moves fail.
+    [ -n "${FATEWIRE_CRIU-}" ] || testing/install/unpack-criu target/criu > /dev/null || true
 }
