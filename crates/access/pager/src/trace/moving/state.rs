@@ -31,7 +31,7 @@ impl Moving {
 /// What CRIU's image lacks of a parked process.
 #[derive(Serialize, Deserialize)]
 pub struct SavedProcess {
-    pub(super) id: i32,
+    pub id: i32,
     /// The address of its stub, if it is paged.
     pub(super) stub: Option<u64>,
     pub(super) threads: Vec<SavedThread>,
