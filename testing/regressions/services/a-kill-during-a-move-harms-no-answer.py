@@ -13,7 +13,18 @@ import subprocess
 import time
 
 from harness import (
-    CONTROL, MODE, Rack, children, eventually, finish, main, own_network, read_proc, say, tracer_of, until
+    CONTROL,
+    MODE,
+    Rack,
+    children,
+    eventually,
+    finish,
+    main,
+    own_network,
+    read_proc,
+    say,
+    tracer_of,
+    until,
 )
 from harness.namespaces import is_healthy
 from movable import CLASS, REDIS, Client, use_criu
