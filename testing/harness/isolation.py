@@ -76,6 +76,7 @@ def cgroup(controller: str | None = None) -> Iterator[Path]:
                 (folder / file).write_text(thawed)
         for _ in range(500):
             with contextlib.suppress(OSError):
-                folder.rmdir()
+                for inner, _, _ in os.walk(folder, topdown=False):
+                    os.rmdir(inner)
                 break
             time.sleep(0.02)

@@ -21,6 +21,7 @@ mod run;
 mod runc;
 mod tasks;
 mod text_file;
+mod warden;
 
 use clap::Parser;
 use fatewire_cluster::{faults, units};
@@ -96,6 +97,7 @@ commands! {
     Completions(completions::Args) => completions::run,
     Part(part::Args) => part::run,
     Porter(porter::Args) => porter::run,
+    Warden(warden::Args) => warden::run,
 }
 
 impl Command {

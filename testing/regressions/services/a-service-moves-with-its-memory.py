@@ -1,11 +1,13 @@
 """A paged Redis moves twice under checked load, and then saves in a fork. It must keep every write and its log.
 
-MODE=volume gives it an append-only file on a volume. MODE=drain moves it by draining. CONTROL=1 leaves it where it is."""
-# variants: MODE=volume MODE=drain
+MODE=volume gives it an append-only file on a volume. MODE=drain moves it by draining. MODE=limits gives it limits.
+CONTROL=1 leaves it where it is."""
+# variants: MODE=volume MODE=drain MODE=limits
 # one way: a movable service is always traced
 
-from harness import CONTROL, MODE, Rack, eventually, expect, main, own_network, read_proc, say
+from harness import CONTROL, MIB, MODE, Rack, eventually, expect, main, own_network, read_proc, say
 from movable import CLASS, REDIS, Client, Connection, use_criu
+from regressions.memory.limited import setting
 
 
 def test():
@@ -15,6 +17,8 @@ def test():
         if MODE == "volume":
             rack("volume", "create", "data", "--size", "512MiB")
             options, more = ["--volume", f"data:{rack.root}/data"], ["--dir", rack.root / "data", "--appendonly", "yes"]
+        if MODE == "limits":
+            options = ["--memory-max", "256MiB", "--cpu-weight", 200]
         rack("run", "--detach", "--name", "cache", "--fate", "svc", "--local", "24MiB", *options, "--", *REDIS, *more)
         client, redis_id = Client(12_000), lambda: Connection("127.0.0.1")(("info", "server"))[0].partition(b"run_id:")[2][:40]
         first = redis_id()
@@ -28,6 +32,8 @@ def test():
             task = rack.task("cache")
             expect("the heir", (task["processor"] != source, read_proc(task["pid"], "comm")), (True, "redis-server\n"))
             client.check_all()
+            if MODE == "limits":
+                expect("its limits", [setting(task["pid"], it) for it in ("memory", "cpu")], [256 * MIB, 200])
         client.close()
         Connection("127.0.0.1")(("bgsave", "schedule"))
         eventually("the fork's report in the log", lambda: "saving terminated with success" in rack("logs", "cache"))

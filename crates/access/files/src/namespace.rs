@@ -72,15 +72,15 @@ impl Namespace {
         self.keep(&real, format!("the folder of its volume {volume}"))
     }
 
-    /// Makes the limit of the task's memory cgroup read as at most `bytes`. The real limit stays.
-    pub fn show_memory(&self, bytes: u64) -> Result<(), Error> {
+    /// Makes the limit of a process's memory cgroup read as at most `bytes`. The real limit stays.
+    pub fn show_memory(&self, process: fatewire_sys::thread::Tid, bytes: u64) -> Result<(), Error> {
         let cover = |path: &Path, bytes: u64| {
             let file = tempfile::Builder::new().prefix("memory-limit").tempfile()?;
             fs::write(&file, format!("{bytes}\n"))?;
             rustix::fs::fchmod(&file, Mode::RUSR | Mode::RGRP | Mode::ROTH)?;
             Ok(move_mount(copy_read_only(&file)?, "", open_path(path)?, "", BY_DESCRIPTORS)?)
         };
-        HostMemory::find().cover_limits(bytes, cover).map_err(Error::Limit)
+        HostMemory::find().cover_limits(process, bytes, cover).map_err(Error::Limit)
     }
 
     /// Makes every volume read-only for the task, unless a file there is open for writing.

@@ -60,6 +60,10 @@ pub enum Failure {
     TookWriteError,
     #[error("its host is short of memory, and it kept adding local memory that could not be paged")]
     HostIsFull,
+    #[error("it passed its limit of {0} of local and remote memory")]
+    MemoryMax(String),
+    #[error("--cpu-weight needs a cgroup, but {0}")]
+    NoCgroup(String),
     #[error("{0}")]
     Quota(String),
     #[error("{0}")]

@@ -7,6 +7,7 @@ use fatewire_control_state::status::{Status, TaskHealth};
 use fatewire_files::VOLUME_BYTES_MIN;
 use fatewire_service::files::{self, Key, Lack};
 use fatewire_spec::{Problem, Spec, check_name};
+use fatewire_sys::account;
 use fatewire_wire::service::LAUNCH_BYTES_MAX;
 use fatewire_wire::view::PartKind;
 use std::collections::BTreeSet;
@@ -19,6 +20,7 @@ pub struct Present {
     pub status: Status,
     pub services: Vec<ServiceStatus>,
     pub local_quota: Option<u64>,
+    pub user: Option<String>,
 }
 
 impl Present {
@@ -43,6 +45,7 @@ impl Present {
             found.extend(bad_name("service", name).into_iter().chain(self.unknown_class(&service.fate)));
             found.extend(service.group.iter().filter_map(|group| bad_name("group", group)));
             found.extend(unfit(name, service, home).or_else(|| self.too_large(name, service)));
+            found.extend(self.refused_user(name, service));
             let is_other = |it: &Spanned<String>| it != name && file.services().iter().any(|(other, _)| *other == it);
             let strangers = service.apart.iter().filter(|it| !is_other(it));
             found.extend(
@@ -87,6 +90,14 @@ impl Present {
         let (limit, what) =
             limits.into_iter().find_map(|(limit, what)| Some((limit.filter(|it| cap.floor_bytes() > *it)?, what)))?;
         Some(problem(name, format!("its cap is above {what}"), format!("set `local` to {} or less", show_size(limit))))
+    }
+
+    /// Finds a `user` that the service's processor blade would refuse, which it does only once the old service has stopped.
+    fn refused_user(&self, name: &Spanned<String>, service: &Service) -> Option<Problem> {
+        let tenants = self.user.as_ref().and_then(|it| account::look_up(it).ok()?).map(|it| it.uid);
+        let uid = tenants.filter(|it| *it != 0).unwrap_or(rustix::process::geteuid().as_raw());
+        let why = account::in_place_of(uid, service.user.as_deref()).err()?;
+        Some(problem(name, why.to_string(), "change or delete its `user`"))
     }
 
     fn unknown_class(&self, class: &Option<Spanned<String>>) -> Option<Problem> {

@@ -1,6 +1,7 @@
 //! A tenant's file: its volumes, and its services in the order in which they start.
 
 use crate::tasks::cap::{self, CapArgs};
+use crate::tasks::limits::{self, LimitArgs};
 use crate::units;
 use fatewire_spec::Problem;
 use fatewire_wire::cap::{Cap, Share};
@@ -44,6 +45,12 @@ pub struct Service {
     stall: Option<Share>,
     #[serde(default, deserialize_with = "memory")]
     memory: Option<u64>,
+    #[serde(default, deserialize_with = "memory")]
+    memory_max: Option<u64>,
+    #[serde(default, deserialize_with = "weight")]
+    cpu_weight: Option<u16>,
+    #[serde(default, deserialize_with = "user")]
+    pub user: Option<String>,
     pub fate: Option<Spanned<String>>,
     pub group: Option<Spanned<String>>,
     #[serde(default)]
@@ -81,6 +88,11 @@ from_text! {
     stall: Option<Share> = cap::stall;
     memory: Option<u64> = cap::program_size;
     time: Option<Duration> = units::time;
+    user: Option<String> = limits::user;
+}
+
+fn weight<'de, D: Deserializer<'de>>(input: D) -> Result<Option<u16>, D::Error> {
+    limits::weight(i64::deserialize(input)?).map(Some).map_err(serde::de::Error::custom)
 }
 
 pub fn problem<T>(place: &Spanned<T>, what: impl Into<String>, fix: impl Into<String>) -> Problem {
@@ -118,6 +130,10 @@ impl Service {
         CapArgs { local: self.local, stall: self.stall }.cap()
     }
 
+    fn limits(&self) -> LimitArgs {
+        LimitArgs { memory_max: self.memory_max, cpu_weight: self.cpu_weight, user: self.user.clone() }
+    }
+
     /// Its working folder, if the file is in `home`.
     fn folder(&self, home: &Path) -> PathBuf {
         home.join(&self.folder).components().collect()
@@ -142,6 +158,8 @@ impl Service {
         let (ready, before_stop) = (words(&self.ready), words(&self.before_stop));
         let beyond_terms =
             (command, &membership, &folder, &self.environment, &volumes, self.memory, self.port, &ready, &before_stop);
+        let LimitArgs { memory_max, cpu_weight, user } = self.limits();
+        let beyond_terms = (beyond_terms, memory_max, cpu_weight, user);
         let key = ring::hmac::Key::new(ring::hmac::HMAC_SHA256, secret.as_bytes());
         let declared = Declared {
             fingerprint: ring::hmac::sign(&key, &serde_json::to_vec(&beyond_terms)?).as_ref().into(),
@@ -156,11 +174,10 @@ impl Service {
         };
         let program = Program {
             command: command.iter().map(Into::into).collect(),
-            cap: self.cap()?,
             volumes,
             shown_memory: self.memory,
             declared: Some(declared.into()),
-            ..Program::default()
+            ..self.limits().program(self.cap()?)?
         };
         let environment = self.environment().into_iter().map(|(name, value)| (name.into(), value.into())).collect();
         Ok(Launch {

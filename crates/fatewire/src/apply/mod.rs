@@ -67,8 +67,10 @@ pub fn run(global: &Global, Args { file: path, dry_run }: Args) -> anyhow::Resul
     let Answer::Tenants(tenants) = session.client.query_majority(rack, Query::Tenants)? else {
         bail!("the controller gave an unexpected answer")
     };
+    let own = tenants.iter().find(|it| it.name == *tenant);
     let present = Present {
-        local_quota: tenants.iter().find(|it| it.name == *tenant).and_then(|it| it.quota.local),
+        local_quota: own.and_then(|it| it.quota.local),
+        user: own.and_then(|it| it.user.clone()),
         spec: rules.spec,
         status: session.current(rack, true)?,
         services: pace::services(&mut session, rack)?,

@@ -119,8 +119,8 @@ pub fn difference(
     if declared.fingerprint == old.declared.fingerprint {
         return Ok(Difference::None);
     }
-    let is_alike = (had.command.first(), &had.volumes, had.shown_memory)
-        == (program.command.first(), &program.volumes, program.shown_memory)
+    let is_alike = (had.command.first(), &had.volumes, had.shown_memory, had.limits(), &had.user)
+        == (program.command.first(), &program.volumes, program.shown_memory, program.limits(), &program.user)
         && old.declared.port == declared.port
         && (&was.group, &old.folder) == (&membership.group, &launch.folder)
         && was.class == membership.class.clone().or_else(|| tasks::detach::default_class(session).ok());

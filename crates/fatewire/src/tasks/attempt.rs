@@ -29,7 +29,7 @@ pub struct Args {
     /// The time that its class gives a failed program to end
     #[arg(long, value_parser = humantime::parse_duration)]
     grace: Duration,
-    /// The program's user, in JSON, if the attempt stays root to mount its volumes
+    /// The program's user, in JSON, if the attempt stays root
     #[arg(long, value_parser = super::unprivileged::account)]
     account: Option<Account>,
     /// The working folder

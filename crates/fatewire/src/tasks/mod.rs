@@ -5,6 +5,7 @@ pub mod attempt;
 pub mod cap;
 pub mod detach;
 pub mod ending;
+pub mod limits;
 pub mod logs;
 pub mod moving;
 pub mod readiness;

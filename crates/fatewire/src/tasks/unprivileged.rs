@@ -1,4 +1,4 @@
-//! The hidden command `fatewire unprivileged`, by which a service's program gives up root once its volumes are mounted.
+//! The hidden command `fatewire unprivileged`, by which a program gives up root while its pager keeps it.
 
 use crate::cli::{self, Global};
 use anyhow::Context;
@@ -13,7 +13,7 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode};
 
-/// Run a service's program as its tenant's user
+/// Run a task's program as its user
 #[derive(clap::Args)]
 #[command(hide = true)]
 pub struct Args {

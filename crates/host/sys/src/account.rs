@@ -1,6 +1,8 @@
 //! Local users: who is at the other end of a socket, and starting a process as one.
 
+use fatewire_wire::service::Account;
 use rustix::fs::Mode;
+use std::ffi::CString;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::process::CommandExt;
@@ -28,6 +30,29 @@ pub fn peer_process(socket: impl AsFd) -> io::Result<OwnedFd> {
     check(unsafe { libc::getsockopt(socket, libc::SOL_SOCKET, libc::SO_PEERPIDFD, buffer, &raw mut bytes) })?;
     // SAFETY: the kernel has just made this descriptor.
     unsafe { crate::raw::new_fd(pidfd) }
+}
+
+/// The account of this host's user `name`, if there is one.
+pub fn look_up(name: &str) -> io::Result<Option<Account>> {
+    let Some(found) = nix::unistd::User::from_name(name)? else { return Ok(None) };
+    let groups =
+        nix::unistd::getgrouplist(&CString::new(found.name)?, found.gid)?.into_iter().map(Into::into).collect();
+    Ok(Some(Account { uid: found.uid.into(), gid: found.gid.into(), groups }))
+}
+
+/// The account that a task of user `uid` gets if it has `asked` for one by name, or `None` if it stays as it is. Only root may
+/// become another.
+pub fn in_place_of(uid: u32, asked: Option<&str>) -> io::Result<Option<Account>> {
+    let Some(name) = asked else { return Ok(None) };
+    match look_up(name)? {
+        None => Err(io::Error::other(format!("its user {name:?} does not exist on its host; add it"))),
+        Some(account) if account.uid == uid => Ok(None),
+        Some(account) if uid == 0 => Ok(Some(account)),
+        Some(_) => Err(io::Error::other(format!(
+            "it runs as user {uid}, and only a task of root's may become {name:?}; the operator sets a tenant's user with \
+             `fatewire tenant user`"
+        ))),
+    }
 }
 
 /// Makes `command` become this user for good, with exactly these groups. Only root can.

@@ -44,6 +44,12 @@ pub fn is_changing_mappings(id: Tid) -> bool {
     stat_field(id, 3).is_ok_and(|state: char| state == 'D') && read(id, "syscall").map_or(true, within)
 }
 
+/// When a process started, in clock ticks. With its id, that tells it from every other.
+pub fn start_time(id: Tid) -> io::Result<u64> {
+    const START_TIME: usize = 22;
+    stat_field(id, START_TIME)
+}
+
 /// Whether this process group has this process's terminal.
 pub fn has_terminal(group: i32) -> bool {
     stat_field(Tid(std::process::id().cast_signed()), 8).is_ok_and(|foreground: i32| foreground == group)

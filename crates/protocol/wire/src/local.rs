@@ -62,6 +62,8 @@ pub enum FromTask {
     /// A pager answers the [request to move](crate::checks::Checks::move_request) with this serial. With a bequest, it will
     /// never let its program run again, and closes next. Otherwise the program runs on, for this reason.
     Moved(crate::checks::Serial, Result<crate::moving::Bequest, String>),
+    /// A pager asks, once, for a channel to a new [warden](crate::limits).
+    Warden,
 }
 
 /// The longest that a turn of [`FromTask::Waking`] keeps the next task waiting.

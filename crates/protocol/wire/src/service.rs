@@ -3,6 +3,7 @@
 
 use crate::cap::{CAP_BYTES_MIN, Cap};
 use crate::command::Refusal;
+use crate::limits::Limits;
 use crate::{Identity, Incarnation, RackId, TaskId, stored};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
@@ -82,6 +83,22 @@ pub struct Program {
     /// It has this if it is a service from a tenant's file.
     #[n(360)]
     pub declared: Option<Box<Declared>>,
+    /// See [`Limits::memory_max`].
+    #[n(3000)]
+    pub memory_max: Option<u64>,
+    /// See [`Limits::cpu_weight`].
+    #[n(3001)]
+    pub cpu_weight: Option<u16>,
+    /// The name of the user that it asks to run as. Its processor blade grants that only in the place of root.
+    #[n(3002)]
+    pub user: Option<String>,
+}
+
+impl Program {
+    /// What its task's cgroups enforce.
+    pub fn limits(&self) -> Limits {
+        Limits { memory_max: self.memory_max, cpu_weight: self.cpu_weight }
+    }
 }
 
 /// What a tenant's file says of a service, beyond how to run it.
@@ -199,8 +216,22 @@ pub enum Journal {
 impl Default for Program {
     fn default() -> Self {
         let cap = Cap::Fixed(CAP_BYTES_MIN);
-        let (command, maps, memory_on, volumes, folders) = Default::default();
-        Self { command, cap, maps, memory_on, summary: false, volumes, folders, shown_memory: None, declared: None }
+        let (command, maps, memory_on, summary, volumes, folders) = Default::default();
+        let (shown_memory, declared, memory_max, cpu_weight, user) = Default::default();
+        Self {
+            command,
+            cap,
+            maps,
+            memory_on,
+            summary,
+            volumes,
+            folders,
+            shown_memory,
+            declared,
+            memory_max,
+            cpu_weight,
+            user,
+        }
     }
 }
 
@@ -291,11 +322,24 @@ impl Launch {
             self;
         let workload = match workload {
             Workload::Run(Membership { class, group }, program) => {
-                let Program { command, cap, maps, memory_on, summary, volumes, folders, shown_memory: _, declared } =
-                    program;
+                let Program {
+                    command,
+                    cap,
+                    maps,
+                    memory_on,
+                    summary,
+                    volumes,
+                    folders,
+                    shown_memory: _,
+                    declared,
+                    memory_max: _,
+                    cpu_weight: _,
+                    user,
+                } = program;
                 let mounts = volumes.iter().map(crate::encode).chain(folders.iter().flatten().map(crate::encode));
                 crate::encode(&(class, group, command, cap, maps, memory_on, summary)).len()
                     + mounts.map(|it| it.len()).chain(declared.iter().map(|it| it.bytes())).sum::<usize>()
+                    + user.as_ref().map_or(0, String::len)
             }
             Workload::Mount(Membership { class, group }, Mount { volume, path }) => {
                 crate::encode(&(class, group, volume, path)).len()

@@ -5,4 +5,5 @@ pub mod gauges;
 pub mod loan;
 pub mod overhead;
 pub mod usage;
+pub mod whole;
 pub mod worth;

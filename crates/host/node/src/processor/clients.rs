@@ -7,7 +7,7 @@ pub(super) use handover::SuspendedClients;
 use super::handover::Order;
 use super::orphans::fail_file_system;
 use super::pool::Pool;
-use super::privileged_helpers::{PrivilegedHelpers, offer_steps, serve_lookout, serve_porter};
+use super::privileged_helpers::{PrivilegedHelpers, offer_steps, serve_lookout, serve_porter, serve_warden};
 use super::shared_files::SharedFiles;
 use super::shortage;
 use fatewire_net::{Authority, Driver, Interest, Keyring};
@@ -110,6 +110,7 @@ pub(super) struct Clients {
     privileged_helpers: PrivilegedHelpers,
     porters: PrivilegedHelpers,
     lookouts: PrivilegedHelpers,
+    wardens: PrivilegedHelpers,
     /// The clients that have been removed, until their descriptors are no longer watched.
     closing: Vec<Client>,
     pub shared_files: SharedFiles,
@@ -141,6 +142,7 @@ impl Clients {
             privileged_helpers: PrivilegedHelpers::default(),
             porters: PrivilegedHelpers::default(),
             lookouts: PrivilegedHelpers::default(),
+            wardens: PrivilegedHelpers::default(),
             closing: Vec::new(),
             shared_files: SharedFiles::new(clients_max),
             pool,
@@ -231,6 +233,11 @@ impl Clients {
                 let serve = |connection: &_, _pass| serve_lookout(connection).map(|()| None);
                 self.lookouts.start(id, user.as_raw(), &client.socket, is_connected, serve);
             }
+            FromTask::Warden if client.has_task => {
+                let pager = client.process.as_ref().and_then(|it| it.try_clone().ok());
+                let serve = move |connection: &_, _pass| serve_warden(connection, pager, user.as_raw()).map(Some);
+                self.wardens.start(id, user.as_raw(), &client.socket, is_connected, serve);
+            }
             FromTask::Demand if client.has_task => self.pool.wake(),
             FromTask::FileSystem(file_system) if user.is_root() => {
                 self.clients.entry(id).and_modify(|client| client.file_system = file_system);
@@ -292,10 +299,11 @@ impl Clients {
         if self.unsent.is_empty() { Time::NEVER } else { now + RESEND_INTERVAL }
     }
 
-    /// Reaps the porters that have ended. Call it in each turn.
+    /// Reaps the porters and wardens that have ended. Call it in each turn.
     pub fn reap_helpers(&mut self, now: Time) {
         self.porters.reap(now);
         self.lookouts.reap(now);
+        self.wardens.reap(now);
         self.privileged_helpers.reap(now);
     }
 

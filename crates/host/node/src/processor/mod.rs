@@ -109,6 +109,7 @@ pub fn run(
             (Listener::adopt(exec::adopt(it.links)?)?, exec::adopt(it.listener)?.into(), it.processor.join().clone())
         }
         None => {
+            fatewire_sys::cgroup::task::sweep();
             let links = Listener::bind(part.bind).with_context(|| format!("cannot listen at {}", part.bind))?;
             let (path, join) = (config.folder.socket(name), config.join(part, links.address()));
             (links, listen(&path).with_context(|| format!("cannot listen at {}", path.display()))?, join)

@@ -129,9 +129,8 @@ fn find_ledger(config: &Config, part: &Part) -> anyhow::Result<(Ledger, OwnedFd)
 
 /// A process by its id and its start time, unless it has ended.
 fn identify(id: Tid) -> Option<Process> {
-    const START_TIME: usize = 22;
     proc::state(id).filter(|state| !matches!(state, 'Z' | 'X'))?;
-    Some(Process(proc::stat_field::<u64>(id, START_TIME).ok()? << 32 | u64::from(id.0.cast_unsigned())))
+    Some(Process(proc::start_time(id).ok()? << 32 | u64::from(id.0.cast_unsigned())))
 }
 
 struct Host {

@@ -1,4 +1,4 @@
-//! Performs the steps that need root, for pagers that run without it, starts porters and lends the lookout. See
+//! Performs the steps that need root, for pagers that run without it, starts porters and wardens, and lends the lookout. See
 //! [`FromTask::PrivilegedChannel`].
 //!
 //! A tenant chooses the descriptors that arrive here, and can make any call on one of them block. So each task gets its
@@ -21,8 +21,9 @@ use rustix::process::Pid;
 use rustix::thread::{sched_getaffinity, sched_setaffinity};
 use std::collections::BTreeMap;
 use std::io;
-use std::os::fd::AsFd;
-use std::process::Child;
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Command, Stdio};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -157,6 +158,18 @@ pub(super) fn serve_porter(
     let porter = porter::spawn(channel, page);
     drop(pass);
     Ok(porter.inspect_err(|error| tracing::warn!(%error, "cannot start a porter")).ok())
+}
+
+/// Starts `fatewire warden` for the pager that has this pidfd and user. Like a porter, it outlives this process.
+pub(super) fn serve_warden(connection: &PacketSocket, pager: Option<OwnedFd>, user: u32) -> io::Result<Child> {
+    let pager = pager.ok_or_else(|| io::Error::other("its processor blade has no descriptor for the pager"))?;
+    let (channel, far_end) = PacketSocket::pair()?;
+    let mut command = Command::new("/proc/self/exe");
+    command.arg0("fatewire").args(["warden", &user.to_string()]).env_clear().current_dir("/").process_group(0);
+    let warden = command.stdin(channel.as_fd().try_clone_to_owned()?).stdout(pager).stderr(Stdio::null()).spawn()?;
+    // Without its channel the warden only waits for the pager's end, and must still be reaped.
+    let _ = hand_over(connection, far_end);
+    Ok(warden)
 }
 
 /// Sends the client a channel, and serves it.

@@ -19,7 +19,7 @@ use rustix::io::retry_on_intr;
 use rustix::net::SendFlags;
 use rustix::process::{self, Pid, PidfdFlags, WaitOptions, WaitStatus};
 use std::collections::{BTreeMap, BTreeSet};
-use std::ffi::{CString, OsString};
+use std::ffi::OsString;
 use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
 use std::os::unix::fs::{PermissionsExt, chown};
@@ -312,7 +312,7 @@ impl ServiceRunner {
         amendments: Option<UnixDatagram>,
     ) -> io::Result<i32> {
         let key = &self.key(service, row);
-        let account = account_for(&row.user)?;
+        let (given, account) = accounts_for(row)?;
         let terms =
             pass::Pass::Attempt { generation, processor: self.processor.clone(), service, attempt: row.attempt };
         self.authority.holder(&row.tenant, terms).save(key).map_err(io::Error::other)?;
@@ -329,7 +329,8 @@ impl ServiceRunner {
         command.arg(format!("--grace={}ms", row.grace.as_millis()));
         command.args(["--tenant", &row.tenant, "--rack", &self.rack.to_string(), &row.name, &self.processor]);
         // The rack places such a service only if root has detached it, so its paths are root's choice.
-        let stays_root = account.uid != 0 && matches!(&job, Workload::Run(_, program) if !program.volumes.is_empty());
+        let has_volumes = matches!(&job, Workload::Run(_, program) if !program.volumes.is_empty());
+        let stays_root = account.uid != 0 && (has_volumes || given.uid == 0);
         let workload = exec::pass_on(&mut command, workload.into());
         command.arg(workload.to_string()).env_clear();
         for (name, value) in launch.take_secrets().variables {
@@ -344,7 +345,8 @@ impl ServiceRunner {
         command.stdin(self.logs.open_lock(row)?).stdout(log.try_clone()?).stderr(log.try_clone()?);
         let Account { uid, gid, .. } = account;
         if process::geteuid().is_root() {
-            chown(key, Some(uid), Some(gid))?;
+            // A program that has given up root must not have credentials with which it could detach a task of root's.
+            chown(key, Some(given.uid), Some(given.gid))?;
             if stays_root {
                 command.arg("--account").arg(serde_json::to_string(&account)?);
             } else {
@@ -389,22 +391,19 @@ fn log_exit(service: ServiceId, row: &ServiceRow, status: &io::Result<i32>) {
     }
 }
 
-/// The account of `user`, if this process can become it.
-pub(super) fn account_for(user: &User) -> io::Result<Account> {
-    let (account @ Account { uid, .. }, own) = (look_up(user)?, process::geteuid());
+/// The account that the rack gives a service, if this process can become it, and the one that its program runs as.
+pub(super) fn accounts_for(row: &ServiceRow) -> io::Result<(Account, Account)> {
+    let given = match &row.user {
+        User::Caller(account) => account.clone(),
+        User::Named(name) => account::look_up(name)?.ok_or_else(|| {
+            io::Error::other(format!("its tenant's user {name:?} does not exist on that host; add it"))
+        })?,
+    };
+    let (uid, own) = (given.uid, process::geteuid());
     if !own.is_root() && uid != own.as_raw() {
         return Err(io::Error::other(format!("it must run as user {uid}, which takes a cluster that root started")));
     }
-    Ok(account)
-}
-
-fn look_up(user: &User) -> io::Result<Account> {
-    let name = match user {
-        User::Caller(account) => return Ok(account.clone()),
-        User::Named(name) => name,
-    };
-    let missing = || io::Error::other(format!("its tenant's user {name:?} does not exist on that host; add it"));
-    let found = nix::unistd::User::from_name(name)?.ok_or_else(missing)?;
-    let groups = nix::unistd::getgrouplist(&CString::new(found.name)?, found.gid)?;
-    Ok(Account { uid: found.uid.into(), gid: found.gid.into(), groups: groups.into_iter().map(Into::into).collect() })
+    let asked = if let Workload::Run(_, program) = &row.launch.workload { program.user.as_deref() } else { None };
+    let chosen = account::in_place_of(uid, asked)?.unwrap_or_else(|| given.clone());
+    Ok((given, chosen))
 }

@@ -1,6 +1,6 @@
 //! Finds out whether a service could start on this host, before it is stopped on another, and what one would need of another.
 
-use super::service_runner::account_for;
+use super::service_runner::accounts_for;
 use fatewire_checkpoint::{Criu, survey};
 use fatewire_net::Keyring;
 use fatewire_sys::account;
@@ -15,7 +15,7 @@ use std::process::{Command, Stdio};
 
 /// The files are looked at by `fatewire check-start`, which runs as the service's user.
 pub(super) fn try_start(keyring: &Keyring, Trial { row, address, survey }: &Trial) -> io::Result<()> {
-    let Account { uid, gid, groups } = account_for(&row.user)?;
+    let (_, Account { uid, gid, groups }) = accounts_for(row)?;
     let launch = keyring.unseal(&row.tenant, &row.launch)?;
     let is_root = rustix::process::geteuid().is_root();
     if !is_root && matches!(&launch.workload, Workload::Run(_, program) if !program.volumes.is_empty()) {
@@ -48,7 +48,7 @@ pub(super) fn try_start(keyring: &Keyring, Trial { row, address, survey }: &Tria
 /// What the program of a movable service needs of a host.
 pub(super) fn take_survey(row: &ServiceRow, pid: u32) -> anyhow::Result<Survey> {
     // The task has named the process.
-    anyhow::ensure!(account_for(&row.user)?.uid == 0, "it does not run as root");
+    anyhow::ensure!(accounts_for(row)?.1.uid == 0, "it does not run as root");
     let Workload::Run(_, program) = &row.launch.workload else { anyhow::bail!("it is no program") };
     let volumes = Vec::from_iter(program.volumes.iter().map(|it| it.path.clone().into()));
     Criu::of_this_process().check()?;

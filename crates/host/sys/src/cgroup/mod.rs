@@ -1,4 +1,6 @@
-//! Finds this process's cgroups, and moves other processes into them.
+//! Finds processes' cgroups, and moves other processes into this one's.
+
+pub mod task;
 
 use std::fs::File;
 use std::io;
@@ -34,6 +36,14 @@ impl Hierarchy {
         found.collect()
     }
 
+    /// The cgroup of `process` in the hierarchy that has `controller`.
+    pub fn folder_of(process: Tid, controller: &'static str) -> Option<PathBuf> {
+        let (all, cgroups) = (Self::find(controller), of(process));
+        let wanted = all.iter().find_map(|it| it.controller);
+        let mut having = all.iter().filter(|it| it.controller == wanted);
+        having.find_map(|it| Some(it.folder.join(it.place(&cgroups)?).components().collect()))
+    }
+
     /// Where a process that is in `cgroups` is, below the mount point.
     pub fn place<'a>(&self, cgroups: &'a ProcessCGroups) -> Option<&'a Path> {
         Path::new(name(cgroups, self.controller)?).strip_prefix(&self.root).ok()
@@ -53,6 +63,35 @@ pub(crate) fn of(process: Tid) -> ProcessCGroups {
     // A name that is not UTF-8 in one hierarchy must not hide the others.
     let text = std::fs::read(format!("/proc/{}/cgroup", process.0)).unwrap_or_default();
     ProcessCGroups::from_read(String::from_utf8_lossy(&text).as_bytes()).unwrap_or(ProcessCGroups(Vec::new()))
+}
+
+/// A memory cgroup.
+pub struct MemoryCgroup(PathBuf);
+
+impl MemoryCgroup {
+    /// That of `process`, unless this process is in it too.
+    pub fn apart(process: Tid) -> Option<Self> {
+        let own = Hierarchy::folder_of(this_process(), "memory")?;
+        Hierarchy::folder_of(process, "memory").filter(|theirs| !own.starts_with(theirs)).map(Self)
+    }
+
+    /// The text of a file that each version names differently.
+    fn read(&self, files: [&str; 2]) -> String {
+        files.iter().find_map(|file| std::fs::read_to_string(self.0.join(file)).ok()).unwrap_or_default()
+    }
+
+    /// Its own limit. The first version gives a huge one for none.
+    pub fn limit(&self) -> Option<u64> {
+        self.read(["memory.max", "memory.limit_in_bytes"]).trim().parse().ok()
+    }
+
+    /// Whether it has been full, and the kernel has killed one of its processes for want of memory.
+    pub fn has_killed(&self) -> bool {
+        let events = self.read(["memory.events", "memory.oom_control"]);
+        let count = |label| events.lines().find_map(|line| line.strip_prefix(label)?.parse::<u64>().ok());
+        let refusals = || std::fs::read_to_string(self.0.join("memory.failcnt")).ok()?.trim().parse().ok();
+        count("oom_kill ") > Some(0) && count("oom ").or_else(refusals) > Some(0)
+    }
 }
 
 /// Where a process is and where this one is, in a hierarchy that can freeze, if those differ.
