@@ -43,6 +43,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A disk that stalls](decisions/a-slow-disk.md)
 - [A slow memory blade](decisions/a-slow-memory-blade.md)
 - [A stuck link is replaced](decisions/a-stuck-link-is-replaced.md)
+- [A task's own cgroup](decisions/a-tasks-own-cgroup.md)
 - [A ten-minute CI](decisions/a-ten-minute-ci.md)
 - [A tenant's file](decisions/a-tenants-file.md)
 - [A tenant's share of a processor blade](decisions/a-tenants-share-of-a-processor.md)
