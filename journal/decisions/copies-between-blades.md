@@ -1,6 +1,6 @@
 # Copies between blades, and pages packed once
 
-Neither is built. This entry has what prototypes showed, and the plan. Their figures are medians of three to seven runs on six cores, with hosts as network namespaces.
+The prototypes' figures are medians of three to seven runs on six cores, with hosts as network namespaces.
 
 ## Two small fixes came first
 
@@ -15,12 +15,30 @@ Neither has been timed again as it landed. One very busy region now loads its bl
 
 Every page of a rebuild crosses the switch's link twice. On links of 1 Gbit/s, direct copies from four sources gave 0.31 GiB/s against 0.09, and 0.54 with packing. The prototype never met a takeover.
 
-1. The switch's copier keeps its window and its locks, and names the target in each export. It holds a chunk's writes until the *target* confirms, since the import no longer shares a link with them.
-2. The source dials the target with a ticket from the switch, so no blade claims a switch's epoch.
-3. A chunk names its attempt, and the target takes it only while it is partial and in that attempt. Any opening ends the attempt, which fences paused sources and old switches.
-4. A chunk carries its holes and its corrupt pages, and the target checks its room as it does now. A target with a window must collect that first.
-5. If the source cannot reach the target, the copy goes through the switch. The emulator must delay and cut the new links too.
-6. The simulator kills and pauses the source, the target and the switch at each step, and each of these rules gets a knock-out, before this becomes the default.
+### The design
+
+The switch's copier keeps its window and its list of ranges. Between hosts it sends the source a `Push`, the source sends the target a `Deliver`, and the target sends the switch a receipt.
+
+| Question | The plan | What was built, and why |
+| --- | --- | --- |
+| What keeps a chunk from overwriting a later write? | The switch holds the chunk's writes until the target confirms it. | **It holds nothing.** It lists the writes that it sequences meanwhile, and copies those pages again through itself, under the old lock. With the plan, a cut between two blades would have stalled tenants whose own links were sound, until a timeout. |
+| What about earlier writes that reach the target after the chunk? | | They are applied again. Writes, partial writes and discards all end in the same contents then. So a target need not collect its window first either. |
+| How does the source prove its order? | A ticket from the switch | The chunk names its attempt, which is such a ticket. The link has no claim, and carries only chunks. |
+| How is a push revoked? | | The switch begins the next attempt, which resumes from the bookmarks as after a takeover. That needed no new message. |
+| Who moves the target's bookmark? | The chunk | An empty `Import` on the switch's link. A chunk can hold a write that the target has not got yet. If the source then died, no bookmark of a third member would list that page. |
+| Corrupt pages | The chunk carries them. | The receipt lists them, and they are copied again through the switch, which already asks every member. |
+| A source that cannot reach the target | Through the switch | After a second without a receipt, or at a receipt out of order. That pair then takes the detour for 10 s, and its idle link closes after 5, so the next try has a new connection. |
+| `fatewire fabric` | The emulator delays the new links. | Only the switch knows the fabric, so copies stay in the switch while one is set. Injected cuts and delays apply to the new links, since the receiver applies them. |
+
+Blades on the switch's host still copy through it. They share its cores, and its batches are what keeps the tenants' p99 down there.
+
+### Checks
+
+`scenarios::pushes` crashes, pauses and cuts the power of the source, the target and the switch at each of nine steps, for 20 ms and for 1.5 s, under writes. Eleven rules have knock-outs.
+Two of those survived the first scenarios, because the default `rebuild_rate` kept only one chunk in flight on the simulator's quick links. Slow receipts open the window.
+
+Seed 215 of `--copies` failed, and not through a push. A drain had just ended when one host took both members, the switch and two controller replicas with it. After the cold start, the drained blade's old copy brought the lost region back as tainted,
+as the manual says. The simulated operator untainted it, and the checker, which cannot judge contents that have gone back, reported lost writes. That operator now resets such a region.
 
 ## Packed once
 

@@ -4,7 +4,8 @@
 `prepare` writes a topology and its credentials into a folder. Copy that to every machine, and run `fatewire up` there.
 Then start `play` on the processors' machines. It needs root and cc. Once its programs are full, it prints a line of
 JSON each second. Break machines meanwhile. At SIGTERM it checks every page, and exits with 1 unless all are right.
-`watch` prints what any machine has spent so far, each second.
+`watch` prints what any machine has spent so far, each second. `rebuilds`, on one processor's machine of an otherwise
+idle rack, prints the rate of a rebuild for each number of sources. It needs fio.
 """
 
 import argparse
@@ -19,6 +20,7 @@ from collections import Counter
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+from harness import rebuilds
 from harness.driver import Rack
 from tenancy.account import cores_seconds
 from tenancy.usage import read
@@ -77,6 +79,12 @@ def play(args: argparse.Namespace) -> int:
     return int(any(statuses))
 
 
+def time_rebuilds(args: argparse.Namespace) -> int:
+    for sources in args.sources:
+        print(json.dumps(rebuilds.measure(Rack(args.binary, args.dir), sources, args.mib, args.rate)), flush=True)
+    return 0
+
+
 def watch(_: argparse.Namespace) -> int:
     """In seconds and bytes. A process that ends leaves its name's sum."""
     tick, cores = os.sysconf("SC_CLK_TCK"), os.sched_getaffinity(0)
@@ -109,6 +117,12 @@ def main() -> int:
     step.add_argument("--programs", type=int, default=8)
     step.add_argument("--mib", type=int, default=3072, help="each program's memory, of which a quarter is local")
     step.set_defaults(step=play)
+    step = steps.add_parser("rebuilds")
+    step.add_argument("--dir", required=True, help="this machine's cluster folder")
+    step.add_argument("--sources", type=int, nargs="+", default=[1, 2, 4])
+    step.add_argument("--mib", type=int, default=2048, help="the data on the blade that is declared dead")
+    step.add_argument("--rate", type=int, default=1000, help="the tenants' requests a second")
+    step.set_defaults(step=time_rebuilds)
     steps.add_parser("watch").set_defaults(step=watch)
     args = parser.parse_args()
     return int(args.step(args))

@@ -34,7 +34,7 @@ pub use moves::moves;
 pub use parts::{PartIndex, Shape};
 pub use recovery::Report;
 pub use rig::{Rig, SINGLE, TaskSpec};
-pub use storm::{storm, storm_on_disks, timeouts};
+pub use storm::{storm, storm_on_copies, storm_on_disks, timeouts};
 
 use fatewire_check::record::Nanos;
 use fatewire_wire::RackId;

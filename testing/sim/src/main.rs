@@ -1,7 +1,7 @@
 //! The simulator's command line, which runs many seeds in parallel, or replays one with a trace.
 
 use clap::Parser;
-use fatewire_sim::{Report, bad_links, storm, storm_on_disks, trace};
+use fatewire_sim::{Report, bad_links, storm, storm_on_copies, storm_on_disks, trace};
 use std::process::ExitCode;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -29,6 +29,9 @@ struct Args {
     /// Keep every second copy on a disk-memory blade
     #[arg(long, conflicts_with = "bad_links")]
     disk_memory: bool,
+    /// Strike during rebuilds that go from blade to blade
+    #[arg(long, conflicts_with_all = ["bad_links", "disk_memory"])]
+    copies: bool,
     /// Print the run: `info` for faults and commits, `debug` for frames too, `trace` for heartbeats too
     #[arg(long, value_name = "LEVEL", conflicts_with = "seeds")]
     trace: Option<tracing::Level>,
@@ -47,6 +50,8 @@ fn main() -> ExitCode {
         (Instant::now(), AtomicU64::new(0), AtomicU64::new(0), Mutex::new(Report::default()));
     let play = if args.bad_links {
         bad_links
+    } else if args.copies {
+        storm_on_copies
     } else if args.disk_memory {
         storm_on_disks
     } else {

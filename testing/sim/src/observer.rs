@@ -13,7 +13,7 @@ use fatewire_wire::command::{Command, MoveRequest, MoveRoute, Refusal, Reply};
 use fatewire_wire::copies::{GroupChange, NewTerm};
 use fatewire_wire::domain::{Break, Verdict};
 use fatewire_wire::view::{Change, Extent, GroupRow, PartKind, RegionState, TaskState, View};
-use fatewire_wire::{GroupId, Identity, Incarnation, MapId, RegionId, Version};
+use fatewire_wire::{Generation, GroupId, Identity, Incarnation, MapId, RegionId, Version};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
@@ -27,6 +27,8 @@ pub(crate) struct Observer {
     inherited: BTreeSet<Incarnation>,
     /// Volumes that have lost unflushed writes.
     rolled_back: BTreeSet<RegionIndex>,
+    /// The generations of regions that were lost, and that a former member's copy has brought back as tainted.
+    pub stale: BTreeSet<(RegionId, Generation)>,
     /// The volumes that have not been flushed since one of their tasks died with its processor, each with the version
     /// of that death.
     unaccounted: BTreeMap<RegionId, Version>,
@@ -226,6 +228,10 @@ impl Rig {
             || self.observer.log_went_back;
         let complaint = || format!("r{region} is in doubt for no reason");
         self.history.borrow_mut().record.expect(Promise::WritesSurvive, is_due, complaint);
+        let before = &self.observer.before.regions[&id];
+        if matches!(before.state, RegionState::Lost(_)) && !self.observer.log_went_back {
+            self.observer.stale.insert((id, before.generation));
+        }
         self.record_undeclared_taint(region);
     }
 

@@ -50,6 +50,8 @@ pub struct Shape {
     pub fixed_addresses: bool,
     /// Whether the balancer's thresholds are so low that it moves regions at a few requests a second.
     pub eager_balancing: bool,
+    /// Whether the switch takes the blades to be on other hosts, and so has them push a rebuild's chunks to each other.
+    pub pushes: bool,
 }
 
 impl Default for Shape {
@@ -68,6 +70,7 @@ impl Default for Shape {
             rebuild_rate: 1 << 30,
             fixed_addresses: false,
             eager_balancing: false,
+            pushes: false,
         }
     }
 }

@@ -195,12 +195,16 @@ impl Rig {
         self.observer.regions.keys().copied().filter(|region| regions[*region].name.starts_with('r')).collect()
     }
 
-    /// The command that makes a broken region usable again.
+    /// The command that makes a broken region usable again. The checkers cannot judge contents that have gone back.
     pub fn remedy(&self, region: RegionIndex) -> Option<Command> {
-        match self.view().regions[&self.observer.regions[&region]].state {
+        let id = self.observer.regions[&region];
+        let row = &self.view().regions[&id];
+        match row.state {
             RegionState::Sound => None,
-            RegionState::Tainted(_) => Some(Command::Untaint(self.region_name(region))),
-            RegionState::Lost(_) => Some(Command::Reset(self.region_name(region))),
+            RegionState::Tainted(_) if !self.observer.stale.contains(&(id, row.generation)) => {
+                Some(Command::Untaint(self.region_name(region)))
+            }
+            RegionState::Tainted(_) | RegionState::Lost(_) => Some(Command::Reset(self.region_name(region))),
         }
     }
 

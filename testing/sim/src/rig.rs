@@ -111,6 +111,7 @@ impl Rig {
         let mut random = SmallRng::seed_from_u64(seed);
         let mut world = World::new(SmallRng::from_rng(&mut random));
         world.watch(tracing::enabled!(tracing::Level::DEBUG));
+        world.set_parts_apart(shape.pushes);
         let rack = Rack::new(Settings { rack: RACK, pipelines: shape.pipelines, tables: shape.tables });
         let mut rig = Self {
             shape,

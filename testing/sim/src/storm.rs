@@ -146,18 +146,25 @@ struct Storm {
 /// Runs one seed. Every fourth seed has so many tasks and regions that the tables fill up, and in every third seed the
 /// parts share hosts.
 pub fn storm(seed: u64) -> Report {
-    storm_with(seed, false)
+    storm_with(seed, false, false)
 }
 
 /// Like [`storm`], with as many disk-memory blades as others, which hold every class's second copies.
 pub fn storm_on_disks(seed: u64) -> Report {
-    storm_with(seed, true)
+    storm_with(seed, true, false)
 }
 
-fn storm_with(seed: u64, has_disk_memory: bool) -> Report {
+/// Like [`storm`], where blades push their chunks to each other, and many faults strike during a copy of a large region. Every
+/// fifth seed has disk-memory blades.
+pub fn storm_on_copies(seed: u64) -> Report {
+    storm_with(seed, seed.is_multiple_of(5), true)
+}
+
+fn storm_with(seed: u64, has_disk_memory: bool, pushes: bool) -> Report {
     let mut random = SmallRng::seed_from_u64(seed);
-    let theme = THEMES[usize::try_from(seed % 4).expect("below four")];
-    let mut shape = shape(&mut random, theme);
+    let theme = THEMES[usize::try_from(seed % if pushes { 2 } else { 4 }).expect("below four")];
+    let mut shape = Shape { pushes, ..shape(&mut random, theme) };
+    shape.memory += usize::from(pushes);
     if seed % 3 == 2 {
         share_hosts(&mut random, &mut shape);
     }
@@ -193,6 +200,7 @@ fn shape(random: &mut SmallRng, theme: Theme) -> Shape {
         rebuild_rate: if random.random() { usual.rebuild_rate } else { 1 << 20 },
         fixed_addresses: random.random(),
         eager_balancing: random.random(),
+        pushes: false,
     }
 }
 
@@ -250,7 +258,7 @@ impl Storm {
             other => other,
         };
         // A rebuild takes several chunks only if many pages hold data.
-        let large = !self.crowded() && self.random.random_ratio(1, 12);
+        let large = !self.crowded() && self.random.random_ratio(if self.rig.shape.pushes { 8 } else { 1 }, 12);
         let (count, spread) =
             (if large { 150 } else { self.random.random_range(1..5) }, self.random.random_ratio(1, 4));
         let stride = if spread { 1 << 20 } else { self.pick(&[1, 1, 3]) };
@@ -373,9 +381,32 @@ impl Storm {
         self.pass(pile_up, None);
     }
 
+    /// Drains a memory blade, and runs under load until some step of a copy. Returns a part that has a hand in that step.
+    fn catch_a_copy(&mut self) -> Option<PartIndex> {
+        let blades = self.rig.parts(PartKind::Memory);
+        let [drained, late] = [self.pick(&blades), self.pick(&blades)];
+        self.inject(Fault::Drain(drained), 2500 * MILLISECOND);
+        if self.random.random() {
+            self.inject(Fault::Cut(blades, vec![late]), 2500 * MILLISECOND);
+        }
+        let mut ends = self.pass(300 * MILLISECOND, Some("Push"))?;
+        self.rig.cover("faults during a push");
+        for _ in 0..self.random.random_range(0..4) {
+            self.rig.burst(8);
+            let step = self.pick(&["Push", "Deliver {", "Delivered", "Export", "Import"]);
+            ends = self.pass(5 * MILLISECOND, Some(step)).unwrap_or(ends);
+        }
+        self.rig.burst(8);
+        let name = self.pick(&<[_; 2]>::from(ends));
+        self.rig.parts.iter().position(|part| part.name == name)
+    }
+
     /// Runs until it is time for the next incident. If a message triggered it, returns the sender or the receiver of
     /// that message.
     fn wait(&mut self) -> Option<PartIndex> {
+        if self.rig.shape.pushes && self.random.random() {
+            return self.catch_a_copy();
+        }
         if self.random.random_ratio(1, 4) {
             self.starve();
             return None;

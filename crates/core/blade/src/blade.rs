@@ -9,9 +9,7 @@ use crate::store::{Edit, Pages, Store, StoreError};
 use crate::window::{Exposure, Window};
 use fatewire_wire::blade::{Create, Room, Supply, ToBlade};
 use fatewire_wire::lineage::{Form, Pedigree};
-use fatewire_wire::{
-    Boot, EXTENT_PAGES_MAX, Epoch, GroupId, LinkId, Malformed, PipelineId, SwitchEpoch, Version, decode,
-};
+use fatewire_wire::{Boot, EXTENT_PAGES_MAX, Epoch, GroupId, LinkId, Malformed, PipelineId, SwitchEpoch, Version};
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
@@ -139,8 +137,8 @@ impl<S: Store> Blade<S> {
     }
 
     /// Handles the first frame of a link, which must be a `Claim`. Returns the epoch of the switch that sent it.
-    pub(crate) fn claim(&self, frame: &[u8]) -> Result<SwitchEpoch, Malformed> {
-        let switch = self.claimant(&decode(frame)?)?;
+    pub(crate) fn claim(&self, message: &ToBlade<'_>) -> Result<SwitchEpoch, Malformed> {
+        let switch = self.claimant(message)?;
         self.fence.claim(switch).map(|()| switch)
     }
 

@@ -13,6 +13,10 @@ pub enum Enlistment {
 }
 
 impl Enlistment {
+    pub fn is_in(&self, wanted: Attempt) -> bool {
+        matches!(self, Self::Current { attempt, .. } if *attempt == wanted)
+    }
+
     pub fn imported(&mut self, up_to: u32) {
         if let Self::Current { built, .. } = self {
             *built = up_to.max(*built);

@@ -139,6 +139,7 @@ pub struct Tables {
     /// receive their notices.
     polling_resumes: AtomicU64,
     rebuilds_resume: AtomicU64,
+    has_fabric: AtomicBool,
     carried: AtomicU64,
     index: RwLock<Index>,
     pub(crate) meters: ArcSwap<Meters>,
@@ -167,6 +168,7 @@ impl Tables {
             stamp: AtomicU64::new(0),
             polling_resumes: AtomicU64::new(0),
             rebuilds_resume: AtomicU64::new(0),
+            has_fabric: AtomicBool::new(false),
             carried: AtomicU64::new(0),
             index: RwLock::default(),
             meters: ArcSwap::default(),
@@ -186,6 +188,15 @@ impl Tables {
 
     pub(crate) fn index_mut(&self) -> RwLockWriteGuard<'_, Index> {
         self.index.write().expect("a panic ends the process")
+    }
+
+    /// Whether the rack emulates a slower fabric.
+    pub(crate) fn has_fabric(&self) -> bool {
+        self.has_fabric.load(SeqCst)
+    }
+
+    pub(crate) fn set_fabric(&self, is_set: bool) {
+        self.has_fabric.store(is_set, SeqCst);
     }
 
     /// Limits a tenant to so many bytes a second, or lifts its limit.

@@ -14,6 +14,12 @@ pub const ROUND_TRIP_MAX: Duration = Duration::from_secs(1);
 /// How long a dial and its handshake may take.
 pub const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// A blade closes its link to a rebuild's target after this long without a chunk.
+pub const PUSH_LINK_KEPT: Duration = Duration::from_secs(5);
+
+/// For so long, copies go through the switch between two blades that have lost a chunk. The next then gets a new link.
+pub const DETOUR_LASTS: Duration = PUSH_LINK_KEPT.saturating_mul(2);
+
 /// How long a processor blade tries to hand its tasks over to a new program, before it refuses.
 pub const HANDOVER_WAIT: Duration = Duration::from_secs(10);
 

@@ -28,6 +28,10 @@ impl World {
         self.net.latency = latency;
     }
 
+    pub fn set_parts_apart(&mut self, are_apart: bool) {
+        self.net.are_parts_apart = are_apart;
+    }
+
     pub fn set_back_off(&mut self, span: Nanos) {
         self.net.back_off = span;
     }

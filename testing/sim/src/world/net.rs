@@ -76,6 +76,8 @@ pub(super) struct Net {
     pub losses: Vec<(SiteId, SiteId, u32)>,
     /// See [`World::replace_stuck_links`](super::World::replace_stuck_links).
     pub replaces_links: bool,
+    /// See [`Shape::pushes`](crate::Shape::pushes).
+    pub are_parts_apart: bool,
     /// Directed pairs of sites, each with the time that a fault adds to every frame between them, and whether it spares control links.
     pub delays: Vec<(SiteId, SiteId, Nanos, bool)>,
     /// The site of each process.
@@ -104,6 +106,7 @@ impl Net {
             dropped_dials: Vec::new(),
             losses: Vec::new(),
             replaces_links: false,
+            are_parts_apart: false,
             delays: Vec::new(),
             sites: Vec::new(),
             back_off: 0,

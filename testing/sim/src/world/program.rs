@@ -6,6 +6,7 @@ use fatewire_wire::machine::Exit;
 use fatewire_wire::{Endpoint, Event, Identity, Io, Lane, LinkId, Machine, Time};
 use std::any::Any;
 use std::cell::RefCell;
+use std::net::SocketAddr;
 use std::rc::Rc;
 
 /// A machine with its type erased.
@@ -59,6 +60,11 @@ impl<Mail: Any> Io<Mail> for SimulatedIo<'_> {
 
     fn crosses_hosts(&self, _: LinkId) -> bool {
         true
+    }
+
+    /// A task's port would look for a relay, which is not simulated.
+    fn is_elsewhere(&self, _: SocketAddr) -> bool {
+        self.net.are_parts_apart && matches!(*self.identity.borrow(), Identity::Part(_))
     }
 
     fn send(&mut self, link: LinkId, head: &[u8], body: &[u8]) {

@@ -16,7 +16,16 @@ struct Tiers {
 impl Tiers {
     /// A region with three written pages on the first of two blades in each tier.
     fn new() -> Self {
-        let mut rig = Rig::new(Shape { memory: 2, disk_memory: 2, ..Shape::default() }, 1);
+        Self::with(false)
+    }
+
+    /// One whose switch relays its copies, and one whose blades push them.
+    fn both() -> [Self; 2] {
+        [false, true].map(Self::with)
+    }
+
+    fn with(pushes: bool) -> Self {
+        let mut rig = Rig::new(Shape { memory: 2, disk_memory: 2, pushes, ..Shape::default() }, 1);
         let blades = ["mem0", "memdisk0"];
         let region = rig.create(Class::MIRRORED, (0..8).collect(), |it| it.on = blades.map(Into::into).into()).unwrap();
         let (task, [memory, disk]) =
@@ -70,12 +79,13 @@ fn reads_do_not_wait_for_the_disk_and_writes_do() {
 
 #[test]
 fn a_page_that_the_disk_has_lost_fails_alone_after_a_rebuild_from_it_until_it_is_written() {
-    let mut it = Tiers::new();
-    it.rig.inject(&Fault::RotPage(it.disk, 1));
-    it.replace(it.memory, "mem1");
-    assert_eq!([0, 1, 2].map(|page| it.is_served(Read, page)), [true, false, true]);
-    assert!(it.is_served(Write, 1) && it.is_served(Read, 1));
-    it.finish();
+    for mut it in Tiers::both() {
+        it.rig.inject(&Fault::RotPage(it.disk, 1));
+        it.replace(it.memory, "mem1");
+        assert_eq!([0, 1, 2].map(|page| it.is_served(Read, page)), [true, false, true]);
+        assert!(it.is_served(Write, 1) && it.is_served(Read, 1));
+        it.finish();
+    }
 }
 
 #[test]
@@ -96,20 +106,21 @@ fn a_bad_page_on_the_disk_takes_a_partial_write_and_is_repaired_when_it_is_read(
 
 #[test]
 fn a_move_that_reads_from_the_disk_takes_a_bad_page_from_the_blade_that_it_leaves() {
-    let mut it = Tiers::new();
-    it.rig.inject(&Fault::RotPage(it.disk, 1));
-    it.rig.inject(&Fault::Pause(it.memory));
-    assert!(it.is_served(Read, 0));
-    it.rig.inject(&Fault::Drain(it.memory));
-    it.rig.run_for(300 * MILLISECOND);
-    it.rig.lift(&Fault::Pause(it.memory));
-    it.await_copy_on("mem1");
-    assert!(!it.rig.has_died(it.memory) && it.is_served(Read, 1));
-    it.rig.lift(&Fault::Drain(it.memory));
-    // The disk's page has been repaired too.
-    it.replace(it.rig.part("mem1"), "mem0");
-    assert!(it.is_served(Read, 1));
-    it.finish();
+    for mut it in Tiers::both() {
+        it.rig.inject(&Fault::RotPage(it.disk, 1));
+        it.rig.inject(&Fault::Pause(it.memory));
+        assert!(it.is_served(Read, 0));
+        it.rig.inject(&Fault::Drain(it.memory));
+        it.rig.run_for(300 * MILLISECOND);
+        it.rig.lift(&Fault::Pause(it.memory));
+        it.await_copy_on("mem1");
+        assert!(!it.rig.has_died(it.memory) && it.is_served(Read, 1));
+        it.rig.lift(&Fault::Drain(it.memory));
+        // The disk's page has been repaired too.
+        it.replace(it.rig.part("mem1"), "mem0");
+        assert!(it.is_served(Read, 1));
+        it.finish();
+    }
 }
 
 #[test]

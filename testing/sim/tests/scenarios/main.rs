@@ -18,6 +18,7 @@ mod lineage;
 mod marks;
 mod moves;
 mod path;
+mod pushes;
 mod rebuild;
 mod scene;
 mod shortage;

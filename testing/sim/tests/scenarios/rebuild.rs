@@ -5,7 +5,6 @@ use fatewire_check::oracle::Class;
 use fatewire_sim::Verb::{Read, Write};
 use fatewire_sim::{Fault, MILLISECOND, PartIndex, TaskSpec};
 use fatewire_wire::command::NewRegion;
-use fatewire_wire::switch::{Answer, Question};
 
 /// The messages of a rebuild, in order, after the rebuild target has joined the group. `Patch` and `Import` occur once
 /// for each chunk.
@@ -183,13 +182,6 @@ fn a_rebuild_target_is_no_member_until_it_has_confirmed_its_seal() {
     });
 }
 
-/// The pages that the active switch has copied.
-fn copied(it: &mut Scene) -> u64 {
-    it.rig.run_for(500 * MILLISECOND);
-    let Some(Answer::Health(health)) = it.rig.ask(Question::Health) else { panic!("the switch is silent") };
-    health.pipelines.iter().map(|counters| counters.copied).sum()
-}
-
 #[test]
 fn a_new_switch_resumes_a_rebuild_and_copies_again_what_only_one_replica_was_sent() {
     for misses_it in [|it: &Scene| it.a, |it: &Scene| it.c] {
@@ -203,7 +195,7 @@ fn a_new_switch_resumes_a_rebuild_and_copies_again_what_only_one_replica_was_sen
             it.fault(Fault::Crash(it.s0));
             it.rig.crash_task(it.t0);
             await_whole(it);
-            assert!((1..=PAGES / 2).contains(&copied(it)));
+            assert!((1..=PAGES / 2).contains(&it.copied()));
         });
     }
 }

@@ -4,6 +4,7 @@ use fatewire_check::oracle::Class;
 use fatewire_check::record::{NEVER, RegionIndex, TaskIndex};
 use fatewire_sim::{Fault, MILLISECOND, PartIndex, Rig, SECOND, Shape, TaskSpec, Verb};
 use fatewire_wire::command::{Command, NewRegion};
+use fatewire_wire::switch::{Answer, Question};
 use fatewire_wire::view::PartKind;
 
 /// Each scenario runs once for each assignment of the three blades to the roles A, B and C.
@@ -15,6 +16,7 @@ pub const PAGES: u64 = 80;
 pub struct Scene {
     pub rig: Rig,
     pub region: RegionIndex,
+    pub pages: u64,
     pub a: PartIndex,
     pub b: PartIndex,
     pub c: PartIndex,
@@ -36,10 +38,19 @@ pub fn play(script: impl Fn(&mut Scene)) {
 /// Runs `script` on a region of `class`, or on a volume if `durable` is true. Afterwards it lifts all faults, waits for
 /// recovery, and checks every promise.
 pub fn play_on(class: Class, durable: bool, script: impl Fn(&mut Scene)) {
+    play_in(Shape::default(), PAGES, class, durable, script);
+}
+
+/// Like [`play`], on a region of so many pages, where blades send a rebuild's chunks to each other.
+pub fn play_between_hosts(pages: u64, script: impl Fn(&mut Scene)) {
+    play_in(Shape { pushes: true, ..Shape::default() }, pages, Class::MIRRORED, false, script);
+}
+
+fn play_in(shape: Shape, pages: u64, class: Class, durable: bool, script: impl Fn(&mut Scene)) {
     let _printing =
         std::env::var("FATEWIRE_TRACE").ok().map(|level| fatewire_sim::trace::print(level.parse().unwrap()));
     for (seed, roles) in (0..).zip(ROLE_ORDERS) {
-        let mut scene = Scene::new(seed, roles, class, durable);
+        let mut scene = Scene::new(shape, pages, seed, roles, class, durable);
         script(&mut scene);
         scene.heal();
         let tally = scene.rig.finish().tally;
@@ -56,24 +67,24 @@ pub fn play_unjudged(class: Class, script: impl Fn(&mut Scene)) {
 /// The same, on a volume if `durable` is true.
 pub fn play_unjudged_on(class: Class, durable: bool, script: impl Fn(&mut Scene)) {
     for (seed, roles) in (0..).zip(ROLE_ORDERS) {
-        script(&mut Scene::new(seed, roles, class, durable));
+        script(&mut Scene::new(Shape::default(), PAGES, seed, roles, class, durable));
     }
 }
 
 impl Scene {
-    fn new(seed: u64, roles: [usize; 3], class: Class, durable: bool) -> Self {
-        let mut rig = Rig::new(Shape { storage: if durable { 3 } else { 0 }, ..Shape::default() }, seed);
+    fn new(shape: Shape, pages: u64, seed: u64, roles: [usize; 3], class: Class, durable: bool) -> Self {
+        let mut rig = Rig::new(Shape { storage: if durable { 3 } else { 0 }, ..shape }, seed);
         let [a, b, c] = roles.map(|index| format!("{}{index}", if durable { "disk" } else { "mem" }));
         let place = |spec: &mut NewRegion| {
             spec.durable = durable;
             spec.on = vec![a.clone(), b.clone()];
         };
-        let region = rig.create(class, (0..PAGES).collect(), place).unwrap();
+        let region = rig.create(class, (0..pages).collect(), place).unwrap();
         let [a, b, c, p0, p1] = [&a, &b, &c, "proc0", "proc1"].map(|name| rig.part(name));
         let s0 = rig.active_switch();
         let s1 = rig.parts(PartKind::Switch).into_iter().find(|switch| *switch != s0).unwrap();
         let [t0, t1] = [p0, p1].map(|processor| rig.start_task(TaskSpec::on(processor, &[region])));
-        let mut scene = Self { rig, region, a, b, c, s0, s1, p0, p1, t0, t1, faults: Vec::new() };
+        let mut scene = Self { rig, region, pages, a, b, c, s0, s1, p0, p1, t0, t1, faults: Vec::new() };
         // Make both ports connect now, so that a later cut holds back their requests and not a handshake.
         for task in [t0, t1] {
             scene.complete(task, Verb::Read, 0);
@@ -168,6 +179,13 @@ impl Scene {
         self.await_takeover(old);
         self.lift(&crash);
         self.rig.run_for(60 * MILLISECOND);
+    }
+
+    /// The pages that the active switch has had copied.
+    pub fn copied(&mut self) -> u64 {
+        self.rig.run_for(500 * MILLISECOND);
+        let Some(Answer::Health(health)) = self.rig.ask(Question::Health) else { panic!("the switch is silent") };
+        health.pipelines.iter().map(|counters| counters.copied).sum()
     }
 
     pub fn is_dead(&self, part: PartIndex) -> bool {

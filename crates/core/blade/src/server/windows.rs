@@ -35,6 +35,7 @@ impl<S: Store> Server<S> {
     /// Forgets a link that has closed, and keeps the writes that its pipeline counts as applied.
     pub(super) fn forget_link(&mut self, link: LinkId, io: &mut impl Io<Mail>) {
         self.links.remove(&link);
+        self.targets.forget(link);
         if let Err(Fault::Store(error)) = self.close_window(link, io) {
             self.fail(error, io);
         }

@@ -4,7 +4,7 @@
 
 use super::Group;
 use fatewire_wire::Incarnation;
-use fatewire_wire::blade::{FromBlade, Outbound};
+use fatewire_wire::blade::{FromBlade, Outbound, Receipt};
 
 /// No group gets this far, and the sequence cannot overflow from here.
 const SEQ_MAX: u64 = 1 << 62;
@@ -23,6 +23,10 @@ impl Group {
             }
             Outbound::Control(FromBlade::Patch { end, next_end, patch, .. }) => {
                 end <= next_end && *next_end <= pages && patch.fits(pages)
+            }
+            Outbound::Control(FromBlade::Delivered { receipt, .. }) => {
+                let Receipt { range, end, next_end, unread, .. } = receipt;
+                [range.start, *end, *next_end, pages].is_sorted() && unread.iter().all(|page| page < end)
             }
             Outbound::Control(FromBlade::Digests { end, digests, .. }) => {
                 *end <= pages && digests.iter().all(|it| it.0 < pages)

@@ -4,7 +4,7 @@
 //! would fill the link that tenants use too. Each pair of blades has its own queue, so that a stuck blade holds up no others.
 
 use super::throttle::CopyWindow;
-use fatewire_wire::{GroupId, Incarnation};
+use fatewire_wire::{GroupId, Incarnation, Time};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
@@ -30,27 +30,40 @@ struct Queue {
 
 /// A pipeline's queues, by source and target.
 #[derive(Default)]
-pub struct CopyQueues(BTreeMap<[Incarnation; 2], Queue>);
+pub struct CopyQueues {
+    queues: BTreeMap<[Incarnation; 2], Queue>,
+    /// The pairs whose chunks go through the switch, and until when.
+    detours: BTreeMap<[Incarnation; 2], Time>,
+}
 
 impl CopyQueues {
     pub fn join(&mut self, blades: [Incarnation; 2], group: GroupId) -> Ticket {
         let ticket = Ticket(Arc::default());
         let new = || Queue { window: CopyWindow::new(true), copying: Vec::new(), waiting: VecDeque::new() };
-        self.0.entry(blades).or_insert_with(new).waiting.push_back((group, Arc::downgrade(&ticket.0)));
+        self.queues.entry(blades).or_insert_with(new).waiting.push_back((group, Arc::downgrade(&ticket.0)));
         ticket
     }
 
     pub fn window(&mut self, blades: [Incarnation; 2]) -> Option<&mut CopyWindow> {
-        Some(&mut self.0.get_mut(&blades)?.window)
+        Some(&mut self.queues.get_mut(&blades)?.window)
+    }
+
+    pub fn add_detour(&mut self, blades: [Incarnation; 2], now: Time, until: Time) {
+        self.detours.retain(|_, until| now < *until);
+        self.detours.insert(blades, until);
+    }
+
+    pub fn has_detour(&self, blades: [Incarnation; 2], now: Time) -> bool {
+        self.detours.get(&blades).is_some_and(|until| now < *until)
     }
 
     /// Fills the places that are free, and names each group that got one.
     #[inline]
     pub fn admit(&mut self, mut wake: impl FnMut(GroupId)) {
-        if self.0.is_empty() {
+        if self.queues.is_empty() {
             return;
         }
-        self.0.retain(|_, Queue { window, copying, waiting }| {
+        self.queues.retain(|_, Queue { window, copying, waiting }| {
             let (pages, each) = window.limits();
             let places = (COPYING_MIN + (pages - each) / each) as usize;
             copying.retain(|ticket| ticket.strong_count() > 0);
@@ -89,6 +102,6 @@ mod tests {
         queues.window(to(1)).unwrap().confirmed(std::time::Duration::ZERO, 256, true);
         assert_eq!(admit(&mut queues), [6]);
         drop((tickets, other));
-        assert!(admit(&mut queues).is_empty() && queues.0.is_empty());
+        assert!(admit(&mut queues).is_empty() && queues.queues.is_empty());
     }
 }

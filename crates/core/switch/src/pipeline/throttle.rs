@@ -64,6 +64,10 @@ impl CopyWindow {
         Self { pages, crosses_hosts, quickest_export, quickest_chunk }
     }
 
+    pub fn crosses_hosts(&self) -> bool {
+        self.crosses_hosts
+    }
+
     pub fn is_near(&self) -> bool {
         !self.crosses_hosts && self.quickest_export < FAR
     }

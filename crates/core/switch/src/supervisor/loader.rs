@@ -131,6 +131,10 @@ impl Loader {
                     self.tables.set_meter(*tenant, *rate);
                     continue;
                 }
+                Change::Fabric(fabric) => {
+                    self.tables.set_fabric(fabric.is_set());
+                    continue;
+                }
                 Change::Part(..) => {
                     let slow = view.parts.iter().filter(|(_, row)| row.slow_by.is_some());
                     self.tables.slow_blades.store(Arc::new(slow.map(|(part, _)| *part).collect()));
@@ -140,7 +144,6 @@ impl Loader {
                 Change::Link(..)
                 | Change::PastSource(..)
                 | Change::Pending(..)
-                | Change::Fabric(_)
                 | Change::LocalQuota(..)
                 | Change::Generations(_) => continue,
                 Change::Tombstone(..) | Change::Cut(..) | Change::Era(_) | Change::Unlisted => continue,

@@ -145,8 +145,12 @@ impl<Mail, I: Io<Mail>> Io<Mail> for Near<'_, I> {
     fn send(&mut self, link: LinkId, head: &[u8], body: &[u8]) {
         if let Some(near) = self.access.links.get(link) {
             let is_fetch = [Tag::Read, Tag::Probe].iter().any(|tag| head.first() == Some(&(*tag as u8)));
-            let only_looks =
-                || matches!(decode(head), Ok(ToBlade::Ping | ToBlade::Export { .. } | ToBlade::Digest { .. }));
+            let only_looks = || {
+                matches!(
+                    decode(head),
+                    Ok(ToBlade::Ping | ToBlade::Export { .. } | ToBlade::Push { .. } | ToBlade::Digest { .. })
+                )
+            };
             near.sending(!is_fetch && !only_looks());
         }
         self.io.send(link, head, body);
