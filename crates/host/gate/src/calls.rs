@@ -204,6 +204,12 @@ pub(crate) const ON_DESCRIPTORS: &[(&[i64], &[usize])] = {
     ]
 };
 
+/// The other calls whose timeouts a tracer must keep, because the kernel may not restart them.
+pub(crate) const TIMED: [i64; 5] = {
+    const IO_PGETEVENTS: i64 = 333;
+    [libc::SYS_rt_sigtimedwait, libc::SYS_semtimedop, libc::SYS_io_getevents, IO_PGETEVENTS, libc::SYS_ppoll]
+};
+
 /// The places among its arguments of the descriptors on which a call with this number can block.
 pub fn descriptor_places(number: i64) -> &'static [usize] {
     ON_DESCRIPTORS.iter().find(|(numbers, _)| numbers.contains(&number)).map_or(&[], |(_, places)| places)

@@ -27,14 +27,14 @@ pub struct Lookout {
     held: Vec<OwnedFd>,
 }
 
-/// A call on descriptors that is under way, or that returned while its thread had been woken for a signal or a stop.
+/// A call on descriptors or with a timeout that is under way, or that returned while its thread had been woken for a signal or a stop.
 #[derive(Clone, Copy, Debug)]
 pub struct Unfinished([u64; 2]);
 
 impl Unfinished {
     /// Its descriptors. One may come twice.
-    pub fn descriptors(self) -> [u32; 2] {
-        self.0.map(|word| u32::try_from(word & u64::from(u32::MAX)).unwrap_or(0))
+    pub fn descriptors(self) -> impl Iterator<Item = u32> {
+        self.0.into_iter().filter_map(|word| u32::try_from(word & u64::from(u32::MAX)).ok().filter(|fd| *fd != u32::MAX))
     }
 
     /// Whether `fd` is one of them, and no longer refers to the file that it did when the call began.
@@ -84,7 +84,7 @@ impl Lookout {
         let _ = bpf::run(self.held[0].as_fd(), &mut [0, is_wanted.into(), 0]);
     }
 
-    /// The last call on descriptors of a thread that the caller traces, unless that is finished.
+    /// The last such call of a thread that the caller traces, unless that is finished.
     pub fn unfinished_call(&self, thread: i32) -> Option<Unfinished> {
         let mut words = [thread.cast_unsigned().into(), 0, 0];
         (bpf::run(self.held[0].as_fd(), &mut words).ok()? != 0).then_some(Unfinished([words[1], words[2]]))

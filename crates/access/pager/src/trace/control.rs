@@ -65,6 +65,11 @@ impl Control {
         self.lookout.as_ref()?.unfinished_call(id.0)
     }
 
+    /// Whether the thread may be in a call that the tracer would have to resume. A call that began untraced has no note.
+    pub fn may_need_resuming(&self, id: Tid) -> bool {
+        self.gate.is_some() || self.lookout.is_none() || self.unfinished_call(id).is_some()
+    }
+
     /// See [`Lookout::watch_locks`].
     pub fn watch_locks(&self, is_wanted: bool) {
         self.lookout.iter().for_each(|lookout| lookout.watch_locks(is_wanted));

@@ -61,6 +61,11 @@ pub fn require_arrival(code: &mut Assembler, context: &Context<'_>, none: Label)
 pub fn find_file(code: &mut Assembler, context: &Context<'_>) {
     code.set(R0, R7);
     context.kernel.to_files.into_iter().for_each(|offset| read(code, R0, offset, 8));
+    pick_file(code);
+}
+
+/// Sets `R0` to the file whose descriptor is `R8`, from the array in `R0`.
+pub fn pick_file(code: &mut Assembler) {
     code.apply(R8, And, i32::MAX);
     code.apply(R8, ShiftLeft, 3);
     code.apply(R0, Add, R8);

@@ -100,7 +100,7 @@ impl Tracer {
             Some(Phase::Running) if !self.census.is_execing(id) => {
                 let uses = |call: [u64; 9]| Argument::find(call[0], [call[1], call[2], call[3]], descriptors).is_some();
                 // Only the lookout shows the call of a thread that is running.
-                let is_among = |call: Unfinished| call.descriptors().iter().any(|fd| descriptors.contains(fd));
+                let is_among = |call: Unfinished| call.descriptors().any(|fd| descriptors.contains(&fd));
                 let uses_now =
                     || self.control.lookout.is_none() || self.control.unfinished_call(id).is_some_and(is_among);
                 let may_use = |text: String| {

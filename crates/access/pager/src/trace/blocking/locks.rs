@@ -47,7 +47,7 @@ impl Locks {
         let Some((process, file)) = self.closers.remove(&id) else { return };
         let is_bystander = |other: &Tid| {
             let is_of_file = |fd: u32| file_id(*other, fd.into()) == Some(file);
-            control.unfinished_call(*other).is_some_and(|call| call.descriptors().into_iter().any(is_of_file))
+            control.unfinished_call(*other).is_some_and(|call| call.descriptors().any(is_of_file))
         };
         // One of them may leave its call only once the lookout has ceased to watch.
         let others = proc::threads(process).into_iter().filter(|other| *other != id).filter(is_bystander);

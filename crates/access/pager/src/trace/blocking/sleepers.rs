@@ -4,6 +4,9 @@
 //! Stopping every timed call to record its start would slow down event loops. So threads are sampled periodically. If a
 //! thread has had no context switch between a sample and its stop, it was already in the same sleep at that sample.
 //! A sample also names the call and its file, for [`super::closed`].
+//!
+//! Most threads sleep in calls that the kernel restarts by itself. The lookout says which do not, for a twentieth of the cost of a
+//! sample.
 
 use std::time::{Duration, Instant};
 
@@ -69,8 +72,8 @@ impl Sampler {
             }
         }
         for id in self.left.split_off(self.left.len().saturating_sub(BATCH)) {
-            let is_execing = census.is_execing(id);
-            let Some(thread) = census.threads.get_mut(&id).filter(|_| !is_execing) else { continue };
+            let is_due = !census.is_execing(id) && control.may_need_resuming(id);
+            let Some(thread) = census.threads.get_mut(&id).filter(|_| is_due) else { continue };
             // Keep the old sample of a thread that is awake. It may have been woken by the very interruption that needs
             // the sample.
             let Some((switches, true)) = switches(id) else { continue };
