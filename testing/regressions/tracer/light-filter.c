@@ -1,7 +1,9 @@
-// --local 64MiB, as root. Each scene checks whether a process stops at `close`. Usage: t SCENE
+// --local 64MiB, as root. Each scene checks whether a process stops at `close`, or at `mprotect` as a paged one does.
+// Usage: t SCENE [paged]
 #define _GNU_SOURCE
 #include <fcntl.h>
 #include <linux/capability.h>
+#include <pthread.h>
 #include <sched.h>
 #include <signal.h>
 #include <stdio.h>
@@ -18,6 +20,8 @@
 #define IS(name) !strcmp(arguments[1], name)
 enum { CALLS = 500, BYTES = 96 << 20, PAGE = 4096, NOBODY = 65534 };
 
+static int is_whole;
+
 static long sleeps(void) {
     struct rusage usage;
     return MUST(!getrusage(RUSAGE_THREAD, &usage)), usage.ru_nvcsw;
@@ -29,14 +33,29 @@ static int stops(void) {
     return sleeps() - before >= CALLS / 2;
 }
 
+static int stops_for_paging(void) {
+    long before = sleeps();
+    for (int i = 0; i < CALLS; i++) mprotect(0, PAGE, PROT_READ);
+    return sleeps() - before >= CALLS / 2;
+}
+
+static void *idle(void *nothing) { return nothing; }
+
+static void add_thread(void) {
+    pthread_t thread;
+    MUST(!pthread_create(&thread, NULL, idle, NULL) && !pthread_join(thread, NULL));
+}
+
 static char *map(void) {
     char *start = mmap(0, BYTES, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     return MUST(start != MAP_FAILED), start;
 }
 
-// A process that has grown is paged, stops, and has the same rights as before.
+// A process that has grown is paged, stops at `close` only once it has a thread, and has the same rights as before.
 static void check_paged(char *memory) {
     static unsigned char local[BYTES / PAGE];
+    MUST(stops_for_paging() && stops() == is_whole);
+    add_thread();
     MUST(stops() && !prctl(PR_GET_NO_NEW_PRIVS, 0, 0, 0, 0));
     memset(memory, 7, BYTES);
     MUST(!mincore(memory, BYTES, local) && memchr(local, 0, sizeof local));
@@ -59,13 +78,19 @@ static void await(pid_t child) {
 
 int main(int count, char **arguments) {
     static char *volatile memory;
-    MUST(count == 2);
+    MUST(count >= 2);
     if (IS("stops")) MUST(stops() && !prctl(PR_GET_NO_NEW_PRIVS, 0, 0, 0, 0));
-    else MUST(!stops());
+    else MUST(!stops() && !stops_for_paging());
+    if (count == 3) map(), MUST(!stops() && stops_for_paging());
 
     if (IS("grow")) grow();
     if (IS("setuid-file")) MUST(geteuid() == NOBODY), grow();
-    if (IS("setuid")) MUST(!setuid(NOBODY)), grow();
+    if (IS("setuid")) MUST(!setuid(NOBODY)), is_whole = 1, grow();
+    if (IS("reaper")) MUST(!prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) && stops());
+    if (IS("churn")) {
+        for (int i = 0; i < 1000; i++) MUST(!munmap(mmap(0, 16 * PAGE, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), 16 * PAGE));
+        MUST(!stops_for_paging());
+    }
     if (IS("socket")) MUST(socket(AF_INET, SOCK_STREAM, 0) >= 0 && stops());
     if (IS("receive")) recvmsg(-1, 0, 0), MUST(stops());
     if (IS("unshare")) MUST(!unshare(CLONE_NEWUSER)), MUST(!execl("/proc/self/exe", "t", "stops", NULL));

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # traced only: it tests the tracer's light filter
-"""A small process with one thread stops at every `close`, or one that needs those stops lacks them or has lost a right."""
+"""A process with one thread stops at every `close`, or one that needs those stops lacks them or has lost a right."""
 
 import os
 import socket
@@ -8,8 +8,8 @@ import subprocess
 
 from harness import FATEWIRE, PagingRack, main
 
-SCENES = ["grow", "fork", "vfork", "socket", "receive", "stops"]
-SCENES += ["setuid-file", "setuid", "unshare", "clone-user", "clone-pid"]
+WIDENING = ["socket", "receive", "reaper", "setuid", "unshare", "clone-user", "clone-pid"]
+SCENES = ["grow", "fork", "vfork", "churn", "stops", "setuid-file", *WIDENING, *(f"{it} paged" for it in WIDENING)]
 
 
 def test():
@@ -21,7 +21,7 @@ def test():
             if scene == "setuid-file" and os.statvfs(marked).f_flag & os.ST_NOSUID:
                 continue
             ended = subprocess.run(
-                [FATEWIRE, "run", "--local", "64MiB", "--", marked if scene == "setuid-file" else plain, scene],
+                [FATEWIRE, "run", "--local", "64MiB", "--", marked if scene == "setuid-file" else plain, *scene.split()],
                 env=rack.env,
                 stdin=inherited if scene == "stops" else subprocess.DEVNULL,
                 capture_output=True,

@@ -34,7 +34,9 @@ pub struct Unfinished([u64; 2]);
 impl Unfinished {
     /// Its descriptors. One may come twice.
     pub fn descriptors(self) -> impl Iterator<Item = u32> {
-        self.0.into_iter().filter_map(|word| u32::try_from(word & u64::from(u32::MAX)).ok().filter(|fd| *fd != u32::MAX))
+        self.0
+            .into_iter()
+            .filter_map(|word| u32::try_from(word & u64::from(u32::MAX)).ok().filter(|fd| *fd != u32::MAX))
     }
 
     /// Whether `fd` is one of them, and no longer refers to the file that it did when the call began.

@@ -319,6 +319,20 @@ pub fn layout(id: Tid) -> io::Result<Layout> {
     if layout.vdso == 0 { Err(io::Error::other("it has no vDSO")) } else { Ok(layout) }
 }
 
+/// The pages of the process's private mappings that are anonymous or writable, and where its heap ends, or zero.
+pub fn private_pages(id: Tid) -> Option<(i64, u64)> {
+    let (mut bytes, mut heap_end) = (0, 0);
+    for line in read(id, "maps").ok()?.lines() {
+        let (range, mut fields) = (addresses(line)?, line.split_whitespace());
+        let (permissions, inode, name) = (fields.nth(1)?, fields.nth(2)?, fields.next());
+        if permissions.ends_with('p') && (inode == "0" || permissions.contains('w')) {
+            bytes += range.end - range.start;
+        }
+        heap_end = if name == Some("[heap]") { range.end } else { heap_end };
+    }
+    Some(((bytes / 4096).cast_signed(), heap_end))
+}
+
 /// The pages of the process's writable private mappings and of its stack.
 pub fn data_pages(id: Tid) -> Option<i64> {
     read(id, "statm").ok()?.split(' ').nth(5)?.parse().ok()

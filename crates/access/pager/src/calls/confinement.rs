@@ -13,7 +13,7 @@ use fatewire_sys::ptrace::{Registers, Tracee};
 use fatewire_sys::thread::Tid;
 use zerocopy::IntoBytes;
 
-use super::filter::ARCHITECTURE_X86_64;
+use super::filter::{ARCHITECTURE_X86_64, Width};
 use super::obstacle::Obstacle;
 use super::registers::int;
 use super::stub_calls::{self, Call};
@@ -35,8 +35,8 @@ pub struct Confinement {
     pub forbids_threads: bool,
     /// Whether a thread of a task that uses the gate has the tracer's whole filter too.
     pub is_handed_over: bool,
-    /// Whether a traced thread has only the light filter.
-    pub is_light: bool,
+    /// How much of the tracer's filter a traced thread has.
+    pub width: Width,
     /// Whether it is a launcher that has been seen to drop every descriptor under the evictor's filter.
     pub is_evictors: bool,
 }
@@ -108,7 +108,7 @@ impl Confinement {
             evict: self.evict.or(other.evict),
             forbids_threads: self.forbids_threads || other.forbids_threads,
             is_handed_over: self.is_handed_over,
-            is_light: self.is_light,
+            width: self.width,
             is_evictors: false,
         }
     }

@@ -162,7 +162,18 @@ const SENDING: &[Row] = &[(libc::SYS_sendmsg, &[]), (libc::SYS_sendmmsg, &[])];
 const SUBMITTING: &[Row] =
     &[(libc::SYS_io_submit, &[]), (libc::SYS_io_uring_enter, &[]), (libc::SYS_sync, &[]), (libc::SYS_syncfs, &[])];
 
-/// The calls that the light filter lets through, whatever other row they fit.
+/// How much of the tracer's filter a process has. Each stops at all that the one before does.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Width {
+    /// Enough for a small process.
+    Light,
+    /// Enough for a paged one that has a single thread.
+    Lone,
+    #[default]
+    Whole,
+}
+
+/// The calls that only the light filter lets through, whatever other row they fit.
 const FREE_IF_LIGHT: &[Row] = {
     use Test::Is;
     use libc::*;
@@ -184,7 +195,15 @@ const FREE_IF_LIGHT: &[Row] = {
         (SYS_madvise, &[Is(argument(2), -1, MADV_DONTNEED)]),
         (SYS_exit, &[]),
         (SYS_exit_group, &[]),
-        // These matter only beside other threads, or with a socket that lingers.
+        // This matters only in a process that can have an evictor or a launcher for a child.
+        (SYS_wait4, &[Is(argument(2), WNOHANG, 0)]),
+    ]
+};
+
+/// The calls that only the whole filter stops. They matter only beside other threads, or with a socket that lingers.
+const FREE_IF_LONE: &[Row] = {
+    use libc::*;
+    &[
         (SYS_close, &[]),
         (SYS_close_range, &[]),
         (SYS_dup2, &[]),
@@ -194,8 +213,6 @@ const FREE_IF_LIGHT: &[Row] = {
         (SYS_copy_file_range, &[]),
         (SYS_flock, &[]),
         (SYS_rt_sigaction, &[]),
-        // This matters only in a process that can have an evictor or a launcher for a child.
-        (SYS_wait4, &[Is(argument(2), WNOHANG, 0)]),
     ]
 };
 
@@ -264,13 +281,16 @@ fn rows_for_widening() -> impl Iterator<Item = &'static Row> {
 
 /// Like [`program`], for a small process of a task that has no mapped files.
 pub fn light_program(watches_arrivals: bool, mapped: &MappedFiles) -> Vec<Instruction> {
-    let first = [futex_verdicts(), verdicts(FREE_IF_LIGHT.iter(), &[], libc::SECCOMP_RET_ALLOW)].concat();
+    let free = FREE_IF_LIGHT.iter().chain(FREE_IF_LONE);
+    let first = [futex_verdicts(), verdicts(free, &[], libc::SECCOMP_RET_ALLOW)].concat();
     assemble(&first, rows(watches_arrivals, mapped).chain(rows_for_widening()))
 }
 
-/// The filter that, together with [`light_program`], selects all that [`program`] does.
-pub fn rest_of_light_program() -> Vec<Instruction> {
-    assemble(&[], rows_of_every_task().filter(|row| FREE_IF_LIGHT.iter().any(|free| free.0 == row.0)))
+/// The filter that a process adds to go from one width to another. With all of them it stops wherever [`program`] does.
+pub fn program_between(from: Width, to: Width) -> Vec<Instruction> {
+    let light = FREE_IF_LIGHT.iter().filter(|_| from == Width::Light);
+    let free: Vec<_> = light.chain(FREE_IF_LONE.iter().filter(|_| to == Width::Whole)).map(|row| row.0).collect();
+    assemble(&[], rows_of_every_task().filter(|row| free.contains(&row.0)))
 }
 
 /// A filter that selects the calls before which the light one is widened.

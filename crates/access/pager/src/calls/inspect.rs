@@ -3,10 +3,13 @@
 use std::fs::{self, File};
 use std::path::Path;
 
+use fatewire_paging::abi::PAGE;
 use fatewire_paging::inhibit::UNPINNED;
 use fatewire_sys::proc::{self, descriptor_field};
 use fatewire_sys::ptrace::Tracee;
 use fatewire_sys::thread::Tid;
+
+use super::registers::span;
 
 pub fn may_inspect(id: Tid) -> bool {
     File::open(format!("/proc/{}/smaps", id.0)).is_ok()
@@ -14,8 +17,7 @@ pub fn may_inspect(id: Tid) -> bool {
 
 /// Reads a word from a process that is not paged, unless the read could block on a file system.
 pub fn read_if_present(id: Tid, address: u64) -> Option<u64> {
-    (proc::is_present(id, address) && proc::is_present(id, address.saturating_add(7)))
-        .then(|| id.read_word(address).ok())?
+    span(address, 8).all(|page| proc::is_present(id, page * PAGE)).then(|| id.read_word(address).ok())?
 }
 
 /// The id in the path of a descriptor's file, if that is a `/proc/PID/mem`.

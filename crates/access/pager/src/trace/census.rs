@@ -14,6 +14,7 @@ use super::blocking::state::KeptAlias;
 use super::clock::Moment;
 use super::memory::call::Call;
 use super::thread::{Phase, Thread};
+use crate::calls::filter::Width;
 use crate::calls::inspect::shares_ids;
 use crate::calls::outcome::{Handled, Unhandled};
 use crate::calls::registers::CODE_SEGMENT_64_BIT;
@@ -232,7 +233,14 @@ impl Census {
     /// if the child has had their memory paged.
     pub fn must_widen(&self, id: Tid) -> bool {
         let thread = self.threads.get(&id);
-        thread.is_some_and(|it| it.confinement.is_light && it.image.is_some() && matches!(it.phase, Phase::Running))
+        thread.is_some_and(|it| {
+            it.confinement.width == Width::Light && it.image.is_some() && matches!(it.phase, Phase::Running)
+        })
+    }
+
+    /// Whether the task fails if the thread cannot widen its filter. Otherwise it is left unpaged, and never tries again.
+    pub fn relies_on_widening(&self, id: Tid) -> bool {
+        self.threads.get(&id).is_some_and(|it| it.image.is_some() || it.confinement.width == Width::Lone)
     }
 
     /// Whether the thread runs 32-bit code, whose calls have other numbers than the tracer knows.

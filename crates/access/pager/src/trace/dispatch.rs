@@ -39,6 +39,7 @@ impl Tracer {
         self.init.watch(id, stop);
         if let Some(thread) = self.census.threads.get_mut(&id) {
             thread.has_reported_signal = false;
+            thread.unchecked_signal = 0;
             thread.keeping.begin_stop();
             thread.signalled.retain(|_| stop == Stop::Spawned);
         }

@@ -61,6 +61,8 @@ pub struct Thread {
     pub forced_attach: Option<ForcedAttach>,
     /// Whether a debugger has been told of the signal for which it is stopped.
     pub has_reported_signal: bool,
+    /// The signal with which it left its last stop, if that may be an ignored one. Otherwise zero.
+    pub unchecked_signal: i32,
     /// Whether it is exiting or has called exec, and needs no more pages of its address space.
     pub has_finished: bool,
     /// The threads of an evictor that must end before this one goes on.
@@ -141,6 +143,7 @@ impl Thread {
             noted_files: None,
             forced_attach: None,
             has_reported_signal: false,
+            unchecked_signal: 0,
             has_finished: false,
             outlasts: Vec::new(),
             signalled: Vec::new(),

@@ -9,7 +9,7 @@ use fatewire_sys::thread::Tid;
 
 use super::injection::Step;
 use super::jobs::entering;
-use super::state::UNEVICTABLE_SHARE;
+use super::share::shares;
 use crate::calls::obstacle::Obstacle;
 use crate::calls::outcome::{Handled, Unhandled};
 use crate::calls::passing::take_descriptor;
@@ -43,9 +43,7 @@ impl Tracer {
         }
         let mapped = image.space.mapped_pages();
         self.census.unevictable -= std::mem::take(&mut image.unevictable);
-        if self.census.unevictable + self.pager.small_pages() + mapped
-            <= self.pager.ledger.budget.unevictable_max(UNEVICTABLE_SHARE.cast_signed()).cast_unsigned()
-        {
+        if self.census.unevictable + self.pager.small_pages() + mapped <= shares(&self.pager).1.cast_unsigned() {
             image.unevictable = mapped;
             self.census.unevictable += mapped;
             return self.resume(id, how);

@@ -7,6 +7,10 @@ use std::time::Instant;
 
 use fatewire_paging::Pager;
 use fatewire_sys::ptrace::Registers;
+use fatewire_sys::thread::Tid;
+
+use crate::calls::inspect::read_if_present;
+use crate::calls::registers::has;
 
 /// A small process's address space. Its `vfork` child shares it.
 pub struct Small {
@@ -15,6 +19,8 @@ pub struct Small {
     pub pages: AtomicI64,
     /// The highest program break that it has asked for, or zero.
     pub(super) heap_end: AtomicU64,
+    /// Whether it has made a child, and so may make many.
+    pub(super) is_parent: AtomicBool,
     pub(super) locks_new_mappings: AtomicBool,
     pub(super) hides_from_forks: AtomicBool,
     /// The borrowed thread that is having it paged, or zero.
@@ -24,10 +30,38 @@ pub struct Small {
 /// The parameters of the clone that a small process's thread started last.
 #[derive(Clone, Copy, Default)]
 pub struct Cloning {
-    pub(super) shares_memory: bool,
+    pub(super) flags: u64,
     pub(super) exit_word: u64,
-    /// Whether the child would need more than the [light](super::light) filter, or could not widen it.
-    pub(super) needs_whole_filter: bool,
+}
+
+impl Cloning {
+    /// Those of the call that a lone thread is entering, if they can be read without a wait.
+    pub(super) fn of(id: Tid, call: &Registers) -> Option<Self> {
+        let word = |offset| read_if_present(id, call.rdi.saturating_add(offset));
+        let (flags, exit_word) = match call.orig_rax.cast_signed() {
+            libc::SYS_fork => (0, 0),
+            libc::SYS_vfork => ((libc::CLONE_VM | libc::CLONE_VFORK).cast_unsigned().into(), 0),
+            libc::SYS_clone => (call.rdi, call.r10),
+            _ => word(0)
+                .and_then(|flags| Some((flags, if has(flags, libc::CLONE_CHILD_CLEARTID) { word(16)? } else { 0 })))?,
+        };
+        Some(Self { flags, exit_word: if has(flags, libc::CLONE_CHILD_CLEARTID) { exit_word } else { 0 } })
+    }
+
+    pub(super) fn shares_memory(self) -> bool {
+        has(self.flags, libc::CLONE_VM)
+    }
+
+    /// Whether the child could run in its parent's memory at the same time, or unseen.
+    pub(super) fn runs_beside(self) -> bool {
+        has(self.flags, libc::CLONE_UNTRACED | libc::CLONE_THREAD)
+            || (self.shares_memory() && !has(self.flags, libc::CLONE_VFORK))
+    }
+
+    /// Whether the child would need the whole filter, or could not add it.
+    pub(super) fn needs_whole_filter(self) -> bool {
+        self.runs_beside() || has(self.flags, libc::CLONE_NEWPID | libc::CLONE_NEWUSER | libc::CLONE_FILES)
+    }
 }
 
 impl Small {

@@ -14,12 +14,11 @@ use rustix::thread::{CapabilitySet, CapabilitySets, capabilities};
 use zerocopy::IntoBytes;
 
 use crate::calls::confinement::place_filter;
+use crate::calls::filter::Width;
 use crate::calls::{bpf, filter};
 
 /// What the tracer needs for a task that starts with the light filter.
 pub struct LightFilter {
-    /// The filter that widens it.
-    pub(super) rest: Vec<bpf::Instruction>,
     /// These select the calls before which it is widened, and those that have a handler.
     pub(super) widening: Vec<bpf::Instruction>,
     pub(super) whole: Vec<bpf::Instruction>,
@@ -29,16 +28,15 @@ impl LightFilter {
     /// Returns `None` unless this process can write to the memory of any program, as widening does.
     pub fn new(whole: &[Instruction]) -> Option<Self> {
         let may_write = capabilities(None).is_ok_and(|own| own.effective.contains(CapabilitySet::SYS_PTRACE));
-        (may_write && rustix::process::geteuid().is_root()).then(|| Self {
-            rest: bpf::encode_all(&filter::rest_of_light_program()),
-            widening: bpf::encode_all(&filter::program_for_widening()),
-            whole: bpf::encode_all(whole),
-        })
+        (may_write && rustix::process::geteuid().is_root())
+            .then(|| Self { widening: bpf::encode_all(&filter::program_for_widening()), whole: bpf::encode_all(whole) })
     }
 }
 
 /// The calls with which a thread widens its filter, and the memory that they borrow. No other thread runs in its process.
 pub struct Widening {
+    /// The width that it will have.
+    pub(super) to: Width,
     pub(super) memory: File,
     /// The address of the vDSO, and the word that [`BOOTSTRAP`] has replaced there.
     pub(super) code: (u64, u64),
@@ -62,7 +60,8 @@ pub fn capset_arguments(sets: CapabilitySets) -> [u32; 8] {
 }
 
 impl Widening {
-    pub(super) fn prepare(id: Tid, rest: &[bpf::Instruction]) -> io::Result<Self> {
+    pub(super) fn prepare(id: Tid, from: Width, to: Width) -> io::Result<Self> {
+        let rest = &bpf::encode_all(&filter::program_between(from, to))[..];
         let [vdso, stack] = proc::starts_of(id, ["[vdso]", "[stack]"])?;
         let own = capabilities(Pid::from_raw(id.0))?;
         let raised = CapabilitySets { effective: own.effective | (own.permitted & CapabilitySet::SYS_ADMIN), ..own };
@@ -82,7 +81,7 @@ impl Widening {
         // Root's program has its capabilities only in reserve if it is setuid to another user.
         let calls = if raised == own { vec![install] } else { vec![capset(lower), install, capset(raise)] };
         let forgo_privileges = (libc::SYS_prctl, [libc::PR_SET_NO_NEW_PRIVS.cast_unsigned().into(), 1, 0]);
-        Ok(Self { memory, code, scratch: (stack, former), calls, second_try: vec![install, forgo_privileges] })
+        Ok(Self { to, memory, code, scratch: (stack, former), calls, second_try: vec![install, forgo_privileges] })
     }
 
     /// The registers with which the thread makes its next call and then traps, if any is left.

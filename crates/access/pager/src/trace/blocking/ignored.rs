@@ -2,7 +2,7 @@
 //!
 //! The kernel queues such a signal for a traced process, and looks at its action only when a thread takes it. A lone thread
 //! takes it before it runs on, but another thread could stop ignoring it first. So that thread's `sigaction` waits until no
-//! thread has the signal pending or is stopped for it.
+//! thread has the signal pending, is stopped for it, or has been resumed with it and may have yet to look.
 
 use std::time::Duration;
 
@@ -10,6 +10,7 @@ use fatewire_sys::proc;
 use fatewire_sys::ptrace::{Resume, Tracee};
 use fatewire_sys::thread::Tid;
 
+use super::interrupt;
 use crate::calls::outcome::{Handled, Unhandled};
 use crate::calls::registers::again;
 use crate::calls::signals::SignalSets;
@@ -25,10 +26,17 @@ impl Tracer {
             return self.resume(id, Resume::Run(0));
         }
         let (own, bit, now) = (SignalSets::of(id), 1 << (signal - 1), self.control.clock.now());
+        // One that sleeps has looked, and one that runs will have by its next stop.
+        let may_yet_look = |it: &Tid| {
+            self.census.threads.get(it).is_some_and(|thread| thread.unchecked_signal == signal)
+                && proc::state(*it) == Some('R')
+                && interrupt(&self.census, *it).is_ok()
+        };
         // In this order, because a thread stops as it takes the signal.
         let has_any = |threads: Vec<Tid>| {
             threads.iter().any(|it| SignalSets::of(*it).pending() & bit != 0)
                 || threads.iter().any(|it| it.is_stopped_for(signal))
+                || threads.iter().any(may_yet_look)
         };
         if own.pending() & own.ignored != 0 {
             // It takes them on its way back to the call.

@@ -22,6 +22,13 @@ fn is_shielded(id: Tid, signal: i32) -> bool {
     signal == libc::SIGSTOP && id.signal_sender().is_ok_and(|sender| sender != 0) && proc::leads_namespace(id)
 }
 
+/// Whether a thread that has stopped with these registers is in no call, or in one that the kernel restarts exactly.
+fn is_left_to_kernel(now: &Registers) -> bool {
+    use libc::{SYS_futex, SYS_nanosleep, SYS_rt_sigprocmask, SYS_sched_yield, SYS_tgkill, SYS_wait4, SYS_waitid};
+    let calls = [SYS_futex, SYS_nanosleep, SYS_rt_sigprocmask, SYS_sched_yield, SYS_tgkill, SYS_wait4, SYS_waitid];
+    now.orig_rax.cast_signed() < 0 || calls.contains(&now.orig_rax.cast_signed())
+}
+
 /// Makes a thread's next instruction raise `signal`, since it must run none of its own once it is untraced.
 fn aim_at_fault(id: Tid, signal: i32) -> std::io::Result<()> {
     const NO_ADDRESS: u64 = 1 << 63;
@@ -61,8 +68,12 @@ impl Tracer {
             let begun = Registers { orig_rax: registers.rax, rax, rip: registers.rcx, ..registers };
             registers = if signal == 0 && self.blocking.threatened(id, &begun).is_some() { begun } else { registers };
         }
-        // The kernel would look at the action again, which another thread may have changed by then.
-        let signal = if signal != 0 && (is_unseen(id, signal) || is_shielded(id, signal)) { 0 } else { signal };
+        // Finding the action takes longer than the rest of the stop. If no call has to be resumed, the kernel can do that.
+        let is_unchecked = self.control.gate.is_none() && is_left_to_kernel(&registers);
+        self.census.thread(id).unchecked_signal = if is_unchecked { signal } else { 0 };
+        // Otherwise it would look at the action again, which another thread may have changed by then.
+        let is_dropped = signal != 0 && ((!is_unchecked && is_unseen(id, signal)) || is_shielded(id, signal));
+        let signal = if is_dropped { 0 } else { signal };
         let (call, result) = (registers.orig_rax.cast_signed(), registers.rax.cast_signed());
         // The `syscall` instruction leaves its return address in rcx. If rip differs, the kernel has already set up a
         // signal handler, and the call is over.
