@@ -200,6 +200,25 @@ class Hosts:
         run(inside(self.hub, "ip", "link", "set", f"to-{host}", "master", "hub"))
 
     @contextlib.contextmanager
+    def losing(self, host: str, one_in: int) -> Iterator[None]:
+        """Drops packets to and from the host at random."""
+        rules = "".join(f'{side} "to-{host}" meta protocol ip numgen random mod {one_in} == 0 drop; ' for side in ("iifname", "oifname"))
+        run(inside(self.hub, "nft", "-f", "-"), f"table bridge loss {{ chain loss {{ type filter hook forward priority 0; {rules}}}; }}")
+        yield
+        run(inside(self.hub, "nft", "delete", "table", "bridge", "loss"))
+
+    @contextlib.contextmanager
+    def narrowed(self, host: str, megabits: int, queue_kib: int) -> Iterator[None]:
+        """Limits what the host sends and receives. Each way has one queue, which heeds no packet's class."""
+        ends = [(host, "wire"), (self.hub, f"to-{host}")]
+        limits = "rate", f"{megabits}mbit", "burst", "96k", "limit", f"{queue_kib}k"
+        for place, device in ends:
+            run(inside(place, "tc", "qdisc", "add", "dev", device, "root", "tbf", *limits))
+        yield
+        for place, device in ends:
+            run(inside(place, "tc", "qdisc", "delete", "dev", device, "root"))
+
+    @contextlib.contextmanager
     def delaying(self, host: str, sent_ms: int, received_ms: int = 0) -> Iterator[None]:
         """Delays what the host sends and receives. Its link takes a detour, since not every kernel has netem."""
         near, far, detour = f"near-{host}", f"far-{host}", f"via-{host}"

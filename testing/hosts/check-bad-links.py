@@ -3,7 +3,8 @@
 
 `bench pages` loads the rack as hard as it can, through the library and NBD, and `chaos --no-faults` checks every
 promise beside it. No other blade may die. With --flap nothing is killed, and one host after another is cut off for up
-to 0.6 s, again and again. Each host is a network namespace. Needs root, iproute2 and nftables, and
+to 0.6 s, again and again. With --soak each fault is a flap, heavy loss or a narrow link, and --rounds repeats the
+run on the same rack. Each host is a network namespace. Needs root, iproute2 and nftables, and
 for --delay vde-switch and vde-wirefilter.
 """
 
@@ -16,6 +17,7 @@ import signal
 import subprocess
 import sys
 import time
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
@@ -34,6 +36,7 @@ LOADS = {
     "thin": ["--clients=24", "--depth=1"],
     "nbd": ["--clients=1", "--nbd"],
 }
+Fault = Callable[[Hosts, str, random.Random], None]
 BLADES = ["c-r0-mem0", "e-r0-proc0"]
 
 
@@ -48,33 +51,52 @@ def kill_in_turn(rack: Hosts, gap: float) -> None:
         rack.seen_from(part["host"]).must("start", part["name"])
 
 
-def flap_in_turn(rack: Hosts, seconds: float, dice: random.Random) -> None:
+def flap(rack: Hosts, host: str, dice: random.Random) -> None:
+    down, up = dice.uniform(0.02, 0.6), dice.uniform(0.2, 1)
+    print(f"{time.strftime('%T')} {host} is down for {down:.2f} s and up for {up:.2f} s", file=sys.stderr)
+    for _ in range(dice.randint(1, 6)):
+        with rack.unplugged(host):
+            time.sleep(down)
+        time.sleep(up)
+
+
+def lose(rack: Hosts, host: str, dice: random.Random) -> None:
+    one_in = dice.choice([20, 50, 200])
+    print(f"{time.strftime('%T')} {host} loses one packet in {one_in}", file=sys.stderr)
+    with rack.losing(host, one_in):
+        time.sleep(dice.uniform(1, 6))
+
+
+def narrow(rack: Hosts, host: str, dice: random.Random) -> None:
+    megabits, queue_kib = dice.choice([50, 100, 300]), dice.choice([256, 2048, 8192])
+    print(f"{time.strftime('%T')} {host} has {megabits} Mbit/s and a queue of {queue_kib} KiB", file=sys.stderr)
+    with rack.narrowed(host, megabits, queue_kib):
+        time.sleep(dice.uniform(2, 10))
+
+
+def disturb(rack: Hosts, seconds: float, faults: Sequence[Fault], dice: random.Random) -> None:
     end = time.monotonic() + seconds
     while time.monotonic() < end:
-        host, down, up = dice.choice(list(HOSTS)), dice.uniform(0.02, 0.6), dice.uniform(0.2, 1)
-        print(f"{time.strftime('%T')} {host} is down for {down:.2f} s and up for {up:.2f} s", file=sys.stderr)
-        for _ in range(dice.randint(1, 6)):
-            with rack.unplugged(host):
-                time.sleep(down)
-            time.sleep(up)
+        dice.choice(faults)(rack, dice.choice(list(HOSTS)), dice)
 
 
-def play(rack: Hosts, args: argparse.Namespace) -> list[str]:
+def play(rack: Hosts, args: argparse.Namespace, seed: int) -> list[str]:
     """Returns the failed checks."""
+    began, faults = time.time_ns(), [flap, lose, narrow] if args.soak else [flap] * args.flap
 
     def start(host: str, *words: str) -> subprocess.Popen[bytes]:
         argv = rack.command(host, *words, "--json", f"--seconds={args.seconds}")
         return subprocess.Popen(argv, stdout=subprocess.PIPE)
 
     loads = {name: start("d", "bench", "pages", "--size=64MiB", *words) for name, words in LOADS.items()}
-    loads["chaos"] = start("e", "chaos", "--no-faults", f"--seed={args.seed}")
+    loads["chaos"] = start("e", "chaos", "--no-faults", f"--seed={seed}")
     time.sleep(args.seconds / 10)
     with (
         rack.delaying("g", args.delay, args.delay) if args.delay else contextlib.nullcontext(),
         rack.damaging(args.lose, args.alter) as packets,
     ):
-        if args.flap:
-            flap_in_turn(rack, args.seconds * 3 / 4, random.Random(args.seed))
+        if faults:
+            disturb(rack, args.seconds * 3 / 4, faults, random.Random(seed))
         else:
             kill_in_turn(rack, args.seconds / 4)
     print("packets:", packets)
@@ -84,8 +106,9 @@ def play(rack: Hosts, args: argparse.Namespace) -> list[str]:
         print(f"{name}:", {key: value for key, value in report.items() if isinstance(value, int | float)})
         broken = [it for it in report.get("promises", []) if it["violations"]]
         failures += [f"{name} failed: {broken}"] if load.returncode else []
-    dead = {event["part"] for event in rack.seen_from("d").events("declared")}
-    needless = [part for part in dead if part and (args.flap or part not in BLADES) and "switch" not in part]
+    dead = [it["part"] for it in rack.seen_from("d").events("declared") if it["part"] and it["unix_ns"] > began]
+    needless = [part for part in dead if (faults or part not in BLADES) and "switch" not in part]
+    print(f"seed {seed}: declared dead: {dead}", flush=True)
     rack.await_health()
     rack.ask("scrub")
     return failures + [f"{part} died" for part in needless]
@@ -100,10 +123,12 @@ def main() -> int:
     parser.add_argument("--alter", type=int, default=10_000, metavar="N", help="change one packet in N")
     parser.add_argument("--delay", type=int, default=0, metavar="MS", help="each way, for one host of blades")
     parser.add_argument("--flap", action="store_true", help="make links flap, in place of the kills")
+    parser.add_argument("--soak", action="store_true", help="make links flap, lose packets and fill, in place of the kills")
+    parser.add_argument("--rounds", type=int, default=1, help="runs of --seconds each, with the following seeds")
     parser.add_argument("--keep", type=Path, help="use this folder, and leave the hosts' logs in it")
     args = parser.parse_args()
     with started(args.binary, HOSTS, "d", args.keep) as rack:
-        failures = play(rack, args)
+        failures = [f"seed {seed}: {it}" for seed in range(args.seed, args.seed + args.rounds) for it in play(rack, args, seed)]
         print(rack.ask("events") if failures else "", *failures or ["every promise was kept"], sep="\n")
     return 1 if failures else 0
 

@@ -2,8 +2,6 @@
 
 Host c loses all packets for 0.72 s, and nothing else happens. The kernel times that. CONTROL=1 cuts it off for 0.2 s.
 """
-# expected to fail: On crowded cores, a cut of 0.7 s can rarely still get one of the host's blades declared silent.
-# race: It shows in about one run of 30, beside load.
 
 import time
 

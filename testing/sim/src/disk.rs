@@ -39,13 +39,14 @@ struct Copy {
 
 impl Copy {
     /// Corrupts the image that a page has now. A loss of power does not undo that.
-    fn rot(&mut self, page: u32) {
-        let Some(Some(image)) = self.now.pages.get(&page).cloned() else { return };
+    fn rot(&mut self, page: u32) -> Image {
+        let image = self.now.pages.get(&page).cloned()??;
         let holds_it = |it: &&mut Snapshot| it.pages.get(&page).is_some_and(|it| it.as_ref() == Some(&image));
         for snapshot in self.unsynced.iter_mut().chain([&mut self.now]).filter(holds_it) {
             snapshot.pages.insert(page, None);
             snapshot.sums.insert(page, Some(checksum(xxh3_64(&*image))));
         }
+        Some(image)
     }
 }
 
@@ -61,9 +62,16 @@ pub struct Contents {
     copies: BTreeMap<GroupId, Copy>,
     /// How far each copy ever came in each term, whatever has become of it since.
     reached: BTreeMap<(GroupId, u64), u64>,
+    /// Each image that a fault has made corrupt here.
+    rotted: Vec<(GroupId, u32, Arc<Page>)>,
 }
 
 impl Contents {
+    fn rot(&mut self, group: GroupId, page: u32) {
+        let image = self.copies.get_mut(&group).and_then(|copy| copy.rot(page));
+        self.rotted.extend(image.map(|image| (group, page, image)));
+    }
+
     fn sync_stamp(&mut self) {
         self.stamps[1] = self.stamps[0];
     }
@@ -107,6 +115,17 @@ impl Disk {
         self.contents().copies.get(&group)?.now.pages.get(&page).cloned()
     }
 
+    /// What a corrupt page should hold, if a fault on one of the `disks` has made it corrupt, since copying spreads that. It has
+    /// no image once it has lost its checksum.
+    pub fn lost_image<'a>(&self, group: GroupId, page: u32, disks: impl Iterator<Item = &'a Self>) -> Option<Image> {
+        let sum = self.contents().copies[&group].now.sums[&page];
+        let mut rotted =
+            disks.flat_map(|disk| disk.contents().rotted.clone()).filter(|it| (it.0, it.1) == (group, page));
+        rotted
+            .find(|(.., image)| sum.is_none_or(|sum| sum == checksum(xxh3_64(&**image))))
+            .map(|(.., image)| sum.and(Some(image)))
+    }
+
     /// Takes each copy back to its last sync, or to some commit since.
     pub fn lose_power(&self, random: &mut impl Rng) {
         let [_, synced] = self.contents().stamps;
@@ -123,7 +142,11 @@ impl Disk {
 
     pub fn restore(&self, backup: Contents) {
         let mut contents = self.contents();
-        *contents = Contents { reached: std::mem::take(&mut contents.reached), ..backup };
+        *contents = Contents {
+            reached: std::mem::take(&mut contents.reached),
+            rotted: std::mem::take(&mut contents.rotted),
+            ..backup
+        };
     }
 
     /// Exchanges the copies of two disks.
@@ -147,14 +170,15 @@ impl Disk {
         let mut contents = self.contents();
         let pages = contents.copies.iter().flat_map(|(id, copy)| copy.now.pages.keys().map(|page| (*id, *page)));
         if let Some((group, page)) = pages.choose(random) {
-            contents.copies.entry(group).and_modify(|copy| copy.rot(page));
+            contents.rot(group, page);
         }
     }
 
     /// Flips a bit in this page of every copy.
     pub fn rot_page(&self, page: u32) {
-        for copy in self.contents().copies.values_mut() {
-            copy.rot(page);
+        let mut contents = self.contents();
+        for group in contents.copies.keys().copied().collect::<Vec<_>>() {
+            contents.rot(group, page);
         }
     }
 

@@ -365,15 +365,21 @@ impl Rig {
             let members = &view.groups[&extent.group].members;
             let members = members.iter().filter_map(|incarnation| self.holder(view, *incarnation));
             for part in members.filter(|part| part.kind == PartKind::Memory) {
+                // A corrupt page must be one that a fault has hit, and any checksum that it has kept must be a fresh value's.
+                let lost = || part.disk.lost_image(extent.group, page, self.parts.iter().map(|it| &it.disk));
                 let value = match part.disk.peek(extent.group, page) {
-                    // A page that a scenario has made corrupt holds no value at all.
-                    Some(None) => continue,
-                    image => image.flatten().map_or(0, |image| value_in(&*image, cell)),
+                    Some(Some(image)) => Some(value_in(&*image, cell)),
+                    Some(None) => match lost() {
+                        Some(None) => continue,
+                        image => image.flatten().map(|image| value_in(&*image, cell)),
+                    },
+                    None => Some(0),
                 };
-                let (fresh, at) = (history.is_fresh(cell, value), fatewire_check::record::Clock(self.now()));
+                let (fresh, at) =
+                    (value.is_some_and(|it| history.is_fresh(cell, it)), fatewire_check::record::Clock(self.now()));
                 history.record.expect(Promise::WritesSurvive, fresh, || {
                     format!(
-                        "at {at} {} holds {value} in r{region} half-page {half}, and clients know better",
+                        "at {at} {} holds {value:?} in r{region} half-page {half}, and clients know better",
                         part.name
                     )
                 });

@@ -5,6 +5,7 @@ use crate::domain::{Domain, Seeds, Touch};
 use crate::page::Watermark;
 use crate::*;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// A message to a switch's control lane. The first message on a link determines what the link is for.
@@ -66,14 +67,14 @@ pub struct Renewal {
     pub asked: Time,
     /// The active switch's assessment of its own connectivity.
     pub condition: Condition,
-    /// The blades and processors that the active switch does not hear, or that it would give up to end a stall.
+    /// The blades and processors that the active switch does not hear.
     pub unheard: Vec<Incarnation>,
     /// The active switch's timeouts, which differ from the standby's while the hosts take on a new round trip.
     pub timing: Timing,
     /// Whether the active switch took over although it is drained, for a fault that a standby cannot see in itself. The
     /// other switch would meet that fault again, so the drain is no reason for it to take over.
     pub stands_in: bool,
-    /// The lanes of parts to which the standby must make new links before it takes over for [`Condition::Stalled`].
+    /// The lanes of parts that the standby is to try for its [`Opinion`].
     pub trials: Vec<(Incarnation, Lane)>,
     /// The parts that the active switch knows of, if no majority answers it and so its rows may be out of date.
     pub known: Option<Vec<Incarnation>>,
@@ -86,23 +87,52 @@ pub struct Renewal {
 pub enum Condition {
     /// The switch hears every part, and its grants arrive in time.
     Well,
-    /// Some part has gone quiet, and the switch wants the standby's [`Opinion`].
+    /// Some part has gone quiet or gets no pages, and the switch wants the standby's [`Opinion`].
     InDoubt,
     /// The switch's grants are late or missing. The standby should take over if its own would arrive in time, and if it
     /// hears as many parts.
     Slow,
-    /// The standby would lose less than the active switch by declaring the parts that it does not hear, and should take
-    /// over.
-    CutOff,
+    /// The standby would lose less than the active switch, which misses some part on this path. It should take over.
+    CutOff(Path),
     /// No controller majority answers the switch. The standby should take over if one answers it, and if it hears as
     /// many parts.
     NoMajority,
-    /// Some blades answer the switch's heartbeats but not its dials or its requests for pages, and their deaths would do
-    /// harm. Or one of its pipelines does not run, or its pages miss a processor's host. The standby should take over as for
-    /// `NoMajority`.
-    Stalled,
+    /// One of the switch's pipelines does not run. The standby should take over as for `NoMajority`.
+    Starved,
     /// Like `InDoubt`, and the switch's links are probably full. A short gap in its renewals is then no reason to take over.
     Congested,
+}
+
+/// What may fail between a switch and a part.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Path {
+    /// Heartbeats or their answers, and so everything.
+    Heartbeats,
+    /// Only pages, or the new connections that would carry them.
+    Pages,
+}
+
+/// The result of a switch's trial of a part that it hears. Worse results are greater.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Proof {
+    /// A new link carried a page both ways, and a processor dialled back.
+    Passed,
+    /// No trial has ended yet.
+    #[default]
+    Untried,
+    /// The trial did not get this far.
+    Failed(Lack),
+}
+
+/// The steps of a trial.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Lack {
+    /// A dial, and the answer to a ping.
+    Link,
+    /// The echo of a page.
+    Pages,
+    /// A processor's call.
+    Call,
 }
 
 /// The standby's report of its own connectivity.
@@ -110,8 +140,8 @@ pub enum Condition {
 pub struct Opinion {
     /// The time of the [`Renewal`] that this answers.
     pub asked: Time,
-    /// The blades and processors that answer the standby's heartbeats.
-    pub heard: Vec<Incarnation>,
+    /// The blades and processors that answer the standby's heartbeats, each with the result of its trials.
+    pub heard: BTreeMap<Incarnation, Proof>,
     /// Whether a controller majority answers the standby quickly enough for it to keep a lease.
     pub can_serve: bool,
 }

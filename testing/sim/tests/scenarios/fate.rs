@@ -329,6 +329,22 @@ fn survivors_do_not_go_on_when_the_declaration_is_refused() {
 }
 
 #[test]
+fn a_core_that_goes_away_at_the_end_of_a_short_cut_kills_nobody() {
+    play(|it| {
+        let cut = it.fault(Fault::Split(vec![it.a], vec![it.s0, it.s1]));
+        it.rig.run_for(720 * MILLISECOND);
+        it.rig.set_core_stalled(true);
+        let pause = it.fault(Fault::Pause(it.a));
+        it.lift(&cut);
+        it.rig.run_for(500 * MILLISECOND);
+        it.rig.set_core_stalled(false);
+        it.lift(&pause);
+        it.rig.run_for(2 * SECOND);
+        assert!(!it.is_dead(it.a));
+    });
+}
+
+#[test]
 fn a_part_that_sleeps_on_a_core_that_is_away_is_not_dead() {
     for sleeper in [|it: &Scene| it.p0, |it: &Scene| it.a, |it: &Scene| it.s0] {
         play(|it| {

@@ -303,6 +303,43 @@ fn neither_load_nor_idle_tasks_lengthen_the_stall_after_a_power_cut() {
 }
 
 #[test]
+fn idle_tasks_do_not_make_a_switch_sit_out_a_long_cut() {
+    let mut it = Fixture::shaped(0, Shape { timing: NETWORK, tables: Default::default(), ..Shape::default() });
+    let idle: Vec<_> = (0..256).map(|_| it.rig.start_task(TaskSpec::on(it.rig.part("proc0"), &[]))).collect();
+    // A part that returns is a sign of congestion, which only load may make count.
+    for (millis, takeovers) in [(700, 1), (700, 2), (6000, 3)] {
+        it.rig.run_for(3 * SECOND);
+        it.fault(Fault::Cut(it.rig.host("proc0"), it.rig.host_of(it.rig.active_switch())));
+        it.all_write_within(700 * MILLISECOND);
+        it.rig.run_for(millis * MILLISECOND);
+        it.heal();
+        assert_eq!(it.takeovers(), takeovers);
+    }
+    assert_no_blade_died(&it);
+    assert!(idle.into_iter().all(|task| it.rig.task(task).noticed == NEVER));
+    assert_eq!(it.rig.finish().tally.broken(), []);
+}
+
+#[test]
+fn leases_that_queue_behind_pages_do_not_cut_a_processor_off() {
+    play_with(NETWORK, |it| {
+        let reader = it.rig.start_task(TaskSpec { depth: 256, ..TaskSpec::on(it.rig.part("proc1"), &[it.region]) });
+        load(it, reader, 10);
+        // The queue fills over a second, so no gap between two heartbeats is long.
+        for step in 1..=8 {
+            it.heal();
+            it.fault(Fault::Slow(it.rig.host("proc0"), it.active.clone(), step * 45 * MILLISECOND));
+            load(it, reader, 1);
+        }
+        load(it, reader, 60);
+        assert_eq!(it.takeovers(), 0);
+        // Without load, the same delay is the path's.
+        it.settles_after(1);
+        assert_no_blade_died(it);
+    });
+}
+
+#[test]
 fn short_silences_of_every_active_switch_cause_few_takeovers() {
     play_with(NETWORK, |it| {
         congest(it, 3, |it, host| Fault::Slow(host.clone(), it.all_but(&host), 150 * MILLISECOND));
@@ -599,13 +636,13 @@ fn no_death_is_proposed_while_a_stalled_switch_waits_to_be_replaced() {
 }
 
 #[test]
-fn blades_whose_page_links_stall_under_both_switches_are_declared_dead_after_one_takeover() {
+fn blades_whose_page_links_stall_under_both_switches_are_declared_dead_without_a_takeover() {
     play(|it| {
         it.fault(Fault::CutPageLinks(it.rig.parts(PartKind::Switch), it.rig.parts(PartKind::Memory)));
         let writer = it.tasks[0];
         it.rig.request(writer, Verb::Write, it.region, 0);
         assert!(it.rig.run_until(28 * SECOND, |rig| rig.task(writer).noticed != NEVER));
-        assert_eq!(it.takeovers(), 1);
+        assert_eq!(it.takeovers(), 0);
     });
 }
 
@@ -956,6 +993,43 @@ fn a_switch_that_processors_can_no_longer_dial_gives_way_and_says_why() {
         assert!(it.trouble().contains(" can make no new connection to switch"), "{}", it.trouble());
         it.rig.lift(&wall);
         it.fault(Fault::DropDials(it.rig.parts(PartKind::Processor), it.active.clone()));
+        it.settles_after(1);
+        assert_no_blade_died(it);
+    });
+}
+
+#[test]
+fn a_switch_that_drops_dials_or_large_packets_is_left_in_half_a_second() {
+    for fault in [Fault::DropDials, Fault::SmallMtu] {
+        play_with(NETWORK, |it| {
+            it.fault(fault(it.all_but(&it.active), it.active.clone()));
+            assert!(it.rig.run_until(500 * MILLISECOND, |rig| rig.view().active.unwrap().epoch.number() > 1));
+            it.settles_after(1);
+            assert_no_blade_died(it);
+        });
+    }
+}
+
+#[test]
+fn a_processors_own_firewall_causes_no_takeover_when_it_comes_or_goes() {
+    play_with(NETWORK, |it| {
+        for tenths in [2, 3, 5, 8, 13, 34] {
+            it.fault(Fault::DropDials(it.rig.host("proc0"), it.rig.parts(PartKind::Switch)));
+            it.rig.run_for(tenths * 100 * MILLISECOND);
+            it.heal();
+            it.rig.run_for(1500 * MILLISECOND);
+        }
+        it.settles_after(0);
+    });
+}
+
+#[test]
+fn a_takeover_saves_a_blade_that_only_the_active_switchs_pages_miss() {
+    play(|it| {
+        let member = it.rig.view().groups.values().next().unwrap().members[0];
+        let blade = it.rig.part(&it.rig.view().parts[&member.part].name);
+        it.fault(Fault::CutPageLinks(vec![it.rig.active_switch()], vec![blade]));
+        it.all_write_within(6 * SECOND);
         it.settles_after(1);
         assert_no_blade_died(it);
     });

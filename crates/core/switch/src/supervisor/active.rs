@@ -13,14 +13,14 @@ use super::cuts::Cuts;
 use super::declaration::{Declaration, Untold};
 use super::departures::Departures;
 use super::detector::diagnosis;
-use super::detector::second_opinion::SecondOpinion;
-use super::detector::stalls::Stalls;
-use super::detector::suspects::{LaneWaits, Suspects};
+use super::detector::reach::Reach;
+use super::detector::slowness::Load;
+use super::detector::suspects::Suspects;
+use super::detector::trials::Trials;
 use super::failover::announcer::Announcer;
 use super::failover::confirmation::Confirmation;
 use super::failover::lease::Lease;
 use super::failover::standby::Standby;
-use super::failover::trials::Trials;
 use super::failover::vouching::Vouching;
 use super::groups::Groups;
 use super::marks::MarkKeeper;
@@ -33,8 +33,8 @@ use super::what_ifs::WhatIfs;
 use crate::mail::{Mail, Message, Report};
 use fatewire_wire::command::{Command, Outcome};
 use fatewire_wire::controller::RequestId;
-use fatewire_wire::domain::{Cause, Edge, Seeds, Touch, Verdict};
-use fatewire_wire::switch::{Answer, Condition, Health, Opinion, Question, ToProcessor, ToSwitch};
+use fatewire_wire::domain::{Cause, Edge, Seeds, Touch};
+use fatewire_wire::switch::{Answer, Health, Opinion, Question, ToProcessor, ToSwitch};
 use fatewire_wire::view::{Change, Detect, MappingRow, PartKind, RegionState, TaskRow, TaskState, Update, View};
 use fatewire_wire::{Event, Incarnation, Io, Lane, LinkId, Malformed, PipelineId, SwitchEpoch, TaskId, Time};
 use std::collections::{BTreeMap, BTreeSet};
@@ -48,8 +48,7 @@ pub struct ActiveRole {
     epoch: SwitchEpoch,
     began: Time,
     lease: Lease,
-    second_opinion: SecondOpinion,
-    stalls: Stalls,
+    reach: Reach,
     processors: Processors,
     groups: Groups,
     marks: MarkKeeper,
@@ -88,16 +87,13 @@ impl ActiveRole {
     pub fn begin(now: Time, base: &mut Base, epoch: SwitchEpoch, standby: &Standby, io: &mut impl Io<Mail>) -> Self {
         tracing::info!(switch_epoch = epoch.number(), "promoted");
         let view = base.uplink.view();
-        let follows_stall = standby.last_report() == Some(Condition::Stalled);
-        let second_opinion = if follows_stall { SecondOpinion::after_stall(base) } else { SecondOpinion::default() };
         base.tables.begin_switch_epoch(epoch);
         base.watch.begin_switch_epoch(view, epoch, io);
         Self {
             epoch,
             began: now,
             lease: Lease::new(now, base, epoch, standby),
-            second_opinion,
-            stalls: Stalls::new(base, follows_stall),
+            reach: Reach::new(base, standby.last_report()),
             processors: Processors::inherit(now, view, standby.timing(base).slack(), standby.excused()),
             groups: Groups::inherit(view, epoch, io),
             marks: MarkKeeper::inherit(view),
@@ -187,7 +183,7 @@ impl ActiveRole {
         if let Some((standby, _)) = sender.filter(|(_, row)| row.kind == PartKind::Switch && switch_epoch == self.epoch)
         {
             base.watch.heard_of(standby);
-            self.second_opinion.received(base, opinion);
+            self.reach.received(base, opinion);
         }
     }
 
@@ -199,13 +195,13 @@ impl ActiveRole {
         event: &Event<'_, Mail>,
         io: &mut impl Io<Mail>,
     ) -> bool {
-        self.lease.handle(now, base, event, &mut self.second_opinion, io)
+        self.lease.handle(now, base, event, &mut self.reach, io)
             || self.announcer.handle(base, event, io)
-            || self.stalls.of_processors.handle(now, event, io)
+            || self.reach.trials.handle(base, event, io)
     }
 
     pub fn trials(&mut self) -> &mut Trials {
-        &mut self.stalls.of_processors
+        &mut self.reach.trials
     }
 
     pub fn accepted_link_closed(&mut self, base: &Base, link: LinkId) {
@@ -280,8 +276,6 @@ impl ActiveRole {
             Message::Commit(group, epoch, commit) => self.groups.commit(group, epoch, commit),
             Message::Report(pipeline, report) => {
                 self.balancer.count(&report.requests);
-                let requests = report.requests.iter().map(|it| it.requests).sum();
-                base.watch.slowness.count_requests(requests);
                 for (name, at) in &report.relays_heard {
                     if let Some(processor) = view.part_named(name).and_then(|(part, _)| view.incarnation(part)) {
                         base.watch.heard_by_pipeline(processor, now.since(*at));
@@ -345,20 +339,22 @@ impl ActiveRole {
     /// at the processors.
     fn hold(&mut self, now: Time, base: &mut Base, io: &mut impl Io<Mail>) {
         self.lease.measure_congestion(now, base);
-        let mut lane_waits = LaneWaits::default();
         for (pipeline, report) in &self.reports {
             for (incarnation, at) in &report.heard {
                 base.watch.heard_by_pipeline(*incarnation, now.since(*at));
             }
-            lane_waits.add(*pipeline, report, self.lease.congestion.patience());
             for (incarnation, _) in &report.unanswered {
                 if base.watch.returned.contains(incarnation) {
                     io.post(Lane::Data(*pipeline), Mail(Message::Redial(*incarnation)));
                 }
             }
         }
-        let (proposed, sound_for) = (self.declaration.proposed_parts(), self.lease.isolation.sound_for(base));
-        let suspects = Suspects::weigh(now, base, &self.processors, &lane_waits, proposed, sound_for);
+        let sound_for = self.lease.isolation.sound_for(base);
+        self.reach.weigh(now, base, &self.processors, &self.reports, (&mut self.lease.congestion, sound_for));
+        let (view, proposed) = (base.uplink.view(), self.declaration.proposed_parts());
+        let suspects = Suspects::weigh(&self.reach.table, &self.reach.judge, view, proposed, |blade, is_doubted| {
+            base.watch.may_hide_last_copy(view, blade, is_doubted)
+        });
         (self.doubted, self.unlinked) = (suspects.doubted, suspects.unlinked);
         let mut seeds = Seeds {
             parts: suspects.verdicts,
@@ -366,23 +362,6 @@ impl ActiveRole {
             regions: self.marks.seeds(base.uplink.view()),
         };
         seeds.regions.extend(self.groups.missing.seeds(base.uplink.view()));
-        self.second_opinion.weigh(base, &self.processors, &mut self.lease.congestion);
-        self.stalls.weigh(now, base, &self.processors, &self.second_opinion, &lane_waits);
-        let is_doubtful = |incarnation: &Incarnation| {
-            let silence = base.uplink.view().parts[&incarnation.part].detect.silence;
-            self.second_opinion.defers(base, *incarnation, &Verdict::Silent)
-                || self.stalls.defers(base, *incarnation)
-                || sound_for < silence
-        };
-        seeds.parts.retain(|incarnation, verdict| match verdict {
-            // A part that has missed the roll call may be serving with switches that the log has forgotten.
-            Verdict::Silent => !is_doubtful(incarnation) && !base.uplink.view().era.absent.contains(&incarnation.part),
-            // A firewall that rejects this switch alone also closes a processor's link.
-            Verdict::LinkClosed => {
-                base.watch.has_crashed(incarnation.part) || !self.second_opinion.defers(base, *incarnation, verdict)
-            }
-            _ => true,
-        });
         // While processors are still confirming the current hold, newly condemned tasks are left for the next
         // declaration, unless they lost writes. Each could add a program that takes a whole lease to freeze, so a
         // stream of crashes could otherwise delay the declaration for ever.
@@ -464,10 +443,10 @@ impl ActiveRole {
 
     pub fn tick(&mut self, now: Time, base: &mut Base, io: &mut impl Io<Mail>) -> Time {
         self.hold(now, base, io);
-        self.stalls.try_processors(now, base, &self.processors, io);
+        self.reach.try_parts(base, &self.processors, io);
         self.lease.pass_on_excuses(now, self.processors.excuses(now));
         let probe = self.declaration.rests_on_silence();
-        let mut due = self.lease.tick(now, base, probe, &self.second_opinion, &self.stalls, io);
+        let mut due = self.lease.tick(now, base, probe, &self.reach, io);
         if let Some(at) = self.lease.started(now) {
             self.processors.switch_epoch_started(at);
             self.groups.propose(now, base);
@@ -486,16 +465,19 @@ impl ActiveRole {
         if base.watch.misses_a_heartbeat(base.uplink.view()) {
             base.tables.pause_rebuilds(now + REBUILD_PAUSE);
         }
-        diagnosis::publish(now, base, &self.lease, &self.second_opinion, &self.stalls);
+        diagnosis::publish(now, base, &self.lease, &self.reach);
         for (group, blade) in base.watch.strays.drain(..) {
             self.groups.stray_listed(base.uplink.view(), group, blade, io);
         }
         self.scrubs.tick(base.uplink.view(), &self.groups, io);
         let is_rebuilding = self.reports.values().any(|report| !report.rebuilding.is_empty());
         self.balancer.tick(now, base, self.doubted.is_empty() && !is_rebuilding);
-        if let Some((_, me)) = base.uplink.view().active_switch()
-            && let Some((blade, by)) = base.watch.slowness.tick(now, me.address.ip(), base.timing, is_rebuilding)
-        {
+        let load = match self.lease.congestion.is_loaded() {
+            _ if is_rebuilding => Load::Rebuild,
+            true => Load::Requests,
+            false => Load::Light,
+        };
+        if let Some((blade, by)) = base.watch.slowness.tick(now, self.reach.table.host, base.timing, load) {
             base.uplink.propose(now, Command::ReportSlowness { switch: self.epoch, blade, by });
         }
         let view = base.uplink.view();

@@ -199,8 +199,8 @@ impl Supervisor {
                 if let Some((part, _)) = base.uplink.view().part_named(name) {
                     base.watch.called_back(part);
                     match role {
-                        Role::Standby(standby) => standby.trials.called_back(now, part, io),
-                        Role::Active(role) => role.trials().called_back(now, part, io),
+                        Role::Standby(standby) => standby.trials.called_back(part, io),
+                        Role::Active(role) => role.trials().called_back(part, io),
                     }
                 }
                 self.accepted.remove(&link);
@@ -265,7 +265,7 @@ impl Machine for Supervisor {
             return;
         }
         let was_dialled = match &mut self.role {
-            Role::Standby(standby) => standby.handle_dialled(now, &event, io),
+            Role::Standby(standby) => standby.trials.handle(base, &event, io),
             Role::Active(role) => role.handle_dialled(now, base, &event, io),
         };
         if was_dialled {

@@ -23,6 +23,17 @@ pub fn living(view: &View) -> impl Iterator<Item = Incarnation> {
     view.parts.iter().filter(|(_, row)| row.kind == PartKind::Processor).filter_map(|(part, _)| view.incarnation(*part))
 }
 
+/// How far the leases that a processor had received lagged behind those sent to it.
+#[derive(Clone, Copy, Default)]
+pub struct Lag {
+    /// As of its last heartbeat. This keeps growing on a link that works in one direction only.
+    pub latest: Duration,
+    /// The lesser lag of the last two leases that it has received, which is the delay of a queue.
+    pub standing: Duration,
+    /// The last lease that it has received, and its lag.
+    received: (Time, Duration),
+}
+
 #[derive(Default)]
 struct Processor {
     link: Option<LinkId>,
@@ -39,8 +50,7 @@ struct Processor {
     beat: Option<Time>,
     /// The timestamps of the first and the last heartbeat in the current unbroken run of answered heartbeats.
     answered: Option<(Time, Time)>,
-    /// How far the leases that the processor had received lagged behind those sent to it, as of its last heartbeat.
-    lag: Duration,
+    lag: Lag,
     /// A lease that no heartbeat has acknowledged yet: its heartbeat's timestamp, and when this switch sent it.
     unacknowledged: Option<(Time, Time)>,
     /// A time on this switch's clock after which the last heartbeat was certainly sent, and the tasks that it listed as
@@ -136,7 +146,11 @@ impl Processors {
         if processor.beat.replace(asked).is_some() {
             processor.answered = None;
         }
-        processor.lag = processor.answered.map_or(Duration::ZERO, |(first, last)| last.since(first.max(leased)));
+        let lag = &mut processor.lag;
+        lag.latest = processor.answered.map_or(Duration::ZERO, |(first, last)| last.since(first.max(leased)));
+        if lag.received.0 < leased {
+            lag.standing = std::mem::replace(&mut lag.received, (leased, lag.latest)).1.min(lag.latest);
+        }
     }
 
     /// The latest time at which the processor is known to have been alive, and `task` on it not to have been failing.
@@ -145,10 +159,8 @@ impl Processors {
         processor.map_or(Time(0), |processor| processor.beat_after)
     }
 
-    /// How long the processor has been missing this switch's leases, although its heartbeats arrive. This detects a
-    /// link that works in one direction only.
-    pub fn lag(&self, incarnation: Incarnation) -> Duration {
-        self.processors.get(&incarnation).map_or(Duration::ZERO, |processor| processor.lag)
+    pub fn lag(&self, incarnation: Incarnation) -> Lag {
+        self.processors.get(&incarnation).map_or(Lag::default(), |processor| processor.lag)
     }
 
     /// Answers each pending heartbeat with a lease. Call it only while the switch holds its own lease.

@@ -48,7 +48,7 @@ impl DetectorClock {
     }
 
     /// Starts a stall probe if the clock has passed `doubt` and no probe has started since then. The clock then
-    /// advances by at most [`LATENESS`] until every core has run the probe. Callers pass a time halfway through a
+    /// advances by at most [`LATENESS`] until every core has run the probe. Callers pass a time within a
     /// timeout, so that a stalled core cannot make the timeout expire.
     pub fn confirm(&mut self, doubt: Time) {
         if self.probe_began.1 < doubt && doubt <= self.clock && !self.cores.is_under_way() {

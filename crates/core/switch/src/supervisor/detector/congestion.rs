@@ -130,9 +130,13 @@ impl Congestion {
         self.is_draining
     }
 
-    /// There never is one on one host, which has no network.
+    /// Whether enough pages pass to fill a link. One host has none.
+    pub fn is_loaded(&self) -> bool {
+        self.timing != Timing::LOOPBACK && self.flowed_within(LOADED_FOR)
+    }
+
     fn has_sign(&self) -> bool {
-        self.timing != Timing::LOOPBACK && self.clock < self.until && self.flowed_within(LOADED_FOR)
+        self.clock < self.until && self.is_loaded()
     }
 
     pub fn is_suspected(&self) -> bool {

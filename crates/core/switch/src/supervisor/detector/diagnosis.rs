@@ -1,37 +1,41 @@
 //! Describes in words what the active switch finds wrong. The text names the part at fault, or says that this is not
 //! known. `fatewire status` shows it, and so do the replies to requests that wait.
 
-use super::second_opinion::SecondOpinion;
-use super::stalls::Stalls;
+use super::reach::Reach;
+use super::table::{Row, Standby};
 use crate::supervisor::Base;
 use crate::supervisor::failover::lease::Lease;
 use fatewire_wire::Time;
+use fatewire_wire::switch::{Lack, Proof};
 use std::sync::Arc;
+use std::time::Duration;
+
+/// A processor is named once its trials have been failing for this long.
+const FAILING_MIN: Duration = Duration::from_secs(1);
 
 /// Stores the current diagnosis in the tables, where the pipelines read it.
-pub fn publish(now: Time, base: &Base, lease: &Lease, second_opinion: &SecondOpinion, stalls: &Stalls) {
-    let diagnosis = describe(now, base, lease, second_opinion, stalls);
+pub fn publish(now: Time, base: &Base, lease: &Lease, reach: &Reach) {
+    let diagnosis = describe(now, base, lease, reach);
     if base.tables.diagnosis.load().as_deref() != diagnosis.as_ref() {
         base.tables.diagnosis.store(diagnosis.map(Arc::new));
     }
 }
 
-fn describe(now: Time, base: &Base, lease: &Lease, second_opinion: &SecondOpinion, stalls: &Stalls) -> Option<String> {
+fn describe(now: Time, base: &Base, lease: &Lease, reach: &Reach) -> Option<String> {
     let view = base.uplink.view();
     let (_, me) = view.active_switch()?;
-    let missed = if me.drained { second_opinion.missed_by_standby(base) } else { Default::default() };
-    let missed: Vec<_> = missed.iter().map(|it| &*view.parts[&it.part].name).collect();
-    let (me, findings): (_, Vec<_>) = (&me.name, second_opinion.findings(base).collect());
-    let names = |wanted| {
-        let found = findings.iter().filter(|(_, heard)| *heard == wanted);
-        let names: Vec<_> = found.filter_map(|(part, _)| Some(&*view.parts.get(part)?.name)).collect();
+    let (table, is_drained, me) = (&reach.table, me.drained, &me.name);
+    let is_known = matches!(table.standby, Standby::Known { .. });
+    let list = |wanted: &dyn Fn(&Row) -> bool| {
+        let names: Vec<_> =
+            table.served().filter(|row| wanted(row)).map(|row| &*view.parts[&row.part.part].name).collect();
         (!names.is_empty()).then(|| names.join(", "))
     };
-    let pageless = |wanted| {
-        let missed = stalls.missed_by_pages(now).filter(|(_, cannot_dial)| *cannot_dial == wanted);
-        let names: Vec<_> = missed.filter_map(|(it, _)| Some(&*view.alive(it)?.name)).collect();
-        (!names.is_empty()).then(|| names.join(", "))
-    };
+    let missed = list(&|row| is_drained && is_known && !table.is_unheard(row) && row.standby.is_none());
+    let names = |heard| list(&|row| table.is_unheard(row) && is_known.then_some(row.standby.is_some()) == heard);
+    let has_lasted =
+        |row: &Row| reach.trials.failures(row.part).is_some_and(|(first, last)| last.since(first) >= FAILING_MIN);
+    let lacking = |lack| list(&|row| !row.is_blade() && row.proof == Proof::Failed(lack) && has_lasted(row));
     let held_out = base.probation.held(base.watch.clock()).filter_map(|(dead, deaths, steady)| {
         let name = &view.parts.get(&dead.part).filter(|row| row.epoch == dead.epoch)?.name;
         Some(format!(
@@ -58,11 +62,10 @@ fn describe(now: Time, base: &Base, lease: &Lease, second_opinion: &SecondOpinio
                  mend that, and drain {me} again to hand back"
             )
         }),
-        (!missed.is_empty())
-            .then(|| format!("{me} is drained, but serves on while the standby does not hear {}", missed.join(", "))),
-        pageless(false)
+        missed.map(|parts| format!("{me} is drained, but serves on while the standby does not hear {parts}")),
+        lacking(Lack::Pages)
             .map(|parts| format!("large packets are lost between {me} and {parts}, whose tasks wait; check the MTU")),
-        pageless(true)
+        lacking(Lack::Call)
             .map(|parts| format!("{parts} can make no new connection to {me}, so new tasks wait; check the firewalls")),
         names(Some(true)).map(|parts| format!("{me} is cut off from {parts}, which the standby hears")),
         names(Some(false)).map(|parts| format!("neither switch hears {parts}")),

@@ -6,6 +6,9 @@
 //! A blade is slow only if nearly all of its round trips are far longer than nearly all of its peers'. So neither a pause,
 //! nor a host that delays everybody, makes one slow.
 //!
+//! While pages flow, a heartbeat to another host may wait behind them. The other blades of that host measure that queue. Without one,
+//! the blades on other hosts measure the part of it that is at the switch.
+//!
 //! A blade can also be slow with pages alone. Each pipeline pings the data lanes that it uses, all at once and behind their pages. Those
 //! lanes get the same writes, and on one host they share a core, so they are compared only with each other.
 
@@ -32,10 +35,6 @@ const SAMPLES_OF_A_DISTANT_STALL_MAX: usize = 3;
 /// A slow blade's delay exceeds `SLOWER` times its peers' by `MARGIN`.
 const SLOWER: u32 = 3;
 const MARGIN: Duration = Duration::from_micros(500);
-
-/// From this many requests a second, pages may delay the heartbeats to another host, by up to `QUEUEING_MAX`.
-const BUSY_RATE: u64 = 10_000;
-const QUEUEING_MAX: Duration = Duration::from_millis(10);
 
 /// A data lane *lags* if its round trip exceeds `SLOWER` times another's by this much. Lanes wait for cores, unlike heartbeats.
 const LANE_MARGIN: Duration = Duration::from_millis(2);
@@ -79,12 +78,34 @@ impl Blade {
     }
 }
 
+/// What the network carries.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Load {
+    /// Too little to fill a link.
+    Light,
+    Requests,
+    Rebuild,
+}
+
+impl Load {
+    /// The delay that it may cause on a link which no other blade measures. A rebuild aims to fill its target's.
+    fn unmeasured_queueing(self) -> Duration {
+        Duration::from_millis(if self == Self::Rebuild { 1000 } else { 10 })
+    }
+}
+
 /// What may delay heartbeats through no fault of a blade.
 struct Excuses {
     /// The host of the switch, to whose blades nothing queues.
     here: IpAddr,
-    queueing: Duration,
+    load: Load,
     network: Duration,
+}
+
+impl Excuses {
+    fn may_queue(&self, blade: &Blade) -> bool {
+        self.load != Load::Light && blade.host != self.here
+    }
 }
 
 #[derive(Default)]
@@ -94,9 +115,6 @@ pub struct Slowness {
     here: Option<IpAddr>,
     probing_until: Time,
     judge_at: Time,
-    /// The requests of this second and of the last, and when this one ends.
-    requests: [u64; 2],
-    second_ends: Time,
 }
 
 impl Slowness {
@@ -137,10 +155,6 @@ impl Slowness {
         if now < self.probing_until && self.blades.contains_key(&part) { PROBE_INTERVAL } else { Duration::MAX }
     }
 
-    pub fn count_requests(&mut self, requests: u64) {
-        self.requests[0] += requests;
-    }
-
     /// Takes the live memory blades, and which of them are slow, from the rows. It leaves out those on disks, which always are.
     pub fn follow(&mut self, now: Time, view: &View) {
         self.blades.retain(|blade, _| view.alive(*blade).is_some());
@@ -179,9 +193,13 @@ impl Slowness {
         let mut delays: Vec<_> = peers().filter_map(delay).collect();
         delays.sort_unstable();
         let usual = *delays.get(delays.len().saturating_sub(1) / 2)?;
-        // Another blade of its host shows how long the queue to that host is.
-        let shown = peers().filter(|it| it.host == blade.host).filter_map(delay).map(|it| it * SLOWER);
-        let queueing = if blade.host == excuses.here { Duration::ZERO } else { shown.fold(excuses.queueing, Ord::min) };
+        let distant =
+            || self.blades.iter().filter(|(other, it)| **other != id && excuses.may_queue(it)).map(|(_, it)| it);
+        let queueing = match distant().filter(|it| it.host == blade.host).filter_map(delay).min() {
+            _ if !excuses.may_queue(blade) => Duration::ZERO,
+            Some(shown) => shown * SLOWER,
+            None => (distant().filter_map(delay).max()? * SLOWER).max(excuses.load.unmeasured_queueing()),
+        };
         let distance = self.distance(blade.host);
         let lag = own.saturating_sub(distance);
         (lag > (usual * SLOWER).max(queueing) + distance.max(excuses.network) + MARGIN).then_some(lag)
@@ -193,7 +211,7 @@ impl Slowness {
         now: Time,
         here: IpAddr,
         timing: Timing,
-        is_rebuilding: bool,
+        load: Load,
     ) -> Option<(Incarnation, Option<Duration>)> {
         if now < self.judge_at {
             return None;
@@ -203,15 +221,7 @@ impl Slowness {
         if self.judge_at == Time::default() {
             self.blades.values_mut().for_each(|it| it.suspected_at = now);
         }
-        if self.second_ends <= now {
-            (self.requests, self.second_ends) = ([0, self.requests[0]], now + Duration::from_secs(1));
-        }
-        let queueing = match self.requests.iter().any(|count| *count >= BUSY_RATE) {
-            _ if is_rebuilding => Duration::from_secs(1),
-            true => QUEUEING_MAX,
-            false => Duration::ZERO,
-        };
-        let verdict = self.judge(now, &Excuses { here, queueing, network: timing.round_trip });
+        let verdict = self.judge(now, &Excuses { here, load, network: timing.round_trip });
         // The rows should show a verdict before it is repeated.
         self.judge_at = now + if verdict.is_some() { PROBING_LASTS } else { PROBE_INTERVAL };
         verdict
@@ -233,7 +243,7 @@ impl Slowness {
         }
         for (id, blade) in &mut self.blades {
             // Pages may queue for another host's link, and heartbeats pass them.
-            let may_queue = blade.host != excuses.here && !excuses.queueing.is_zero();
+            let may_queue = excuses.may_queue(blade);
             let lasts = |it: &Lagging| it.last.since(it.first) >= LAGGING_MIN && now.since(it.last) <= PING_GAP_MAX;
             if let Some(lagging) = blade.lagging.filter(|it| lasts(it) && (it.is_behind_neighbour || !may_queue)) {
                 blade.suspected_at = now;
@@ -256,7 +266,7 @@ mod tests {
 
     /// Plays ten minutes with a blade on each of `hosts`, and the switch on host 0. `micros` gives a blade's round trip at
     /// some millisecond. Returns each verdict's second, blade and whether it says slow.
-    fn verdicts(hosts: &[u8], requests: u64, mut micros: impl FnMut(u16, u64) -> u64) -> Vec<(u64, u16, bool)> {
+    fn verdicts(hosts: &[u8], load: Load, mut micros: impl FnMut(u16, u64) -> u64) -> Vec<(u64, u16, bool)> {
         let (mut slowness, mut verdicts) = (Slowness::default(), Vec::new());
         let (blade, host) = (|part| Incarnation { part: PartId(part), epoch: Epoch(1) }, |it| [10, 0, 0, it].into());
         (0..).zip(hosts).for_each(|(part, it)| slowness.follow_blade(Time(0), blade(part), host(*it), false));
@@ -265,8 +275,7 @@ mod tests {
             for (part, _) in (0..).zip(hosts) {
                 slowness.answered(now + Duration::from_micros(micros(part, millis)), blade(part), now);
             }
-            slowness.count_requests(requests);
-            if let Some((id, lag)) = slowness.tick(now, host(0), Timing::LOOPBACK, false) {
+            if let Some((id, lag)) = slowness.tick(now, host(0), Timing::LOOPBACK, load) {
                 slowness.follow_blade(now, id, host(0), lag.is_some());
                 verdicts.push((millis / 1000, id.part.0, lag.is_some()));
             }
@@ -278,23 +287,29 @@ mod tests {
     #[test]
     fn a_blade_that_is_a_millisecond_slow_is_named_within_a_second_and_each_relapse_doubles_its_probation() {
         let micros = |part, at| if part == 3 && at % 50_000 < 5000 && at >= 50_000 { 1100 } else { 100 };
-        let seconds: Vec<_> = verdicts(&[0; 4], 0, micros).into_iter().map(|it| it.0).collect();
+        let seconds: Vec<_> = verdicts(&[0; 4], Load::Light, micros).into_iter().map(|it| it.0).collect();
         assert_eq!(seconds, [50, 64, 100, 124, 150, 194, 200]);
     }
 
     #[test]
     fn no_blade_is_slow_for_a_pause_its_distance_or_a_crowded_host() {
-        assert_eq!(verdicts(&[0; 4], 0, |part, at| if part == 0 && at % 9000 < 100 { 5_000_000 } else { 100 }), []);
-        assert_eq!(verdicts(&[0, 0, 1, 1], 0, |part, _| if part < 2 { 50 } else { 5000 }), []);
+        assert_eq!(
+            verdicts(&[0; 4], Load::Light, |part, at| if part == 0 && at % 9000 < 100 { 5_000_000 } else { 100 }),
+            []
+        );
+        assert_eq!(verdicts(&[0, 0, 1, 1], Load::Light, |part, _| if part < 2 { 50 } else { 5000 }), []);
         let mut random = StdRng::seed_from_u64(1);
         for percent in [20, 40, 50, 60, 80] {
-            assert_eq!(verdicts(&[0; 2], 0, |_, _| if random.random_ratio(percent, 100) { 4000 } else { 30 }), []);
+            assert_eq!(
+                verdicts(&[0; 2], Load::Light, |_, _| if random.random_ratio(percent, 100) { 4000 } else { 30 }),
+                []
+            );
         }
     }
 
     #[test]
     fn data_lanes_make_a_blade_slow_only_if_they_always_lag_and_no_queue_explains_it() {
-        let is_named = |hosts: [u8; 2], requests, lags: fn(u32) -> bool| {
+        let is_named = |hosts: [u8; 2], load, lags: fn(u32) -> bool| {
             let mut slowness = Slowness::default();
             let blades = [0, 1].map(|part| Incarnation { part: PartId(part), epoch: Epoch(1) });
             let (quick, host) = (Duration::from_micros(100), |it| [10, 0, 0, it].into());
@@ -304,27 +319,36 @@ mod tests {
                 blades.iter().for_each(|id| slowness.answered(now + quick, *id, now));
                 let late = quick * if lags(round) { 50 } else { 1 };
                 slowness.lanes_answered(now, &[(blades[0], quick), (blades[1], late)]);
-                slowness.count_requests(requests);
-                slowness.tick(now, host(0), Timing::LOOPBACK, false).is_some()
+                slowness.tick(now, host(0), Timing::LOOPBACK, load).is_some()
             })
         };
-        assert!(is_named([0, 0], BUSY_RATE, |_| true) && !is_named([0, 0], 0, |round| round % 10 != 0));
-        assert!(is_named([0, 1], 0, |_| true) && !is_named([0, 1], BUSY_RATE, |_| true));
-        assert!(is_named([1, 1], BUSY_RATE, |_| true));
+        assert!(is_named([0, 0], Load::Requests, |_| true) && !is_named([0, 0], Load::Light, |round| round % 10 != 0));
+        assert!(is_named([0, 1], Load::Light, |_| true) && !is_named([0, 1], Load::Requests, |_| true));
+        assert!(is_named([1, 1], Load::Requests, |_| true));
     }
 
     #[test]
     fn a_few_long_stalls_make_a_blade_slow_only_on_the_switchs_host() {
         let micros = |part, at| if part == 1 && (9000..9900).contains(&at) { 230_000 } else { 100 };
-        assert_eq!(verdicts(&[0, 0], 0, micros).first(), Some(&(9, 1, true)));
-        assert_eq!(verdicts(&[0, 1], 0, micros), []);
+        assert_eq!(verdicts(&[0, 0], Load::Light, micros).first(), Some(&(9, 1, true)));
+        assert_eq!(verdicts(&[0, 1], Load::Light, micros), []);
     }
 
     #[test]
     fn a_queue_of_pages_excuses_a_whole_host_and_not_one_of_its_blades() {
         let slow_from = |first| move |part, at| if part >= first && at >= 1000 { 3000 } else { 100 };
-        assert_eq!(verdicts(&[0, 0, 1, 1], BUSY_RATE, slow_from(2)), []);
-        assert_eq!(verdicts(&[0, 0, 1, 1], BUSY_RATE, slow_from(3)), [(1, 3, true)]);
-        assert_eq!(verdicts(&[0, 0, 1, 1], 0, slow_from(2)).len(), 2);
+        assert_eq!(verdicts(&[0, 0, 1, 1], Load::Requests, slow_from(2)), []);
+        assert_eq!(verdicts(&[0, 0, 1, 1], Load::Requests, slow_from(3)), [(1, 3, true)]);
+        assert_eq!(verdicts(&[0, 0, 1, 1], Load::Light, slow_from(2)).len(), 2);
+    }
+
+    #[test]
+    fn no_depth_of_a_queue_makes_a_blade_slow() {
+        let micros = |part, at| if part >= 2 && at >= 1000 { 60_000 } else { 100 };
+        assert_eq!(verdicts(&[0, 0, 1, 1], Load::Requests, micros), []);
+        assert_eq!(verdicts(&[0, 0, 1], Load::Requests, micros), []);
+        assert_eq!(verdicts(&[0, 0, 1, 2], Load::Requests, micros), []);
+        assert_eq!(verdicts(&[0, 1, 2], Load::Requests, micros), [(1, 2, true)]);
+        assert_eq!(verdicts(&[0, 1, 2], Load::Rebuild, micros), []);
     }
 }

@@ -5,6 +5,7 @@ use super::call_back::CallBack;
 use super::clock::DetectorClock;
 use super::liveness_link::LivenessLink;
 use super::slowness::Slowness;
+use super::table::overdue_after;
 use crate::Mail;
 use fatewire_wire::blade::{FromBlade, ToBlade};
 use fatewire_wire::lineage::Form;
@@ -35,13 +36,6 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(3);
 
 /// A blade is not asked again for this long for each group that it listed, so that lists take a fixed share of the supervisor's time.
 const SWEEP_PAUSE_PER_GROUP: Duration = Duration::from_millis(1);
-
-/// A part is overdue when it has been quiet for this many heartbeat intervals.
-const HEARTBEATS_UNTIL_OVERDUE: u32 = 2;
-
-/// A processor's relay shows that its process runs, but not that its notices would be delivered. So it lengthens the silence
-/// timeout by at most this factor.
-const RELAYED_SILENCES: u32 = 5;
 
 /// A missing heartbeat pauses rebuilds for at most this long at first, and again for this long before the part would be
 /// declared dead. In between, a patient class must not keep the others short of copies.
@@ -202,7 +196,7 @@ impl Watch {
 
     /// Whether a part that has been quiet for `quiet` has missed a heartbeat.
     pub fn is_overdue(&self, row: &PartRow, quiet: Duration) -> bool {
-        quiet >= row.detect.heartbeat * HEARTBEATS_UNTIL_OVERDUE + self.slack
+        quiet >= overdue_after(row.detect, self.slack)
     }
 
     /// The blades and processors that answer this switch's heartbeats. A processor must answer promptly too, because an
@@ -376,12 +370,6 @@ impl Watch {
         if peer.sent_pages_at == Time(0) { Duration::MAX } else { self.clock.now().since(peer.sent_pages_at) }
     }
 
-    /// What is left of the part's `quiet` on its link for heartbeats, given what the pipelines have heard from it.
-    pub fn quiet_on_all_links(&self, part: PartId, row: &PartRow, quiet: Duration) -> Duration {
-        let least = if is_blade(row) { Duration::ZERO } else { quiet / RELAYED_SILENCES };
-        self.peers.get(&part).map_or(quiet, |peer| self.quiet_to_pipelines(peer).clamp(least, quiet))
-    }
-
     /// Whether some blade or processor is at least half an interval late with a heartbeat, and has either just become
     /// so or is about to reach its silence timeout.
     pub fn misses_a_heartbeat(&self, view: &View) -> bool {
@@ -496,7 +484,10 @@ impl Watch {
         self.returned.clear();
         for (part, peer) in &mut self.peers {
             let row = &view.parts[part];
-            self.clock.confirm(peer.heard_at + row.detect.silence / 2);
+            // After a cut, a part may need the last of its time, and a stall may begin only then.
+            for tenths in [5, 9] {
+                self.clock.confirm(peer.heard_at + row.detect.silence * tenths / 10);
+            }
             if peer.greeted && row.kind != PartKind::Processor {
                 peer.liveness_link.keep(now, row, self.switch_epoch, io);
             }

@@ -11,12 +11,11 @@ use crate::Mail;
 use crate::supervisor::Base;
 use crate::supervisor::detector::congestion::Congestion;
 use crate::supervisor::detector::isolation::Isolation;
-use crate::supervisor::detector::second_opinion::SecondOpinion;
-use crate::supervisor::detector::stalls::Stalls;
+use crate::supervisor::detector::reach::Reach;
 use fatewire_wire::command::{Command, Outcome};
 use fatewire_wire::controller::RequestId;
 use fatewire_wire::redial::{Backoff, Redial};
-use fatewire_wire::switch::{Condition, Renewal, ToSwitch};
+use fatewire_wire::switch::{Condition, Path, Renewal, ToSwitch};
 use fatewire_wire::timeouts::outlast;
 use fatewire_wire::view::PartKind;
 use fatewire_wire::{Closure, Event, Incarnation, Io, Lane, LinkId, SwitchEpoch, Time, Timing, decode};
@@ -85,7 +84,10 @@ impl Lease {
             switch_epoch,
             inherited: standby.timing(base),
             stands_in: base.uplink.view().active_switch().is_some_and(|(_, me)| me.drained)
-                && matches!(standby.last_report(), Some(Condition::Stalled | Condition::NoMajority)),
+                && matches!(
+                    standby.last_report(),
+                    Some(Condition::CutOff(Path::Pages) | Condition::Starved | Condition::NoMajority)
+                ),
             excused: Vec::new(),
             setting_timing: None,
             starts_at: None,
@@ -162,7 +164,7 @@ impl Lease {
         now: Time,
         base: &mut Base,
         event: &Event<'_, Mail>,
-        second_opinion: &mut SecondOpinion,
+        reach: &mut Reach,
         io: &mut impl Io<Mail>,
     ) -> bool {
         let (Event::Frame(link, _) | Event::Closed { link, .. }) = *event else { return false };
@@ -175,9 +177,7 @@ impl Lease {
                 self.take_grant(now, base, asked);
                 self.owed.take_if(|owed| *owed <= asked);
             }
-            Some(ToSwitch::Opinion(switch, opinion)) if switch == self.switch_epoch => {
-                second_opinion.received(base, opinion)
-            }
+            Some(ToSwitch::Opinion(switch, opinion)) if switch == self.switch_epoch => reach.received(base, opinion),
             _ => {
                 io.close(link);
                 base.watch.closed(standby.part, matches!(event, Event::Closed { closure: Closure::Refused, .. }));
@@ -215,15 +215,7 @@ impl Lease {
     /// The controller is asked too only if the standby is absent or late, or if `probe` is set to test that the
     /// controller is reachable. A controller leader that is granting leases can therefore tell that the active switch
     /// is alive, and that only the standby has lost contact with it.
-    pub fn tick(
-        &mut self,
-        now: Time,
-        base: &mut Base,
-        probe: bool,
-        second_opinion: &SecondOpinion,
-        stalls: &Stalls,
-        io: &mut impl Io<Mail>,
-    ) -> Time {
+    pub fn tick(&mut self, now: Time, base: &mut Base, probe: bool, reach: &Reach, io: &mut impl Io<Mail>) -> Time {
         let active = base.uplink.view().active.expect("this switch is the active one");
         let length = base.timing.switch_lease();
         if self.starts_at.is_none() && base.uplink.majority_knows(self.switch_epoch) {
@@ -236,24 +228,19 @@ impl Lease {
         if self.renew_at <= now || begins_to_probe {
             self.renew_at = now + length / RENEWALS;
             self.find_standby(now, base, io);
-            let mut trials = Vec::new();
-            let condition = match second_opinion.condition() {
-                Condition::CutOff => Condition::CutOff,
-                _ if stalls.gives_way() || base.lanes.are_starved(base.watch.clock()) => Condition::Stalled,
+            let condition = match reach.judge.condition() {
+                Condition::CutOff(path) => Condition::CutOff(path),
+                _ if base.lanes.are_starved(base.watch.clock()) => Condition::Starved,
                 _ if self.is_slow(base) && !is_congested => Condition::Slow,
-                _ if self.isolation.lacks_majority(base) => Condition::NoMajority,
+                // The replicas' answers are in the same queue as the late grants.
+                _ if self.isolation.lacks_majority(base) && !self.is_slow(base) => Condition::NoMajority,
                 _ if is_congested => Condition::Congested,
-                // The trials may fail for ever, so they must not hide another reason for a takeover.
-                _ if !stalls.trials().is_empty() => {
-                    trials = stalls.trials().to_vec();
-                    Condition::Stalled
-                }
                 other => other,
             };
-            let gives_way = matches!(condition, Condition::CutOff | Condition::Slow | Condition::Stalled);
+            let gives_way = matches!(condition, Condition::CutOff(_) | Condition::Slow | Condition::Starved);
             if gives_way && self.logs_at <= now {
                 self.logs_at = now + LOG_INTERVAL;
-                let quiet = second_opinion.unheard().iter().map(|it| (base.watch.quiet(it.part), it.part)).max();
+                let quiet = reach.table.unheard().map(|row| (row.quiet, row.part.part)).max();
                 let quietest = quiet.map(|(span, part)| (&base.uplink.view().parts[&part].name, span));
                 tracing::info!(?condition, is_congested, ?quietest, "asking to be replaced");
             }
@@ -261,10 +248,10 @@ impl Lease {
                 switch: self.switch_epoch,
                 asked: now,
                 condition,
-                unheard: second_opinion.unheard().iter().copied().chain(stalls.expendable()).collect(),
+                unheard: reach.table.unheard().map(|row| row.part).collect(),
                 timing: base.timing,
                 stands_in: self.stands_in,
-                trials,
+                trials: reach.asked.clone(),
                 excused: self.excused.clone(),
                 known: (self.isolation.lacks_majority(base))
                     .then(|| base.watch.peers(base.uplink.view()).map(|(peer, ..)| peer.incarnation).collect()),

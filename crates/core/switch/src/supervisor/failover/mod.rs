@@ -2,7 +2,6 @@
 //!
 //! - The active switch serves only while it holds a [`lease`], whose duration [`lease_length`] chooses.
 //! - The [`standby`] grants that lease, and asks the controller for promotion when the active switch fails.
-//! - Before it replaces a switch that can make no link to a blade, or get no page to a processor, the standby makes [`trials`] of its own.
 //! - After a promotion, the [`announcer`] tells the processors that have not heard of it from the controller.
 //! - The [`confirmation`] of the other switch's death lets a spare machine take its place.
 
@@ -11,5 +10,4 @@ pub mod confirmation;
 pub mod lease;
 mod lease_length;
 pub mod standby;
-pub mod trials;
 pub mod vouching;

@@ -1,19 +1,19 @@
-//! The role of the standby switch. It grants the active switch its lease, and reports which parts it hears when the
+//! The role of the standby switch. It grants the active switch its lease, and reports which parts it reaches when the
 //! active switch is in doubt. It asks the controller for promotion when the active switch is dead, slow, cut off,
-//! stalled or drained.
+//! starved or drained.
 //!
 //! The standby keeps granting leases for as long as its rows name the same active switch, even while it asks for
 //! promotion. A takeover waits for a full lease after the rows change, so a request for promotion that is refused does
 //! not disturb the active switch.
 
-use super::trials::Trials;
 use crate::Mail;
 use crate::supervisor::Base;
+use crate::supervisor::detector::trials::Trials;
 use fatewire_wire::command::Command;
 use fatewire_wire::controller::RequestId;
-use fatewire_wire::switch::{Condition, Opinion, Renewal, ToSwitch};
+use fatewire_wire::switch::{Condition, Opinion, Path, Renewal, ToSwitch};
 use fatewire_wire::view::{Detect, PartKind, PartState};
-use fatewire_wire::{Event, Incarnation, Io, Lane, LinkId, SwitchEpoch, Time, Timing};
+use fatewire_wire::{Incarnation, Io, LinkId, SwitchEpoch, Time, Timing};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -27,7 +27,7 @@ const SILENCES_UNTIL_FORCED_TAKEOVER: u32 = 3;
 /// was delayed in a queue cannot cause a takeover.
 const SLOW_FOR: Duration = Duration::from_millis(100);
 
-/// The active switch must have reported a stall or the lack of a majority for this long, while a majority answered the
+/// The active switch must have reported a starved pipeline or the lack of a majority for this long, while a majority answered the
 /// standby. After a fault that both shared, the active switch's links may need that time to recover.
 const WORSE_FOR: Duration = Duration::from_millis(500);
 
@@ -53,11 +53,6 @@ struct Contact {
     hung_up: bool,
 }
 
-/// The lanes that the active switch has asked the standby to try.
-fn wanted_trials(contact: Option<&Contact>) -> &[(Incarnation, Lane)] {
-    contact.map_or(&[], |contact| &contact.renewal.trials)
-}
-
 /// Why the standby wants to take over.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Reason {
@@ -67,7 +62,7 @@ enum Reason {
     Slow,
     CutOff,
     NoMajority,
-    Stalled,
+    Starved,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -180,14 +175,9 @@ impl Standby {
         let (began, _) = self.probing?;
         (base.watch.clock().since(began) >= OPINION_DELAY + base.timing.slack()).then(|| Opinion {
             asked,
-            heard: base.watch.answering(base.uplink.view()).collect(),
+            heard: base.watch.answering(base.uplink.view()).map(|part| (part, self.trials.proof(part))).collect(),
             can_serve: base.uplink.majority_is_quick(now),
         })
-    }
-
-    /// Handles `event` if it is on a link that the standby has dialled, and returns whether it was.
-    pub fn handle_dialled(&mut self, now: Time, event: &Event<'_, Mail>, io: &mut impl Io<Mail>) -> bool {
-        self.trials.handle(now, event, io)
     }
 
     /// Whether a dead blade that reaches this standby should restart, in the hope of a takeover.
@@ -247,19 +237,17 @@ impl Standby {
         // A switch that is slow or drained can still serve. That is better than a takeover that loses parts which only
         // that switch hears.
         let hears_as_much = || self.hears_as_much(base);
-        let linked_for = self.trials.passing_for(now, wanted_trials(contact));
+        let can_carry_pages = base.lanes.are_prompt(base.watch.clock());
         let quick_for = self.quick_since.map_or(Duration::ZERO, |at| base.watch.clock().since(at));
         let is_better = |span: Duration| span.min(quick_for) >= WORSE_FOR + base.timing.slack() && hears_as_much();
         let stands_in = contact.is_some_and(|contact| contact.renewal.stands_in);
         match reported {
             // Even a drained switch serves to save a part, or to end an outage.
-            Some((Condition::CutOff, _)) if is_quick => return Some(Reason::CutOff),
-            Some((Condition::NoMajority, span)) if is_better(span) => return Some(Reason::NoMajority),
-            Some((Condition::Stalled, span))
-                if is_better(span.min(linked_for)) && base.lanes.are_prompt(base.watch.clock()) =>
-            {
-                return Some(Reason::Stalled);
+            Some((Condition::CutOff(path), _)) if is_quick && (path == Path::Heartbeats || can_carry_pages) => {
+                return Some(Reason::CutOff);
             }
+            Some((Condition::NoMajority, span)) if is_better(span) => return Some(Reason::NoMajority),
+            Some((Condition::Starved, span)) if is_better(span) && can_carry_pages => return Some(Reason::Starved),
             _ if drained => {}
             Some(_) if !stands_in && row.drained && hears_as_much() => return Some(Reason::Drained),
             Some((Condition::Slow, span)) if span >= SLOW_FOR && is_quick && hears_as_much() => {
@@ -294,7 +282,7 @@ impl Standby {
         let has_crashed = base.uplink.view().active.is_some_and(|it| base.watch.has_crashed(it.switch.part));
         let was_running = !has_crashed && self.contact(base).is_some_and(|it| !it.hung_up);
         self.predecessor = match reason {
-            Reason::Slow | Reason::CutOff | Reason::NoMajority | Reason::Stalled if was_running => Predecessor::GaveWay,
+            Reason::Slow | Reason::CutOff | Reason::NoMajority | Reason::Starved if was_running => Predecessor::GaveWay,
             Reason::Gone if was_running => Predecessor::WentSilent,
             _ => Predecessor::Left,
         };
@@ -331,7 +319,7 @@ impl Standby {
                 due = now + left;
             }
         }
-        self.trials.tick(now, base, wanted_trials(self.contact.as_ref()), io);
+        self.trials.tick(base, self.contact.as_ref().map_or(&[], |contact| &contact.renewal.trials), io);
         due.min(self.probe(now, base, io)).min(self.ask(now, base))
     }
 }
