@@ -24,7 +24,8 @@ A cut is put off while the rack refuses slots or writes, or takes over 250 ms to
 
 - The first sketch applied the cut again to find out. Each attempt would have evicted a little, until no slot was left.
 - **Wrong guess:** that a cut could stop where a fixed cap does, with 8 MiB of slots left. The task survived, but its own faults then waited 50 ms for most batches, and each wait was announced. A cut now stops 4 MiB sooner, and copies of local pages lapse before anybody waits.
-- A write that a short blade refuses used to end its task after 3 s. If the task has just been cut, the write is now repeated for as long as it takes, and its copy serves faults meanwhile. A task that goes on growing runs out of such copies, and ends as before.
+- A write that a short blade refuses used to end its task after 3 s. Under a lent cap the write is now repeated for as long as it takes, and its copy serves faults meanwhile. A task that goes on growing runs out of such copies, and ends as before.
+- **Wrong guess:** that this was needed only for 3 s after a cut. A large cut lasts longer. And the request for slots, which a short blade does not refuse, took the cut up again each second. Refused writes now put it off by themselves.
 
 ## Where a pooled host's time goes
 

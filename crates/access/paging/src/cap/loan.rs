@@ -78,10 +78,10 @@ struct Terms {
     grant: Option<Grant>,
     /// See [`Pager::set_unevictable`].
     unevictable: i64,
-    /// When a grant last lowered the cap.
-    cut: Option<Instant>,
-    /// When the rack last refused slots or writes, unless it has had room since.
+    /// When the rack last refused slots, unless it has had room since.
     refused: Option<Instant>,
+    /// Whether writes that a blade has refused are still waiting.
+    has_refused_writes: bool,
     /// When the request for slots that is under way began.
     asked: Option<Instant>,
     worth: Worth,
@@ -96,13 +96,20 @@ impl Default for Terms {
         Self {
             grant: None,
             unevictable: 0,
-            cut: None,
             asked: None,
             refused: None,
+            has_refused_writes: false,
             worth: Worth::new(now),
             growth: 0.0,
             filled: (0, now),
         }
+    }
+}
+
+impl Terms {
+    /// Whether cuts have to wait for the rack.
+    fn must_wait(&self) -> bool {
+        self.refused.is_some() || self.has_refused_writes
     }
 }
 
@@ -111,9 +118,6 @@ impl Pager {
     pub fn grant(self: &Arc<Self>, grant: Grant) {
         let mut terms = lock(&self.loan.terms);
         let last = terms.grant.replace(grant);
-        if last.is_some_and(|last| grant.cap < last.cap) {
-            terms.cut = Some(Instant::now());
-        }
         self.ledger.budget.set_reach(Some(grant.reach));
         self.afford_threads();
         self.obey(&terms);
@@ -170,11 +174,16 @@ impl Pager {
         self.ledger.budget.set_cap(cap);
     }
 
-    pub(crate) fn was_cut_within(&self, span: Duration) -> bool {
-        lock(&self.loan.terms).cut.is_some_and(|cut| cut.elapsed() < span)
+    /// Records whether refused writes are waiting. Free slots are of no use meanwhile.
+    pub(crate) fn set_has_refused_writes(&self, has_any: bool) {
+        let mut terms = lock(&self.loan.terms);
+        if std::mem::replace(&mut terms.has_refused_writes, has_any) != has_any {
+            self.obey(&terms);
+            self.tell(&mut terms);
+        }
     }
 
-    /// Records whether the rack has just refused writes, or failed to give slots that are needed soon.
+    /// Records whether the rack has just failed to give slots that are needed soon.
     pub(crate) fn set_refused(&self, is_refused: bool) {
         let mut terms = lock(&self.loan.terms);
         if std::mem::replace(&mut terms.refused, is_refused.then(Instant::now)).is_some() || is_refused {
@@ -224,9 +233,9 @@ impl Pager {
         let (budget, Some(grant)) = (&self.ledger.budget, terms.grant) else { return };
         // With a smaller margin, each eviction would lower the cap and so cause another.
         let margin = RESERVE_MAX + budget.used() / 8;
-        let needed = if terms.refused.is_some() { budget.used() + margin } else { budget.least() + terms.unevictable };
+        let needed = if terms.must_wait() { budget.used() + margin } else { budget.least() + terms.unevictable };
         let cap = grant.cap.max(needed.min(budget.held()));
-        budget.is_put_off.store(terms.refused.is_some(), Relaxed);
+        budget.is_put_off.store(terms.must_wait(), Relaxed);
         if cap != budget.cap() {
             budget.set_cap(cap);
             if self.ledger.cache.is_on() {
@@ -262,7 +271,7 @@ impl Pager {
         let [gain, loss] = terms.worth.update(&self.loan.refaults, remote, now).map(|it| it as u32);
         let least = if self.awaits_slots.load(Relaxed) {
             used + used / RELIEF_SHARE
-        } else if terms.refused.is_some() {
+        } else if terms.must_wait() {
             used + budget.reserve()
         } else {
             0
@@ -286,9 +295,12 @@ impl Pager {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::PAGE_BYTES;
+    use crate::evict::Writer;
     use crate::memory::table::PageCounts;
     use crate::pager::Workers;
     use crate::remote::heap::Heap;
+    use crate::remote::slots::{Digest, Stored};
     use crate::remote::{Link, NoRoom, Remote, growth};
 
     /// A pager with a grant of 100,000 pages and 60,000 in use, whose threads do nothing.
@@ -387,6 +399,35 @@ mod tests {
             growth::ask_again(&pager);
             assert!(pager.ledger.budget.cap() == 20_000 && growth::grow_ahead(&pager));
         }
+    }
+
+    #[test]
+    fn a_cut_waits_for_a_short_blade_however_long_ago_it_was_made() {
+        let rack = Arc::new(Heap::new(Duration::from_millis(1)));
+        rack.grow(1 << 16, 1).unwrap();
+        let pager = pager_on(rack.clone());
+        grant(&pager, 20_000);
+        rack.set_short(true);
+        std::thread::sleep(growth::ROOM_WAIT);
+        let stored = lock(&pager.ledger.slots).store(None, Digest::of_number(1));
+        let Some(Stored::Write(slot)) = stored else { panic!("there is a free slot") };
+        Writer::open(&pager).unwrap().write(&pager, &[(slot, &[1; PAGE_BYTES])]).unwrap();
+        let began = Instant::now();
+        while pager.ledger.budget.cap() < 60_000 {
+            assert!(began.elapsed() < Duration::from_secs(60), "the cut goes on");
+            std::thread::yield_now();
+        }
+        // The region has slots to spare.
+        growth::ask_again(&pager);
+        let cap = pager.ledger.budget.cap();
+        std::thread::sleep(growth::ROOM_WAIT + Duration::from_millis(500));
+        assert!(pager.failure().is_none() && cap >= 60_000, "{:?} under a cap of {cap}", pager.failure());
+        rack.set_short(false);
+        while pager.ledger.budget.cap() > 20_000 {
+            assert!(began.elapsed() < Duration::from_secs(60), "the cut is never obeyed");
+            std::thread::yield_now();
+        }
+        assert!(lock(&pager.ledger.slots).is_readable(slot));
     }
 
     #[test]

@@ -11,6 +11,8 @@ pub struct Writer {
     pub(super) unanswered: usize,
     /// The writes that [`Writer::send`] has left to [`Writer::finish`].
     pub(super) unsent: Vec<(Slot, Box<[u8]>)>,
+    /// Whether a blade has refused any of its late writes.
+    pub(super) was_refused: bool,
     pub(super) patience: Duration,
     /// Answers come in bursts, so the quick ones that follow a slow one do not lower `patience` before this time.
     pub(super) patient_until: Instant,

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::os::fd::BorrowedFd;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -17,19 +18,27 @@ type Pages = Arc<[Mutex<HashMap<u32, Box<[u8]>>>; 64]>;
 pub struct Heap {
     pages: Pages,
     stripes: Mutex<Vec<u32>>,
+    is_short: Arc<AtomicBool>,
     delay: Duration,
 }
 
 impl Heap {
     /// Creates an empty heap that can grow without limit.
     pub fn new(delay: Duration) -> Self {
-        Self { pages: Arc::new(std::array::from_fn(|_| Mutex::default())), stripes: Mutex::default(), delay }
+        let pages = Arc::new(std::array::from_fn(|_| Mutex::default()));
+        Self { pages, stripes: Mutex::default(), is_short: Arc::default(), delay }
+    }
+
+    /// While it is short, it refuses writes as a blade does whose host is full.
+    pub fn set_short(&self, is_short: bool) {
+        self.is_short.store(is_short, Relaxed);
     }
 }
 
 impl Remote for Heap {
-    fn link(&self, _: Duration) -> Result<Box<dyn Link>, String> {
-        Ok(Box::new(HeapLink { pages: Arc::clone(&self.pages), delay: self.delay, queue: VecDeque::new() }))
+    fn link(&self, room_wait: Duration) -> Result<Box<dyn Link>, String> {
+        let (pages, is_short) = (Arc::clone(&self.pages), Arc::clone(&self.is_short));
+        Ok(Box::new(HeapLink { pages, is_short, room_wait, delay: self.delay, queue: VecDeque::new() }))
     }
 
     fn stripes(&self) -> Vec<u32> {
@@ -56,6 +65,8 @@ impl Remote for Heap {
 
 struct HeapLink {
     pages: Pages,
+    is_short: Arc<AtomicBool>,
+    room_wait: Duration,
     delay: Duration,
     queue: VecDeque<(Instant, u64, u32, Action)>,
 }
@@ -85,6 +96,10 @@ impl Link for HeapLink {
     fn poll(&mut self, limit: Duration, answer: &mut dyn FnMut(u64, &[u8])) -> Result<(), Failure> {
         std::thread::sleep(limit.min(self.delay));
         let now = Instant::now();
+        if self.refused_writes() > 0 {
+            let has_given_up = self.queue.iter().any(|(due, ..)| due.elapsed() > self.room_wait);
+            return if has_given_up { Err(Failure::Quota("the heap is short".into())) } else { Ok(()) };
+        }
         let shard = |page: u32| lock(&self.pages[page as usize % self.pages.len()]);
         while let Some((_, token, page, action)) = self.queue.pop_front_if(|(due, ..)| *due <= now) {
             let mut data = None;
@@ -108,6 +123,15 @@ impl Link for HeapLink {
                 visit(*token, data);
             }
         }
+    }
+
+    fn refused_writes(&mut self) -> usize {
+        let writes = self.queue.iter().filter(|(.., action)| matches!(action, Action::Write(_)));
+        if self.is_short.load(Relaxed) { writes.count() } else { 0 }
+    }
+
+    fn insist(&mut self) {
+        self.room_wait = Duration::MAX;
     }
 
     fn wait(&mut self, _: BorrowedFd<'_>, limit: Duration) {
