@@ -21,7 +21,7 @@ thread_local! {
 
 /// The core on which the pager's threads should be now, if any.
 pub fn of(remote: &dyn Remote) -> Option<usize> {
-    cores::are_scarce().then(|| remote.home()).flatten()
+    (cores::are_scarce() && fatewire_sys::knob!("HOME", 1) == 1).then(|| remote.home()).flatten()
 }
 
 /// Moves the calling thread to the core that [`of`] names, or frees it. Returns that core.
