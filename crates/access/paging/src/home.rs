@@ -21,12 +21,12 @@ thread_local! {
 
 /// The core on which the pager's threads should be now, if any.
 pub fn of(remote: &dyn Remote) -> Option<usize> {
-    (cores::are_scarce() && fatewire_sys::knob!("HOME", 1) == 1).then(|| remote.home()).flatten()
+    cores::are_scarce().then(|| remote.home()).flatten()
 }
 
 /// Moves the calling thread to the core that [`of`] names, or frees it. Returns that core.
-pub fn follow(is_needed: bool, remote: &dyn Remote) -> Option<usize> {
-    let home = of(remote).filter(|_| is_needed);
+pub fn follow(remote: &dyn Remote) -> Option<usize> {
+    let home = of(remote);
     if HOME.replace(home) != home {
         confine(THIS_THREAD, home);
     }
@@ -47,22 +47,4 @@ pub fn confine(thread: Tid, home: Option<usize>) {
     }
     // A thread that cannot move is only slower.
     let _ = sched_setaffinity(Pid::from_raw(thread.0), &cores);
-}
-
-#[derive(Default)]
-pub struct Need(std::sync::Mutex<Option<(std::time::Instant, u64, bool)>>);
-
-impl Need {
-    pub fn update(&self, now: std::time::Instant, misses: u64) {
-        let mut state = crate::threads::lock(&self.0);
-        let (then, before, is_needed) = *state.get_or_insert((now, misses, false));
-        if now - then > std::time::Duration::from_millis(50) {
-            let rate = misses.saturating_sub(before) as f64 / (now - then).as_secs_f64();
-            *state = Some((now, misses, rate >= f64::from(fatewire_sys::knob!("RATE", 0)) / if is_needed { 2.0 } else { 1.0 }));
-        }
-    }
-
-    pub fn get(&self) -> bool {
-        fatewire_sys::knob!("RATE", 0) == 0 || crate::threads::lock(&self.0).is_some_and(|it| it.2)
-    }
 }

@@ -18,8 +18,6 @@ pub enum Priority {
     /// An ordinary thread that asks for time slices this short, so that it runs soon after it wakes. Zero selects the
     /// kernel's default.
     Prompt(Duration),
-    /// Both.
-    Both(i32, Duration),
 }
 
 /// Applies `priority` to the calling thread.
@@ -40,7 +38,6 @@ pub fn set_for(thread: Pid, priority: Priority) -> io::Result<()> {
     let (policy, sched_priority, sched_nice, slice) = match priority {
         Priority::RealTime => (libc::SCHED_RR, 2, 0, Duration::ZERO),
         Priority::Notice => (libc::SCHED_RR, 1, 0, Duration::ZERO),
-        Priority::Both(nice, slice) => (libc::SCHED_OTHER, 0, nice, slice),
         Priority::Nice(nice) => (libc::SCHED_OTHER, 0, nice, Duration::ZERO),
         Priority::Prompt(slice) => (libc::SCHED_OTHER, 0, rustix::process::getpriority_process(Some(thread))?, slice),
     };
@@ -81,13 +78,4 @@ impl CoreWaits {
         let before = std::mem::replace(&mut self.nanos, total.unwrap_or(0));
         Duration::from_nanos(self.nanos.saturating_sub(before))
     }
-}
-
-/// An experiment's setting.
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::OnceLock<i32> = std::sync::OnceLock::new();
-        *VALUE.get_or_init(|| std::env::var(concat!("FWX_", $name)).ok().and_then(|it| it.parse().ok()).unwrap_or($default))
-    }};
 }

@@ -42,7 +42,7 @@ impl Polling {
 
     /// Whether cores have been spare lately.
     pub fn is_allowed(&self, now: Instant) -> bool {
-        fatewire_sys::knob!("POLL", 1) == 1 && now >= self.paused_until && !cores::are_scarce()
+        now >= self.paused_until && !cores::are_scarce()
     }
 
     pub fn is_worthwhile(&self, now: Instant) -> bool {
