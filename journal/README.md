@@ -85,6 +85,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [Fencing an export](decisions/fencing-an-export.md)
 - [Fewer bytes between hosts](decisions/fewer-bytes-between-hosts.md)
 - [Fewer faults under the same cap](decisions/fewer-faults-under-the-same-cap.md)
+- [First touches](decisions/first-touches.md)
 - [Where a flush waits](decisions/flush-latency.md)
 - [Forks from before there were lineages](decisions/forks-from-before-lineages.md)
 - [Fresh memory on a blade](decisions/fresh-memory.md)
