@@ -1,6 +1,4 @@
 # id: links-11 at 0ef09670
-# expected to fail: One tenant's load on slow links with deep queues may still cause a needless takeover, if the switch's host is short of cores too.
-# race: The switch must miss the pages that arrive while its grants are late.
 """A slow link is not silence (C13), so load alone should replace no switch and kill no part.
 
 Each port of the bridge sends RATE (50mbit), and queues up to QUEUE bytes (8m). One tenant's `bench pages` fills the links for 25 s, beside

@@ -47,6 +47,8 @@ pub enum Fault {
     Short(PartIndex, u32),
     /// The part's process is paused.
     Pause(PartIndex),
+    /// The part's data lanes get no core, while its control lane runs.
+    Starve(PartIndex),
     /// A processor blade and all of its tasks are paused.
     PauseHost(PartIndex),
     /// A task's process is paused.
@@ -101,7 +103,8 @@ impl Fault {
     fn parts(&self) -> Vec<PartIndex> {
         use Fault::*;
         match self {
-            Crash(it) | Wipe(it) | OldDisk(it) | DiskFails(it) | Pause(it) | PauseHost(it) | DeclareDead(it) => {
+            Crash(it) | Wipe(it) | OldDisk(it) | DiskFails(it) | Pause(it) | Starve(it) | PauseHost(it)
+            | DeclareDead(it) => {
                 vec![*it]
             }
             Replace(it) => vec![*it],
@@ -242,6 +245,7 @@ impl Rig {
             Fault::LoseLeaf(part, page) => self.parts[part].disk.lose_leaf(page),
             Fault::ReadsFail(part) => self.parts[part].disk.set_unreadable(true),
             Fault::Short(part, allowance) => self.parts[part].disk.set_allowance(Some(allowance)),
+            Fault::Starve(part) => self.world.starve(self.parts[part].process),
             Fault::Pause(part) => self.world.pause(self.parts[part].process, self.random.random()),
             Fault::PauseHost(part) => {
                 for process in self.world.processes_at(self.parts[part].site) {
@@ -313,7 +317,7 @@ impl Rig {
             }
             Fault::ReadsFail(part) => self.parts[part].disk.set_unreadable(false),
             Fault::Short(part, _) => self.parts[part].disk.set_allowance(None),
-            Fault::Pause(part) => self.world.resume(self.parts[part].process),
+            Fault::Pause(part) | Fault::Starve(part) => self.world.resume(self.parts[part].process),
             Fault::PauseHost(part) => {
                 for process in self.world.processes_at(self.parts[part].site) {
                     self.world.resume(process);

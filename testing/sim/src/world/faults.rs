@@ -84,7 +84,13 @@ impl World {
         }
     }
 
+    /// Pauses only the data lanes.
+    pub fn starve(&mut self, process: ProcessId) {
+        self.processes[process].is_starved = true;
+    }
+
     pub fn resume(&mut self, process: ProcessId) {
+        self.processes[process].is_starved = false;
         self.processes[process].paused = false;
         self.processes[process].output_held = false;
         let data = (0..).map(|pipeline| Lane::Data(PipelineId(pipeline)));

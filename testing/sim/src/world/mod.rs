@@ -106,6 +106,8 @@ struct Process {
     /// The process's threads: the control lane, and then one for each pipeline. It is empty once the process has ended.
     runners: Vec<Option<Runner>>,
     paused: bool,
+    /// Whether its data lanes get no core.
+    is_starved: bool,
     /// Whether the process was paused in mid-turn, so that the frames which it has sent are held until it resumes.
     output_held: bool,
 }
@@ -178,8 +180,17 @@ impl World {
 
     pub fn spawn(&mut self, launch: Launch) -> ProcessId {
         let Launch { name, site, identity, address, control, lanes } = launch;
-        let process =
-            Process { name, site, identity, address, lanes, runners: Vec::new(), paused: false, output_held: false };
+        let process = Process {
+            name,
+            site,
+            identity,
+            address,
+            lanes,
+            runners: Vec::new(),
+            paused: false,
+            is_starved: false,
+            output_held: false,
+        };
         self.processes.push(process);
         self.net.sites.push(site);
         self.sites[site].powered = true;
@@ -366,10 +377,10 @@ impl World {
     }
 
     fn turn(&mut self, thread: Thread, at: Nanos) -> Option<Exit> {
-        let Process { runners, paused, identity, site, name, .. } = &mut self.processes[thread.process];
+        let Process { runners, paused, is_starved, identity, site, name, .. } = &mut self.processes[thread.process];
         let runner = runners.get_mut(slot(thread.lane))?.as_mut().filter(|runner| runner.wake == at)?;
         runner.wake = NEVER;
-        if *paused {
+        if *paused || *is_starved && thread.lane != Lane::Control {
             return None;
         }
         self.turns += 1;

@@ -374,6 +374,19 @@ fn grants_that_every_active_switch_gets_late_under_load_cause_no_takeover() {
 }
 
 #[test]
+fn pipelines_that_wait_for_a_core_do_not_make_a_queue_pass_for_a_slow_host() {
+    play_with(NETWORK, |it| {
+        let reader = it.rig.start_task(TaskSpec { depth: 256, ..TaskSpec::on(it.rig.part("proc1"), &[it.region]) });
+        load(it, reader, 10);
+        it.fault(Fault::Slow(it.all_but(&it.active), it.active.clone(), 80 * MILLISECOND));
+        it.fault(Fault::Starve(it.rig.active_switch()));
+        load(it, reader, 7);
+        it.heal();
+        it.settles_after(0);
+    });
+}
+
+#[test]
 fn a_host_too_slow_for_a_lease_is_left_under_load_too() {
     play_with(NETWORK, |it| {
         let reader = it.rig.start_task(TaskSpec { depth: 64, ..TaskSpec::on(it.rig.part("proc1"), &[it.region]) });

@@ -287,6 +287,7 @@ impl ActiveRole {
                 }
                 self.reports.insert(pipeline, report);
             }
+            Message::Looked(pipeline) => base.lanes.looked(pipeline),
             Message::Writers(group, writers) => {
                 for touch in &writers {
                     base.loader.restore(touch);

@@ -5,7 +5,7 @@
 use crate::mail::{Mail, Message};
 use fatewire_wire::view::{Change, Update};
 use fatewire_wire::{Io, Lane, PipelineId, Time};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// A switch asks to be replaced when a pipeline has not run this long after it was needed.
@@ -20,6 +20,8 @@ const CALL_INTERVAL: Duration = Duration::from_secs(2);
 /// A standby whose own pipelines are later than this would serve no better.
 const PROMPT_WITHIN: Duration = Duration::from_secs(1);
 
+const LOOK_INTERVAL: Duration = Duration::from_millis(20);
+
 #[derive(Clone, Copy)]
 enum State {
     Awaited { since: Time, limit: Duration },
@@ -31,6 +33,10 @@ enum State {
 pub struct Lanes {
     /// The pipelines that have been needed.
     states: BTreeMap<PipelineId, State>,
+    /// When the pipelines were last asked to look at their links, and those that have yet to.
+    look: (Time, BTreeSet<PipelineId>),
+    /// All that reached this host before then has been counted.
+    pub looked_at: Time,
 }
 
 /// A pipeline reports within a round of any mail.
@@ -50,6 +56,22 @@ impl Lanes {
 
     pub fn reported(&mut self, clock: Time, pipeline: PipelineId) {
         self.states.insert(pipeline, State::Reported(clock));
+    }
+
+    /// Has every pipeline look at its links, unless the last look is recent or unfinished.
+    pub fn look(&mut self, clock: Time, io: &mut impl Io<Mail>) {
+        let (began, awaited) = &mut self.look;
+        if awaited.is_empty() {
+            self.looked_at = *began;
+            if clock.since(*began) >= LOOK_INTERVAL {
+                self.look = (clock, self.states.keys().copied().collect());
+                self.states.keys().for_each(|pipeline| io.post(Lane::Data(*pipeline), Mail(Message::Look)));
+            }
+        }
+    }
+
+    pub fn looked(&mut self, pipeline: PipelineId) {
+        self.look.1.remove(&pipeline);
     }
 
     /// Wakes the pipelines that have long been silent.

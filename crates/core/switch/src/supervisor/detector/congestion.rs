@@ -97,6 +97,19 @@ impl Congestion {
         }
     }
 
+    /// Whether the grants are late enough that the pipelines should look for pages.
+    pub fn needs_look(&self) -> bool {
+        self.timing != Timing::LOOPBACK && self.late_for >= self.timing.switch_lease() * LEASES_UNTIL_QUEUED
+    }
+
+    /// Whether the pipelines' last look, at `looked_at`, has shown that no pages hold the grants up. A pipeline that waits for a core
+    /// counts none either.
+    pub fn is_ruled_out(&self, looked_at: Time) -> bool {
+        let has_stopped = self.flowed_at.is_none_or(|at| at + FLOW_WITHIN <= looked_at);
+        !self.is_suspected()
+            && (self.timing == Timing::LOOPBACK || has_stopped && self.clock.since(looked_at) < self.late_for)
+    }
+
     fn flowed_within(&self, span: Duration) -> bool {
         self.flowed_at.is_some_and(|at| self.clock.since(at) < span)
     }

@@ -223,6 +223,9 @@ impl Lease {
             self.starts_at = Some(now + outlast(length));
         }
         self.isolation.probe(now, base, io);
+        if self.congestion.needs_look() {
+            base.lanes.look(base.watch.clock(), io);
+        }
         let is_congested = self.congestion.is_suspected();
         let begins_to_probe = !std::mem::replace(&mut self.probing, probe) && probe;
         if self.renew_at <= now || begins_to_probe {
@@ -231,7 +234,7 @@ impl Lease {
             let condition = match reach.judge.condition() {
                 Condition::CutOff(path) => Condition::CutOff(path),
                 _ if base.lanes.are_starved(base.watch.clock()) => Condition::Starved,
-                _ if self.is_slow(base) && !is_congested => Condition::Slow,
+                _ if self.is_slow(base) && self.congestion.is_ruled_out(base.lanes.looked_at) => Condition::Slow,
                 // The replicas' answers are in the same queue as the late grants.
                 _ if self.isolation.lacks_majority(base) && !self.is_slow(base) => Condition::NoMajority,
                 _ if is_congested => Condition::Congested,
