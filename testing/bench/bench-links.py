@@ -64,7 +64,7 @@ def measure(rack: Hosts, case: str) -> str:
     dead = [it["part"] for it in rack.seen_from("d").events("declared") if it["unix_ns"] > began]
     rack.await_health()
     figures = {key: round(value) for key, value in report.items() if isinstance(value, int | float)}
-    return f"status {bench.returncode}, {busy:.1f} s of processor time, dead {dead}, {figures}, {report.get('latency')}"
+    return f"status {bench.returncode}, {busy:.1f} s of processor time, dead {dead}, {figures}"
 
 
 def main() -> None:

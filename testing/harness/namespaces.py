@@ -276,9 +276,6 @@ def started(binary: str, hosts: dict[str, Host], client: str, keep: Path | None,
         folder.mkdir(exist_ok=True)
         rack = Hosts(binary, folder, hosts, client, pipelines)
         stack.enter_context(wired(rack.hub, rack.address, {}))
-        for host, address in rack.address.items() if Path(f"{binary}-gateway").exists() else ():
-            subprocess.Popen(inside(host, f"{binary}-gateway", address, str(folder / "gateways"), *["bbr"] * ("bbr" in binary)))
-            time.sleep(0.2)
         rack.up(*hosts)
         rack.await_health()
         yield rack

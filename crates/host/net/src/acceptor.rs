@@ -249,15 +249,6 @@ impl AcceptThread {
     /// that it dialled.
     fn advance(&mut self, id: LinkId, scratch: &mut Scratch) -> Result<Option<(Identity, Lane)>, LinkError> {
         let Some(Pending { stream, address, step }) = self.pending.get(id) else { return Ok(None) };
-        let (mut first, peek) = ([0], rustix::net::RecvFlags::PEEK);
-        if matches!(step, Step::FirstByte)
-            && rustix::net::recv(stream.socket(), &mut first, peek).is_ok()
-            && first == [crate::gateway::BYTE]
-            && stream.is_local(*address)?
-        {
-            stream.socket().read(&mut first)?;
-            (stream.transport, *step) = (Box::new(crate::gateway::Tunnel), Step::Hello);
-        }
         let medium = stream.transport.medium();
         if matches!(step, Step::FirstByte) && medium == Medium::Loopback {
             let mut first = [0];
@@ -288,7 +279,7 @@ impl AcceptThread {
                 // an unauthenticated peer to one small frame.
                 _ if !bytes.is_empty() => Err(LinkError::Malformed),
                 _ => {
-                    let dialled = stream.own_address().unwrap_or(*address);
+                    let dialled = if medium == Medium::UnixSocket { *address } else { stream.own_address()? };
                     let (answer, verdict) = self.host.answer(frame, &stream.transport.binding(dialled)?);
                     if verdict.as_ref().is_ok_and(Challenged::is_port) && is_reserved(stream.socket()) {
                         return Err(LinkError::NoRoomForPorts);

@@ -13,7 +13,6 @@ mod credentials;
 mod driver;
 pub mod emulation;
 mod error;
-pub mod gateway;
 mod handshake;
 mod idle;
 mod keyring;
