@@ -49,3 +49,4 @@ Each fix's own entry has the smaller gaps that it leaves, and the files named `l
 - The test of a sharer that is killed while threads read once took 130 s, for no known reason. A rare stall is not ruled out.
 - Several new unit tests of the disk and of mounts were not run without their fixes.
 - By reading, `chaos` may raise a false alarm, since it takes a replica's role from the start of a round, and never counts a slow blade as unheard.
+- No feature flag guards the rules in `control-state/src/journals.rs`. A log that an unreleased build wrote before 2e59122c can therefore replay differently. The logs of releases have none of those commands.
