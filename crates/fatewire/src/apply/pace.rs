@@ -7,6 +7,7 @@ use fatewire_cluster::ready;
 use fatewire_control_state::query::{self, Query, ServiceStatus};
 use fatewire_control_state::status::PartHealth;
 use fatewire_wire::RackId;
+use fatewire_wire::checks::COMMAND_FAILED;
 use fatewire_wire::processor::{Answer, Question};
 use fatewire_wire::service::{Launch, MIN_UPTIME, Progress, Turn, Workload};
 use std::time::Duration;
@@ -175,10 +176,14 @@ pub fn await_leave(session: &mut Session, rack: RackId, old: &ServiceStatus) -> 
 }
 
 fn runs_on(ServiceStatus { name, tenant, .. }: &ServiceStatus, why: &str) -> anyhow::Error {
-    anyhow!(
-        "{name} of {tenant} runs on, because {why}; `fatewire logs --tenant {tenant} {name}` has its output, and \
-         `fatewire stop --tenant {tenant} {name} --force` does without it"
-    )
+    let advice = match why.contains(COMMAND_FAILED) {
+        true => format!(
+            "`fatewire logs --tenant {tenant} {name}` has its output, and `fatewire stop --tenant {tenant} {name} --force` \
+             does without it"
+        ),
+        false => "repeat this command once that is mended".into(),
+    };
+    anyhow!("{name} of {tenant} runs on, because {why}; {advice}")
 }
 
 /// Like [`await_leave`], but an attempt that stays is no failure.

@@ -12,6 +12,9 @@ pub const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 /// The status of a command that was killed, as at its timeout.
 pub const KILLED: u8 = 137;
 
+/// How the reason begins for which a service stays, if `stop --force` would get round it.
+pub const COMMAND_FAILED: &str = "its `before_stop` command";
+
 /// What the checks have found.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Finding {

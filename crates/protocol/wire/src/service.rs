@@ -560,8 +560,9 @@ pub enum AttemptNews {
     #[n(0)] Unready(#[n(0)] bool),
     /// It does not leave, for this reason. This applies only while its row has these `stays`.
     #[n(1)] Stays { #[n(0)] stays: u32, #[n(1)] why: String },
-    /// Its `before_stop` command has succeeded. This too applies only while its row has these `stays`.
-    #[n(2)] Prepared { #[n(0)] stays: u32 },
+    /// Its `before_stop` command has succeeded. This too applies only while its row has these `stays`. While it `may_wait`,
+    /// the report is repeated, and another service that fails its check has time to pass it again.
+    #[n(2)] Prepared { #[n(0)] stays: u32, #[cbor(n(1), default)] may_wait: bool },
 }
 
 /// How an attempt ended.

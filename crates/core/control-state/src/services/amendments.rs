@@ -54,7 +54,8 @@ impl Rack {
         let Some(mut row) = self.view().services.get(&id).filter(|row| row.attempt == attempt).cloned() else { return };
         let is_undecided = |stays| row.is_leaving && !row.is_cleared && stays == row.stays;
         let predicate = match news {
-            AttemptNews::Prepared { stays } if is_undecided(stays) => {
+            AttemptNews::Prepared { may_wait: true, .. } if self.has_recovering_peer(id) => return,
+            AttemptNews::Prepared { stays, .. } if is_undecided(stays) => {
                 return match self.obstacle_to_leaving(id) {
                     Some(why) => self.report_attempt(id, attempt, AttemptNews::Stays { stays, why }),
                     None => self.record(Change::Service(id, Some(ServiceRow { is_cleared: true, ..row }))),

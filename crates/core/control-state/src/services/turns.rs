@@ -126,13 +126,26 @@ impl Rack {
         ready.map(|(other, it)| self.seen(*other, it)).filter(|it| it.is_running).collect()
     }
 
+    /// Whether one that served when the service `id` was given its turn still runs, but fails its check. The `before_stop` of `id`
+    /// may have upset it, as by handing it a role.
+    pub(super) fn has_recovering_peer(&self, id: ServiceId) -> bool {
+        self.state.services.all[&id].peers.iter().any(|peer| self.is_only_unready(peer))
+    }
+
+    fn is_only_unready(&self, peer: &Seen) -> bool {
+        self.state.services.all.get(&peer.service).is_some_and(|it| self.seen(peer.service, it) == *peer)
+            && self.view().services.get(&peer.service).is_some_and(|row| row.is_unready)
+    }
+
     /// What has changed since the service `id` was given its turn, so that it must not leave after all.
     pub(super) fn obstacle_to_leaving(&self, id: ServiceId) -> Option<String> {
         let (all, serving) = (&self.state.services.all, self.serving_peers(id));
         let service = &all[&id];
         if let Some(lost) = service.peers.iter().find(|it| !serving.contains(it)) {
             let name = all.get(&lost.service).map_or("another service", |it| &it.name);
-            return Some(format!("{name} has stopped serving during its `before_stop`"));
+            let what =
+                if self.is_only_unready(lost) { "has failed its check since" } else { "has stopped serving during" };
+            return Some(format!("{name} {what} its `before_stop`"));
         }
         let heir = service.successor.as_ref().map(|successor| self.heir(service, successor.1.clone()));
         let place = self.next_place(service, heir.as_ref().unwrap_or(service));

@@ -154,19 +154,31 @@ fn a_brief_drain_ends_only_if_no_other_was_given() {
 
 #[test]
 fn a_service_stays_if_its_replica_or_its_next_place_goes_during_before_stop() {
-    for (loss, why) in [(None, None), (Some("replica"), Some("replica has stopped")), (Some("place"), Some("place"))] {
+    let losses = [("replica", "replica has stopped"), ("check", "replica has failed its check"), ("place", "place")];
+    for (loss, why) in losses.map(Some).into_iter().chain([None]).map(Option::unzip) {
         let mut rig = two_hosts();
         rig.ok(Command::Drain("p3".into()));
         let [service, replica] = ["primary", "replica"].map(|name| start(&mut rig, name, 16, <_>::default()).service);
         rig.ok(Command::Undrain("p3".into()));
         rig.ok(Command::Drain("p2".into()));
         rig.ok(Command::MoveService { tenant: DEFAULT_TENANT.into(), turn: turn(&rig, service) });
+        let prepared = |may_wait| Command::ReportAttempt {
+            service,
+            attempt: 0,
+            news: AttemptNews::Prepared { stays: 0, may_wait },
+        };
         match loss {
             Some("replica") => rig.crash(all(&rig).iter().find(|it| it.id == replica).unwrap().task.unwrap()),
+            Some("check") => {
+                rig.ok(Command::ReportAttempt { service: replica, attempt: 0, news: AttemptNews::Unready(true) });
+                rig.ok(prepared(true));
+                let row = &rig.rack.view().services[&service];
+                assert!(row.is_leaving && !row.is_cleared);
+            }
             Some(_) => rig.kill(&["p3"]),
             None => {}
         }
-        rig.ok(Command::ReportAttempt { service, attempt: 0, news: AttemptNews::Prepared { stays: 0 } });
+        rig.ok(prepared(loss != Some("check")));
         let row = &rig.rack.view().services[&service];
         assert_eq!((row.is_leaving, row.is_cleared), (why.is_none(), why.is_none()));
         let said = all(&rig).into_iter().find(|it| it.id == service).unwrap().why_stayed.unwrap_or_default();

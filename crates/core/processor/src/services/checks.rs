@@ -6,7 +6,7 @@ use crate::Processor;
 use crate::host::Host;
 use crate::questions::acts_for;
 use crate::task::{Stage, Task};
-use fatewire_wire::checks::{CHECK_TIMEOUT, Checks, Finding, KILLED, Serial};
+use fatewire_wire::checks::{CHECK_TIMEOUT, COMMAND_FAILED, Checks, Finding, KILLED, Serial};
 use fatewire_wire::command::Command;
 use fatewire_wire::processor::Answer;
 use fatewire_wire::service::AttemptNews;
@@ -52,7 +52,7 @@ impl Farewell {
     }
 
     fn outcome(&mut self, now: Time, task: &Task) -> Option<Result<(), String>> {
-        let failure = |how: &str| Some(Err(format!("its `before_stop` command {how}")));
+        let failure = |how: &str| Some(Err(format!("{COMMAND_FAILED} {how}")));
         self.outcome = self.outcome.take().or_else(|| match Checks::of(&task.control_page).status(self.serial) {
             Some(0) => Some(Ok(())),
             Some(KILLED) => failure("was killed, or took longer than the `stop_timeout` of its class"),
@@ -147,7 +147,7 @@ impl<H: Host> Processor<H> {
                     attempt.farewell.get_or_insert_with(|| Farewell::begin(now, task, Occasion::Turn(stays)));
                 match farewell.outcome(now, task) {
                     None => due = now + ANSWER_POLL,
-                    Some(Ok(())) => news = Some(AttemptNews::Prepared { stays }),
+                    Some(Ok(())) => news = Some(AttemptNews::Prepared { stays, may_wait: now < farewell.deadline }),
                     Some(Err(why)) => news = Some(AttemptNews::Stays { stays, why }),
                 }
             }
