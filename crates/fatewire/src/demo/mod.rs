@@ -1,5 +1,6 @@
 //! `fatewire demo`, which shows fate sharing on a temporary rack, with the same commands that a user would type.
 
+mod drain;
 mod task;
 
 use crate::cli::{self, Global};
@@ -36,6 +37,8 @@ struct Report {
     killed: Vec<String>,
     survived: Vec<&'static str>,
     died: Vec<Death>,
+    /// Whether a Redis has left a drained processor blade with its memory.
+    moved: bool,
 }
 
 #[derive(serde::Serialize)]
@@ -138,6 +141,7 @@ impl Demo<'_> {
         cache.finish(self)?;
         self.say(&format!("   cache   finished in {:.1?}, and every byte of its result is right", started.elapsed()))?;
         report.survived.push(CACHE.name);
+        report.moved = self.drain_a_cache(&report.killed)?;
         Ok(report)
     }
 
@@ -159,12 +163,18 @@ impl Demo<'_> {
         command
     }
 
-    /// Runs a command, and shows it with its output.
-    fn show(&self, args: &[&str]) -> anyhow::Result<()> {
+    /// Runs a command that must succeed, and returns all that it has printed.
+    fn run(&self, args: &[&str]) -> anyhow::Result<String> {
         let output = self.command(args).output()?;
         ensure!(output.status.success(), "{}", cli::complaint(&output.stderr));
+        Ok(String::from_utf8_lossy(&[output.stderr, output.stdout].concat()).into_owned())
+    }
+
+    /// Runs a command, and shows it with its output.
+    fn show(&self, args: &[&str]) -> anyhow::Result<()> {
+        let output = self.run(args)?;
         self.say(&format!("   $ fatewire {}", args.join(" ")))?;
-        String::from_utf8_lossy(&output.stdout).lines().try_for_each(|line| self.say(format!("   {line}").trim_end()))
+        output.lines().try_for_each(|line| self.say(format!("   {line}").trim_end()))
     }
 
     /// Polls until `look` yields something.
