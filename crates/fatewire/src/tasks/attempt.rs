@@ -45,11 +45,14 @@ pub struct Args {
     #[arg(long)]
     amendments: Option<u32>,
     /// For a movable service, the process id from which it numbers its own processes
-    #[arg(long, requires = "criu")]
+    #[arg(long, requires = "criu", requires = "notes")]
     first_pid: Option<u32>,
     /// The host's CRIU
     #[arg(long)]
     criu: Option<std::ffi::OsString>,
+    /// The file in which the host notes the hashes of the service's files
+    #[arg(long)]
+    notes: Option<PathBuf>,
     /// This process is the child of the attempt's reaper
     #[arg(long)]
     reaped: bool,
@@ -125,7 +128,8 @@ fn run_workload(global: &Global, args: &Args) -> anyhow::Result<ExitCode> {
             let amendments = args.amendments.map(fatewire_sys::exec::adopt).transpose()?.map(Into::into);
             let nest = args.first_pid.map(Nest::enter).transpose().context("cannot make a process id namespace")?;
             let volumes = program.volumes.iter().map(|it| it.path.clone().into()).collect();
-            let movable = nest.zip(args.criu.clone()).map(|(nest, criu)| Movable { nest, criu: Criu(criu), volumes });
+            let tools = args.criu.clone().map(Criu).zip(args.notes.clone());
+            let movable = nest.zip(tools).map(|(nest, (criu, notes))| Movable { nest, criu, notes, volumes });
             let recorded = Vec::from_iter(program.folders.iter().flatten().map(|it| PathBuf::from(&it.0)));
             let attempt = crate::run::Attempt {
                 service,

@@ -51,7 +51,7 @@ pub fn take(first: Tid, volumes: &[PathBuf], earlier: &Survey) -> anyhow::Result
         queue.extend(proc::children(id, true));
         match taker.add_process(id, &mut sockets) {
             // It has ended meanwhile.
-            Err(_) if id != first && proc::is_dying(id) => {}
+            Err(_) if id != first && proc::is_dying(id) && !has_lost_first_thread(id) => {}
             added => added.with_context(|| format!("its process {}", proc::name(id)))?,
         }
     }
@@ -69,6 +69,11 @@ pub fn take(first: Tid, volumes: &[PathBuf], earlier: &Survey) -> anyhow::Result
     Ok(taker.survey)
 }
 
+/// Whether a process lives on without its first thread, which CRIU cannot save.
+pub fn has_lost_first_thread(process: Tid) -> bool {
+    proc::state(process) == Some('Z') && proc::threads(process).len() > 1
+}
+
 struct Taker<'a> {
     survey: Survey,
     volumes: &'a [PathBuf],
@@ -80,7 +85,8 @@ impl Taker<'_> {
         let (process, links) = (Process::new(id.0)?, PathBuf::from(format!("/proc/{}", id.0)));
         let status = process.status()?;
         ensure!([status.ruid, status.euid, status.suid] == [0; 3], "it does not run as root");
-        if status.state.starts_with('Z') && status.threads == 1 {
+        ensure!(!has_lost_first_thread(id), "its first thread has ended");
+        if status.state.starts_with('Z') {
             return Ok(());
         }
         self.add(&links.join("cwd"))?;
@@ -126,7 +132,7 @@ impl Taker<'_> {
             folders.push(path.into());
             return Ok(());
         }
-        let (id, stamp) = ((metadata.dev(), metadata.ino()), (metadata.len(), metadata.ctime(), metadata.ctime_nsec()));
+        let (id, stamp) = identify(&metadata);
         let known = self.earlier.files.iter().find(|it| (it.id, it.stamp) == (id, stamp));
         let hash =
             known.map_or_else(|| hash(link), |it| Ok(it.hash)).with_context(|| format!("cannot read {path:?}"))?;
@@ -135,8 +141,14 @@ impl Taker<'_> {
     }
 }
 
-/// Fails unless this host is like the one that was surveyed, and has the same files.
-pub fn compare(Survey { host, files, folders, .. }: &Survey) -> anyhow::Result<()> {
+/// The [`File::id`] and [`File::stamp`] of a file.
+fn identify(metadata: &fs::Metadata) -> ((u64, u64), (u64, i64, i64)) {
+    ((metadata.dev(), metadata.ino()), (metadata.len(), metadata.ctime(), metadata.ctime_nsec()))
+}
+
+/// Fails unless this host is like the one that was surveyed, and has the same files and addresses. The file `notes` keeps
+/// this host's hashes, so that what a trial has read is not read again in the pause.
+pub fn compare(Survey { host, files, folders, addresses }: &Survey, notes: &Path) -> anyhow::Result<()> {
     let own = this_host()?;
     ensure!(own.kernel == host.kernel, "the kernel is {}, and not {}", own.kernel, host.kernel);
     ensure!(own.release == host.release, "Fatewire is {}, and not {}", own.release, host.release);
@@ -147,23 +159,27 @@ pub fn compare(Survey { host, files, folders, .. }: &Survey) -> anyhow::Result<(
     for folder in folders {
         fs::metadata(folder).with_context(|| format!("there is no {folder:?}"))?;
     }
-    for File { path, id, stamp: (bytes, ..), hash: wanted } in files {
-        let metadata = fs::metadata(path).with_context(|| format!("there is no file {path:?}"))?;
-        let is_itself = own.boot == host.boot && (metadata.dev(), metadata.ino()) == *id;
-        let is_alike = || metadata.len() == *bytes && hash(path.as_ref()).is_ok_and(|it| it == *wanted);
-        ensure!(is_itself || is_alike(), "the file {path:?} has other contents");
-    }
-    Ok(())
-}
-
-/// Fails unless the program's addresses exist here, and are free or its own.
-pub fn check_addresses(Survey { host, addresses: [tcp, udp], .. }: &Survey) -> anyhow::Result<()> {
-    let own = this_host()?;
-    if (own.boot, own.network) != (host.boot.clone(), host.network) {
-        let tries = tcp.iter().map(|it| (it, TcpListener::bind(it).map(drop)));
-        for (address, bound) in tries.chain(udp.iter().map(|it| (it, UdpSocket::bind(it).map(drop)))) {
-            bound.with_context(|| format!("it could not listen on {address}"))?;
+    let known: Vec<File> = fs::read(notes).ok().and_then(|it| postcard::from_bytes(&it).ok()).unwrap_or_default();
+    let mut alike = Vec::new();
+    for file @ File { path, .. } in files {
+        let (id, stamp) = identify(&fs::metadata(path).with_context(|| format!("there is no file {path:?}"))?);
+        if (&own.boot, id) != (&host.boot, file.id) {
+            let here = File { id, stamp, ..file.clone() };
+            let has_hash = || known.contains(&here) || hash(path.as_ref()).is_ok_and(|it| it == file.hash);
+            ensure!(stamp.0 == file.stamp.0 && has_hash(), "the file {path:?} has other contents");
+            alike.push(here);
         }
+    }
+    if alike != known {
+        // Without them the pause is only longer.
+        let _ = fs::write(notes, postcard::to_stdvec(&alike)?);
+    }
+    // CRIU would restore a listener on an address that is not here.
+    let [tcp, udp] = addresses;
+    let tries = tcp.iter().map(|it| (it, TcpListener::bind(it).map(drop)));
+    let mut tries = tries.chain(udp.iter().map(|it| (it, UdpSocket::bind(it).map(drop))));
+    if (&own.boot, own.network) != (&host.boot, host.network) {
+        tries.try_for_each(|(address, bound)| bound.with_context(|| format!("it could not listen on {address}")))?;
     }
     Ok(())
 }
@@ -175,7 +191,7 @@ mod tests {
     #[test]
     fn another_host_must_have_the_same_contents_under_the_same_path() {
         let folder = tempfile::TempDir::new().unwrap();
-        let (path, copy) = (folder.path().join("table"), folder.path().join("copy"));
+        let [path, copy, notes] = ["table", "copy", "notes"].map(|it| folder.path().join(it));
         fs::write(&path, "one").unwrap();
         let file = fs::File::open(&path).unwrap();
         let link = format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&file));
@@ -184,10 +200,10 @@ mod tests {
         taker.add(link.as_ref()).unwrap();
         for (contents, is_alike) in [("one", true), ("two", false)] {
             fs::write(&copy, contents).and_then(|()| fs::rename(&copy, &path)).unwrap();
-            assert_eq!(compare(&taker.survey).is_ok(), is_alike);
+            assert_eq!([(); 2].map(|()| compare(&taker.survey, &notes).is_ok()), [is_alike; 2]);
         }
         assert!(taker.add(link.as_ref()).unwrap_err().to_string().contains("deleted or replaced"));
         taker.survey.host.features.push("warp".into());
-        assert!(compare(&taker.survey).unwrap_err().to_string().contains("warp"));
+        assert!(compare(&taker.survey, &notes).unwrap_err().to_string().contains("warp"));
     }
 }

@@ -2,17 +2,19 @@
 //!
 //! | Step | If it fails |
 //! | --- | --- |
-//! | The program is surveyed, and most of its memory is evicted while it serves. | It runs on. |
-//! | Its threads are held, and its remote pages listed. | It runs on. |
+//! | The program is surveyed, most of its memory is evicted, and its tables are drafted, while it serves. | It runs on. |
+//! | Its threads are held, and eviction ends. | It runs on. |
 //! | It is parked, CRIU saves it, and that is stored in the region. | It is taken back. If CRIU was killed or that fails, so does the task. |
 //! | The processor blade is given the bequest, and the program is killed. | It never runs here again, whatever the rack decides. |
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use fatewire_checkpoint::{free_pid, survey};
-use fatewire_paging::{Failure, Pinned};
+use fatewire_paging::{Draft, Failure, Pinned, RemotePages};
 use fatewire_sys::child::without_signals;
 use fatewire_sys::thread::Tid;
 use fatewire_wire::checks::{Checks, Serial};
@@ -20,7 +22,7 @@ use fatewire_wire::moving::{Bequest, Survey};
 
 use super::Supervisor;
 use super::will::{Movable, POLL, Will, beside};
-use crate::trace::{Lists, SavedProcess};
+use crate::trace::{SavedProcess, Snapshots};
 
 /// The cap under which a program is emptied.
 pub const EMPTY_BYTES: u64 = 16 << 20;
@@ -40,10 +42,26 @@ pub struct Departure {
 }
 
 enum Step {
-    Surveying(std::thread::JoinHandle<anyhow::Result<Survey>>),
+    Surveying(JoinHandle<anyhow::Result<Survey>>),
     /// It has the least local memory so far, and when that counts as final.
     Emptying(Survey, u64, Instant),
-    Holding(Survey, Instant, SystemTime),
+    Drafting(Survey, JoinHandle<Result<Drafts, Failure>>),
+    /// It has the time by which the threads must be held.
+    Holding(Groundwork, Instant),
+}
+
+/// By process id.
+type Drafts = BTreeMap<i32, Draft>;
+
+/// What was done before the pause, and when that began.
+struct Groundwork {
+    survey: Survey,
+    drafts: Drafts,
+    paused: SystemTime,
+}
+
+fn spawn<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> std::io::Result<JoinHandle<T>> {
+    without_signals(|| std::thread::Builder::new().name("move".into()).spawn(work))
 }
 
 impl Supervisor<'_> {
@@ -96,8 +114,7 @@ impl Supervisor<'_> {
             None => {
                 check(self)?;
                 let volumes = movable.volumes.clone();
-                let take = move || survey::take(first, &volumes, &Survey::default());
-                Step::Surveying(without_signals(|| std::thread::Builder::new().name("move".into()).spawn(take))?)
+                Step::Surveying(spawn(move || survey::take(first, &volumes, &Survey::default()))?)
             }
             Some(Step::Surveying(worker)) if worker.is_finished() => {
                 let survey = worker.join().expect("a panic ends the process")?;
@@ -106,18 +123,26 @@ impl Supervisor<'_> {
             }
             Some(Step::Emptying(survey, least, due)) => match self.tree.reading().used_bytes {
                 used if used <= EMPTY_BYTES || now >= due => {
-                    // A fault of CRIU's must find room, since nothing is evicted from now on.
-                    self.sizing.is_emptying = false;
-                    Step::Holding(survey, now + HOLD_WAIT, SystemTime::now())
+                    let spaces =
+                        Vec::from_iter(self.tree.tracer.paged_processes().map(|(id, it)| (id.0, it.rough_snapshot())));
+                    let pager = self.tree.pager();
+                    let draft = move || spaces.into_iter().map(|(id, it)| Ok((id, it.draft(&pager)?))).collect();
+                    Step::Drafting(survey, spawn(draft)?)
                 }
                 used if used + PROGRESS_BYTES <= least => Step::Emptying(survey, used, due.max(now + STALEMATE)),
                 _ => Step::Emptying(survey, least, due),
             },
-            Some(Step::Holding(survey, due, paused)) => {
+            Some(Step::Drafting(survey, worker)) if worker.is_finished() => {
+                let drafts = worker.join().expect("a panic ends the process").context("cannot store its tables")?;
+                // A fault of CRIU's must find room, since nothing is evicted from now on.
+                self.sizing.is_emptying = false;
+                Step::Holding(Groundwork { survey, drafts, paused: SystemTime::now() }, now + HOLD_WAIT)
+            }
+            Some(Step::Holding(groundwork, due)) => {
                 let is_held = self.tree.tracer.hold();
-                if let Some(lists) = is_held.then(|| self.tree.tracer.list_remote().ok()).flatten() {
+                if let Some(snapshots) = is_held.then(|| self.tree.tracer.final_snapshots().ok()).flatten() {
                     check(self)?;
-                    return self.leave(movable, serial, lists, &survey, paused).map(|()| None);
+                    return self.leave(movable, serial, groundwork, snapshots).map(|()| None);
                 } else if now >= due {
                     bail!(if is_held {
                         "its last pages were not stored in time"
@@ -125,7 +150,7 @@ impl Supervisor<'_> {
                         "its threads did not come to rest"
                     });
                 }
-                Step::Holding(survey, due, paused)
+                Step::Holding(groundwork, due)
             }
             Some(step) => step,
         }))
@@ -135,16 +160,18 @@ impl Supervisor<'_> {
         &mut self,
         movable: &Movable,
         serial: Serial,
-        lists: Lists,
-        earlier: &Survey,
-        paused: SystemTime,
+        groundwork: Groundwork,
+        snapshots: Snapshots,
     ) -> anyhow::Result<()> {
         self.tree.freeze();
-        let (mut processes, listed) = self.tree.tracer.park(lists).map_err(|error| self.give_up(error))?;
-        match self.save(movable, &mut processes, earlier, paused).and_then(|it| self.check_running().map(|()| it)) {
+        let mut processes = self.tree.tracer.park().map_err(|error| self.give_up(error))?;
+        match self
+            .save(movable, &mut processes, &groundwork, &snapshots)
+            .and_then(|it| self.check_running().map(|()| it))
+        {
             Ok((bequest, stored)) => {
                 // The program's end frees its other slots, and those may be discarded before the rack has fenced this task.
-                std::mem::forget((listed, stored));
+                std::mem::forget((groundwork, snapshots, stored));
                 self.task.moved(serial, Ok(bequest));
                 self.tree.before_failure(|| {});
                 self.tree.pager().shut_down();
@@ -176,13 +203,24 @@ impl Supervisor<'_> {
         &mut self,
         movable: &Movable,
         processes: &mut Vec<SavedProcess>,
-        earlier: &Survey,
-        paused: SystemTime,
+        Groundwork { survey, drafts, paused }: &Groundwork,
+        snapshots: &Snapshots,
     ) -> anyhow::Result<(Bequest, Pinned)> {
         let (first, pager) = (Tid(self.tree.pid()), self.tree.pager());
-        // CRIU's own descriptors and mappings must not be in the survey.
-        let survey = beside(|| survey::take(first, &movable.volumes, earlier), || self.wait_parked())??;
+        let spaces = Vec::from_iter(self.tree.tracer.paged_processes().map(|(_, it)| it));
+        let prepare = || {
+            spaces.iter().try_for_each(|it| it.unmark_remote())?;
+            // CRIU's own descriptors and mappings must not be in the survey.
+            survey::take(first, &movable.volumes, survey)
+        };
+        let survey = beside(prepare, || self.wait_parked())??;
         let mut run = movable.criu.dump(first)?;
+        let list = |process: &SavedProcess| {
+            let snapshot = snapshots.iter().find(|(id, _)| id.0 == process.id);
+            snapshot.map_or_else(|| Ok(RemotePages::default()), |(id, it)| it.list(drafts.get(&id.0)))
+        };
+        // Whatever this gives, CRIU must be left to tidy up.
+        let lists = beside(|| processes.iter().map(list).collect::<Result<_, _>>(), || self.wait_parked());
         while !run.has_ended() {
             self.wait_parked();
             // CRIU could wait for it for ever.
@@ -194,12 +232,19 @@ impl Supervisor<'_> {
         if !run.has_tidied_up() {
             return Err(self.give_up(std::io::Error::other("CRIU was killed, and may have left the program damaged")));
         }
+        let (lists, paused) = (lists??, *paused);
         let ids = processes.iter().flat_map(SavedProcess::thread_ids);
         let ids = ids.flat_map(|id| [Some(id.0), id.group(), id.session()]).flatten();
         let free_pid = free_pid(ids.map(i32::cast_unsigned));
         let store = |pager: Arc<fatewire_paging::Pager>| {
-            let will =
-                Will { first: first.0, images: run.images()?, processes: std::mem::take(processes), survey, paused };
+            let will = Will {
+                first: first.0,
+                lists,
+                images: run.images()?,
+                processes: std::mem::take(processes),
+                survey,
+                paused,
+            };
             let state = postcard::to_stdvec(&will);
             *processes = will.processes;
             pager.bequeath(state?).context("cannot store its state")

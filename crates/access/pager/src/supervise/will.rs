@@ -6,8 +6,8 @@ use std::time::{Duration, SystemTime};
 use anyhow::Context;
 use fatewire_checkpoint::{Criu, Images, Nest, survey};
 use fatewire_client::{Event, Events, Task};
-use fatewire_paging::Inheritance;
 use fatewire_paging::remote::Remote;
+use fatewire_paging::{Inheritance, RemotePages};
 use fatewire_sys::child::without_signals;
 use fatewire_sys::thread::Tid;
 use fatewire_wire::moving::{Bequest, Survey};
@@ -25,6 +25,8 @@ pub struct Movable {
     pub nest: Nest,
     /// The host's CRIU.
     pub criu: Criu,
+    /// See [`survey::compare`].
+    pub notes: PathBuf,
     /// The folders of the service's own volumes.
     pub volumes: Vec<PathBuf>,
 }
@@ -34,6 +36,8 @@ pub struct Movable {
 pub struct Will {
     pub first: i32,
     pub processes: Vec<SavedProcess>,
+    /// The remote pages of each of them.
+    pub lists: Vec<RemotePages>,
     pub images: Images,
     pub survey: Survey,
     /// When the program's threads began to be held.
@@ -59,7 +63,7 @@ pub fn restore(
     bequest: &Bequest,
     movable: Option<&Movable>,
 ) -> anyhow::Result<(Beginning<'static>, SystemTime)> {
-    let criu = &movable.context("it does not run as root on this host")?.criu;
+    let Movable { criu, notes, .. } = movable.context("it does not run as root on this host")?;
     let mut events: Events = task.events()?;
     let mut wait = || match events.next(Some(POLL)) {
         Some(Event::Held(number)) => task.frozen(number),
@@ -68,14 +72,16 @@ pub fn restore(
         // It returns at once after the task's last event.
         None => std::thread::yield_now(),
     };
-    let Inheritance { state, key } = beside(|| Inheritance::read(remote, bequest), &mut wait)??;
-    let Will { first, processes, images, survey, paused } = postcard::from_bytes(&state)?;
-    drop(state);
+    let mut inheritance = beside(|| Inheritance::read(remote, bequest), &mut wait)??;
+    let Will { first, mut processes, lists, images, survey, paused } =
+        postcard::from_bytes(&std::mem::take(&mut inheritance.state))?;
+    beside(|| survey::compare(&survey, notes), &mut wait)??;
     let mut run = criu.restore(images)?;
-    beside(|| survey::compare(&survey), &mut wait)??;
+    let (tables, region) = beside(|| inheritance.read_tables(remote, &lists), &mut wait)??;
+    processes.iter_mut().zip(tables).for_each(|(process, table)| process.remote = table);
     while !run.has_ended() {
         wait();
     }
     run.outcome()?;
-    Ok((Beginning::Restored(Tid(first), processes, key), paused))
+    Ok((Beginning::Restored(Tid(first), processes, region), paused))
 }

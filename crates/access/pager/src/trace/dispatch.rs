@@ -37,6 +37,7 @@ impl Tracer {
         self.waiting.retain(|(waiter, _)| *waiter != id);
         self.blocking.forget_close(id);
         self.init.watch(id, stop);
+        self.note_continued_call(id, stop);
         if let Some(thread) = self.census.threads.get_mut(&id) {
             thread.has_reported_signal = false;
             thread.unchecked_signal = 0;

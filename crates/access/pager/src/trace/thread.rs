@@ -71,6 +71,8 @@ pub struct Thread {
     pub signalled: Vec<i32>,
     /// The addresses of the parts of tables that it is to copy. They are forgotten if it runs its own code first.
     pub tables: Vec<Range<u64>>,
+    /// In a movable program, the last call that the kernel has gone on with as `restart_syscall`.
+    pub continued: Option<Box<Registers>>,
 }
 
 pub enum Phase {
@@ -148,6 +150,7 @@ impl Thread {
             outlasts: Vec::new(),
             signalled: Vec::new(),
             tables: Vec::new(),
+            continued: None,
         }
     }
 

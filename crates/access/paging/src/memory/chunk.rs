@@ -67,7 +67,7 @@ impl Frozen {
         }
     }
 
-    fn view(&self) -> View<'_> {
+    pub fn view(&self) -> View<'_> {
         let runs = match self {
             Self::Whole(chunk) => return View::Borrowed(chunk),
             Self::Packed(runs) => runs,

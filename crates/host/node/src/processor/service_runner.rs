@@ -179,7 +179,7 @@ impl ServiceRunner {
             }
             BlockingJob::TryStart(link, trial) => {
                 return TRIALS.run(trial.row.tenant.clone(), move || {
-                    let outcome = super::trial::try_start(&runner.keyring, &trial);
+                    let outcome = super::trial::try_start(&runner.keyring, &trial, &runner.notes(&trial.row));
                     let answer = outcome.map_or_else(|why| Answer::Refused(why.to_string()), |()| Answer::Prepared);
                     runner.mailbox.post(HostEvent::Reply(link, answer));
                 });
@@ -235,6 +235,11 @@ impl ServiceRunner {
     /// The file with an attempt's credentials.
     fn key(&self, service: ServiceId, row: &ServiceRow) -> PathBuf {
         self.keys.join(format!("{service}-{}", row.attempt))
+    }
+
+    /// The file in which this host notes the hashes of what a service that moves here has open.
+    fn notes(&self, row: &ServiceRow) -> PathBuf {
+        self.keys.join(format!("files {} {}", row.tenant, row.name))
     }
 
     /// Sends a running attempt what its file now declares.
@@ -359,10 +364,8 @@ impl ServiceRunner {
             command.arg("--volume-folder").arg(folder);
         }
         if let Some(first_pid) = row.first_pid.filter(|_| uid == 0) {
-            command
-                .arg(format!("--first-pid={first_pid}"))
-                .arg("--criu")
-                .arg(fatewire_checkpoint::Criu::of_this_process().0);
+            command.arg(format!("--first-pid={first_pid}")).arg("--notes").arg(self.notes(row));
+            command.arg("--criu").arg(fatewire_checkpoint::Criu::of_this_process().0);
         }
         if let Some(socket) = amendments {
             let number = exec::pass_on(&mut command, socket.into());

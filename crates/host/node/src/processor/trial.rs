@@ -11,10 +11,11 @@ use fatewire_wire::service::{Account, ServiceRow, Workload};
 use std::io::{self, Write};
 use std::net::TcpListener;
 use std::os::unix::process::CommandExt;
+use std::path::Path;
 use std::process::{Command, Stdio};
 
 /// The files are looked at by `fatewire check-start`, which runs as the service's user.
-pub(super) fn try_start(keyring: &Keyring, Trial { row, address, survey }: &Trial) -> io::Result<()> {
+pub(super) fn try_start(keyring: &Keyring, Trial { row, address, survey }: &Trial, notes: &Path) -> io::Result<()> {
     let (_, Account { uid, gid, groups }) = accounts_for(row)?;
     let launch = keyring.unseal(&row.tenant, &row.launch)?;
     let is_root = rustix::process::geteuid().is_root();
@@ -27,9 +28,8 @@ pub(super) fn try_start(keyring: &Keyring, Trial { row, address, survey }: &Tria
         return Err(io::Error::other(format!("another program listens on {address}")));
     }
     if let Some(survey) = survey {
-        let check =
-            || Criu::of_this_process().check().and(survey::compare(survey)).and(survey::check_addresses(survey));
-        check().map_err(|why| io::Error::other(format!("{why:#}")))?;
+        let outcome = Criu::of_this_process().check().and_then(|()| survey::compare(survey, notes));
+        outcome.map_err(|why| io::Error::other(format!("{why:#}")))?;
     }
     let mut command = Command::new("/proc/self/exe");
     command.arg0("fatewire").arg("check-start").env_clear().current_dir("/");

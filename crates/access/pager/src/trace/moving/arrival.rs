@@ -53,9 +53,10 @@ impl Tracer {
     }
 
     /// Gives an arriving process's new space its remote pages.
-    pub(in crate::trace) fn inherit_table(&self, process: Tid) -> io::Result<()> {
-        let saved = self.moving.arriving.iter().find(|it| it.id == process.0);
-        saved.zip(self.census.space(process)).map_or(Ok(()), |(saved, space)| space.inherit(&saved.remote))
+    pub(in crate::trace) fn inherit_table(&mut self, process: Tid) -> io::Result<()> {
+        let saved = self.moving.arriving.iter_mut().find(|it| it.id == process.0);
+        let table = saved.map(|it| std::mem::take(&mut it.remote));
+        table.zip(self.census.space(process)).map_or(Ok(()), |(table, space)| space.inherit(table))
     }
 
     /// Ends an arrival once every process is paged.

@@ -2,16 +2,19 @@
 
 use std::io;
 use std::os::fd::{AsFd, AsRawFd};
+use std::sync::Arc;
 
 use fatewire_checkpoint::PARKING_PLACE;
+use fatewire_checkpoint::survey::has_lost_first_thread;
 use fatewire_paging::abi::PAGE;
-use fatewire_paging::{NotYet, Pinned, RemotePages};
+use fatewire_paging::{NotYet, Snapshot, Space};
 use fatewire_sys::proc;
 use fatewire_sys::ptrace::{Registers, Stop, Tracee};
 use fatewire_sys::thread::Tid;
 
 use super::injection::{Caller, aim_at_parking_place, take_back};
 use super::state::{SavedProcess, SavedThread};
+use crate::calls::registers::CALL_BYTES;
 use crate::calls::remainder::{INTERRUPTED, RESTART_UNLESS_HANDLED};
 use crate::trace::Tracer;
 use crate::trace::attach::lower_cap::outside_sequence;
@@ -20,8 +23,8 @@ use crate::trace::thread::Thread;
 /// The result with which the kernel continues a timed call from a record of its own, which no image holds.
 const RESTART_FROM_RECORD: i64 = -516;
 
-/// The remote pages of each process of a held program.
-pub type Lists = Vec<(Tid, Option<(RemotePages, Pinned)>)>;
+/// The table of each paged process.
+pub type Snapshots = Vec<(Tid, Snapshot)>;
 
 impl Tracer {
     /// Why the program whose first process is `first` cannot move.
@@ -36,13 +39,19 @@ impl Tracer {
             (any(&locks) || self.census.images.values().any(|it| it.locks_new_mappings), "it has called `mlockall`"),
             (self.census.processes().any(proc::has_pins), "some of its pages are pinned"),
             (self.census.processes().any(is_apart), "one of its processes has outlived its parent"),
+            (self.census.processes().any(has_lost_first_thread), "the first thread of one of its processes has ended"),
             (self.debugging.session.is_some(), "a debugger has it"),
         ];
         obstacles.into_iter().find_map(|(is_so, why)| is_so.then_some(why))
     }
 
-    /// Ends eviction in a held program, and lists its remote pages.
-    pub fn list_remote(&mut self) -> Result<Lists, NotYet> {
+    /// Each paged process, with its space.
+    pub fn paged_processes(&self) -> impl Iterator<Item = (Tid, Arc<Space>)> {
+        self.census.processes().filter_map(|id| Some((id, self.census.space(id)?)))
+    }
+
+    /// Ends eviction in a held program, and returns its tables.
+    pub fn final_snapshots(&mut self) -> Result<Snapshots, NotYet> {
         self.moving.has_lists = true;
         let spaces = Vec::from_iter(self.census.images.values().map(|it| it.space.pause_eviction()));
         spaces.into_iter().collect::<Result<(), _>>()?;
@@ -51,19 +60,16 @@ impl Tracer {
             self.census.program_threads().filter_map(|(id, _)| Some((self.census.space(*id)?, id.rseq_area().ok()?)));
         let areas = Vec::from_iter(areas.map(|(space, area)| space.fetch(area / PAGE)));
         areas.into_iter().try_for_each(|it| it.map(drop))?;
-        let list = |id| Ok((id, self.census.space(id).map(|it| it.list_remote()).transpose()?));
-        self.census.processes().map(list).collect()
+        self.paged_processes().map(|(id, space)| Ok((id, space.final_snapshot()?))).collect()
     }
 
     /// Parks every thread of a held program, and stops tracing it. After an error the program must be killed.
-    pub fn park(&mut self, lists: Lists) -> io::Result<(Vec<SavedProcess>, Vec<Pinned>)> {
-        let (mut processes, mut pins) = (Vec::new(), Vec::new());
-        for (process, list) in lists {
-            let (remote, pinned) = list.unzip();
-            pins.extend(pinned);
+    pub fn park(&mut self) -> io::Result<Vec<SavedProcess>> {
+        let mut processes = Vec::new();
+        for process in self.census.processes() {
             let threads = proc::threads(process).into_iter().map(|id| self.save(id)).collect::<io::Result<_>>()?;
             let stub = self.census.space(process).map(|it| it.origin.stub);
-            processes.push(SavedProcess { id: process.0, stub, threads, remote: remote.unwrap_or_default() });
+            processes.push(SavedProcess { id: process.0, stub, threads, remote: <_>::default() });
         }
         for process in &processes {
             let caller = Caller::new(Tid(process.id))?;
@@ -76,18 +82,37 @@ impl Tracer {
             process.thread_ids().try_for_each(aim_at_parking_place)?;
         }
         processes.iter().flat_map(SavedProcess::thread_ids).try_for_each(|id| id.detach(0))?;
-        Ok((processes, pins))
+        Ok(processes)
+    }
+
+    /// Remembers the number of a timed call that a stop has interrupted, since the thread's registers are about to lose it.
+    pub(in crate::trace) fn note_continued_call(&mut self, id: Tid, stop: Stop) {
+        if self.moving.is_possible
+            && matches!(stop, Stop::Paused | Stop::Signal(_) | Stop::GroupStop(_))
+            && let (Some(thread), Ok(registers)) = (self.census.threads.get_mut(&id), id.registers())
+            && registers.rax.cast_signed() == RESTART_FROM_RECORD
+            && !matches!(registers.orig_rax.cast_signed(), ..0 | libc::SYS_restart_syscall)
+        {
+            thread.continued = Some(Box::new(registers));
+        }
     }
 
     fn save(&self, id: Tid) -> io::Result<SavedThread> {
-        let exit_word = self.census.threads.get(&id).ok_or(io::ErrorKind::NotFound)?.exit_word;
+        let &Thread { exit_word, ref continued, .. } = self.census.threads.get(&id).ok_or(io::ErrorKind::NotFound)?;
         let mut registers = outside_sequence(id, id.registers()?).ok_or(io::ErrorKind::InvalidData)?;
-        if registers.orig_rax.cast_signed() >= 0 && registers.rax.cast_signed() == RESTART_FROM_RECORD {
-            // The call starts over with its whole timeout, unless the kernel has continued it before and its number is lost.
-            let is_lost = registers.orig_rax.cast_signed() == libc::SYS_restart_syscall;
-            registers = match is_lost {
-                true => Registers { rax: INTERRUPTED.cast_unsigned(), orig_rax: u64::MAX, ..registers },
-                false => Registers { rax: RESTART_UNLESS_HANDLED.cast_unsigned(), ..registers },
+        let call = |it: &Registers| [it.rip, it.rsp, it.rdi, it.rsi, it.rdx, it.r10];
+        // It may have been stopped just before it made that call again.
+        let is_at = |it: &Registers| call(it) == call(&Registers { rip: registers.rip + CALL_BYTES, ..registers });
+        let (number, result) = (registers.orig_rax.cast_signed(), registers.rax.cast_signed());
+        if result == libc::SYS_restart_syscall && continued.as_deref().is_some_and(is_at) {
+            registers.rax = continued.as_ref().map_or(registers.rax, |it| it.orig_rax);
+        } else if number >= 0 && result == RESTART_FROM_RECORD {
+            // The call starts over with its whole timeout. Its number is lost only if the kernel has continued it with no stop.
+            registers = match continued.as_deref().filter(|it| call(it) == call(&registers)) {
+                Some(&Registers { orig_rax, .. }) => {
+                    Registers { rax: RESTART_UNLESS_HANDLED.cast_unsigned(), orig_rax, ..registers }
+                }
+                None => Registers { rax: INTERRUPTED.cast_unsigned(), orig_rax: u64::MAX, ..registers },
             };
         }
         id.set_registers(&registers)?;

@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use fatewire_paging::RemotePages;
+use fatewire_paging::InheritedTable;
 use fatewire_sys::thread::Tid;
 use serde::{Deserialize, Serialize};
 
@@ -35,7 +35,9 @@ pub struct SavedProcess {
     /// The address of its stub, if it is paged.
     pub(super) stub: Option<u64>,
     pub(super) threads: Vec<SavedThread>,
-    pub remote: RemotePages,
+    /// Its remote pages, once an heir has read them.
+    #[serde(skip)]
+    pub remote: InheritedTable,
 }
 
 #[derive(Serialize, Deserialize)]
