@@ -37,7 +37,7 @@ need_packages() {
 # Installs the programs that the tests drive.
 need_test_programs() {
     need cc:gcc g++:g++ make:make python3:python3 redis-server:redis-server redis-cli:redis-tools \
-        memcached:memcached javac:default-jdk-headless go:golang-go gdb:gdb bwrap:bubblewrap \
+        memcached:memcached nginx:nginx-light javac:default-jdk-headless go:golang-go gdb:gdb bwrap:bubblewrap \
         fio:fio qemu-img:qemu-utils nbdcopy:libnbd-bin nbdsh:python3-libnbd \
         fusermount3:fuse3 e2fsck:e2fsprogs sqlite3:sqlite3 jq:jq chromium:chromium \
         pg_ctlcluster:postgresql ip:iproute2 nft:nftables xz:xz-utils vde_switch:vde-switch wirefilter:vde-wirefilter \

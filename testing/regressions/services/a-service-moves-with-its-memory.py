@@ -6,21 +6,22 @@ CONTROL=1 leaves it where it is."""
 # one way: a movable service is always traced
 
 from harness import CONTROL, MIB, MODE, Rack, eventually, expect, main, own_network, read_proc, say
-from movable import CLASS, REDIS, Client, Connection, use_criu
+from moves.client import Client
+from moves.servers import CLASS, Connection, Redis, use_criu
 from regressions.memory.limited import setting
 
 
 def test():
     with Rack("--processors", 2, "--memory", 2, "--storage", 2, "--pipelines", 1) as rack:
         rack.spec(CLASS)
-        options, more = [], ["--dir", rack.root]
+        redis, options, more = Redis(12_000), [], []
         if MODE == "volume":
             rack("volume", "create", "data", "--size", "512MiB")
             options, more = ["--volume", f"data:{rack.root}/data"], ["--dir", rack.root / "data", "--appendonly", "yes"]
         if MODE == "limits":
             options = ["--memory-max", "256MiB", "--cpu-weight", 200]
-        rack("run", "--detach", "--name", "cache", "--fate", "svc", "--local", "24MiB", *options, "--", *REDIS, *more)
-        client, redis_id = Client(12_000), lambda: Connection("127.0.0.1")(("info", "server"))[0].partition(b"run_id:")[2][:40]
+        rack("run", "--detach", "--name", "cache", "--fate", "svc", "--local", "24MiB", *options, "--", *redis.command(rack.root), *more)
+        client, redis_id = Client(redis), lambda: redis.ask(Connection("127.0.0.1"), ("info", "server"))[0].partition(b"run_id:")[2][:40]
         first = redis_id()
         for _ in range(0 if CONTROL else 2):
             source = rack.task("cache")["processor"]
@@ -35,11 +36,11 @@ def test():
             if MODE == "limits":
                 expect("its limits", [setting(task["pid"], it) for it in ("memory", "cpu")], [256 * MIB, 200])
         client.close()
-        Connection("127.0.0.1")(("bgsave", "schedule"))
+        redis.ask(Connection("127.0.0.1"), ("bgsave", "schedule"))
         eventually("the fork's report in the log", lambda: "saving terminated with success" in rack("logs", "cache"))
         eventually("the cap", lambda: rack.task("cache")["local_limit_bytes"], 24 << 20)
         expect("the process, and its cold starts", (redis_id(), client.cold), (first, 0))
-        return client.wrong, f"{client.answers} answers with the gaps {client.gaps}, and wrong ones: {client.wrong[:3]}"
+        return client.wrong, f"{client.answers} answers, and wrong ones: {client.wrong[:3]}"
 
 
 use_criu()

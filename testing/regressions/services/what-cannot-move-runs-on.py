@@ -4,21 +4,24 @@ CRIU itself refuses the netlink socket with unread answers, so that program is p
 # one way: a movable service is always traced
 
 from harness import CONTROL, Rack, eventually, main, own_network
-from movable import CLASS, use_criu
+from moves.servers import CLASS, use_criu
 
 OBSTACLES = {
     "paged shared memory": "kept = mmap.mmap(-1, 48 << 20); kept.write(b's' * len(kept))",
     "deleted": "kept = tempfile.TemporaryFile()",
     "/dev/ptmx": "kept = os.openpty()",
     "CRIU failed": "kept = socket.socket(socket.AF_NETLINK, socket.SOCK_RAW); kept.send(struct.pack('IHH12x', 20, 18, 0x301))",
+    "first thread": "threading.Thread(target=work).start(); ctypes.CDLL(None).syscall(60, 0)",
     "an io_uring": "kept = ctypes.CDLL(None).syscall(425, 4, ctypes.create_string_buffer(120))",
 }
-PROGRAM = """import ctypes, itertools, mmap, os, socket, struct, tempfile, time
+PROGRAM = """import ctypes, itertools, mmap, os, socket, struct, tempfile, threading, time
 heap = bytearray(os.urandom(1 << 20) * 40)
+def work():
+    for count in itertools.count():
+        print(count, heap.count(heap[:4096]))
+        time.sleep(0.1)
 {}
-for count in itertools.count():
-    print(count, heap.count(heap[:4096]))
-    time.sleep(0.2)
+work()
 """
 
 

@@ -1,0 +1,1 @@
+"""Real servers that move between hosts, a client that checks them, and faults at each step of a move."""
