@@ -9,6 +9,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import ClassVar
 
+from harness import own_mounts, sh
+
 SOURCE = Path(__file__).resolve().parents[2]
 CLASS = "[class.svc]\nrestart = true\nmovable = true\n"
 PORT = 7000
@@ -17,7 +19,13 @@ LIFE = -1
 
 
 def use_criu() -> str:
-    """Gives the racks that start from now on a CRIU, and returns its path."""
+    """Gives the racks that start from now on a CRIU, and returns its path. It may start the script again.
+
+    CRIU keeps what it has learnt of the kernel in `/run`, but only if that is in memory, as it is outside containers.
+    """
+    own_mounts()
+    if sh("stat", "--file-system", "--format=%T", "/run").stdout != "tmpfs\n":
+        sh("mount", "--types=tmpfs", "run", "/run")
     if "FATEWIRE_CRIU" not in os.environ:
         unpack = SOURCE / "testing/install/unpack-criu", SOURCE / "target/criu"
         os.environ["FATEWIRE_CRIU"] = subprocess.check_output(unpack, text=True).strip()

@@ -1,4 +1,4 @@
-"""A paged Redis moves twice under checked load, and then saves in a fork. It must keep every write and its log.
+"""A paged Redis moves twice under checked load, and then saves in a fork. It must keep every write, its connections and its log.
 
 MODE=volume gives it an append-only file on a volume. MODE=drain moves it by draining. MODE=limits gives it limits.
 CONTROL=1 leaves it where it is."""
@@ -21,7 +21,8 @@ def test():
         if MODE == "limits":
             options = ["--memory-max", "256MiB", "--cpu-weight", 200]
         rack("run", "--detach", "--name", "cache", "--fate", "svc", "--local", "24MiB", *options, "--", *redis.command(rack.root), *more)
-        client, redis_id = Client(redis), lambda: redis.ask(Connection("127.0.0.1"), ("info", "server"))[0].partition(b"run_id:")[2][:40]
+        client, lasting = Client(redis), Connection("127.0.0.1")
+        redis_id = lambda: redis.ask(lasting, ("info", "server"))[0].partition(b"run_id:")[2][:40]
         first = redis_id()
         for _ in range(0 if CONTROL else 2):
             source = rack.task("cache")["processor"]

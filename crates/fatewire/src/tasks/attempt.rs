@@ -2,13 +2,13 @@
 
 use crate::cli::{self, FateArgs, Global, TaskArgs};
 use anyhow::{Context, bail};
-use fatewire_checkpoint::{Criu, Nest};
+use fatewire_checkpoint::{Criu, Locker, Nest};
 use fatewire_pager::Movable;
 use fatewire_service::needs;
 use fatewire_service::reaper::{self, Start};
 use fatewire_sys::exec;
 use fatewire_wire::ServiceId;
-use fatewire_wire::service::{Account, Membership, Workload};
+use fatewire_wire::service::{Account, Membership, Program, Workload};
 use std::fs::File;
 use std::io::{Read, Seek};
 use std::os::unix::process::CommandExt;
@@ -44,15 +44,8 @@ pub struct Args {
     /// The inherited descriptor of the socket on which a service from a tenant's file hears of changes to that
     #[arg(long)]
     amendments: Option<u32>,
-    /// For a movable service, the process id from which it numbers its own processes
-    #[arg(long, requires = "criu", requires = "notes")]
-    first_pid: Option<u32>,
-    /// The host's CRIU
-    #[arg(long)]
-    criu: Option<std::ffi::OsString>,
-    /// The file in which the host notes the hashes of the service's files
-    #[arg(long)]
-    notes: Option<PathBuf>,
+    #[command(flatten)]
+    movable: Option<MovableArgs>,
     /// This process is the child of the attempt's reaper
     #[arg(long)]
     reaped: bool,
@@ -62,6 +55,40 @@ pub struct Args {
     processor: String,
     /// The inherited descriptor of the file in which the processor blade has written what to do
     workload: u32,
+}
+
+/// What an attempt is given if its service can move with its memory.
+#[derive(clap::Args)]
+struct MovableArgs {
+    /// The process id from which it numbers its own processes
+    #[arg(long, required = false)]
+    first_pid: u32,
+    /// The host's CRIU
+    #[arg(long, required = false)]
+    criu: std::ffi::OsString,
+    /// The file in which the host notes the hashes of the service's files
+    #[arg(long, required = false)]
+    notes: PathBuf,
+    /// The inherited descriptor of the locker that has the last attempt's connections
+    #[arg(long)]
+    own_locker: Option<u32>,
+    /// Where the locker for the next attempt would be
+    #[arg(long, required = false)]
+    next_locker: PathBuf,
+}
+
+impl MovableArgs {
+    fn enter(&self, program: &Program) -> anyhow::Result<Movable> {
+        let own_locker = self.own_locker.map(exec::adopt).transpose()?.map(|it| Locker(it.into()));
+        Ok(Movable {
+            nest: Nest::enter(self.first_pid).context("cannot make a process id namespace")?,
+            criu: Criu(self.criu.clone()),
+            notes: self.notes.clone(),
+            own_locker,
+            next_locker: self.next_locker.clone(),
+            volumes: program.volumes.iter().map(|it| it.path.clone().into()).collect(),
+        })
+    }
 }
 
 /// Makes one attempt. This process becomes the attempt's reaper, and runs itself again with `--reaped` as its child.
@@ -126,10 +153,7 @@ fn run_workload(global: &Global, args: &Args) -> anyhow::Result<ExitCode> {
         Workload::Run(membership, program) => {
             let account = args.account.as_ref();
             let amendments = args.amendments.map(fatewire_sys::exec::adopt).transpose()?.map(Into::into);
-            let nest = args.first_pid.map(Nest::enter).transpose().context("cannot make a process id namespace")?;
-            let volumes = program.volumes.iter().map(|it| it.path.clone().into()).collect();
-            let tools = args.criu.clone().map(Criu).zip(args.notes.clone());
-            let movable = nest.zip(tools).map(|(nest, (criu, notes))| Movable { nest, criu, notes, volumes });
+            let movable = args.movable.as_ref().map(|it| it.enter(&program)).transpose()?;
             let recorded = Vec::from_iter(program.folders.iter().flatten().map(|it| PathBuf::from(&it.0)));
             let attempt = crate::run::Attempt {
                 service,

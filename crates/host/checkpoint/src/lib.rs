@@ -3,7 +3,9 @@
 mod clocks;
 mod criu;
 mod nest;
+mod sockets;
 pub mod survey;
 
 pub use self::criu::{CRIU_VARIABLE, Criu, Images, Run};
 pub use self::nest::{Nest, PARKING_PLACE, free_pid};
+pub use self::sockets::{Connections, Hold, Locker, Way};

@@ -2,15 +2,15 @@
 //!
 //! CRIU refuses much by itself while the program can still go on. This covers what it would find only as it restores, or never.
 
+use crate::sockets::{self, Use};
 use anyhow::{Context, bail, ensure};
 use fatewire_sys::proc;
 use fatewire_sys::thread::Tid;
 use fatewire_wire::moving::{File, Host, Survey};
-use procfs::net::TcpState;
 use procfs::process::{FDTarget, MMapPath, Process};
 use std::collections::BTreeSet;
 use std::fs;
-use std::io::{self, Read};
+use std::io::{self, BufRead, Read};
 use std::net::{TcpListener, UdpSocket};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -22,11 +22,12 @@ const DEVICES: [&str; 5] = ["/dev/null", "/dev/zero", "/dev/full", "/dev/random"
 const DELETED: &str = " (deleted)";
 
 fn this_host() -> io::Result<Host> {
-    let cores = fs::read_to_string("/proc/cpuinfo")?;
-    let flags = cores.lines().find(|line| line.starts_with("flags")).and_then(|line| line.split_once(':'));
+    // The other cores would take milliseconds to describe.
+    let mut lines = io::BufReader::new(fs::File::open("/proc/cpuinfo")?).lines().map_while(Result::ok);
+    let flags = lines.find(|line| line.starts_with("flags")).unwrap_or_default();
     Ok(Host {
         kernel: fatewire_sys::kernel::release(),
-        features: flags.unwrap_or_default().1.split_whitespace().map(Into::into).collect(),
+        features: flags.split_once(':').unwrap_or_default().1.split_whitespace().map(Into::into).collect(),
         release: format!("{} with protocol {}", env!("CARGO_PKG_VERSION"), fatewire_wire::PROTOCOL_VERSION),
         boot: fs::read_to_string("/proc/sys/kernel/random/boot_id")?,
         network: fs::metadata("/proc/self/ns/net")?.ino(),
@@ -54,17 +55,6 @@ pub fn take(first: Tid, volumes: &[PathBuf], earlier: &Survey) -> anyhow::Result
             Err(_) if id != first && proc::is_dying(id) && !has_lost_first_thread(id) => {}
             added => added.with_context(|| format!("its process {}", proc::name(id)))?,
         }
-    }
-    let process = Process::new(first.0)?;
-    let tcp = process.tcp()?.into_iter().chain(process.tcp6().unwrap_or_default());
-    let tcp = tcp.filter(|it| it.state == TcpState::Listen).map(|it| (it.inode, it.local_address));
-    let udp =
-        process.udp()?.into_iter().chain(process.udp6().unwrap_or_default()).map(|it| (it.inode, it.local_address));
-    taker.survey.addresses = [Vec::from_iter(tcp), Vec::from_iter(udp)]
-        .map(|all| all.into_iter().filter(|(inode, _)| sockets.contains(inode)).map(|(_, it)| it).collect());
-    let paths = process.unix()?.into_iter().filter(|it| sockets.contains(&it.inode)).filter_map(|it| it.path);
-    for path in paths.filter(|path| path.is_absolute() && !volumes.iter().any(|it| path.starts_with(it))) {
-        taker.survey.folders.extend(path.parent().map(Into::into));
     }
     Ok(taker.survey)
 }
@@ -103,12 +93,25 @@ impl Taker<'_> {
             let descriptor = descriptor?;
             match descriptor.target {
                 FDTarget::Path(_) => self.add(&links.join(format!("fd/{}", descriptor.fd)))?,
-                FDTarget::Socket(inode) => _ = sockets.insert(inode),
+                FDTarget::Socket(inode) if sockets.insert(inode) => self.add_socket(id, descriptor.fd),
                 FDTarget::AnonInode(kind) => ensure!(kind != "[io_uring]", "it has an io_uring"),
                 _ => {}
             }
         }
         Ok(())
+    }
+
+    /// Adds a socket, unless it has been closed meanwhile.
+    fn add_socket(&mut self, id: Tid, descriptor: i32) {
+        let Survey { addresses: [tcp, udp], folders, .. } = &mut self.survey;
+        match sockets::inspect(id, descriptor).map(|(_, it)| it) {
+            Ok(Use::Listener(address)) => tcp.push(address),
+            Ok(Use::Datagrams(address)) => udp.push(address),
+            Ok(Use::Path(path)) if path.is_absolute() && !self.volumes.iter().any(|it| path.starts_with(it)) => {
+                folders.extend(path.parent().map(Into::into));
+            }
+            _ => {}
+        }
     }
 
     /// Adds what a link in `/proc` leads to, unless that has gone meanwhile.
@@ -147,8 +150,8 @@ fn identify(metadata: &fs::Metadata) -> ((u64, u64), (u64, i64, i64)) {
 }
 
 /// Fails unless this host is like the one that was surveyed, and has the same files and addresses. The file `notes` keeps
-/// this host's hashes, so that what a trial has read is not read again in the pause.
-pub fn compare(Survey { host, files, folders, addresses }: &Survey, notes: &Path) -> anyhow::Result<()> {
+/// this host's hashes, so that what a trial has read is not read again in the pause. Returns whether it has the same network.
+pub fn compare(Survey { host, files, folders, addresses }: &Survey, notes: &Path) -> anyhow::Result<bool> {
     let own = this_host()?;
     ensure!(own.kernel == host.kernel, "the kernel is {}, and not {}", own.kernel, host.kernel);
     ensure!(own.release == host.release, "Fatewire is {}, and not {}", own.release, host.release);
@@ -178,10 +181,11 @@ pub fn compare(Survey { host, files, folders, addresses }: &Survey, notes: &Path
     let [tcp, udp] = addresses;
     let tries = tcp.iter().map(|it| (it, TcpListener::bind(it).map(drop)));
     let mut tries = tries.chain(udp.iter().map(|it| (it, UdpSocket::bind(it).map(drop))));
-    if (&own.boot, own.network) != (&host.boot, host.network) {
+    let shares_network = (&own.boot, own.network) == (&host.boot, host.network);
+    if !shares_network {
         tries.try_for_each(|(address, bound)| bound.with_context(|| format!("it could not listen on {address}")))?;
     }
-    Ok(())
+    Ok(shares_network)
 }
 
 #[cfg(test)]

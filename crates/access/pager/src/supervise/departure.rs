@@ -3,7 +3,7 @@
 //! | Step | If it fails |
 //! | --- | --- |
 //! | The program is surveyed, most of its memory is evicted, and its tables are drafted, while it serves. | It runs on. |
-//! | Its threads are held, and eviction ends. | It runs on. |
+//! | Its threads are held, and the rest is evicted. | It runs on. |
 //! | It is parked, CRIU saves it, and that is stored in the region. | It is taken back. If CRIU was killed or that fails, so does the task. |
 //! | The processor blade is given the bequest, and the program is killed. | It never runs here again, whatever the rack decides. |
 
@@ -13,7 +13,7 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, anyhow, bail, ensure};
-use fatewire_checkpoint::{free_pid, survey};
+use fatewire_checkpoint::{Connections, Locker, free_pid, survey};
 use fatewire_paging::{Draft, Failure, Pinned, RemotePages};
 use fatewire_sys::child::without_signals;
 use fatewire_sys::thread::Tid;
@@ -21,19 +21,13 @@ use fatewire_wire::checks::{Checks, Serial};
 use fatewire_wire::moving::{Bequest, Survey};
 
 use super::Supervisor;
+use super::emptying::{Aim, Emptying, WHILE_HELD, WHILE_SERVING};
 use super::will::{Movable, POLL, Will, beside};
 use crate::trace::{SavedProcess, Snapshots};
 
-/// The cap under which a program is emptied.
-pub const EMPTY_BYTES: u64 = 16 << 20;
-/// Emptying ends once local memory has not fallen by this much for so long.
-const PROGRESS_BYTES: u64 = 1 << 20;
-const STALEMATE: Duration = Duration::from_millis(100);
-/// Its first eviction may have to wait for an evictor.
-const EMPTYING_MIN: Duration = Duration::from_millis(300);
 /// The longest that some threads are held while others are not.
 const HOLD_WAIT: Duration = Duration::from_secs(2);
-const EMPTYING_POLL: Duration = Duration::from_millis(5);
+const SERVING_POLL: Duration = Duration::from_millis(5);
 
 /// A move that has not parked its program yet.
 pub struct Departure {
@@ -43,11 +37,13 @@ pub struct Departure {
 
 enum Step {
     Surveying(JoinHandle<anyhow::Result<Survey>>),
-    /// It has the least local memory so far, and when that counts as final.
-    Emptying(Survey, u64, Instant),
+    Emptying(Survey, Emptying),
     Drafting(Survey, JoinHandle<Result<Drafts, Failure>>),
     /// It has the time by which the threads must be held.
     Holding(Groundwork, Instant),
+    Squeezing(Groundwork, Emptying),
+    /// It has the time by which no page may be on its way.
+    Settling(Groundwork, Instant),
 }
 
 /// By process id.
@@ -77,13 +73,17 @@ impl Supervisor<'_> {
         };
         match self.advance(movable, serial, step) {
             Ok(Some(step)) => {
-                let poll = if matches!(step, Step::Holding(..)) { POLL } else { EMPTYING_POLL };
+                let poll = if matches!(step, Step::Surveying(..) | Step::Emptying(..) | Step::Drafting(..)) {
+                    SERVING_POLL
+                } else {
+                    POLL
+                };
                 self.departure = Some(Departure { serial, step });
                 return poll;
             }
             Ok(None) => {}
             Err(why) => {
-                self.sizing.is_emptying = false;
+                self.sizing.emptying = None;
                 // The threads of an heir that is still arriving stay held.
                 if !self.tree.tracer.moving.is_arriving() {
                     self.tree.tracer.end_hold();
@@ -118,42 +118,50 @@ impl Supervisor<'_> {
             }
             Some(Step::Surveying(worker)) if worker.is_finished() => {
                 let survey = worker.join().expect("a panic ends the process")?;
-                self.sizing.is_emptying = true;
-                Step::Emptying(survey, u64::MAX, now + EMPTYING_MIN)
+                Step::Emptying(survey, self.begin_emptying(&WHILE_SERVING))
             }
-            Some(Step::Emptying(survey, least, due)) => match self.tree.reading().used_bytes {
-                used if used <= EMPTY_BYTES || now >= due => {
-                    let spaces =
-                        Vec::from_iter(self.tree.tracer.paged_processes().map(|(id, it)| (id.0, it.rough_snapshot())));
-                    let pager = self.tree.pager();
+            Some(Step::Emptying(survey, emptying)) => match emptying.go_on(self.tree.tracer.local_bytes()) {
+                Some(emptying) => Step::Emptying(survey, emptying),
+                None => {
+                    let spaces = self.tree.tracer.paged_processes().map(|(id, it)| (id.0, it.rough_snapshot()));
+                    let (spaces, pager) = (Vec::from_iter(spaces), self.tree.pager());
                     let draft = move || spaces.into_iter().map(|(id, it)| Ok((id, it.draft(&pager)?))).collect();
                     Step::Drafting(survey, spawn(draft)?)
                 }
-                used if used + PROGRESS_BYTES <= least => Step::Emptying(survey, used, due.max(now + STALEMATE)),
-                _ => Step::Emptying(survey, least, due),
             },
             Some(Step::Drafting(survey, worker)) if worker.is_finished() => {
                 let drafts = worker.join().expect("a panic ends the process").context("cannot store its tables")?;
-                // A fault of CRIU's must find room, since nothing is evicted from now on.
-                self.sizing.is_emptying = false;
                 Step::Holding(Groundwork { survey, drafts, paused: SystemTime::now() }, now + HOLD_WAIT)
             }
-            Some(Step::Holding(groundwork, due)) => {
-                let is_held = self.tree.tracer.hold();
-                if let Some(snapshots) = is_held.then(|| self.tree.tracer.final_snapshots().ok()).flatten() {
-                    check(self)?;
-                    return self.leave(movable, serial, groundwork, snapshots).map(|()| None);
-                } else if now >= due {
-                    bail!(if is_held {
-                        "its last pages were not stored in time"
-                    } else {
-                        "its threads did not come to rest"
-                    });
-                }
-                Step::Holding(groundwork, due)
+            Some(Step::Holding(groundwork, _)) if self.tree.tracer.hold() => {
+                Step::Squeezing(groundwork, self.begin_emptying(&WHILE_HELD))
             }
+            Some(Step::Squeezing(groundwork, emptying)) => match emptying.go_on(self.tree.tracer.local_bytes()) {
+                Some(emptying) => Step::Squeezing(groundwork, emptying),
+                None => {
+                    // A fault of CRIU's must find room, since nothing is evicted from now on.
+                    self.sizing.emptying = None;
+                    Step::Settling(groundwork, now + HOLD_WAIT)
+                }
+            },
+            Some(Step::Settling(groundwork, _))
+                if self.tree.tracer.hold()
+                    && let Ok(snapshots) = self.tree.tracer.final_snapshots() =>
+            {
+                check(self)?;
+                return self.leave(movable, serial, groundwork, snapshots).map(|()| None);
+            }
+            Some(Step::Holding(_, due)) if now >= due => bail!("its threads did not come to rest"),
+            Some(Step::Settling(_, due)) if now >= due => bail!("its last pages were not stored in time"),
             Some(step) => step,
         }))
+    }
+
+    fn begin_emptying(&mut self, aim: &'static Aim) -> Emptying {
+        // Its page tables count against the cap too.
+        let rest = self.tree.reading().used_bytes.saturating_sub(self.tree.tracer.local_bytes());
+        self.sizing.emptying = Some(aim.cap(rest));
+        Emptying::new(aim)
     }
 
     fn leave(
@@ -165,10 +173,7 @@ impl Supervisor<'_> {
     ) -> anyhow::Result<()> {
         self.tree.freeze();
         let mut processes = self.tree.tracer.park().map_err(|error| self.give_up(error))?;
-        match self
-            .save(movable, &mut processes, &groundwork, &snapshots)
-            .and_then(|it| self.check_running().map(|()| it))
-        {
+        match self.save(movable, &mut processes, &groundwork, &snapshots) {
             Ok((bequest, stored)) => {
                 // The program's end frees its other slots, and those may be discarded before the rack has fenced this task.
                 std::mem::forget((groundwork, snapshots, stored));
@@ -208,12 +213,15 @@ impl Supervisor<'_> {
     ) -> anyhow::Result<(Bequest, Pinned)> {
         let (first, pager) = (Tid(self.tree.pid()), self.tree.pager());
         let spaces = Vec::from_iter(self.tree.tracer.paged_processes().map(|(_, it)| it));
+        let locker = Locker::find(&movable.next_locker);
         let prepare = || {
             spaces.iter().try_for_each(|it| it.unmark_remote())?;
             // CRIU's own descriptors and mappings must not be in the survey.
-            survey::take(first, &movable.volumes, survey)
+            let survey = survey::take(first, &movable.volumes, survey)?;
+            let connections = locker.as_ref().map(|_| Connections::find(processes.iter().map(|it| Tid(it.id))));
+            anyhow::Ok((survey, connections.transpose()?.unwrap_or_default()))
         };
-        let survey = beside(prepare, || self.wait_parked())??;
+        let (survey, connections) = beside(prepare, || self.wait_parked())??;
         let mut run = movable.criu.dump(first)?;
         let list = |process: &SavedProcess| {
             let snapshot = snapshots.iter().find(|(id, _)| id.0 == process.id);
@@ -232,6 +240,11 @@ impl Supervisor<'_> {
         if !run.has_tidied_up() {
             return Err(self.give_up(std::io::Error::other("CRIU was killed, and may have left the program damaged")));
         }
+        // Whoever has stopped it would continue the wrong process.
+        ensure!(
+            processes.iter().all(|it| fatewire_sys::proc::state(Tid(it.id)) != Some('T')),
+            "a signal has stopped it"
+        );
         let (lists, paused) = (lists??, *paused);
         let ids = processes.iter().flat_map(SavedProcess::thread_ids);
         let ids = ids.flat_map(|id| [Some(id.0), id.group(), id.session()]).flatten();
@@ -240,6 +253,7 @@ impl Supervisor<'_> {
             let will = Will {
                 first: first.0,
                 lists,
+                holds: connections.holds.clone(),
                 images: run.images()?,
                 processes: std::mem::take(processes),
                 survey,
@@ -250,6 +264,8 @@ impl Supervisor<'_> {
             pager.bequeath(state?).context("cannot store its state")
         };
         let (bequest, pinned) = beside(|| store(pager), || self.wait_parked())??;
+        self.check_running()?;
+        locker.inspect(|it| it.fill(&connections));
         Ok((Bequest { free_pid, ..bequest }, pinned))
     }
 

@@ -1,10 +1,12 @@
 //! What the source of a [move](fatewire_wire::moving) stores for its heir, and how the heir turns that into parked processes.
 
+use std::collections::BTreeMap;
+use std::os::fd::OwnedFd;
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
-use fatewire_checkpoint::{Criu, Images, Nest, survey};
+use fatewire_checkpoint::{Connections, Criu, Hold, Images, Locker, Nest, survey};
 use fatewire_client::{Event, Events, Task};
 use fatewire_paging::remote::Remote;
 use fatewire_paging::{Inheritance, RemotePages};
@@ -27,6 +29,10 @@ pub struct Movable {
     pub criu: Criu,
     /// See [`survey::compare`].
     pub notes: PathBuf,
+    /// It may have the connections of the last attempt.
+    pub own_locker: Option<Locker>,
+    /// Where the next attempt's locker would be.
+    pub next_locker: PathBuf,
     /// The folders of the service's own volumes.
     pub volumes: Vec<PathBuf>,
 }
@@ -38,6 +44,7 @@ pub struct Will {
     pub processes: Vec<SavedProcess>,
     /// The remote pages of each of them.
     pub lists: Vec<RemotePages>,
+    pub holds: Vec<Hold>,
     pub images: Images,
     pub survey: Survey,
     /// When the program's threads began to be held.
@@ -62,6 +69,7 @@ pub fn restore(
     remote: &dyn Remote,
     bequest: &Bequest,
     movable: Option<&Movable>,
+    sockets: BTreeMap<u64, OwnedFd>,
 ) -> anyhow::Result<(Beginning<'static>, SystemTime)> {
     let Movable { criu, notes, .. } = movable.context("it does not run as root on this host")?;
     let mut events: Events = task.events()?;
@@ -73,7 +81,7 @@ pub fn restore(
         None => std::thread::yield_now(),
     };
     let mut inheritance = beside(|| Inheritance::read(remote, bequest), &mut wait)??;
-    let Will { first, mut processes, lists, images, survey, paused } =
+    let Will { first, mut processes, lists, holds, images, survey, paused } =
         postcard::from_bytes(&std::mem::take(&mut inheritance.state))?;
     beside(|| survey::compare(&survey, notes), &mut wait)??;
     let mut run = criu.restore(images)?;
@@ -83,5 +91,5 @@ pub fn restore(
         wait();
     }
     run.outcome()?;
-    Ok((Beginning::Restored(Tid(first), processes, region), paused))
+    Ok((Beginning::Restored(Tid(first), processes, region, Connections { sockets, holds }), paused))
 }

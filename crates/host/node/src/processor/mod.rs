@@ -5,6 +5,7 @@
 
 mod clients;
 mod handover;
+mod lockers;
 mod logs;
 mod orphans;
 mod pool;

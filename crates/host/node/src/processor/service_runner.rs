@@ -59,6 +59,7 @@ pub(super) struct ServiceRunner {
     /// The attempts whose processes have yet to be reaped, by process id. It changes only under a [`Pass`].
     running: Mutex<BTreeMap<i32, Arc<Attempt>>>,
     amendments: Mutex<Amendments>,
+    lockers: super::lockers::Lockers,
 }
 
 /// The socket on which each attempt of a service from a tenant's file hears of changes to that.
@@ -108,6 +109,7 @@ impl ServiceRunner {
         let (processor, permits, running) = (part.name.clone(), Mutex::default(), Mutex::default());
         let this = Arc::new(Self {
             processor,
+            lockers: <_>::default(),
             rack: part.rack,
             cluster,
             keys,
@@ -180,6 +182,8 @@ impl ServiceRunner {
             BlockingJob::TryStart(link, trial) => {
                 return TRIALS.run(trial.row.tenant.clone(), move || {
                     let outcome = super::trial::try_start(&runner.keyring, &trial, &runner.notes(&trial.row));
+                    let outcome = outcome
+                        .and_then(|stays| if stays { runner.lockers.open(runner.locker(&trial.row)) } else { Ok(()) });
                     let answer = outcome.map_or_else(|why| Answer::Refused(why.to_string()), |()| Answer::Prepared);
                     runner.mailbox.post(HostEvent::Reply(link, answer));
                 });
@@ -240,6 +244,11 @@ impl ServiceRunner {
     /// The file in which this host notes the hashes of what a service that moves here has open.
     fn notes(&self, row: &ServiceRow) -> PathBuf {
         self.keys.join(format!("files {} {}", row.tenant, row.name))
+    }
+
+    /// The path of a service's locker, which is the same for all of this host's processor blades.
+    fn locker(&self, row: &ServiceRow) -> PathBuf {
+        fatewire_checkpoint::Locker::path(&self.cluster.join("services"), &row.tenant, &row.name)
     }
 
     /// Sends a running attempt what its file now declares.
@@ -365,6 +374,11 @@ impl ServiceRunner {
         }
         if let Some(first_pid) = row.first_pid.filter(|_| uid == 0) {
             command.arg(format!("--first-pid={first_pid}")).arg("--notes").arg(self.notes(row));
+            if let Some(locker) = self.lockers.claim(&self.locker(row)) {
+                let number = exec::pass_on(&mut command, locker);
+                command.arg(format!("--own-locker={number}"));
+            }
+            command.arg("--next-locker").arg(self.locker(row));
             command.arg("--criu").arg(fatewire_checkpoint::Criu::of_this_process().0);
         }
         if let Some(socket) = amendments {

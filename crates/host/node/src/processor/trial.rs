@@ -14,8 +14,9 @@ use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
-/// The files are looked at by `fatewire check-start`, which runs as the service's user.
-pub(super) fn try_start(keyring: &Keyring, Trial { row, address, survey }: &Trial, notes: &Path) -> io::Result<()> {
+/// The files are looked at by `fatewire check-start`, which runs as the service's user. Returns whether a service that moves
+/// with its memory would stay in its network.
+pub(super) fn try_start(keyring: &Keyring, Trial { row, address, survey }: &Trial, notes: &Path) -> io::Result<bool> {
     let (_, Account { uid, gid, groups }) = accounts_for(row)?;
     let launch = keyring.unseal(&row.tenant, &row.launch)?;
     let is_root = rustix::process::geteuid().is_root();
@@ -27,9 +28,10 @@ pub(super) fn try_start(keyring: &Keyring, Trial { row, address, survey }: &Tria
     {
         return Err(io::Error::other(format!("another program listens on {address}")));
     }
+    let mut keeps_connections = false;
     if let Some(survey) = survey {
         let outcome = Criu::of_this_process().check().and_then(|()| survey::compare(survey, notes));
-        outcome.map_err(|why| io::Error::other(format!("{why:#}")))?;
+        keeps_connections = outcome.map_err(|why| io::Error::other(format!("{why:#}")))?;
     }
     let mut command = Command::new("/proc/self/exe");
     command.arg0("fatewire").arg("check-start").env_clear().current_dir("/");
@@ -40,7 +42,7 @@ pub(super) fn try_start(keyring: &Keyring, Trial { row, address, survey }: &Tria
     let sent = child.stdin.take().expect("it is piped").write_all(&fatewire_wire::encode(&launch));
     let output = child.wait_with_output()?;
     if output.status.success() {
-        return sent;
+        return sent.map(|()| keeps_connections);
     }
     Err(io::Error::other(format!("for user {uid}, {}", String::from_utf8_lossy(&output.stdout).trim())))
 }

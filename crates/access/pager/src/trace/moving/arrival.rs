@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use fatewire_checkpoint::PARKING_PLACE;
+use fatewire_checkpoint::{Connections, PARKING_PLACE};
 use fatewire_paging::abi::{PAGE, area};
 use fatewire_paging::{Failure, pages};
 use fatewire_sys::page_map;
@@ -22,9 +22,10 @@ const ADDRESSES_END: u64 = (1 << 47) - PAGE;
 
 impl Tracer {
     /// Begins an arrival, which [`Tracer::follow_arrival`] ends. After an error the program must be killed.
-    pub fn arrive(&mut self, processes: Vec<SavedProcess>) -> io::Result<()> {
+    pub fn arrive(&mut self, processes: Vec<SavedProcess>, connections: &Connections) -> io::Result<()> {
+        processes.iter().try_for_each(|it| take_back(&it.threads))?;
+        super::connections::reconnect(connections)?;
         for SavedProcess { id, stub, threads, remote } in &processes {
-            take_back(threads)?;
             let (process, caller) = (Tid(*id), Caller::new(Tid(*id))?);
             stub.iter().try_for_each(|stub| caller.unmap(*stub, area::BYTES))?;
             caller.unmap(PARKING_PLACE, PAGE)?;

@@ -1,8 +1,9 @@
 //! Parks a held program, and takes it back if it stays after all.
 
 use std::io;
-use std::os::fd::{AsFd, AsRawFd};
+use std::os::fd::AsFd;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use fatewire_checkpoint::PARKING_PLACE;
 use fatewire_checkpoint::survey::has_lost_first_thread;
@@ -48,6 +49,12 @@ impl Tracer {
     /// Each paged process, with its space.
     pub fn paged_processes(&self) -> impl Iterator<Item = (Tid, Arc<Space>)> {
         self.census.processes().filter_map(|id| Some((id, self.census.space(id)?)))
+    }
+
+    /// The paged memory that is local.
+    pub fn local_bytes(&self) -> u64 {
+        let pages = self.census.images.values().map(|it| it.space.local_pages().load(Relaxed));
+        pages.sum::<i64>().max(0).cast_unsigned() * PAGE
     }
 
     /// Ends eviction in a held program, and returns its tables.
@@ -125,14 +132,11 @@ impl Tracer {
             take_back(threads)?;
             let caller = Caller::new(Tid(*id))?;
             if let Some(space) = self.census.space(Tid(*id)) {
-                // A ring cannot pass through a socket, so the process takes it. That needs root.
-                let pager = caller.call(libc::SYS_pidfd_open, [std::process::id().into(), 0, 0, 0, 0])?;
-                let number = space.origin.keep_alive.as_fd().as_raw_fd().cast_unsigned().into();
-                let ring = caller.call(libc::SYS_pidfd_getfd, [pager, number, 0, 0, 0])?;
+                // A ring cannot pass through a socket.
+                let pager = caller.open_pager()?;
+                let ring = caller.take(pager, space.origin.keep_alive.as_fd())?;
                 caller.call(libc::SYS_mmap, [0, PAGE, 0, libc::MAP_SHARED.cast_unsigned().into(), ring])?;
-                [pager, ring]
-                    .into_iter()
-                    .try_for_each(|fd| caller.call(libc::SYS_close, [fd, 0, 0, 0, 0]).map(drop))?;
+                caller.close(pager).and_then(|()| caller.close(ring))?;
             }
             caller.unmap(PARKING_PLACE, PAGE)?;
             caller.finish()?;

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io;
+use std::os::fd::{AsRawFd, BorrowedFd};
 use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 
@@ -19,10 +20,15 @@ const SYSCALL: [u8; 2] = [0x0F, 0x05];
 const STOP_WAIT: Duration = Duration::from_secs(10);
 const SPIN: Duration = Duration::from_micros(200);
 
+/// A SIGSTOP, which cannot be blocked, takes effect but shows as [`Stop::Paused`]. See [`SavedThread::give_back`].
 fn await_stop(id: Tid) -> io::Result<Stop> {
     let began = Instant::now();
     loop {
         match id.next_stop() {
+            Some(Wait::Stopped(_, Stop::Signal(libc::SIGSTOP))) => {
+                id.interrupt().and_then(|()| id.resume(Resume::Run(libc::SIGSTOP)))?;
+            }
+            Some(Wait::Stopped(_, Stop::GroupStop(_))) => return Ok(Stop::Paused),
             Some(Wait::Stopped(_, stop)) => return Ok(stop),
             _ if began.elapsed() > STOP_WAIT || !id.exists() => return Err(io::Error::other("a thread did not stop")),
             _ if began.elapsed() > SPIN => std::thread::sleep(SPIN / 4),
@@ -81,7 +87,31 @@ impl Caller {
         let flags = (libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_FIXED_NOREPLACE).cast_unsigned().into();
         let access = (libc::PROT_READ | libc::PROT_EXEC).cast_unsigned().into();
         self.call(libc::SYS_mmap, [PARKING_PLACE, PAGE, access, flags, u64::MAX])?;
-        File::options().write(true).open(format!("/proc/{}/mem", self.id.0))?.write_all_at(&LOOP, PARKING_PLACE)
+        self.write(&LOOP, PARKING_PLACE)
+    }
+
+    fn write(&self, bytes: &[u8], address: u64) -> io::Result<()> {
+        File::options().write(true).open(format!("/proc/{}/mem", self.id.0))?.write_all_at(bytes, address)
+    }
+
+    /// Puts an argument for the next call behind that loop, and returns its address.
+    pub fn place(&self, bytes: &[u8]) -> io::Result<u64> {
+        const ADDRESS: u64 = PARKING_PLACE + PAGE / 2;
+        self.write(bytes, ADDRESS).map(|()| ADDRESS)
+    }
+
+    /// Gives the process a descriptor for [`Caller::take`].
+    pub fn open_pager(&self) -> io::Result<u64> {
+        self.call(libc::SYS_pidfd_open, [std::process::id().into(), 0, 0, 0, 0])
+    }
+
+    /// Has the process copy one of the pager's descriptors, which needs root.
+    pub fn take(&self, pager: u64, descriptor: BorrowedFd<'_>) -> io::Result<u64> {
+        self.call(libc::SYS_pidfd_getfd, [pager, descriptor.as_raw_fd().cast_unsigned().into(), 0, 0, 0])
+    }
+
+    pub fn close(&self, descriptor: u64) -> io::Result<()> {
+        self.call(libc::SYS_close, [descriptor, 0, 0, 0, 0]).map(drop)
     }
 
     /// Brings the thread back to a [`Stop::Paused`], at which the kernel would restart a call that its registers show as interrupted.
@@ -107,13 +137,15 @@ pub fn take_back(threads: &[SavedThread]) -> io::Result<()> {
 fn await_parked(id: Tid) -> io::Result<()> {
     let is_parked =
         await_stop(id)? == Stop::Paused && (PARKING_PLACE..PARKING_PLACE + PAGE).contains(&id.registers()?.rip);
-    if is_parked { Ok(()) } else { Err(io::Error::other("a parked thread has been stopped or killed")) }
+    if is_parked { Ok(()) } else { Err(io::Error::other("a parked thread has been killed")) }
 }
 
 impl SavedThread {
-    /// Gives a thread that is at a [`Stop::Paused`] its own state back.
+    /// Gives a thread that is at a [`Stop::Paused`] its own state back. It stops again as soon as it is resumed, which shows
+    /// whether its process has been stopped meanwhile.
     pub(super) fn give_back(&self) -> io::Result<()> {
         Tid(self.id).set_state(&self.state)?;
-        Tid(self.id).swap_signal_mask(self.signal_mask).map(drop)
+        Tid(self.id).swap_signal_mask(self.signal_mask)?;
+        Tid(self.id).interrupt()
     }
 }

@@ -6,6 +6,7 @@
 //! orphan nor an image that is restored by hand can run the program.
 
 mod arrival;
+mod connections;
 pub mod departure;
 mod hold;
 mod injection;

@@ -1,0 +1,57 @@
+//! Decides how far a program's local memory is evicted before it moves.
+//!
+//! A page adds several times as much to the pause in CRIU's image as in an eviction. So the little that a serving program needs
+//! is evicted too, once it is held.
+
+use std::time::{Duration, Instant};
+
+/// Local memory must fall by this much to count as falling.
+const PROGRESS_BYTES: u64 = 128 << 10;
+
+pub struct Aim {
+    /// The paged memory that may stay local.
+    bytes: u64,
+    /// The cap is this much lower, so that the aim is passed at full speed.
+    undershoot: u64,
+    /// Emptying lasts at least this long, unless the aim is reached, since an evictor may have to start.
+    least: Duration,
+    /// It then ends once local memory has not fallen for this long.
+    stalemate: Duration,
+}
+
+pub const WHILE_SERVING: Aim =
+    Aim { bytes: 16 << 20, undershoot: 0, least: Duration::from_millis(300), stalemate: Duration::from_millis(100) };
+pub const WHILE_HELD: Aim =
+    Aim { bytes: 1 << 20, undershoot: 1 << 20, least: Duration::from_millis(8), stalemate: Duration::from_millis(4) };
+
+impl Aim {
+    /// The cap, if `rest` counts against it and cannot be evicted.
+    pub fn cap(&self, rest: u64) -> u64 {
+        rest + self.bytes - self.undershoot
+    }
+}
+
+pub struct Emptying {
+    aim: &'static Aim,
+    /// The least local memory so far, and when that counts as final.
+    least: u64,
+    due: Instant,
+}
+
+impl Emptying {
+    pub fn new(aim: &'static Aim) -> Self {
+        Self { aim, least: u64::MAX, due: Instant::now() + aim.least }
+    }
+
+    /// Returns `None` once it has ended.
+    pub fn go_on(self, local_bytes: u64) -> Option<Self> {
+        let (Self { aim, least, due }, now) = (self, Instant::now());
+        match local_bytes {
+            bytes if bytes <= aim.bytes => None,
+            bytes if bytes + PROGRESS_BYTES <= least => {
+                Some(Self { aim, least: bytes, due: due.max(now + aim.stalemate) })
+            }
+            _ => (now < due).then_some(Self { aim, least, due }),
+        }
+    }
+}
