@@ -44,6 +44,9 @@ def test():
             if outcome != ((0, False, False, {"40"}) if CONTROL else (1, True, True, {"40"})):
                 wrong.append(f"{cause}: {outcome} {moved.stderr}")
             rack("stop", "stuck")
+        rack("run", "--detach", "--name", "humble", "--fate", "svc", "--local", "32MiB", "--user", "nobody", "--", "sleep", 1000, cwd="/")
+        if "does not run as root" not in (said := rack.fw("move", "humble", check=False).stderr):
+            wrong.append(f"another user: {said}")
         return wrong, f"wrong outcomes: {wrong}"
 
 

@@ -124,7 +124,8 @@ impl Connections {
 
 /// Reads a line such as `tfd: 7 events: 19 data: 7 pos:0 ino:4f2a sdev:9`.
 fn watch(line: &str, process: i32, epoll: u32) -> Option<Hold> {
-    let number = |label, radix| u64::from_str_radix(proc::word_after(line, label)?, radix).ok();
+    let number =
+        |label: &str, radix| u64::from_str_radix(line.split_once(label)?.1.split_whitespace().next()?, radix).ok();
     let way = Way::Watched { epoll, events: number("events:", 16)?.try_into().ok()?, data: number("data:", 16)? };
     Some(Hold { process, socket: number("ino:", 16)?, descriptor: number("tfd:", 10)?.try_into().ok()?, way })
 }

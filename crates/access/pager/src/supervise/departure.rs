@@ -21,7 +21,7 @@ use fatewire_wire::checks::{Checks, Serial};
 use fatewire_wire::moving::{Bequest, Survey};
 
 use super::Supervisor;
-use super::emptying::{Aim, Emptying, WHILE_HELD, WHILE_SERVING};
+use super::emptying::{Emptying, WHILE_HELD, WHILE_SERVING};
 use super::will::{Movable, POLL, Will, beside};
 use crate::trace::{SavedProcess, Snapshots};
 
@@ -83,7 +83,7 @@ impl Supervisor<'_> {
             }
             Ok(None) => {}
             Err(why) => {
-                self.sizing.emptying = None;
+                self.tree.pager().empty_to(None);
                 // The threads of an heir that is still arriving stay held.
                 if !self.tree.tracer.moving.is_arriving() {
                     self.tree.tracer.end_hold();
@@ -118,7 +118,7 @@ impl Supervisor<'_> {
             }
             Some(Step::Surveying(worker)) if worker.is_finished() => {
                 let survey = worker.join().expect("a panic ends the process")?;
-                Step::Emptying(survey, self.begin_emptying(&WHILE_SERVING))
+                Step::Emptying(survey, Emptying::begin(&self.tree.pager(), &WHILE_SERVING))
             }
             Some(Step::Emptying(survey, emptying)) => match emptying.go_on(self.tree.tracer.local_bytes()) {
                 Some(emptying) => Step::Emptying(survey, emptying),
@@ -134,13 +134,12 @@ impl Supervisor<'_> {
                 Step::Holding(Groundwork { survey, drafts, paused: SystemTime::now() }, now + HOLD_WAIT)
             }
             Some(Step::Holding(groundwork, _)) if self.tree.tracer.hold() => {
-                Step::Squeezing(groundwork, self.begin_emptying(&WHILE_HELD))
+                Step::Squeezing(groundwork, Emptying::begin(&self.tree.pager(), &WHILE_HELD))
             }
             Some(Step::Squeezing(groundwork, emptying)) => match emptying.go_on(self.tree.tracer.local_bytes()) {
                 Some(emptying) => Step::Squeezing(groundwork, emptying),
                 None => {
-                    // A fault of CRIU's must find room, since nothing is evicted from now on.
-                    self.sizing.emptying = None;
+                    self.tree.pager().empty_to(None);
                     Step::Settling(groundwork, now + HOLD_WAIT)
                 }
             },
@@ -155,13 +154,6 @@ impl Supervisor<'_> {
             Some(Step::Settling(_, due)) if now >= due => bail!("its last pages were not stored in time"),
             Some(step) => step,
         }))
-    }
-
-    fn begin_emptying(&mut self, aim: &'static Aim) -> Emptying {
-        // Its page tables count against the cap too.
-        let rest = self.tree.reading().used_bytes.saturating_sub(self.tree.tracer.local_bytes());
-        self.sizing.emptying = Some(aim.cap(rest));
-        Emptying::new(aim)
     }
 
     fn leave(

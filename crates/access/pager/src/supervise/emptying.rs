@@ -3,7 +3,10 @@
 //! A page adds several times as much to the pause in CRIU's image as in an eviction. So the little that a serving program needs
 //! is evicted too, once it is held.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
+
+use fatewire_paging::Pager;
 
 /// Local memory must fall by this much to count as falling.
 const PROGRESS_BYTES: u64 = 128 << 10;
@@ -11,8 +14,6 @@ const PROGRESS_BYTES: u64 = 128 << 10;
 pub struct Aim {
     /// The paged memory that may stay local.
     bytes: u64,
-    /// The cap is this much lower, so that the aim is passed at full speed.
-    undershoot: u64,
     /// Emptying lasts at least this long, unless the aim is reached, since an evictor may have to start.
     least: Duration,
     /// It then ends once local memory has not fallen for this long.
@@ -20,16 +21,9 @@ pub struct Aim {
 }
 
 pub const WHILE_SERVING: Aim =
-    Aim { bytes: 16 << 20, undershoot: 0, least: Duration::from_millis(300), stalemate: Duration::from_millis(100) };
+    Aim { bytes: 8 << 20, least: Duration::from_millis(300), stalemate: Duration::from_millis(100) };
 pub const WHILE_HELD: Aim =
-    Aim { bytes: 1 << 20, undershoot: 1 << 20, least: Duration::from_millis(8), stalemate: Duration::from_millis(4) };
-
-impl Aim {
-    /// The cap, if `rest` counts against it and cannot be evicted.
-    pub fn cap(&self, rest: u64) -> u64 {
-        rest + self.bytes - self.undershoot
-    }
-}
+    Aim { bytes: 256 << 10, least: Duration::from_millis(8), stalemate: Duration::from_millis(4) };
 
 pub struct Emptying {
     aim: &'static Aim,
@@ -39,7 +33,8 @@ pub struct Emptying {
 }
 
 impl Emptying {
-    pub fn new(aim: &'static Aim) -> Self {
+    pub fn begin(pager: &Arc<Pager>, aim: &'static Aim) -> Self {
+        pager.empty_to(Some(aim.bytes));
         Self { aim, least: u64::MAX, due: Instant::now() + aim.least }
     }
 
@@ -47,7 +42,7 @@ impl Emptying {
     pub fn go_on(self, local_bytes: u64) -> Option<Self> {
         let (Self { aim, least, due }, now) = (self, Instant::now());
         match local_bytes {
-            bytes if bytes <= aim.bytes => None,
+            bytes if bytes <= aim.bytes + PROGRESS_BYTES => None,
             bytes if bytes + PROGRESS_BYTES <= least => {
                 Some(Self { aim, least: bytes, due: due.max(now + aim.stalemate) })
             }

@@ -70,8 +70,6 @@ pub struct Sizing {
     awaits_grant: bool,
     /// What the user has been told keeps an automatic cap too low.
     told: Vec<Bound>,
-    /// The cap of a program that is about to move, so that little is left local.
-    pub emptying: Option<u64>,
 }
 
 /// The limit of a task that borrows.
@@ -105,7 +103,6 @@ impl Sizing {
             awaits_first_floor: true,
             awaits_grant: true,
             told: Vec::new(),
-            emptying: None,
         };
         sizing.tick(task, program, false);
         sizing
@@ -159,7 +156,7 @@ impl Sizing {
             next = limiter.tick(cap, program, &self.restraint, waits_for_rack, || self.borrower.is_busy());
             limit = limit.min(limiter.auto.map_or(limiter.room.max(floor), |auto| whole(auto.cap)));
         }
-        limit = limit.min(self.restraint.cap_max()).min(self.emptying.unwrap_or(u64::MAX));
+        limit = limit.min(self.restraint.cap_max());
         // In a pool of a set size, a larger fixed cap comes into force as its memory is granted.
         if self.limiter.is_none() && lacks_floor && !self.awaits_first_floor {
             limit = limit.min(grant.cap);

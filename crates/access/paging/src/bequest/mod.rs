@@ -10,6 +10,9 @@ mod markers;
 mod storage;
 mod tables;
 
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
 use fatewire_wire::moving::{Bequest, INDEX_PAGES_MAX};
 use ring::digest::{SHA256, digest};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, little_endian as le};
@@ -18,6 +21,7 @@ pub use self::lists::{Draft, RemotePages, Snapshot};
 pub use self::storage::Pinned;
 use self::storage::{Pointer, Reader, Writer};
 pub use self::tables::{InheritedRegion, InheritedTable};
+use crate::abi::PAGE;
 use crate::pager::Pager;
 use crate::remote::Remote;
 use crate::remote::slots::{DigestKey, KeySecret};
@@ -60,6 +64,12 @@ impl Inheritance {
 }
 
 impl Pager {
+    /// Evicts whatever is local beyond this many bytes, until it is called with `None`. The cap stays, so no fault waits for that.
+    pub fn empty_to(self: &Arc<Self>, bytes: Option<u64>) {
+        self.ledger.budget.aim.store(bytes.map_or(i64::MAX, |it| (it / PAGE).cast_signed()), Relaxed);
+        self.make_room();
+    }
+
     /// Stores `state` in the region, and blocks until the blades have it.
     pub fn bequeath(&self, mut state: Vec<u8>) -> Result<(Bequest, Pinned), Failure> {
         let head = Head { state_bytes: (state.len() as u64).into(), secret: self.ledger.key.secret() };
