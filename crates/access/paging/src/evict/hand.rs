@@ -35,6 +35,13 @@ pub fn pass(table: &mut Table, page: u64, victims: &mut Vec<u64>, most: usize) -
     (end, local)
 }
 
+/// Like [`pass`], for a program that is being emptied. It takes every page that can go, whatever its age.
+pub fn sweep(table: &mut Table, page: u64, victims: &mut Vec<u64>, most: usize) -> (u64, u64) {
+    let (end, before) = ((page / CHUNK_PAGES + 1) * CHUNK_PAGES, victims.len());
+    victims.extend(table.pages_in(page..end, &[State::Resident]).filter(|it| !table.is_kept(*it)).take(most - before));
+    (victims.get(most - 1).map_or(end, |last| last + 1), (victims.len() - before) as u64)
+}
+
 /// The pages in `run` that a sequential scan brought in and that are still local.
 pub fn scanned(table: &Table, run: Range<u64>) -> impl Iterator<Item = u64> {
     run.filter(|page| table.get(*page).state() == State::Resident && table.get(*page).recency.rank == SCANNED)

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use super::clock::{Observation, Victim};
-use super::hand::{pass, scanned};
+use super::hand::{pass, scanned, sweep};
 use crate::memory::fork::Relatives;
 use crate::memory::space::Space;
 use crate::memory::table::{CHUNK_PAGES, State};
@@ -111,6 +111,7 @@ fn unused_part(run: Range<u64>, mut is_unused: impl FnMut(u64) -> bool) -> Range
 /// Advances a space's hand until it has found at least half a batch, or has reached the end of the address space.
 fn advance(pager: &Pager, space: &Space, batch: usize, speedup: u64) -> Vec<u64> {
     let (mut victims, mut hand) = (Vec::with_capacity(batch), lock(&space.hand));
+    let pass = if pager.ledger.budget.is_emptying() { sweep } else { pass };
     // If this space's clock has fallen behind the task's, as it does during a pause, skip it forward. Otherwise it
     // would be picked again and again.
     space.clock.fetch_max(pager.ledger.clock.fetch_max(space.clock.load(Relaxed), Relaxed), Relaxed);
