@@ -23,7 +23,7 @@ pub struct Aim {
 pub const WHILE_SERVING: Aim =
     Aim { bytes: 8 << 20, least: Duration::from_millis(300), stalemate: Duration::from_millis(100) };
 pub const WHILE_HELD: Aim =
-    Aim { bytes: 256 << 10, least: Duration::from_millis(8), stalemate: Duration::from_millis(4) };
+    Aim { bytes: 256 << 10, least: Duration::from_millis(20), stalemate: Duration::from_millis(10) };
 
 pub struct Emptying {
     aim: &'static Aim,
