@@ -15,7 +15,7 @@ use std::time::Duration;
 /// Move a running service to another processor blade, with its memory
 ///
 /// Its class must have `movable = true`, it must run as root, and both hosts need CRIU. What cannot move is refused before
-/// anything stops. Its listeners go on, and its connections are closed.
+/// anything stops. Its listeners go on, and its connections are closed if it changes hosts.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   fatewire move cache

@@ -351,6 +351,7 @@ fn the_demo_tells_its_story_with_and_without_privilege() {
     for (mut command, unmodified) in [(cluster.command(&args), true), (as_nobody(&cluster, &args), false)] {
         let report: Value = serde_json::from_str(&output(&mut command).ok()).unwrap();
         assert_eq!((&report["unmodified"], &report["survived"]), (&json!(unmodified), &json!(["cache"])));
+        assert_eq!(report["moved"], unmodified);
         let blade = report["killed"][0].as_str().unwrap();
         for (death, task) in [&report["died"][0], &report["died"][1]].into_iter().zip(["worker", "driver"]) {
             assert!(death["task"] == task && death["cause"].as_str().unwrap().contains(blade), "{death}");

@@ -1,6 +1,6 @@
 //! Decides how far a program's local memory is evicted before it moves.
 //!
-//! A page adds several times as much to the pause in CRIU's image as in an eviction. So the little that a serving program needs
+//! A page adds about twice as much to the pause in CRIU's image as in an eviction. So the little that a serving program needs
 //! is evicted too, once it is held.
 
 use std::sync::Arc;
@@ -21,7 +21,7 @@ pub struct Aim {
 }
 
 pub const WHILE_SERVING: Aim =
-    Aim { bytes: 8 << 20, least: Duration::from_millis(300), stalemate: Duration::from_millis(100) };
+    Aim { bytes: 4 << 20, least: Duration::from_millis(300), stalemate: Duration::from_millis(100) };
 pub const WHILE_HELD: Aim =
     Aim { bytes: 256 << 10, least: Duration::from_millis(20), stalemate: Duration::from_millis(10) };
 

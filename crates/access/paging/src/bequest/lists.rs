@@ -168,3 +168,73 @@ impl Drop for Snapshot {
         self.ledger.settle(&mut table);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+    use crate::Inheritance;
+    use crate::remote::heap::Heap;
+    use crate::remote::slots::{Digest, Stored};
+
+    const PAGES: u64 = 600 * CHUNK_PAGES;
+
+    fn pager(heap: &Arc<Heap>) -> Arc<Pager> {
+        Pager::new(Arc::clone(heap) as _, 4096, 64, 32, Box::new(|_, _| Ok(Vec::new()))).unwrap()
+    }
+
+    /// Writes, fetches or discards some pages.
+    fn change(ledger: &Arc<Ledger>, table: &mut Table, pages: std::ops::Range<u64>, random: &mut SmallRng) {
+        match random.random_range(0..4) {
+            0 => table.discard(pages),
+            1 => pages.for_each(|page| _ = table.set(page, State::Resident)),
+            _ => {
+                pages.clone().for_each(|page| _ = table.set(page, State::Moving));
+                ledger.settle(table);
+                for page in pages {
+                    let (entry, mut slots) = (table.set(page, State::Absent), lock(&ledger.slots));
+                    let Some(Stored::Write(slot)) = slots.store(entry.slot, Digest(random.random())) else { panic!() };
+                    slots.written(slot);
+                    entry.slot = Some(slot);
+                }
+            }
+        }
+        ledger.settle(table);
+    }
+
+    #[test]
+    fn an_heir_gets_the_table_as_it_was_in_the_pause_and_every_other_slot_is_free() {
+        let heap = Arc::new(Heap::new(Duration::ZERO));
+        crate::remote::Remote::grow(&*heap, 1 << 20, 1).unwrap();
+        let (source, mut table, mut random) = (pager(&heap), Table::default(), SmallRng::seed_from_u64(1));
+        let mut run = |table: &mut Table, changes, longest| {
+            for _ in 0..changes {
+                let start = random.random_range(0..PAGES - longest);
+                change(&source.ledger, table, start..start + random.random_range(1..longest), &mut random);
+            }
+            Snapshot { ledger: Arc::clone(&source.ledger), chunks: table.share_chunks() }
+        };
+        let draft = run(&mut table, 500, 2000).draft(&source).unwrap();
+        let last = run(&mut table, 100, 700);
+        let list = last.list(Some(&draft)).unwrap();
+        let remote = |table: &Table, pager: &Pager| {
+            let pages = table.used_pages(0..PAGES).filter_map(|(page, it)| Some((page, remote_slot(&it)?)));
+            Vec::from_iter(pages.map(|(page, slot)| (page, slot, lock(&pager.ledger.slots).digest(slot))))
+        };
+        let wanted = remote(&table, &source);
+        assert!(list.parts().0.len() > 256 && (1..wanted.len() / 4).contains(&list.parts().1.len()));
+
+        let (bequest, _pinned) = source.bequeath(b"state".into()).unwrap();
+        let inheritance = Inheritance::read(&*heap, &bequest).unwrap();
+        assert_eq!(inheritance.state, b"state");
+        let ((mut tables, region), mut heir) = (inheritance.read_tables(&*heap, &[list]).unwrap(), pager(&heap));
+        heir.inherit(region);
+        let mut table = Table::default();
+        table.map(0..PAGES);
+        tables.remove(0).enter(&mut table).unwrap();
+        assert!(remote(&table, &heir) == wanted);
+        assert_eq!(lock(&heir.ledger.slots).used() as usize, wanted.len());
+    }
+}

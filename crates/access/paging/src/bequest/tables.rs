@@ -14,7 +14,7 @@ use super::{Inheritance, in_parallel};
 use crate::Failure;
 use crate::memory::chunk::{ENTRIES, Held};
 use crate::memory::space::{Space, addresses, pages};
-use crate::memory::table::{CHUNK_PAGES, index};
+use crate::memory::table::{CHUNK_PAGES, Table, index};
 use crate::pager::Pager;
 use crate::remote::Remote;
 use crate::remote::slots::{Census, DigestKey, Slots};
@@ -25,6 +25,11 @@ use crate::threads::lock;
 pub struct InheritedTable(BTreeMap<u64, Held>);
 
 impl InheritedTable {
+    /// See [`Table::add_remote`].
+    pub(super) fn enter(self, table: &mut Table) -> Result<(), u64> {
+        self.0.into_iter().try_for_each(|(number, chunk)| table.add_remote(number, chunk))
+    }
+
     /// Those that lie within `pages`.
     pub fn among(&self, pages: Range<u64>) -> impl Iterator<Item = u64> {
         pages.filter(|page| self.0.get(&(page / CHUNK_PAGES)).is_some_and(|it| it.get(index(*page)).slot.is_some()))
@@ -103,8 +108,7 @@ impl Space {
         for mapping in table.mapped.clone() {
             page_map::swapped(map, addresses(mapping))?.into_iter().for_each(|guards| table.guard(pages(guards)));
         }
-        let wrong = inherited.0.into_iter().find_map(|(number, chunk)| table.add_remote(number, chunk).err());
-        let refuse = |page| Err(io::Error::other(format!("its remote page {page:#x} is present, or is not paged")));
-        wrong.map_or(Ok(()), refuse)
+        let refuse = |page| io::Error::other(format!("its remote page {page:#x} is present, or is not paged"));
+        inherited.enter(&mut table).map_err(refuse)
     }
 }
