@@ -75,6 +75,10 @@ pub struct Award {
     /// What it could have without taking from others.
     pub reach: i64,
     pub bound: Bound,
+    /// Its part of the pool, if all that could use more took theirs.
+    pub share: i64,
+    /// Whether it wants more, and nothing is on its way.
+    pub is_outbid: bool,
 }
 
 /// Tasks that have a limit of their own within the pool, by their places among the claims.
@@ -88,24 +92,35 @@ pub struct Group {
 pub fn award(claims: &[Claim], groups: &[Group], total: i64) -> Vec<Award> {
     let first = |it: &Claim| {
         let is_at_limit = it.is_busy && it.wanted > it.limit.max(it.floor);
-        Award { cap: it.cap, reach: i64::MAX, bound: if is_at_limit { Bound::Own } else { Bound::Nothing } }
+        let bound = if is_at_limit { Bound::Own } else { Bound::Nothing };
+        Award { cap: it.cap, reach: i64::MAX, bound, share: i64::MAX, is_outbid: false }
     };
     let (mut claims, mut awards) = (claims.to_vec(), Vec::from_iter(claims.iter().map(first)));
+    let limits = Vec::from_iter(claims.iter().map(|it| it.limit));
     let whole = Group { members: (0..claims.len()).collect(), limit: total, bound: Bound::Pool };
     for Group { members, limit, bound } in groups.iter().chain([&whole]) {
         let own = Vec::from_iter(members.iter().map(|place| claims[*place]));
         let spare = (limit - own.iter().map(|it| it.used.max(it.floor)).sum::<i64>()).max(0);
-        for (&place, cap) in members.iter().zip(share(&own, *limit, spare)) {
-            let (claim, award) = (&mut claims[place], &mut awards[place]);
-            let bound = if claim.is_busy && cap < claim.want() { *bound } else { award.bound };
-            *award = Award { cap, reach: award.reach.min(claim.used.max(claim.floor) + spare).max(cap), bound };
+        let entitled = |place: &usize| Claim { limit: limits[*place].min(awards[*place].share), ..claims[*place] };
+        let shares = shares(&Vec::from_iter(members.iter().map(entitled)), *limit);
+        let market = trade(&own, &shares, *limit, spare);
+        for (member, &place) in members.iter().enumerate() {
+            let (claim, award, cap) = (&mut claims[place], &mut awards[place], market.caps[member]);
+            let is_short = claim.is_busy && cap < claim.want();
+            *award = Award {
+                cap,
+                reach: award.reach.min(claim.used.max(claim.floor) + spare).max(cap),
+                bound: if is_short { *bound } else { award.bound },
+                share: award.share.min(shares[member]),
+                is_outbid: award.is_outbid || (is_short && market.awaited[member] == 0),
+            };
             claim.limit = cap;
         }
     }
     awards
 }
 
-fn share(claims: &[Claim], total: i64, spare: i64) -> Vec<i64> {
+fn trade<'a>(claims: &'a [Claim], shares: &[i64], total: i64, spare: i64) -> Market<'a> {
     // Half of the spare memory may lie ahead of the busy tasks, and half ahead of the others.
     let count = |count: usize| i64::try_from(count).unwrap_or(i64::MAX).max(1);
     let leads = [claims.len(), claims.iter().filter(|it| it.is_busy).count()].map(|tasks| spare / (4 * count(tasks)));
@@ -115,7 +130,6 @@ fn share(claims: &[Claim], total: i64, spare: i64) -> Vec<i64> {
     let mut market = Market::new(claims, claims.iter().map(trimmed).collect(), total);
 
     market.serve_floors();
-    let shares = shares(claims, total);
     let bids = |it: &Claim| it.is_busy && it.cap >= it.floor;
     let mut bidders = Vec::from_iter((0..claims.len()).filter(|it| bids(&claims[*it]) && !claims[*it].is_stuck));
     bidders.sort_by_key(|place| Reverse(claims[*place].gain));
@@ -133,7 +147,7 @@ fn share(claims: &[Claim], total: i64, spare: i64) -> Vec<i64> {
             market.raise(place, ahead(claim, 2));
         }
     }
-    market.caps
+    market
 }
 
 impl Claim {
@@ -145,10 +159,11 @@ impl Claim {
 /// Each task's share: the same multiple of every floor, at which the pool would be used up if those in need took all theirs.
 #[allow(clippy::cast_possible_truncation, reason = "the cast saturates")]
 fn shares(claims: &[Claim], total: i64) -> Vec<i64> {
-    if !claims.iter().any(|it| it.is_in_need) {
-        return vec![0; claims.len()];
+    let is_hungry = |it: &Claim| it.is_in_need || (it.gain >= GAIN_MIN && knob!("K_OLD", 0.0) == 0.0);
+    if !claims.iter().any(is_hungry) {
+        return claims.iter().map(|it| it.within_limit(total)).collect();
     }
-    let sated_at = |it: &Claim| it.within_limit(if it.is_in_need { it.limit } else { it.want() }) as f64;
+    let sated_at = |it: &Claim| it.within_limit(if is_hungry(it) { it.limit } else { it.want() }) as f64;
     let mut tasks = Vec::from_iter(claims.iter().map(|it| (sated_at(it), it.floor.max(1) as f64)));
     tasks.sort_by(|one, other| (one.0 / one.1).total_cmp(&(other.0 / other.1)));
     let (mut left, mut weights) = (total as f64, tasks.iter().map(|(_, weight)| weight).sum::<f64>());

@@ -25,10 +25,11 @@ const BOUND: usize = 3;
 const PERIOD: usize = 4;
 const IS_SIZED: usize = 5;
 const BELL: usize = 6;
+const IS_BEHIND: usize = 7;
 const REPORTS: usize = 8;
 const OBEYED: usize = 9;
 const DEMAND: usize = 10;
-const _: () = assert!(DEMAND + 10 <= Seat::WORDS);
+const _: () = assert!(DEMAND + 11 <= Seat::WORDS);
 
 /// What keeps a task from having all that it asks for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -62,6 +63,8 @@ pub struct Grant {
     pub reach: u64,
     /// Why `cap` is no larger.
     pub bound: Bound,
+    /// Whether it has been outbid while it has less than its share. Its turn will then come.
+    pub is_behind: bool,
 }
 
 /// What a task has, and what it would do with more.
@@ -87,6 +90,8 @@ pub struct Demand {
     pub loss: u32,
     /// Whether it has been bringing pages in lately.
     pub is_busy: bool,
+    /// Whether it would rather wait for its turn than go on with what it has.
+    pub is_yielding: bool,
     /// The share of stalled time that its user accepts, or zero if none was given.
     pub stall_budget: Share,
 }
@@ -128,11 +133,13 @@ impl<'a> Seat<'a> {
     pub fn grant(self) -> Grant {
         let [serial, cap, reach, bound] = [SERIAL, CAP, REACH, BOUND].map(|index| self.0[index].load(SeqCst));
         let bound = usize::try_from(bound).ok().and_then(|index| Bound::ALL.get(index).copied()).unwrap_or_default();
-        Grant { serial, cap: cap.min(BYTES_MAX), reach: reach.min(BYTES_MAX), bound }
+        let is_behind = self.0[IS_BEHIND].load(SeqCst) != 0;
+        Grant { serial, cap: cap.min(BYTES_MAX), reach: reach.min(BYTES_MAX), bound, is_behind }
     }
 
     /// Publishes a grant.
-    pub fn set_grant(self, Grant { serial, cap, reach, bound }: Grant) {
+    pub fn set_grant(self, Grant { serial, cap, reach, bound, is_behind }: Grant) {
+        self.0[IS_BEHIND].store(is_behind.into(), SeqCst);
         for (index, value) in [(BOUND, bound as u64), (REACH, reach), (CAP, cap), (SERIAL, serial)] {
             self.0[index].store(value, SeqCst);
         }
@@ -146,19 +153,19 @@ impl<'a> Seat<'a> {
     /// The last demand. Its figures are at least as new as its `obeyed`.
     pub fn demand(self) -> Demand {
         let obeyed = self.0[OBEYED].load(SeqCst);
-        let [max, limit, least, used, wanted, held, gain, loss, is_busy, budget] =
+        let [max, limit, least, used, wanted, held, gain, loss, is_busy, budget, is_yielding] =
             std::array::from_fn(|index| self.0[DEMAND + index].load(SeqCst).min(BYTES_MAX));
         let [gain, loss] = [gain, loss].map(|bid| u32::try_from(bid).unwrap_or(u32::MAX));
-        let (is_busy, stall_budget) = (is_busy != 0, Share::from_ppm(budget));
-        Demand { obeyed, max, limit, least, used, wanted, held, gain, loss, is_busy, stall_budget }
+        let (is_busy, is_yielding, stall_budget) = (is_busy != 0, is_yielding != 0, Share::from_ppm(budget));
+        Demand { obeyed, max, limit, least, used, wanted, held, gain, loss, is_busy, is_yielding, stall_budget }
     }
 
     /// Publishes a demand. Returns whether the arbiter must be woken to see it.
     #[must_use]
     pub fn set_demand(self, demand: &Demand) -> bool {
-        let Demand { obeyed, max, limit, least, used, wanted, held, gain, loss, is_busy, stall_budget } = *demand;
+        let Demand { obeyed, max, limit, least, used, wanted, held, gain, loss, is_busy, is_yielding, stall_budget } = *demand;
         let words =
-            [max, limit, least, used, wanted, held, gain.into(), loss.into(), is_busy.into(), stall_budget.ppm()];
+            [max, limit, least, used, wanted, held, gain.into(), loss.into(), is_busy.into(), stall_budget.ppm(), is_yielding.into()];
         for (word, value) in self.0[DEMAND..].iter().zip(words) {
             word.store(value, SeqCst);
         }

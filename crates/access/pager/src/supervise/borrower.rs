@@ -153,7 +153,7 @@ impl Shared {
         let floor = if seat.is_sized() { 0 } else { terms.cap.floor_bytes() };
         let kept = loan.obeyed.filter(|_| terms.keeps_loan).map_or(0, |it| it.cap);
         let cap = pages(grant.cap.max(floor)).max(kept).min(pages(limit));
-        let new = paging::Grant { cap, reach: pages(grant.reach.min(limit)).max(cap) };
+        let new = paging::Grant { cap, reach: pages(grant.reach.min(limit)).max(cap), is_behind: grant.is_behind };
         if loan.obeyed.replace(new) != Some(new) {
             self.pager.grant(new);
         }
@@ -192,7 +192,8 @@ impl Reporter {
             let is_busy = now < report.busy_until || gain >= GAIN_MIN;
             let uncapped = self.uncapped();
             let (least, limit) = (least.max(terms.cap.floor_bytes() + uncapped), terms.limit.saturating_add(uncapped));
-            Demand { limit, least, used, wanted, held, gain, loss, is_busy, stall_budget, ..own }
+            let is_yielding = demand.is_yielding;
+            Demand { limit, least, used, wanted, held, gain, loss, is_busy, is_yielding, stall_budget, ..own }
         };
         report.last = new;
         if (new != last || new.is_busy) && self.seat().set_demand(&new) {

@@ -38,6 +38,8 @@ pub struct Grant {
     pub cap: i64,
     /// What it could have without taking from others: its use and the pool's spare room, and at least its floor.
     pub reach: i64,
+    /// Whether it has been outbid while it has less than its share.
+    pub is_behind: bool,
 }
 
 /// What a task has of its pool and wants from it, in pages.
@@ -57,6 +59,8 @@ pub struct Demand {
     pub remote: i64,
     /// Whether it is at its cap, so that it evicts or waits.
     pub is_waiting: bool,
+    /// Whether it would rather wait for its turn than go on with what it has.
+    pub is_yielding: bool,
     /// The nanoseconds a second that one more page would save.
     pub gain: u32,
     /// The nanoseconds a second that one page less would cost.
@@ -85,6 +89,8 @@ struct Terms {
     /// When the request for slots that is under way began.
     asked: Option<Instant>,
     worth: Worth,
+    is_yielding: bool,
+    is_held: bool,
     /// The pages a second by which the task has grown lately, and [`crate::Budget::filled`] at the last look.
     growth: f64,
     filled: (i64, Instant),
@@ -100,6 +106,8 @@ impl Default for Terms {
             refused: None,
             has_refused_writes: false,
             worth: Worth::new(now),
+            is_yielding: false,
+            is_held: false,
             growth: 0.0,
             filled: (0, now),
         }
@@ -121,6 +129,7 @@ impl Pager {
         self.ledger.budget.set_reach(Some(grant.reach));
         self.afford_threads();
         self.obey(&terms);
+        let is_news = last.is_some_and(|last| last.is_behind != grant.is_behind) && (terms.is_yielding || terms.worth.load() >= knob!("K_HEAVY", 0.1));
         if last.is_none_or(|last| last.cap != grant.cap) {
             self.tell(&mut terms);
         }
@@ -128,7 +137,7 @@ impl Pager {
         self.retry_faults();
         self.make_room();
         // The front end makes processes pageable.
-        if self.ledger.budget.cap() > grant.cap {
+        if self.ledger.budget.cap() > grant.cap || is_news {
             ring(&self.ledger.alarm);
         }
     }
@@ -163,6 +172,20 @@ impl Pager {
         let budget = &self.ledger.budget;
         if entry.slot.is_some() && budget.is_lent() {
             self.loan.refaults.count(budget.evicted_since(entry.recency.evicted), plan.pages.len() - plan.refilled);
+        }
+    }
+
+    pub(crate) fn is_losing(&self) -> bool {
+        let terms = lock(&self.loan.terms);
+        terms.grant.is_some_and(|it| it.is_behind) && terms.worth.load() >= knob!("K_HEAVY", 0.1)
+    }
+
+    pub(crate) fn set_yielding(&self, is_yielding: bool, is_held: bool) {
+        let mut terms = lock(&self.loan.terms);
+        if (terms.is_yielding, terms.is_held) != (is_yielding, is_held) {
+            self.measure_demand(&mut terms);
+            (terms.is_yielding, terms.is_held) = (is_yielding, is_held);
+            self.tell(&mut terms);
         }
     }
 
@@ -268,6 +291,9 @@ impl Pager {
         let added = (terms.filled.0 - filled).max(0) as f64;
         terms.growth = terms.growth * fading(now - then, GROWTH_MEMORY) + added / GROWTH_MEMORY.as_secs_f64();
         let (used, remote) = (budget.used(), self.gauges.remote_pages.load(Relaxed));
+        if terms.is_held {
+            terms.worth.skip_to(now);
+        }
         let [gain, loss] = terms.worth.update(&self.loan.refaults, remote, now).map(|it| it as u32);
         let least = if self.awaits_slots.load(Relaxed) {
             used + used / RELIEF_SHARE
@@ -286,6 +312,7 @@ impl Pager {
             wanted: wanted.max(least),
             remote,
             is_waiting: budget.excess() > 0,
+            is_yielding: terms.is_yielding,
             gain,
             loss,
         }
@@ -317,7 +344,7 @@ mod tests {
     }
 
     fn grant(pager: &Arc<Pager>, cap: i64) {
-        pager.grant(Grant { cap, reach: cap });
+        pager.grant(Grant { cap, reach: cap, is_behind: false });
     }
 
     fn charge(pager: &Pager, charged: i64) {

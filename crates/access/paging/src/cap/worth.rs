@@ -45,6 +45,16 @@ impl Worth {
         Self { last: now, rates: [0.0; _], loss: 0.0 }
     }
 
+    /// The share of a core that refaults have cost lately.
+    pub fn load(&self) -> f64 {
+        self.rates.iter().sum::<f64>() / 1e9
+    }
+
+    /// Leaves out the time since the last update, in which the task could not fault.
+    pub fn skip_to(&mut self, now: Instant) {
+        self.last = now;
+    }
+
     /// Returns the gain and the loss, in nanoseconds a second for each page. No more than `remote` pages could be of use.
     pub fn update(&mut self, refaults: &Refaults, remote: i64, now: Instant) -> [f64; 2] {
         let span = now.saturating_duration_since(std::mem::replace(&mut self.last, now));
@@ -54,7 +64,7 @@ impl Worth {
             sum += *rate;
             gain = gain.max(sum / (2 << class).min(remote).max(DISTANCE_MIN) as f64);
         }
-        self.loss = gain.max(self.loss * fading(span, LOSS_MEMORY));
+        self.loss = gain.max(self.loss * fading(span, LOSS_MEMORY.mul_f64(knob!("K_LOSS", 1.0))));
         [gain, self.loss]
     }
 }

@@ -13,6 +13,8 @@ const NEED: f64 = 0.5;
 /// make all thrash, and it is quicker for all to let the highest bidder finish.
 const NEED_TIME: Duration = Duration::from_secs(5);
 
+static TRACE: std::sync::LazyLock<Option<std::fs::File>> = std::sync::LazyLock::new(|| std::fs::File::options().append(true).create(true).open(std::env::var_os("K_TRACE")?).ok());
+
 pub(super) struct Seated {
     pub member: Member,
     /// Its place in the ledger, unless that is full.
@@ -33,6 +35,10 @@ pub(super) struct Seated {
     /// For how long it has stalled too much, up to twice [`NEED_TIME`], as of the last round.
     hardship: Duration,
     heard: Time,
+    lag: f64,
+    is_yielding: bool,
+    award: Option<Award>,
+    traced: Time,
 }
 
 impl Seated {
@@ -55,6 +61,10 @@ impl Seated {
             progressed: Time::NEVER,
             hardship: Duration::ZERO,
             heard: Time::NEVER,
+            lag: 0.0,
+            is_yielding: false,
+            award: None,
+            traced: Time(0),
         }
     }
 
@@ -91,6 +101,20 @@ impl Seated {
         let span = now.since(std::mem::replace(&mut self.heard, now));
         self.hardship =
             if stall > need { (self.hardship + span).min(2 * NEED_TIME) } else { self.hardship.saturating_sub(span) };
+        let is_old = knob!("K_OLD", 0.0) > 0.0;
+        if let Some(award) = self.award {
+            let deficit = 1.0 - cap as f64 / award.share.max(1) as f64;
+            let urgency = if self.is_yielding { 1.0 } else { (stall / need / 2.0).min(1.0) };
+            let rate = if deficit > 0.0 && award.bound > fatewire_wire::pool::Bound::Own && urgency > 0.1 {
+                deficit * urgency
+            } else {
+                deficit.clamp(-1.0, if urgency < 0.25 { -0.25 } else { 0.0 })
+            };
+            self.lag = (self.lag + rate * span.as_secs_f64()).clamp(0.0, knob!("K_Q", 10.0) * 1.2);
+            self.is_yielding = (self.is_yielding || demand.is_yielding) && deficit > 0.0 && demand.gain >= GAIN_MIN && self.lag < knob!("K_Q", 10.0);
+        }
+        let weight = if is_old { 1.0 } else { (self.lag / knob!("K_TAU", 1.5) - if self.is_yielding { knob!("K_P", 4.0) } else { 0.0 }).exp2() };
+        let weigh = |bid: u32| if bid >= GAIN_MIN { ((f64::from(bid) * weight) as u32).max(GAIN_MIN) } else { bid };
         // A bid speaks for the next few MiB, so it asks for those, and need not wait for a round after each fault.
         let more = if is_busy && demand.gain >= GAIN_MIN { STEP } else { 0 };
         self.claim = Claim {
@@ -101,12 +125,18 @@ impl Seated {
             wanted: signed(demand.wanted) + more,
             cap,
             held,
-            gain: if is_busy { demand.gain } else { 0 },
-            loss: demand.loss,
+            gain: if is_busy { weigh(demand.gain) } else { 0 },
+            loss: weigh(demand.loss),
             is_busy,
-            is_in_need: stall > need && self.hardship >= NEED_TIME,
+            is_in_need: if is_old { stall > need && self.hardship >= NEED_TIME && knob!("K_OLD", 0.0) < 2.0 } else { self.lag >= knob!("K_Q", 10.0) },
             is_stuck: now.since(self.progressed) > patience,
         };
+        if let Some(file) = TRACE.as_ref() && now.since(self.traced) > Duration::from_millis(250) {
+            use std::io::Write;
+            self.traced = now;
+            let (c, p) = (self.claim, self.member.control_page.paging());
+            let _ = (&*file).write_all(format!("{} {} {} {} {} {} {} {} {:.2} {} {} {}\n", now.0 / 1_000_000, self.member.pager.0 as u32, c.floor >> 20, c.cap >> 20, c.used >> 20, p.remote_bytes >> 20, c.gain, c.loss, stall, u8::from(c.is_in_need), p.remote_faults, format!("{}{:.1}", if self.is_yielding { "Y" } else { "" }, self.lag)).as_bytes());
+        }
         self.period.is_some() || (is_owing && !self.claim.is_stuck)
     }
 
@@ -136,12 +166,15 @@ impl Seated {
         }
         // An idle task reads its reach only when it wakes, so a rough figure will do.
         let is_near = reach.abs_diff(self.grant.reach) <= if self.claim.is_busy { 0 } else { reach / 8 };
-        if is_new || !is_near || award.bound != self.grant.bound {
+        self.award = Some(award);
+        let is_behind = award.is_outbid && (award.cap as f64) < award.share as f64 * knob!("K_BELOW", 1.0) && !self.claim.is_in_need && knob!("K_OLD", 0.0) == 0.0;
+        let must_ring = is_new || is_behind != self.grant.is_behind;
+        if must_ring || !is_near || award.bound != self.grant.bound {
             self.grant =
-                Grant { serial: self.grant.serial.wrapping_add(is_new.into()), cap, reach, bound: award.bound };
+                Grant { serial: self.grant.serial.wrapping_add(is_new.into()), cap, reach, bound: award.bound, is_behind };
             seat.set_grant(self.grant);
         }
-        if is_new {
+        if must_ring {
             host.ring(seat.bell());
         }
     }
