@@ -172,6 +172,8 @@ impl Pager {
         let budget = &self.ledger.budget;
         if entry.slot.is_some() && budget.is_lent() {
             self.loan.refaults.count(budget.evicted_since(entry.recency.evicted), plan.pages.len() - plan.refilled);
+        } else if budget.is_lent() && budget.excess() > 0 && knob!("K_GROW", 0.0) > 0.0 {
+            self.loan.refaults.count((budget.cap() as f64 / knob!("K_GROW", 0.0)) as i64, plan.pages.len());
         }
     }
 

@@ -104,7 +104,7 @@ impl Seated {
         let is_old = knob!("K_OLD", 0.0) > 0.0;
         if let Some(award) = self.award {
             let deficit = 1.0 - cap as f64 / award.share.max(1) as f64;
-            let urgency = if self.is_yielding { 1.0 } else { (stall / need / 2.0).min(1.0) };
+            let urgency = if demand.is_yielding { 1.0 } else { (stall / need / 2.0).min(1.0) };
             let rate = if deficit > 0.0 && award.bound > fatewire_wire::pool::Bound::Own && urgency > 0.1 {
                 deficit * urgency
             } else {
