@@ -1,6 +1,7 @@
 //! One processor blade's part in its host's pool. A *round* reads the demands of the blade's tasks, applies the law to the
 //! whole ledger, grants what that gives them, and rings the arbiters whose tasks it concerns too.
 
+mod lag;
 mod peers;
 mod seat;
 
@@ -231,3 +232,5 @@ fn groups(entries: &[(usize, Entry)]) -> Vec<Group> {
 
 #[cfg(test)]
 mod simulation;
+#[cfg(test)]
+mod crowd;

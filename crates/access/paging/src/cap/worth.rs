@@ -29,7 +29,7 @@ impl Refaults {
     /// Counts a fault that brings in `pages`, on a page that was away for `distance` evictions.
     pub fn count(&self, distance: i64, pages: usize) {
         let class = (distance.max(1).ilog2() as usize).min(CLASSES - 1);
-        self.0[class].fetch_add(FAULT_NANOS + PAGE_NANOS * pages as u64, Relaxed);
+        self.0[class].fetch_add((FAULT_NANOS as f64 * knob!("K_F", 1.0)) as u64 + PAGE_NANOS * pages as u64, Relaxed);
     }
 }
 

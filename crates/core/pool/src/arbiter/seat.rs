@@ -35,8 +35,7 @@ pub(super) struct Seated {
     /// For how long it has stalled too much, up to twice [`NEED_TIME`], as of the last round.
     hardship: Duration,
     heard: Time,
-    lag: f64,
-    is_yielding: bool,
+    pub lag: super::lag::Lag,
     award: Option<Award>,
     traced: Time,
 }
@@ -61,8 +60,7 @@ impl Seated {
             progressed: Time::NEVER,
             hardship: Duration::ZERO,
             heard: Time::NEVER,
-            lag: 0.0,
-            is_yielding: false,
+            lag: Default::default(),
             award: None,
             traced: Time(0),
         }
@@ -102,19 +100,10 @@ impl Seated {
         self.hardship =
             if stall > need { (self.hardship + span).min(2 * NEED_TIME) } else { self.hardship.saturating_sub(span) };
         let is_old = knob!("K_OLD", 0.0) > 0.0;
-        if let Some(award) = self.award {
-            let deficit = 1.0 - cap as f64 / award.share.max(1) as f64;
-            let urgency = if demand.is_yielding { 1.0 } else { (stall / need / 2.0).min(1.0) };
-            let rate = if deficit > 0.0 && award.bound > fatewire_wire::pool::Bound::Own && urgency > 0.1 {
-                deficit * urgency
-            } else {
-                deficit.clamp(-1.0, if urgency < 0.25 { -0.25 } else { 0.0 })
-            };
-            self.lag = (self.lag + rate * span.as_secs_f64()).clamp(0.0, knob!("K_Q", 10.0) * 1.2);
-            self.is_yielding = (self.is_yielding || demand.is_yielding) && deficit > 0.0 && demand.gain >= GAIN_MIN && self.lag < knob!("K_Q", 10.0);
+        if let Some(award) = &self.award {
+            self.lag.add(span, award, demand, stall);
         }
-        let weight = if is_old { 1.0 } else { (self.lag / knob!("K_TAU", 1.5) - if self.is_yielding { knob!("K_P", 4.0) } else { 0.0 }).exp2() };
-        let weigh = |bid: u32| if bid >= GAIN_MIN { ((f64::from(bid) * weight) as u32).max(GAIN_MIN) } else { bid };
+        let weigh = |bid| if is_old { bid } else { self.lag.weigh(bid) };
         // A bid speaks for the next few MiB, so it asks for those, and need not wait for a round after each fault.
         let more = if is_busy && demand.gain >= GAIN_MIN { STEP } else { 0 };
         self.claim = Claim {
@@ -128,14 +117,14 @@ impl Seated {
             gain: if is_busy { weigh(demand.gain) } else { 0 },
             loss: weigh(demand.loss),
             is_busy,
-            is_in_need: if is_old { stall > need && self.hardship >= NEED_TIME && knob!("K_OLD", 0.0) < 2.0 } else { self.lag >= knob!("K_Q", 10.0) },
+            is_in_need: if is_old { stall > need && self.hardship >= NEED_TIME && knob!("K_OLD", 0.0) < 2.0 } else { self.lag.is_in_need() },
             is_stuck: now.since(self.progressed) > patience,
         };
         if let Some(file) = TRACE.as_ref() && now.since(self.traced) > Duration::from_millis(250) {
             use std::io::Write;
             self.traced = now;
             let (c, p) = (self.claim, self.member.control_page.paging());
-            let _ = (&*file).write_all(format!("{} {} {} {} {} {} {} {} {:.2} {} {} {}\n", now.0 / 1_000_000, self.member.pager.0 as u32, c.floor >> 20, c.cap >> 20, c.used >> 20, p.remote_bytes >> 20, c.gain, c.loss, stall, u8::from(c.is_in_need), p.remote_faults, format!("{}{:.1}", if self.is_yielding { "Y" } else { "" }, self.lag)).as_bytes());
+            let _ = (&*file).write_all(format!("{} {} {} {} {} {} {} {} {:.2} {} {} {}\n", now.0 / 1_000_000, self.member.pager.0 as u32, c.floor >> 20, c.cap >> 20, c.used >> 20, p.remote_bytes >> 20, c.gain, c.loss, stall, u8::from(c.is_in_need), p.remote_faults, format!("{}{:.1}", if self.lag.has_yielded { "Y" } else { "" }, self.lag.seconds)).as_bytes());
         }
         self.period.is_some() || (is_owing && !self.claim.is_stuck)
     }

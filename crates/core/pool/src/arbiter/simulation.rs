@@ -18,8 +18,8 @@ const PERIOD: Duration = Duration::from_millis(4);
 const PACE: u64 = MIB;
 
 #[derive(Default)]
-struct Host {
-    alive: BTreeSet<Process>,
+pub(super) struct Host {
+    pub alive: BTreeSet<Process>,
     cgroup_spare: Option<i64>,
 }
 

@@ -32,7 +32,8 @@ fn a_page_moves_only_to_where_it_saves_clearly_more_and_only_once_it_is_back() {
 fn no_bid_takes_a_floor_or_passes_a_limit() {
     assert_eq!(caps(&[bidder(10, 50, u32::MAX), idle(50, 50)], 100), [50, 50]);
     let limited = [Claim { limit: 51 * MIB, ..bidder(10, 50, 9000) }];
-    assert_eq!(award(&limited, &[], 100 * MIB)[0], Award { cap: 51 * MIB, reach: 100 * MIB, bound: Bound::Own });
+    let Award { cap, reach, bound, .. } = award(&limited, &[], 100 * MIB)[0];
+    assert_eq!((cap, reach, bound), (51 * MIB, 100 * MIB, Bound::Own));
 }
 
 #[test]
