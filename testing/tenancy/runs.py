@@ -4,6 +4,7 @@ import argparse
 import contextlib
 import hashlib
 import json
+import re
 import signal
 import socket
 import subprocess
@@ -123,10 +124,10 @@ def measure(
         finally:
             ended.set()
             kill()
-        if child.wait() and reports and "WRONG" not in complaint:
+        # A client names a line of its source if a call has failed, as it does once its server has been killed.
+        if child.wait() and reports and not re.search("WRONG(?!: line)", complaint):
             raise TimeoutError("\n".join(filter(None, reports)))
         if child.returncode or complaint:
-            # A client also complains when its unfinished server is killed.
             context = "\n".join(["after it was killed:", *reports]) if reports else read(folder / "err")[-1500:]
             raise Failed(f"status {child.returncode}. {complaint} {context}".strip())
         answer = (folder / "out").read_text() + said + job.afterwards(folder)

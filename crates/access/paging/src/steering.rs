@@ -62,7 +62,7 @@ impl Pager {
         chores: &mut Chores,
         spaces: Option<impl FnOnce() -> BTreeMap<u32, (Tid, &'a AtomicI64)>>,
     ) -> Due {
-        let turns = chores.turns.tick(self);
+        let turns = chores.turns.tick(self, spaces.is_none());
         let Some(spaces) = spaces else { return Due { awake: turns, dozing: turns } };
         chores.shrinker.tick(self);
         self.note_demand();

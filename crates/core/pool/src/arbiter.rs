@@ -231,6 +231,6 @@ fn groups(entries: &[(usize, Entry)]) -> Vec<Group> {
 }
 
 #[cfg(test)]
-mod simulation;
-#[cfg(test)]
 mod crowd;
+#[cfg(test)]
+mod simulation;

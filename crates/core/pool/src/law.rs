@@ -4,7 +4,7 @@
 //!
 //! 1. Floors, and what a task cannot do without. These take from anybody's loan, all at once.
 //! 2. Tasks in need that have less than their *share*, which is in proportion to their floors. They take from those that have more.
-//! 3. The rest, by the time that a page would save them. They take from those that would lose less, a step at a time.
+//! 3. The rest, by their bids: the time that a page would save them, weighted by their past. They take from those that would lose less, a step at a time.
 //!
 //! What is still free is handed out ahead of growth. Sizes are in bytes, and signed so that a lack can be subtracted.
 
@@ -36,7 +36,7 @@ pub struct Claim {
     pub gain: u32,
     pub loss: u32,
     pub is_busy: bool,
-    /// Whether it stalls for more of its time than is acceptable.
+    /// Whether it has gone without its share for too long.
     pub is_in_need: bool,
     /// Whether it has stopped giving back what it owes. Nobody then waits for it.
     pub is_stuck: bool,
@@ -75,7 +75,7 @@ pub struct Award {
     /// What it could have without taking from others.
     pub reach: i64,
     pub bound: Bound,
-    /// Its part of the pool, if all that could use more took theirs.
+    /// See [`shares`].
     pub share: i64,
     /// Whether it wants more, and nothing is on its way.
     pub is_outbid: bool,
@@ -156,10 +156,10 @@ impl Claim {
     }
 }
 
-/// Each task's share: the same multiple of every floor, at which the pool would be used up if those in need took all theirs.
+/// Each task's share: the same multiple of every floor, at which the pool would be used up if all that could use more took theirs.
 #[allow(clippy::cast_possible_truncation, reason = "the cast saturates")]
 fn shares(claims: &[Claim], total: i64) -> Vec<i64> {
-    let is_hungry = |it: &Claim| it.is_in_need || (it.gain >= GAIN_MIN && knob!("K_OLD", 0.0) == 0.0);
+    let is_hungry = |it: &Claim| it.is_in_need || it.gain >= GAIN_MIN;
     if !claims.iter().any(is_hungry) {
         return claims.iter().map(|it| it.within_limit(total)).collect();
     }

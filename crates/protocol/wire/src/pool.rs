@@ -25,7 +25,6 @@ const BOUND: usize = 3;
 const PERIOD: usize = 4;
 const IS_SIZED: usize = 5;
 const BELL: usize = 6;
-const IS_BEHIND: usize = 7;
 const REPORTS: usize = 8;
 const OBEYED: usize = 9;
 const DEMAND: usize = 10;
@@ -46,10 +45,12 @@ pub enum Bound {
     Quota,
     /// Its processor blade's capacity.
     Capacity,
+    /// The pool is full, and the task has much less than its share until its turn comes.
+    Turn,
 }
 
 impl Bound {
-    const ALL: [Self; 5] = [Self::Nothing, Self::Own, Self::Pool, Self::Quota, Self::Capacity];
+    const ALL: [Self; 6] = [Self::Nothing, Self::Own, Self::Pool, Self::Quota, Self::Capacity, Self::Turn];
 }
 
 /// What a task may have.
@@ -63,8 +64,6 @@ pub struct Grant {
     pub reach: u64,
     /// Why `cap` is no larger.
     pub bound: Bound,
-    /// Whether it has been outbid while it has less than its share. Its turn will then come.
-    pub is_behind: bool,
 }
 
 /// What a task has, and what it would do with more.
@@ -90,7 +89,7 @@ pub struct Demand {
     pub loss: u32,
     /// Whether it has been bringing pages in lately.
     pub is_busy: bool,
-    /// Whether it would rather wait for its turn than go on with what it has.
+    /// Whether it is waiting for its [turn](Bound::Turn). Its gain and its loss are then those from before.
     pub is_yielding: bool,
     /// The share of stalled time that its user accepts, or zero if none was given.
     pub stall_budget: Share,
@@ -133,13 +132,11 @@ impl<'a> Seat<'a> {
     pub fn grant(self) -> Grant {
         let [serial, cap, reach, bound] = [SERIAL, CAP, REACH, BOUND].map(|index| self.0[index].load(SeqCst));
         let bound = usize::try_from(bound).ok().and_then(|index| Bound::ALL.get(index).copied()).unwrap_or_default();
-        let is_behind = self.0[IS_BEHIND].load(SeqCst) != 0;
-        Grant { serial, cap: cap.min(BYTES_MAX), reach: reach.min(BYTES_MAX), bound, is_behind }
+        Grant { serial, cap: cap.min(BYTES_MAX), reach: reach.min(BYTES_MAX), bound }
     }
 
     /// Publishes a grant.
-    pub fn set_grant(self, Grant { serial, cap, reach, bound, is_behind }: Grant) {
-        self.0[IS_BEHIND].store(is_behind.into(), SeqCst);
+    pub fn set_grant(self, Grant { serial, cap, reach, bound }: Grant) {
         for (index, value) in [(BOUND, bound as u64), (REACH, reach), (CAP, cap), (SERIAL, serial)] {
             self.0[index].store(value, SeqCst);
         }
@@ -163,9 +160,10 @@ impl<'a> Seat<'a> {
     /// Publishes a demand. Returns whether the arbiter must be woken to see it.
     #[must_use]
     pub fn set_demand(self, demand: &Demand) -> bool {
-        let Demand { obeyed, max, limit, least, used, wanted, held, gain, loss, is_busy, is_yielding, stall_budget } = *demand;
-        let words =
-            [max, limit, least, used, wanted, held, gain.into(), loss.into(), is_busy.into(), stall_budget.ppm(), is_yielding.into()];
+        let Demand { obeyed, max, limit, least, used, wanted, held, gain, loss, is_busy, is_yielding, stall_budget } =
+            *demand;
+        let sizes = [max, limit, least, used, wanted, held].into_iter();
+        let words = sizes.chain([gain.into(), loss.into(), is_busy.into(), stall_budget.ppm(), is_yielding.into()]);
         for (word, value) in self.0[DEMAND..].iter().zip(words) {
             word.store(value, SeqCst);
         }

@@ -13,7 +13,7 @@ use fatewire_paging::abi::PAGE;
 use fatewire_paging::{self as paging, Pager};
 use fatewire_sys::control_page::{await_ring, ring};
 use fatewire_wire::cap::{CAP_BYTES_MIN, Cap};
-use fatewire_wire::pool::{BYTES_MAX, Demand, GAIN_MIN, REPORT_PERIOD, Seat};
+use fatewire_wire::pool::{BYTES_MAX, Bound, Demand, GAIN_MIN, REPORT_PERIOD, Seat};
 
 /// A task is busy for this long after it has grown, or has had to evict.
 const BUSY: Duration = Duration::from_millis(300);
@@ -153,7 +153,8 @@ impl Shared {
         let floor = if seat.is_sized() { 0 } else { terms.cap.floor_bytes() };
         let kept = loan.obeyed.filter(|_| terms.keeps_loan).map_or(0, |it| it.cap);
         let cap = pages(grant.cap.max(floor)).max(kept).min(pages(limit));
-        let new = paging::Grant { cap, reach: pages(grant.reach.min(limit)).max(cap), is_behind: grant.is_behind };
+        let reach = pages(grant.reach.min(limit)).max(cap);
+        let new = paging::Grant { cap, reach, awaits_turn: grant.bound == Bound::Turn };
         if loan.obeyed.replace(new) != Some(new) {
             self.pager.grant(new);
         }
@@ -188,11 +189,11 @@ impl Reporter {
             if is_news && (demand.is_waiting || used > last.used) {
                 report.busy_until = now + BUSY;
             }
-            let (gain, loss, stall_budget) = (demand.gain, demand.loss, terms.cap.stall_budget().unwrap_or_default());
+            let paging::Demand { gain, loss, is_yielding, .. } = demand;
+            let stall_budget = terms.cap.stall_budget().unwrap_or_default();
             let is_busy = now < report.busy_until || gain >= GAIN_MIN;
             let uncapped = self.uncapped();
             let (least, limit) = (least.max(terms.cap.floor_bytes() + uncapped), terms.limit.saturating_add(uncapped));
-            let is_yielding = demand.is_yielding;
             Demand { limit, least, used, wanted, held, gain, loss, is_busy, is_yielding, stall_budget, ..own }
         };
         report.last = new;

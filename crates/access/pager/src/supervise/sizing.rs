@@ -129,7 +129,7 @@ impl Sizing {
         let why = match bound {
             _ if self.told.contains(&bound) || page.paging().stall_share <= budget => return None,
             Bound::Nothing | Bound::Own => return None,
-            Bound::Pool => "its host's pool is full",
+            Bound::Pool | Bound::Turn => "its host's pool is full",
             Bound::Quota => "its tenant's local-memory quota is used up",
             Bound::Capacity => "its processor blade's capacity is used up",
         };

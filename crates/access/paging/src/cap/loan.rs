@@ -38,8 +38,8 @@ pub struct Grant {
     pub cap: i64,
     /// What it could have without taking from others: its use and the pool's spare room, and at least its floor.
     pub reach: i64,
-    /// Whether it has been outbid while it has less than its share.
-    pub is_behind: bool,
+    /// Whether it has much less than its share until its turn comes.
+    pub awaits_turn: bool,
 }
 
 /// What a task has of its pool and wants from it, in pages.
@@ -59,7 +59,7 @@ pub struct Demand {
     pub remote: i64,
     /// Whether it is at its cap, so that it evicts or waits.
     pub is_waiting: bool,
-    /// Whether it would rather wait for its turn than go on with what it has.
+    /// Whether its faults go unanswered until its turn.
     pub is_yielding: bool,
     /// The nanoseconds a second that one more page would save.
     pub gain: u32,
@@ -73,6 +73,8 @@ type Watcher = Box<dyn Fn(Demand) + Send + Sync>;
 pub struct Loan {
     terms: Mutex<Terms>,
     refaults: Refaults,
+    /// See [`Pager::hurry`].
+    is_hurried: AtomicBool,
     watcher: OnceLock<Watcher>,
     /// The use, the holding, the count of remote faults and the waiting of which the watcher last heard.
     told: (AtomicI64, AtomicI64, AtomicU64, AtomicBool),
@@ -90,7 +92,6 @@ struct Terms {
     asked: Option<Instant>,
     worth: Worth,
     is_yielding: bool,
-    is_held: bool,
     /// The pages a second by which the task has grown lately, and [`crate::Budget::filled`] at the last look.
     growth: f64,
     filled: (i64, Instant),
@@ -107,7 +108,6 @@ impl Default for Terms {
             has_refused_writes: false,
             worth: Worth::new(now),
             is_yielding: false,
-            is_held: false,
             growth: 0.0,
             filled: (0, now),
         }
@@ -129,7 +129,6 @@ impl Pager {
         self.ledger.budget.set_reach(Some(grant.reach));
         self.afford_threads();
         self.obey(&terms);
-        let is_news = last.is_some_and(|last| last.is_behind != grant.is_behind) && (terms.is_yielding || terms.worth.load() >= knob!("K_HEAVY", 0.1));
         if last.is_none_or(|last| last.cap != grant.cap) {
             self.tell(&mut terms);
         }
@@ -137,7 +136,7 @@ impl Pager {
         self.retry_faults();
         self.make_room();
         // The front end makes processes pageable.
-        if self.ledger.budget.cap() > grant.cap || is_news {
+        if self.ledger.budget.cap() > grant.cap {
             ring(&self.ledger.alarm);
         }
     }
@@ -172,23 +171,26 @@ impl Pager {
         let budget = &self.ledger.budget;
         if entry.slot.is_some() && budget.is_lent() {
             self.loan.refaults.count(budget.evicted_since(entry.recency.evicted), plan.pages.len() - plan.refilled);
-        } else if budget.is_lent() && budget.excess() > 0 && knob!("K_GROW", 0.0) > 0.0 {
-            self.loan.refaults.count((budget.cap() as f64 / knob!("K_GROW", 0.0)) as i64, plan.pages.len());
         }
     }
 
-    pub(crate) fn is_losing(&self) -> bool {
+    /// Keeps the task from ever waiting for its turn again, since it has been told to end.
+    pub fn hurry(&self) {
+        self.loan.is_hurried.store(true, Relaxed);
+    }
+
+    /// The cores that the task's paging takes, if its turn has yet to come.
+    pub(crate) fn load_out_of_turn(&self) -> Option<f64> {
         let terms = lock(&self.loan.terms);
-        terms.grant.is_some_and(|it| it.is_behind) && terms.worth.load() >= knob!("K_HEAVY", 0.1)
+        terms.grant.filter(|it| it.awaits_turn && !self.loan.is_hurried.load(Relaxed)).map(|_| terms.worth.load())
     }
 
-    pub(crate) fn set_yielding(&self, is_yielding: bool, is_held: bool) {
+    /// Records that the task has begun or ceased to wait for its turn.
+    pub(crate) fn set_yielding(&self, is_yielding: bool) {
         let mut terms = lock(&self.loan.terms);
-        if (terms.is_yielding, terms.is_held) != (is_yielding, is_held) {
-            self.measure_demand(&mut terms);
-            (terms.is_yielding, terms.is_held) = (is_yielding, is_held);
-            self.tell(&mut terms);
-        }
+        self.measure_demand(&mut terms);
+        terms.is_yielding = is_yielding;
+        self.tell(&mut terms);
     }
 
     /// Makes the cap the task's own again.
@@ -293,7 +295,7 @@ impl Pager {
         let added = (terms.filled.0 - filled).max(0) as f64;
         terms.growth = terms.growth * fading(now - then, GROWTH_MEMORY) + added / GROWTH_MEMORY.as_secs_f64();
         let (used, remote) = (budget.used(), self.gauges.remote_pages.load(Relaxed));
-        if terms.is_held {
+        if terms.is_yielding {
             terms.worth.skip_to(now);
         }
         let [gain, loss] = terms.worth.update(&self.loan.refaults, remote, now).map(|it| it as u32);
@@ -346,7 +348,7 @@ mod tests {
     }
 
     fn grant(pager: &Arc<Pager>, cap: i64) {
-        pager.grant(Grant { cap, reach: cap, is_behind: false });
+        pager.grant(Grant { cap, reach: cap, awaits_turn: false });
     }
 
     fn charge(pager: &Pager, charged: i64) {

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 /// What a busy host spends on a fault, and on fetching and later evicting a page. Measured waits would let a task that waits
 /// for cores, or that has many threads, outbid others with the same faults.
-const FAULT_NANOS: u64 = 40_000;
+const FAULT_NANOS: u64 = 80_000;
 const PAGE_NANOS: u64 = 12_000;
 /// Distances are counted by their binary logarithm.
 const CLASSES: usize = 32;
@@ -29,7 +29,7 @@ impl Refaults {
     /// Counts a fault that brings in `pages`, on a page that was away for `distance` evictions.
     pub fn count(&self, distance: i64, pages: usize) {
         let class = (distance.max(1).ilog2() as usize).min(CLASSES - 1);
-        self.0[class].fetch_add((FAULT_NANOS as f64 * knob!("K_F", 1.0)) as u64 + PAGE_NANOS * pages as u64, Relaxed);
+        self.0[class].fetch_add(FAULT_NANOS + PAGE_NANOS * pages as u64, Relaxed);
     }
 }
 
@@ -45,7 +45,7 @@ impl Worth {
         Self { last: now, rates: [0.0; _], loss: 0.0 }
     }
 
-    /// The share of a core that refaults have cost lately.
+    /// The cores that refaults have taken lately.
     pub fn load(&self) -> f64 {
         self.rates.iter().sum::<f64>() / 1e9
     }
@@ -64,7 +64,7 @@ impl Worth {
             sum += *rate;
             gain = gain.max(sum / (2 << class).min(remote).max(DISTANCE_MIN) as f64);
         }
-        self.loss = gain.max(self.loss * fading(span, LOSS_MEMORY.mul_f64(knob!("K_LOSS", 1.0))));
+        self.loss = gain.max(self.loss * fading(span, LOSS_MEMORY));
         [gain, self.loss]
     }
 }

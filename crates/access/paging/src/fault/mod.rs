@@ -15,3 +15,4 @@ pub mod spin_wait;
 pub mod stalls;
 pub mod turns;
 pub mod waits;
+mod yielding;

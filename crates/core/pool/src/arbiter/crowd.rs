@@ -1,209 +1,174 @@
-//! Runs an arbiter against a model of a full host, whose programs have miss curves and share too few cores.
+//! Runs an arbiter against a model of a full host, whose programs have miss curves and share too few cores. Under fixed caps, the
+//! model's slowdowns are near those of the benchmark's crowds `steady` and `dense`.
 #![allow(clippy::cast_possible_truncation, clippy::cast_sign_loss, reason = "a model")]
 
-use super::simulation::Host;
+use super::simulation::{Host, empty_ledger};
 use super::*;
 use fatewire_wire::cap::Share;
 use fatewire_wire::pool::{Demand, GAIN_MIN};
 use fatewire_wire::usage::Paging;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use std::sync::Arc;
 
 const TICK: Duration = Duration::from_millis(8);
+const SECONDS: f64 = TICK.as_secs_f64();
 const MIB: f64 = (1 << 20) as f64;
-/// The processor seconds of a miss, and of moving a MiB either way.
+const PAGES_PER_MIB: f64 = 256.0;
+/// The processor seconds of a miss, and of moving a page in and out.
 const MISS: f64 = 90e-6;
-const MOVE: f64 = 256.0 * 7e-6;
+const MOVE: f64 = 14e-6;
+/// The MiB that a pager gives back in a second, and the chance that it evicts a hot page, relative to a cold one.
+const CUT_PACE: f64 = 500.0;
+const HOT_RISK: f64 = 0.3;
+/// A tenant's floor, as a part of its fixed cap.
+const FLOOR: f64 = 0.4;
 
 #[derive(Clone, Copy)]
 struct Kind {
     threads: f64,
-    /// Its processor seconds, and the part of them in which it fills its memory.
+    /// Its processor seconds, and those in which it fills its memory.
     work: f64,
     filling: f64,
     /// The MiB of its hot and its cold part, and how often each page of them is used in a second of work.
-    parts: [(f64, f64); 2],
+    sizes: [f64; 2],
+    uses: [f64; 2],
     /// The pages that a miss brings.
     run: f64,
-    is_batch: bool,
+    may_wait: bool,
 }
 
-const REDIS: Kind = Kind { threads: 1.4, work: 5.9, filling: 0.1, parts: [(20.0, 40.0), (114.0, 4.0)], run: 1.0, is_batch: false };
-const MEMCACHED: Kind = Kind { threads: 4.0, work: 4.2, filling: 0.1, parts: [(20.0, 30.0), (180.0, 5.0)], run: 1.0, is_batch: false };
-const JAVA: Kind = Kind { threads: 3.5, work: 7.5, filling: 0.1, parts: [(100.0, 12.0), (160.0, 3.0)], run: 2.0, is_batch: true };
-const GO: Kind = Kind { threads: 4.0, work: 6.4, filling: 0.1, parts: [(60.0, 15.0), (126.0, 4.0)], run: 1.5, is_batch: true };
-const BUILD: Kind = Kind { threads: 3.0, work: 18.0, filling: 0.05, parts: [(70.0, 5.0), (90.0, 1.0)], run: 4.0, is_batch: true };
-const GCC: Kind = Kind { threads: 3.5, work: 9.7, filling: 0.7, parts: [(100.0, 3.0), (460.0, 0.3)], run: 6.0, is_batch: true };
-const QUERIES: Kind = Kind { threads: 3.0, work: 5.0, filling: 0.25, parts: [(60.0, 10.0), (180.0, 4.0)], run: 16.0, is_batch: true };
-
-impl Kind {
-    fn size(&self) -> f64 {
-        self.parts[0].0 + self.parts[1].0
-    }
+const fn batch(threads: f64, [work, filling]: [f64; 2], sizes: [f64; 2], uses: [f64; 2], run: f64) -> Kind {
+    Kind { threads, work, filling, sizes, uses, run, may_wait: true }
 }
 
+const REDIS: Kind = Kind { may_wait: false, ..batch(1.4, [5.9, 0.6], [20.0, 114.0], [40.0, 4.0], 1.0) };
+const MEMCACHED: Kind = Kind { may_wait: false, ..batch(4.0, [4.2, 0.4], [20.0, 180.0], [30.0, 5.0], 1.0) };
+const JAVA: Kind = batch(3.5, [7.5, 0.75], [100.0, 160.0], [12.0, 3.0], 2.0);
+const GO: Kind = batch(4.0, [6.4, 0.6], [60.0, 126.0], [15.0, 4.0], 1.5);
+const CLANG: Kind = batch(3.0, [18.0, 0.9], [70.0, 90.0], [5.0, 1.0], 4.0);
+const GCC: Kind = batch(3.5, [9.7, 6.8], [100.0, 460.0], [3.0, 0.3], 6.0);
+const QUERIES: Kind = batch(3.0, [5.0, 1.25], [60.0, 180.0], [10.0, 4.0], 16.0);
+
+fn sum(parts: [f64; 2]) -> f64 {
+    parts[0] + parts[1]
+}
+
+/// One run of a program, with its pager. Sizes are in MiB.
+#[derive(Default)]
 struct Run {
-    kind: Kind,
-    member: Member,
-    began: f64,
+    seconds: f64,
     done: f64,
     sizes: [f64; 2],
     local: [f64; 2],
-    /// Averages: the cost of misses as a pager counts it, the MiB evicted in a second of work, and the stall.
+    growth: f64,
+    /// Averages: the cores that each part's misses take, the MiB evicted in a second of work, and the stall that a pager sees.
     costs: [f64; 2],
     turnover: f64,
     stall: f64,
     loss: f64,
-    growth: f64,
-    rested: f64,
-    is_resting: bool,
+    is_yielding: bool,
 }
 
 impl Run {
-    fn missing(&self, part: usize) -> f64 {
-        (self.sizes[part] - self.local[part]).max(0.0)
+    fn missing(&self) -> [f64; 2] {
+        [0, 1].map(|part| (self.sizes[part] - self.local[part]).max(0.0))
     }
 
-    /// The misses in a second of work.
-    fn misses(&self) -> [f64; 2] {
-        [0, 1].map(|part| self.missing(part) * 256.0 * self.kind.parts[part].1 / self.kind.run)
-    }
-
-    fn step(&mut self, cap: f64, speed: f64, seconds: f64) {
-        let (kind, misses) = (self.kind, self.misses());
-        let paging = (misses[0] + misses[1]) * (MISS + 2.0 * MOVE * kind.run / 256.0);
-        let work = if self.is_resting { 0.0 } else { seconds * speed * kind.threads / (1.0 + paging) };
-        let before = self.local[0] + self.local[1];
-        self.done += work;
-        for part in [0, 1] {
-            let size = kind.parts[part].0 * (self.done / kind.work / kind.filling).min(1.0);
-            self.local[part] += size - self.sizes[part] + (misses[part] * work * kind.run / 256.0).min(self.missing(part));
-            self.sizes[part] = size;
-        }
-        let used = self.local[0] + self.local[1];
-        let evicted = (used - cap.min(before.max(cap))).clamp(0.0, used - before + 500.0 * seconds);
-        let hot = evicted * 0.3 * self.local[0] / (0.3 * self.local[0] + self.local[1]).max(1e-9);
-        let cold = (evicted - hot).min(self.local[1]);
-        self.local = [self.local[0] - (evicted - cold), self.local[1] - cold];
-        self.growth = (used - before) / seconds;
-        let stall = if self.is_resting { 1.0 } else { 0.7 * paging / (1.0 + paging) + 0.2 * paging.min(0.1) * 10.0 * (kind.threads - 1.0) / 3.0 };
-        self.stall += (stall - self.stall) * seconds / 2.5;
-        if !self.is_resting {
-            let weight = seconds / 0.4;
-            for part in [0, 1] {
-                self.costs[part] += (misses[part] * work / seconds * (40e-6 * knob!("K_F", 1.0) + 12e-6 * kind.run) - self.costs[part]) * weight;
-            }
-            self.turnover += (evicted / work.max(1e-9) - self.turnover) * weight;
+    /// Runs for a tick, in which each thread has `speed` of a core.
+    fn step(&mut self, kind: &Kind, cap: f64, speed: f64) {
+        let (missing, before) = (self.missing(), sum(self.local));
+        let fetched = [0, 1].map(|part| missing[part] * kind.uses[part]);
+        let costs = fetched.map(|mib| mib * PAGES_PER_MIB * (MISS / kind.run + MOVE));
+        let work = if self.is_yielding { 0.0 } else { SECONDS * speed * kind.threads / (1.0 + sum(costs)) };
+        (self.seconds, self.done) = (self.seconds + SECONDS, self.done + work);
+        let sizes = kind.sizes.map(|size| size * (self.done / kind.filling).min(1.0));
+        let added = [0, 1].map(|part| sizes[part] - self.sizes[part] + (fetched[part] * work).min(missing[part]));
+        let [hot, cold] = [0, 1].map(|part| self.local[part] + added[part]);
+        let evicted = (hot + cold - cap).clamp(0.0, sum(added) + CUT_PACE * SECONDS);
+        let from_cold = (evicted * cold / (HOT_RISK * hot + cold).max(1e-9)).min(cold);
+        (self.sizes, self.local) = (sizes, [hot - (evicted - from_cold), cold - from_cold]);
+        self.growth = (sum(self.local) - before) / SECONDS;
+        // A pager does not see the time that it, or a thread that it has woken, waits for a core.
+        let stall = if self.is_yielding { 1.0 } else { 0.7 * sum(costs) / (1.0 + sum(costs)) };
+        self.stall += (stall - self.stall) * SECONDS / 2.5;
+        if !self.is_yielding {
+            let follow = |mean: f64, now: f64| mean + (now - mean) * SECONDS / 0.4;
+            self.costs = [0, 1].map(|part| follow(self.costs[part], costs[part] * work / SECONDS));
+            self.turnover = follow(self.turnover, evicted / work);
+            self.loss *= 1.0 - SECONDS / 0.8;
         }
     }
 
-    fn gain(&self) -> f64 {
-        let remote = self.missing(0) + self.missing(1);
-        let pages = |part: usize| (1.5 * self.turnover / self.kind.parts[part].1).max(self.missing(part)).min(remote).max(8.0) * 256.0;
-        (self.costs[0] / pages(0)).max((self.costs[0] + self.costs[1]) / pages(1)) * 1e9
+    fn demand(&mut self, kind: &Kind, cap: f64, noise: f64) -> Demand {
+        let (missing, used) = (self.missing(), sum(self.local));
+        let distance =
+            |part: usize| (1.5 * self.turnover / kind.uses[part]).clamp(missing[part], sum(missing)).max(8.0);
+        let gain = (self.costs[0] / distance(0)).max(sum(self.costs) / distance(1)) / PAGES_PER_MIB * 1e9 * noise;
+        self.loss = self.loss.max(gain);
+        let [used, wanted, held] = [used, used + 1.0 + self.growth * 0.024, used.max(cap)].map(|it| (it * MIB) as u64);
+        let (gain, loss, is_yielding) = (gain as u32, self.loss as u32, self.is_yielding);
+        let is_busy = self.growth > 0.1 || gain >= GAIN_MIN;
+        Demand { limit: BYTES_MAX, used, wanted, held, gain, loss, is_busy, is_yielding, ..Demand::default() }
     }
 }
 
-#[derive(Clone, Copy, PartialEq)]
-enum Memory {
-    Ample,
-    Caps(f64),
-    Pool(f64),
-}
-
-/// Each tenant's mean time. With `loops`, they start again until all have ended so often.
-fn play(kinds: &[Kind], memory: Memory, loops: usize, seed: u64) -> Vec<f64> {
-    let (mut random, mut host, seconds) = (StdRng::seed_from_u64(seed), Host::default(), TICK.as_secs_f64());
-    let ledger = Ledger::new(Arc::new(Vec::from_iter((0..Ledger::WORDS).map(|_| AtomicU64::new(0)))));
-    let part = match memory {
-        Memory::Ample => 2.0,
-        Memory::Caps(part) | Memory::Pool(part) => part,
-    };
-    ledger.set_size(Some((kinds.iter().map(Kind::size).sum::<f64>() * part * MIB) as u64));
-    host.alive.insert(Process(1));
+/// Each tenant's mean time, with a core and the `part` of its size for each. With `loops`, each starts again until all have ended.
+fn play(kinds: &[Kind], part: f64, is_pooled: bool, loops: bool) -> Vec<f64> {
+    let (mut random, host, ledger) = (StdRng::seed_from_u64(1), Host::default(), empty_ledger());
+    ledger.set_size(Some((kinds.iter().map(|it| sum(it.sizes)).sum::<f64>() * part * MIB) as u64));
     let mut arbiter = Arbiter::new(ledger, Process(1), 0, RackId(0), None);
-    let mut runs = Vec::from_iter(kinds.iter().map(|_| None::<Run>));
-    let mut times = vec![Vec::new(); kinds.len()];
-    let (mut now, mut clock, mut idle) = (Time(1 << 40), 0.0, 0.0);
-    let cores = kinds.len() as f64;
-    while times.iter().any(|it| it.len() < loops.max(1)) {
-        (now, clock) = (now + TICK, clock + seconds);
-        let threads = runs.iter().flatten().filter(|it| !it.is_resting).map(|it| it.kind.threads).sum::<f64>();
-        idle += ((1.0 - threads / cores).max(0.0) - idle) * seconds / 0.1;
-        for (index, slot) in runs.iter_mut().enumerate() {
-            let (kind, id) = (kinds[index], TaskId(index as u64 + 1));
-            if slot.is_none() && (loops > 0 || times[index].is_empty()) {
-                let floor_bytes = (kind.size() * part * 0.4 * MIB) as u64;
-                let member = Member { control_page: ControlPage::on_heap(&[]), pager: Process(2), tenant: TenantId(1), floor_bytes, is_in_cgroup: false };
-                arbiter.seat(id, member.clone());
-                let kind = Kind { work: kind.work * random.random_range(0.95..1.05), threads: kind.threads * random.random_range(0.9..1.1), ..kind };
-                let (done, sizes, local, costs, turnover, stall, loss, growth, rested, is_resting) = Default::default();
-                *slot = Some(Run { kind, member, began: clock, done, sizes, local, costs, turnover, stall, loss, growth, rested, is_resting });
+    let mut runs = Vec::from_iter(kinds.iter().map(|_| None::<(Run, Kind, ControlPage)>));
+    let (mut times, mut now, mut idle) = (vec![Vec::new(); kinds.len()], Time(1 << 40), 0.0);
+    while times.iter().any(Vec::is_empty) {
+        let running = runs.iter().flatten().filter(|(run, ..)| !run.is_yielding);
+        let load = running.map(|(_, kind, _)| kind.threads).sum::<f64>() / kinds.len() as f64;
+        idle += ((1.0 - load).max(0.0) - idle) * SECONDS / 0.1;
+        for (id, ((slot, kind), times)) in (1..).map(TaskId).zip(runs.iter_mut().zip(kinds).zip(&mut times)) {
+            let fixed = sum(kind.sizes) * part;
+            if slot.is_none() && (loops || times.is_empty()) {
+                let (control_page, floor_bytes) = (ControlPage::on_heap(&[]), (fixed * FLOOR * MIB) as u64);
+                let kind = Kind { threads: kind.threads * random.random_range(0.9..1.1), ..*kind };
+                *slot = Some((Run::default(), kind, control_page.clone()));
+                let (pager, tenant) = (Process(2), TenantId(1));
+                arbiter.seat(id, Member { control_page, pager, tenant, floor_bytes, is_in_cgroup: false });
             }
-            let Some(run) = slot else { continue };
-            let (page, grant) = (run.member.control_page.clone(), run.member.control_page.seat().grant());
-            let cap = if memory == Memory::Pool(part) { grant.cap as f64 / MIB } else { kind.size() * part };
-            if cap == 0.0 {
-                continue;
-            }
-            let is_losing = memory == Memory::Pool(part) && grant.is_behind && run.costs[0] + run.costs[1] >= knob!("K_HEAVY", 0.1);
-            let is_yielding = is_losing && (kind.is_batch || knob!("K_ALL", 0.0) > 0.0);
-            run.rested = if grant.is_behind { run.rested + seconds } else { 0.0 };
-            run.is_resting = is_losing && kind.is_batch && idle < 0.17 && knob!("K_REST", 1.0) > 0.0 && run.rested < 20.0;
-            run.step(cap, cores / threads.max(cores), seconds);
-            let (gain, used) = (run.gain() * random.random_range(0.8..1.2), run.local[0] + run.local[1]);
-            run.loss = gain.max(run.loss * (1.0 - if run.is_resting { 0.0 } else { seconds / 0.8 / knob!("K_LOSS", 1.0) }));
-            let [used, wanted, held] = [used, used + 1.0 + run.growth * 0.024, used.max(cap)].map(|mib| (mib * MIB) as u64);
-            let (gain, loss, is_busy) = (gain as u32, run.loss as u32, run.growth > 0.1 || gain >= GAIN_MIN.into());
+            let Some((run, kind, page)) = slot else { continue };
+            let grant = page.seat().grant();
+            let cap = if is_pooled { grant.cap as f64 / MIB } else { fixed };
+            let is_thrashing = sum(run.costs) >= 0.1 * kind.threads;
+            run.is_yielding = grant.bound == Bound::Turn && kind.may_wait && is_thrashing && idle < 1.0 / 6.0;
+            run.step(kind, cap, 1.0 / load.max(1.0));
+            let demand = run.demand(kind, cap, random.random_range(0.8..1.2));
             page.set_paging(&Paging { stall_share: Share::of(run.stall), ..Paging::default() });
-            let _ = page.seat().set_demand(&Demand { obeyed: grant.serial, limit: BYTES_MAX, used, wanted, held, gain, loss, is_busy, is_yielding, ..Demand::default() });
-            if run.done >= run.kind.work {
-                times[index].push(clock - run.began);
+            let _ = page.seat().set_demand(&Demand { obeyed: grant.serial, ..demand });
+            if run.done >= kind.work {
+                times.push(run.seconds);
                 arbiter.unseat(id);
                 *slot = None;
             }
         }
-        if memory == Memory::Pool(part) {
+        now = now + TICK;
+        if is_pooled {
             arbiter.round(now, TICK, &host);
-            if knob!("K_SHOW", 0.0) > 0.0 && (clock / seconds).round() as u64 % 250 == 0 {
-                print!("{clock:4.0}");
-                for index in 0..kinds.len().min(8) {
-                    match (arbiter.seats.get(&TaskId(index as u64 + 1)), &runs[index]) {
-                        (Some(it), Some(run)) => print!(" |{:4}{} g{:<4} {:4.1}", it.claim.cap >> 20, if run.is_resting { 'R' } else if it.lag.has_yielded { 'y' } else { ' ' }, it.claim.gain / 1000, it.lag.seconds),
-                        _ => print!(" |{:16}", ""),
-                    }
-                }
-                println!();
-            }
         }
     }
     times.iter().map(|it| it.iter().sum::<f64>() / it.len() as f64).collect()
 }
 
 #[test]
-fn sweep() {
-    let only = knob!("K_SHOW", 0.0) as usize;
-    let (mut line, mut all, mut case) = (String::new(), Vec::new(), 0);
-    for mix in [[REDIS, JAVA, BUILD, QUERIES], [MEMCACHED, GO, GCC, QUERIES], [REDIS, MEMCACHED, BUILD, QUERIES]] {
-        for (part, loops, length) in [(0.5, 0, 1.0), (0.5, 2, 1.0), (0.5, 0, 10.0), (0.25, 0, 1.0)] {
-            case += 1;
-            if only > 0 && case != only {
-                continue;
-            }
-            let kinds = mix.map(|it| Kind { work: it.work * length, filling: it.filling / length, ..it }).repeat(4);
-            let native = play(&kinds, Memory::Ample, loops, 0);
-            let over = |memory| Vec::from_iter(play(&kinds, memory, loops, 1).iter().zip(&native).map(|(a, b)| a / b));
-            let (caps, pool) = (over(Memory::Caps(part)), over(Memory::Pool(part)));
-            let its = if knob!("K_CAPS", 0.0) > 0.0 { &caps } else { &pool };
-            let mean = |its: &[f64]| (its.iter().map(|it| it.ln()).sum::<f64>() / its.len() as f64).exp();
-            let harm = pool.iter().zip(&caps).map(|(a, b)| a / b).fold(0.0, f64::max);
-            line += &format!("{:4.2} w{:<4.1} h{harm:.1} |", mean(its), its.iter().fold(0.0, |a: f64, b| a.max(*b)));
-            if only > 0 || knob!("K_CAPS", 0.0) > 0.0 {
-                line += &format!("{:.1?}\n", &its[..4]);
-            }
-            all.push(mean(its));
+fn a_short_pool_halves_the_slowdown_of_fixed_caps_and_that_of_their_worst_tenant() {
+    for mix in [[REDIS, JAVA, CLANG, QUERIES], [MEMCACHED, GO, GCC, QUERIES], [REDIS, MEMCACHED, CLANG, QUERIES]] {
+        for (part, loops, length) in [(0.5, false, 1.0), (0.5, true, 1.0), (0.5, false, 6.0), (0.25, false, 1.0)] {
+            let kinds = mix.map(|it| Kind { work: it.work * length, ..it }).repeat(4);
+            let native = play(&kinds, 1.0, false, loops);
+            let [caps, pool] = [false, true].map(|is_pooled| {
+                let times = play(&kinds, part, is_pooled, loops);
+                let slowdowns = times.iter().zip(&native).map(|(time, native)| time / native);
+                let mean = (slowdowns.clone().map(f64::ln).sum::<f64>() / kinds.len() as f64).exp();
+                [mean, slowdowns.fold(0.0, f64::max)]
+            });
+            let case = (part, loops, length);
+            assert!(pool[0] <= caps[0] / 2.0 && pool[1] <= caps[1] / 2.0, "{pool:.1?} against {caps:.1?}: {case:?}");
         }
     }
-    println!("= {:.2} : {line}", (all.iter().map(|it| it.ln()).sum::<f64>() / all.len() as f64).exp());
 }

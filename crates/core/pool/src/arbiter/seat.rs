@@ -1,19 +1,12 @@
 //! An arbiter's record of one task, which turns the task's demands into a claim.
 
+use super::lag::Lag;
 use super::{Member, PATIENCE, Surroundings, signed};
 use crate::law::{Award, Claim, STEP};
 use crate::ledger::{Entry, Ledger};
 use fatewire_wire::Time;
-use fatewire_wire::pool::{Demand, GAIN_MIN, Grant};
+use fatewire_wire::pool::{Bound, Demand, GAIN_MIN, Grant};
 use std::time::Duration;
-
-/// A task without a budget of its own is in need from this share of stalled time. It then takes twice as long as it could.
-const NEED: f64 = 0.5;
-/// That must have lasted this long, less the time for which it has been better since. When all want more for a moment, equal shares
-/// make all thrash, and it is quicker for all to let the highest bidder finish.
-const NEED_TIME: Duration = Duration::from_secs(5);
-
-static TRACE: std::sync::LazyLock<Option<std::fs::File>> = std::sync::LazyLock::new(|| std::fs::File::options().append(true).create(true).open(std::env::var_os("K_TRACE")?).ok());
 
 pub(super) struct Seated {
     pub member: Member,
@@ -32,12 +25,10 @@ pub(super) struct Seated {
     is_sized: Option<bool>,
     /// When it last owed nothing, or gave something back.
     progressed: Time,
-    /// For how long it has stalled too much, up to twice [`NEED_TIME`], as of the last round.
-    hardship: Duration,
-    heard: Time,
-    pub lag: super::lag::Lag,
+    /// What the last round gave it, its lag until then, and when that was.
     award: Option<Award>,
-    traced: Time,
+    lag: Lag,
+    heard: Time,
 }
 
 impl Seated {
@@ -58,11 +49,9 @@ impl Seated {
             period: None,
             is_sized: None,
             progressed: Time::NEVER,
-            hardship: Duration::ZERO,
-            heard: Time::NEVER,
-            lag: Default::default(),
             award: None,
-            traced: Time(0),
+            lag: Lag::default(),
+            heard: Time::NEVER,
         }
     }
 
@@ -90,20 +79,15 @@ impl Seated {
             self.progressed = now;
         }
         let is_busy = demand.is_busy && now.since(self.reported) < patience;
-        let need = Some(demand.stall_budget.fraction()).filter(|budget| *budget > 0.0).unwrap_or(NEED);
         let stall = if is_busy && demand.gain >= GAIN_MIN {
             self.member.control_page.paging().stall_share.fraction()
         } else {
             0.0
         };
         let span = now.since(std::mem::replace(&mut self.heard, now));
-        self.hardship =
-            if stall > need { (self.hardship + span).min(2 * NEED_TIME) } else { self.hardship.saturating_sub(span) };
-        let is_old = knob!("K_OLD", 0.0) > 0.0;
         if let Some(award) = &self.award {
             self.lag.add(span, award, demand, stall);
         }
-        let weigh = |bid| if is_old { bid } else { self.lag.weigh(bid) };
         // A bid speaks for the next few MiB, so it asks for those, and need not wait for a round after each fault.
         let more = if is_busy && demand.gain >= GAIN_MIN { STEP } else { 0 };
         self.claim = Claim {
@@ -114,18 +98,12 @@ impl Seated {
             wanted: signed(demand.wanted) + more,
             cap,
             held,
-            gain: if is_busy { weigh(demand.gain) } else { 0 },
-            loss: weigh(demand.loss),
+            gain: if is_busy { self.lag.weigh(demand.gain) } else { 0 },
+            loss: self.lag.weigh(demand.loss),
             is_busy,
-            is_in_need: if is_old { stall > need && self.hardship >= NEED_TIME && knob!("K_OLD", 0.0) < 2.0 } else { self.lag.is_in_need() },
+            is_in_need: self.lag.is_in_need(),
             is_stuck: now.since(self.progressed) > patience,
         };
-        if let Some(file) = TRACE.as_ref() && now.since(self.traced) > Duration::from_millis(250) {
-            use std::io::Write;
-            self.traced = now;
-            let (c, p) = (self.claim, self.member.control_page.paging());
-            let _ = (&*file).write_all(format!("{} {} {} {} {} {} {} {} {:.2} {} {} {}\n", now.0 / 1_000_000, self.member.pager.0 as u32, c.floor >> 20, c.cap >> 20, c.used >> 20, p.remote_bytes >> 20, c.gain, c.loss, stall, u8::from(c.is_in_need), p.remote_faults, format!("{}{:.1}", if self.lag.has_yielded { "Y" } else { "" }, self.lag.seconds)).as_bytes());
-        }
         self.period.is_some() || (is_owing && !self.claim.is_stuck)
     }
 
@@ -141,6 +119,7 @@ impl Seated {
 
     /// Makes a grant, and gives up whatever else has been reserved for it.
     pub fn grant(&mut self, now: Time, award: Award, is_sized: bool, ledger: &Ledger, host: &impl Surroundings) {
+        let award = *self.award.insert(Award { bound: self.bound(&award), ..award });
         let is_new = award.cap != self.claim.cap;
         if self.claim.held == self.claim.cap {
             self.progressed = now;
@@ -155,16 +134,20 @@ impl Seated {
         }
         // An idle task reads its reach only when it wakes, so a rough figure will do.
         let is_near = reach.abs_diff(self.grant.reach) <= if self.claim.is_busy { 0 } else { reach / 8 };
-        self.award = Some(award);
-        let is_behind = award.is_outbid && (award.cap as f64) < award.share as f64 * knob!("K_BELOW", 1.0) && !self.claim.is_in_need && knob!("K_OLD", 0.0) == 0.0;
-        let must_ring = is_new || is_behind != self.grant.is_behind;
-        if must_ring || !is_near || award.bound != self.grant.bound {
+        if is_new || !is_near || award.bound != self.grant.bound {
             self.grant =
-                Grant { serial: self.grant.serial.wrapping_add(is_new.into()), cap, reach, bound: award.bound, is_behind };
+                Grant { serial: self.grant.serial.wrapping_add(is_new.into()), cap, reach, bound: award.bound };
             seat.set_grant(self.grant);
         }
-        if must_ring {
+        if is_new || (self.demand.is_yielding && award.bound != Bound::Turn) {
             host.ring(seat.bell());
         }
+    }
+
+    /// Waiting pays only if a turn brings much more than the floor. A task with a budget of stalls has asked not to wait.
+    fn bound(&self, award: &Award) -> Bound {
+        let is_behind = award.bound == Bound::Pool && award.is_outbid && award.cap < award.share;
+        let is_worth_it = award.share / 3 >= self.claim.floor / 2 && self.demand.stall_budget.ppm() == 0;
+        if is_behind && is_worth_it && !self.claim.is_in_need { Bound::Turn } else { award.bound }
     }
 }

@@ -19,7 +19,7 @@ const PACE: u64 = MIB;
 
 #[derive(Default)]
 pub(super) struct Host {
-    pub alive: BTreeSet<Process>,
+    alive: BTreeSet<Process>,
     cgroup_spare: Option<i64>,
 }
 
@@ -35,6 +35,10 @@ impl Surroundings for Host {
     fn ring(&self, bell: &AtomicU64) {
         bell.fetch_add(1, SeqCst);
     }
+}
+
+pub(super) fn empty_ledger() -> Ledger {
+    Ledger::new(Arc::new(Vec::from_iter((0..Ledger::WORDS).map(|_| AtomicU64::new(0)))))
 }
 
 struct Blade {
@@ -97,7 +101,7 @@ struct World {
 
 impl World {
     fn new(seed: u64, blades: usize) -> Self {
-        let ledger = Ledger::new(Arc::new(Vec::from_iter((0..Ledger::WORDS).map(|_| AtomicU64::new(0)))));
+        let ledger = empty_ledger();
         ledger.set_size(Some(SIZE));
         let (random, host, now) = (StdRng::seed_from_u64(seed), Host::default(), Time(1 << 40));
         let mut world =
@@ -289,6 +293,21 @@ fn a_thrasher_takes_no_more_than_its_share_from_a_task_in_need() {
     assert_eq!(world.caps(), [370, 30]);
     world.run(5000);
     assert_eq!(world.caps(), [100, 300]);
+}
+
+#[test]
+fn a_low_bidder_that_is_seen_to_stall_for_less_than_half_of_its_time_is_not_kept_at_its_floor() {
+    let mut world = World::new(0, 2);
+    world.start(0, 120, 100_000, 50_000);
+    world.run(2000);
+    world.start(1, 120, 230, 2000);
+    world.run(30_000);
+    let sample = |_| {
+        world.run(100);
+        world.caps()[1]
+    };
+    let mean = (0..300).map(sample).sum::<u64>() / 300;
+    assert!(mean >= 170, "{mean} MiB, of a share of 200");
 }
 
 #[test]

@@ -1,0 +1,56 @@
+//! When a whole task *yields*: it waits at its next faults until its turn in its host's pool, rather than thrash meanwhile.
+//!
+//! On a host with no core to spare, thrashing takes the cores from the tasks whose turn it is. [`super::turns`] does the holding,
+//! and knows which processes may wait. See `journal/decisions/tasks-take-turns.md`.
+
+use std::time::Duration;
+
+/// Paging must cost this much of a core for each busy thread, or for half of one.
+const LOAD_PER_THREAD: f64 = 0.1;
+const THREADS_MIN: f64 = 0.5;
+pub const LOAD_MIN: f64 = LOAD_PER_THREAD * THREADS_MIN;
+/// The longest that a task yields at a time, whatever its arbiter says or fails to say.
+const WAIT_MAX: Duration = Duration::from_secs(20);
+/// Running makes up for this many times as much waiting.
+const RECOVERY: u32 = 4;
+
+/// Whether paging that takes `load` cores is worth waiting out, for a task with so many busy `threads`.
+pub fn is_thrashing(load: f64, threads: f64) -> bool {
+    load >= LOAD_PER_THREAD * threads.max(THREADS_MIN)
+}
+
+/// Bounds the time for which a task yields.
+#[derive(Default)]
+pub struct Patience {
+    /// The waiting that has not been made up for.
+    waited: Duration,
+    is_spent: bool,
+}
+
+impl Patience {
+    pub fn count(&mut self, span: Duration, was_yielding: bool) {
+        self.waited = if was_yielding { self.waited + span } else { self.waited.saturating_sub(span * RECOVERY) };
+        self.is_spent = self.waited >= WAIT_MAX || (self.is_spent && !self.waited.is_zero());
+    }
+
+    pub fn is_spent(&self) -> bool {
+        self.is_spent
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_task_whose_turn_never_comes_runs_for_five_seconds_after_each_twenty() {
+        let mut patience = Patience::default();
+        let second = |_| {
+            let yields = !patience.is_spent();
+            patience.count(Duration::from_secs(1), yields);
+            yields
+        };
+        let seconds = Vec::from_iter((0..50).map(second));
+        assert_eq!(Vec::from_iter(seconds.chunk_by(PartialEq::eq).map(<[_]>::len)), [20, 5, 20, 5]);
+    }
+}
