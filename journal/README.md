@@ -158,6 +158,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [When a storage blade stops being a member](decisions/storage-membership.md)
 - [Changing what the controller stores](decisions/stored-formats.md)
 - [Taking read-only pages](decisions/taking-read-only-pages.md)
+- [Tasks take turns](decisions/tasks-take-turns.md)
 - [Telling runtimes a size](decisions/telling-runtimes-a-size.md)
 - [One copy-on-write file for each storage blade](decisions/the-disk-store.md)
 - [The gate's fast paths](decisions/the-gates-fast-paths.md)
