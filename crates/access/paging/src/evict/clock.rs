@@ -45,7 +45,7 @@ impl Recency {
         let away = now.wrapping_sub(self.evicted);
         let doublings = u8::try_from((u32::from(away) + 1).ilog2()).unwrap_or(u8::MAX);
         let earned = RANK_AT_ONCE.saturating_sub(doublings * RANKS_PER_DOUBLING).clamp(RANKS_PER_DOUBLING, RANK_MAX);
-        if crate::tries('r') && away < 8 { 27 } else if self.rank == SCANNED { earned } else { (earned + self.rank).div_ceil(2) }
+        if self.rank == SCANNED { earned } else { (earned + self.rank).div_ceil(2) }
     }
 
     pub fn arrive(&mut self, rank: u8) {

@@ -28,7 +28,7 @@ pub fn pass(table: &mut Table, page: u64, victims: &mut Vec<u64>, most: usize) -
         }
         local += 1;
         let follows = victims.last().is_some_and(|last| last + 1 == page) && entry.state() == State::Resident;
-        if entry.recency.age() || (follows && entry.recency.lifetime <= FOLLOWER_LIFETIME_MAX * if crate::tries('f') { 3 } else { 1 }) {
+        if entry.recency.age() || (follows && entry.recency.lifetime <= FOLLOWER_LIFETIME_MAX) {
             victims.push(page);
         }
     }

@@ -40,7 +40,7 @@ pub struct Choice {
 pub fn choose(pager: &Pager) -> Option<Choice> {
     let (budget, batch) = (&pager.ledger.budget, pager.ledger.budget.batch());
     let cap = budget.cap().cast_unsigned();
-    let (new_zeros, new_scans) = ((cap / ZEROS_SHARE).min(NEW_ZEROS_MAX), if crate::tries('s') { (cap / SCANS_SHARE).min(768) } else if crate::tries('a') { cap / 5 } else { cap / SCANS_SHARE });
+    let (new_zeros, new_scans) = ((cap / ZEROS_SHARE).min(NEW_ZEROS_MAX), cap / SCANS_SHARE);
     // A batch has a fixed cost, and a draw from a queue may give few victims, so it draws until it has half a batch.
     let (mut from, mut pages) = (None::<Arc<Space>>, Vec::new());
     for _ in 0..ADVANCES_MAX {
@@ -57,7 +57,7 @@ pub fn choose(pager: &Pager) -> Option<Choice> {
         } else {
             break;
         }
-        if pages.len() * 8 >= batch * if crate::tries('w') { 7 } else { 4 } {
+        if pages.len() * 2 >= batch {
             break;
         }
     }
@@ -126,7 +126,7 @@ fn advance(pager: &Pager, space: &Space, batch: usize, speedup: u64) -> Vec<u64>
         (*hand, local) = pass(&mut table, (*hand).max(number * CHUNK_PAGES), &mut victims, batch);
         drop(table);
         space.clock.fetch_add(local * TURN / speedup / space.local_pages.load(Relaxed).max(1).cast_unsigned(), Relaxed);
-        if victims.len() * 8 >= batch * if crate::tries('w') { 7 } else { 4 } {
+        if victims.len() * 2 >= batch {
             break;
         }
     }

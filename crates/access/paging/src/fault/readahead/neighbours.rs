@@ -81,13 +81,6 @@ impl Scene {
             self.density,
             self.place,
             write.into(),
-            if crate::tries('u') { entry.signs() << 4 | self.entry.signs() } else { 0 },
-            if crate::tries('v') {
-                let apart = entry.history.fault.wrapping_sub(self.entry.history.fault).cast_signed();
-                (magnitude(apart.unsigned_abs()) / 2 + u8::from(apart != 0)) << 2 | u8::from(apart > 0) << 1 | u8::from(other > address / PAGE)
-            } else {
-                0
-            },
         ]
     }
 }
@@ -113,16 +106,7 @@ impl Model {
             let is_due = self.log_odds(traits) < LOG_ODDS_SURE || (draw >> 20).is_multiple_of(SURE_THINNING.into());
             is_due.then_some((other, traits))
         });
-        if let Some((first, slope)) = crate::tried(0).zip(crate::tried(1)) {
-            let odds = remote().map(|(other, entry)| (self.log_odds(scene.traits(other, entry)), other));
-            let mut likely: Vec<_> = odds.filter(|(odds, _)| *odds > first).collect();
-            likely.sort_unstable_by(|a, b| b.0.total_cmp(&a.0));
-            let pays = |(nth, (odds, _)): &(u8, (f32, u64))| *odds > first + slope * f32::from(*nth).ln();
-            let mut pages: Vec<_> = (1..).zip(likely).take_while(pays).map(|(_, (_, page))| page).collect();
-            pages.sort_unstable();
-            return pages;
-        }
-        let likely = remote().filter(|(other, entry)| self.log_odds(scene.traits(*other, entry)) > if crate::tries('g') { -1.2 } else if crate::tries('h') { 0.4 } else { LOG_ODDS_MIN });
+        let likely = remote().filter(|(other, entry)| self.log_odds(scene.traits(*other, entry)) > LOG_ODDS_MIN);
         likely.map(|(other, _)| other).collect()
     }
 }

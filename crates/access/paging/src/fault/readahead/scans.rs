@@ -18,16 +18,13 @@ pub struct Scans {
 impl Scans {
     /// Records a fault on a remote page, and returns whether its window is to be evicted first.
     pub fn is_passing(&mut self, page: Recency, is_long_read: bool, now: Moment) -> bool {
-        if crate::tries('d') {
-            return false;
-        }
-        if crate::tries('b') || !page.left_lately(now) {
+        if !page.left_lately(now) {
             return is_long_read;
         }
         if page.rank != clock::SCANNED {
             self.refusals = (self.refusals + REFUSALS_EACH).min(REFUSALS_MAX);
         }
-        let is_refused = is_long_read && self.refusals > 0 && !crate::tries('c') && !(crate::tries('e') && now.wrapping_sub(page.evicted) < 32);
+        let is_refused = is_long_read && self.refusals > 0;
         self.refusals -= u16::from(is_refused);
         is_refused
     }
