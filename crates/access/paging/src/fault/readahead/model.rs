@@ -7,7 +7,7 @@ const LOG_ODDS_AT_FIRST: f32 = -2.5;
 
 const LEARNING_RATE: f32 = 0.06;
 
-const TRAITS: usize = 7;
+const TRAITS: usize = 8;
 
 /// The value of each of a neighbour's traits.
 pub type Traits = [u8; TRAITS];

@@ -13,9 +13,12 @@ use crate::memory::table::{CHUNK_PAGES, Entry, State, Table, index};
 
 /// How far from a fault a neighbour may be.
 const REACH: u64 = 24;
-/// The logarithm of the odds from which a neighbour is fetched. At two to three, the faults that it saves cost as much as
-/// the pages that it moves in vain, with the faults that those cause.
-const LOG_ODDS_MIN: f32 = -0.4;
+/// The logarithm of the odds from which the likeliest neighbour is fetched. At two to five, the faults that it saves cost as
+/// much as the pages that it moves in vain, with the faults that those cause.
+const LOG_ODDS_MIN: f32 = -0.9;
+/// The `n`th likeliest needs odds that are higher by this power of `n`. It costs as much as the first and saves less, since one
+/// later fault would fetch many like it. See `journal/decisions/a-guess-pays-by-its-size.md`.
+const CROWDING: f32 = 0.6;
 /// From these odds on, a neighbour has fewer trials, since nearly each would cost a fault.
 const LOG_ODDS_SURE: f32 = 1.5;
 /// Neighbours are counted that came in within each of these numbers of faults.
@@ -71,6 +74,9 @@ impl Scene {
         let distance = magnitude(u16::from(other.abs_diff(address / PAGE).to_le_bytes()[0]) - 1);
         let bearing = distance << 1 | u8::from(other > address / PAGE);
         let left_apart = magnitude(left.wrapping_sub(self.entry.recency.evicted).cast_signed().unsigned_abs());
+        let came_apart = entry.history.fault.wrapping_sub(self.entry.history.fault).cast_signed();
+        let kinship =
+            (magnitude(came_apart.unsigned_abs()) / 2 + u8::from(came_apart != 0)) << 1 | u8::from(came_apart > 0);
         // An object may run into the next page, which depends on where in its page the access was.
         let heading = if distance == 0 { address.to_le_bytes()[1] & 15 } else { self.streak };
         [
@@ -81,6 +87,7 @@ impl Scene {
             self.density,
             self.place,
             write.into(),
+            kinship << 1 | bearing & 1,
         ]
     }
 }
@@ -106,7 +113,35 @@ impl Model {
             let is_due = self.log_odds(traits) < LOG_ODDS_SURE || (draw >> 20).is_multiple_of(SURE_THINNING.into());
             is_due.then_some((other, traits))
         });
-        let likely = remote().filter(|(other, entry)| self.log_odds(scene.traits(*other, entry)) > LOG_ODDS_MIN);
-        likely.map(|(other, _)| other).collect()
+        let reach = if trials.looks_far() { REACH } else { 1 };
+        let scored = remote().filter(|(other, _)| other.abs_diff(page) <= reach);
+        let guesses = worth_fetching(scored.map(|(other, entry)| (self.log_odds(scene.traits(other, entry)), other)));
+        trials.note_guesses(guesses.iter().any(|other| other.abs_diff(page) > 1));
+        guesses
+    }
+}
+
+/// Picks from neighbours that each have the logarithm of their odds, and returns them in ascending order.
+fn worth_fetching(neighbours: impl Iterator<Item = (f32, u64)>) -> Vec<u64> {
+    let mut likely: Vec<_> = neighbours.filter(|(log_odds, _)| *log_odds > LOG_ODDS_MIN).collect();
+    likely.sort_unstable_by(|a, b| b.0.total_cmp(&a.0));
+    let pays = |(nth, (log_odds, _)): &(u8, (f32, u64))| *log_odds > LOG_ODDS_MIN + CROWDING * f32::from(*nth).ln();
+    let mut pages: Vec<_> = (1..).zip(likely).take_while(pays).map(|(_, (_, page))| page).collect();
+    pages.sort_unstable();
+    pages
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lone_neighbour_is_fetched_at_odds_that_are_too_low_for_many() {
+        let fetched = |count, chance: f32| worth_fetching((0..count).map(|it| ((chance / (1.0 - chance)).ln(), it)));
+        assert_eq!(
+            [(1, 0.33), (48, 0.33), (48, 0.5), (48, 0.9)].map(|(count, it)| fetched(count, it).len()),
+            [1, 1, 4, 48]
+        );
+        assert_eq!(worth_fetching([(0.0, 9), (-0.5, 3), (2.0, 7), (-2.0, 8)].into_iter()), [7, 9]);
     }
 }
