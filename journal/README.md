@@ -28,6 +28,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A host with a few idle cores](decisions/a-few-idle-cores.md)
 - [A fork of the whole volume](decisions/a-fork-of-the-whole-volume.md)
 - [A full host](decisions/a-full-host.md)
+- [A guess pays by its size](decisions/a-guess-pays-by-its-size.md)
 - [A lane for each test](decisions/a-lane-for-each-test.md)
 - [A leaving service is never killed](decisions/a-leaving-service-is-never-killed.md)
 - [A false death, and a lost core](decisions/a-lost-core.md)
