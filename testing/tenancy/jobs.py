@@ -122,6 +122,15 @@ def gcc(inputs: Path, scale: float) -> Job:
     return make(inputs, source, "g++ -std=c++20 -O1 -g -frandom-seed=1 -fdebug-prefix-map=$(CURDIR)=. -c -x c++")
 
 
+def units(inputs: Path, scale: float) -> Job:
+    """Many small C files, each of which takes a driver, a compiler and an assembler."""
+    function = 'int f{0}(char *s) {{ int t = 0; for (; *s; s++) t += *s * {0} + printf("%d", t); return t; }}'
+    (inputs / "unit.c").write_text("\n".join(["#include <stdio.h>", "#include <stdlib.h>", *map(function.format, range(20))]))
+    objects = " ".join(f"{number}.o" for number in range(int(400 * scale)))
+    (inputs / "Makefile").write_text(f"all: {objects}\n\tcat $^ | cksum\n%.o:\n\tcc -O2 -c {inputs}/unit.c -o $@\n")
+    return Job(["make", "-sj4", "-f", str(inputs / "Makefile")])
+
+
 def rustc(inputs: Path, scale: float) -> Job:
     unit = """pub fn f{0}(rows: Vec<[u64; {0}]>) -> String {{
         format!("{{:?}}", rows.into_iter().collect::<std::collections::BTreeSet<_>>())
@@ -259,7 +268,7 @@ JOBS: dict[str, Callable[[Path, float], Job]] = {
     "redis": lambda inputs, scale: Cache("redis", inputs, scale).job(),
     "redis-bgsave": redis_saving,
     "memcached": lambda inputs, scale: Cache("memcached", inputs, scale).job(),
-    **{job.__name__: job for job in (gcc, clang, rustc, sandbox, duckdb, polars)},
+    **{job.__name__: job for job in (gcc, units, clang, rustc, sandbox, duckdb, polars)},
     **{job.__name__: job for job in (java, go, sqlite, postgres, python, sort, configure, large)},
     # These work on for several times as long as they take to fill their memory.
     "redis-long": lambda inputs, scale: Cache("redis", inputs, scale).job(passes=6),
