@@ -60,6 +60,8 @@ pub struct Census {
     pub execing: HashMap<Tid, Tid>,
     /// The mapped pages of the spaces that have no evictor.
     pub unevictable: u64,
+    /// How many programs have begun, in a task that is traced for life.
+    pub programs: u64,
 }
 
 impl Census {

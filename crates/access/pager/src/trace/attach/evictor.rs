@@ -32,18 +32,21 @@ impl Tracer {
             return Ok(());
         }
         let how = if group_stopped { Resume::Listen } else { Resume::Run(0) };
-        let Some(image) = self.census.threads[&id].image.and_then(|place| self.census.images.get_mut(&place)) else {
+        let lacks_evictor = self.census.image(id).is_some_and(|image| !image.has_had_evictor);
+        let share = if lacks_evictor { shares(&self.census, &self.pager).1.cast_unsigned() } else { 0 };
+        let place = self.census.threads[&id].image.filter(|_| lacks_evictor);
+        let Some(image) = place.and_then(|place| self.census.images.get_mut(&place)) else {
             return self.resume(id, how);
         };
         // Do not inject into a thread whose call is to be restarted. The restart happens only if the thread returns
         // through the kernel's signal handling.
         let registers = id.registers()?;
-        if image.has_had_evictor || image.owner.is_some() || is_restarting(&registers) {
+        if image.owner.is_some() || is_restarting(&registers) {
             return self.resume(id, how);
         }
         let mapped = image.space.mapped_pages();
         self.census.unevictable -= std::mem::take(&mut image.unevictable);
-        if self.census.unevictable + self.pager.small_pages() + mapped <= shares(&self.pager).1.cast_unsigned() {
+        if self.census.unevictable + self.pager.small_pages() + mapped <= share {
             image.unevictable = mapped;
             self.census.unevictable += mapped;
             return self.resume(id, how);

@@ -19,6 +19,11 @@ const TINY_SHARE: i64 = 32;
 /// A parent may be this many times larger. If it were paged, all its later children would have a wider filter.
 const PARENT_FACTOR: i64 = 8;
 
+/// A task that has begun this many programs will probably begin more, and see most end soon. While it has room to spare, its
+/// share is `1 / CALM_SHARE`, since paging a process costs more than a short one takes to run.
+const PROGRAMS_MIN: u64 = 8;
+const CALM_SHARE: i64 = 2;
+
 /// Lets a new program run as a small process if it fits in the share, and returns whether it does.
 pub fn begin_small(census: &mut Census, pager: &Arc<Pager>, id: Tid) -> bool {
     let pages = proc::data_pages(id).filter(|pages| has_room(census, pager, None, *pages));
@@ -52,16 +57,26 @@ pub fn has_room(census: &Census, pager: &Pager, small: Option<&Small>, more: i64
 
 /// How many pages small processes may add, counting `drawn` that have been charged already.
 pub fn allowance(census: &Census, pager: &Pager, drawn: i64) -> Allowance {
-    let (share, for_large) = shares(pager);
+    let (share, for_large) = shares(census, pager);
     let limit =
         |most: i64| drawn + (most - unevictable_pages(census, pager).cast_signed()).min(pager.ledger.budget.free());
     Allowance { limit: limit(for_large), limit_if_tiny: limit(share), tiny: share / TINY_SHARE }
 }
 
 /// The pages that processes without an evictor may map, and the part of them that is open to those that are not tiny.
-pub fn shares(pager: &Pager) -> (i64, i64) {
-    let share = pager.ledger.budget.unevictable_max(UNEVICTABLE_SHARE.cast_signed());
+pub fn shares(census: &Census, pager: &Pager) -> (i64, i64) {
+    let budget = &pager.ledger.budget;
+    let is_calm = census.programs >= PROGRAMS_MIN && budget.spare() > 0;
+    let share = budget.unevictable_max(if is_calm { CALM_SHARE } else { UNEVICTABLE_SHARE.cast_signed() });
     (share, share - share / 4)
+}
+
+/// The pages that processes without an evictor have from a calm time, and that others now lack.
+pub fn overstaying_pages(census: &Census, pager: &Pager) -> i64 {
+    let budget = &pager.ledger.budget;
+    let is_short = census.programs >= PROGRAMS_MIN && budget.has_evicted() && budget.spare() == 0;
+    let excess = unevictable_pages(census, pager).cast_signed() - budget.reach() / UNEVICTABLE_SHARE.cast_signed();
+    if is_short { excess.max(0) } else { 0 }
 }
 
 /// The mapped pages of the small processes, and of the spaces that have no evictor.

@@ -133,6 +133,8 @@ pub const UNEVICTABLE_SHARE: u64 = 8;
 #[derive(Default)]
 pub struct Attaching {
     pub(super) shrink: Option<Shrink>,
+    /// When to make those pageable that have more than their present share.
+    pub(super) overstay_due: Option<Instant>,
     /// When to measure the unpaged processes next. It is `None` until there has been one.
     pub(super) count_due: Option<Instant>,
 }
