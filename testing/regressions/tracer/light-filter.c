@@ -76,6 +76,24 @@ static void await(pid_t child) {
     MUST(child > 0 && waitpid(child, &status, 0) == child && !status);
 }
 
+// After many programs a process stays small with a quarter of the cap, but only until another one needs that.
+static void script(void) {
+    for (int i = 0; i < 8; i++) MUST(!system(":"));
+    pid_t child = fork();
+    if (!child) {
+        raise(SIGSTOP);
+        for (char *memory = map();;) memset(memory, 7, BYTES);
+    }
+    MUST(waitpid(child, NULL, WUNTRACED) == child);
+    char *own = mmap(0, 16 << 20, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    int is_small = !stops_for_paging();
+    memset(own, 9, 16 << 20);
+    kill(child, SIGCONT);
+    for (int tenths = 0; tenths < 300 && !stops_for_paging(); tenths++) usleep(100000);
+    kill(child, SIGKILL);
+    MUST(is_small && stops_for_paging() && own[0] == 9 && !memcmp(own, own + 1, (16 << 20) - 1));
+}
+
 int main(int count, char **arguments) {
     static char *volatile memory;
     MUST(count >= 2);
@@ -87,6 +105,7 @@ int main(int count, char **arguments) {
     if (IS("setuid-file")) MUST(geteuid() == NOBODY), grow();
     if (IS("setuid")) MUST(!setuid(NOBODY)), is_whole = 1, grow();
     if (IS("reaper")) MUST(!prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) && stops());
+    if (IS("script")) script();
     if (IS("churn")) {
         for (int i = 0; i < 1000; i++) MUST(!munmap(mmap(0, 16 * PAGE, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), 16 * PAGE));
         MUST(!stops_for_paging());

@@ -9,7 +9,7 @@ import subprocess
 from harness import FATEWIRE, PagingRack, main
 
 WIDENING = ["socket", "receive", "reaper", "setuid", "unshare", "clone-user", "clone-pid"]
-SCENES = ["grow", "fork", "vfork", "churn", "stops", "setuid-file", *WIDENING, *(f"{it} paged" for it in WIDENING)]
+SCENES = ["grow", "fork", "vfork", "churn", "script", "stops", "setuid-file", *WIDENING, *(f"{it} paged" for it in WIDENING)]
 
 
 def test():

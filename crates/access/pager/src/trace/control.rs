@@ -65,9 +65,14 @@ impl Control {
         self.lookout.as_ref()?.unfinished_call(id.0)
     }
 
-    /// Whether the thread may be in a call that the tracer would have to resume. A call that began untraced has no note.
+    /// Whether [`Control::unfinished_call`] misses none. A call that began untraced has no note.
+    pub fn notes_every_call(&self) -> bool {
+        self.gate.is_none() && self.lookout.is_some()
+    }
+
+    /// Whether the thread may be in a call that the tracer would have to resume.
     pub fn may_need_resuming(&self, id: Tid) -> bool {
-        self.gate.is_some() || self.lookout.is_none() || self.unfinished_call(id).is_some()
+        !self.notes_every_call() || self.unfinished_call(id).is_some()
     }
 
     /// See [`Lookout::watch_locks`].

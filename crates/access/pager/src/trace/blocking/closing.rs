@@ -99,14 +99,16 @@ impl Tracer {
             Some(Phase::Shielded(shielded)) => shielded.after.is_some(),
             Some(Phase::Running) if !self.census.is_execing(id) => {
                 let uses = |call: [u64; 9]| Argument::find(call[0], [call[1], call[2], call[3]], descriptors).is_some();
-                // Only the lookout shows the call of a thread that is running.
+                // Only the lookout shows the call of a thread that is running, and it is quicker to ask of any other.
                 let is_among = |call: Unfinished| call.descriptors().any(|fd| descriptors.contains(&fd));
                 let uses_now =
                     || self.control.lookout.is_none() || self.control.unfinished_call(id).is_some_and(is_among);
                 let may_use = |text: String| {
                     if text.starts_with("running") { uses_now() } else { parse_call(&text).is_some_and(uses) }
                 };
-                proc::read(id, "syscall").is_ok_and(may_use) && id.interrupt().is_ok()
+                (!self.control.notes_every_call() || uses_now())
+                    && proc::read(id, "syscall").is_ok_and(may_use)
+                    && id.interrupt().is_ok()
             }
             _ => false,
         }
