@@ -12,9 +12,10 @@ OBSTACLES = {
     "/dev/ptmx": "kept = os.openpty()",
     "CRIU failed": "kept = socket.socket(socket.AF_NETLINK, socket.SOCK_RAW); kept.send(struct.pack('IHH12x', 20, 18, 0x301))",
     "first thread": "threading.Thread(target=work).start(); ctypes.CDLL(None).syscall(60, 0)",
+    "SIGCONT": "signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCONT]); os.kill(os.getpid(), signal.SIGCONT)",
     "an io_uring": "kept = ctypes.CDLL(None).syscall(425, 4, ctypes.create_string_buffer(120))",
 }
-PROGRAM = """import ctypes, itertools, mmap, os, socket, struct, tempfile, threading, time
+PROGRAM = """import ctypes, itertools, mmap, os, signal, socket, struct, tempfile, threading, time
 heap = bytearray(os.urandom(1 << 20) * 40)
 def work():
     for count in itertools.count():

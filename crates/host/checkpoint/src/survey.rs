@@ -61,7 +61,7 @@ pub fn take(first: Tid, volumes: &[PathBuf], earlier: &Survey) -> anyhow::Result
 
 /// Whether a process lives on without its first thread, which CRIU cannot save.
 pub fn has_lost_first_thread(process: Tid) -> bool {
-    proc::state(process) == Some('Z') && proc::threads(process).len() > 1
+    proc::state(process) == Some('Z') && proc::threads(process).into_iter().any(|it| !proc::is_dying(it))
 }
 
 struct Taker<'a> {

@@ -133,6 +133,11 @@ impl Supervisor<'_> {
                 let drafts = worker.join().expect("a panic ends the process").context("cannot store its tables")?;
                 Step::Holding(Groundwork { survey, drafts, paused: SystemTime::now() }, now + HOLD_WAIT)
             }
+            Some(Step::Holding(groundwork, due)) if self.tree.tracer.awaits_continue() => {
+                ensure!(now < due, "a SIGCONT is pending for it");
+                self.tree.tracer.end_hold();
+                Step::Holding(groundwork, due)
+            }
             Some(Step::Holding(groundwork, _)) if self.tree.tracer.hold() => {
                 Step::Squeezing(groundwork, Emptying::begin(&self.tree.pager(), &WHILE_HELD))
             }
@@ -237,6 +242,7 @@ impl Supervisor<'_> {
             processes.iter().all(|it| fatewire_sys::proc::state(Tid(it.id)) != Some('T')),
             "a signal has stopped it"
         );
+        ensure!(!self.tree.tracer.awaits_continue(), "a SIGCONT is pending for it");
         let (lists, paused) = (lists??, *paused);
         let ids = processes.iter().flat_map(SavedProcess::thread_ids);
         let ids = ids.flat_map(|id| [Some(id.0), id.group(), id.session()]).flatten();

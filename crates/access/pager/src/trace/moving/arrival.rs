@@ -25,7 +25,7 @@ impl Tracer {
     pub fn arrive(&mut self, processes: Vec<SavedProcess>, connections: &Connections) -> io::Result<()> {
         processes.iter().try_for_each(|it| take_back(&it.threads))?;
         super::connections::reconnect(connections)?;
-        for SavedProcess { id, stub, threads, remote } in &processes {
+        for SavedProcess { id, stub, threads, remote, .. } in &processes {
             let (process, caller) = (Tid(*id), Caller::new(Tid(*id))?);
             stub.iter().try_for_each(|stub| caller.unmap(*stub, area::BYTES))?;
             caller.unmap(PARKING_PLACE, PAGE)?;

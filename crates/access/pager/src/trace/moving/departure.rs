@@ -15,6 +15,7 @@ use fatewire_sys::thread::Tid;
 
 use super::injection::{Caller, aim_at_parking_place, take_back};
 use super::state::{SavedProcess, SavedThread};
+use crate::calls::inspect::descriptors;
 use crate::calls::registers::CALL_BYTES;
 use crate::calls::remainder::{INTERRUPTED, RESTART_UNLESS_HANDLED};
 use crate::trace::Tracer;
@@ -44,6 +45,11 @@ impl Tracer {
             (self.debugging.session.is_some(), "a debugger has it"),
         ];
         obstacles.into_iter().find_map(|(is_so, why)| is_so.then_some(why))
+    }
+
+    /// Whether a SIGCONT has yet to be delivered. CRIU would save it, and then fail to restore it.
+    pub fn awaits_continue(&self) -> bool {
+        self.census.processes().any(|it| proc::is_pending_for_process(it, libc::SIGCONT))
     }
 
     /// Each paged process, with its space.
@@ -76,7 +82,8 @@ impl Tracer {
         for process in self.census.processes() {
             let threads = proc::threads(process).into_iter().map(|id| self.save(id)).collect::<io::Result<_>>()?;
             let stub = self.census.space(process).map(|it| it.origin.stub);
-            processes.push(SavedProcess { id: process.0, stub, threads, remote: <_>::default() });
+            let descriptors = descriptors(process).collect();
+            processes.push(SavedProcess { id: process.0, stub, threads, descriptors, remote: <_>::default() });
         }
         for process in &processes {
             let caller = Caller::new(Tid(process.id))?;
@@ -128,9 +135,12 @@ impl Tracer {
 
     /// Undoes [`Tracer::park`], and leaves the program held. After an error it must be killed.
     pub fn unpark(&mut self, processes: &[SavedProcess]) -> io::Result<()> {
-        for SavedProcess { id, threads, .. } in processes {
+        for SavedProcess { id, threads, descriptors: own, .. } in processes {
             take_back(threads)?;
             let caller = Caller::new(Tid(*id))?;
+            // CRIU leaves some behind if a signal interrupts it.
+            let strays = Vec::from_iter(descriptors(Tid(*id)).filter(|it| !own.contains(it)));
+            strays.iter().filter_map(|it| it.parse().ok()).try_for_each(|it| caller.close(it))?;
             if let Some(space) = self.census.space(Tid(*id)) {
                 // A ring cannot pass through a socket.
                 let pager = caller.open_pager()?;

@@ -31,6 +31,10 @@ fn await_stop(id: Tid) -> io::Result<Stop> {
             Some(Wait::Stopped(_, Stop::GroupStop(_))) => return Ok(Stop::Paused),
             Some(Wait::Stopped(_, stop)) => return Ok(stop),
             _ if began.elapsed() > STOP_WAIT || !id.exists() => return Err(io::Error::other("a thread did not stop")),
+            // The end of a first thread is not reported while others are unreaped.
+            _ if began.elapsed() > SPIN && fatewire_sys::proc::is_dying(id) => {
+                return Err(io::Error::other("it was killed"));
+            }
             _ if began.elapsed() > SPIN => std::thread::sleep(SPIN / 4),
             _ => std::thread::yield_now(),
         }

@@ -35,6 +35,9 @@ pub struct SavedProcess {
     /// The address of its stub, if it is paged.
     pub(super) stub: Option<u64>,
     pub(super) threads: Vec<SavedThread>,
+    /// The numbers of its descriptors, which only the source needs.
+    #[serde(skip)]
+    pub(super) descriptors: std::collections::BTreeSet<String>,
     /// Its remote pages, once an heir has read them.
     #[serde(skip)]
     pub remote: InheritedTable,
