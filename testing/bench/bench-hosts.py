@@ -30,10 +30,10 @@ LONE = ["paging", "--threads=1", "--batch=0"]
 Figures = dict[str, float]
 
 
-def hosts(pipelines: int) -> dict[str, Host]:
-    """The switch gets a core for each pipeline, each blade half as many, and the tasks the rest."""
+def hosts(pipelines: int, blade_cores: int | None) -> dict[str, Host]:
+    """The switch gets a core for each pipeline, each blade by default half as many, and the tasks the rest."""
     cores = sorted(os.sched_getaffinity(0))
-    half = (pipelines + 1) // 2
+    half = blade_cores or (pipelines + 1) // 2
     switch, mema, memb = (tuple(cores.pop() for _ in range(count)) for count in (pipelines, half, half))
     return {
         "proc": Host("processors = 1", cores=tuple(cores)),
@@ -53,8 +53,12 @@ def busy_seconds() -> float:
 class Bench:
     """The cases, on one rack."""
 
-    def __init__(self, rack: Hosts, mtu: int, program: Path) -> None:
+    def __init__(self, rack: Hosts, mtu: int, program: Path, compress: bool) -> None:
         self.rack, self.program, self.cores = rack, program, list(rack.hosts["proc"].cores)
+        self.page_options = ["--compressible"] * compress
+        if compress:
+            (rack.folder / "fate.toml").write_text("[class.mirrored]\ncompress = true")
+            rack.ask("fate", "apply", str(rack.folder / "fate.toml"))
         for host in rack.hosts:
             run(inside(rack.hub, "ip", "link", "set", f"to-{host}", "mtu", str(mtu)))
             run(inside(host, "ip", "link", "set", "wire", "mtu", str(mtu)))
@@ -63,7 +67,8 @@ class Bench:
         return inside("proc", *on_cores(cores), self.rack.binary, f"--dir={self.rack.folder / 'proc'}", *words)
 
     def load(self, *words: str, cores: list[int] | None = None) -> Figures:
-        argv = self.command(cores or self.cores, "bench", *words, "--json", f"--seconds={SECONDS * 1000:.0f}ms")
+        options = self.page_options if words[0] == "pages" else []
+        argv = self.command(cores or self.cores, "bench", *words, *options, "--json", f"--seconds={SECONDS * 1000:.0f}ms")
         report: dict[str, Any] = json.loads(subprocess.run(argv, capture_output=True, check=True).stdout)
         assert report["wrong"] == report["errors"] == 0, report
         rate = report.get("ops_per_s") or report["reads_per_s"]
@@ -129,16 +134,18 @@ def main() -> None:
     parser.add_argument("--only", default="", help="a pattern for the names of the cases")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--pipelines", type=int, default=1)
+    parser.add_argument("--blade-cores", type=int)
+    parser.add_argument("--compress", action="store_true", help="the class has `compress`, and the clients' pages shrink")
     parser.add_argument("--mtu", type=int, default=1500)
     args = parser.parse_args()
     results: dict[tuple[str, int], list[Figures]] = {}
-    shape = hosts(args.pipelines)
+    shape = hosts(args.pipelines, args.blade_cores)
     with contextlib.ExitStack() as stack:
         program = Path(stack.enter_context(tempfile.TemporaryDirectory())) / "miss_time"
         run(["cc", "-O2", "-pthread", str(Path(__file__).parents[1] / "tenancy/programs/miss_time.c"), "-o", str(program)])
         for index, binary in list(enumerate(args.binaries)) * args.repeats:
             with namespaces.started(os.path.abspath(binary), shape, "proc", None, args.pipelines) as rack:
-                for case, measure in Bench(rack, args.mtu, program).cases():
+                for case, measure in Bench(rack, args.mtu, program, args.compress).cases():
                     if re.search(args.only, case):
                         results.setdefault((case, index), []).append(measure())
     for (case, index), runs in sorted(results.items()):

@@ -13,10 +13,13 @@ from harness.held import Held
 
 Json = dict[str, Any]
 
-# A specification for every built-in class with mirrors, and so for those that extend one.
-SECOND_COPIES_ON_DISK = "".join(
-    f'[class.{name}]\nsecond_copy = "disk"\n' for name in ["mirrored", "process", "tainted", "complete", "independent"]
-)
+
+def for_mirrored_classes(keys: str) -> str:
+    """A specification that gives these keys to every built-in class with mirrors, and so to those that extend one."""
+    return "".join(f"[class.{name}]\n{keys}\n" for name in ["mirrored", "process", "tainted", "complete", "independent"])
+
+
+SECOND_COPIES_ON_DISK = for_mirrored_classes('second_copy = "disk"')
 
 
 def wait_for(condition: Callable[[], object], seconds: float = 60) -> bool:

@@ -16,7 +16,7 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from harness.driver import SECOND_COPIES_ON_DISK
+from harness.driver import for_mirrored_classes
 from harness.namespaces import Host, Hosts, Status, both_ways, signal_host, started
 
 SERVERS = {
@@ -128,16 +128,18 @@ def main() -> int:
     parser.add_argument("--seconds", type=int, default=120)
     parser.add_argument("--keep", type=Path, help="use this folder, and leave the hosts' logs in it")
     parser.add_argument("--disk-memory", action="store_true", help="keep every region's second copy on a disk")
+    parser.add_argument("--compress", action="store_true", help="write pages that compress, and have the ports pack them")
     parser.add_argument("chaos", nargs="*", help="more arguments for `fatewire chaos`, after --")
     args = parser.parse_args()
     servers = {name: Host(f"{it.share}, disk_memory = {args.disk_memory:d}", it.controller) for name, it in SERVERS.items()}
     with started(args.binary, {**servers, CLIENT: Host("processors = 3")}, CLIENT, args.keep) as rack:
-        if args.disk_memory:
-            (rack.folder / "fate.toml").write_text(SECOND_COPIES_ON_DISK)
+        if keys := 'second_copy = "disk"\n' * args.disk_memory + "compress = true\n" * args.compress:
+            (rack.folder / "fate.toml").write_text(for_mirrored_classes(keys))
             rack.ask("fate", "apply", str(rack.folder / "fate.toml"))
         faults = Faults(rack, random.Random(args.seed))
         end = time.monotonic() + args.seconds
         load = ["chaos", "--no-faults", f"--seed={args.seed}", f"--seconds={args.seconds}", *args.chaos]
+        load += ["--compressible"] * args.compress
         chaos = subprocess.Popen(rack.command(CLIENT, *load))
         time.sleep(2)
         while time.monotonic() < end - 5 and chaos.poll() is None:

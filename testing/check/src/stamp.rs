@@ -3,6 +3,9 @@
 /// The value recorded for a read that returned neither a complete stamp nor a hole. No write stores it.
 pub const GARBAGE: u64 = u64::MAX;
 
+/// The bit of a value whose stamp ends in zeros, so that it packs to five eighths, about as programs' pages do.
+pub const PACKABLE: u64 = 1 << 40;
+
 const STRIDE: u64 = 0x9e37_79b9_7f4a_7c15;
 
 /// Returns a generator of the stamp's words after the first one. The first word is `value` itself.
@@ -16,27 +19,41 @@ fn words(place: u64, value: u64) -> impl FnMut() -> u64 {
     }
 }
 
+/// Makes three of four consecutive values [`PACKABLE`].
+pub fn mostly_packable(value: u64) -> u64 {
+    if value.is_multiple_of(4) { value } else { value | PACKABLE }
+}
+
+/// How many of `all` words after the first are not zeros.
+fn noisy_words(all: usize, value: u64) -> usize {
+    match value {
+        0 => 0,
+        _ if value & PACKABLE != 0 => all * 9 / 16,
+        _ => all,
+    }
+}
+
 /// Fills `image` with the stamp of `value`, for the page that `place` names.
 pub fn fill(image: &mut [u8], place: u64, value: u64) {
     let (chunks, _) = image.as_chunks_mut::<8>();
     let Some((head, rest)) = chunks.split_first_mut() else { return };
     *head = value.to_le_bytes();
     let mut next = words(place, value);
-    for chunk in rest.iter_mut() {
+    let (noise, zeros) = rest.split_at_mut(noisy_words(rest.len(), value));
+    for chunk in noise {
         *chunk = next().to_le_bytes();
     }
+    zeros.fill([0; 8]);
 }
 
 /// The value stamped on `image`: zero for a hole, and [`GARBAGE`] unless every byte is right for `place`.
 pub fn read(image: &[u8], place: u64) -> u64 {
     let (chunks, _) = image.as_chunks::<8>();
-    let mut found = chunks.iter().map(|chunk| u64::from_le_bytes(*chunk));
-    let value = found.next().unwrap_or(0);
-    let mut next = words(place, value);
-    let wrong_bits = match value {
-        0 => found.fold(0, |bits, word| bits | word),
-        _ => found.fold(0, |bits, word| bits | (word ^ next())),
-    };
+    let Some((head, rest)) = chunks.split_first() else { return 0 };
+    let value = u64::from_le_bytes(*head);
+    let ((noise, zeros), mut next) = (rest.split_at(noisy_words(rest.len(), value)), words(place, value));
+    let wrong_bits = noise.iter().fold(0, |bits, word| bits | (u64::from_le_bytes(*word) ^ next()));
+    let wrong_bits = zeros.iter().fold(wrong_bits, |bits, word| bits | u64::from_le_bytes(*word));
     if wrong_bits == 0 { value } else { GARBAGE }
 }
 
@@ -56,5 +73,9 @@ mod tests {
         assert_eq!(read(&new, 7), GARBAGE, "torn");
         old[..512].fill(0);
         assert_eq!(read(&old, 7), GARBAGE, "partly zeroed");
+        fill(&mut new, 7, 2 | PACKABLE);
+        assert_eq!(read(&new, 7), 2 | PACKABLE);
+        new[4095] = 1;
+        assert_eq!(read(&new, 7), GARBAGE, "torn in its zeros");
     }
 }

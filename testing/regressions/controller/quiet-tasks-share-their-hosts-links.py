@@ -14,7 +14,7 @@ import signal
 import subprocess
 
 import nbd
-from harness import CONTROL, SetUpFailed, main
+from harness import CONTROL, SetUpFailed, main, scratch_folder
 from harness.disks import connect, read, write
 from harness.waiting import eventually
 from regressions.controller.area import Hosts, until
@@ -28,13 +28,15 @@ TASKS, CONNECTIONS_MAX = 40, 30
 
 
 def test():
-    with Hosts(SHARES, head=f"pipelines = 1\ncompress_links = {os.environ.get('COMPRESS', 'false')}") as hosts:
+    with Hosts(SHARES, head="pipelines = 1") as hosts:
         a = hosts["a"]
         until("every part", lambda: a.serving() and all(it["state"] == "live" for it in a.status()["parts"]))
+        (spec := scratch_folder() / "fate.toml").write_text(f"[class.mirrored]\ncompress = {os.environ.get('COMPRESS', 'false')}")
+        a("fate", "apply", spec)
         active = lambda: next((it for it in a.status()["parts"] if it["role"] == "active"), {})
 
         def load(*words):
-            argv = a.argv("bench", "pages", "--json", "--seconds=1h", "--size=8MiB", *words)
+            argv = a.argv("bench", "pages", "--json", "--seconds=1h", "--size=8MiB", "--compressible", *words)
             child = subprocess.Popen(argv, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
             if "measuring" not in (line := child.stderr.readline()):
                 raise SetUpFailed(line)

@@ -29,6 +29,7 @@ pub struct History {
     pub pages: Vec<Vec<u64>>,
     /// The cells on which an operation has just completed, and whose replicas the observer has yet to check.
     pub to_audit: Vec<Cell>,
+    pub has_packable_values: bool,
     last_value: u64,
     freshness: BTreeMap<Cell, Freshness>,
 }
@@ -53,7 +54,7 @@ impl History {
 
     pub fn fresh_value(&mut self) -> u64 {
         self.last_value += 1;
-        self.last_value
+        if self.has_packable_values { stamp::mostly_packable(self.last_value) } else { self.last_value }
     }
 
     pub fn begin(&mut self, op: Op) {

@@ -52,6 +52,8 @@ pub struct Shape {
     pub eager_balancing: bool,
     /// Whether the switch takes the blades to be on other hosts, and so has them push a rebuild's chunks to each other.
     pub pushes: bool,
+    /// Whether every class has `compress`, and most pages that tasks write can be packed.
+    pub compress: bool,
 }
 
 impl Default for Shape {
@@ -71,6 +73,7 @@ impl Default for Shape {
             fixed_addresses: false,
             eager_balancing: false,
             pushes: false,
+            compress: false,
         }
     }
 }

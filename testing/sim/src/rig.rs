@@ -130,6 +130,7 @@ impl Rig {
             awaited: None,
             sighted: None,
         };
+        rig.history.borrow_mut().has_packable_values = shape.compress;
         for part in 0..rig.parts.len() {
             rig.launch(part);
         }
@@ -150,6 +151,7 @@ impl Rig {
         spec.classes.insert(SINGLE.name.into(), class::Class { replicas: 1, ..triple });
         for class in spec.classes.values_mut() {
             class.detect = self.shape.detect;
+            class.compress = self.shape.compress;
             class.rebuild_rate = self.shape.rebuild_rate;
             if self.shape.disk_memory > 0 {
                 class.second_copy = class::SecondCopy::Disk;

@@ -155,7 +155,7 @@ pub fn storm_on_disks(seed: u64) -> Report {
 }
 
 /// Like [`storm`], where blades push their chunks to each other, and many faults strike during a copy of a large region. Every
-/// fifth seed has disk-memory blades.
+/// fifth seed has disk-memory blades, and half of the seeds compress their pages.
 pub fn storm_on_copies(seed: u64) -> Report {
     storm_with(seed, seed.is_multiple_of(5), true)
 }
@@ -163,7 +163,7 @@ pub fn storm_on_copies(seed: u64) -> Report {
 fn storm_with(seed: u64, has_disk_memory: bool, pushes: bool) -> Report {
     let mut random = SmallRng::seed_from_u64(seed);
     let theme = THEMES[usize::try_from(seed % if pushes { 2 } else { 4 }).expect("below four")];
-    let mut shape = Shape { pushes, ..shape(&mut random, theme) };
+    let mut shape = Shape { pushes, compress: pushes && seed % 4 > 1, ..shape(&mut random, theme) };
     shape.memory += usize::from(pushes);
     if seed % 3 == 2 {
         share_hosts(&mut random, &mut shape);
@@ -201,6 +201,7 @@ fn shape(random: &mut SmallRng, theme: Theme) -> Shape {
         fixed_addresses: random.random(),
         eager_balancing: random.random(),
         pushes: false,
+        compress: false,
     }
 }
 

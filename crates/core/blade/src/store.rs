@@ -162,6 +162,17 @@ pub trait Pages: Send + 'static {
     /// What a page holds.
     fn read(&mut self, page: u32) -> Result<Content<'_>, StoreError>;
 
+    /// Copies a page to `buffer` as [`pack`](fatewire_wire::packing::pack) would make it, if the store keeps it so.
+    fn read_packed<'a>(&self, _page: u32, _buffer: &'a mut Page) -> Option<&'a [u8]> {
+        None
+    }
+
+    /// Gives a page these packed bytes, and returns true, if the store is in memory and can keep them as they are. They are
+    /// unchecked, and the page is corrupt unless they unpack.
+    fn place_packed(&mut self, _page: u32, _packed: &[u8]) -> Result<bool, StoreError> {
+        Ok(false)
+    }
+
     /// Passes each of these ascending, filled pages to `found` as a restarted blade would find it, whatever is cached.
     fn read_uncached(&mut self, pages: &[u32], mut found: impl FnMut(u32, Content<'_>)) -> Result<(), StoreError> {
         self.expect_copying(pages);

@@ -12,7 +12,8 @@ use fatewire_wire::peer_clock::PeerClock;
 use fatewire_wire::view::Extent;
 use fatewire_wire::watermarks::Watermarks;
 use fatewire_wire::{
-    Closure, Endpoint, Event, Generation, Io, LinkId, Malformed, MapId, PAGE_SIZE, PipelineId, Time, decode,
+    Closure, Endpoint, Event, Generation, Io, LinkId, Malformed, MapId, PAGE_SIZE, Page, PipelineId, Time, decode,
+    packing,
 };
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -63,6 +64,7 @@ struct Mapping {
     cell: Cell,
     /// The page at which the region is known to end.
     end: u64,
+    compress: bool,
     attached: Vec<Extent>,
     /// The extents of `attached`, updated with the moves between pipelines that the switch has reported since.
     extents: Vec<Extent>,
@@ -102,6 +104,8 @@ struct Slot {
     remainder: Option<Box<Remainder>>,
     /// A write's data, kept in case the request must be sent again.
     body: Vec<u8>,
+    /// Whether its page is packed between hosts.
+    compress: bool,
     cell: Cell,
     watermark_target: Option<WatermarkTarget>,
     owner: PipelineId,
@@ -134,6 +138,19 @@ impl Slot {
         Ok(())
     }
 
+    /// Sends the request with its page packed, or asks for a packed answer.
+    #[inline(never)]
+    fn send_packed<Mail>(&self, link: LinkId, io: &mut impl Io<Mail>) {
+        let (packed, buffer) = (Request { arg: page::PACKED.into(), ..self.request }, &mut [0; _]);
+        match (self.request.op, self.body[..].try_into()) {
+            (page::Op::Read, _) => io.send(link, packed.as_bytes(), &[]),
+            (page::Op::Write, Ok(image)) if let Some(body) = packing::pack_body(image, buffer) => {
+                io.send(link, packed.as_bytes(), body);
+            }
+            _ => io.send(link, self.request.as_bytes(), &self.body),
+        }
+    }
+
     /// Makes the slot's request a new one to the switch.
     fn restart(&mut self, serials: &mut Serials) {
         self.request.serial = serials.next().into();
@@ -145,6 +162,12 @@ impl Slot {
     fn is_given_up(&self) -> bool {
         self.is_abandoned && self.strayed_at.is_none()
     }
+}
+
+/// Nothing on the way has unpacked the page, so another port may have written any bytes.
+fn unpack<'a>(body: &[u8], image: &'a mut Page) -> Outcome<'a> {
+    packing::unpack_body(body, image).map_err(|_| Error::Corrupt("the page's compressed bytes are damaged".into()))?;
+    Ok(image)
 }
 
 /// The state machine of one port.
@@ -167,6 +190,8 @@ pub struct Core {
     switch_clock: PeerClock,
     /// The bitmap of the last probe that was carried out in parts.
     bitmap: Vec<u8>,
+    /// The last page that was unpacked.
+    unpacked: Option<Box<Page>>,
     next_review: Time,
     /// No request needs a review before this time, so the port does not wake up for one. On an overloaded host, where
     /// every answer is late, such wake-ups would take CPU time from the answers.
@@ -194,6 +219,7 @@ impl Core {
             home: None,
             switch_clock: PeerClock::default(),
             bitmap: Vec::new(),
+            unpacked: None,
             next_review: now,
             needs_review_at: now,
             waiting: None,
@@ -227,7 +253,10 @@ impl Core {
             // An ended mapping's watermarks would keep their memory area.
             self.mappings.retain(|_, known| self.control_page.is_mapped(known.cell));
             self.home = extents.first().map(|extent| extent.pipeline);
-            self.mappings.insert(attachment.mapping, Mapping { cell, end, attached, extents, watermarks });
+            self.mappings.insert(
+                attachment.mapping,
+                Mapping { cell, end, compress: attachment.compress, attached, extents, watermarks },
+            );
         }
         Ok(())
     }
@@ -320,7 +349,7 @@ impl Core {
         }
         let misfit = || Error::Invalid("the request is empty, or longer than one request may be".into());
         let (op, page, arg, data) = op.fields().ok_or_else(misfit)?;
-        let Mapping { cell, end, extents, watermarks, .. } = self
+        let Mapping { cell, end, compress, extents, watermarks, .. } = self
             .mappings
             .get(&mapping)
             .filter(|it| self.control_page.is_mapped(it.cell))
@@ -345,7 +374,7 @@ impl Core {
         let index = usize::from(number);
         let mut body = self.slots.get_mut(index).map(|slot| std::mem::take(&mut slot.body)).unwrap_or_default();
         data.clone_into(&mut body);
-        let (stage, cell) = (SlotState::Unsent, *cell);
+        let (stage, cell, compress) = (SlotState::Unsent, *cell, *compress);
         let slot = Slot {
             stage,
             token,
@@ -356,6 +385,7 @@ impl Core {
             is_abandoned: false,
             remainder: None,
             body,
+            compress,
             cell,
             watermark_target,
             owner,
@@ -395,7 +425,13 @@ impl Core {
                 Ok(Some((index, result))) => {
                     let gathered = self.slots[index].remainder.take().map(|parts| self.bitmap = parts.bitmap);
                     let Completion { token, at, result } = self.complete(now, index, result);
-                    let result = if gathered.is_some() { result.map(|_| &self.bitmap[..]) } else { result };
+                    let result = match result {
+                        Ok(_) if gathered.is_some() => Ok(&self.bitmap[..]),
+                        Ok(body) if packing::is_body(body.len()) && self.slots[index].request.op == page::Op::Read => {
+                            unpack(body, self.unpacked.get_or_insert_with(|| Box::new([0; _])))
+                        }
+                        other => other,
+                    };
                     return Some(Completion { token, at, result });
                 }
                 Err(Malformed) => (link, false),
@@ -485,7 +521,11 @@ impl Core {
                     let expiry = self.options.deadline.map_or(now + SENDING_LIFE, |deadline| slot.since + deadline);
                     (slot.request.expiry, slot.sent_at) = (self.switch_clock.reached_by(expiry).0.into(), now);
                 }
-                io.send(link, slot.request.as_bytes(), &slot.body);
+                if slot.compress && self.links.leaves_host(link, io) {
+                    slot.send_packed(link, io);
+                } else {
+                    io.send(link, slot.request.as_bytes(), &slot.body);
+                }
                 slot.stage = SlotState::Sent(link);
                 slot.sendings = slot.sendings.saturating_add(1);
             }
@@ -535,7 +575,11 @@ impl Core {
         let watermark = Watermark(reply.watermark.get());
         let text = || String::from_utf8_lossy(body).into_owned();
         let result = match reply.status {
-            Status::Ok if slot.request.op == page::Op::Read && !matches!(body.len(), 0 | PAGE_SIZE) => {
+            Status::Ok
+                if slot.request.op == page::Op::Read
+                    && !matches!(body.len(), 0 | PAGE_SIZE)
+                    && !packing::is_body(body.len()) =>
+            {
                 return Err(Malformed);
             }
             Status::Ok => Ok(body),

@@ -148,6 +148,11 @@ impl Links {
         self.links.iter_mut().find(|link| link.id == id).map(|link| &mut link.greeted)
     }
 
+    /// Whether what is sent on link `id` leaves this host.
+    pub fn leaves_host<Mail>(&self, id: LinkId, io: &impl Io<Mail>) -> bool {
+        io.crosses_hosts(id) || self.links.iter().any(|link| link.id == id && link.is_shared)
+    }
+
     pub fn to(&self, pipeline: PipelineId) -> Option<LinkId> {
         self.links.iter().find(|link| link.pipeline == pipeline).map(|link| link.id)
     }

@@ -20,6 +20,7 @@ struct Wires {
     dialled: Vec<Endpoint>,
     closed: Vec<LinkId>,
     sent: Vec<(LinkId, Vec<u8>)>,
+    crosses_hosts: bool,
 }
 
 impl Io<()> for Wires {
@@ -34,6 +35,9 @@ impl Io<()> for Wires {
         self.closed.push(link);
     }
     fn post(&mut self, _: Lane, (): ()) {}
+    fn crosses_hosts(&self, _: LinkId) -> bool {
+        self.crosses_hosts
+    }
 }
 
 struct Scene {
@@ -61,6 +65,7 @@ impl Scene {
             bytes: 30 << 12,
             durable: false,
             is_read_only: false,
+            compress: false,
             extents: extents(),
         };
         port.attach(&attachment).unwrap();
@@ -129,12 +134,49 @@ impl Scene {
     }
 }
 
+/// A port that has sent a write and two reads of whole pages.
+fn paging(compress: bool, crosses_hosts: bool) -> Scene {
+    let (mut scene, mapping, region) = (Scene::new(Options::default()), CELL.mapping, RegionId(4));
+    scene.port.detach(mapping);
+    let (bytes, extents) = (30 << 12, extents());
+    scene
+        .port
+        .attach(&Attachment { mapping, region, bytes, durable: false, is_read_only: false, compress, extents })
+        .unwrap();
+    scene.io.crosses_hosts = crosses_hosts;
+    let ops = [Op::Write { page: 0, offset: 0, data: &[7; 4096] }, Op::Read { page: 1 }, Op::Read { page: 2 }];
+    (0..).zip(ops).for_each(|(token, op)| scene.submit(token, op).unwrap());
+    scene.greet(1);
+    scene
+}
+
+#[test]
+fn pages_are_packed_only_between_hosts_and_only_if_their_class_asks() {
+    for (compress, crosses_hosts, packs) in [(true, true, true), (true, false, false), (false, true, false)] {
+        let scene = paging(compress, crosses_hosts);
+        assert_eq!([0, 1].map(|nth| scene.request(nth).arg.get() == fatewire_wire::page::PACKED), [packs; 2]);
+        assert_eq!(scene.io.sent[0].1.len() - size_of::<Request>(), if packs { 512 } else { 4096 });
+        assert_eq!(scene.port.unanswered_writes().collect::<Vec<_>>(), [(0, &[7; 4096][..])]);
+    }
+}
+
+#[test]
+fn a_packed_answer_that_does_not_unpack_fails_its_read_alone() {
+    let mut scene = paging(true, true);
+    let body = scene.io.sent[0].1[size_of::<Request>()..].to_vec();
+    scene.answer(1, Status::Ok, &[1; 512]);
+    scene.answer(2, Status::Ok, &body);
+    assert!(matches!(&scene.done[..], [(1, Err(Error::Corrupt(_))), (2, Ok(page))] if *page == [7; 4096]));
+    assert_eq!(scene.io.closed, []);
+}
+
 #[test]
 fn an_answer_from_a_volume_raises_its_watermark_and_a_retry_does_not() {
     let (mut scene, watermarks) = (Scene::new(Options::default()), Watermarks::on_heap(3));
     scene.port.detach(CELL.mapping);
     let (mapping, region, extents) = (CELL.mapping, RegionId(4), extents());
-    let volume = Attachment { mapping, region, bytes: 30 << 12, durable: true, is_read_only: false, extents };
+    let volume =
+        Attachment { mapping, region, bytes: 30 << 12, durable: true, is_read_only: false, compress: false, extents };
     assert!(scene.port.attach(&volume).is_err(), "a volume was attached without its watermarks");
     scene.control_page.keep_watermarks(CELL.mapping, watermarks.clone());
     scene.port.attach(&volume).unwrap();
@@ -360,6 +402,7 @@ fn a_port_follows_an_extent_to_its_new_pipeline_whatever_it_is_attached_with() {
             bytes: 30 << 12,
             durable: false,
             is_read_only: false,
+            compress: false,
             extents: extents(),
         })
         .unwrap();

@@ -124,8 +124,15 @@ mod tests {
     fn map(volumes: &mut Volumes, tenant: &str, id: usize) {
         let mapping = MapId(id as u64);
         let extents = vec![Extent { first: 0, pages: 1, group: GROUP, pipeline: PipelineId(0) }];
-        let volume =
-            Attachment { mapping, region: RegionId(2), bytes: 4096, durable: true, is_read_only: false, extents };
+        let volume = Attachment {
+            mapping,
+            region: RegionId(2),
+            bytes: 4096,
+            durable: true,
+            is_read_only: false,
+            compress: false,
+            extents,
+        };
         volumes.attach(tenant, &volume, Watermarks::on_heap(1));
     }
 

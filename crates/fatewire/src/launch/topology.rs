@@ -30,8 +30,8 @@ pub struct Topology {
     #[serde(default, deserialize_with = "round_trip")]
     round_trip: Option<Duration>,
     pipelines: Option<u16>,
-    #[serde(default)]
-    compress_links: bool,
+    #[serde(default, rename = "compress_links", deserialize_with = "compress_links")]
+    _compress_links: (),
     #[serde(default, deserialize_with = "ports")]
     ports: Option<RangeInclusive<u16>>,
     #[serde(default, deserialize_with = "blade_size")]
@@ -92,6 +92,12 @@ fn local_capacity<'de, D: Deserializer<'de>>(from: D) -> Result<Option<u64>, D::
     parsed(from, super::local_capacity)
 }
 
+/// Earlier releases had this key.
+fn compress_links<'de, D: Deserializer<'de>>(deserializer: D) -> Result<(), D::Error> {
+    let advice = "remove compress_links, and give `compress = true` to the fate classes that should have it";
+    if bool::deserialize(deserializer)? { Err(serde::de::Error::custom(advice)) } else { Ok(()) }
+}
+
 fn round_trip<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Duration>, D::Error> {
     parsed(from, |text| match crate::units::time(text)? {
         time if time > ROUND_TRIP_MAX => Err(format!("a round trip is at most {ROUND_TRIP_MAX:?}")),
@@ -141,7 +147,6 @@ impl Topology {
     fn unplaced(&self, folder: Folder, this_host: &str) -> anyhow::Result<Config> {
         let mut config = Config::new(folder, this_host);
         config.pipelines = self.pipelines.unwrap_or(PIPELINES);
-        config.compress_links = self.compress_links;
         config.timing = Timing { round_trip: self.round_trip.unwrap_or(ROUND_TRIP) };
         config.tables = self.tables.unwrap_or_default();
         let TableSizes { tasks, regions, mappings, groups, .. } = config.tables;

@@ -60,8 +60,10 @@ fn pack_span(replica: &Upkeep<MemoryStore>, span: ColdSpan, mut pause: impl FnMu
     let mut packings = Vec::new();
     for page in span.pages {
         pause();
-        if let Some(Some(image)) = &replica.with(|pages| pages.table.whole(page).copied()) {
-            packings.push((page, pack(image)));
+        match replica.with(|pages| (pages.table.lone(page), pages.table.whole(page).copied())) {
+            Some((Some(packed), _)) => packings.push((page, Packing::Packed(packed))),
+            Some((_, Some(ref image))) => packings.push((page, pack(image))),
+            _ => {}
         }
     }
     // The frames are freed outside the lock. Without memory for a bundle, the next pass tries again.

@@ -113,16 +113,32 @@ impl Pages for MemoryPages {
             Stored::Hole => Content::Hole,
             Stored::Zeros => Content::Data(&[0; PAGE_SIZE]),
             Stored::Whole(image) => Content::Data(image),
-            Stored::Packed(CORRUPT) => Content::Corrupt(None),
             Stored::Packed(bytes) => {
                 if self.sampler.picks() {
                     self.shared.heat.add(self.group, page);
                 }
                 let image = self.unpacked.get_or_insert_with(|| Box::new([0; _]));
-                packing::unpack(bytes, image).map_err(|_| StoreError(format!("its page {page} is damaged")))?;
-                Content::Data(image)
+                packing::unpack(bytes, image).map_or(Content::Corrupt(None), |()| Content::Data(image))
             }
         })
+    }
+
+    fn read_packed<'a>(&self, page: u32, buffer: &'a mut Page) -> Option<&'a [u8]> {
+        match self.table.get(page, || buffer) {
+            Stored::Packed(bytes) if bytes != CORRUPT => Some(bytes),
+            _ => None,
+        }
+    }
+
+    fn place_packed(&mut self, page: u32, packed: &[u8]) -> Result<bool, StoreError> {
+        // During a shortage an overwrite must not take a whole frame.
+        if self.shared.gauge.supply().allowance.is_some() {
+            return Ok(false);
+        }
+        if self.table.insert_lone(page, packed).map_err(|error| out_of_memory(&error))? {
+            self.shared.gauge.took(PAGE_SIZE);
+        }
+        Ok(true)
     }
 
     fn prefetch(&self, page: u32) {
@@ -208,6 +224,17 @@ mod tests {
             pages.write(page, &[2; _]).unwrap();
             assert!(pipeline.read(GROUP, page, &mut [0; _]) == Some(&[2; PAGE_SIZE]));
         }
+    }
+
+    #[test]
+    fn a_packed_page_comes_back_as_it_was_written_and_is_corrupt_if_it_does_not_unpack() {
+        let (mut pages, buffer) = (MemoryStore::new().unwrap().open(GROUP, 64).unwrap(), &mut [0; _]);
+        let packed = packing::pack(&[7; _], buffer).unwrap();
+        assert_eq!([pages.place_packed(0, packed), pages.place_packed(1, &[1, 2, 3])], [Ok(true), Ok(true)]);
+        pages.poison(2).unwrap();
+        assert_eq!([pages.read_packed(0, &mut [0; _]), pages.read_packed(2, &mut [0; _])], [Some(packed), None]);
+        assert_eq!(pages.read(0), Ok(Content::Data(&[7; _])));
+        assert_eq!(pages.read(1), Ok(Content::Corrupt(None)));
     }
 
     #[test]

@@ -42,8 +42,6 @@ pub struct Options {
     pub polling_cores: Vec<usize>,
     /// Whether busy links from this host to the data lanes switch to shared memory.
     pub shared_memory: bool,
-    /// Whether both ends of the data lanes' links to other hosts compress their pages.
-    pub packs_pages: bool,
     /// The most descriptors that the part may need at once. They are reserved at the start, which costs the kernel 8
     /// bytes each.
     pub descriptors: u64,
@@ -101,7 +99,6 @@ where
                 }
                 driver.offers_rings = options.shared_memory;
                 driver.writes_early = options.spin;
-                driver.packs_pages = options.packs_pages;
                 driver.preview = Data::preview;
                 driver.idle.boost();
                 if options.spin {

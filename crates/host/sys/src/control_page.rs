@@ -135,7 +135,15 @@ mod tests {
         use fatewire_wire::{GroupId, PipelineId, RegionId, page::Watermark, view::Extent};
         let maps = [(1, true, 2), (2, false, 5), (3, true, 1)].map(|(id, durable, extents)| {
             let extents = vec![Extent { first: 0, pages: 1, group: GroupId(1), pipeline: PipelineId(0) }; extents];
-            Attachment { mapping: MapId(id), region: RegionId(id), bytes: 4096, durable, is_read_only: false, extents }
+            Attachment {
+                mapping: MapId(id),
+                region: RegionId(id),
+                bytes: 4096,
+                durable,
+                is_read_only: false,
+                compress: false,
+                extents,
+            }
         });
         let (processor, file) = create(&maps).unwrap();
         let (task, places) = (open(&file, &maps).unwrap(), [(1, 0), (1, 1), (3, 0)]);

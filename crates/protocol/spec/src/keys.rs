@@ -119,6 +119,13 @@ pub(crate) const KEYS: &[Key] = &[
         set: |class, value| class.second_copy = if value == 0 { SecondCopy::Memory } else { SecondCopy::Disk },
     },
     Key {
+        name: "compress",
+        about: "For a region: whether its pages are compressed between hosts, which shows their lengths on the wire.",
+        kind: Kind::Flag,
+        get: |class| class.compress.into(),
+        set: |class, value| class.compress = value != 0,
+    },
+    Key {
         name: "placement",
         about: "For a region: on as few blades as will hold it, over the whole rack, or packed and never moved for load.",
         kind: Kind::Word(&[("packed", 0), ("spread", 1), ("fixed", 2)]),

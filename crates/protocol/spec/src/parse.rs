@@ -32,6 +32,7 @@ pub fn builtin() -> Spec {
         taintable: true,
         replicas: 0,
         second_copy: SecondCopy::Disk,
+        compress: true,
         placement: Placement::Spread,
         rebuild_rate: 0,
         mitigation: Mitigation {

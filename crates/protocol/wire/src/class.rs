@@ -107,6 +107,11 @@ pub struct Class {
     /// For a new region: where its copies after the first are.
     #[cbor(n(230), default)]
     pub second_copy: SecondCopy,
+    /// For a region: whether the ports of new mappings pack its pages between hosts. That saves two fifths of most programs'
+    /// bytes. It is off by default because lengths tell an eavesdropper about contents, and because it costs the tasks' cores
+    /// time. Turn it on where a trusted network is the bottleneck. See `journal/decisions/pages-packed-once.md`.
+    #[cbor(n(3200), default)]
+    pub compress: bool,
     /// For a region: how its extents are distributed.
     #[n(5)]
     pub placement: Placement,

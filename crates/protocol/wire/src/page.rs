@@ -8,7 +8,7 @@
 //! previous reply has arrived. Resetting a region clears its retry tables, so a request also says which generation of
 //! the region its port knew: see [`Request::predates`].
 
-use crate::{Generation, Malformed, PAGE_SIZE, SwitchEpoch, Time};
+use crate::{Generation, Malformed, PAGE_SIZE, SwitchEpoch, Time, packing};
 use serde::{Deserialize, Serialize};
 use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{Immutable, IntoBytes, KnownLayout, TryFromBytes, Unaligned};
@@ -28,6 +28,9 @@ pub fn filled(first: u64, bitmap: &[u8]) -> impl Iterator<Item = u64> {
     bytes.flat_map(|(page, bits)| (0..8).filter(move |bit| bits >> bit & 1 == 1).map(move |bit| page + bit))
 }
 
+/// The `arg` of a write whose body is [a packed one](packing), and of a read that may be answered with one.
+pub const PACKED: u32 = u32::MAX;
+
 /// The largest frame on a port's link.
 pub const PORT_FRAME_BYTES_MAX: usize = size_of::<Request>() + PAGE_SIZE;
 
@@ -44,9 +47,9 @@ pub struct Greeting {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, TryFromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(u8)]
 pub enum Op {
-    /// Reads the page. A reply with an empty body means a hole, which reads as zeros.
+    /// Reads the page. A reply with an empty body means a hole, which reads as zeros. See also [`PACKED`].
     Read = 1,
-    /// Puts the body at byte `arg` of the page, in one step. The rest of the page stays.
+    /// Puts the body at byte `arg` of the page, in one step. The rest of the page stays. See also [`PACKED`].
     Write,
     /// Turns `arg` pages into holes.
     Discard,
@@ -113,6 +116,7 @@ impl Request {
         let arg = request.arg.get();
         let fits = match request.op {
             Op::Read | Op::Flush => body.is_empty(),
+            Op::Write if arg == PACKED => packing::is_body(body.len()),
             Op::Write => !body.is_empty() && arg as usize + body.len() <= PAGE_SIZE,
             Op::Discard => body.is_empty() && arg > 0,
             Op::Probe => body.is_empty() && (1..=PROBE_PAGES_MAX).contains(&arg),

@@ -53,6 +53,9 @@ pub struct Args {
     /// Start a scratch rack even if an empty cluster is running, and only slow and cut links
     #[arg(long, conflicts_with_all = ["no_faults", "only_hosts"])]
     only_links: bool,
+    /// Write mostly pages that compress
+    #[arg(long)]
+    compressible: bool,
     /// The longest wait from a declaration to a notice; a machine with no core to spare needs more
     #[arg(long, value_name = "TIME", default_value = "50ms", value_parser = fatewire_cluster::units::time)]
     notice_within: Duration,
@@ -104,7 +107,9 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<ExitCode> {
     let interrupted = fatewire_cluster::catch_interrupts()?;
     let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
     let test_rack = TestRack::choose(global, args.no_faults, args.only_hosts || args.only_links)?;
-    let trial = Arc::new(Trial::new(&test_rack, seed, args.seconds)?);
+    let mut trial = Trial::new(&test_rack, seed, args.seconds)?;
+    trial.has_packable_values = args.compressible;
+    let trial = Arc::new(trial);
     complain(&format!("seed {seed}: {} s on the cluster in {:?}", args.seconds, test_rack.config.folder.root()));
 
     let watcher = watch::start(trial.clone())?;

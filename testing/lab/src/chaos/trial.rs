@@ -69,6 +69,7 @@ pub struct Trial {
     record: Mutex<Record>,
     counts: Mutex<BTreeMap<&'static str, u64>>,
     last_value: AtomicU64,
+    pub has_packable_values: bool,
 }
 
 pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -100,6 +101,7 @@ impl Trial {
             faulted: Mutex::default(),
             counts: Mutex::default(),
             last_value: AtomicU64::new(0),
+            has_packable_values: false,
             config,
             rack,
             seed,
@@ -134,7 +136,8 @@ impl Trial {
 
     /// A value that no write has stored yet.
     pub fn fresh_value(&self) -> u64 {
-        self.last_value.fetch_add(1, Relaxed) + 1
+        let value = self.last_value.fetch_add(1, Relaxed) + 1;
+        if self.has_packable_values { fatewire_check::stamp::mostly_packable(value) } else { value }
     }
 
     /// Prints a line of progress, with the time on the same clock as the checkers' messages.

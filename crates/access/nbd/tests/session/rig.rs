@@ -125,6 +125,7 @@ impl Rig {
             bytes: BYTES,
             durable: true,
             is_read_only: false,
+            compress: false,
             extents: extents(),
         };
         let exports = ["disk", "other"].map(|name| Export::new(name.into(), name, &attachment, None)).into();

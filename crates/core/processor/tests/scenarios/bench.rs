@@ -135,6 +135,7 @@ pub fn admitted(id: u64) -> Outcome {
         bytes: 0,
         durable: false,
         is_read_only: false,
+        compress: false,
         extents: Vec::new(),
     };
     let mitigation = Mitigation {

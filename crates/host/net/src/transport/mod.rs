@@ -63,9 +63,6 @@ pub trait Transport: Send {
         false
     }
 
-    /// Has both ends pack the pages that they seal.
-    fn pack_pages(&mut self) {}
-
     /// Reads once.
     fn read<'a>(&mut self, socket: &LinkSocket, reading: Reading<'a>) -> Result<Input<'a>, LinkError>;
 

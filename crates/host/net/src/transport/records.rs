@@ -2,7 +2,7 @@
 //!
 //! | Bytes | What | Protection |
 //! | --- | --- | --- |
-//! | 1, 1, 2 | The number of pages with [`PACKS`], of their blocks, and of the secret's bytes | Associated data of the secret |
+//! | 1, 1, 2 | The number of pages, of their blocks, and of the secret's bytes | Associated data of the secret |
 //! | 4 | The same, inverted | The same |
 //! | Up to 4,096 each | The ciphertexts of [sealed pages](crate::seal) | Their own keys |
 //! | Any | The *secret*: the frames without those ciphertexts, and then the offset of each in them | The link's key |
@@ -19,14 +19,10 @@ use crate::scratch::{Input, Reading};
 use crate::seal::{self, BLOCK_BYTES, ENVELOPE_BYTES, KEY_BYTES, TAG_BYTES};
 use crate::socket::LinkSocket;
 use fatewire_wire::PAGE_SIZE;
-use fatewire_wire::machine::SEALED_PAGE_BYTES;
 use ring::aead::{Aad, LessSafeKey, NONCE_LEN, Nonce};
 use std::mem;
 
 const HEADER_BYTES: usize = 8;
-
-/// The bit of a header's first byte by which one end has the other pack its pages too.
-const PACKS: u8 = 0x80;
 
 /// The most that one record holds. None of it can be used until all has arrived.
 const PAGES_MAX: usize = 8;
@@ -77,7 +73,6 @@ pub struct Records {
     frames: Vec<u8>,
     offsets: Vec<[u8; 2]>,
     page_bytes: usize,
-    packs: bool,
     /// The start of a record whose end has yet to arrive.
     partial: Vec<u8>,
 }
@@ -97,7 +92,7 @@ fn measure(bytes: &[u8]) -> Result<(usize, usize), LinkError> {
         return Ok((0, HEADER_BYTES));
     };
     let is_damaged = found != header(pages, blocks, [low, high]);
-    let (pages, page_bytes) = (usize::from(pages & !PACKS), usize::from(blocks) * BLOCK_BYTES);
+    let (pages, page_bytes) = (usize::from(pages), usize::from(blocks) * BLOCK_BYTES);
     let secret = usize::from(u16::from_le_bytes([low, high]));
     if is_damaged
         || pages > PAGES_MAX
@@ -123,7 +118,6 @@ impl Records {
             frames,
             offsets,
             page_bytes: 0,
-            packs: false,
             partial,
         }
     }
@@ -153,7 +147,7 @@ impl Records {
         let page_bytes = mem::take(&mut self.page_bytes);
         let [pages, blocks] = [self.offsets.len(), page_bytes / BLOCK_BYTES].map(|count| two_bytes(count)[0]);
         self.frames.extend(self.offsets.drain(..).flatten());
-        let header = header(if self.packs { pages | PACKS } else { pages }, blocks, two_bytes(self.frames.len()));
+        let header = header(pages, blocks, two_bytes(self.frames.len()));
         output.tail(HEADER_BYTES + page_bytes)[..HEADER_BYTES].copy_from_slice(&header);
         let tag = self.sending.seal(&header, output.extend(&self.frames));
         output.extend(tag.as_ref());
@@ -168,7 +162,6 @@ impl Records {
         let secret = key.open_in_place(nonce, Aad::from(&*header), secret).map_err(|_| LinkError::Altered)?;
         let ((frames, offsets), mut done) = (secret.split_at(secret.len() - 2 * count), 0);
         let mut pages = &*pages;
-        self.packs |= header[0] & PACKS != 0;
         for offset in offsets.as_chunks().0 {
             let offset = usize::from(u16::from_le_bytes(*offset));
             plain.extend_from_slice(frames.get(mem::replace(&mut done, offset)..offset).ok_or(LinkError::Malformed)?);
@@ -215,18 +208,13 @@ impl Transport for Records {
         true
     }
 
-    fn pack_pages(&mut self) {
-        self.packs = true;
-    }
-
     fn read<'a>(&mut self, socket: &LinkSocket, mut reading: Reading<'a>) -> Result<Input<'a>, LinkError> {
         let count = socket.read(reading.buffer())?;
         reading.decoded(count, |bytes, plain| self.decode(bytes, plain))
     }
 
     fn queue(&mut self, head: &[u8], body: &[u8], output: &mut Queue) {
-        let has_page = [PAGE_SIZE, SEALED_PAGE_BYTES].into_iter().any(|length| seal::has_body(head, body, length));
-        if !has_page {
+        if !seal::has_plain_page(head, body) && !seal::has_sealed_page(head, body) {
             for mut piece in [&prefix(head, body), head, body] {
                 while !piece.is_empty() {
                     self.make_room(1, output);
@@ -236,14 +224,14 @@ impl Transport for Records {
             }
             return;
         }
-        let (prefix, (page, envelope)) = (sealed_prefix(head), body.split_first_chunk().expect("it has a page"));
+        let (prefix, (page, envelope)) = (sealed_prefix(head), body.split_at(body.len().min(PAGE_SIZE)));
         self.make_room(prefix.len() + head.len() + ENVELOPE_BYTES, output);
         self.frames.extend_from_slice(&prefix);
         self.frames.extend_from_slice(head);
         self.offsets.push(two_bytes(self.frames.len()));
         let before = output.unsent().len();
         if envelope.is_empty() {
-            let envelope = seal::seal(&self.page_key(), page, self.packs, output);
+            let envelope = seal::seal(&self.page_key(), page, output);
             self.frames.extend_from_slice(&envelope);
         } else {
             // The receiver refuses an impossible length.

@@ -2,6 +2,8 @@
 //!
 //! It starts with a directory, and is known by its first frame. Its pages never change, and are never added to: the span gets a
 //! new bundle instead. So there are no size classes and no free lists, and a bundle wastes half a frame.
+//!
+//! A page that is written packed first gets a *lone* bundle of one frame, and joins its span's once it is cold.
 
 use super::table::Node;
 use super::{FRAME_BYTES, Frame, file};
@@ -18,15 +20,16 @@ pub const PACKED_BYTES_MAX: usize = FRAME_BYTES - DIRECTORY_BYTES;
 
 /// The directory starts with a word for each page, which has its offset above its length.
 const LENGTH_BITS: u32 = 12;
-/// Then come the numbers of the frames, how many those are, and the pages and the bytes that are still wanted.
+/// Then come the numbers of the frames, a lone bundle's mark, how many frames it has, and the pages and the bytes that are still wanted.
 const FRAMES: usize = SPAN as usize;
+const LONE: usize = 124;
 const FRAME_COUNT: usize = 125;
 const LIVE_PAGES: usize = 126;
 const LIVE_BYTES: usize = 127;
 const DIRECTORY_WORDS: usize = 128;
 const DIRECTORY_BYTES: usize = DIRECTORY_WORDS * size_of::<u32>();
 
-const _: () = assert!(FRAMES + frames_for(SPAN as usize * PACKED_BYTES_MAX) <= FRAME_COUNT);
+const _: () = assert!(FRAMES + frames_for(SPAN as usize * PACKED_BYTES_MAX) <= LONE);
 
 const fn frames_for(bytes: usize) -> usize {
     (DIRECTORY_BYTES + bytes).div_ceil(FRAME_BYTES)
@@ -69,6 +72,21 @@ impl Bundle {
             // SAFETY: the bytes lie in a frame of this bundle, beyond the directory, where nothing changes.
             unsafe { std::slice::from_raw_parts(start, bytes.len()) }
         })
+    }
+
+    /// If the bundle is lone, whether a pass of ageing has seen it.
+    #[inline]
+    pub fn is_aged(self) -> Option<bool> {
+        self.count(LONE).checked_sub(1).map(|passes| passes > 0)
+    }
+
+    pub fn is_lone(self) -> bool {
+        self.is_aged().is_some()
+    }
+
+    /// Makes a bundle of one page lone.
+    pub fn set_aged(self, is_aged: bool) {
+        self.directory()[LONE].store(1 + u32::from(is_aged), Relaxed);
     }
 
     /// Notes that a page's entry no longer refers to the bundle. Returns whether that was the last.

@@ -101,6 +101,8 @@ pub struct LoadClient<'a, W> {
     /// The checker's indexes for the pages of this client's region.
     pub places: Range<u64>,
     pub depth: usize,
+    /// The bits that every value has beside its round: none, or [`stamp::PACKABLE`].
+    pub marks: u64,
     pub stop: &'a AtomicBool,
 }
 
@@ -156,7 +158,7 @@ impl<W: Transport> LoadClient<'_, W> {
                 let page = place - self.places.start;
                 let (intent, written) = if writes {
                     let write = checker.begin_write(place);
-                    stamp::fill(&mut image, place, write.round);
+                    stamp::fill(&mut image, place, write.round | self.marks);
                     (Intent::Write(write), Some(&image))
                 } else {
                     (Intent::Read(checker.floor(place)), None)
@@ -172,23 +174,32 @@ impl<W: Transport> LoadClient<'_, W> {
             }
             transport.poll(until, |answer| {
                 free.push(answer.slot);
-                judge(requests[answer.slot], answer, checker, &measured, &mut stats);
+                judge(requests[answer.slot], answer, (checker, self.marks), &measured, &mut stats);
             });
         }
     }
 }
 
-fn judge(request: Request, answer: Answer<'_>, checker: &OnlineChecker, measured: &Range<Time>, stats: &mut Stats) {
+fn judge(
+    request: Request,
+    answer: Answer<'_>,
+    (checker, marks): (&OnlineChecker, u64),
+    measured: &Range<Time>,
+    stats: &mut Stats,
+) {
     let Request { place, due, intent } = request;
     match (answer.result, intent) {
         (Err(error), _) => return stats.fail(error),
         (Ok(_), Intent::Write(write)) => checker.end_write(place, write),
         (Ok(image), Intent::Read(floor)) => {
-            let (value, allowed) = (stamp::read(image, place), floor..=checker.ceiling(place));
+            let (value, allowed) = (stamp::read(image, place) ^ marks, floor..=checker.ceiling(place));
             if !allowed.contains(&value) {
                 stats.wrong += 1;
-                let found =
-                    if value == stamp::GARBAGE { "torn or foreign bytes".into() } else { format!("write {value}") };
+                let found = if value ^ marks == stamp::GARBAGE {
+                    "torn or foreign bytes".into()
+                } else {
+                    format!("write {value}")
+                };
                 stats.first_problem.get_or_insert_with(|| format!("page {place} held {found}, not one of {allowed:?}"));
             }
         }

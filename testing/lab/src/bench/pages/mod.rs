@@ -54,6 +54,9 @@ pub struct Args {
     /// Half reads and half writes to any page alike, in place of 70% reads by Zipf 0.99
     #[arg(long)]
     uniform: bool,
+    /// Write pages that compress to five eighths, in place of ones that do not compress
+    #[arg(long)]
+    compressible: bool,
     /// Go through NBD: one `fatewire export` serves a connection for each client
     #[arg(long)]
     nbd: bool,
@@ -175,16 +178,17 @@ fn drive(
     stop: &AtomicBool,
 ) -> anyhow::Result<(Stats, Stats, Duration)> {
     let (count, depth) = (transports.len() as u64, usize::try_from(args.depth)?);
+    let marks = if args.compressible { fatewire_check::stamp::PACKABLE } else { 0 };
     let quiet_count = neighbours.len() as u64;
     let checker = &OnlineChecker::new(share * count + NEIGHBOUR_PAGES * quiet_count);
     let busy = (0..).zip(transports).map(|(index, transport)| {
         let own = index * share..(index + 1) * share;
         let places = if args.scattered { 0..count * share } else { own.clone() };
-        (index, own, LoadClient { transport, checker, places, depth, stop })
+        (index, own, LoadClient { transport, checker, places, depth, marks, stop })
     });
     let quiet = (0..).zip(neighbours).map(|(index, transport)| {
         let first = count * share + index * NEIGHBOUR_PAGES;
-        (index, LoadClient { transport, checker, places: first..first + NEIGHBOUR_PAGES, depth, stop })
+        (index, LoadClient { transport, checker, places: first..first + NEIGHBOUR_PAGES, depth, marks, stop })
     });
     let (mut busy, mut quiet): (Vec<_>, Vec<_>) = (busy.collect(), quiet.collect());
     let filled = on_threads(&mut busy, |(_, own, client)| client.fill(own.clone()))?;

@@ -128,7 +128,8 @@ pub fn run(global: &Global, args: &Args) -> anyhow::Result<ExitCode> {
         let options = pipelined::Options { links_max: args.lanes.into(), direct_after: 16, ..task.0.port_options() };
         let role = |depth| {
             let transport = Library::on(task.0.port_with(options)?, &region)?;
-            let client = LoadClient { transport, checker, places: index * pages..(index + 1) * pages, depth, stop };
+            let client =
+                LoadClient { transport, checker, places: index * pages..(index + 1) * pages, depth, marks: 0, stop };
             anyhow::Ok(PortWorker { client, reads })
         };
         writers.push(role(args.batch.max(1).into())?);

@@ -10,6 +10,7 @@ use crate::mail::Mail;
 use crate::pipeline::scheduler::Direction;
 use crate::pipeline::{Caller, Turn};
 use fatewire_wire::blade::{Fetch, Tag};
+use fatewire_wire::page::Request;
 use fatewire_wire::{Io, LinkId};
 use zerocopy::IntoBytes;
 
@@ -38,10 +39,18 @@ impl Group {
     }
 
     /// Starts an admitted read on the link that [`Group::express_link`] has just returned.
-    pub fn start_demand(&mut self, turn: &mut Turn<'_, impl Io<Mail>>, caller: Caller, page: u32, link: LinkId) {
+    pub fn start_demand(
+        &mut self,
+        turn: &mut Turn<'_, impl Io<Mail>>,
+        caller: Caller,
+        request: &Request,
+        page: u32,
+        link: LinkId,
+    ) {
         self.requests += 1;
         turn.shared.counters.reads += 1;
-        let (fetch, reader) = (self.demand(page, turn.serial()), self.reader(&[]).expect("it has a link"));
+        let (fetch, reader) =
+            (Fetch { arg: request.arg, ..self.demand(page, turn.serial()) }, self.reader(&[]).expect("it has a link"));
         let replica = &mut self.replicas[reader];
         replica.operations += 1;
         turn.io.send(link, fetch.as_bytes(), &[]);

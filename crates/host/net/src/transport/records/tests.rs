@@ -1,5 +1,6 @@
 use super::*;
 use crate::queue::next_marked_frame;
+use fatewire_wire::machine::SEALED_PAGE_BYTES;
 use rand::prelude::*;
 use std::collections::BTreeSet;
 
@@ -37,7 +38,7 @@ fn frames_of_any_size_arrive_whole_however_the_stream_is_cut_and_across_a_change
     (near.sending.uses, far.receiving.uses) = (USES_PER_KEY - 50, USES_PER_KEY - 50);
     for _ in 0..100 {
         let body = |_| {
-            let length = *[0, 1, PAGE_SIZE, PAGE_SIZE, PAGE_SIZE - 1, 40_000].choose(&mut random).unwrap();
+            let length = *[0, 1, BLOCK_BYTES, PAGE_SIZE, PAGE_SIZE, PAGE_SIZE - 1, 40_000].choose(&mut random).unwrap();
             (&mut random).random_iter().take(length).collect()
         };
         let sent: Vec<Vec<u8>> = (0..30).map(body).collect();
@@ -63,30 +64,20 @@ fn a_page_crosses_two_links_with_one_sealing_and_shows_nothing_on_either() {
 }
 
 #[test]
-fn one_end_has_both_pack_and_a_packed_page_crosses_another_link_as_it_is() {
-    let (mut switch, mut blade, mut random) = (end(1, Side::Dialler), end(1, Side::Listener), StdRng::seed_from_u64(1));
-    assert!(wire(&mut end(1, Side::Listener), &[&[0; PAGE_SIZE]]).len() > PAGE_SIZE);
-    switch.pack_pages();
-    bodies(&mut blade, &wire(&mut switch, &[b"a claim"]), 999, true).unwrap();
-    let mut lengths = BTreeSet::new();
-    for random_bytes in 0..=PAGE_SIZE {
-        let mut page = [0; PAGE_SIZE];
-        random.fill(&mut page[..random_bytes]);
-        let first = wire(&mut blade, &[&page, &page]);
-        let sealed = bodies(&mut switch, &first, 999, false).unwrap();
-        let second = wire(&mut end(2, Side::Listener), &[&sealed[0], &sealed[1]]);
-        assert!(
-            first.len() == second.len() && bodies(&mut end(2, Side::Dialler), &second, 999, true).unwrap() == [page; 2]
-        );
-        lengths.insert(first.len());
+fn a_body_of_whole_blocks_crosses_two_links_with_one_sealing_and_no_padding() {
+    for length in (BLOCK_BYTES..=PAGE_SIZE).step_by(BLOCK_BYTES) {
+        let first = wire(&mut end(1, Side::Listener), &[&vec![7; length]]);
+        let sealed = bodies(&mut end(1, Side::Dialler), &first, 999, false).unwrap().remove(0);
+        let second = wire(&mut end(2, Side::Listener), &[&sealed]);
+        assert!(first[..HEADER_BYTES + length] == second[..HEADER_BYTES + length] && second.len() < length + 100);
+        assert_eq!(bodies(&mut end(2, Side::Dialler), &second, 999, true).unwrap(), [vec![7; length]]);
     }
-    assert_eq!(lengths.len(), PAGE_SIZE / BLOCK_BYTES);
 }
 
 #[test]
-fn a_genuine_seal_around_what_is_no_packed_page_is_refused() {
-    for (filling, blocks) in [(0, 1), (1, 1), (0xff, 1), (0, 0), (0, 9)] {
-        let (mut sealed, key) = (vec![filling; PAGE_SIZE], [5; KEY_BYTES]);
+fn a_genuine_seal_with_an_impossible_length_is_refused() {
+    for blocks in [0, 9] {
+        let (mut sealed, key) = (vec![0; PAGE_SIZE], [5; KEY_BYTES]);
         let (nonce, text) = (Nonce::assume_unique_for_key([0; _]), &mut sealed[..BLOCK_BYTES]);
         let tag = seal::cipher(&key).seal_in_place_separate_tag(nonce, Aad::empty(), text).unwrap();
         sealed.extend([&[blocks], tag.as_ref(), &key].concat());
@@ -117,34 +108,8 @@ fn a_genuine_record_passes_only_if_its_pages_have_exactly_its_blocks() {
 }
 
 #[test]
-fn a_packed_page_that_was_spoilt_before_its_sealing_is_refused_or_is_one_page() {
-    let (mut random, key) = (StdRng::seed_from_u64(1), [5; KEY_BYTES]);
-    let mut is_accepted = || {
-        let (mut page, mut buffer) = ([0; PAGE_SIZE], [0; _]);
-        (0..40).for_each(|_| page[random.random_range(0..PAGE_SIZE)] = random.random());
-        let packed = fatewire_wire::packing::pack(&page, &mut buffer).unwrap();
-        let mut sealed = [&two_bytes(packed.len()), packed].concat();
-        *sealed.choose_mut(&mut random).unwrap() = random.random();
-        sealed.resize(PAGE_SIZE, 0);
-        let (nonce, text) = (Nonce::assume_unique_for_key([0; _]), &mut sealed[..BLOCK_BYTES]);
-        let tag = seal::cipher(&key).seal_in_place_separate_tag(nonce, Aad::empty(), text).unwrap();
-        sealed.extend([&[1], tag.as_ref(), &key].concat());
-        // Each replica must get the same page, whatever its buffer held.
-        let [one, other] = [1, 2].map(|stale| {
-            let mut plain = vec![stale; 2 * PAGE_SIZE];
-            seal::open(&sealed, &mut plain).ok().map(|()| plain)
-        });
-        assert!(one == other && one.is_none_or(|page| page.len() == PAGE_SIZE));
-        other.is_some()
-    };
-    assert!((1..5000).contains(&(0..5000).filter(|_| is_accepted()).count()));
-}
-
-#[test]
 fn no_byte_can_change() {
-    let mut senders = [end(1, Side::Dialler), end(1, Side::Dialler)];
-    senders[1].pack_pages();
-    let wires = senders.map(|mut sender| wire(&mut sender, &[&[1; PAGE_SIZE], b"short"]));
+    let wires = [PAGE_SIZE, BLOCK_BYTES].map(|length| wire(&mut end(1, Side::Dialler), &[&vec![1; length], b"short"]));
     for (genuine, at) in wires.iter().flat_map(|wire| (0..wire.len()).map(move |at| (wire, at))) {
         let mut altered = genuine.clone();
         altered[at] ^= 1 << (at % 8);

@@ -9,7 +9,7 @@ mod tests;
 
 pub use packing::{ColdSpan, Packing, Pass};
 
-use super::bundle::Bundle;
+use super::bundle::{Builder, Bundle};
 use super::file::NUMBER_BITS;
 use super::{FRAME_BYTES, Frame, file};
 use std::num::NonZeroU32;
@@ -60,6 +60,12 @@ impl Place {
             (Some(frame), false) => Self::Frame(frame),
             (Some(frame), true) => Self::Bundle(frame),
         }
+    }
+
+    /// The page's bundle, if that is lone. The entry must be this process's own.
+    #[inline]
+    fn lone(self) -> Option<Bundle> {
+        if let Self::Bundle(first) = self { Some(Bundle(first)).filter(|it| it.is_lone()) } else { None }
     }
 }
 
@@ -185,7 +191,7 @@ impl PageTable {
         }
     }
 
-    /// Whether the page has been written, and has no frame of its own.
+    /// Whether the page has been written, and is not stored whole.
     #[inline]
     pub fn is_packed(&self, page: u32) -> bool {
         matches!(self.place(page), Place::Zeros | Place::Bundle(_))
@@ -229,16 +235,39 @@ impl PageTable {
         let entry = self.unsettle(page)?;
         let old = Place::of(entry.load(Relaxed));
         entry.store(frame.into_number(), Release);
+        Ok(self.vacate(page, old))
+    }
+
+    /// Gives a page a lone bundle with these bytes, as in [`Packing::Packed`]. Returns whether it had no frame to itself.
+    pub fn insert_lone(&mut self, page: u32, packed: &[u8]) -> io::Result<bool> {
+        let (entry, mut builder) = (self.unsettle(page)?, Builder::new());
+        builder.add(page, [packed])?;
+        let (bundle, old) = (builder.finish().ok_or(io::ErrorKind::InvalidInput)?, Place::of(entry.load(Relaxed)));
+        bundle.set_aged(false);
+        entry.store(PACKED | bundle.0.get(), Release);
+        let was_lone = old.lone().is_some();
+        Ok(self.vacate(page, old).is_none() && !was_lone)
+    }
+
+    /// A copy of a page's packed bytes, if it has a lone bundle.
+    pub fn lone(&self, page: u32) -> Option<Vec<u8>> {
+        Some(self.place(page).lone()?.pieces(page).flatten().copied().collect())
+    }
+
+    /// Gives up the `old` place of a page whose entry has changed, and returns it if it is a frame.
+    #[inline]
+    fn vacate(&mut self, page: u32, old: Place) -> Option<Frame> {
         match old {
             Place::Hole => self.pages += 1,
             Place::Zeros => {}
-            Place::Frame(frame) => return Ok(Some(Frame(frame))),
+            Place::Frame(frame) => return Some(Frame(frame)),
+            Place::Bundle(first) if Bundle(first).is_lone() => self.leave(Bundle(first), page),
             Place::Bundle(first) => {
                 self.leave(Bundle(first), page);
                 self.stop_loss(page);
             }
         }
-        Ok(None)
+        None
     }
 
     /// Takes a page whose entry has changed out of its bundle.

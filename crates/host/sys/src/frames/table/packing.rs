@@ -2,7 +2,7 @@
 //! the table meanwhile.
 
 use super::*;
-use crate::frames::bundle::{Builder, SPAN};
+use crate::frames::bundle::SPAN;
 
 /// One pass of [ageing](PageTable::age) over a table.
 #[derive(Debug, Default)]
@@ -32,15 +32,22 @@ pub enum Packing {
     Packed(Vec<u8>),
 }
 
+/// The bundle that the span's pages share.
 fn bundle_of(span: &[AtomicU32]) -> Option<Bundle> {
     span.iter().find_map(|entry| match Place::of(entry.load(Relaxed)) {
-        Place::Bundle(first) => Some(Bundle(first)),
+        Place::Bundle(first) if !Bundle(first).is_lone() => Some(Bundle(first)),
         _ => None,
     })
 }
 
+fn lone(entry: &AtomicU32) -> Option<Bundle> {
+    Place::of(entry.load(Relaxed)).lone()
+}
+
+/// A page in a lone bundle ages like a whole one.
 fn mark_of(entry: &AtomicU32) -> Option<u32> {
-    child(entry).map(|_| entry.load(Relaxed) & !NUMBER)
+    let own = lone(entry).and_then(Bundle::is_aged).map(|is_aged| if is_aged { AGED } else { FRESH });
+    own.or_else(|| child(entry).map(|_| entry.load(Relaxed) & !NUMBER))
 }
 
 impl PageTable {
@@ -115,6 +122,7 @@ impl PageTable {
         let mut freed = replaced.map(Bundle::dissolve).unwrap_or_default();
         for (entry, packing) in span.iter().zip(wanted) {
             match packing {
+                Some(Packing::Whole) if lone(entry).is_some() => {}
                 Some(Packing::Whole) => mark(entry, SETTLED),
                 Some(packing) => {
                     freed.extend(child(entry).map(Frame));
@@ -144,7 +152,7 @@ fn age_span(first: u32, span: &[AtomicU32], pass: &mut Pass) -> Option<ColdSpan>
     for (page, entry) in (first..).zip(span) {
         match mark_of(entry) {
             Some(FRESH) => {
-                mark(entry, AGED);
+                lone(entry).map_or_else(|| mark(entry, AGED), |bundle| bundle.set_aged(true));
                 pass.written += 1;
             }
             Some(AGED) => pages.push(page),

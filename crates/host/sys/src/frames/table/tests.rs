@@ -86,6 +86,21 @@ fn the_second_pass_packs_what_was_not_written_and_a_settled_table_needs_no_more(
 }
 
 #[test]
+fn pages_in_lone_bundles_share_one_once_they_are_cold_unless_they_are_written_meanwhile() {
+    let mut table = PageTable::default();
+    assert!((0..SPAN).all(|page| table.insert_lone(page, &[1; 1000]).unwrap()));
+    assert!(age(&mut table).is_empty() && frames(&table, 0..SPAN) == 64);
+    let cold = age(&mut table);
+    assert!(!table.insert_lone(5, &[2]).unwrap());
+    drop(table.pack(0, &cold[0].1));
+    assert_eq!((frames(&table, 0..SPAN), table.lone(4), table.lone(5)), (17, None, Some(vec![2])));
+    for _ in 0..3 {
+        age(&mut table).iter().for_each(|(first, packings)| drop(table.pack(*first, packings)));
+    }
+    assert_eq!((frames(&table, 0..SPAN), table.age(&mut Pass::default())), (16, None));
+}
+
+#[test]
 fn pages_keep_their_bytes_and_never_take_more_than_a_frame_each() {
     for seed in 0..10 {
         let (mut table, mut random) = (PageTable::default(), StdRng::seed_from_u64(seed));
@@ -105,7 +120,12 @@ fn pages_keep_their_bytes_and_never_take_more_than_a_frame_each() {
                     let lengths = [0, PACKED_BYTES_MAX, random.random_range(1..=FRAME_BYTES)];
                     let mut bytes = vec![0; *lengths.choose(&mut random).unwrap()];
                     random.fill(&mut bytes[..]);
-                    write(&mut table, page, &bytes);
+                    match trimmed(&bytes) {
+                        packed if (1..=PACKED_BYTES_MAX).contains(&packed.len()) && random.random() => {
+                            table.insert_lone(page, &packed).unwrap();
+                        }
+                        _ => write(&mut table, page, &bytes),
+                    }
                     model.insert(page, trimmed(&bytes));
                 }),
             }
