@@ -92,6 +92,9 @@ pub enum Feature {
     /// A service whose replacement no longer works in a mount depends on that only once it uses it.
     #[n(201)]
     LeftMounts,
+    /// On many hosts, a memory blade that has more than its share gets no new region, even if it is far from full.
+    #[n(3200)]
+    EvenHosts,
 }
 
 impl Feature {

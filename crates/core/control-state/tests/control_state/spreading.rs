@@ -1,7 +1,7 @@
 //! Rebuilds use many blades and pipelines, and a blade that returns is refilled.
 
 use crate::rig::*;
-use fatewire_wire::command::NewRegion;
+use fatewire_wire::command::{Command, NewRegion, NewTask};
 use fatewire_wire::view::GroupRow;
 use std::collections::BTreeSet;
 
@@ -33,6 +33,22 @@ fn a_dead_blade_is_rebuilt_from_many_blades_to_many_by_every_pipeline_and_each_g
 }
 
 #[test]
+fn tasks_that_start_together_and_grow_lie_evenly_on_many_hosts_whatever_the_number_of_pipelines() {
+    for pipelines in [4, 6, 8, 10, 32] {
+        let mut rig = Rig::shaped(Shape { memory: 16, pipelines, blades_per_host: 1, ..Shape::default() });
+        let start = |number| rig.add(NewTask { private_pages: 4096, ..task(&format!("t{number}"), "mirrored", &[]) });
+        let tasks: Vec<_> = (0..128).map(start).collect();
+        for (pages, it) in [8192, 16_384, 32_768].into_iter().flat_map(|pages| tasks.iter().map(move |it| (pages, it)))
+        {
+            rig.ok(Command::Grow { task: it.task, pages, lanes: 1 });
+        }
+        let memory = rig.status().parts.into_iter().filter(|part| part.name.starts_with('m'));
+        let loads: BTreeSet<_> = memory.map(|part| part.placed_bytes / MIB).collect();
+        assert!(2 * loads.last().unwrap() < 3 * loads.first().unwrap(), "{pipelines} pipelines: {loads:?}");
+    }
+}
+
+#[test]
 fn a_blade_that_returns_gets_its_share_back_after_a_while() {
     let mut rig = full_rack("mirrored");
     rig.kill(&["m0"]);
@@ -40,7 +56,7 @@ fn a_blade_that_returns_gets_its_share_back_after_a_while() {
     rig.join("m0").unwrap();
     let mut moves = Vec::new();
     while rig.rack.wants_tick() {
-        rig.ok(fatewire_wire::command::Command::Tick);
+        rig.ok(Command::Tick);
         moves.push(rig.rebuilding().len());
         rig.finish_rebuilds();
     }
@@ -56,6 +72,6 @@ fn no_region_that_dies_with_any_copy_moves_to_a_blade_that_returns() {
     rig.kill(&["m0"]);
     rig.finish_rebuilds();
     rig.join("m0").unwrap();
-    (0..100).for_each(|_| _ = rig.ok(fatewire_wire::command::Command::Tick));
+    (0..100).for_each(|_| _ = rig.ok(Command::Tick));
     assert_eq!(gibibytes_on(&rig, "m0"), 0);
 }
