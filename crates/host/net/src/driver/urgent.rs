@@ -22,9 +22,6 @@ const INTERVAL: Duration = Duration::from_micros(15);
 /// The frames that are handled between two readings of the clock.
 pub const FRAMES_PER_LOOK: usize = 8;
 
-/// While urgent frames are expected, other output leaves in pieces of this size, since nothing interrupts a system call.
-pub const WRITE_BYTES: usize = 56 << 10;
-
 #[derive(Default)]
 pub struct Urgency {
     expected_until: Time,
