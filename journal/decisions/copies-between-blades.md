@@ -1,4 +1,4 @@
-# Copies between blades, and pages packed once
+# Copies between blades
 
 The prototypes' figures are medians of three to seven runs on six cores, with hosts as network namespaces.
 
@@ -39,12 +39,3 @@ Two of those survived the first scenarios, because the default `rebuild_rate` ke
 
 Seed 215 of `--copies` failed, and not through a push. A drain had just ended when one host took both members, the switch and two controller replicas with it. After the cold start, the drained blade's old copy brought the lost region back as tainted,
 as the manual says. The simulated operator untainted it, and the checker, which cannot judge contents that have gone back, reported lost writes. That operator now resets such a region.
-
-## Packed once
-
-The port packs and seals a page, and nothing opens it until it returns. One switch core then carried 185,000 mixed pages a second against 109,000.
-
-1. A class must ask for it, since lengths leak. It replaces `compress_links`.
-2. A bad tag fails one page, as a corrupt one on a disk does now, and closes no link.
-3. Blades and windows must open a page for a partial write, and scrubs compare the sealed bytes.
-4. A short host's accounts use the packed length, and a disk-memory blade needs slots smaller than a page to gain anything.

@@ -1,5 +1,7 @@
 # Fewer bytes between hosts
 
+This setting is gone: a class's pages are now [packed once](pages-packed-once.md).
+
 ## The problem
 
 Two million operations a second are 66 Gbit/s into the switch and 85 out. On most real networks the wire is therefore the limit long before the switch's cores are,
