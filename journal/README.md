@@ -69,7 +69,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [Congestion is a measured delay](decisions/congestion-is-a-measured-delay.md)
 - [Containers are tasks](decisions/containers-are-tasks.md)
 - [Containers stay traced](decisions/containers-stay-traced.md)
-- [Copies between blades, and pages packed once](decisions/copies-between-blades.md)
+- [Copies between blades](decisions/copies-between-blades.md)
 - [Keeping copies on separate hosts](decisions/copies-on-separate-hosts.md)
 - [Cores without I/O, and four shared mechanisms](decisions/cores-without-io.md)
 - [Tasks declare their volumes](decisions/declared-volumes.md)
@@ -124,6 +124,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [Failures on an overloaded host](decisions/overload.md)
 - [Packing cold pages](decisions/packing-cold-pages.md)
 - [Sending pages by reference](decisions/pages-by-reference.md)
+- [Pages packed once](decisions/pages-packed-once.md)
 - [Paging inside cgroups](decisions/paging-inside-cgroups.md)
 - [Paging shared memory](decisions/paging-shared-memory.md)
 - [Paging under stock seccomp profiles](decisions/paging-under-stock-seccomp-profiles.md)
