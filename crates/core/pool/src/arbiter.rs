@@ -7,6 +7,7 @@ mod seat;
 
 use crate::law::{self, Award, Claim, Group};
 use crate::ledger::{Entry, Ledger, Process};
+use crate::queue;
 use fatewire_wire::control_page::ControlPage;
 use fatewire_wire::pool::{BYTES_MAX, Bound, REPORT_PERIOD};
 use fatewire_wire::{RackId, TaskId, TenantId, Time};
@@ -131,12 +132,13 @@ impl Arbiter {
         let is_watching = self.hear(now, period);
         let plan = self.plan(now, period, host);
         self.reserve(&plan);
+        self.start_queued(now, &plan, host);
         let is_moving = self.grant(now, &plan, host);
         let is_stuck = plan.entries.iter().any(|(_, entry)| entry.claim.is_stuck);
-        let is_awaiting_floor = self.seats.values().any(|it| it.claim.cap < it.claim.floor);
+        let is_awaited = self.seats.values().any(|it| it.claim.cap < it.claim.floor || it.is_queued());
         now + if is_watching || is_moving {
             period
-        } else if is_stuck || is_awaiting_floor {
+        } else if is_stuck || is_awaited {
             STUCK_PERIOD.max(period)
         } else {
             IDLE_PERIOD.max(period)
@@ -188,6 +190,16 @@ impl Arbiter {
         let me = self.blank.owner;
         let all = plan.entries.iter().zip(&plan.awards);
         all.filter(move |((_, it), _)| it.owner == me).map(|((place, it), award)| (*place, it.task, it.claim, *award))
+    }
+
+    fn start_queued(&mut self, now: Time, plan: &Plan, host: &impl Surroundings) {
+        let starters = queue::starters(&plan.entries, plan.total);
+        for (_, entry) in plan.entries.iter().filter(|(place, _)| starters.contains(place)) {
+            match self.seats.get(&entry.task).filter(|_| entry.owner == self.blank.owner) {
+                Some(seated) => seated.member.control_page.seat().let_start(),
+                None => _ = self.peers.ring(now, entry, &self.ledger, host),
+            }
+        }
     }
 
     /// Writes in the ledger what the tasks will hold under the plan.

@@ -28,7 +28,7 @@ const HEARD: usize = 2;
 const BELL_WORDS: usize = 4;
 const HELD: usize = 1;
 const FIELDS: usize = 2;
-const ENTRY_WORDS: usize = FIELDS + 14;
+const ENTRY_WORDS: usize = FIELDS + 15;
 
 /// A process of the host. The number is never zero, and no later process has it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -50,6 +50,9 @@ pub(crate) struct Entry {
     pub rack: u16,
     /// See [`crate::Member::is_in_cgroup`].
     pub is_in_cgroup: bool,
+    /// See [`fatewire_wire::pool::Demand::expected`], and whether it has yet to start.
+    pub expected: i64,
+    pub is_queued: bool,
     pub claim: Claim,
 }
 
@@ -149,11 +152,24 @@ impl Ledger {
 
     /// Writes one of the caller's entries.
     pub(crate) fn write(&self, place: usize, entry: &Entry) {
-        let Entry { owner: _, bell, task, pager, tenant, quota, capacity, rack, is_in_cgroup, claim } = *entry;
+        let Entry {
+            owner: _,
+            bell,
+            task,
+            pager,
+            tenant,
+            quota,
+            capacity,
+            rack,
+            is_in_cgroup,
+            expected,
+            is_queued,
+            claim,
+        } = *entry;
         let Claim { floor, limit, least, used, wanted, cap, held, gain, loss, is_busy, is_in_need, is_stuck } = claim;
         let flags = u64::from(is_busy) | u64::from(is_in_need) << 1 | u64::from(is_stuck) << 2;
-        let flags = flags | u64::from(is_in_cgroup) << 3 | u64::from(rack) << 16;
-        let sizes = [quota, capacity, floor, limit, least, used, wanted, cap].map(i64::cast_unsigned);
+        let flags = flags | u64::from(is_in_cgroup) << 3 | u64::from(is_queued) << 4 | u64::from(rack) << 16;
+        let sizes = [quota, capacity, expected, floor, limit, least, used, wanted, cap].map(i64::cast_unsigned);
         let others = [bell as u64, task.0, pager.0, tenant.0, u64::from(gain) << 32 | u64::from(loss), flags];
         for (word, value) in self.entry_words(place)[FIELDS..].iter().zip(sizes.into_iter().chain(others)) {
             word.store(value, Relaxed);
@@ -179,13 +195,29 @@ impl Ledger {
             let held = words[HELD].load(SeqCst).cast_signed();
             let [sizes @ .., bell, task, pager, tenant, bids, flags]: [u64; ENTRY_WORDS - FIELDS] =
                 std::array::from_fn(|index| words[FIELDS + index].load(Relaxed));
-            let [quota, capacity, floor, limit, least, used, wanted, cap] = sizes.map(u64::cast_signed);
+            let [quota, capacity, expected, floor, limit, least, used, wanted, cap] = sizes.map(u64::cast_signed);
             let (gain, loss, rack) = ((bids >> 32) as u32, bids as u32, (flags >> 16) as u16);
-            let [is_busy, is_in_need, is_stuck, is_in_cgroup] = [1, 2, 4, 8].map(|bit| flags & bit != 0);
+            let [is_busy, is_in_need, is_stuck, is_in_cgroup, is_queued] = [1, 2, 4, 8, 16].map(|bit| flags & bit != 0);
             let claim =
                 Claim { floor, limit, least, used, wanted, cap, held, gain, loss, is_busy, is_in_need, is_stuck };
             let (bell, task, pager, tenant) = (bell as usize, TaskId(task), Process(pager), TenantId(tenant));
-            Some((place, Entry { owner, bell, task, pager, tenant, quota, capacity, rack, is_in_cgroup, claim }))
+            Some((
+                place,
+                Entry {
+                    owner,
+                    bell,
+                    task,
+                    pager,
+                    tenant,
+                    quota,
+                    capacity,
+                    rack,
+                    is_in_cgroup,
+                    expected,
+                    is_queued,
+                    claim,
+                },
+            ))
         })
     }
 }

@@ -9,6 +9,7 @@
 mod arbiter;
 mod law;
 mod ledger;
+mod queue;
 
 pub use arbiter::{Arbiter, Member, Spare, Surroundings};
 pub use ledger::{Ledger, Process};

@@ -47,6 +47,24 @@ fn a_floor_on_one_blade_takes_a_loan_on_another_back_before_its_program_starts()
 }
 
 #[test]
+fn a_queued_job_starts_once_the_pool_has_room_and_can_be_stopped_before() {
+    let cluster = up("64MiB");
+    let borrower = borrow(&cluster, "batch", "r0-proc0", 30);
+    cluster.run(&["run", "--local", "8MiB", "--queue", "32MiB", "--", "true"]).refused("needs a range");
+    cluster.run(&["run", "--local", "8MiB..16MiB", "--queue", "32MiB", "--", "true"]).refused("16.0 MiB");
+    let queue = ["run", "--on", "r0-proc1", "--local", "8MiB..", "--queue", "40MiB"];
+    let job = Background::spawn(&mut cluster.command(&[&queue[..], &["--", "echo", "ran"]].concat()));
+    wait_until("it to say that it waits", || job.stderr().contains("queued until the pool has room for 40.0 MiB"));
+    cluster.ok(&[&queue[..], &["--detach", "--name", "later", "--", "sleep", "1000"]].concat());
+    cluster.ok(&["stop", "later"]);
+    cluster.ok(&["restart", "r0-proc1"]);
+    assert_eq!(job.stdout(), "");
+
+    assert_eq!(borrower.finish().ok(), "filled\nright\n");
+    assert_eq!(job.finish().ok(), "ran\n");
+}
+
+#[test]
 fn a_pool_keeps_its_size_and_its_grants_through_restarts_and_is_resized_while_tasks_run() {
     let cluster = up("64MiB");
     let borrower = borrow(&cluster, "batch", "r0-proc0", 24);

@@ -25,10 +25,11 @@ const BOUND: usize = 3;
 const PERIOD: usize = 4;
 const IS_SIZED: usize = 5;
 const BELL: usize = 6;
+const MAY_START: usize = 7;
 const REPORTS: usize = 8;
 const OBEYED: usize = 9;
 const DEMAND: usize = 10;
-const _: () = assert!(DEMAND + 11 <= Seat::WORDS);
+const _: () = assert!(DEMAND + 12 <= Seat::WORDS);
 
 /// What keeps a task from having all that it asks for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -75,6 +76,8 @@ pub struct Demand {
     pub max: u64,
     /// The most that it will take now.
     pub limit: u64,
+    /// The room for which it queues before it starts, or zero.
+    pub expected: u64,
     /// What it cannot give back.
     pub least: u64,
     /// What it uses.
@@ -150,21 +153,48 @@ impl<'a> Seat<'a> {
     /// The last demand. Its figures are at least as new as its `obeyed`.
     pub fn demand(self) -> Demand {
         let obeyed = self.0[OBEYED].load(SeqCst);
-        let [max, limit, least, used, wanted, held, gain, loss, is_busy, budget, is_yielding] =
+        let [max, limit, least, used, wanted, held, gain, loss, is_busy, budget, is_yielding, expected] =
             std::array::from_fn(|index| self.0[DEMAND + index].load(SeqCst).min(BYTES_MAX));
         let [gain, loss] = [gain, loss].map(|bid| u32::try_from(bid).unwrap_or(u32::MAX));
         let (is_busy, is_yielding, stall_budget) = (is_busy != 0, is_yielding != 0, Share::from_ppm(budget));
-        Demand { obeyed, max, limit, least, used, wanted, held, gain, loss, is_busy, is_yielding, stall_budget }
+        Demand {
+            obeyed,
+            max,
+            limit,
+            expected,
+            least,
+            used,
+            wanted,
+            held,
+            gain,
+            loss,
+            is_busy,
+            is_yielding,
+            stall_budget,
+        }
     }
 
     /// Publishes a demand. Returns whether the arbiter must be woken to see it.
     #[must_use]
     pub fn set_demand(self, demand: &Demand) -> bool {
-        let Demand { obeyed, max, limit, least, used, wanted, held, gain, loss, is_busy, is_yielding, stall_budget } =
-            *demand;
+        let Demand {
+            obeyed,
+            max,
+            limit,
+            least,
+            used,
+            wanted,
+            held,
+            gain,
+            loss,
+            is_busy,
+            is_yielding,
+            stall_budget,
+            ..
+        } = *demand;
         let sizes = [max, limit, least, used, wanted, held].into_iter();
         let words = sizes.chain([gain.into(), loss.into(), is_busy.into(), stall_budget.ppm(), is_yielding.into()]);
-        for (word, value) in self.0[DEMAND..].iter().zip(words) {
+        for (word, value) in self.0[DEMAND..].iter().zip(words.chain([demand.expected])) {
             word.store(value, SeqCst);
         }
         self.0[OBEYED].store(obeyed, SeqCst);
@@ -190,6 +220,16 @@ impl<'a> Seat<'a> {
     /// Sets [`Seat::is_sized`].
     pub fn set_sized(self, is_sized: bool) {
         self.0[IS_SIZED].store(is_sized.into(), SeqCst);
+    }
+
+    /// Whether a task that [queues](Demand::expected) may start.
+    pub fn may_start(self) -> bool {
+        self.0[MAY_START].load(SeqCst) != 0
+    }
+
+    /// Sets [`Seat::may_start`], for good.
+    pub fn let_start(self) {
+        self.0[MAY_START].store(1, SeqCst);
     }
 
     /// The futex on which a pager waits for grants.

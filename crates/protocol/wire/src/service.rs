@@ -92,6 +92,9 @@ pub struct Program {
     /// The name of the user that it asks to run as. Its processor blade grants that only in the place of root.
     #[n(3002)]
     pub user: Option<String>,
+    /// The room in its host's pool for which it waits before it starts.
+    #[n(3300)]
+    pub queue: Option<u64>,
 }
 
 impl Program {
@@ -217,7 +220,7 @@ impl Default for Program {
     fn default() -> Self {
         let cap = Cap::Fixed(CAP_BYTES_MIN);
         let (command, maps, memory_on, summary, volumes, folders) = Default::default();
-        let (shown_memory, declared, memory_max, cpu_weight, user) = Default::default();
+        let (shown_memory, declared, memory_max, cpu_weight, user, queue) = Default::default();
         Self {
             command,
             cap,
@@ -231,6 +234,7 @@ impl Default for Program {
             memory_max,
             cpu_weight,
             user,
+            queue,
         }
     }
 }
@@ -335,6 +339,7 @@ impl Launch {
                     memory_max: _,
                     cpu_weight: _,
                     user,
+                    queue: _,
                 } = program;
                 let mounts = volumes.iter().map(crate::encode).chain(folders.iter().flatten().map(crate::encode));
                 crate::encode(&(class, group, command, cap, maps, memory_on, summary)).len()

@@ -58,6 +58,8 @@ struct Reporter {
 
 struct Report {
     terms: Terms,
+    /// See [`Demand::expected`].
+    expected: u64,
     /// The serial of the last grant that the pager has been told of.
     obeyed: u64,
     last: Demand,
@@ -77,8 +79,9 @@ fn is_fixed(terms: Terms) -> bool {
 }
 
 impl Borrower {
-    pub fn new(task: &Task, pager: Arc<Pager>, terms: Terms) -> Self {
-        let state = Report { terms, obeyed: 0, last: Demand::default(), busy_until: Instant::now() + BUSY }.into();
+    pub fn new(task: &Task, pager: Arc<Pager>, terms: Terms, expected: u64) -> Self {
+        let state =
+            Report { terms, expected, obeyed: 0, last: Demand::default(), busy_until: Instant::now() + BUSY }.into();
         let reporter = Arc::new(Reporter { task: task.clone(), state });
         let watcher = Arc::downgrade(&reporter);
         pager.watch_demand(move |demand| watcher.upgrade().into_iter().for_each(|it| it.report(demand, true)));
@@ -178,11 +181,11 @@ impl Reporter {
     /// Publishes the pager's demand. With `is_news`, the pager has found that it has changed.
     fn report(&self, demand: paging::Demand, is_news: bool) {
         let (mut report, now) = (lock(&self.state), Instant::now());
-        let Report { terms, obeyed, last, .. } = *report;
+        let Report { terms, expected, obeyed, last, .. } = *report;
         let [least, used, wanted, held] =
             [demand.least, demand.used, demand.wanted, demand.held].map(|pages| pages.max(0).cast_unsigned() * PAGE);
         let max = terms.cap.max_bytes().unwrap_or(BYTES_MAX);
-        let own = Demand { obeyed, max, limit: terms.limit, ..Demand::default() };
+        let own = Demand { obeyed, max, limit: terms.limit, expected, ..Demand::default() };
         let new = if is_fixed(terms) {
             Demand { held: if held > terms.limit + FIXED_SLACK_BYTES { held } else { 0 }, ..own }
         } else {

@@ -68,6 +68,8 @@ pub struct Sizing {
     /// Whether the pool has yet to grant the floor with which the task started, and the present one.
     awaits_first_floor: bool,
     awaits_grant: bool,
+    /// The room for which it still waits to start.
+    queue: Option<u64>,
     /// What the user has been told keeps an automatic cap too low.
     told: Vec<Bound>,
 }
@@ -84,7 +86,7 @@ struct Limiter {
 
 impl Sizing {
     /// Sizes a program that has been started with the floor of `cap`.
-    pub fn new(task: &Task, cap: Cap, program: &mut ProcessTree) -> Self {
+    pub fn new(task: &Task, cap: Cap, queue: Option<u64>, program: &mut ProcessTree) -> Self {
         let floor = cap.floor_bytes();
         let limiter = (!matches!(cap, Cap::Fixed(_))).then(|| Limiter::new(cap, AUTO_FIRST_BYTES, program.reading()));
         program.set_stall_budget(cap.stall_budget());
@@ -98,10 +100,12 @@ impl Sizing {
                 task,
                 program.pager(),
                 Terms { cap: Cap::Fixed(floor), limit: floor, keeps_loan: false },
+                queue.unwrap_or(0),
             ),
             restraint: Restraint::default(),
             awaits_first_floor: true,
             awaits_grant: true,
+            queue,
             told: Vec::new(),
         };
         sizing.tick(task, program, false);
@@ -114,8 +118,15 @@ impl Sizing {
         !self.awaits_grant && self.limiter.as_ref().is_none_or(|it| it.auto.is_none_or(is_low))
     }
 
+    pub fn is_queued(&self) -> bool {
+        self.queue.is_some()
+    }
+
     /// Why the program may not start yet, if it may not.
     pub fn obstacle(&self) -> Option<String> {
+        if let Some(size) = self.queue.map(ByteSize) {
+            return Some(format!("it is queued until the pool has room for {size}; `fatewire pool` shows who has it"));
+        }
         self.awaits_first_floor.then(|| {
             let floor = ByteSize(self.cap.floor_bytes());
             format!("other tasks have yet to give back the memory for its {floor}; `fatewire pool` shows who owes it")
@@ -149,8 +160,9 @@ impl Sizing {
         let (cap, grant, floor) = (self.cap, seat.grant(), self.cap.floor_bytes());
         let lacks_floor = seat.is_sized() && grant.cap < floor;
         // A program must run to take a signal. It then has no more than its grant.
-        self.awaits_first_floor =
-            self.awaits_first_floor && lacks_floor && !page.stop_asked() && !program.was_told_to_end();
+        let may_wait = !page.stop_asked() && !program.was_told_to_end();
+        self.awaits_first_floor &= lacks_floor && may_wait;
+        self.queue = self.queue.filter(|_| may_wait && self.limiter.is_some() && !seat.may_start());
         let (mut limit, mut next) = (cap.max_bytes().unwrap_or(BYTES_MAX), Duration::MAX);
         if let Some(limiter) = &mut self.limiter {
             next = limiter.tick(cap, program, &self.restraint, waits_for_rack, || self.borrower.is_busy());
@@ -163,7 +175,7 @@ impl Sizing {
         }
         self.borrower.set_terms(Terms { cap, limit, keeps_loan: self.restraint.eviction_costs() });
         self.awaits_grant = if self.limiter.is_some() {
-            self.awaits_first_floor || !self.borrower.has_thread()
+            self.awaits_first_floor || self.is_queued() || !self.borrower.has_thread()
         } else {
             self.keep_fixed(limit, grant.serial, program);
             grant.cap != floor.min(BYTES_MAX)

@@ -107,10 +107,15 @@ impl Seated {
         self.period.is_some() || (is_owing && !self.claim.is_stuck)
     }
 
+    pub fn is_queued(&self) -> bool {
+        self.demand.expected > 0 && !self.member.control_page.seat().may_start()
+    }
+
     /// Writes the claim in the ledger, with the rest of `entry`.
     pub fn record(&mut self, ledger: &Ledger, entry: Entry) {
         let Member { pager, tenant, is_in_cgroup, .. } = self.member;
-        let entry = Entry { pager, tenant, is_in_cgroup, claim: self.claim, ..entry };
+        let (expected, is_queued) = (signed(self.demand.expected), self.is_queued());
+        let entry = Entry { pager, tenant, is_in_cgroup, expected, is_queued, claim: self.claim, ..entry };
         if let Some(place) = self.place.filter(|_| entry != self.entry) {
             self.entry = entry;
             ledger.write(place, &entry);
