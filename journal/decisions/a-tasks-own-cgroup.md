@@ -25,6 +25,22 @@ Only the last was built. The pager is inside the weight, so that a thrashing tas
 
 A cgroup v2 with processes cannot give controllers to children. Moving a login session's processes is not ours to do, so that is done only in a delegated cgroup.
 
+## Why not every task has one
+
+With a weight for each task, a full host is shared by task and not by thread. That was measured with `--cpu-weight 100` on each of 16 tenants (`bench-tenants.py crowd --pool --cores 16 --percents 50`,
+traced, Linux 6.18, at 23912f32), in three alternating runs. The native crowd had no cgroups in either.
+
+| Mix | Cgroups | Slowdown | The worst tenant | A cache's p99, ms | Remote faults, thousands |
+| --- | --- | --- | --- | --- | --- |
+| `others` | None | 1.74, 1.70, 1.56 | 2.28, 2.00, 1.91 | 57, 21, 24 | 145, 176, 117 |
+| | Each task | 1.38, 1.39, 1.37 | 1.72, 1.77, 2.02 | 33, 19, 25 | 57, 55, 75 |
+| `steady` | None | 2.31, 2.39, 1.83 | 3.66, 3.12, 2.42 | 18, 16, 17 | 669, 842, 540 |
+| | Each task | 2.61, 2.69, 2.95 | 3.54, 3.59, 3.90 | 14, 13, 14 | 1,022, 1,119, 1,152 |
+
+In `others`, Tarantool went from 1.4-1.7 to 1.0-1.1. Probably it no longer queues behind the builds' threads, ends early, and frees its memory. That would be a gain over the native crowd's sharing, and none of paging.
+`steady` faults half as much again, and the cause was not looked for. With one mix better and one worse, the costs decide: 18 ms for each start, a process for each task, `nice` without effect, and no real-time
+threads in a new cgroup of a kernel with `RT_GROUP_SCHED`. So only a task that asks gets one.
+
 ## `user`
 
 Only root becomes another user, and the processor blade decides that from the kernel's account or the operator's. The attempt stays root, as it already did for volumes. Its credentials stay root's too:

@@ -38,6 +38,7 @@ impl Rack {
             Query::Trials { service, is_warm } if *asker == Identity::Operator => {
                 Answer::Trials(self.trials(service, is_warm))
             }
+            Query::Programs => Answer::Services(self.all_programs(asker)),
             Query::Movable => Answer::Services(self.movable_services(asker)),
             Query::Trials { .. } => Answer::Trials(crate::invalid("only the operator may ask that")),
             Query::SharedUser { tenant, host, uid } => {
@@ -320,6 +321,8 @@ impl Rack {
             processor: self.state.part_name(processor).to_owned(),
             state: TaskHealth::Running,
             pid: None,
+            keeper_pid: None,
+            is_ready: false,
             blades: self.names(blades.iter().copied()),
             tenant,
             class,
@@ -334,6 +337,7 @@ impl Rack {
             gain_per_mib: 0.0,
             limited_by: None,
             remote_bytes: 0,
+            copied_bytes: 0,
             pinned_bytes: 0,
             faults: 0,
             remote_faults: 0,

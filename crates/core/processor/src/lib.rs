@@ -10,6 +10,7 @@ mod endings;
 mod fate;
 mod growth;
 mod handover;
+mod history;
 mod holds;
 mod host;
 mod machine;

@@ -4,6 +4,7 @@ mod rejoin;
 
 use crate::clients::Clients;
 use crate::endings::Batch;
+use crate::history::Histories;
 use crate::holds::Holds;
 use crate::host::{BlockingJob, Host, HostEvent};
 use crate::pending::Pending;
@@ -65,6 +66,7 @@ pub struct Processor<H> {
     ahead_of_rows: Vec<TaskId>,
     pub(crate) volumes: Volumes,
     pub(crate) wakers: Wakers,
+    pub(crate) histories: Histories,
     /// No task's timer runs out before this.
     pub(crate) tasks_due: Time,
     pub(crate) to_ring: Vec<TaskId>,
@@ -106,6 +108,7 @@ impl<H: Host> Processor<H> {
             ahead_of_rows: Vec::new(),
             volumes: Volumes::default(),
             wakers: Wakers::default(),
+            histories: Histories::default(),
             tasks_due: Time::NEVER,
             to_ring: Vec::new(),
             notified: String::new(),
@@ -357,6 +360,7 @@ impl<H: Host> Machine for Processor<H> {
         if self.tasks_due <= now {
             self.tasks_due = self.force_stops(now).min(self.signal_late_tasks(now));
         }
+        self.histories.tick(now, &self.tasks);
         self.answer_questions(now, io);
         if self.advance_shutdown(now) {
             self.exit = Some(Exit::Stopped);

@@ -3,6 +3,7 @@
 use crate::Processor;
 use crate::host::{BlockingJob, Host, HostEvent};
 use crate::task::{Stage, Task};
+use fatewire_wire::command::TaskKind;
 use fatewire_wire::control_page::{Gauge, Switch};
 use fatewire_wire::processor::{Answer, Question, Usage};
 use fatewire_wire::switch::ToSwitch;
@@ -34,9 +35,12 @@ impl<H: Host> Processor<H> {
             };
         let left = |task: &Task| task.stop_at.map_or(Duration::ZERO, |at| at.since(now));
         let answer = match question {
-            Question::Tasks => {
-                let visible = self.tasks.iter().filter(|(_, task)| acts_for(peer, &task.tenant) || is_part(peer));
-                Answer::Tasks(visible.filter_map(|(id, task)| self.usage(now, *id, task)).collect())
+            Question::Tasks => Answer::Tasks(self.usages(now, peer)),
+            Question::Borrowers => {
+                let with_history = |usage: Usage| (self.histories.of(usage.task), usage);
+                let tasks =
+                    self.usages(now, peer).into_iter().map(with_history).map(|(history, usage)| (usage, history));
+                Answer::Borrowers(tasks.collect(), self.host.pool())
             }
             Question::Ping => Answer::Pong(self.boot),
             Question::Echo(bytes) => Answer::Echo(bytes),
@@ -68,7 +72,6 @@ impl<H: Host> Processor<H> {
             Question::HasGeneration(tenant, generation) if *peer == Identity::Operator => {
                 Answer::Same(self.uplink.view().generation(&tenant) >= generation)
             }
-            Question::Pool => Answer::Pool(self.host.pool()),
             Question::SizePool(bytes) if *peer == Identity::Operator => {
                 self.host.size_pool(bytes);
                 Answer::Pool(self.host.pool())
@@ -128,7 +131,13 @@ impl<H: Host> Processor<H> {
         self.uplink.view().part_named(name).filter(|(_, row)| row.kind == PartKind::Switch).map(|_| name.as_str())
     }
 
-    fn usage(&self, now: Time, id: TaskId, task: &Task) -> Option<Usage> {
+    fn usages(&self, now: Time, peer: &Identity) -> Vec<Usage> {
+        let visible = self.tasks.iter().filter(|(_, task)| acts_for(peer, &task.tenant) || is_part(peer));
+        let unready = self.services.unready(&self.tasks);
+        visible.filter_map(|(id, task)| self.usage(now, *id, task, !unready.contains(id))).collect()
+    }
+
+    fn usage(&self, now: Time, id: TaskId, task: &Task, passes_check: bool) -> Option<Usage> {
         let opener = self.host.pid(task.client?);
         let waiting = if task.stage == Stage::Closing {
             Some("it has stopped, and a controller majority has yet to record its end".into())
@@ -151,9 +160,12 @@ impl<H: Host> Processor<H> {
         let program = u32::try_from(task.control_page.gauge(Gauge::Pid).load(Relaxed))
             .ok()
             .filter(|_| task.stage == Stage::Running);
+        let pid = if task.runs_program() { program.unwrap_or(0) } else { opener };
         Some(Usage {
             task: id,
-            pid: if task.runs_program() { program.unwrap_or(0) } else { opener },
+            pid,
+            keeper: (task.kind != TaskKind::Library).then_some(opener),
+            is_ready: pid != 0 && task.stage == Stage::Running && task.stop_at.is_none() && passes_check,
             paging: task.cap_state.amend(task.control_page.paging()),
             standing: task.runs_program().then(|| task.cap_state.standing(task.control_page.seat())),
             waiting,

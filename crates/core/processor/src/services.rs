@@ -119,6 +119,13 @@ impl Attempt {
 }
 
 impl Services {
+    /// The tasks of the attempts that have a check of readiness, and do not pass it now.
+    pub fn unready(&self, tasks: &BTreeMap<TaskId, crate::task::Task>) -> std::collections::BTreeSet<TaskId> {
+        let finding = |id: &TaskId| tasks.get(id).map(|it| Checks::of(&it.control_page).finding());
+        let checked = self.attempts.values().filter(|it| it.row.launch.declared().is_some()).filter_map(|it| it.task);
+        checked.filter(|id| !matches!(finding(id), Some(Finding::Ready | Finding::Steady))).collect()
+    }
+
     pub fn new() -> Self {
         Self { attempts: BTreeMap::new(), exits: VecDeque::new(), past: VecDeque::new(), over: Batch::new() }
     }

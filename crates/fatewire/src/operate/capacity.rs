@@ -6,8 +6,8 @@ use crate::cli::Global;
 use crate::units::show_size;
 use fatewire_control_state::capacity::{Blade, Capacity};
 use fatewire_control_state::query::{Answer, Query};
-use fatewire_control_state::status::Status;
-use fatewire_wire::RackId;
+use fatewire_control_state::status::{Status, TaskStatus};
+use fatewire_wire::{Identity, RackId};
 use serde::Serialize;
 use serde_json::json;
 use std::collections::BTreeMap;
@@ -29,6 +29,39 @@ struct Host {
     blades_bytes: u64,
     /// What its memory blades may still take.
     spare_bytes: Option<u64>,
+}
+
+/// What paging saves, over all the racks that are shown.
+#[derive(Serialize)]
+struct Saving {
+    /// The programs' pages, each once, which they would all keep local by themselves.
+    programs_bytes: u64,
+    /// The DRAM that they take with their pagers, and all that the memory blades take.
+    dram_bytes: u64,
+    /// It is negative if the copies take more than packing saves.
+    saved_bytes: i64,
+}
+
+impl Saving {
+    fn of(hosts: &BTreeMap<&str, Host>, status: &Status) -> Self {
+        let pages = |it: &TaskStatus| {
+            let own = it.local_bytes.saturating_sub(it.local.overhead_bytes).saturating_sub(it.local.compressed_bytes);
+            own.saturating_add(it.remote_bytes.saturating_sub(it.copied_bytes))
+        };
+        let programs_bytes = status.tasks.iter().map(pages).fold(0, u64::saturating_add);
+        let dram_bytes = hosts.values().flat_map(|it| [it.tasks_bytes, it.blades_bytes]).fold(0, u64::saturating_add);
+        Self {
+            programs_bytes,
+            dram_bytes,
+            saved_bytes: programs_bytes.cast_signed().saturating_sub_unsigned(dram_bytes),
+        }
+    }
+
+    fn row(&self) -> [String; 3] {
+        let saved =
+            format!("{}{}", if self.saved_bytes < 0 { "-" } else { "" }, show_size(self.saved_bytes.unsigned_abs()));
+        [show_size(self.programs_bytes), show_size(self.dram_bytes), saved]
+    }
 }
 
 pub fn of_rack(session: &mut Session, rack: RackId) -> anyhow::Result<Capacity> {
@@ -61,10 +94,12 @@ pub fn run(global: &Global, _: Args) -> anyhow::Result<()> {
     fatewire_controller::add_usage(&session.credentials, &mut status, PROCESSOR_PATIENCE)?;
     let (hosts, shortfalls) = (hosts(&racks, &status), Vec::from_iter(racks.iter().flat_map(Capacity::shortfalls)));
     let blades = || racks.iter().flat_map(|rack| &rack.blades);
+    // A tenant sees all that the blades use, and only its own programs.
+    let saving = (session.credentials.identity() == Identity::Operator).then(|| Saving::of(&hosts, &status));
     let room = |it: &Capacity| json!({ "rack": it.rack, "region_room_bytes": it.region_room_bytes, "volume_room_bytes": it.volume_room_bytes });
     let value = json!({
         "racks": Vec::from_iter(racks.iter().map(room)), "hosts": hosts, "blades": Vec::from_iter(blades()),
-        "shortfalls": shortfalls,
+        "shortfalls": shortfalls, "saving": saving,
     });
     global.print(&value, || {
         let rack =
@@ -91,6 +126,7 @@ pub fn run(global: &Global, _: Args) -> anyhow::Result<()> {
         sections([
             table("RACK,ROOM FOR REGIONS,ROOM FOR VOLUMES", racks.iter().map(rack)),
             table("HOST,TASKS USE,BLADES USE,SPARE", hosts.iter().map(host)),
+            table("PROGRAMS HOLD,DRAM USED,DRAM SAVED", saving.iter().map(Saving::row)),
             table("BLADE,KIND,HOST,SIZE,PLACED,USED,TAKES COPIES", blades().map(blade)),
             table("DISK-MEMORY BLADE,SPARE ON DISK,WRITTEN,WRITTEN A DAY", blades().filter_map(disk)),
             shortfalls.iter().flat_map(|it| [&it.warning, "\n"]).collect(),

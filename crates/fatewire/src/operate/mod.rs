@@ -8,6 +8,7 @@ pub mod fabric;
 pub mod fate;
 mod hosts;
 pub mod mount;
+mod outdated;
 pub mod paging;
 pub mod parts;
 pub mod pool;

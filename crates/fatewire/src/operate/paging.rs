@@ -1,13 +1,36 @@
-//! Formats a task's paging statistics for `status`, `top` and `run --summary`.
+//! Formats a task's paging statistics for `status`, `top`, `pool` and `run --summary`.
 
 use super::table::{cell, table};
 use crate::units::show_size;
 use fatewire_control_state::status::TaskStatus;
+use fatewire_controller::History;
+use fatewire_wire::pool::HISTORY_SAMPLES;
 use fatewire_wire::usage::LocalMemory;
 
 /// A share from 0 to 1, such as `4.2%`.
 pub fn percent(share: f64) -> String {
     format!("{:.1}%", share * 100.0)
+}
+
+/// The samples for which one bar of a chart stands, which makes 15 seconds.
+const SAMPLES_PER_BAR: usize = 3;
+const BARS: [char; 8] = ['▁', '▂', '▃', '▄', '▅', '▆', '▇', '█'];
+
+/// Charts of a task's loan, against the highest that it had, and of its stalled share. The present is on the right.
+pub fn charts(History { loan_bytes, stall_share }: &History) -> [String; 2] {
+    let most = loan_bytes.iter().copied().fold(1, u64::max);
+    [chart(&Vec::from_iter(loan_bytes.iter().map(|it| *it as f64 / most as f64))), chart(stall_share)]
+}
+
+/// Each bar shows the highest of its `shares`. `_` is none, and `.` a time before the task's first sample.
+fn chart(shares: &[f64]) -> String {
+    let bar = |shares: &[f64]| {
+        let highest = shares.iter().copied().fold(0.0, f64::max);
+        let reached = (0..).zip(BARS).take_while(|(level, _)| highest * BARS.len() as f64 > f64::from(*level));
+        reached.last().map_or('_', |(_, bar)| bar)
+    };
+    let bars = shares.rchunks(SAMPLES_PER_BAR).map(bar).chain(std::iter::repeat('.'));
+    Vec::from_iter(bars.take(HISTORY_SAMPLES / SAMPLES_PER_BAR)).into_iter().rev().collect()
 }
 
 /// The task's cap, with its `--local` if it may borrow.
@@ -52,4 +75,12 @@ pub fn paging_table(tasks: Vec<&&TaskStatus>) -> String {
         "PAGED TASK,TENANT,CAP,STALL,STALLED,FAULTS,REMOTE FAULTS,FOLLOWED BY,LOCAL MEMORY",
         tasks.into_iter().map(row),
     )
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_chart_ends_at_the_present_and_hides_no_peak() {
+        assert_eq!(super::chart(&[0.5, 0.0, 0.0, 0.0, 0.0, 1.0, 0.0, 0.0, 0.0, 0.001]), "........▄_█▁");
+    }
 }

@@ -1,14 +1,14 @@
 //! `fatewire pool`.
 
 use super::Session;
-use super::paging::{percent, range};
+use super::paging::{charts, percent, range};
 use super::table::{cell, sections, table, word};
 use crate::cli::Global;
 use crate::units::show_size;
 use anyhow::{Context, bail};
 use fatewire_config::Config;
 use fatewire_control_state::status::{PartHealth, Status, TaskStatus};
-use fatewire_controller::{add_usage, ask_for_pool};
+use fatewire_controller::{History, add_usage_and_pools, ask_for_pool};
 use fatewire_wire::command::Command;
 use fatewire_wire::pool::Totals;
 use fatewire_wire::processor::Question;
@@ -41,19 +41,20 @@ pub fn run(global: &Global, Args { size }: Args) -> anyhow::Result<()> {
         resize(&mut session, &config)?;
     }
     let mut status = host_status(&mut session)?;
-    let totals = ask(&session, &status, &Question::Pool)?;
-    add_usage(&session.credentials, &mut status, PROCESSOR_PATIENCE)?;
+    let pools = add_usage_and_pools(&session.credentials, &mut status, PROCESSOR_PATIENCE)?;
+    let totals = *pools.hosts.get(&session.config.host).with_context(|| silence(&session))?;
     let mut tasks = Vec::from_iter(status.tasks.iter().filter(|task| task.local_floor_bytes > 0));
     tasks.sort_by_key(|task| (Reverse(task.loan_bytes), Reverse(task.local_floor_bytes)));
 
     let (mut value, used_bytes) = (json!(totals), tasks.iter().map(|task| task.local_bytes).sum());
     value["used_bytes"] = json!(used_bytes);
-    (value["host"], value["tasks"]) = (json!(session.config.host), tasks.iter().copied().map(task_value).collect());
+    (value["host"], value["tasks"]) =
+        (json!(session.config.host), tasks.iter().map(|it| task_value(it, &pools.history_of(it))).collect());
     global.print(&value, || {
-        let header = "TASK,TENANT,LOCAL,LOAN,OWED,USED,REMOTE,STALL,A MIB SAVES,LIMITED BY";
+        let header = "TASK,TENANT,LOCAL,LOAN,LAST 3 MIN,OWED,USED,REMOTE,STALL,LAST 3 MIN,A MIB SAVES,LIMITED BY";
         sections([
             summary(&session.config.host, &totals, used_bytes),
-            table(header, tasks.iter().copied().map(task_row)),
+            table(header, tasks.iter().map(|it| task_row(it, &pools.history_of(it)))),
         ])
     })
 }
@@ -91,7 +92,11 @@ fn ask(session: &Session, status: &Status, question: &Question) -> anyhow::Resul
     let live = status.parts.iter().filter(|part| part.state != PartHealth::Dead);
     let processors = live.map(|part| (part.name.clone(), part.address));
     let totals = ask_for_pool(&session.credentials, processors, question, PROCESSOR_PATIENCE)?;
-    totals.with_context(|| format!("no processor blade of {} answers; see `fatewire status`", session.config.host))
+    totals.with_context(|| silence(session))
+}
+
+fn silence(session: &Session) -> String {
+    format!("no processor blade of {} answers; see `fatewire status`", session.config.host)
 }
 
 fn summary(host: &str, totals: &Totals, used_bytes: u64) -> String {
@@ -102,16 +107,20 @@ fn summary(host: &str, totals: &Totals, used_bytes: u64) -> String {
     table("HOST,POOL,FLOORS,LENT,OWED,FREE,USED", [[host.to_owned(), size].into_iter().chain(figures)])
 }
 
-fn task_value(task: &TaskStatus) -> serde_json::Value {
+fn task_value(task: &TaskStatus, history: &History) -> serde_json::Value {
     const FIELDS: &str = "name tenant processor local_floor_bytes local_max_bytes local_limit_bytes loan_bytes owed_bytes \
                           local_bytes remote_bytes stall_share stall_budget gain_per_mib limited_by";
     let all = json!(task);
-    FIELDS.split(' ').map(|field| (field, all[field].clone())).collect()
+    FIELDS.split(' ').map(|field| (field, all[field].clone())).chain([("history", json!(history))]).collect()
 }
 
-fn task_row(task: &TaskStatus) -> impl Iterator<Item = String> {
-    let sizes = [task.loan_bytes, task.owed_bytes, task.local_bytes, task.remote_bytes].map(show_size);
+fn task_row(task: &TaskStatus, history: &History) -> impl Iterator<Item = String> + use<> {
+    let [loans, stalls] = charts(history);
+    let sizes = [task.owed_bytes, task.local_bytes, task.remote_bytes].map(show_size);
     let gain = cell(task.limited_by.map(|_| format!("{:.2} ms/s", task.gain_per_mib * 1e3)));
-    let reasons = [percent(task.stall_share), gain, cell(task.limited_by.map(|bound| word(&bound)))];
-    [task.name.clone(), task.tenant.clone(), range(task)].into_iter().chain(sizes).chain(reasons)
+    let reasons = [percent(task.stall_share), stalls, gain, cell(task.limited_by.map(|bound| word(&bound)))];
+    [task.name.clone(), task.tenant.clone(), range(task), show_size(task.loan_bytes), loans]
+        .into_iter()
+        .chain(sizes)
+        .chain(reasons)
 }

@@ -1,6 +1,7 @@
 //! `fatewire status`.
 
 use super::Session;
+use super::outdated::Outdated;
 use super::paging::{by_stall, paging_table};
 use super::region::region_table;
 use super::table::{cell, sections, some_of, table, word};
@@ -9,7 +10,7 @@ use crate::units::show_size;
 use fatewire_control_state::status::{
     PartHealth, PartStatus, RackStatus, RegionHealth, Status, TaskHealth, TaskStatus,
 };
-use fatewire_net::now;
+use fatewire_net::{Credentials, now};
 use std::time::Duration;
 
 /// The timeout for the controller and the switches. Together with `PROCESSOR_PATIENCE` it keeps `status` under a
@@ -35,12 +36,25 @@ pub struct Args {
 }
 
 pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
-    let status = read(global, &mut Session::open(global)?)?;
-    global.print(&status, || show(&status, args.all))
+    let mut session = Session::open(global)?;
+    let (status, ()) = read(global, &mut session, fatewire_controller::add_usage)?;
+    let report = Report { status: &status, older_binary: Outdated::find(&status, &session.config.host) };
+    global.print(&report, || show(&report, args.all))
 }
 
-/// The status of the rack that was asked for, or else of all, with what their processor blades know of the tasks.
-pub fn read(global: &Global, session: &mut Session) -> anyhow::Result<Status> {
+#[derive(serde::Serialize)]
+struct Report<'a> {
+    #[serde(flatten)]
+    status: &'a Status,
+    older_binary: Outdated<'a>,
+}
+
+/// The status of the rack that was asked for, or else of all, with what `add` gets from their processor blades.
+pub fn read<T>(
+    global: &Global,
+    session: &mut Session,
+    add: fn(&Credentials, &mut Status, Duration) -> std::io::Result<T>,
+) -> anyhow::Result<(Status, T)> {
     let (start, slack) = (now(), session.config.timing.slack());
     let within = CONTROLLER_PATIENCE + slack * 4;
     let mut status = if session.covers_unlisted_racks(global) {
@@ -50,8 +64,8 @@ pub fn read(global: &Global, session: &mut Session) -> anyhow::Result<Status> {
     };
     let spare = CONTROLLER_PATIENCE.saturating_sub(now().since(start));
     fatewire_net::raise_descriptor_limit();
-    fatewire_controller::add_usage(&session.credentials, &mut status, PROCESSOR_PATIENCE + spare + slack * 2)?;
-    Ok(status)
+    let added = add(&session.credentials, &mut status, PROCESSOR_PATIENCE + spare + slack * 2)?;
+    Ok((status, added))
 }
 
 /// A table of at most [`ROWS_MAX`] rows. If there are more, those that need attention come first.
@@ -65,7 +79,7 @@ fn brief<T>(rows: &[T], all: bool, fine: impl Fn(&T) -> bool, table: impl Fn(Vec
     format!("{}and {} more; --all lists them", table(shown), rows.len() - ROWS_MAX)
 }
 
-fn show(status: &Status, all: bool) -> String {
+fn show(Report { status, older_binary }: &Report<'_>, all: bool) -> String {
     let (running, mut ended): (Vec<_>, Vec<_>) =
         status.tasks.iter().partition(|task| task.state == TaskHealth::Running);
     if !all {
@@ -85,6 +99,7 @@ fn show(status: &Status, all: bool) -> String {
     sections([
         status.racks.iter().map(|rack| headline(status, rack) + "\n").collect(),
         status.racks.iter().filter_map(super::fabric::note).collect(),
+        older_binary.lines(),
         brief(&troubled, all, |_| false, |lines| lines.into_iter().map(|line| format!("{line}\n")).collect()),
         brief(&status.parts, all, |part| part.state == PartHealth::Live && !part.drained, part_table),
         brief(&running, all, |task| task_note(task).is_none(), running_table),

@@ -5,6 +5,7 @@ use super::{Session, paging, status};
 use crate::cli::Global;
 use crate::units::{self, show_size};
 use fatewire_control_state::status::{Status, TaskStatus};
+use fatewire_controller::{History, Pools, add_usage_and_pools};
 use fatewire_wire::{RackId, TaskId};
 use serde::Serialize;
 use std::collections::BTreeMap;
@@ -59,6 +60,7 @@ struct Row<'a> {
     /// A task that was not in the last listing has no rates yet.
     faults_per_second: Option<f64>,
     remote_faults_per_second: Option<f64>,
+    history: History,
 }
 
 /// The counts of faults in the last listing, and its time.
@@ -70,12 +72,17 @@ impl Counts {
         Self(Instant::now(), paging::by_stall(&status.tasks).into_iter().map(count).collect())
     }
 
-    fn listing<'a>(&self, status: &'a Status) -> Listing<'a> {
+    fn listing<'a>(&self, status: &'a Status, pools: &Pools) -> Listing<'a> {
         let seconds = self.0.elapsed().as_secs_f64();
         let row = |task: &'a TaskStatus| {
             let before = self.1.get(&(task.rack, task.id));
             let rate = |now: u64, index: usize| before.map(|before| now.saturating_sub(before[index]) as f64 / seconds);
-            Row { task, faults_per_second: rate(task.faults, 0), remote_faults_per_second: rate(task.remote_faults, 1) }
+            Row {
+                task,
+                faults_per_second: rate(task.faults, 0),
+                remote_faults_per_second: rate(task.remote_faults, 1),
+                history: pools.history_of(task),
+            }
         };
         let stale =
             status.racks.iter().filter_map(|rack| Some(format!("rack {}: {}", rack.rack, rack.stale.as_ref()?)));
@@ -90,16 +97,16 @@ pub fn run(global: &Global, Args { interval, count, follow }: Args) -> anyhow::R
     let mut session = Session::open(global)?;
     let is_live = std::io::stdout().is_terminal() && !global.json;
     let count = count.map_or(if is_live || follow { u64::MAX } else { 1 }, NonZeroU64::get);
-    let first = status::read(global, &mut session)?;
+    let (first, pools) = status::read(global, &mut session, add_usage_and_pools)?;
     if is_live {
-        draw(&show(&Counts::of(&Status::default()).listing(&first)))?;
+        draw(&show(&Counts::of(&Status::default()).listing(&first, &pools)))?;
     }
     let mut counts = Counts::of(&first);
     for _ in 0..count {
         std::thread::sleep(interval);
-        match status::read(global, &mut session) {
-            Ok(status) => {
-                let listing = std::mem::replace(&mut counts, Counts::of(&status)).listing(&status);
+        match status::read(global, &mut session, add_usage_and_pools) {
+            Ok((status, pools)) => {
+                let listing = std::mem::replace(&mut counts, Counts::of(&status)).listing(&status, &pools);
                 if is_live { draw(&show(&listing))? } else { global.print(&listing, || show(&listing))? }
             }
             // On a terminal an error is shown and `top` keeps running, since users watch it most when a rack is in
@@ -112,13 +119,30 @@ pub fn run(global: &Global, Args { interval, count, follow }: Args) -> anyhow::R
 }
 
 fn show(Listing { warnings, tasks }: &Listing<'_>) -> String {
-    let row = |Row { task, faults_per_second, remote_faults_per_second }: &Row<'_>| {
+    let row = |Row { task, faults_per_second, remote_faults_per_second, history }: &Row<'_>| {
         let [faults, remote_faults] = [faults_per_second, remote_faults_per_second].map(|it| cell(it.map(f64::round)));
         let [local, loan, remote] = [task.local_bytes, task.loan_bytes, task.remote_bytes].map(show_size);
         let (stall, cap, why) = (paging::percent(task.stall_share), paging::cap(task), paging::reasons(&task.local));
-        [task.name.clone(), task.tenant.clone(), stall, faults, remote_faults, local, cap, loan, remote, why]
+        let [loans, stalls] = paging::charts(history);
+        [
+            task.name.clone(),
+            task.tenant.clone(),
+            stall,
+            stalls,
+            faults,
+            remote_faults,
+            local,
+            cap,
+            loan,
+            loans,
+            remote,
+            why,
+        ]
     };
-    let rows = table("TASK,TENANT,STALL,FAULTS/S,REMOTE/S,LOCAL,CAP,LOAN,REMOTE,LOCAL MEMORY", tasks.iter().map(row));
+    let rows = table(
+        "TASK,TENANT,STALL,LAST 3 MIN,FAULTS/S,REMOTE/S,LOCAL,CAP,LOAN,LAST 3 MIN,REMOTE,LOCAL MEMORY",
+        tasks.iter().map(row),
+    );
     let warnings: String = warnings.iter().map(|warning| format!("{warning}\n")).collect();
     warnings + if rows.is_empty() { "no program is running" } else { &rows }
 }

@@ -1,7 +1,7 @@
 //! Turns the runtime's environment and the annotations of a container's bundle into `run`'s options.
 //!
 //! The runtime has the operator's rights, and an annotation may come from an image or from any user of the manager. So by itself
-//! one decides only the container's cap. The operator sets or permits the rest in the runtime's *wrapper*.
+//! one decides only the container's cap and its task's name. The operator sets or permits the rest in the runtime's *wrapper*.
 
 use crate::cli::{Global, TaskArgs};
 use crate::tasks::cap::CapArgs;
@@ -14,7 +14,7 @@ use std::path::Path;
 pub const PREFIX: &str = "fatewire.";
 const STOP_SIGNAL: &str = "org.opencontainers.image.stopSignal";
 /// The options that any annotation may give.
-const FREE: [&str; 2] = ["local", "stall"];
+const FREE: [&str; 3] = ["local", "stall", "name"];
 /// The options that the wrapper sets or permits.
 const GUARDED: [&str; 7] = ["dir", "rack", "tenant", "fate", "group", "on", "memory-on"];
 /// Holds words that permit an annotation: its name for any value, or `NAME=VALUE` for one.

@@ -1,6 +1,7 @@
 //! A host's pool of local memory, on real processes. The law and the arbiters' races are tested in `fatewire-pool`.
 
 use crate::harness::{Background, Cluster, FATEWIRE, wait_until};
+use crate::page::{look_at, request};
 use crate::tenant::{SMALL, build};
 use serde_json::Value;
 use std::io::Write;
@@ -87,5 +88,69 @@ fn a_pool_keeps_its_size_and_its_grants_through_restarts_and_is_resized_while_ta
     assert_eq!((task.local_floor_bytes, task.local_max_bytes), (10 * MIB, Some(14 * MIB)));
     cluster.ok(&["resize", "batch", "--local", "16MiB"]);
     wait_until("the loan to end", || figure(&cluster, "held_bytes") == 16 * MIB);
+    assert_eq!(borrower.finish().ok(), "filled\nright\n");
+}
+
+#[test]
+fn racks_on_one_host_lend_from_one_pool_and_each_promises_its_part() {
+    let cluster = Cluster::up_with(&[SMALL, &["--racks", "2", "--local-pool", "64MiB"]].concat());
+    let borrower = borrow(&cluster, "batch", "r0-proc0", 40);
+    cluster.wait_task("batch", |task| task.local.paged_bytes >= 40 * MIB);
+    cluster.run(&["run", "--rack", "1", "--local", "33MiB..", "--", "true"]).refused("32.0 MiB");
+
+    let cache = cluster.ok(&["run", "--rack", "1", "--local", "32MiB", "--", FATEWIRE, "pool", "--json"]);
+    let pool: Value = serde_json::from_str(&cache).unwrap();
+    let batch = pool["tasks"].as_array().unwrap().iter().find(|task| task["name"] == "batch").unwrap();
+    assert_eq!([&pool["size_bytes"], &pool["floors_bytes"]], [64 * MIB, 40 * MIB]);
+    assert!(batch["local_limit_bytes"].as_u64().unwrap() <= 32 * MIB && batch["remote_bytes"] != 0, "{pool}");
+    assert_eq!(borrower.finish().ok(), "filled\nright\n");
+}
+
+#[test]
+fn the_operator_sees_floors_loans_and_their_past_and_a_tenant_only_its_own() {
+    let cluster = up("64MiB");
+    cluster.ok(&["run", "--detach", "--tenant", "alice", "--name", "cache", "--local", "16MiB", "--", "sleep", "999"]);
+    let borrower = borrow(&cluster, "batch", "r0-proc0", 64);
+    let batch = || cluster.json::<Value>(&["pool"])["tasks"][0].take();
+    wait_until("a sample of its whole loan", || {
+        batch()["history"]["loan_bytes"].as_array().unwrap().iter().rev().skip(1).any(|it| *it == 40 * MIB)
+    });
+    cluster.ok(&["resize", "batch", "--local", "8MiB..12MiB"]);
+    wait_until("the present to end its history", || {
+        batch()["history"]["loan_bytes"].as_array().unwrap().last().unwrap() == 4 * MIB
+    });
+    for command in [&["pool"][..], &["top", "--interval", "100ms"]] {
+        let text = cluster.ok(command);
+        let row = |name| text.lines().position(|it| it.starts_with(name) && it.contains("...")).unwrap();
+        assert!(row("batch ") < row("cache ") && text.lines().nth(row("batch ")).unwrap().contains('█'), "{text}");
+    }
+
+    let (mut browser, _) = look_at(&cluster);
+    browser.wait_text("#pool-localhost", "24 MiB of floors · 4 MiB lent");
+    browser.wait_text("#pools tbody tr:first-child", "batchdefault8 MiB4 MiB");
+    browser.wait_text("#pools [data-borrower=cache]", "16 MiBfixed cap");
+    browser.wait_text("#tasks [data-task=batch]", "floor 8 MiB + loan 4 MiB");
+    let chart = "(it => it.height / it.width)(document.querySelector('[data-borrower=batch] .lent polygon').getBBox())";
+    assert!(browser.evaluate(chart).as_f64().unwrap() > 0.1);
+    browser.open(cluster.ok(&["page", "--tenant", "alice"]).trim());
+    browser.wait_text("#viewer", "tenant alice");
+    assert!(!browser.wait_text("#pools", "cache").contains("batch"));
+
+    let page = cluster.json::<Value>(&["page"]);
+    let metrics = request(page["url"].as_str().unwrap(), "GET /metrics", page["token"].as_str().unwrap());
+    let cache = r#"rack="0",tenant="alice",task="cache""#;
+    for sample in [
+        format!("pool_floors_bytes{{host=\"localhost\"}} {}\n", 24 * MIB),
+        format!("service_ready{{{cache}}} 1\n"),
+        format!("service_restarts_total{{{cache}}} 0\n"),
+        format!("service_placed{{{cache},host=\"localhost\""),
+    ] {
+        assert!(metrics.contains(&format!("fatewire_{sample}")), "{sample} is not in {metrics}");
+    }
+
+    let saving = cluster.json::<Value>(&["capacity"])["saving"].take();
+    let [programs, dram, saved] =
+        ["programs_bytes", "dram_bytes", "saved_bytes"].map(|it| saving[it].as_i64().unwrap());
+    assert!((40 << 20..80 << 20).contains(&programs) && dram > 0 && saved == programs - dram, "{saving}");
     assert_eq!(borrower.finish().ok(), "filled\nright\n");
 }

@@ -24,7 +24,7 @@ pub use leaving::Process;
 pub use log_types::ReplicaId;
 pub use raft::disk::DiskError;
 pub use roster::Reports;
-pub use usage::{add_usage, ask_for_pool, ask_for_tasks};
+pub use usage::{History, Pools, add_usage, add_usage_and_pools, ask_for_pool, ask_for_tasks};
 
 use fatewire_config::Config;
 use fatewire_net::emulation::{Emulated, Emulator};

@@ -1,10 +1,10 @@
 //! Asks for what only blades know: each task's process id, memory and stall time, and the memory that pages really take.
 
 use fatewire_control_state::capacity::Capacity;
-use fatewire_control_state::status::{PartHealth, Status};
+use fatewire_control_state::status::{PartHealth, PartStatus, Status, TaskStatus};
 use fatewire_net::{Credentials, Driver, LinkError, now};
 use fatewire_wire::blade::{FromBlade, ToBlade};
-use fatewire_wire::pool::{BYTES_MAX, Standing, Totals};
+use fatewire_wire::pool::{BYTES_MAX, Sample, Standing, Totals};
 use fatewire_wire::processor::{Answer, Question, Usage};
 use fatewire_wire::view::PartKind;
 use fatewire_wire::{Endpoint, Event, Io, Lane, PAGE_SIZE, RackId, TaskId, decode};
@@ -80,13 +80,73 @@ fn ask_all<T: Clone>(
     Ok(answers)
 }
 
+/// The hosts' pools of local memory, and their tasks' recent past.
+#[derive(Default)]
+pub struct Pools {
+    /// Each host's, unless none of its processor blades has answered.
+    pub hosts: BTreeMap<String, Totals>,
+    samples: BTreeMap<(RackId, TaskId), Vec<Sample>>,
+}
+
+/// A task's figures at every [`HISTORY_PERIOD`](fatewire_wire::pool::HISTORY_PERIOD), oldest first, and then its present ones.
+#[derive(Debug, serde::Serialize)]
+#[allow(missing_docs, reason = "the fields are those of `TaskStatus`")]
+pub struct History {
+    pub loan_bytes: Vec<u64>,
+    pub stall_share: Vec<f64>,
+}
+
+impl Pools {
+    /// The history of a task whose usage was added with these.
+    pub fn history_of(&self, task: &TaskStatus) -> History {
+        let past = self.samples.get(&(task.rack, task.id)).into_iter().flatten();
+        let all =
+            past.map(|it| (it.loan_bytes, it.stall_share.fraction())).chain([(task.loan_bytes, task.stall_share)]);
+        let (loan_bytes, stall_share) = all.unzip();
+        History { loan_bytes, stall_share }
+    }
+}
+
+/// Works like [`add_usage`], and asks the processor blades without tasks too.
+pub fn add_usage_and_pools(credentials: &Credentials, status: &mut Status, time_limit: Duration) -> io::Result<Pools> {
+    let is_asked = |part: &PartStatus| part.kind == PartKind::Processor && part.state != PartHealth::Dead;
+    let asked = Vec::from_iter(status.parts.iter().filter(|it| is_asked(it)));
+    let read =
+        |frame: &[u8]| if let Ok(Answer::Borrowers(tasks, pool)) = decode(frame) { Some((tasks, pool)) } else { None };
+    let addresses = asked.iter().map(|part| (part.name.clone(), part.address));
+    let (answers, mut pools) =
+        (ask_all(credentials, addresses, &Question::Borrowers, read, time_limit)?, Pools::default());
+    let split = |(part, answer): (&PartStatus, Result<(Vec<(Usage, _)>, _), _>)| {
+        let (tasks, totals) = answer?;
+        pools.hosts.insert(part.host.clone(), totals);
+        let keep = |(usage, samples): (Usage, _)| {
+            pools.samples.insert((part.rack, usage.task), samples);
+            usage
+        };
+        Ok(tasks.into_iter().map(keep).collect())
+    };
+    let answers = asked.into_iter().zip(answers).map(split).collect();
+    merge(status, is_asked, answers);
+    Ok(pools)
+}
+
 /// Asks every processor blade that runs tasks, and blocks for at most `time_limit`.
 pub fn add_usage(credentials: &Credentials, status: &mut Status, time_limit: Duration) -> io::Result<()> {
-    let busy: Vec<_> =
-        status.parts.iter_mut().filter(|part| part.tasks > 0 && part.state != PartHealth::Dead).collect();
-    let answers = ask_for_tasks(credentials, busy.iter().map(|part| (part.name.clone(), part.address)), time_limit)?;
+    let is_busy = |part: &PartStatus| part.tasks > 0 && part.state != PartHealth::Dead;
+    let busy = status.parts.iter().filter(|it| is_busy(it)).map(|part| (part.name.clone(), part.address));
+    let answers = ask_for_tasks(credentials, busy, time_limit)?;
+    merge(status, is_busy, answers);
+    Ok(())
+}
+
+/// Puts into `status` the answers of the parts that were asked, which are in the same order.
+fn merge(
+    status: &mut Status,
+    was_asked: impl Fn(&PartStatus) -> bool,
+    answers: Vec<Result<Vec<Usage>, io::ErrorKind>>,
+) {
     let mut usages = BTreeMap::<(RackId, TaskId), Usage>::new();
-    for (part, answer) in busy.into_iter().zip(answers) {
+    for (part, answer) in status.parts.iter_mut().filter(|it| was_asked(it)).zip(answers) {
         match answer {
             Ok(tasks) => {
                 usages.extend(tasks.into_iter().map(|usage| ((part.rack, usage.task), usage)));
@@ -103,8 +163,12 @@ pub fn add_usage(credentials: &Credentials, status: &mut Status, time_limit: Dur
         }
     }
     for task in &mut status.tasks {
-        let Some(Usage { pid, paging, standing, waiting, .. }) = usages.remove(&(task.rack, task.id)) else { continue };
+        let Some(Usage { pid, keeper, is_ready, paging, standing, waiting, .. }) = usages.remove(&(task.rack, task.id))
+        else {
+            continue;
+        };
         task.pid = Some(pid).filter(|pid| *pid != 0);
+        (task.keeper_pid, task.is_ready) = (keeper, is_ready);
         // For a held task, keep the switch's explanation. The switch knows whose death the task is held for, and the
         // task does not.
         task.waiting = waiting.filter(|_| !task.held).or(task.waiting.take());
@@ -112,6 +176,7 @@ pub fn add_usage(credentials: &Credentials, status: &mut Status, time_limit: Dur
         task.pinned_bytes = paging.local.pinned_bytes();
         task.local = paging.local;
         task.remote_bytes = paging.remote_bytes;
+        task.copied_bytes = paging.copied_bytes;
         task.local_limit_bytes = paging.cap_bytes;
         task.faults = paging.faults;
         task.remote_faults = paging.remote_faults;
@@ -119,14 +184,13 @@ pub fn add_usage(credentials: &Credentials, status: &mut Status, time_limit: Dur
         task.stall_share = paging.stall_share.fraction();
         task.stall_budget = Some(paging.stall_budget.fraction()).filter(|budget| *budget > 0.0);
         task.followed_by = (paging.cap_bytes > 0).then(|| paging.watch.describe().into());
-        if let Some(Standing { floor, grant, demand }) = standing {
+        if let Some(standing @ Standing { floor, grant, demand }) = standing {
             task.local_floor_bytes = floor;
             task.local_max_bytes = Some(demand.max).filter(|max| *max < BYTES_MAX);
-            task.loan_bytes = grant.cap.saturating_sub(floor);
+            task.loan_bytes = standing.loan();
             task.owed_bytes = demand.held.saturating_sub(grant.cap.max(floor));
             task.gain_per_mib = f64::from(demand.gain) * 1e-9 * ((1 << 20) / PAGE_SIZE) as f64;
             task.limited_by = (demand.max > floor).then_some(grant.bound);
         }
     }
-    Ok(())
 }

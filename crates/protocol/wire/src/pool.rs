@@ -17,6 +17,11 @@ pub const GAIN_MIN: u32 = 100;
 /// A busy task publishes its demand at least this often.
 pub const REPORT_PERIOD: Duration = Duration::from_millis(100);
 
+/// The time between the [`Sample`]s of a task, which is what its stalled share covers.
+pub const HISTORY_PERIOD: Duration = Duration::from_secs(5);
+/// How many of them its processor blade keeps.
+pub const HISTORY_SAMPLES: usize = 36;
+
 // The arbiter writes the first cache line, and the task the others.
 const SERIAL: usize = 0;
 const CAP: usize = 1;
@@ -107,6 +112,22 @@ pub struct Standing {
     pub grant: Grant,
     /// What it last reported.
     pub demand: Demand,
+}
+
+impl Standing {
+    /// What it has been lent above its floor.
+    pub fn loan(&self) -> u64 {
+        self.grant.cap.saturating_sub(self.floor)
+    }
+}
+
+/// A task's figures at one moment of its recent past.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sample {
+    /// See [`Standing::loan`].
+    pub loan_bytes: u64,
+    /// See [`crate::usage::Paging::stall_share`].
+    pub stall_share: Share,
 }
 
 /// A host's pool as a whole.

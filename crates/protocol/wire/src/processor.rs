@@ -65,10 +65,10 @@ pub enum Question {
     Pause(ServiceId),
     /// The operator asks whether the processor's rows have this tenant's revocation, or a later one. Answered by `Same`.
     HasGeneration(String, crate::pass::Generation),
-    /// Asks for the pool of local memory on the processor's host. Answered by `Pool`.
-    Pool,
-    /// The operator gives that pool a size, or with `None` has it follow what the host can spare. Answered by `Pool`.
+    /// The operator gives the pool of local memory on the processor's host a size, or with `None` has it follow what the host can spare. Answered by `Pool`.
     SizePool(Option<u64>),
+    /// Asks for what `Tasks` gives, with the tasks' histories and their host's pool. Answered by `Borrowers`.
+    Borrowers,
 }
 
 /// A hash of what is sealed in a service's launch.
@@ -144,6 +144,8 @@ pub enum Answer {
     Survey(Box<crate::moving::Survey>),
     /// The pause, or `None` unless the service's attempt here has continued a program.
     Pause(Option<Duration>),
+    /// The usage of each task with its samples, oldest first, and the host's pool.
+    Borrowers(Vec<(Usage, Vec<crate::pool::Sample>)>, crate::pool::Totals),
 }
 
 /// The figures of a task that its processor blade knows and the controller does not.
@@ -153,6 +155,10 @@ pub struct Usage {
     pub task: TaskId,
     /// A `run` task's first process, or zero while it has none. For another task, the process that opened it.
     pub pid: u32,
+    /// The process that opened it, unless that is a library program's.
+    pub keeper: Option<u32>,
+    /// Whether it has started and is not stopping, and has passed its check of readiness if it has one.
+    pub is_ready: bool,
     /// Where the task's memory is, and what paging costs it.
     pub paging: Paging,
     /// A `run` task's place in its host's pool.

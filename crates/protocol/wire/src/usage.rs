@@ -114,11 +114,13 @@ pub struct Paging {
     pub stall_share: Share,
     /// How the pager follows the program.
     pub watch: Watch,
+    /// The part of `remote_bytes` whose pages were local too, when that was last counted.
+    pub copied_bytes: u64,
 }
 
 impl Paging {
     /// The length of [`Paging::to_words`].
-    pub const WORDS: usize = 15;
+    pub const WORDS: usize = 16;
 
     /// Encodes the statistics as the words that the pager writes to shared memory.
     pub fn to_words(&self) -> [u64; Self::WORDS] {
@@ -141,6 +143,7 @@ impl Paging {
             stall_nanos,
             share,
             self.watch as u64,
+            self.copied_bytes,
         ]
     }
 
@@ -166,6 +169,7 @@ impl Paging {
             stall_nanos: next(),
             stall_share: Share::from_ppm(next()),
             watch: usize::try_from(next()).ok().and_then(|index| Watch::ALL.get(index).copied()).unwrap_or_default(),
+            copied_bytes: next(),
         }
     }
 }
@@ -176,7 +180,7 @@ mod tests {
 
     #[test]
     fn every_figure_keeps_its_word() {
-        // They count down, because the last word has only a few values.
+        // They count down, because a late word has only a few values.
         let words = std::array::from_fn(|index| (Paging::WORDS - index) as u64);
         assert_eq!(Paging::from_words(words).to_words(), words);
     }

@@ -35,6 +35,8 @@ pub struct Lapses {
     chunk: u64,
     /// Whether the sweep has seen a local page with a copy.
     has_found_any: bool,
+    /// The copies that it has left.
+    copies: i64,
     /// The task's count of faults when the sweep began.
     faults: u64,
     giving_up: Option<JoinHandle<()>>,
@@ -51,7 +53,7 @@ impl Holder {
         spaces.chain(pager.objects.all().iter().map(|it| Self::Object(Arc::downgrade(it)))).collect()
     }
 
-    fn sweep(&self, from: u64, is_urgent: bool) -> Option<(u64, bool)> {
+    fn sweep(&self, from: u64, is_urgent: bool) -> Option<(u64, bool, i64)> {
         match self {
             Self::Space(space) => sweep_space(&*space.upgrade()?, from, is_urgent),
             Self::Object(object) => object.upgrade()?.with_table(|table| sweep(table, from, is_urgent, |_, _| false)),
@@ -63,7 +65,7 @@ impl Holder {
 pub fn lapse_all(pager: &Pager) {
     for holder in Holder::all(pager) {
         let mut chunk = 0;
-        while let Some((number, _)) = holder.sweep(chunk, true) {
+        while let Some((number, ..)) = holder.sweep(chunk, true) {
             chunk = number + 1;
         }
     }
@@ -76,6 +78,7 @@ impl Default for Lapses {
             unswept: Vec::new(),
             chunk: 0,
             has_found_any: false,
+            copies: 0,
             faults: 0,
             giving_up: None,
         }
@@ -101,13 +104,16 @@ impl Lapses {
             if now.elapsed() > STEP {
                 return REST;
             }
-            if let Some((number, has_any)) = holder.sweep(self.chunk, false) {
+            if let Some((number, has_any, copies)) = holder.sweep(self.chunk, false) {
+                self.copies += copies;
                 (self.chunk, self.has_found_any) = (number + 1, self.has_found_any || has_any);
             } else {
                 self.chunk = 0;
                 self.unswept.pop();
             }
         }
+        pager.gauges.copied_pages.store(std::mem::take(&mut self.copies), Relaxed);
+        pager.report();
         let is_free = self.giving_up.as_ref().is_none_or(JoinHandle::is_finished);
         if is_free && lock(&pager.ledger.slots).has_many_stale() && !pager.remote.has_ended() {
             let (pager, thread) = (Arc::clone(pager), std::thread::Builder::new().name("stale slots".into()));
@@ -119,7 +125,7 @@ impl Lapses {
 }
 
 /// Works like [`sweep`]. A page is compared with its shared copy once after it has been fetched, and whenever slots run out.
-fn sweep_space(space: &Space, from: u64, is_urgent: bool) -> Option<(u64, bool)> {
+fn sweep_space(space: &Space, from: u64, is_urgent: bool) -> Option<(u64, bool, i64)> {
     let (ledger, mut table, mut shared) = (&space.ledger, space.table(), Vec::new());
     // The slots of a chunk that is shared count as shared only once it has been copied.
     let from = table.next_local_chunk(from)?;
@@ -147,15 +153,16 @@ fn sweep_space(space: &Space, from: u64, is_urgent: bool) -> Option<(u64, bool)>
     swept
 }
 
-/// Sweeps the first chunk from this number on that has a local page. Returns its number, and whether such a page's copy may
-/// lapse.
+/// Sweeps the first chunk from this number on that has a local page. Returns its number, whether such a page's copy may
+/// lapse, and how many of those copies are left.
 fn sweep(
     table: &mut Table,
     from: u64,
     is_urgent: bool,
     mut is_shared: impl FnMut(u64, &Entry) -> bool,
-) -> Option<(u64, bool)> {
+) -> Option<(u64, bool, i64)> {
     let (number, mut lapsed, mut has_any) = (table.next_local_chunk(from)?, Vec::new(), false);
+    let mut copies = 0;
     let entries = (number * CHUNK_PAGES..).zip(&mut table.chunk_mut(number)?.entries);
     for (page, entry) in entries.filter(|(_, entry)| entry.is_local() && entry.slot.is_some()) {
         let may_lapse = !is_shared(page, entry);
@@ -165,9 +172,10 @@ fn sweep(
         if may_lapse && (has_stayed || is_urgent) {
             lapsed.extend(entry.slot.take());
         }
+        copies += i64::from(entry.slot.is_some());
     }
     table.released.append(&mut lapsed);
-    Some((number, has_any))
+    Some((number, has_any, copies))
 }
 
 #[cfg(test)]
@@ -185,12 +193,12 @@ mod tests {
         {
             table.set(u64::from(page), state).slot = Some(Slot::at(page));
         }
-        assert_eq!((sweep(&mut table, 0), table.released.len()), (Some((0, true)), 0));
+        assert_eq!((sweep(&mut table, 0), table.released.len()), (Some((0, true, 2)), 0));
         table.set(1, State::Absent);
         table.set(1, State::Resident);
         sweep(&mut table, 0);
         assert_eq!(table.released, [Slot::at(0)]);
         sweep(&mut table, 0);
-        assert_eq!((sweep(&mut table, 0), table.slots().count()), (Some((0, false)), 3));
+        assert_eq!((sweep(&mut table, 0), table.slots().count()), (Some((0, false, 0)), 3));
     }
 }

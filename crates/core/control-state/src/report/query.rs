@@ -43,6 +43,8 @@ pub enum Query {
     Trials { service: ServiceId, is_warm: bool },
     /// Asks for the services whose classes let them move with their memory, declared or not. It is answered as `Services` is.
     Movable,
+    /// Asks for every service that runs a program. It is answered as `Services` is.
+    Programs,
     /// Asks for the room that is left.
     Capacity,
     /// Asks for the status that [`Listing::Named`] describes.

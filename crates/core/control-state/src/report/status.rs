@@ -187,6 +187,10 @@ pub struct TaskStatus {
     /// The task's first process. Only the processor blade knows it, so it is `None` if that was not asked or did not
     /// answer.
     pub pid: Option<u32>,
+    /// The process of Fatewire's own that keeps the task: its pager, its export or its mount.
+    pub keeper_pid: Option<u32>,
+    /// Whether its processor blade says that it has started and is not stopping, and that it passes any check of readiness.
+    pub is_ready: bool,
     /// The blades with complete copies of what the task maps, starting with those of its private region.
     pub blades: Vec<String>,
     /// The tenant that owns the task.
@@ -215,6 +219,8 @@ pub struct TaskStatus {
     pub limited_by: Option<fatewire_wire::pool::Bound>,
     /// The memory that the task has on memory blades.
     pub remote_bytes: u64,
+    /// The part of that whose pages are local too, as of a few seconds ago.
+    pub copied_bytes: u64,
     /// Local memory that cannot be evicted.
     pub pinned_bytes: u64,
     /// The number of page faults that the task's pager has handled.

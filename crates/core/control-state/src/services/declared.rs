@@ -17,6 +17,10 @@ impl Rack {
         self.service_statuses(|it| may_see(asker, &it.tenant) && it.is_movable)
     }
 
+    pub(crate) fn all_programs(&self, asker: &Identity) -> Vec<ServiceStatus> {
+        self.service_statuses(|it| may_see(asker, &it.tenant))
+    }
+
     fn service_statuses(&self, is_wanted: impl Fn(&Service) -> bool) -> Vec<ServiceStatus> {
         let visible = self.state.services.all.iter().filter(|(_, it)| is_wanted(it));
         let statuses = visible.filter_map(|(id, service)| {

@@ -1,6 +1,7 @@
 //! Serves Prometheus metrics. The metrics of racks and parts never name a tenant, a task or a region, so they need no
 //! credential.
 
+mod services;
 mod tasks;
 
 use crate::replica::Replica;

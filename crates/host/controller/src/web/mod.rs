@@ -4,6 +4,7 @@
 
 mod metrics;
 mod model;
+mod pools;
 mod tasks;
 
 use crate::admission::Admitted;
@@ -40,13 +41,14 @@ const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; c
                       frame-ancestors 'none'; base-uri 'none'; require-trusted-types-for 'script'";
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
-const FILES: [(&str, &str, &str); 8] = [
+const FILES: [(&str, &str, &str); 9] = [
     ("", "text/html; charset=utf-8", include_str!("page/index.html")),
     ("page.css", "text/css; charset=utf-8", include_str!("page/page.css")),
     ("page.js", SCRIPT, include_str!("page/page.js")),
     ("deaths.js", SCRIPT, include_str!("page/deaths.js")),
     ("feed.js", SCRIPT, include_str!("page/feed.js")),
     ("tasks.js", SCRIPT, include_str!("page/tasks.js")),
+    ("pools.js", SCRIPT, include_str!("page/pools.js")),
     ("graph.js", SCRIPT, include_str!("page/graph.js")),
     ("text.js", SCRIPT, include_str!("page/text.js")),
 ];

@@ -1,6 +1,7 @@
 //! The JSON that the web page fetches. Tasks are grouped into cohorts or listed one page at a time, so an answer does
 //! not grow with the number of tasks, except where it lists the tasks that die.
 
+use super::pools::PoolView;
 use super::tasks::{self, Selection, TaskList, pattern};
 use crate::replica::Replica;
 use crate::roster;
@@ -69,6 +70,7 @@ impl Part {
 #[derive(Serialize)]
 pub struct Detail {
     tasks: TaskList,
+    pools: PoolView,
     cohorts: Vec<Cohort>,
     regions: Vec<Region>,
     /// Whether the switch answered. If it did not, the edges show no reads or writes even though there may be some.
@@ -242,13 +244,13 @@ pub async fn rack(replica: &Replica, viewer: Identity, rack: RackId, wanted: Sel
     let assemble = move || {
         status.tasks.retain(|task| wanted.matches(task));
         let cohorts = cohorts(&status.tasks, touches.as_ref().unwrap_or(&BTreeMap::new()), wanted.is_filtered());
-        let tasks = tasks::list(&credentials, &mut status, &wanted, PROCESSOR_TIME_LIMIT + slack);
+        let (tasks, pools) = tasks::list(&credentials, &mut status, &wanted, PROCESSOR_TIME_LIMIT + slack);
         let named = status.regions.into_iter().map(|it| (it, false));
         let regions = named.chain(status.volumes.into_iter().map(|it| (it, true))).map(|(it, volume)| {
             let RegionStatus { tenant, name, state, cause, class, bytes, blades, .. } = it;
             Region { tenant, name, volume, state, cause, class, bytes, blades }
         });
-        Detail { tasks, cohorts, regions: regions.collect(), touches_known: touches.is_some(), incidents, room }
+        Detail { tasks, pools, cohorts, regions: regions.collect(), touches_known: touches.is_some(), incidents, room }
     };
     tokio::task::spawn_blocking(assemble).await.map_err(|error| error.to_string())
 }

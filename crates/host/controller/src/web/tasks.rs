@@ -1,5 +1,6 @@
 //! The web page's list of tasks. The replica filters and paginates it, so that a browser never needs the whole list.
 
+use super::pools::PoolView;
 use fatewire_control_state::status::{PartHealth, RegionStatus, Status, TaskHealth, TaskStatus};
 use fatewire_net::Credentials;
 use serde::Serialize;
@@ -100,19 +101,23 @@ impl<'a> Copies<'a> {
     }
 }
 
-/// Takes the tasks out of `status`, and returns the wanted page of them. It asks their processor blades for their
+/// Takes the tasks out of `status`, and returns the wanted page of them and the view of their pools. It asks their processor blades for their
 /// usage, which blocks for at most `time_limit`.
 ///
 /// A task whose name equals the filter comes first. Those that are held, short of a copy or stalled follow, and ended
 /// tasks come last.
-pub fn list(credentials: &Credentials, status: &mut Status, wanted: &Selection, time_limit: Duration) -> TaskList {
-    let busy: BTreeSet<_> = status.tasks.iter().map(|task| &task.processor).collect();
-    let parts = status.parts.iter().filter(|part| busy.contains(&part.name)).cloned().collect();
-    let mut asked = Status { parts, tasks: std::mem::take(&mut status.tasks), ..Status::default() };
+pub fn list(
+    credentials: &Credentials,
+    status: &mut Status,
+    wanted: &Selection,
+    time_limit: Duration,
+) -> (TaskList, PoolView) {
+    let mut asked =
+        Status { parts: status.parts.clone(), tasks: std::mem::take(&mut status.tasks), ..Status::default() };
     // A task whose blade does not answer has no pid, which tells the page that its figures are missing.
-    if let Err(error) = crate::add_usage(credentials, &mut asked, time_limit) {
-        tracing::warn!(%error, "cannot ask the processor blades about their tasks");
-    }
+    let pools = crate::add_usage_and_pools(credentials, &mut asked, time_limit)
+        .inspect_err(|error| tracing::warn!(%error, "cannot ask the processor blades about their tasks"));
+    let pools = PoolView::of(&asked.tasks, pools.unwrap_or_default());
     let (mut tasks, is_stalled) = (asked.tasks, |task: &TaskStatus| task.stall_share >= STALLED_SHARE);
     let (copies, total) = (Copies::new(status), tasks.len());
     tasks.sort_by_cached_key(|task| {
@@ -130,7 +135,7 @@ pub fn list(credentials: &Credentials, status: &mut Status, wanted: &Selection, 
         task,
     };
     let rows = tasks.into_iter().skip(page * ROWS_PER_PAGE).take(ROWS_PER_PAGE).map(row).collect();
-    TaskList { total, page, per_page: ROWS_PER_PAGE, rows }
+    (TaskList { total, page, per_page: ROWS_PER_PAGE, rows }, pools)
 }
 
 #[cfg(test)]

@@ -1,9 +1,10 @@
-// The page's entry point. It polls one controller replica, and draws the fleet, one rack, its tasks, a forecast and the
-// incidents.
+// The page's entry point. It polls one controller replica, and draws the fleet, one rack, its pools and tasks, a forecast and
+// the incidents.
 
 import { forecastPanel, incident } from "./deaths.js";
 import { Feed, get } from "./feed.js";
 import { graph } from "./graph.js";
+import { poolPanel } from "./pools.js";
 import { taskList } from "./tasks.js";
 import { byName, bytes, count, html, quiet, rate, show, sum } from "./text.js";
 
@@ -154,6 +155,7 @@ function draw() {
   const part = rack.parts.find((it) => it.name === picked);
   const impact = part?.state !== "dead" && forecast.path === forecast.wanted() ? forecast.value : null;
   const width = Math.max(GRAPH_WIDTH_MIN, element("graph").clientWidth);
+  show("pools", told && poolPanel(told.pools));
   show("tasks", told && taskList(told.tasks, filter()));
   show("graph", told && graph({ detail: told, forecast: impact, parts: rack.parts, picked, filter: filter(), width }));
   show("forecast", forecastPanel(part, impact, forecast.trouble));

@@ -1,6 +1,6 @@
 // Draws the list of tasks, with where each runs, how many copies its memory has, and how much it stalls.
 
-import { bytes, count, duration, html, key, number, quiet } from "./text.js";
+import { bytes, count, duration, html, key, number, percent, quiet } from "./text.js";
 
 const REASONS = {
   paged_bytes: "pages that may be evicted",
@@ -11,8 +11,6 @@ const REASONS = {
   unpaged_process_bytes: "processes that cannot be paged",
   shared_bytes: "shared memory that cannot be paged",
 };
-
-const percent = (share) => `${Number((share * 100).toPrecision(2))}%`;
 
 function stateCell(task) {
   const badge = (tone, words) => html("b", { class: ["badge", tone] }, words);
@@ -37,7 +35,9 @@ function stateCell(task) {
 function paging(task, id) {
   if (task.state !== "running" || task.kind !== "run") return html("td", { colspan: 3, class: "unpaged" });
   if (task.pid === null) return html("td", { colspan: 3, class: "quiet" }, `${task.processor} has not told its figures`);
-  const cap = `${task.stall_budget ? "auto, now " : ""}${bytes(task.local_limit_bytes)}`;
+  const cap = task.limited_by
+    ? `${task.stall_budget ? "auto, " : ""}floor ${bytes(task.local_floor_bytes)} + loan ${bytes(task.loan_bytes)}`
+    : `cap ${bytes(task.local_limit_bytes)}`;
   const reasons = Object.entries(task.local).filter(([, size]) => size > 0);
   return [
     html("td", { "data-label": "Stalled" }, percent(task.stall_share),
@@ -47,7 +47,7 @@ function paging(task, id) {
       html("details", { id: `local-${id}` },
         html("summary", {}, `${bytes(task.local_bytes)} local`),
         reasons.map(([reason, size]) => html("small", {}, `${bytes(size)}: ${REASONS[reason] ?? reason}`))),
-      html("small", {}, `cap ${cap} · ${bytes(task.remote_bytes)} remote`)),
+      html("small", {}, `${cap} · ${bytes(task.remote_bytes)} remote`)),
   ];
 }
 

@@ -68,6 +68,8 @@ export const sum = (items, value) => items.reduce((total, item) => total + value
 
 export const number = (value) => value.toLocaleString("en");
 
+export const percent = (share) => `${Number((share * 100).toPrecision(2))}%`;
+
 export const count = (value, noun) => `${number(value)} ${noun}${value === 1 ? "" : "s"}`;
 
 const COMPACT = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
