@@ -35,6 +35,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A miss on a full link](decisions/a-miss-on-a-full-link.md)
 - [A miss on one core](decisions/a-miss-on-one-core.md)
 - [A mount says no when it cannot tell](decisions/a-mount-says-no-when-it-cannot-tell.md)
+- [A pager's priority on a full host](decisions/a-pagers-priority.md)
 - [A paging core without ptrace](decisions/a-paging-core-without-ptrace.md)
 - [A replica cannot trust its disk](decisions/a-replica-cannot-trust-its-disk.md)
 - [A roll call and a seal](decisions/a-roll-call-and-a-seal.md)

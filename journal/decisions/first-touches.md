@@ -48,3 +48,30 @@ The cost is the geometric mean over the programs, in µs for each page that is u
 
 We kept the step, since without it one long stream would make a whole field of lone pages dear. A lone page still comes alone, and a downward stream still starts with four, so that thousands of stacks stay small.
 Whole chunks need 16 MiB to spare. Under pressure, trials judge each size as before. Markers are left out only while cores are scarce.
+
+## In a crowd
+
+Two crowds of 16 ran side by side on a 32-core AMD virtual machine with Linux 6.18, each on 16 cores with a pool of half its peak. Programs were traced, and every answer was right.
+The old and the new rules took turns in one binary. `others` also had a memcached under a fixed load.
+
+| Runs in order | `others`, old | `others`, new | `dense`, old | `dense`, new |
+| --- | --- | --- | --- | --- |
+| Slowdown | 1.65, 1.61, 1.58 | **1.77**, 1.32, 1.43 | 2.19, 1.94, 1.82 | 1.99, 1.82, 1.78 |
+| The worst tenant | 2.22, 1.95, 1.84 | 2.13, 1.64, 1.78 | 3.68, 3.16, 3.16 | 3.36, 3.01, 3.00 |
+| Thousands of first touches that faulted | 163, 151, 151 | 93, 92, 89 | 116, 107, 114 | 85, 90, 88 |
+| Thousands of misses | 193, 170, 204 | 191, 174, 181 | 557, 442, 468 | 493, 415, 437 |
+| Mean local memory, MiB | 1,268, 1,268, 1,227 | 1,300, 1,208, 1,294 | 2,141, 2,164, 2,163 | 2,083, 2,094, 2,111 |
+
+First touches fault 41% and 22% less often, and a short pool gets no more misses from the pages that are filled ahead.
+**The gain in time is not shown.** Five of six pairs are faster, but the machine's speed drifted by far more than the few percent that the saved faults are worth.
+
+Under fixed caps, in single runs on a busy machine, DataFusion's first touches fell from 15,000 to 9,000 and a Go build's from 20,000 to 11,000, with as many misses as before.
+A JVM had 105,000 misses, against 91,000 and over 103,000 before.
+
+Waking the thread after the first 128 pages of a large fill, and not after the last, gave 2.00, 2.00 and 1.78 in `dense`, and was left out.
+
+## What is left
+
+On four cores, the servers of `others` take 11% of the time: 5 points in `UFFDIO_COPY`, and 4 in the pager's own code, spread so thin that no function has a quarter of a point.
+
+DataFusion's 13% from huge pages is about what its 380,000 small pages cost to allocate and free. So collapsing pages after they are filled would probably gain nothing.
