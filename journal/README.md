@@ -178,6 +178,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [Regions as files, and ext4 on volumes](decisions/volumes-as-files.md)
 - [Wake-ups and packets between hosts](decisions/wake-ups-between-hosts.md)
 - [Every way to change, share, pin or touch an address space](decisions/ways-to-change-memory.md)
+- [What the operator sees of the pool](decisions/what-the-operator-sees-of-the-pool.md)
 - [Who reaches whom](decisions/who-reaches-whom.md)
 - [Who wrote stays with the data](decisions/who-wrote-stays-with-the-data.md)
 - [Whole pages through FUSE](decisions/whole-pages-through-fuse.md)
