@@ -7,6 +7,7 @@ mod gap;
 mod pages;
 pub mod restore;
 pub mod save;
+mod selection;
 mod volumes;
 
 use crate::cli::Global;

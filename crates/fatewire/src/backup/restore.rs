@@ -4,6 +4,7 @@
 //! get their own in one step. From then until the end the racks keep a record, by which a repeated command leaves those volumes alone.
 
 use super::archive::{Archive, Manifest, SavedRack};
+use super::selection::Selection;
 use super::{TENANT, clear, cluster, inventory, operator, origin_of, pages, show_time, title, working};
 use crate::cli::{Global, complain};
 use crate::operate::Session;
@@ -34,10 +35,18 @@ const MOUNT_TIMEOUT: Duration = Duration::from_secs(60);
 /// It erases nothing: a volume of the same name is kept as NAME@replaced-N. If it is interrupted, repeat it.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
-  fatewire restore /srv/backups/rack")]
+  fatewire restore /srv/backups/rack
+  fatewire restore /srv/backups/rack --only shop --no-start
+  fatewire restore /srv/backups/rack --only shop/orders")]
 pub struct Args {
     /// The folder that `fatewire backup` wrote
     folder: PathBuf,
+    /// Restore only this tenant's volumes, services, quota and user, or only this one volume
+    #[arg(long, value_name = "TENANT[/VOLUME]")]
+    only: Option<Selection>,
+    /// Start none of the backup's services and mounts
+    #[arg(long)]
+    no_start: bool,
 }
 
 struct Restore {
@@ -49,6 +58,10 @@ struct Restore {
     present: Vec<RegionStatus>,
     /// The origin of the volumes that this command restores, and of those that it leaves because it finishes an earlier one.
     origin: String,
+    /// Whether it takes only a part of the backup, and so changes nothing of other tenants'.
+    is_partial: bool,
+    /// Whether that leaves out a mount.
+    omits_mount: bool,
 }
 
 /// How the start of a service has ended.
@@ -86,12 +99,20 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     for saved in racks.iter_mut().filter(|it| !session.racks.contains(&it.rack)) {
         saved.rack = session.config.rack(global.rack)?;
     }
+    let count_mounts =
+        |racks: &[SavedRack]| racks.iter().flat_map(|it| &it.inventory.services).filter(|it| is_mount(it)).count();
+    let mounts = count_mounts(&racks);
+    if let Some(only) = &args.only {
+        racks.retain_mut(|it| only.narrow(it));
+        ensure!(!racks.is_empty(), "the backup has no {}", only.title());
+    }
+    let (is_partial, omits_mount) = (args.only.is_some(), count_mounts(&racks) < mounts);
+    racks.iter_mut().filter(|_| args.no_start).for_each(|it| it.inventory.services.clear());
     let before = session.racks.clone().into_iter().map(|rack| Ok((rack, inventory(&mut session, rack)?)));
     let before: BTreeMap<_, _> = before.collect::<anyhow::Result<_>>()?;
-    let begun = before.values().filter_map(unfinished).find(|it| it.starts_with(&origin_of(id)));
-    let origin = begun.unwrap_or_else(|| format!("{}{:08x}", origin_of(id), rand::random::<u32>()));
+    let origin = origin(id, args.only.as_ref(), &before)?;
     let present = listing(&mut session)?;
-    let mut restore = Restore { session, archive, before, present, origin };
+    let mut restore = Restore { session, archive, before, present, origin, is_partial, omits_mount };
 
     restore.check_names(&racks)?;
     racks.iter_mut().try_for_each(|saved| restore.prepare(saved))?;
@@ -144,6 +165,23 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
              another `fatewire restore` would replace them all"
         ),
     })
+}
+
+/// The origin of the unfinished restore that takes the same from the backup `id`, or else a new one.
+fn origin(id: u32, only: Option<&Selection>, before: &BTreeMap<RackId, Inventory>) -> anyhow::Result<String> {
+    let mark = only.map(Selection::mark);
+    let is_same = |origin: &String| origin.split('.').nth(2) == mark.as_deref();
+    let begun = Vec::from_iter(before.values().filter_map(unfinished).filter(|it| it.starts_with(&origin_of(id))));
+    // A rack has one record, without which a repeat of that restore would replace the volumes that it has put in place.
+    ensure!(
+        only.is_none() || begun.iter().all(is_same),
+        "another restore of this backup is unfinished; repeat that first, with --no-start to give up its services"
+    );
+    let end = mark.as_ref().map(|it| format!(".{it}")).unwrap_or_default();
+    Ok(begun
+        .into_iter()
+        .find(is_same)
+        .unwrap_or_else(|| format!("{}{:08x}{end}", origin_of(id), rand::random::<u32>())))
 }
 
 /// The origin of the volumes of a restore that has left something to do in this rack.
@@ -219,7 +257,11 @@ impl Restore {
         let Answer::Rules(rules) = self.session.client.query_majority(*rack, Query::Rules)? else {
             bail!("the controller gave an unexpected answer");
         };
-        for (name, class) in rules.spec.classes {
+        let mut others = rules.spec;
+        if self.is_partial {
+            std::mem::swap(&mut inventory.spec, &mut others);
+        }
+        for (name, class) in others.classes {
             inventory.spec.classes.entry(name).or_insert(class);
         }
         let trial = Command::ApplySpec { spec: inventory.spec.clone(), dry_run: true };
@@ -356,7 +398,8 @@ impl Restore {
 
     /// Starts the services and sets the quotas. Returns whether every service has started.
     fn finish(&mut self, global: &Global, racks: &[SavedRack]) -> anyhow::Result<bool> {
-        let (mut unstarted, mut services, mut lacks_mount) = (BTreeMap::<_, Services>::new(), Vec::new(), false);
+        let (mut unstarted, mut services, mut lacks_mount) =
+            (BTreeMap::<_, Services>::new(), Vec::new(), self.omits_mount);
         for rack in targets(racks) {
             let missing = self.missing(rack, racks);
             unstarted.insert(rack, missing.iter().copied().map(key).collect());
@@ -388,7 +431,14 @@ impl Restore {
         }
         // These come late, because a tenant may have held more than its quota.
         racks.iter().try_for_each(|saved| self.put_quotas(saved.rack, &saved.inventory))?;
-        for rack in self.session.racks.clone().into_iter().filter(|it| !unstarted.contains_key(it)) {
+        for rack in self
+            .session
+            .racks
+            .clone()
+            .into_iter()
+            .filter(|it| !self.is_partial && !unstarted.contains_key(it))
+            .collect::<Vec<_>>()
+        {
             if let Some(Err(why)) = racks.first().map(|first| self.share_policy(rack, first.inventory.clone())) {
                 complain(&format!("rack {rack} lacks some of the backup's policy: {why:#}; see `fatewire fate apply`"));
             }
