@@ -135,7 +135,10 @@ fn a_phone_shows_what_paging_costs_and_what_a_death_would() {
         it.checkVisibility() && (it.getBoundingClientRect().right > 360 || it.scrollWidth > it.clientWidth + 1 && it.clientWidth > 0 \
         || parseFloat(getComputedStyle(it).fontSize) < 12)).map(it => it.outerHTML.slice(0, 80)).join()";
     assert_eq!(browser.evaluate(misfits), "");
-    assert_eq!(browser.evaluate("(it => it.clientWidth / it.viewBox.baseVal.width)(document.querySelector('svg'))"), 1);
+    assert_eq!(
+        browser.evaluate("(it => it.clientWidth / it.viewBox.baseVal.width)(document.querySelector('#graph svg'))"),
+        1
+    );
 }
 
 #[test]
