@@ -42,4 +42,8 @@ These are two runs of `testing/bench/bench-disk-memory.py --mib 512`, on four co
 | A rebuild after the DRAM blade's death, GiB/s | 0.27 and 0.66 | 0.22 and 0.26 |
 
 The DRAM is from the second run. The first summed the blades' mapped pages, which missed most of their memory at rest. Both columns exceed the arithmetic, probably because fetched pages keep their remote copies for a while.
-The goal of 1.05 is so not shown yet, and the rate of writes has not been profiled. The first things to try are one write for a batch of pages, and a file for each lane.
+The goal of 1.05 is so not shown yet.
+
+A later profile, on four cores and ext4, had 456,000 and 476,000 operations a second against 1,464,000 and 1,239,000. Without a disk the switch writes through windows, and no blade runs at all.
+The disk blade spent 51% in one `pwrite` for each page, of which 8% was the file's lock, 19% in writing the cache back and dropping it, and 7% in the cipher. So a file for each lane would gain little.
+One write for a batch needs neighbouring slots, which means a log and a cleaner, since an overwrite now keeps its slot. We did not build that: the blade already takes 0.9 GB of pages a second, which is about what one disk sustains.

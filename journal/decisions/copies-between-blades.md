@@ -39,3 +39,6 @@ Two of those survived the first scenarios, because the default `rebuild_rate` ke
 
 Seed 215 of `--copies` failed, and not through a push. A drain had just ended when one host took both members, the switch and two controller replicas with it. After the cold start, the drained blade's old copy brought the lost region back as tainted,
 as the manual says. The simulated operator untainted it, and the checker, which cannot judge contents that have gone back, reported lost writes. That operator now resets such a region.
+
+Two more of 12,000 seeds failed at "Rebuild memory from blade to blade between hosts", both after a cold start, and neither in a copy. Seed 4574 is the known write to a region whose other extent is in doubt.
+In seed 9740 the switch and a controller replica lost power while a drained group's members were being stamped with the term that names the target. The next switch found both members whole, and still tainted the region. That is open.
