@@ -32,6 +32,12 @@ The switch's copier keeps its window and its list of ranges. Between hosts it se
 
 Blades on the switch's host still copy through it. They share its cores, and its batches are what keeps the tenants' p99 down there.
 
+### Gain
+
+In one run of `bench-rebuilds.py` on four shared cores, with links of 1 Gbit/s, one source gave 0.10 GiB/s and four gave 0.24. Through the switch, one such link allows 0.11.
+
+A rebuild has only as many sources as its blade has partners. With 16 blades, the default of eight pipelines gives one, and 32 give four.
+
 ### Checks
 
 `scenarios::pushes` crashes, pauses and cuts the power of the source, the target and the switch at each of nine steps, for 20 ms and for 1.5 s, under writes. Eleven rules have knock-outs.
