@@ -125,6 +125,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [Failures on an overloaded host](decisions/overload.md)
 - [Packing cold pages](decisions/packing-cold-pages.md)
 - [Sending pages by reference](decisions/pages-by-reference.md)
+- [Pages leave by the packet](decisions/pages-leave-by-the-packet.md)
 - [Pages packed once](decisions/pages-packed-once.md)
 - [Paging inside cgroups](decisions/paging-inside-cgroups.md)
 - [Paging shared memory](decisions/paging-shared-memory.md)

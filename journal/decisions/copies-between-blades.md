@@ -34,7 +34,17 @@ Blades on the switch's host still copy through it. They share its cores, and its
 
 ### Gain
 
-In one run of `bench-rebuilds.py` on four shared cores, with links of 1 Gbit/s, one source gave 0.10 GiB/s and four gave 0.24. Through the switch, one such link allows 0.11.
+`bench-rebuilds.py --mib 2048` on 32 quiet cores, with twelve blades of two cores each, beside 20,000 requests a second. Cells list three runs, in turns. The old path is the same code with pushes turned off.
+
+| Links | Sources | Through the switch, GiB/s | Blade to blade | The tenants' p99, ms: before · after |
+| --- | --- | --- | --- | --- |
+| No limit | 1 | | 1.56, 1.58, 1.80 | |
+| | 4 | 1.36, 1.68, 1.55 | 2.03, 2.04, 2.29 | 7.2 · 3.9 |
+| | 8 | | 3.03, **1.41**, 2.84 | |
+| 10 Gbit/s | 1 | | 1.03, 1.07, 1.00 | |
+| | 4 | 0.95, 0.95, 0.95 | 1.94, 2.02, 1.81 | 6.8 · 2.9 |
+
+It grows with the sources, but not in proportion: four links allow 4.4 GiB/s. We did not profile that, or explain the slow run. A copy lasts about a second here, so its start and its slowest target weigh much.
 
 A rebuild has only as many sources as its blade has partners. With 16 blades, the default of eight pipelines gives one, and 32 give four.
 

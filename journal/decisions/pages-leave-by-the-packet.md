@@ -2,18 +2,18 @@
 
 ## The problem
 
-On 32 quiet cores, with ten pipelines between hosts, the rack carried 1.24 M operations a second at a p99 of 4.1 ms. A profile of the whole machine showed that **48% of its time was idle**.
+On 32 quiet cores, with ten pipelines between hosts, the rack carried 1.28 M operations a second at a p99 of 3.9 ms. The target is 2 M at 2 ms.
 
-| Of the busy time | Share |
+| Of the busy time, in one profile of the whole machine | Share |
 | --- | --- |
 | The kernel's copies | 11% |
-| Our own copies | 10% |
 | Waking threads | 11% |
+| Our own copies | 10% |
 | The cipher | 9% |
 
-That is 13.5 µs for an operation, polling included, so 32 cores could carry 2.4 M. No one cost is large, and the idle half is.
+That profile also had the machine idle for 48%, and we took this for the largest cost. **That was wrong:** its window must have passed the load's edge. Counted during the load, the tasks' cores were 74% busy, the switch's 99%, and the blades' 91%.
 
-Ports and blades sent nothing until a turn's end, and a switch only after 128 KiB. A blade reads a hundred fetches in one call, so a deep port's requests moved as one convoy, and each stage waited for the one before it.
+Ports and blades sent nothing until a turn's end, and a switch only after 128 KiB. A blade reads a hundred fetches in one call, so a deep port's requests moved as one convoy, and stages waited for each other.
 
 ## What was tried
 
@@ -31,6 +31,38 @@ One pipeline, two clients 128 deep, and a core for each of the four hosts, on a 
 
 Every link to another host now sends after 56 KiB, which fills one of TCP's largest packets. Links beside urgent frames already did. These runs do not show that ports and blades add anything to the switch's gain.
 The settings are in the commit "More knobs", 4a7671a8, which is not on the main line.
+
+## On 32 quiet cores
+
+**The target is missed, since the cores are full.** An operation takes about 20 µs of all hosts together, polling included, and 2 M on 32 cores would allow 16.
+Cells list three runs of 1.5 s. The hypervisor took cores away during the last run of each row with the change.
+
+| Pipelines · cores of each blade · clients · depth | Change | Millions a second | p99, ms |
+| --- | --- | --- | --- |
+| 10 · 5 · 20 · 128 | Before | 1.28, 1.32, 1.28 | 4.1, 3.8, 3.9 |
+| | **After** | **1.40, 1.42, 1.26** | 3.6, 3.7, 5.0 |
+| | With less reading of floods too | 1.34, 1.30, 1.47 | 3.9, 3.8, 3.4 |
+| 14 · 4 · 28 · 64 | Before | 1.22, 1.27, 1.23 | 4.2, 3.8, 4.0 |
+| | After | 1.17, 1.28, 0.98 | 4.2, 3.8, 5.4 |
+| | With blades' lanes unpinned too | 1.12, 1.30, 1.31 | 4.9, 3.8, 3.7 |
+| | With Reno too | 1.26, 1.26, 1.19 | 3.9, 3.6, 3.9 |
+| | With blades that never poll too | 1.22, 1.38, 1.16 | 3.9, 2.9, 3.8 |
+| 12 · 6 · 12 · 128 | After | 1.55, 1.50, 1.09 | 2.2, 2.6, 4.9 |
+| 12 · 5 · 12 · 192 | After | 1.71, 1.49, 1.19 | 3.4, 4.1, 6.1 |
+| 16 · 4 · 16 · 128 | After | 1.34, 1.24, 1.11 | 4.3, 5.0, 5.7 |
+
+So the gain is at most a tenth, and none where the blades' cores bind. The other cases of `bench-hosts.py` ran once each, on eight cores:
+
+| Case | Before | After |
+| --- | --- | --- |
+| Deep · thin · NBD, thousands a second | 201 · 103 · 215 | 205 · 122 · 230 |
+| A reader beside bulk: p50 · p99, µs | 119 · 371 | **155 · 436** |
+| A program beside bulk: mean miss, µs | 467 | 450 |
+| A reader on a full link from the switch: p50 · p99, ms | 18 · 46 | 19 · **132** |
+
+The two that got worse need more runs. A lone miss, which this does not touch, took 74 µs in one earlier run, of which a lone read is 41. The target is 60.
+
+Not tried: opening pages in the buffer into which they were read, which would save at most half of our own copies. Striping a large tenant over a pipeline for every six of its cores is written, but its benchmark did not page, so it was left out.
 
 ## Uneven copies
 

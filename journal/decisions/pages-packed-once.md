@@ -22,3 +22,15 @@ A memory blade keeps the bytes in a *lone* bundle of one frame. Windows could al
 | The switch checks that each write unpacks | Only for volumes, and while a blade is short, since those need the image. Otherwise bytes that do not unpack are one corrupt page, in a region that their writer could overwrite anyway. |
 
 A bundle that did not unpack used to stop its blade. It is now a corrupt page, since a tenant can write one.
+
+## Gain and cost
+
+Twelve pipelines on 32 quiet cores, with `bench pages --compressible`, whose pages are noise and then zeros. Cells list three runs.
+
+| | Without `compress` | With it |
+| --- | --- | --- |
+| Bytes that the switch sends for an operation | 5,441, 5,522, 5,510 | 3,530, 3,484, 3,433 |
+| Millions a second | 1.47, 1.46, 1.21 | 1.22, 1.26, 1.05 |
+| p99, ms | 3.9, 4.3, 5.9 | 5.5, 5.4, 6.8 |
+
+So a full link carries 1.6 times the pages. Where cores bind it **loses** a seventh, and the prototype's gain did not show. We did not profile that, and have not timed real programs' pages.
