@@ -54,6 +54,15 @@ Thirteen scripts on links then had their repeats beside load. One run failed:
 | --- | --- | --- |
 | `a-cut-shorter-than-silence-kills-a-hosts-blades`, once in 30 | **Unproven.** A storage blade was declared silent after a cut of 0.72 s, which leaves 0.28 s to spare. All the test's threads waited 0.5 s for cores in its 7.5 s. | It is not admitted, so its bug is open again, with the same limits and workload. |
 
+## 2c31b1d4, dense, 31 minutes
+
+2,928 passed, 3 failed and 57 were skipped or failed as expected.
+
+| Failed | Cause | Change |
+| --- | --- | --- |
+| `a_bubblewrap_sandbox_is_held_to_its_cap_…`, in both ways | A change to small processes started an evictor sooner, so it took the sandbox's second process id. | The product is fixed. |
+| `a_phone_shows_what_paging_costs_…` | It measured the page's first `svg`, which is now a chart and not the graph. | It names the graph, with the same bound. |
+
 ## Tests that joined without their repeats
 
 The cores did not suffice to give every changed test its 30 runs. Most new scripts had them. These had from one to ten:

@@ -47,3 +47,8 @@ Only root becomes another user, and the processor blade decides that from the ke
 with them, a program of a tenant whose user is `root` could detach a task on another host, and be root again.
 
 Not built: volumes for a service that an ordinary user detaches. Root would then mount a file system of the tenant's making on a path of the tenant's choice, in the namespace of a pager that is root's.
+
+## A borrower in a shared cgroup
+
+An idle borrower keeps its loan in a limited cgroup that it shares with another `run`, and the kernel kills one of them. A cgroup for each task cannot end that, since the limit that is reached is their parent's.
+The commit "Share a limited cgroup's room among the tasks in it" has the arbiter share that room as it does a quota. It passed in the arbiter's simulation, but the script still saw a kill in its one run, on a busy machine. So it was removed, undiagnosed.

@@ -30,7 +30,7 @@ One pipeline, two clients 128 deep, and a core for each of the four hosts, on a 
 | Only Reno in place of BBR | 208 (137–257) | 3.6 |
 
 Every link to another host now sends after 56 KiB, which fills one of TCP's largest packets. Links beside urgent frames already did. These runs do not show that ports and blades add anything to the switch's gain.
-The settings are in the commit "More knobs", 4a7671a8, which is not on the main line.
+The settings are in the commit "Keep the settings of the sweep of sends".
 
 ## On 32 quiet cores
 
@@ -62,7 +62,7 @@ So the gain is at most a tenth, and none where the blades' cores bind. The other
 
 The two that got worse need more runs. A lone miss, which this does not touch, took 74 µs in one earlier run, of which a lone read is 41. The target is 60.
 
-Not tried: opening pages in the buffer into which they were read, which would save at most half of our own copies. Striping a large tenant over a pipeline for every six of its cores is written, but its benchmark did not page, so it was left out.
+Not tried: opening pages in the buffer into which they were read, which would save at most half of our own copies. Striping a large tenant over a pipeline for every six of its cores is in the commit "Stripe a large tenant over several pipelines between hosts", but its benchmark did not page, so it was left out.
 
 ## Uneven copies
 
