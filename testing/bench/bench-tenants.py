@@ -104,9 +104,7 @@ def each_rival(
         for name, binary in binaries(args).items():
             its_pool = pool if name == "new" else None
             label = ("pool" if its_pool else name) + ("" if links == "default" else f"/{links}")
-            for word in os.environ.get("FATEWIRE_TRIES", "-").split():
-                os.environ["FATEWIRE_TRY"] = word
-                yield systems.rack(f"{label}:{word}", binary, links, its_pool, folder)
+            yield systems.rack(label, binary, links, its_pool, folder)
     yield from (systems.swap(name, args.swap_gib) for name in ("swap", "zswap", "zram") if vars(args)[name])
 
 

@@ -87,7 +87,7 @@ impl Scene {
             self.density,
             self.place,
             write.into(),
-            if crate::tries("old") { 0 } else { kinship << 1 | bearing & 1 },
+            kinship << 1 | bearing & 1,
         ]
     }
 }
@@ -113,7 +113,7 @@ impl Model {
             let is_due = self.log_odds(traits) < LOG_ODDS_SURE || (draw >> 20).is_multiple_of(SURE_THINNING.into());
             is_due.then_some((other, traits))
         });
-        let reach = if trials.looks_far() || crate::tries("old") { REACH } else { 1 };
+        let reach = if trials.looks_far() { REACH } else { 1 };
         let scored = remote().filter(|(other, _)| other.abs_diff(page) <= reach);
         let guesses = worth_fetching(scored.map(|(other, entry)| (self.log_odds(scene.traits(other, entry)), other)));
         trials.note_guesses(guesses.iter().any(|other| other.abs_diff(page) > 1));
@@ -123,9 +123,6 @@ impl Model {
 
 /// Picks from neighbours that each have the logarithm of their odds, and returns them in ascending order.
 fn worth_fetching(neighbours: impl Iterator<Item = (f32, u64)>) -> Vec<u64> {
-    if crate::tries("old") {
-        return neighbours.filter(|(log_odds, _)| *log_odds > -0.4).map(|(_, page)| page).collect();
-    }
     let mut likely: Vec<_> = neighbours.filter(|(log_odds, _)| *log_odds > LOG_ODDS_MIN).collect();
     likely.sort_unstable_by(|a, b| b.0.total_cmp(&a.0));
     let pays = |(nth, (log_odds, _)): &(u8, (f32, u64))| *log_odds > LOG_ODDS_MIN + CROWDING * f32::from(*nth).ln();
