@@ -1,6 +1,6 @@
 # A guess pays by its size
 
-**A miss now asks more of each further neighbour that it brings in. Analytics engines move a fifth fewer pages, and a program's paging costs about 5% less.** A dozen other changes to read-ahead and to the clock gained nothing.
+**A miss now asks more of each further neighbour that it brings in. Analytics engines move a fifth fewer pages, and by the counts paging costs about 5% less. A crowd gained about as much under fixed caps, and nothing that showed in a pool.** A dozen other changes to read-ahead and to the clock gained nothing.
 
 ## The problem
 
@@ -29,6 +29,21 @@ Cells are thousands, in three alternating runs.
 | Cost, as a geometric mean | 1.00, 1.00, 1.00 | 0.95, 0.93, 0.95 | | |
 
 DuckDB trades pages for misses, and its cost falls by only 3%. By itself the rising bar gave a cost of 0.96, and the new trait 0.98, in single runs.
+
+## In a crowd
+
+Four traced tenants shared four cores of a busy machine, with half local. The rules took turns, and every answer was right. No quiet machine was used, and nothing was timed between hosts, where a miss costs more.
+
+| Slowdown | Old rules | New | New, with earlier refills |
+| --- | --- | --- | --- |
+| Fixed caps: Polars, DuckDB, DataFusion and Java | 4.44, 5.77, 5.69, 4.67 | 4.37, 5.55, 4.96, 4.66 | |
+| Its worst tenant, Java | 10.3, 11.8, 11.0, 10.1 | 9.8, 11.4, 10.0, 9.5 | |
+| A pool: Redis, Java, DuckDB and Polars | 2.63, 2.33, 2.37 | **2.69**, 1.95, **2.55** | 2.26, 2.92, 2.51 |
+| Its worst tenant | 3.7, 3.0, 2.9 | 3.5, 2.2, **3.4** | 2.7, 3.7, 3.2 |
+
+In the pool Polars was slower in all three runs, by 7 to 21%, and under fixed caps faster in three of four. Who got the pool's memory first varied more than the rules did.
+
+The last column began [refills](refills.md) after 100 ms without an eviction, if the pool had room for about all of the task's remote pages. It showed no gain, and was removed. The commit "Try refills that begin sooner when all would fit" has it, and the old rules.
 
 ## What lost
 
