@@ -213,6 +213,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [What the fixes of the known bugs cost](measurements/what-the-known-bugs-fixes-cost.md)
 - [Where a full host's time goes](measurements/where-a-full-hosts-time-goes.md)
 - [Where a rack's time goes](measurements/where-a-racks-time-goes.md)
+- [Where a short pool's time goes](measurements/where-a-short-pools-time-goes.md)
 
 ## Checks
 
