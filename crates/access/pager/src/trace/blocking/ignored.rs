@@ -26,10 +26,10 @@ impl Tracer {
             return self.resume(id, Resume::Run(0));
         }
         let (own, bit, now) = (SignalSets::of(id), 1 << (signal - 1), self.control.clock.now());
-        // One that sleeps has looked, and one that runs will have by its next stop.
+        // One that sleeps has looked. One that runs, or that its cgroup has frozen, will have by its next stop.
         let may_yet_look = |it: &Tid| {
             self.census.threads.get(it).is_some_and(|thread| thread.unchecked_signal == signal)
-                && proc::state(*it) == Some('R')
+                && matches!(proc::state(*it), Some('R' | 'D'))
                 && interrupt(&self.census, *it).is_ok()
         };
         // In this order, because a thread stops as it takes the signal.
