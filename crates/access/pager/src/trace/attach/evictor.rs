@@ -9,7 +9,7 @@ use fatewire_sys::thread::Tid;
 
 use super::injection::Step;
 use super::jobs::entering;
-use super::share::shares;
+use super::share::share_before_evictor;
 use crate::calls::obstacle::Obstacle;
 use crate::calls::outcome::{Handled, Unhandled};
 use crate::calls::passing::take_descriptor;
@@ -33,7 +33,7 @@ impl Tracer {
         }
         let how = if group_stopped { Resume::Listen } else { Resume::Run(0) };
         let lacks_evictor = self.census.image(id).is_some_and(|image| !image.has_had_evictor);
-        let share = if lacks_evictor { shares(&self.census, &self.pager).1.cast_unsigned() } else { 0 };
+        let share = if lacks_evictor { share_before_evictor(&self.census, &self.pager) } else { 0 };
         let place = self.census.threads[&id].image.filter(|_| lacks_evictor);
         let Some(image) = place.and_then(|place| self.census.images.get_mut(&place)) else {
             return self.resume(id, how);

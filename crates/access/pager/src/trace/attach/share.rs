@@ -64,11 +64,17 @@ pub fn allowance(census: &Census, pager: &Pager, drawn: i64) -> Allowance {
 }
 
 /// The pages that processes without an evictor may map, and the part of them that is open to those that are not tiny.
-pub fn shares(census: &Census, pager: &Pager) -> (i64, i64) {
+fn shares(census: &Census, pager: &Pager) -> (i64, i64) {
     let budget = &pager.ledger.budget;
     let is_calm = census.programs >= PROGRAMS_MIN && budget.spare() > 0;
     let share = budget.unevictable_max(if is_calm { CALM_SHARE } else { UNEVICTABLE_SHARE.cast_signed() });
     (share, share - share / 4)
+}
+
+/// The pages that processes without an evictor may map before a paged one gets its evictor.
+pub fn share_before_evictor(census: &Census, pager: &Pager) -> u64 {
+    let (share, for_large) = shares(census, pager);
+    if census.programs >= PROGRAMS_MIN { for_large } else { share }.cast_unsigned()
 }
 
 /// The pages that processes without an evictor have from a calm time, and that others now lack.
