@@ -9,6 +9,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/auxv.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
@@ -55,12 +56,12 @@ static char *map(void) {
 static void check_paged(char *memory) {
     static unsigned char local[BYTES / PAGE];
     MUST(stops_for_paging() && stops() == is_whole);
-    add_thread();
-    MUST(stops() && !prctl(PR_GET_NO_NEW_PRIVS, 0, 0, 0, 0));
     memset(memory, 7, BYTES);
     MUST(!mincore(memory, BYTES, local) && memchr(local, 0, sizeof local));
     MUST(!madvise(memory, BYTES / 2, MADV_DONTNEED));
     for (long at = 0; at < BYTES; at += PAGE) MUST(memory[at] == (at < BYTES / 2 ? 0 : 7));
+    add_thread();
+    MUST(stops() && !prctl(PR_GET_NO_NEW_PRIVS, 0, 0, 0, 0));
 }
 
 static void grow(void) {
@@ -76,27 +77,55 @@ static void await(pid_t child) {
     MUST(child > 0 && waitpid(child, &status, 0) == child && !status);
 }
 
-// After many programs a process stays small with a quarter of the cap, but only until another one needs that.
-static void script(void) {
+static int has_in_proc(pid_t process, const char *file, const char *wanted) {
+    static char text[1 << 14];
+    snprintf(text, sizeof text, "/proc/%d/%s", process, file);
+    FILE *stream = fopen(text, "r");
+    MUST(stream);
+    text[fread(text, 1, sizeof text - 1, stream)] = 0;
+    return fclose(stream), strstr(text, wanted) != NULL;
+}
+
+// Some kernels seal it.
+static void drop_vdso(void) {
+    for (int pages = 1; pages <= 4 && has_in_proc(getpid(), "maps", "[vdso]"); pages++)
+        munmap((void *)getauxval(AT_SYSINFO_EHDR), pages * PAGE);
+}
+
+// After many programs a process stays small with a quarter of the cap, but only until another one needs that. It sleeps
+// meanwhile, or stays stopped.
+static void script(int is_stopped) {
+    int ready[2], ending[2], status;
+    char byte = 0;
     for (int i = 0; i < 8; i++) MUST(!system(":"));
-    pid_t child = fork();
-    if (!child) {
-        raise(SIGSTOP);
-        for (char *memory = map();;) memset(memory, 7, BYTES);
+    MUST(!pipe(ready) && !pipe(ending));
+    pid_t holder = fork();
+    if (!holder) {
+        char *own = mmap(0, 16 << 20, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+        memset(own, 9, 16 << 20);
+        MUST(!stops_for_paging() && write(ready[1], &byte, 1) == 1 && read(ending[0], &byte, 1) == 1);
+        MUST(stops_for_paging() && own[0] == 9 && !memcmp(own, own + 1, (16 << 20) - 1));
+        _exit(0);
     }
-    MUST(waitpid(child, NULL, WUNTRACED) == child);
-    char *own = mmap(0, 16 << 20, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-    int is_small = !stops_for_paging();
-    memset(own, 9, 16 << 20);
-    kill(child, SIGCONT);
-    for (int tenths = 0; tenths < 300 && !stops_for_paging(); tenths++) usleep(100000);
-    kill(child, SIGKILL);
-    MUST(is_small && stops_for_paging() && own[0] == 9 && !memcmp(own, own + 1, (16 << 20) - 1));
+    MUST(!close(ready[1]) && read(ready[0], &byte, 1) == 1);
+    if (is_stopped) MUST(!kill(holder, SIGSTOP) && waitpid(holder, NULL, WUNTRACED) == holder);
+    pid_t thrasher = fork();
+    if (!thrasher)
+        for (char *memory = map();;) memset(memory, 7, BYTES);
+    for (int tenths = 0; tenths < 300 && !has_in_proc(holder, "maps", "io_uring"); tenths++) usleep(100000);
+    int is_paged = has_in_proc(holder, "maps", "io_uring");
+    kill(thrasher, SIGKILL);
+    MUST(write(ending[1], &byte, 1) == 1);
+    if (is_stopped) usleep(300000);
+    int has_stayed = !is_stopped || !waitpid(holder, &status, WNOHANG | WCONTINUED);
+    kill(holder, SIGCONT);
+    MUST(is_paged && has_stayed), await(holder);
 }
 
 int main(int count, char **arguments) {
     static char *volatile memory;
     MUST(count >= 2);
+    if (IS("unpageable")) return drop_vdso(), add_thread(), 0;
     if (IS("stops")) MUST(stops() && !prctl(PR_GET_NO_NEW_PRIVS, 0, 0, 0, 0));
     else MUST(!stops() && !stops_for_paging());
     if (count == 3) map(), MUST(!stops() && stops_for_paging());
@@ -105,7 +134,10 @@ int main(int count, char **arguments) {
     if (IS("setuid-file")) MUST(geteuid() == NOBODY), grow();
     if (IS("setuid")) MUST(!setuid(NOBODY)), is_whole = 1, grow();
     if (IS("reaper")) MUST(!prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) && stops());
-    if (IS("script")) script();
+    if (IS("script")) script(0);
+    if (IS("stopped-script")) script(1);
+    if (IS("no-vdso")) drop_vdso(), add_thread(), MUST(stops());
+    if (IS("no-vdso-child")) await(fork() ?: execl("/proc/self/exe", "t", "unpageable", NULL));
     if (IS("churn")) {
         for (int i = 0; i < 1000; i++) MUST(!munmap(mmap(0, 16 * PAGE, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), 16 * PAGE));
         MUST(!stops_for_paging());

@@ -10,6 +10,7 @@ from harness import FATEWIRE, PagingRack, main
 
 WIDENING = ["socket", "receive", "reaper", "setuid", "unshare", "clone-user", "clone-pid"]
 SCENES = ["grow", "fork", "vfork", "churn", "script", "stops", "setuid-file", *WIDENING, *(f"{it} paged" for it in WIDENING)]
+SCENES += ["stopped-script", "no-vdso paged", "no-vdso-child paged"]
 
 
 def test():

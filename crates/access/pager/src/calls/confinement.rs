@@ -47,6 +47,11 @@ impl Confinement {
         self.is_unknown || !self.filters.is_empty()
     }
 
+    /// Records that a thread which is being left unpaged could not widen its filter. Only its next program tries again.
+    pub fn give_up_widening(&mut self) {
+        self.width = Width::Light;
+    }
+
     pub fn against_attaching(&self) -> Option<Obstacle> {
         self.attach.map(Obstacle::Forbidden).or(self.is_unknown.then_some(Obstacle::UnknownFilter))
     }

@@ -240,11 +240,6 @@ impl Census {
         })
     }
 
-    /// Whether the task fails if the thread cannot widen its filter. Otherwise it is left unpaged, and never tries again.
-    pub fn relies_on_widening(&self, id: Tid) -> bool {
-        self.threads.get(&id).is_some_and(|it| it.image.is_some() || it.confinement.width == Width::Lone)
-    }
-
     /// Whether the thread runs 32-bit code, whose calls have other numbers than the tracer knows.
     pub fn is_32_bit(&self, id: Tid) -> bool {
         self.threads.get(&id).is_some_and(Thread::is_unpaged)

@@ -211,7 +211,7 @@ impl Tracer {
 
     /// Handles a stop at which a thread that is widening its filter has the registers `now`.
     pub(in crate::trace) fn follow_widening(&mut self, id: Tid, now: Registers) -> Handled {
-        let must_succeed = self.census.relies_on_widening(id);
+        let is_paged = self.census.image(id).is_some();
         let Phase::InStub(injection) = &mut self.census.thread(id).phase else { return Ok(()) };
         let &mut Injection { registers, step: Step::Widen { ref mut widening, attaches }, .. } = &mut **injection
         else {
@@ -223,8 +223,11 @@ impl Tracer {
         match widening.note_result(succeeded(now.rbx.wrapping_neg())).map(|()| widening.next_call(registers)) {
             Ok(Some(call)) => return self.redirect(id, call),
             Ok(None) => widening.restore_memory(id)?,
-            Err(error) if must_succeed || widening.has_raised_capability() => return Err(to(WIDEN)(error)),
-            Err(error) => return self.end_job(id, Some(Obstacle::Step(WIDEN, error))),
+            Err(error) if is_paged || widening.has_raised_capability() => return Err(to(WIDEN)(error)),
+            Err(error) => {
+                self.census.thread(id).confinement.give_up_widening();
+                return self.end_job(id, Some(Obstacle::Step(WIDEN, error)));
+            }
         }
         self.census.thread(id).confinement.width = widening.to;
         self.end_injection(id)?;

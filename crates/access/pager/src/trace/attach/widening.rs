@@ -4,7 +4,8 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 
-use fatewire_paging::abi::TRAP_CALL;
+use fatewire_paging::STUB;
+use fatewire_paging::abi::{TRAP_CALL, area};
 use fatewire_sys::child::Instruction;
 use fatewire_sys::proc;
 use fatewire_sys::ptrace::{Registers, Tracee};
@@ -38,9 +39,9 @@ pub struct Widening {
     /// The width that it will have.
     pub(super) to: Width,
     pub(super) memory: File,
-    /// The address of the vDSO, and the word that [`BOOTSTRAP`] has replaced there.
+    /// An address in code, and the word that [`BOOTSTRAP`] has replaced there.
     pub(super) code: (u64, u64),
-    /// The lowest address of the first stack, and the bytes that the calls' arguments have replaced there.
+    /// An address of unpaged data, and the bytes that the calls' arguments have replaced there.
     pub(super) scratch: (u64, Vec<u8>),
     /// The calls that are left, with the next one last.
     pub(super) calls: Vec<Call>,
@@ -60,19 +61,25 @@ pub fn capset_arguments(sets: CapabilitySets) -> [u32; 8] {
 }
 
 impl Widening {
-    pub(super) fn prepare(id: Tid, from: Width, to: Width) -> io::Result<Self> {
+    /// A paged process borrows from the area of its `stub`, since it may have unmapped its vDSO or its first stack.
+    pub(super) fn prepare(id: Tid, stub: Option<u64>, from: Width, to: Width) -> io::Result<Self> {
         let rest = &bpf::encode_all(&filter::program_between(from, to))[..];
-        let [vdso, stack] = proc::starts_of(id, ["[vdso]", "[stack]"])?;
+        const SPARE_CODE: u64 = area::CODE_END - size_of::<u64>() as u64;
+        const { assert!(STUB.len() as u64 <= SPARE_CODE, "an evictor may be running the stub") };
+        let [text, data] = match stub {
+            Some(stub) => [stub + SPARE_CODE, stub + area::FILTER],
+            None => proc::starts_of(id, ["[vdso]", "[stack]"])?,
+        };
         let own = capabilities(Pid::from_raw(id.0))?;
         let raised = CapabilitySets { effective: own.effective | (own.permitted & CapabilitySet::SYS_ADMIN), ..own };
         let sets = [raised, own].map(capset_arguments);
-        let [raise, lower, program] = [0, 1, 2].map(|index| stack + index * size_of_val(&sets[0]) as u64);
+        let [raise, lower, program] = [0, 1, 2].map(|index| data + index * size_of_val(&sets[0]) as u64);
 
         let memory = File::options().read(true).write(true).open(format!("/proc/{}/mem", id.0))?;
         let mut former = vec![0; size_of_val(&sets) + size_of::<libc::sock_fprog>() + size_of_val(rest)];
-        memory.read_exact_at(&mut former, stack)?;
-        let code = (vdso, id.swap_word(vdso, BOOTSTRAP)?);
-        memory.write_all_at(sets.as_bytes(), stack)?;
+        memory.read_exact_at(&mut former, data)?;
+        let code = (text, id.swap_word(text, BOOTSTRAP)?);
+        memory.write_all_at(sets.as_bytes(), data)?;
         place_filter(id, program, rest)?;
 
         let mode = libc::SECCOMP_SET_MODE_FILTER.into();
@@ -81,7 +88,7 @@ impl Widening {
         // Root's program has its capabilities only in reserve if it is setuid to another user.
         let calls = if raised == own { vec![install] } else { vec![capset(lower), install, capset(raise)] };
         let forgo_privileges = (libc::SYS_prctl, [libc::PR_SET_NO_NEW_PRIVS.cast_unsigned().into(), 1, 0]);
-        Ok(Self { to, memory, code, scratch: (stack, former), calls, second_try: vec![install, forgo_privileges] })
+        Ok(Self { to, memory, code, scratch: (data, former), calls, second_try: vec![install, forgo_privileges] })
     }
 
     /// The registers with which the thread makes its next call and then traps, if any is left.
