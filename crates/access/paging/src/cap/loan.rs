@@ -72,7 +72,7 @@ type Watcher = Box<dyn Fn(Demand) + Send + Sync>;
 #[derive(Default)]
 pub struct Loan {
     terms: Mutex<Terms>,
-    pub refaults: Refaults,
+    refaults: Refaults,
     /// See [`Pager::hurry`].
     is_hurried: AtomicBool,
     watcher: OnceLock<Watcher>,

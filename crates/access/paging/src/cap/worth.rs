@@ -26,10 +26,6 @@ const LOSS_MEMORY: Duration = Duration::from_millis(800);
 pub struct Refaults([AtomicU64; CLASSES]);
 
 impl Refaults {
-    pub fn add(&self, distance: i64, nanos: u64) {
-        self.0[(distance.max(1).ilog2() as usize).min(CLASSES - 1)].fetch_add(nanos, Relaxed);
-    }
-
     /// Counts a fault that brings in `pages`, on a page that was away for `distance` evictions.
     pub fn count(&self, distance: i64, pages: usize) {
         let class = (distance.max(1).ilog2() as usize).min(CLASSES - 1);
