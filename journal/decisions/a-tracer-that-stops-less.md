@@ -43,7 +43,7 @@ A short process still makes about seven stops for calls, of which three are anon
 | --- | --- |
 | Let small anonymous mappings and `brk` through | A filter cannot count, so the cap would be soft. |
 | Let a paged process map files read-only, as the gate does | A filter cannot tell `/dev/zero` from a file. By reading, an eviction that was ordered for an earlier mapping could take a page from it. A light process has no evictor. |
-| A third part, for paged processes with one thread | It would spare a compiler a few hundred stops, which is under 1% of its time. |
+| A third part, for paged processes with one thread | It would spare a compiler a few hundred stops, which is under 1% of its time. That was wrong for short compilers, and it was [built later](three-widths-of-filter.md). |
 | Anything for the server | Each connection's thread stops at `clone3`, its birth, `close`, a discard, `exit` and its end. `close` is the only one that paging does not need, and it keeps [bytes from another client](../bugs/pager/bytes-went-to-another-client.md). In the pager's profile, waking the thread took 25%, and nothing else above 11%. |
 | Containers | runc has threads, so it widens before the container begins. |
 
