@@ -26,8 +26,8 @@ The servers' tracers took 0.6 to 1.6 s in 20 to 26 s however few their stops, pa
 | A build's driver stays small. A parent may use the share's last quarter, a compiler gets its evictor before that, and what a process has unmapped is refunded when a request does not fit. `make` maps a stack for each child. | The C build: 23,000 to 14,000 |
 | A task that has begun eight programs may leave half of its cap to small processes while it evicts nothing. They are made pageable 0.2 s after that ends. | Not timed apart. A build whose compilers are all small took 25 to 30 s of processor time, against 32 to 34 paged and 23 to 28 natively. |
 | A signal that finds its thread outside any call that the tracer resumes goes to the kernel unchecked. | A SIGURG's handler: 88 µs to 28, on a busy machine |
-| The lookout loads fields through typed pointers, and looks in its table only for calls that it notes. | @LOOKOUT |
-| The sampler and `close` ask the lookout about a thread before they read `/proc`. | @SAMPLER |
+| The lookout loads fields through typed pointers, and looks in its table only for calls that it notes. | A traced `read`: 1.6 to 2.0 µs, and then 0.85. `getppid`: 0.9 to 1.1, and then 0.48. The machine was busy and had other builds' lookouts too, so the gain is unsure. |
+| The sampler and `close` ask the lookout about a thread before they read `/proc`. | Beside 100 sleeping threads, on that machine: sampling took 33 ms a second, and then 5.8. A socket's `close` took 2.4 ms, and then 0.4 to 0.6. |
 
 An unchecked signal may be an ignored one, whose action another thread is about to restore. So that `sigaction` now also waits for the thread that was given the signal. Without this, two older scripts failed in six runs of six.
 
