@@ -174,6 +174,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [The tracer has a lookout](decisions/the-tracer-has-a-lookout.md)
 - [The wrapper chooses for a container](decisions/the-wrapper-chooses-for-a-container.md)
 - [Thousands of threads](decisions/thousands-of-threads.md)
+- [Three widths of filter, and what else made the tracer cheaper](decisions/three-widths-of-filter.md)
 - [Two voters of three](decisions/two-voters-of-three.md)
 - [The units under a real systemd](decisions/under-systemd.md)
 - [Regions as files, and ext4 on volumes](decisions/volumes-as-files.md)
