@@ -120,6 +120,11 @@ impl Supervisor<'_> {
                 let survey = worker.join().expect("a panic ends the process")?;
                 Step::Emptying(survey, Emptying::begin(&self.tree.pager(), &WHILE_SERVING))
             }
+            Some(Step::Emptying(..) | Step::Drafting(..) | Step::Squeezing(..))
+                if !self.tree.pager().ledger.budget.is_emptying() =>
+            {
+                bail!("its tenant's quota or the memory blades have no room for its local memory")
+            }
             Some(Step::Emptying(survey, emptying)) => match emptying.go_on(self.tree.tracer.local_bytes()) {
                 Some(emptying) => Step::Emptying(survey, emptying),
                 None => {

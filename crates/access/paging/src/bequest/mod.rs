@@ -11,7 +11,6 @@ mod storage;
 mod tables;
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use fatewire_wire::moving::{Bequest, INDEX_PAGES_MAX};
 use ring::digest::{SHA256, digest};
@@ -64,9 +63,10 @@ impl Inheritance {
 }
 
 impl Pager {
-    /// Evicts whatever is local beyond this many bytes, until it is called with `None`. The cap stays, so no fault waits for that.
+    /// Evicts whatever is local beyond this many bytes, until it is called with `None` or the rack has no room for that. The cap
+    /// stays, so no fault waits.
     pub fn empty_to(self: &Arc<Self>, bytes: Option<u64>) {
-        self.ledger.budget.aim.store(bytes.map_or(i64::MAX, |it| (it / PAGE).cast_signed()), Relaxed);
+        self.ledger.budget.set_aim(bytes.map(|it| (it / PAGE).cast_signed()));
         self.make_room();
     }
 
