@@ -12,9 +12,9 @@ The attempt that leaves is the *source*, and the next one its *heir*.
 | | Step | If it fails |
 | --- | --- | --- |
 | 1 | The command has the source's blade survey the program, and the other blade compare that with its host. | Nothing has changed. |
-| 2 | The controller grants the turn, as for a drain. The source's pager evicts while the program serves. | It runs on. |
-| 3 | The pager holds the threads, lists and pins the remote pages, and parks the threads in a loop around `pause`. | It takes them back. |
-| 4 | CRIU saves the parked processes. Its images, the lists and the digests' key go into the private region, under a hash. | It takes them back, unless CRIU was killed. |
+| 2 | The controller grants the turn, as for a drain. The source's pager evicts, and stores a draft of its tables, while the program serves. | It runs on. |
+| 3 | The pager holds the threads, evicts the rest, takes a snapshot of its tables, and parks the threads in a loop around `pause`. | It takes them back. |
+| 4 | CRIU saves the parked processes. Its images, the changes since the draft and the digests' key go into the private region, under a hash. | It takes them back, unless CRIU was killed. |
 | 5 | The pager tells its blade where that is, and kills the program. **One commit** ends the task and its mapping, and keeps the region. | The service starts with empty memory. |
 | 6 | The commit that admits the heir gives it the region and the hash, and forgets both. | Until then any blade may be the heir's. |
 | 7 | The heir checks what it reads, has CRIU restore, pages each process, and only then gives the threads their registers. | The service starts with empty memory. |
@@ -30,8 +30,8 @@ Three rules make it safe. The source's program is dead before the rack hears of 
 | A second heir if the first fails? | No. | It needs another commit in every pause, before the first heir unparks. |
 | A cold start of the controller | Calls off every move. | A log that went back may have forgotten an heir that has served. |
 | Process ids | A namespace for each attempt, with the pager inside. The bequest names the longest free run of ids for the heir's own processes. | The program as init would be traced with other rules for signals. |
-| Connections | Always closed. | Keeping them on one host would make moves behave differently there than between hosts. |
-| The gate | A movable service is traced from its start. | The gate's handover before each move works in the prototype, and remains to be done. |
+| Connections | Within one network the sockets themselves wait in the queue of a Unix socket, and replace CRIU's closed ones. Otherwise they are closed. | CRIU's TCP repair, by reading. It needs a firewall rule from dump to restore, which a crash leaves behind, and each packet that it drops costs a retransmission. |
+| The gate | A movable service is traced from its start. | A handover before the first move worked in the prototype. It is not built: an heir is traced anyway, and stock kernels have no gate. |
 | Clocks | The time namespace's image is advanced by the pause. | CRIU skips the pause, so the program's own leases would last too long. |
 
 ## What went wrong
@@ -41,30 +41,54 @@ Three rules make it safe. The source's program is dead before the rack hears of 
 - If the source was killed during the dump, CRIU could wait for ever for the dead program, and so kept the attempt from ending. The namespace's init now kills it.
 - After a kill of CRIU, `move` said that the service ran on, though its task had failed.
 
-## What has been tried
+The first version left these as doubts from reading. Each got a script, and the first four failed it.
 
-All of it ran on one busy machine, with four cores, the `checked` profile at its lowest optimisation, and Debian's CRIU 4.2.1. So the pauses are no measurements.
+| Doubt | Found | Now |
+| --- | --- | --- |
+| Guard pages | The heir took them for local pages, and ended the task when one "vanished". | They leave its table, as on the source. |
+| `restart_syscall` | A sleep that a stop had once interrupted ended with `EINTR`. | The tracer notes the call's number at each stop. |
+| A first thread that has exited | The refusal named a missing file of `/proc`. | It is refused by name. |
+| Too little quota for the local pages | Emptying used up the region. By reading, the task was then ended. | Emptying gives up, and the move is refused. Writes that a short blade refuses are repeated for as long as it takes, which is untested. |
+| Locks, `MADV_WIPEONFORK`, `MADV_DONTFORK`, `PROT_NONE` | CRIU keeps them. | |
+| An heir that has had no trial | It did not check its addresses. On a real second host every heir would also have hashed each file in the pause. | It checks them before the restore, and reuses the trial's hashes. |
+
+The faults at each step then found more. None gave a wrong answer.
+
+- A SIGSTOP of the program cost its memory, since a parked thread was not expected to stop.
+- So did a SIGCONT that was still pending. CRIU saves it, and its restore then trips over it. The hold now lets it arrive first.
+- A CRIU that a signal had interrupted left its log open in the program, and every later move was refused for that file.
+
+## The pause
+
+**The table.** It took 24 bytes a page, all in the pause. A *draft* now shares the table's chunks as a fork does, which also pins their slots, and is stored at 16 bytes a page while the program serves.
+In the pause, a chunk that is still the same object is skipped, and the others are compared beside CRIU's dump. The heir reads the draft on up to eight threads beside CRIU's restore.
+The first plan was to send each changed chunk whole. It was dropped on paper, since random accesses change every chunk within a second.
+
+What still grows with the heap is the heir's reading, the markers on both sides, and CRIU's scan of the page tables. Only an heir that is admitted beforehand could take the first out of the pause.
+
+**Where the time went.** These are medians of three to five moves of a Redis between namespaces, on four cores of a machine with a load of 40 to 100, from probes that were not kept. So they rank the steps, and no more.
+
+| Change | Step | Before, ms | After |
+| --- | --- | --- | --- |
+| The survey asks each socket, and reads one core of `/proc/cpuinfo`. `/proc/net/tcp` walks the kernel's whole hash table. | Survey | 34 | 2 |
+| The tests give CRIU a `/run` in memory, as real hosts have. Without it CRIU probes the kernel at each start. | Dump, and restore | 115 and 100 | 45 and 35 |
+| The last 4 MiB are evicted after the hold. | Storing and reading the image | 75 and 36 | 40 and 10, for 20 to 40 of eviction |
+
+That last change gained less than we guessed, since scattered pages cost 20 µs each to evict. Its first form lowered the cap to 1 MiB, which also shrinks the batches, and took 119 ms.
+So emptying now has an aim of its own and leaves the cap alone, and no fault waits for it. The clock then needed many turns to age the hot pages, so emptying takes pages in the order of their addresses.
+
+@FIGURES
+
+## What has been tried
 
 | Trial | Result |
 | --- | --- |
-| Redis with 48 MB of values and a cap of 24 MiB, under checked load: by `move`, by `drain`, and with an append-only file on a volume | No wrong value. Pauses of 0.5 to 0.6 s, and 0.8 s with the volume |
-| The same between two network namespaces, and a service from a tenant's file that borrows from the pool | Moved |
-| A JVM, a Python program of four processes, a shell loop, and an idle memcached | Each moved twice. The first three went on printing right values |
-| Shared memory, a deleted file, a terminal, an io_uring, a taken port, and a socket that CRIU refuses | Each was named, and the program ran on |
-| 116 moves with a kill of the switch, the leader, a memory blade, the command, CRIU, either pager, either processor blade or the program, and 11 with a stop of 1.5 s | No wrong value. The kill of a bystander never cost the memory. One move hung, as told above |
-| 79 further kills of the source during its dump, after that was mended | No hang |
 | The simulator, with a fault in each of 2,100 moves | No program ran twice, went back, or saw a late write of its source |
+@TRIALS
 
 ## What remains
 
-This is not yet fit for release.
-
-1. **Checks that are due.** The test for a process that is killed during the dump (`save` in `supervise/departure.rs`) has not been run. Nor have the lint to its end, the existing suite, the three knock-outs, or the simulator's test at its present count of seeds,
-   which was short of one coverage bound with fewer. The four scripts are not admitted, and have no recorded durations. The one with kills takes 35 s, so it needs trimming.
-2. **The pause.** It is not measured in a release build, nor beside CRIU alone. It grows with the heap: the table is 24 bytes a page, and both sides also walk the markers. The table is not sent ahead.
-   To do that, store the list during step 2, and in the pause only the chunks that have changed.
-3. **Trials.** A thousand real moves, cut links, real hosts, nginx, memcached under load, and moves crossed with dozing, taint, backups and a sized pool. No model tester has tried any of it.
-4. **Doubts from reading.** A process whose first thread has exited may be killed in step 3, where it should be refused. Guard pages are not carried. A `restart_syscall` ends with `EINTR`.
-   If the heir's blade dies before step 6, the next one has had no trial. A page's advice and locks are only as CRIU restores them.
-5. **Limits.** Only root's services move, and they are traced. Maps, groups and the host's mounts are refused. Connections are closed even if the address stays.
-6. The demo and a recipe.
+- No move has crossed a real network, and no model tester had tried one when this was written.
+- Only root's services move, and they are traced. Maps, groups and the host's mounts are refused.
+- A restore that fails costs the memory, since the source is gone by then. The survey refuses what is known to fail, and CRIU may have more such cases.
+- An heir starts with nearly nothing local, and fetches its working set a fault at a time.
