@@ -58,6 +58,17 @@ The faults at each step then found more. None gave a wrong answer.
 - So did a SIGCONT that was still pending. CRIU saves it, and its restore then trips over it. The hold now lets it arrive first.
 - A CRIU that a signal had interrupted left its log open in the program, and every later move was refused for that file.
 
+A model tester then read the code, and found six more. Three could give wrong data.
+
+| Found | Now |
+| --- | --- |
+| Stores through a shared mapping change no `ctime`, so a stale hash let the heir accept another host's older copy. | Only that very file will do. |
+| A lock on a file of the host was free between the two attempts. | It is refused. |
+| So was the service's volume. | The controller keeps it for the heir, and an heir whose volume has been replaced starts afresh. |
+| A file that was opened after the trial was compared only by the heir, when the source was gone. | The source stays unless the trial covers all that it needs, or the heir is on its host. |
+| The heir's pager could take the id of an unreaped child. | Those ids count as used. |
+| Restores that fail, or lose something: inotify, a taken abstract name, a port that closed connections hold, the task's cgroup, and the program's own mounts and namespaces. | Each is refused. |
+
 ## The pause
 
 **The table.** It took 24 bytes a page, all in the pause. A *draft* now shares the table's chunks as a fork does, which also pins their slots, and is stored at 16 bytes a page while the program serves.

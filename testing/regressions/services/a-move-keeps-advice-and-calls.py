@@ -1,4 +1,4 @@
-"""A paged program has guard pages, locks and advice, and a thread in a long sleep that a stop has interrupted. After two moves it
+"""A paged program has guard pages, locks, advice, an unreaped child, and a thread in a long sleep that a stop has interrupted. After two moves it
 checks that all of these are as they were. CONTROL=1 leaves it where it is."""
 # one way: a movable service is always traced
 

@@ -37,9 +37,13 @@ int main(void) {
     expect("the advice", !madvise(heap[WIPED], PART, MADV_WIPEONFORK) && !madvise(heap[HIDDEN], PART, MADV_DONTFORK));
     expect("the lock", !mlock(heap[LOCKED], PART) && !mprotect(heap[CLOSED], PART, PROT_NONE));
     pthread_create(&(pthread_t){0}, NULL, rest, NULL);
+    pid_t unreaped = fork();
+    if (!unreaped) _exit(7);
     puts("ready");
     while (access("go", F_OK)) usleep(20000);
 
+    int status = 0;
+    expect("an unreaped child", waitpid(unreaped, &status, 0) == unreaped && WEXITSTATUS(status) == 7);
     expect("a guard", !has_guards || in_fork(heap[GUARDED]) == -1);
     expect("a wiped part", in_fork(heap[WIPED]) == 0);
     expect("a hidden part", in_fork(heap[HIDDEN]) == -1);

@@ -1,9 +1,11 @@
 """Each program has something that cannot move. `move` must name that, and the same process must go on with its memory.
 
-CRIU itself refuses the netlink socket with unread answers, so that program is parked and taken back. CONTROL=1 gives them nothing of the kind."""
+CRIU itself refuses the netlink socket with unread answers, so that program is parked and taken back. Each MODE has a third of them.
+CONTROL=1 gives them nothing of the kind."""
+# variants: MODE=kernel MODE=host
 # one way: a movable service is always traced
 
-from harness import CONTROL, Rack, eventually, main, own_network
+from harness import CONTROL, MODE, Rack, eventually, main, own_network
 from moves.servers import CLASS, use_criu
 
 OBSTACLES = {
@@ -14,8 +16,14 @@ OBSTACLES = {
     "first thread": "threading.Thread(target=work).start(); ctypes.CDLL(None).syscall(60, 0)",
     "SIGCONT": "signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCONT]); os.kill(os.getpid(), signal.SIGCONT)",
     "an io_uring": "kept = ctypes.CDLL(None).syscall(425, 4, ctypes.create_string_buffer(120))",
+    "a lock on": "kept = open('lock', 'w'); fcntl.flock(kept, fcntl.LOCK_EX)",
+    "inotify": "ctypes.CDLL(None).inotify_init()",
+    "mounted a file system": "os.mkdir('own'); ctypes.CDLL(None).mount(b'own', b'own', b'tmpfs', 0, None)",
+    "a namespace": "ctypes.CDLL(None).unshare(0x04000000)",
+    "SO_REUSEADDR": "kept = socket.socket(); kept.bind(('', 7100)); kept.listen(); "
+    "peer = socket.create_connection(('127.0.0.1', 7100)); kept.accept()[0].close(); peer.close()",
 }
-PROGRAM = """import ctypes, itertools, mmap, os, signal, socket, struct, tempfile, threading, time
+PROGRAM = """import ctypes, fcntl, itertools, mmap, os, signal, socket, struct, tempfile, threading, time
 heap = bytearray(os.urandom(1 << 20) * 40)
 def work():
     for count in itertools.count():
@@ -34,7 +42,7 @@ def test():
         def lines():
             return rack("logs", "stuck").split()[1::2]
 
-        for cause, obstacle in OBSTACLES.items():
+        for cause, obstacle in list(OBSTACLES.items())[[None, "kernel", "host"].index(MODE) :: 3]:
             program = ["/usr/bin/python3", "-uc", PROGRAM.format("" if CONTROL else obstacle)]
             rack("run", "--detach", "--name", "stuck", "--fate", "svc", "--local", "32MiB", "--", *program, cwd=rack.root)
             eventually("its first line", lambda: len(lines()) > 0)

@@ -78,6 +78,7 @@ impl Rack {
             }
             Need::Declared(mount) => {
                 self.mount(mount)?;
+                self.claim_kept_volume(user, mount)?;
                 self.add_dependency(user, mount)
             }
             Need::Journal { mapping, place, journal } => self.note_journal(user, mapping, place, journal),

@@ -65,6 +65,9 @@ pub(crate) struct Services {
     /// The private region of each service that is between two attempts of a move.
     #[cbor(n(2400), default)]
     bequests: BTreeMap<ServiceId, (RegionId, fatewire_wire::moving::Bequest)>,
+    /// The volumes of each service that moves, until its heir has mounted them.
+    #[cbor(n(2401), default)]
+    kept_volumes: BTreeMap<ServiceId, BTreeSet<RegionId>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

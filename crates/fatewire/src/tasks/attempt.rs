@@ -85,6 +85,7 @@ impl MovableArgs {
             criu: Criu(self.criu.clone()),
             notes: self.notes.clone(),
             own_locker,
+            mounts: <_>::default(),
             next_locker: self.next_locker.clone(),
             volumes: program.volumes.iter().map(|it| it.path.clone().into()).collect(),
         })

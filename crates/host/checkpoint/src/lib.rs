@@ -7,5 +7,5 @@ mod sockets;
 pub mod survey;
 
 pub use self::criu::{CRIU_VARIABLE, Criu, Images, Run};
-pub use self::nest::{Nest, PARKING_PLACE, free_pid};
+pub use self::nest::{Nest, PARKING_PLACE, free_pid, own_mounts};
 pub use self::sockets::{Connections, Hold, Locker, Way};

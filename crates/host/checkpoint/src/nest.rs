@@ -9,6 +9,7 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::{Errno, retry_on_intr};
 use rustix::mount::{MountFlags, mount};
 use rustix::process::{self, Pid, PidfdFlags, Signal, WaitOptions, WaitStatus};
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
@@ -53,6 +54,13 @@ impl Nest {
         let path = format!("/proc/self/fd/{}/self/fdinfo/{}", self.outside.as_raw_fd(), handle.as_raw_fd());
         proc::word_after(&std::fs::read_to_string(path).ok()?, "Pid:")?.parse().ok()
     }
+}
+
+/// The mounts of this process's namespace that do not follow one of the host's, each by its id and its folder.
+pub fn own_mounts() -> io::Result<BTreeSet<String>> {
+    let table = String::from_utf8_lossy(&std::fs::read("/proc/self/mountinfo")?).into_owned();
+    let own = table.lines().filter(|line| !line.contains(" master:"));
+    Ok(own.map(|line| Vec::from_iter(line.split(' ').step_by(4).take(2)).join(" ")).collect())
 }
 
 /// The start of the longest run of process ids that are not among `used`.

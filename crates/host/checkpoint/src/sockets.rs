@@ -5,6 +5,7 @@
 
 use fatewire_sys::proc;
 use fatewire_sys::thread::Tid;
+use procfs::net::TcpState;
 use rustix::fs::OFlags;
 use rustix::net::{
     self, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage,
@@ -13,11 +14,13 @@ use rustix::net::{SendFlags, SocketType, sockopt};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::net::UnixDatagram;
 use std::path::{Path, PathBuf};
 
@@ -29,6 +32,8 @@ pub(crate) enum Use {
     Listener(SocketAddr),
     Datagrams(SocketAddr),
     Path(PathBuf),
+    /// An abstract name.
+    Name(SocketType, Vec<u8>),
     Connection,
     Nothing,
 }
@@ -42,11 +47,11 @@ pub(crate) fn inspect(process: Tid, descriptor: i32) -> io::Result<(OwnedFd, Use
         (Ok(address), SocketType::STREAM) if sockopt::socket_acceptconn(&socket)? => Use::Listener(address),
         (Ok(_), SocketType::STREAM) if net::getpeername(&socket).is_ok() => Use::Connection,
         (Ok(address), SocketType::DGRAM) if address.port() != 0 => Use::Datagrams(address),
-        _ => {
-            let unix = net::SocketAddrUnix::try_from(name).ok();
-            let path = unix.as_ref().and_then(|it| it.path_bytes()).map(std::os::unix::ffi::OsStrExt::from_bytes);
-            path.map_or(Use::Nothing, |it: &std::ffi::OsStr| Use::Path(it.into()))
-        }
+        (_, kind) => match &net::SocketAddrUnix::try_from(name) {
+            Ok(unix) if let Some(path) = unix.path_bytes() => Use::Path(OsStr::from_bytes(path).into()),
+            Ok(unix) if let Some(name) = unix.abstract_name() => Use::Name(kind, name.into()),
+            _ => Use::Nothing,
+        },
     };
     Ok((socket, found))
 }
@@ -92,7 +97,15 @@ impl Connections {
                 let procfs::process::FDInfo { fd, target, .. } = entry?;
                 let (process, descriptor) = (id.0, fd.cast_unsigned());
                 match target {
-                    procfs::process::FDTarget::Socket(socket) if let (copy, Use::Connection) = inspect(id, fd)? => {
+                    procfs::process::FDTarget::Socket(socket) => {
+                        let copy = match inspect(id, fd)? {
+                            (copy, Use::Connection) => copy,
+                            (copy, Use::Listener(address)) if !sockopt::socket_reuseaddr(&copy)? => {
+                                check_no_remains(address.port())?;
+                                continue;
+                            }
+                            _ => continue,
+                        };
                         let flags = proc::descriptor_field(id, &fd.to_string(), "flags:", 8);
                         let flags = OFlags::from_bits_retain(
                             flags.ok_or(io::Error::from(io::ErrorKind::NotFound))?.try_into()?,
@@ -120,6 +133,14 @@ impl Connections {
         this.holds.retain(|it| this.sockets.contains_key(&it.socket));
         Ok(this)
     }
+}
+
+/// Fails if closed connections would keep the heir from this port.
+fn check_no_remains(port: u16) -> anyhow::Result<()> {
+    let mut all = procfs::net::tcp()?.into_iter().chain(procfs::net::tcp6().unwrap_or_default());
+    let has_any = all.any(|it| it.local_address.port() == port && it.inode == 0 && it.state != TcpState::Established);
+    anyhow::ensure!(!has_any, "closed connections still hold its port {port}, since it listens without SO_REUSEADDR");
+    Ok(())
 }
 
 /// Reads a line such as `tfd: 7 events: 19 data: 7 pos:0 ino:4f2a sdev:9`.

@@ -7,8 +7,10 @@ use anyhow::{Context, bail, ensure};
 use fatewire_sys::proc;
 use fatewire_sys::thread::Tid;
 use fatewire_wire::moving::{File, Host, Survey};
-use procfs::process::{FDTarget, MMapPath, Process};
+use procfs::process::{FDTarget, MMPermissions, MMapPath, Process};
+use rustix::net::{AddressFamily, SocketAddrUnix, SocketType};
 use std::collections::BTreeSet;
+use std::ffi::OsString;
 use std::fs;
 use std::io::{self, BufRead, Read};
 use std::net::{TcpListener, UdpSocket};
@@ -20,6 +22,9 @@ const DEVICES: [&str; 5] = ["/dev/null", "/dev/zero", "/dev/full", "/dev/random"
 
 /// How `/proc` ends the path of a file that has no name any more.
 const DELETED: &str = " (deleted)";
+
+/// The hash of a file for which only that very file will do.
+const UNHASHED: [u8; 32] = [0; 32];
 
 fn this_host() -> io::Result<Host> {
     // The other cores would take milliseconds to describe.
@@ -43,9 +48,36 @@ fn hash(path: &Path) -> io::Result<[u8; 32]> {
     Ok(hash.finish().as_ref().try_into().expect("that is its length"))
 }
 
-/// Surveys the process `first` and its descendants, or says why they cannot move. What lies on `volumes` goes along. A file
-/// that has not changed since an `earlier` survey is not read again.
-pub fn take(first: Tid, volumes: &[PathBuf], earlier: &Survey) -> anyhow::Result<Survey> {
+/// Where a host keeps the survey that another has been asked to compare.
+fn record(notes: &Path) -> PathBuf {
+    OsString::from_iter([notes.as_os_str(), " surveyed".as_ref()]).into()
+}
+
+/// Surveys the process `first` and its descendants for a trial, or says why they cannot move. What lies on `volumes` goes along.
+pub fn take(first: Tid, volumes: &[PathBuf], notes: &Path) -> anyhow::Result<Survey> {
+    let survey = walk(first, volumes, None)?;
+    fs::write(record(notes), postcard::to_stdvec(&survey)?).context("cannot record its survey")?;
+    Ok(survey)
+}
+
+/// Surveys them again, and reads no file. Unless the heir `is_on_this_host`, they must need nothing that the trial has not found.
+pub fn retake(first: Tid, volumes: &[PathBuf], notes: &Path, is_on_this_host: bool) -> anyhow::Result<Survey> {
+    fn new<'a, T: PartialEq>(now: &'a [T], tried: &[T]) -> Option<&'a T> {
+        now.iter().find(|it| !tried.contains(it))
+    }
+    let tried: Survey = postcard::from_bytes(&fs::read(record(notes)).context("it has had no survey")?)?;
+    let now = walk(first, volumes, Some(&tried))?;
+    if !is_on_this_host {
+        if let Some(path) = new(&now.files, &tried.files).map(|it| &it.path).or(new(&now.folders, &tried.folders)) {
+            bail!("it has just opened or changed {path:?}, which the other host may lack");
+        }
+        let has_new_address = now.addresses.iter().zip(&tried.addresses).any(|(now, tried)| new(now, tried).is_some());
+        ensure!(!has_new_address && new(&now.names, &tried.names).is_none(), "it has just bound a socket");
+    }
+    Ok(now)
+}
+
+fn walk(first: Tid, volumes: &[PathBuf], earlier: Option<&Survey>) -> anyhow::Result<Survey> {
     let mut taker = Taker { survey: Survey { host: this_host()?, ..Survey::default() }, volumes, earlier };
     let (mut queue, mut sockets) = (vec![first], BTreeSet::new());
     while let Some(id) = queue.pop() {
@@ -67,7 +99,8 @@ pub fn has_lost_first_thread(process: Tid) -> bool {
 struct Taker<'a> {
     survey: Survey,
     volumes: &'a [PathBuf],
-    earlier: &'a Survey,
+    /// With this, no file is read.
+    earlier: Option<&'a Survey>,
 }
 
 impl Taker<'_> {
@@ -79,12 +112,14 @@ impl Taker<'_> {
         if status.state.starts_with('Z') {
             return Ok(());
         }
-        self.add(&links.join("cwd"))?;
+        self.add(&links.join("cwd"), false)?;
         for map in process.maps()? {
             match &map.pathname {
                 MMapPath::Vsys(_) => bail!("it has System V shared memory"),
                 MMapPath::Path(_) => {
-                    self.add(&links.join(format!("map_files/{:x}-{:x}", map.address.0, map.address.1)))?
+                    let link = links.join(format!("map_files/{:x}-{:x}", map.address.0, map.address.1));
+                    let may_write = || fs::symlink_metadata(&link).is_ok_and(|it| !it.permissions().readonly());
+                    self.add(&link, map.perms.contains(MMPermissions::SHARED) && may_write())?;
                 }
                 _ => {}
             }
@@ -92,30 +127,47 @@ impl Taker<'_> {
         for descriptor in process.fd()? {
             let descriptor = descriptor?;
             match descriptor.target {
-                FDTarget::Path(_) => self.add(&links.join(format!("fd/{}", descriptor.fd)))?,
+                FDTarget::Path(path) => {
+                    self.add(&links.join(format!("fd/{}", descriptor.fd)), false)?;
+                    // Another program could have it between the two attempts.
+                    let is_locked =
+                        proc::read(id, &format!("fdinfo/{}", descriptor.fd)).is_ok_and(|it| it.contains("\nlock:"));
+                    ensure!(
+                        !is_locked || self.is_on_volume(&path),
+                        "it holds a lock on {path:?}, which is not on a `--volume`"
+                    );
+                }
                 FDTarget::Socket(inode) if sockets.insert(inode) => self.add_socket(id, descriptor.fd),
-                FDTarget::AnonInode(kind) => ensure!(kind != "[io_uring]", "it has an io_uring"),
+                FDTarget::AnonInode(kind) if kind == "[io_uring]" => bail!("it has an io_uring"),
+                FDTarget::AnonInode(kind) if kind.contains("notify") => {
+                    bail!("it watches files with inotify or fanotify")
+                }
                 _ => {}
             }
         }
         Ok(())
     }
 
+    fn is_on_volume(&self, path: &Path) -> bool {
+        self.volumes.iter().any(|it| path.starts_with(it))
+    }
+
     /// Adds a socket, unless it has been closed meanwhile.
     fn add_socket(&mut self, id: Tid, descriptor: i32) {
-        let Survey { addresses: [tcp, udp], folders, .. } = &mut self.survey;
         match sockets::inspect(id, descriptor).map(|(_, it)| it) {
-            Ok(Use::Listener(address)) => tcp.push(address),
-            Ok(Use::Datagrams(address)) => udp.push(address),
-            Ok(Use::Path(path)) if path.is_absolute() && !self.volumes.iter().any(|it| path.starts_with(it)) => {
-                folders.extend(path.parent().map(Into::into));
+            Ok(Use::Listener(address)) => self.survey.addresses[0].push(address),
+            Ok(Use::Datagrams(address)) => self.survey.addresses[1].push(address),
+            Ok(Use::Name(kind, name)) => self.survey.names.push((kind.as_raw(), name)),
+            Ok(Use::Path(path)) if path.is_absolute() && !self.is_on_volume(&path) => {
+                self.survey.folders.extend(path.parent().map(Into::into));
             }
             _ => {}
         }
     }
 
-    /// Adds what a link in `/proc` leads to, unless that has gone meanwhile.
-    fn add(&mut self, link: &Path) -> anyhow::Result<()> {
+    /// Adds what a link in `/proc` leads to, unless that has gone meanwhile. A file that `is_written_in_place`, through a mapping,
+    /// can change with no new stamp.
+    fn add(&mut self, link: &Path, is_written_in_place: bool) -> anyhow::Result<()> {
         let (Ok(path), Ok(metadata)) = (fs::read_link(link), fs::metadata(link)) else { return Ok(()) };
         let text = path.to_string_lossy();
         let is_memory = !path.is_absolute() || text.starts_with("/memfd:") || text == format!("/dev/zero{DELETED}");
@@ -128,17 +180,26 @@ impl Taker<'_> {
             text.trim_end_matches(DELETED)
         );
         ensure!(metadata.is_dir() || metadata.is_file(), "it has the device or named pipe {path:?} open");
-        let Survey { files, folders, .. } = &mut self.survey;
-        if self.volumes.iter().any(|it| path.starts_with(it)) || files.iter().any(|it| it.path == path) {
+        ensure!(!text.contains(fatewire_sys::cgroup::task::PREFIX), "it has {path:?} open, which ends with its task");
+        if self.is_on_volume(&path) {
             return Ok(());
-        } else if metadata.is_dir() || path.starts_with("/sys") {
+        }
+        let Survey { files, folders, .. } = &mut self.survey;
+        if metadata.is_dir() || path.starts_with("/sys") {
             folders.push(path.into());
+            return Ok(());
+        } else if let Some(file) = files.iter_mut().find(|it| it.path == path) {
+            file.hash = if is_written_in_place { UNHASHED } else { file.hash };
             return Ok(());
         }
         let (id, stamp) = identify(&metadata);
-        let known = self.earlier.files.iter().find(|it| (it.id, it.stamp) == (id, stamp));
-        let hash =
-            known.map_or_else(|| hash(link), |it| Ok(it.hash)).with_context(|| format!("cannot read {path:?}"))?;
+        let hash = match self.earlier {
+            _ if is_written_in_place => UNHASHED,
+            Some(earlier) => {
+                earlier.files.iter().find(|it| (it.id, it.stamp) == (id, stamp)).map_or(UNHASHED, |it| it.hash)
+            }
+            None => hash(link).with_context(|| format!("cannot read {path:?}"))?,
+        };
         files.push(File { path: path.into(), id, stamp, hash });
         Ok(())
     }
@@ -151,7 +212,7 @@ fn identify(metadata: &fs::Metadata) -> ((u64, u64), (u64, i64, i64)) {
 
 /// Fails unless this host is like the one that was surveyed, and has the same files and addresses. The file `notes` keeps
 /// this host's hashes, so that what a trial has read is not read again in the pause. Returns whether it has the same network.
-pub fn compare(Survey { host, files, folders, addresses }: &Survey, notes: &Path) -> anyhow::Result<bool> {
+pub fn compare(Survey { host, files, folders, addresses, names }: &Survey, notes: &Path) -> anyhow::Result<bool> {
     let own = this_host()?;
     ensure!(own.kernel == host.kernel, "the kernel is {}, and not {}", own.kernel, host.kernel);
     ensure!(own.release == host.release, "Fatewire is {}, and not {}", own.release, host.release);
@@ -167,6 +228,7 @@ pub fn compare(Survey { host, files, folders, addresses }: &Survey, notes: &Path
     for file @ File { path, .. } in files {
         let (id, stamp) = identify(&fs::metadata(path).with_context(|| format!("there is no file {path:?}"))?);
         if (&own.boot, id) != (&host.boot, file.id) {
+            ensure!(file.hash != UNHASHED, "the program writes to {path:?}, which is another file here");
             let here = File { id, stamp, ..file.clone() };
             let has_hash = || known.contains(&here) || hash(path.as_ref()).is_ok_and(|it| it == file.hash);
             ensure!(stamp.0 == file.stamp.0 && has_hash(), "the file {path:?} has other contents");
@@ -184,6 +246,11 @@ pub fn compare(Survey { host, files, folders, addresses }: &Survey, notes: &Path
     let shares_network = (&own.boot, own.network) == (&host.boot, host.network);
     if !shares_network {
         tries.try_for_each(|(address, bound)| bound.with_context(|| format!("it could not listen on {address}")))?;
+        for (kind, name) in names {
+            let socket = rustix::net::socket(AddressFamily::UNIX, SocketType::from_raw(*kind), None)?;
+            let bound = rustix::net::bind(socket, &SocketAddrUnix::new_abstract_name(name)?);
+            bound.with_context(|| format!("it could not have the socket @{}", name.escape_ascii()))?;
+        }
     }
     Ok(shares_network)
 }
@@ -193,6 +260,23 @@ mod tests {
     use super::*;
 
     #[test]
+    fn no_copy_will_do_for_a_file_that_is_written_in_place_or_was_not_tried() {
+        let folder = tempfile::TempDir::new().unwrap();
+        let [path, copy, notes] = ["table", "copy", "notes"].map(|it| folder.path().join(it));
+        for (is_written_in_place, earlier) in [(true, None), (false, Some(&Survey::default()))] {
+            fs::write(&path, "one").unwrap();
+            let file = fs::File::open(&path).unwrap();
+            let link = format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&file));
+            let survey = Survey { host: this_host().unwrap(), ..Survey::default() };
+            let mut taker = Taker { survey, volumes: &[], earlier };
+            taker.add(link.as_ref(), is_written_in_place).unwrap();
+            compare(&taker.survey, &notes).unwrap();
+            fs::write(&copy, "one").and_then(|()| fs::rename(&copy, &path)).unwrap();
+            assert!(compare(&taker.survey, &notes).unwrap_err().to_string().contains("another file here"));
+        }
+    }
+
+    #[test]
     fn another_host_must_have_the_same_contents_under_the_same_path() {
         let folder = tempfile::TempDir::new().unwrap();
         let [path, copy, notes] = ["table", "copy", "notes"].map(|it| folder.path().join(it));
@@ -200,13 +284,13 @@ mod tests {
         let file = fs::File::open(&path).unwrap();
         let link = format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&file));
         let survey = Survey { host: this_host().unwrap(), ..Survey::default() };
-        let mut taker = Taker { survey, volumes: &[], earlier: &Survey::default() };
-        taker.add(link.as_ref()).unwrap();
+        let mut taker = Taker { survey, volumes: &[], earlier: None };
+        taker.add(link.as_ref(), false).unwrap();
         for (contents, is_alike) in [("one", true), ("two", false)] {
             fs::write(&copy, contents).and_then(|()| fs::rename(&copy, &path)).unwrap();
             assert_eq!([(); 2].map(|()| compare(&taker.survey, &notes).is_ok()), [is_alike; 2]);
         }
-        assert!(taker.add(link.as_ref()).unwrap_err().to_string().contains("deleted or replaced"));
+        assert!(taker.add(link.as_ref(), false).unwrap_err().to_string().contains("deleted or replaced"));
         taker.survey.host.features.push("warp".into());
         assert!(compare(&taker.survey, &notes).unwrap_err().to_string().contains("warp"));
     }

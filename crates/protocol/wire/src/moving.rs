@@ -37,6 +37,8 @@ pub struct Survey {
     pub folders: Vec<OsString>,
     /// The addresses to which its TCP listeners, and then its UDP sockets, are bound.
     pub addresses: [Vec<SocketAddr>; 2],
+    /// The type and the abstract name of each Unix socket that has one.
+    pub names: Vec<(u32, Vec<u8>)>,
 }
 
 /// What must be alike on two hosts, and what tells them apart.
@@ -63,6 +65,6 @@ pub struct File {
     pub id: (u64, u64),
     /// Its size, and the time of its last change in seconds and nanoseconds.
     pub stamp: (u64, i64, i64),
-    /// The SHA-256 of its contents.
+    /// The SHA-256 of its contents, or zeros if no other file will do.
     pub hash: [u8; 32],
 }

@@ -13,12 +13,12 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, anyhow, bail, ensure};
-use fatewire_checkpoint::{Connections, Locker, free_pid, survey};
+use fatewire_checkpoint::{Connections, Locker, free_pid, own_mounts, survey};
 use fatewire_paging::{Draft, Failure, Pinned, RemotePages};
 use fatewire_sys::child::without_signals;
 use fatewire_sys::thread::Tid;
 use fatewire_wire::checks::{Checks, Serial};
-use fatewire_wire::moving::{Bequest, Survey};
+use fatewire_wire::moving::Bequest;
 
 use super::Supervisor;
 use super::emptying::{Emptying, WHILE_HELD, WHILE_SERVING};
@@ -36,9 +36,9 @@ pub struct Departure {
 }
 
 enum Step {
-    Surveying(JoinHandle<anyhow::Result<Survey>>),
-    Emptying(Survey, Emptying),
-    Drafting(Survey, JoinHandle<Result<Drafts, Failure>>),
+    Surveying(JoinHandle<anyhow::Result<()>>),
+    Emptying(Emptying),
+    Drafting(JoinHandle<Result<Drafts, Failure>>),
     /// It has the time by which the threads must be held.
     Holding(Groundwork, Instant),
     Squeezing(Groundwork, Emptying),
@@ -51,7 +51,6 @@ type Drafts = BTreeMap<i32, Draft>;
 
 /// What was done before the pause, and when that began.
 struct Groundwork {
-    survey: Survey,
     drafts: Drafts,
     paused: SystemTime,
 }
@@ -109,34 +108,39 @@ impl Supervisor<'_> {
     fn advance(&mut self, movable: &Movable, serial: Serial, step: Option<Step>) -> anyhow::Result<Option<Step>> {
         self.check_running()?;
         let (first, now) = (Tid(self.tree.pid()), Instant::now());
-        let check = |it: &Self| it.tree.tracer.obstacle_to_moving(first).map_or(Ok(()), |why| Err(anyhow!(why)));
+        let check = |it: &Self| {
+            let mounts = own_mounts()?;
+            ensure!(movable.mounts.get().is_some_and(|known| mounts.is_subset(known)), "it has mounted a file system");
+            it.tree.tracer.obstacle_to_moving(first).map_or(Ok(()), |why| Err(anyhow!(why)))
+        };
         Ok(Some(match step {
             None => {
                 check(self)?;
-                let volumes = movable.volumes.clone();
-                Step::Surveying(spawn(move || survey::take(first, &volumes, &Survey::default()))?)
+                let (volumes, notes) = (movable.volumes.clone(), movable.notes.clone());
+                let stays = Locker::find(&movable.next_locker).is_some();
+                Step::Surveying(spawn(move || survey::retake(first, &volumes, &notes, stays).map(drop))?)
             }
             Some(Step::Surveying(worker)) if worker.is_finished() => {
-                let survey = worker.join().expect("a panic ends the process")?;
-                Step::Emptying(survey, Emptying::begin(&self.tree.pager(), &WHILE_SERVING))
+                worker.join().expect("a panic ends the process")?;
+                Step::Emptying(Emptying::begin(&self.tree.pager(), &WHILE_SERVING))
             }
             Some(Step::Emptying(..) | Step::Drafting(..) | Step::Squeezing(..))
                 if !self.tree.pager().ledger.budget.is_emptying() =>
             {
                 bail!("its tenant's quota or the memory blades have no room for its local memory")
             }
-            Some(Step::Emptying(survey, emptying)) => match emptying.go_on(self.tree.tracer.local_bytes()) {
-                Some(emptying) => Step::Emptying(survey, emptying),
+            Some(Step::Emptying(emptying)) => match emptying.go_on(self.tree.tracer.local_bytes()) {
+                Some(emptying) => Step::Emptying(emptying),
                 None => {
                     let spaces = self.tree.tracer.paged_processes().map(|(id, it)| (id.0, it.rough_snapshot()));
                     let (spaces, pager) = (Vec::from_iter(spaces), self.tree.pager());
                     let draft = move || spaces.into_iter().map(|(id, it)| Ok((id, it.draft(&pager)?))).collect();
-                    Step::Drafting(survey, spawn(draft)?)
+                    Step::Drafting(spawn(draft)?)
                 }
             },
-            Some(Step::Drafting(survey, worker)) if worker.is_finished() => {
+            Some(Step::Drafting(worker)) if worker.is_finished() => {
                 let drafts = worker.join().expect("a panic ends the process").context("cannot store its tables")?;
-                Step::Holding(Groundwork { survey, drafts, paused: SystemTime::now() }, now + HOLD_WAIT)
+                Step::Holding(Groundwork { drafts, paused: SystemTime::now() }, now + HOLD_WAIT)
             }
             Some(Step::Holding(groundwork, due)) if self.tree.tracer.awaits_continue() => {
                 ensure!(now < due, "a SIGCONT is pending for it");
@@ -210,7 +214,7 @@ impl Supervisor<'_> {
         &mut self,
         movable: &Movable,
         processes: &mut Vec<SavedProcess>,
-        Groundwork { survey, drafts, paused }: &Groundwork,
+        Groundwork { drafts, paused }: &Groundwork,
         snapshots: &Snapshots,
     ) -> anyhow::Result<(Bequest, Pinned)> {
         let (first, pager) = (Tid(self.tree.pid()), self.tree.pager());
@@ -219,7 +223,7 @@ impl Supervisor<'_> {
         let prepare = || {
             spaces.iter().try_for_each(|it| it.unmark_remote())?;
             // CRIU's own descriptors and mappings must not be in the survey.
-            let survey = survey::take(first, &movable.volumes, survey)?;
+            let survey = survey::retake(first, &movable.volumes, &movable.notes, locker.is_some())?;
             let connections = locker.as_ref().map(|_| Connections::find(processes.iter().map(|it| Tid(it.id))));
             anyhow::Ok((survey, connections.transpose()?.unwrap_or_default()))
         };
@@ -249,7 +253,9 @@ impl Supervisor<'_> {
         );
         ensure!(!self.tree.tracer.awaits_continue(), "a SIGCONT is pending for it");
         let (lists, paused) = (lists??, *paused);
-        let ids = processes.iter().flat_map(SavedProcess::thread_ids);
+        // Children that have yet to be reaped keep their ids too.
+        let children = processes.iter().flat_map(|it| fatewire_sys::proc::children(Tid(it.id), true));
+        let ids = processes.iter().flat_map(SavedProcess::thread_ids).chain(children);
         let ids = ids.flat_map(|id| [Some(id.0), id.group(), id.session()]).flatten();
         let free_pid = free_pid(ids.map(i32::cast_unsigned));
         let store = |pager: Arc<fatewire_paging::Pager>| {

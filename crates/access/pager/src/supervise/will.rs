@@ -33,6 +33,8 @@ pub struct Movable {
     pub own_locker: Option<Locker>,
     /// Where the next attempt's locker would be.
     pub next_locker: PathBuf,
+    /// The [`own_mounts`](fatewire_checkpoint::own_mounts) with which the program has begun.
+    pub mounts: std::sync::OnceLock<std::collections::BTreeSet<String>>,
     /// The folders of the service's own volumes.
     pub volumes: Vec<PathBuf>,
 }

@@ -67,6 +67,7 @@ impl Rack {
             }
             AttemptNews::Stays { stays, why } if is_undecided(stays) => {
                 (row.is_leaving, row.is_warm, row.stays) = (false, false, stays.wrapping_add(1));
+                self.state.services.kept_volumes.remove(&id);
                 let service = self.state.services.all.get_mut(&id).expect("a row has its service");
                 (service.is_leaving, service.successor, service.next) = (false, None, None);
                 format!("runs on, because {}", service.why_stayed.insert(one_line(&why)))

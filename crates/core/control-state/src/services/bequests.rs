@@ -3,9 +3,10 @@
 //! The commit that ends the source also ends its mapping, and keeps the region here. The commit that admits the heir takes the
 //! region out again. So a program's state is given to at most one task, and only once its last one is fenced.
 
-use super::Service;
+use super::{Service, Services};
 use crate::state::TaskInfo;
-use crate::{CommandResult, Rack, invalid};
+use crate::{CommandResult, Rack, check_name, invalid};
+use fatewire_wire::command::TaskKind;
 use fatewire_wire::moving::{Bequest, INDEX_PAGES_MAX};
 use fatewire_wire::service::{AttemptNews, Ending, User};
 use fatewire_wire::view::RegionState;
@@ -71,7 +72,38 @@ impl Rack {
         self.state.services.bequests.remove(&id).map(|(_, bequest)| bequest)
     }
 
-    /// Frees the regions that no heir will get.
+    /// Keeps a service's own volumes for its heir, whose memory goes with their contents.
+    pub(super) fn keep_volumes(&mut self, id: ServiceId) {
+        let mounts = self.state.services.all[&id].task.iter().flat_map(|task| &self.view().tasks[task].mounts);
+        let volumes = mounts.filter_map(|mount| self.volume_of(*mount)).collect();
+        self.state.services.kept_volumes.insert(id, volumes);
+    }
+
+    /// Refuses a volume that is kept for an heir, unless `task` is that heir's mount.
+    pub(crate) fn check_not_kept(&self, task: &TaskInfo, volume: RegionId) -> CommandResult {
+        let keeper = self.state.services.kept_volumes.iter().find(|(_, volumes)| volumes.contains(&volume));
+        let Some(service) = keeper.and_then(|(id, _)| self.state.services.all.get(id)) else { return Ok(()) };
+        let info = &self.state.regions[&volume];
+        let mount = format!("{}@{}", service.name, info.name);
+        // A mount whose name would be too long is given any.
+        if task.kind == TaskKind::Mount && (task.name == mount || check_name("task", &mount).is_err()) {
+            return Ok(());
+        }
+        invalid(format!("{} is kept for {}, which is moving", info.title(), service.name))
+    }
+
+    /// Records that `user` has a volume of its own on `mount`. An heir's must be one that its source had.
+    pub(crate) fn claim_kept_volume(&mut self, user: TaskId, mount: TaskId) -> CommandResult {
+        let (volume, services) = (self.volume_of(mount), &mut self.state.services);
+        let is_users = |id: &ServiceId| services.all.get(id).is_some_and(|it| it.task == Some(user));
+        let Some((_, kept)) = services.kept_volumes.iter_mut().find(|(id, _)| is_users(id)) else { return Ok(()) };
+        match volume.is_some_and(|it| kept.remove(&it)) {
+            true => Ok(()),
+            false => invalid("its volume has been replaced during its move"),
+        }
+    }
+
+    /// Frees the regions and the volumes that no heir will get.
     pub(crate) fn settle_bequests(&mut self) {
         for (id, region) in Vec::from_iter(self.state.services.bequests.iter().map(|(id, it)| (*id, it.0))) {
             let is_wanted = self.state.services.all.get(&id).is_some_and(|it| !it.is_given_up() && it.task.is_none());
@@ -81,6 +113,10 @@ impl Rack {
                 RegionState::Tainted(why) | RegionState::Lost(why) => self.drop_bequest(id, &why),
             }
         }
+        let Services { all, bequests, kept_volumes, .. } = &mut self.state.services;
+        kept_volumes.retain(|id, volumes| {
+            !volumes.is_empty() && (bequests.contains_key(id) || all.get(id).is_some_and(|it| it.task.is_some()))
+        });
     }
 
     /// Ends every move. A log that has gone back may have forgotten an heir, whose work a second one would undo.

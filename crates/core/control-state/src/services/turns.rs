@@ -43,6 +43,9 @@ impl Rack {
             return Err(Refusal::Stale(self.view().version));
         }
         self.state.services.all.get_mut(&turn.service).expect("it was checked").next = turn.to;
+        if turn.is_warm {
+            self.keep_volumes(turn.service);
+        }
         self.dismiss(turn.service, turn.is_warm);
         Ok(())
     }

@@ -123,6 +123,31 @@ fn a_source_leaves_nothing_unless_its_move_is_still_ordered() {
 }
 
 #[test]
+fn a_volume_is_kept_for_the_heir_and_no_other_can_take_its_place() {
+    for is_replaced in [false, true] {
+        let mut it = Move::of_service("svc", 0);
+        let create = |rig: &mut Rig| rig.create(NewRegion { durable: true, ..region("v", "mirrored", &[]) });
+        let mount = |name| NewTask { kind: TaskKind::Mount, ..task(name, "mirrored", &["v"]) };
+        let declare = |rig: &mut Rig, task| {
+            let own = rig.add(mount("cache@v")).task;
+            (own, rig.send(Command::NeedMount { task, need: Need::Declared(own) }))
+        };
+        create(&mut it.rig);
+        let (own, _) = declare(&mut it.rig, it.source.task);
+        it.order().unwrap();
+        it.rig.ok(Command::EndTasks { tasks: vec![(own, TaskEnd::Exited { status: 0, cause: None })] });
+        it.end_source();
+        it.rig.refused(it.rig.adding(mount("thief")), "is kept for cache");
+        if is_replaced {
+            it.rig.ok(Command::Delete { name: named("v"), durable: true });
+            create(&mut it.rig);
+        }
+        let heir = admit(&mut it.rig, it.service);
+        assert_eq!(declare(&mut it.rig, heir.task).1.is_err(), is_replaced);
+    }
+}
+
+#[test]
 fn what_cannot_move_is_refused_by_name() {
     for (class, uid, why) in [("cold", 0, "`movable = true`"), ("svc", 1000, "does not run as root")] {
         let refusal = Move::of_service(class, uid).order().unwrap_err().to_string();

@@ -190,9 +190,11 @@ impl ServiceRunner {
             }
             BlockingJob::Survey(link, row, pid) => {
                 return TRIALS.run(row.tenant.clone(), move || {
+                    // One that is left from an earlier trial would pass for an heir on this host.
+                    let _ = fs::remove_file(runner.locker(&row));
                     let refuse = |why| Answer::Refused(format!("{why:#}"));
-                    let answer =
-                        super::trial::take_survey(&row, pid).map_or_else(refuse, |it| Answer::Survey(it.into()));
+                    let answer = super::trial::take_survey(&row, pid, &runner.notes(&row))
+                        .map_or_else(refuse, |it| Answer::Survey(it.into()));
                     runner.mailbox.post(HostEvent::Reply(link, answer));
                 });
             }
@@ -241,7 +243,7 @@ impl ServiceRunner {
         self.keys.join(format!("{service}-{}", row.attempt))
     }
 
-    /// The file in which this host notes the hashes of what a service that moves here has open.
+    /// The file in which this host notes the hashes of what a moving service has open.
     fn notes(&self, row: &ServiceRow) -> PathBuf {
         self.keys.join(format!("files {} {}", row.tenant, row.name))
     }

@@ -48,11 +48,11 @@ pub(super) fn try_start(keyring: &Keyring, Trial { row, address, survey }: &Tria
 }
 
 /// What the program of a movable service needs of a host.
-pub(super) fn take_survey(row: &ServiceRow, pid: u32) -> anyhow::Result<Survey> {
+pub(super) fn take_survey(row: &ServiceRow, pid: u32, notes: &Path) -> anyhow::Result<Survey> {
     // The task has named the process.
     anyhow::ensure!(accounts_for(row)?.1.uid == 0, "it does not run as root");
     let Workload::Run(_, program) = &row.launch.workload else { anyhow::bail!("it is no program") };
     let volumes = Vec::from_iter(program.volumes.iter().map(|it| it.path.clone().into()));
     Criu::of_this_process().check()?;
-    survey::take(Tid(pid.try_into()?), &volumes, &Survey::default())
+    survey::take(Tid(pid.try_into()?), &volumes, notes)
 }

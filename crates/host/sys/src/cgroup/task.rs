@@ -14,7 +14,7 @@ use crate::proc;
 use crate::thread::Tid;
 
 /// A task's cgroup is named with this, and then the id and the start time of the process that has made it.
-const PREFIX: &str = "fatewire-task-";
+pub const PREFIX: &str = "fatewire-task-";
 /// In the unified hierarchy a cgroup has either processes or children with limits. So its processes move to this child.
 const REST: &str = "fatewire-rest";
 /// Where systemd runs a delegated unit's `ExecReload`.

@@ -28,6 +28,14 @@ const RESTART_FROM_RECORD: i64 = -516;
 /// The table of each paged process.
 pub type Snapshots = Vec<(Tid, Snapshot)>;
 
+/// Whether a process differs from this one in any namespace but that of its clocks.
+fn has_own_namespace(process: Tid) -> bool {
+    ["cgroup", "ipc", "mnt", "net", "pid", "user", "uts"].into_iter().any(|kind| {
+        let link = |who: &str| std::fs::read_link(format!("/proc/{who}/ns/{kind}")).ok();
+        link(&process.0.to_string()).is_some_and(|it| Some(it) != link("thread-self"))
+    })
+}
+
 impl Tracer {
     /// Why the program whose first process is `first` cannot move.
     pub fn obstacle_to_moving(&self, first: Tid) -> Option<&'static str> {
@@ -42,6 +50,7 @@ impl Tracer {
             (self.census.processes().any(proc::has_pins), "some of its pages are pinned"),
             (self.census.processes().any(is_apart), "one of its processes has outlived its parent"),
             (self.census.processes().any(has_lost_first_thread), "the first thread of one of its processes has ended"),
+            (self.census.processes().any(has_own_namespace), "one of its processes has a namespace of its own"),
             (self.debugging.session.is_some(), "a debugger has it"),
         ];
         obstacles.into_iter().find_map(|(is_so, why)| is_so.then_some(why))
