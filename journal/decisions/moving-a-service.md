@@ -58,7 +58,7 @@ The faults at each step then found more. None gave a wrong answer.
 - So did a SIGCONT that was still pending. CRIU saves it, and its restore then trips over it. The hold now lets it arrive first.
 - A CRIU that a signal had interrupted left its log open in the program, and every later move was refused for that file.
 
-A model tester then read the code, and found six more. Three could give wrong data.
+A model tester then read the code, and found six more. Real racks then gave four wrong answers for them.
 
 | Found | Now |
 | --- | --- |
@@ -88,18 +88,20 @@ What still grows with the heap is the heir's reading, the markers on both sides,
 That last change gained less than we guessed, since scattered pages cost 20 µs each to evict. Its first form lowered the cap to 1 MiB, which also shrinks the batches, and took 119 ms.
 So emptying now has an aim of its own and leaves the cap alone, and no fault waits for it. The clock then needed many turns to age the hot pages, so emptying takes pages in the order of their addresses.
 
-@FIGURES
+With all of it, a release build paused a Redis of 2 GiB for 235 to 272 ms in five moves on that busy machine, and its client waited 301 to 382 ms at the longest.
+With 512 MiB, and before the changes in the table, the client waited 455 to 498 ms, and 1,404 and 1,452 ms with CRIU alone.
 
 ## What has been tried
 
 | Trial | Result |
 | --- | --- |
 | The simulator, with a fault in each of 2,100 moves | No program ran twice, went back, or saw a late write of its source |
-@TRIALS
+| `testing/audit/check-moves.py`, before the tester's six were mended: 113 moves of Redis, 101 of memcached, 40 of nginx and 33 of a JVM | No wrong answer and no hang. 49 started afresh, each after harm to a party to the move. |
 
 ## What remains
 
-- No move has crossed a real network, and no model tester had tried one when this was written.
+- No move has crossed a real network, and the hosts of these trials shared their files.
 - Only root's services move, and they are traced. Maps, groups and the host's mounts are refused.
 - A restore that fails costs the memory, since the source is gone by then. The survey refuses what is known to fail, and CRIU may have more such cases.
+- A file that another process makes longer during the move can fail the restore.
 - An heir starts with nearly nothing local, and fetches its working set a fault at a time.
