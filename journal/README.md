@@ -254,6 +254,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [Leads from a last test of the core](checks/leads-verify.md)
 - [Leads about patient classes and room](checks/leads-watch.md)
 - [Open bugs and suspicions that have no test](checks/open-without-a-test.md)
+- [Rebuilds between blades, seeds, and the table of who reaches whom](checks/rebuilds-seeds-and-the-table.md)
 - [A review by reading](checks/review.md)
 - [Scripts that failed now and then](checks/scripts-that-failed-now-and-then.md)
 - [A second reading of changed tests](checks/second-reading-of-changed-tests.md)
