@@ -6,6 +6,7 @@ pub mod bells;
 pub mod bpf;
 pub mod cgroup;
 pub mod child;
+pub mod clients;
 pub mod companion;
 pub mod control_page;
 pub mod cooperative;

@@ -390,12 +390,6 @@ pub fn is_socket(id: Tid, fd: u64) -> bool {
     matches!(file_kind(id, fd), Some((FileType::Socket, ..)))
 }
 
-/// Whether a process has a socket other than its standard streams, or may have.
-pub fn has_opened_socket(id: Tid) -> bool {
-    let Ok(entries) = fs::read_dir(format!("/proc/{}/fd", id.0)) else { return true };
-    entries.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok()).any(|fd| fd > 2 && is_socket(id, fd))
-}
-
 /// The kernel's name for the character device behind a descriptor, such as `fuse`.
 pub fn device_name(id: Tid, fd: u64) -> Option<String> {
     let (_, major, minor) = file_kind(id, fd).filter(|(kind, ..)| *kind == FileType::CharacterDevice)?;
