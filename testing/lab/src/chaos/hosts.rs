@@ -19,8 +19,9 @@ const HOSTS: [(&str, &str); 3] = [
     ("c", "switches = 1, memory = 2, storage = 2"),
 ];
 
-/// Three pipelines are enough to make requests cross between them, and leave cores free for the clients.
-const SETTINGS: &str = "pipelines = 3\nround_trip = '0ms'\n";
+/// Three pipelines are enough to make requests cross between them, and leave cores free for the clients. Two programs that
+/// borrow do not both fit in the pool.
+const SETTINGS: &str = "pipelines = 3\nround_trip = '0ms'\nlocal_pool = '36MiB'\n";
 
 /// The folder of each host of a scratch rack in `root`.
 pub fn folders(root: &Path) -> [PathBuf; 3] {

@@ -22,9 +22,9 @@ use std::path::PathBuf;
 use std::process::{Child, ChildStdout, Command, ExitCode, Stdio};
 use std::time::Duration;
 
-/// The size of the program's memory in pages. `LOCAL` is an eighth of it.
+/// The size of the program's memory in pages. It keeps an eighth of that local, or borrows up to three quarters.
 const MEMORY_PAGES: usize = 8192;
-const LOCAL: &str = "4MiB";
+const LOCAL: [&str; 2] = ["4MiB", "8MiB..24MiB"];
 
 /// The number of pages that the program checks, and may rewrite, for each `MEMORY` request.
 const STEP_PAGES: usize = 24;
@@ -88,7 +88,7 @@ fn path_of(trial: &Trial, region: &str) -> PathBuf {
 
 fn run_command(trial: &Trial, arguments: &[&str], regions: &[usize]) -> Command {
     let (mut command, names) = (trial.fatewire(), || regions.iter().map(|region| &trial.regions[*region].name));
-    command.args(["run", "--local", LOCAL]).args(arguments).process_group(0);
+    command.args(["run", "--local", LOCAL[usize::from(rand::random::<bool>())]]).args(arguments).process_group(0);
     for name in names() {
         let _ = command.arg("--map").arg(format!("{name}:{}", path_of(trial, name).display()));
     }
