@@ -58,6 +58,7 @@ Eight tenants on eight cores of a quiet machine, with tracing. Cells are each ru
 
 I had expected more fairness to help the worst tenant. It did the opposite: the rush had two states, and earlier shares always led to the bad one. Once tasks stall enough to claim shares,
 each gets too little, and so all go on stalling. With no shares at all, though, one looping Tarantool took 6.6 times native. So shares stay, against a need that has lasted five seconds.
+[Turns](tasks-take-turns.md) have since replaced that rule.
 
 On four cores of a busy machine, with Redis, memcached, Polars and DuckDB:
 

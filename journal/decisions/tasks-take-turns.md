@@ -14,3 +14,60 @@ A thrashing task also costs the others their cores. In every trial the crowd's s
 
 Each task has a *lag*, which grows while it stalls below its share, and falls while it has more. Its bids double with each 1.5 s of lag, so there is no threshold, and no state in which all have just their shares.
 A batch job that is outbid and thrashes *yields*: its faults go unanswered, as [a build's compilers' do](processes-take-turns.md), until its bid has grown enough to win a turn.
+It then bids as if it had 6 s less lag, until it has its share again. That makes waits and turns several seconds long, which is what moving its memory takes. From 10 s of lag a task has its share whatever others bid.
+
+**The roofline** is a host that runs only what fits, and never pages. Its cores are full either way, so the last tenant ends as it would with nothing remote, at about 1.3 times native, and the others end sooner.
+A mean below 1.3 therefore says that some went first. The processor time over native, which no order improves, is the stricter figure.
+
+## Each part's gain
+
+All at 50% local with tracing. A cell is the mean slowdown · the worst tenant's · thousands of misses. The trial's switches are in 959223ec5, "Try a bid for growth".
+
+| Once | `steady`, 4 tenants on 4 cores of a busy machine | `dense`, 8 on 8 of a quiet one |
+| --- | --- | --- |
+| Fixed caps | 5.18 · 11.3 · 1,585 | |
+| The old law | 3.68 · 4.5 · 520; 3.75 · 4.8 · 543 | 1.90 · 2.7 · 148; 1.88 · 2.6 · 235 |
+| Bids alone, without shares | 2.25 · 2.8 · 208 | |
+| Lag, and nobody waits † | 2.36 · 2.9 · 156 | 1.81 · 2.2 · 216; 1.52 · 1.9 · 147 |
+| **Lag, and batch jobs wait** | 1.56 · 1.8 · 63; 1.55 · 1.9 · 48 | 1.29 · 1.7 · 33; 1.30 · 1.9 · 94 |
+| They wait even beside idle cores † | 1.57 · 1.9 · 68 | 1.36 · 1.7 · 93 |
+| Servers wait too † | 1.41 · 2.0 · 12 | 1.22 · 2.1 · 86 |
+
+| Looping, 8 tenants on 8 cores, one run each | `steady` | `dense` | `others`, beside a paced cache |
+| --- | --- | --- | --- |
+| The old law | **A tenant had not ended after 110 s**, against 11 natively | 2.25 · 4.0 · 309 | 2.03 · 3.1 · 232 |
+| Lag, and batch jobs wait | 2.19 · 7.0 · 645 | 1.76 · 3.6 · 174 | 1.59 · 1.8 · 140 |
+| The same † | 2.80 · 9.7 · 485 | 2.31 · 6.2 · 269 | 2.31 · 5.5 · 408 |
+
+† These also let a task bid for its growth, before any page had come back. That gained nothing once, and **lost in every loop**: each new job took memory from the caches that were using it.
+
+Servers are never made to wait, since their clients would. They were the worst tenants in the loops, so a second of their stalls now counts three times in their lag, and a lone miss is priced at 80 µs, not 40.
+Together those took a looping Redis from 9.0 to 6.7 in single runs, at which it had its share on average.
+
+## A model
+
+Real crowds take a minute each and differ by a fifth. So the real arbiter also ran against a model of 16 tenants with miss curves, on shared cores: three mixes, each once, looping, ten times as long, and at 25%.
+Its fixed caps and its old law came out near the real ones, and it flatters the new law by about a fifth. It is now a test. The switches are in 8c9f73379, "Try the law's terms on a model of a full host".
+
+| Twelve cases | Mean slowdown | The worst tenant |
+| --- | --- | --- |
+| Fixed caps | 5.56 | 17 |
+| The old law · without its shares | 2.67 · 2.13 | 9.4 · 14 |
+| Lag, and nobody waits | 2.24 | 6.3 |
+| Lag, and batch jobs wait | 1.44 | 4.3 |
+| A handicap of 3 s · 9 s | 1.50 · 1.41 | 4.6 · 4.2 |
+| Doubling in 1 s · 3 s | 1.51 · 1.38 | 4.1 · 4.3 |
+| Lag that falls half as fast as it grows | 1.56 | 3.8 |
+
+The terms lie on a plateau, but for the last. If lag only builds up, a long crowd drifts into the old state, where all are in need.
+
+## What it costs
+
+- **A job that does well at its share can lose.** A looping g++ took 2.0 under its fixed cap, and 3.5 in the pool, while memcached and Go went from 12 and 9 to 1.6 and 1.0. The promise is a share of the memory on average, and no longer at each moment.
+- A waiting job nibbles at those that fit, since their price fades when they do not fault. Each bite wakes it for a moment.
+- Whoever waits for a batch job through a pipe or a file's lock waits with it, for 20 s at most.
+
+## `--queue`
+
+A job that declares its size need not grow, be outbid and be evicted before it waits. Giving it that size as a floor would keep memory idle for its whole life. Letting it bid from the queue would take from jobs that fit, whose price has faded.
+So it only waits for free room, and then counts for its size against those behind it. It has not been timed.

@@ -108,6 +108,8 @@ BENCHMARKS = {
     "host/others-loop": crowd("--jobs others --loop", 50),
     "pool/others": crowd("--jobs others --pool", 50),
     "pool/others-loop": crowd("--jobs others --pool --loop", 50),
+    "pool/steady": crowd("--jobs steady --pool", 50),
+    "pool/dense": crowd("--jobs dense --pool", 50),
     "pool/cache": crowd("--jobs others --pool --loop --paced 75", 50),
     "pool/fresh": crowd(f"{FRESH} --pool", 50),
     "pool/fresh-loop": crowd(f"{FRESH} --pool --loop", 50),

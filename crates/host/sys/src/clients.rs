@@ -4,12 +4,11 @@ use std::fs;
 use std::io;
 use std::os::unix::net::UnixStream;
 
-use nix::sys::socket::{getsockopt, sockopt::PeerCredentials};
 use rustix::net::{AddressFamily, sockopt};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
-use crate::proc;
 use crate::thread::Tid;
+use crate::{peer, proc};
 
 /// Whether a process has a socket, or may have. These do not count: its standard streams, a socket to the kernel, and a pair that
 /// it has made itself, as most runtimes do to wake their own threads.
@@ -29,7 +28,7 @@ fn is_private(process: Tid, fd: i32) -> io::Result<bool> {
     // Any other family has no address of this kind.
     let socket = UnixStream::from(socket);
     let is_pair = socket.local_addr()?.is_unnamed() && socket.peer_addr()?.is_unnamed();
-    Ok(is_pair && getsockopt(&socket, PeerCredentials)?.pid() == process.0)
+    Ok(is_pair && peer::of(&socket)?.pid.as_raw_pid() == process.0)
 }
 
 #[cfg(test)]
