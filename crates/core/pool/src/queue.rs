@@ -14,8 +14,8 @@ pub(crate) fn starters(entries: &[(usize, Entry)], total: i64) -> Vec<usize> {
     }
     // A process's number begins with its start time.
     queued.sort_by_key(|(_, it)| it.pager);
-    let lendable = total - entries.iter().map(|(_, it)| it.claim.floor).sum::<i64>();
-    // One that expects more than there can be starts once it would have the pool to itself.
+    // One that expects more than there can be starts once it would have the pool to itself, even if floors take all of that.
+    let lendable = (total - entries.iter().map(|(_, it)| it.claim.floor).sum::<i64>()).max(1);
     let expected_loan = |it: &Entry| (it.expected - it.claim.floor).min(lendable).max(0);
     let started = entries.iter().filter(|(_, it)| !it.is_queued);
     let lent = started.map(|(_, it)| (it.claim.used - it.claim.floor).max(expected_loan(it))).sum::<i64>();
@@ -69,5 +69,6 @@ mod tests {
     fn a_task_larger_than_the_pool_starts_when_nobody_borrows() {
         assert_eq!(start(&[running(10, 0), queued(1, 1, 5000), queued(1, 2, 20)]), [1]);
         assert_eq!(start(&[running(11, 0), queued(1, 1, 5000)]), [0; 0]);
+        assert_eq!(start(&[queued(1, 1, 50); 10]), [0], "floors fill the pool");
     }
 }

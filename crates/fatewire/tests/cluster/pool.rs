@@ -56,8 +56,9 @@ fn a_queued_job_starts_once_the_pool_has_room_and_can_be_stopped_before() {
     let queue = ["run", "--on", "r0-proc1", "--local", "8MiB..", "--queue", "40MiB"];
     let job = Background::spawn(&mut cluster.command(&[&queue[..], &["--", "echo", "ran"]].concat()));
     wait_until("it to say that it waits", || job.stderr().contains("queued until the pool has room for 40.0 MiB"));
-    cluster.ok(&[&queue[..], &["--detach", "--name", "later", "--", "sleep", "1000"]].concat());
+    cluster.ok(&[&queue[..], &["--detach", "--name", "later", "--", "echo", "ran"]].concat());
     cluster.ok(&["stop", "later"]);
+    assert!(!cluster.ok(&["logs", "later"]).lines().any(|line| line == "ran"));
     cluster.ok(&["restart", "r0-proc1"]);
     assert_eq!(job.stdout(), "");
 

@@ -122,6 +122,13 @@ impl Sizing {
         self.queue.is_some()
     }
 
+    /// Lets the program start, and those behind it move up.
+    pub fn leave_queue(&mut self, task: &Task) {
+        if self.queue.take().is_some() {
+            task.control_page().seat().let_start();
+        }
+    }
+
     /// Why the program may not start yet, if it may not.
     pub fn obstacle(&self) -> Option<String> {
         if let Some(size) = self.queue.map(ByteSize) {
@@ -160,9 +167,10 @@ impl Sizing {
         let (cap, grant, floor) = (self.cap, seat.grant(), self.cap.floor_bytes());
         let lacks_floor = seat.is_sized() && grant.cap < floor;
         // A program must run to take a signal. It then has no more than its grant.
-        let may_wait = !page.stop_asked() && !program.was_told_to_end();
-        self.awaits_first_floor &= lacks_floor && may_wait;
-        self.queue = self.queue.filter(|_| may_wait && self.limiter.is_some() && !seat.may_start());
+        self.awaits_first_floor &= lacks_floor && !page.stop_asked() && !program.was_told_to_end();
+        if self.is_queued() && (seat.may_start() || self.limiter.is_none() || program.will_hear_end()) {
+            self.leave_queue(task);
+        }
         let (mut limit, mut next) = (cap.max_bytes().unwrap_or(BYTES_MAX), Duration::MAX);
         if let Some(limiter) = &mut self.limiter {
             next = limiter.tick(cap, program, &self.restraint, waits_for_rack, || self.borrower.is_busy());
