@@ -44,6 +44,23 @@ All at 50% local with tracing. A cell is the mean slowdown · the worst tenant's
 Servers are never made to wait, since their clients would. They were the worst tenants in the loops, so a second of their stalls now counts three times in their lag, and a lone miss is priced at 80 µs, not 40.
 Together those took a looping Redis from 9.0 to 6.7 in single runs, at which it had its share on average.
 
+## Servers first
+
+A server that is outbid burns cores for as long as that lasts, while a batch job that is outbid costs nothing. So the same page is worth more to the server.
+These are every run's mean slowdown, with eight tenants on eight quiet cores, the variants in turn. The *mix* is Redis, memcached, g++ and Polars.
+
+| | The mix, once | Looping · its worst tenant | `dense` at 25% | `others`, looping · a paced cache's p99, ms |
+| --- | --- | --- | --- | --- |
+| Turns, as above | 2.04, 1.48, 1.35, 1.43, 1.65 | 1.81, 1.60 · 2.7, 2.5 | 3.13, 1.62, 1.83 | 1.77 · 13 |
+| A loss that fades over 2.4 s, not 0.8 | 1.50, 1.43, 1.54, 1.53, 1.56 | 1.85, 1.68 · 3.5, 3.2 | 2.40, 2.28, 2.81 | 1.71 · 11 |
+| Outbid servers get the handicap too | 1.36, 1.50, 1.39, 1.36, 1.34 | 1.64, 1.66 · 3.0, 2.3 | 1.68, 1.57, 1.48 | 1.58 · 12 |
+| A server's bids count four times | 1.26, 1.22, 1.20, 1.22, 1.22 | 1.55, 1.46 · 3.7, 2.7 | 1.50, 1.24, 1.27 | 1.76 · 10 |
+| That, with the handicap, and servers bid for growth | 1.28, 1.27, 1.24, 1.15 | 1.42 · 2.9 | 1.45, 1.19, 1.13 | 1.63 · 16 |
+| That weight, the slower loss, and no refills for servers | 1.25, 1.17, 1.11, 1.07 | 1.47, 1.23 · 3.7, 2.6 | 1.26, 1.19, 1.30 | 1.62 · 8 |
+
+Servers got the weight, and they alone the slower loss. They keep their [refills](refills.md), without which a `SAVE` takes a miss for each page. The batch jobs pay: in the loops, g++ went from about 2.2 to 2.6, and DataFusion from 1.8 to 2.7.
+A program can claim the weight by opening a socket, but lag still gives the others their shares.
+
 ## A model
 
 Real crowds take a minute each and differ by a fifth. So the real arbiter also ran against a model of 16 tenants with miss curves, on shared cores: three mixes, each once, looping, ten times as long, and at 25%.

@@ -185,6 +185,11 @@ impl Pager {
         terms.grant.filter(|it| it.awaits_turn && !self.loan.is_hurried.load(Relaxed)).map(|_| terms.worth.load())
     }
 
+    /// Records whether the task has a process that may not wait.
+    pub(crate) fn set_is_server(&self, is_server: bool) {
+        lock(&self.loan.terms).worth.is_server = is_server;
+    }
+
     /// Records that the task has begun or ceased to wait for its turn.
     pub(crate) fn set_yielding(&self, is_yielding: bool) {
         let mut terms = lock(&self.loan.terms);

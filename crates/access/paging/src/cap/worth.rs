@@ -21,6 +21,11 @@ const GAIN_MEMORY: Duration = Duration::from_millis(400);
 /// this time.
 const LOSS_MEMORY: Duration = Duration::from_millis(800);
 
+/// A task that cannot wait for its turn, as a server cannot, thrashes for as long as it is outbid, and its clients feel each cut.
+/// So its pages count for this many times as much, and its loss lasts this many times as long.
+const SERVER_WEIGHT: f64 = 4.0;
+const SERVER_MEMORY: u32 = 3;
+
 /// The cost of the refaults that [`Worth`] has yet to see, by their distance.
 #[derive(Default)]
 pub struct Refaults([AtomicU64; CLASSES]);
@@ -38,11 +43,12 @@ pub struct Worth {
     /// The nanoseconds a second that refaults of each class have cost lately.
     rates: [f64; CLASSES],
     loss: f64,
+    pub is_server: bool,
 }
 
 impl Worth {
     pub fn new(now: Instant) -> Self {
-        Self { last: now, rates: [0.0; _], loss: 0.0 }
+        Self { last: now, rates: [0.0; _], loss: 0.0, is_server: false }
     }
 
     /// The cores that refaults have taken lately.
@@ -64,8 +70,9 @@ impl Worth {
             sum += *rate;
             gain = gain.max(sum / (2 << class).min(remote).max(DISTANCE_MIN) as f64);
         }
-        self.loss = gain.max(self.loss * fading(span, LOSS_MEMORY));
-        [gain, self.loss]
+        let (weight, memory) = if self.is_server { (SERVER_WEIGHT, SERVER_MEMORY) } else { (1.0, 1) };
+        self.loss = gain.max(self.loss * fading(span, LOSS_MEMORY * memory));
+        [gain * weight, self.loss * weight]
     }
 }
 

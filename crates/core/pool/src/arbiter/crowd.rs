@@ -95,7 +95,7 @@ impl Run {
             let follow = |mean: f64, now: f64| mean + (now - mean) * SECONDS / 0.4;
             self.costs = [0, 1].map(|part| follow(self.costs[part], costs[part] * work / SECONDS));
             self.turnover = follow(self.turnover, evicted / work);
-            self.loss *= 1.0 - SECONDS / 0.8;
+            self.loss *= 1.0 - SECONDS / if kind.may_wait { 0.8 } else { 2.4 };
         }
     }
 
@@ -104,6 +104,7 @@ impl Run {
         let distance =
             |part: usize| (1.5 * self.turnover / kind.uses[part]).clamp(missing[part], sum(missing)).max(8.0);
         let gain = (self.costs[0] / distance(0)).max(sum(self.costs) / distance(1)) / PAGES_PER_MIB * 1e9 * noise;
+        let gain = if kind.may_wait { gain } else { 4.0 * gain };
         self.loss = self.loss.max(gain);
         let [used, wanted, held] = [used, used + 1.0 + self.growth * 0.024, used.max(cap)].map(|it| (it * MIB) as u64);
         let (gain, loss, is_yielding) = (gain as u32, self.loss as u32, self.is_yielding);
