@@ -42,7 +42,8 @@ mod tests {
     fn only_a_pair_of_its_own_is_private() {
         let folder = tempfile::tempdir().unwrap();
         let listener = UnixListener::bind(folder.path().join("socket")).unwrap();
-        let (client, served) = (UnixStream::connect(folder.path().join("socket")).unwrap(), listener.accept().unwrap().0);
+        let (client, served) =
+            (UnixStream::connect(folder.path().join("socket")).unwrap(), listener.accept().unwrap().0);
         let ((pair, _other), port) = (UnixStream::pair().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
         let sockets: [&dyn AsRawFd; 5] = [&pair, &listener, &client, &served, &port];
         let found = sockets.map(|it| is_private(Tid::own_process(), it.as_raw_fd()).unwrap_or(false));
