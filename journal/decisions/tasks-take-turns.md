@@ -81,6 +81,7 @@ The terms lie on a plateau, but for the last. If lag only builds up, a long crow
 ## What it costs
 
 - **A job that does well at its share can lose.** A looping g++ took 2.0 under its fixed cap, and 3.5 in the pool, while memcached and Go went from 12 and 9 to 1.6 and 1.0. The promise is a share of the memory on average, and no longer at each moment.
+- **So can a short job in a pool that is short only at first.** With 16 tenants of `others`, DataFusion took 2.5 to 3.3, against under 2 before, and the mean did not clearly change. That machine was disturbed, and one more run took 5.77, with 11 for DataFusion. It was not repeated.
 - A waiting job nibbles at those that fit, since their price fades when they do not fault. Each bite wakes it for a moment.
 - Whoever waits for a batch job through a pipe or a file's lock waits with it, for 20 s at most.
 

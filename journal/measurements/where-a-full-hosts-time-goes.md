@@ -116,3 +116,26 @@ It then took turns with the release 5d746d2a under fixed caps, without the sampl
 The two bold cells are worse with the pool. The rules for refills and shares then changed, and [the next timing](the-pool-halfway.md) had the memcached at 10 to 11 ms.
 
 **What stands in the way** is no longer the misses. Of the 0.57 over native, 0.28 is there with nothing remote. The pagers' threads wait for a core 1.7 times as long as they run, and first touches are over half of the waits that they count.
+
+## With turns
+
+This is one run of `others` with the sampler, after "Price a server's pages above a batch job's", so [tasks took turns](../decisions/tasks-take-turns.md). Another crowd had the machine's other 16 cores, and **the hypervisor took a tenth of the time**,
+natively too. So compare the shares with the tables above, and not the seconds. The crowd took 1.50, and its worst tenant 2.65.
+
+| The cores' time, % | Native, of 277 s | Pool, of 463 s |
+| --- | --- | --- |
+| The programs | 66 | 40 |
+| Pagers: serving faults · evicting · following calls | | 8 · 2 · 5 |
+| The rack | | 5 |
+| Load generators, and the last moments of short threads | 14 | 8 |
+| Idle · stolen | 10 · 10 | 20 · 11 |
+
+| Pool | Varnish | Tarantool | A Go build | DataFusion |
+| --- | --- | --- | --- | --- |
+| Slowdown | 1.09 | 1.18 | 1.56 | 2.51 |
+| % computing · waiting for a core | 21 · 67 | 39 · 42 | 27 · 31 | 10 · 27 |
+| % asleep for a page or a turn · in the tracer | 10 · 1 | 18 · 1 | 25 · 17 | 61 · 2 |
+| The pager's count, s: remote pages · first touches | 15 · 4.4 | 11 · 1.6 | 24 · 17 | 12 · 14 |
+| Thousands of misses | 46 | 86 | 103 | 28 |
+
+The servers now run at nearly their native speed, and DataFusion pays for it by waiting. A fifth of the cores' time was idle. How much of that fell while jobs waited, and how much while the builds ran alone at the end, was not measured.
