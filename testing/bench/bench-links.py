@@ -45,6 +45,7 @@ def cuts(seconds: float) -> Callable[[Hosts], None]:
 
 
 def measure(rack: Hosts, case: str) -> str:
+    active = next(part["host"] for part in rack.await_health()["parts"] if part["role"] == "active")
     cases: dict[str, tuple[list[str], contextlib.AbstractContextManager[None], Callable[[Hosts], None] | None]] = {
         "deep": (DEEP, contextlib.nullcontext(), None),
         "thin": (THIN, contextlib.nullcontext(), None),
@@ -52,7 +53,7 @@ def measure(rack: Hosts, case: str) -> str:
         "cut-300": (DEEP, contextlib.nullcontext(), cuts(0.3)),
         "cut-600": (DEEP, contextlib.nullcontext(), cuts(0.6)),
         "loss": (THIN, rack.losing("c", 50), None),
-        "narrow": (["--clients=8"], rack.narrowed("a", 200, 8192), None),
+        "narrow": (["--clients=8"], rack.narrowed(active, 200, 8192), None),
     }
     (load, condition, fault), began, before = cases[case], time.time_ns(), busy_seconds(rack)
     words = rack.command("d", "bench", "pages", "--size=4MiB", "--json", f"--seconds={SECONDS}", *load)

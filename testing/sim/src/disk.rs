@@ -62,6 +62,8 @@ pub struct Contents {
     copies: BTreeMap<GroupId, Copy>,
     /// How far each copy ever came in each term, whatever has become of it since.
     reached: BTreeMap<(GroupId, u64), u64>,
+    /// How many copies have begun with a seed.
+    sown: u64,
     /// Each image that a fault has made corrupt here.
     rotted: Vec<(GroupId, u32, Arc<Page>)>,
 }
@@ -98,6 +100,11 @@ impl Disk {
     pub fn copies(&self) -> Vec<GroupId> {
         let has_pages = |copy: &Copy| copy.now.pedigree.as_ref().map_or(Form::Whole, |it| it.form).has_pages();
         self.contents().copies.iter().filter(|(_, copy)| has_pages(copy)).map(|(group, _)| *group).collect()
+    }
+
+    /// How many copies have begun with a seed since the last call.
+    pub fn take_sown(&self) -> u64 {
+        std::mem::take(&mut self.contents().sown)
     }
 
     /// The lineage of a copy.
@@ -242,6 +249,16 @@ impl Store for Disk {
     fn groups(&self) -> Vec<GroupId> {
         self.contents().copies.keys().copied().collect()
     }
+
+    fn keeps_seeds(&self) -> bool {
+        !self.contents().durable
+    }
+
+    fn set_aside(&self, group: GroupId, pages: Handle) -> Handle {
+        let disk = Self::new(false);
+        disk.contents().copies.extend(self.contents().copies.remove_entry(&group));
+        Handle { disk, ..pages }
+    }
 }
 
 /// One open copy.
@@ -270,6 +287,13 @@ impl Handle {
 }
 
 impl Pages for Handle {
+    fn sow(&mut self, seed: Self) {
+        let Snapshot { pages, sums, .. } = seed.disk.copy(seed.group).expect("it was set aside");
+        let mut contents = self.disk.contents();
+        contents.sown += 1;
+        contents.copies.entry(self.group).and_modify(|copy| (copy.now.pages, copy.now.sums) = (pages, sums));
+    }
+
     fn position(&self) -> Position {
         self.disk.contents().copies[&self.group].now.position
     }

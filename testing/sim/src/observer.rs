@@ -125,7 +125,11 @@ impl Rig {
                 self.history.borrow_mut().record.expect(Promise::Resumes, is_due, complaint);
             }
             (Command::ChangeGroup { group, change: GroupChange::Doubt(_), .. }, _) => self.observe_doubt(*group),
-            (Command::FinishRebuild { .. }, _) => self.cover("copies rebuilt"),
+            (Command::FinishRebuild { .. }, _) => {
+                self.cover("copies rebuilt");
+                let sown: u64 = self.parts.iter().map(|part| part.disk.take_sown()).sum();
+                (0..sown).for_each(|_| self.cover("copies begun with a seed"));
+            }
             (Command::Balance { request: MoveRequest { route: MoveRoute::Pipeline { .. }, .. }, .. }, _) => {
                 self.cover("regions moved off a busy pipeline");
             }

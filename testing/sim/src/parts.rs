@@ -273,6 +273,16 @@ impl Rig {
         self.consensus.disturb();
     }
 
+    /// Takes note of the memory blades that have begun a new incarnation in their old process.
+    pub(crate) fn follow_fresh_starts(&mut self) {
+        for part in &mut self.parts {
+            if let Some(boot) = part.blade.as_ref().map(|blade| blade.boot()).filter(|boot| *boot != part.boot) {
+                (part.boot, part.had_fault) = (boot, part.faults > 0);
+                self.consensus.disturb();
+            }
+        }
+    }
+
     /// Returns the `Join` of the leading controller replica. Every real replica joins the rack, but in the simulator
     /// one is enough.
     pub(crate) fn replica_joining(&self) -> Join {

@@ -230,6 +230,7 @@ impl Rig {
                 Step::Idle | Step::Busy => {}
                 Step::Exited(process, exit) => self.exited(process, exit),
             }
+            self.follow_fresh_starts();
             self.host_attempts();
             self.look_at_frames();
             self.audit_copies();

@@ -10,6 +10,7 @@ use crate::window::{Exposure, Window};
 use fatewire_wire::blade::{Create, Room, Supply, ToBlade};
 use fatewire_wire::lineage::{Form, Pedigree};
 use fatewire_wire::{Boot, EXTENT_PAGES_MAX, Epoch, GroupId, LinkId, Malformed, PipelineId, SwitchEpoch, Version};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
@@ -57,10 +58,10 @@ pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("a panic ends the process")
 }
 
-/// One incarnation of one blade.
+/// One blade. A memory blade may [begin a new incarnation](Self::renounce) without a new process.
 pub struct Blade<S: Store> {
     store: S,
-    boot: Boot,
+    boot: AtomicU64,
     epoch: OnceLock<Epoch>,
     pub(crate) fence: Fence,
     pub(crate) fallbacks: Fallbacks,
@@ -69,6 +70,9 @@ pub struct Blade<S: Store> {
     /// This lock is held while a replica is opened or removed, so that the store never sees both at once. Reads and
     /// writes do not take it.
     housekeeping: Mutex<Freed>,
+    /// The data lanes that have started.
+    pub(crate) lanes: Mutex<BTreeSet<PipelineId>>,
+    pub(crate) seeds: Mutex<BTreeMap<GroupId, S::Pages>>,
 }
 
 impl<S: Store> Blade<S> {
@@ -84,18 +88,52 @@ impl<S: Store> Blade<S> {
         Arc::new(Self {
             fallbacks: Fallbacks::load(&store),
             store,
-            boot,
+            boot: boot.0.into(),
             epoch: OnceLock::new(),
             fence: Fence::default(),
             last_flushed: AtomicU64::new(0),
             slots: Mutex::new(slots),
             housekeeping: Mutex::default(),
+            lanes: Mutex::default(),
+            seeds: Mutex::default(),
         })
     }
 
     /// The store.
     pub fn store(&self) -> &S {
         &self.store
+    }
+
+    /// The name of the present incarnation.
+    pub fn boot(&self) -> Boot {
+        Boot(self.boot.load(SeqCst))
+    }
+
+    /// Refuses all new links to the present incarnation, if it has pages that the next can keep. Returns the lanes that may still
+    /// have such links.
+    pub(crate) fn renounce(&self) -> Option<BTreeSet<PipelineId>> {
+        let has_pages = || lock(&self.slots).with_pages() > 0 || !lock(&self.seeds).is_empty();
+        (self.store.keeps_seeds() && has_pages()).then(|| {
+            self.boot.store(xxhash_rust::xxh3::xxh3_64(&self.boot().0.to_le_bytes()), SeqCst);
+            lock(&self.lanes).clone()
+        })
+    }
+
+    /// Turns every replica into a [seed](crate::seeds), and forgets all else. No lane may have a link.
+    pub(crate) fn start_afresh(&self) -> Result<(), StoreError> {
+        *lock(&self.housekeeping) = Freed::default();
+        self.fence.forget_claims();
+        let shelf = std::mem::take(&mut *lock(&self.slots));
+        for (group, form) in shelf.forms() {
+            let mut slot = lock(shelf.get(group).expect("it has just been listed"));
+            slot.withdraw(group)?;
+            let seed = slot.replica.take().map(|replica| self.store.set_aside(group, replica.into_pages()));
+            self.store.remove(group)?;
+            if let Some(seed) = seed.filter(|it| form.has_pages() && it.next_filled(0).is_some()) {
+                lock(&self.seeds).insert(group, seed);
+            }
+        }
+        Ok(())
     }
 
     fn new_slot() -> SharedSlot<S> {
@@ -145,7 +183,7 @@ impl<S: Store> Blade<S> {
     /// The epoch of the switch that sent `message`, which must be a `Claim` of this incarnation.
     pub(crate) fn claimant(&self, message: &ToBlade<'_>) -> Result<SwitchEpoch, Malformed> {
         match *message {
-            ToBlade::Claim { boot, switch } if boot == self.boot => Ok(switch),
+            ToBlade::Claim { boot, switch } if boot == self.boot() => Ok(switch),
             _ => Err(Malformed),
         }
     }

@@ -44,7 +44,11 @@ impl Fence {
         SwitchEpoch(self.obeyed.load(SeqCst))
     }
 
-    /// Whether an active switch has ever reached the blade.
+    pub fn forget_claims(&self) {
+        self.was_claimed.store(false, SeqCst);
+    }
+
+    /// Whether an active switch has ever reached this incarnation.
     pub fn was_claimed(&self) -> bool {
         self.was_claimed.load(SeqCst)
     }

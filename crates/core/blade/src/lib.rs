@@ -17,6 +17,7 @@ mod fence;
 mod flush_predictor;
 mod freed;
 mod replica;
+mod seeds;
 mod server;
 mod shelf;
 mod shortage;
@@ -35,6 +36,12 @@ pub use upkeep::Upkeep;
 pub enum Mail {
     /// To the control lane: the store has failed.
     Failed(StoreError),
+    /// To a data lane: the incarnation has ended, so drop all its links, and reply with `Retired`.
+    Retire,
+    /// To the control lane.
+    Retired(fatewire_wire::PipelineId),
+    /// To a data lane: free the pages that were kept from an earlier incarnation.
+    FreeSeeds,
     /// To a data lane: make the stamp durable.
     SyncStamp,
     /// To a data lane: carry out a [`Drop`](fatewire_wire::blade::ToBlade::Drop).

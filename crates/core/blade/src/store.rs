@@ -115,6 +115,16 @@ pub trait Store: Send + Sync + 'static {
 
     /// Announces that many new pages are about to come from another replica.
     fn expect_copy(&self) {}
+
+    /// Whether the store can [set a replica aside](Self::set_aside).
+    fn keeps_seeds(&self) -> bool {
+        false
+    }
+
+    /// Removes a replica, and returns a handle that still has its pages, for [`Pages::sow`].
+    fn set_aside(&self, _group: GroupId, pages: Self::Pages) -> Self::Pages {
+        pages
+    }
 }
 
 /// Returns whether a store takes an [`Edit::Clone`], if need be once it has written out the changes that it keeps room for.
@@ -197,6 +207,13 @@ pub trait Pages: Send + 'static {
 
     /// Applies the edits in order and sets the position, as one atomic step. The position may move in either direction.
     fn commit(&mut self, edits: &[Edit<'_>], position: Position) -> Result<(), StoreError>;
+
+    /// Takes the pages of a replica that has been [set aside](Store::set_aside), in place of its own. Nothing else changes.
+    fn sow(&mut self, _seed: Self)
+    where
+        Self: Sized,
+    {
+    }
 
     /// Makes the replica's current state durable, including anything that an earlier process left unsynced.
     fn sync(&mut self) -> Result<(), StoreError>;

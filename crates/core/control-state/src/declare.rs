@@ -5,7 +5,7 @@ use crate::report::explanation::Explanation;
 use crate::report::history::follow_up::CopyOutcome;
 use crate::report::history::{Death, Incident};
 use crate::state::RegionKind;
-use crate::{CommandResult, Rack};
+use crate::{CommandResult, Feature, Rack};
 use fatewire_wire::command::{Proposal, Refusal};
 use fatewire_wire::controller::RequestId;
 use fatewire_wire::derived::Pending;
@@ -167,8 +167,15 @@ impl Rack {
             incident.broken_links.push(explanation.regions[id]);
             self.break_region(*id, how, explanation.chain.line(&info.title(), explanation.regions[id]));
         }
-        for incarnation in seeds.parts.keys() {
+        for (incarnation, verdict) in &seeds.parts {
+            let is_memory = self.view().parts[&incarnation.part].kind == PartKind::Memory;
+            let may_keep_pages = is_memory && *verdict == Verdict::Silent && self.has(Feature::Seeds);
+            let kept = if may_keep_pages { self.index.groups_on.list(incarnation.part) } else { Vec::new() };
             self.remove_dead_part(incarnation.part);
+            let lacking = kept
+                .into_iter()
+                .filter(|id| self.state.view.groups[id].members.len() < self.state.view.groups[id].replicas.into());
+            self.state.repairs.seeds.extend(lacking.map(|id| (id, incarnation.part)));
         }
         incident.chain = explanation.chain;
         self.state.history.declared(incident, unconfirmed);

@@ -95,6 +95,9 @@ pub enum Feature {
     /// On many hosts, a memory blade that has more than its share gets no new region, even if it is far from full.
     #[n(3200)]
     EvenHosts,
+    /// A group that still lacks the copy of a memory blade that went silent is rebuilt there, if that blade is back.
+    #[n(3100)]
+    Seeds,
 }
 
 impl Feature {

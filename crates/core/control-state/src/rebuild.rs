@@ -74,6 +74,9 @@ pub(crate) struct Repairs {
     batch: Option<(usize, u64)>,
     #[cbor(n(440), default)]
     pub spreading: Spreading,
+    /// For each group that lacks a copy, the memory blade that went silent with it, and may have kept its pages.
+    #[cbor(n(3100), default)]
+    pub seeds: BTreeMap<GroupId, PartId>,
 }
 
 impl Repairs {
@@ -97,6 +100,9 @@ impl Repairs {
         self.parked.remove(&id);
         if new.is_none_or(|row| row.rebuild_target.is_none()) {
             self.leaving.remove(&id);
+        }
+        if new.is_none_or(|row| row.members.len() >= row.replicas.into()) {
+            self.seeds.remove(&id);
         }
         let blades = |row: Option<&GroupRow>| row.map_or(0, |row| holders(row).count() + row.aside.len());
         self.retry |= !self.parked.is_empty() && blades(new) < blades(old);
@@ -236,7 +242,9 @@ impl Rack {
         // Drained members are left out. They cannot be picked anyway, and their copies are leaving, so the new copy may
         // use their host.
         let beside: Vec<_> = present.into_iter().filter(|part| !self.view().parts[part].drained).collect();
+        let seeded = self.state.repairs.seeds.get(&id).filter(|part| self.view().incarnation(**part).is_some());
         let prefer: Vec<_> = match self.state.regions[&row.region].spread {
+            _ if let Some(part) = seeded => vec![*part],
             true => Vec::new(),
             false => self.blades_to_rebuild_on(row),
         };

@@ -132,6 +132,13 @@ pub struct Uplink {
 }
 
 impl Uplink {
+    /// Closes its links, and returns an uplink that joins as the incarnation `boot`, as a new process of this part would.
+    pub fn start_afresh<M>(&mut self, boot: fatewire_wire::Boot, io: &mut impl Io<M>) -> Self {
+        self.replicas.iter_mut().for_each(|replica| replica.redial.close(io));
+        let controllers = self.replicas.iter().map(|replica| replica.endpoint.clone()).collect();
+        Self { home: self.home, ..Self::new(self.rack, controllers, self.timing, Join { boot, ..self.join.clone() }) }
+    }
+
     /// An uplink that starts to join at its first tick.
     pub fn new(rack: RackId, controllers: Vec<Endpoint>, timing: Timing, join: Join) -> Self {
         assert!(!controllers.is_empty(), "a cluster has a controller");

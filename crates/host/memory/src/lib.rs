@@ -63,6 +63,10 @@ impl Store for MemoryStore {
         Some(Box::new(window::BladeEnd::new(self.0.clone()).ok()?))
     }
 
+    fn keeps_seeds(&self) -> bool {
+        true
+    }
+
     fn expect_copy(&self) {
         fatewire_sys::frames::expect_copy();
     }

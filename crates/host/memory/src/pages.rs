@@ -170,6 +170,10 @@ impl Pages for MemoryPages {
         Ok(())
     }
 
+    fn sow(&mut self, mut seed: Self) {
+        std::mem::swap(&mut self.table, &mut seed.table);
+    }
+
     fn sync(&mut self) -> Result<(), StoreError> {
         Ok(())
     }

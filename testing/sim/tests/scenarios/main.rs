@@ -21,6 +21,7 @@ mod path;
 mod pushes;
 mod rebuild;
 mod scene;
+mod seeds;
 mod shortage;
 mod slow_blades;
 mod snapshots;

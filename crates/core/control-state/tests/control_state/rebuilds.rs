@@ -43,6 +43,23 @@ fn many_small_groups_are_rebuilt_at_once_except_in_an_old_log() {
 }
 
 #[test]
+fn groups_that_still_wait_go_back_to_a_blade_that_went_silent_except_in_an_old_log() {
+    let shape = || Shape { memory: 6, pipelines: 1, ..Shape::default() };
+    for (mut rig, returned) in
+        [(Rig::shaped(shape()), 10 - REBUILDS_PER_PIPELINE_MAX), (Rig::of_old_log(shape(), &[]), 0)]
+    {
+        (0..10).for_each(|n| rig.create(large(&format!("r{n}"), "mirrored", &["m4", "m1"])));
+        let mut seeds = rig.seeds(&["m4"]);
+        seeds.parts.values_mut().for_each(|verdict| *verdict = domain::Verdict::Silent);
+        rig.ok(rig.declaring(seeds));
+        rig.join("m4").unwrap();
+        rig.finish_rebuilds();
+        let groups = rig.rack.view().groups.values();
+        assert_eq!(groups.filter(|row| row.members.contains(&rig.incarnation("m4"))).count() as u64, returned);
+    }
+}
+
+#[test]
 fn rebuilds_are_bounded_and_the_neediest_go_first() {
     let mut rig = Rig::shaped(Shape { memory: 5, pipelines: 1, ..Shape::default() });
     let spec = fatewire_spec::parse("[class.triple]\nreplicas = 3").unwrap();
