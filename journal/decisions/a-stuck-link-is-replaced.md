@@ -6,7 +6,7 @@ Earlier fixes each covered one kind of link: rival sockets for control dials, a 
 
 ## Options
 
-Only the last was built. The others lost on argument.
+Only the last two were built. The others lost on argument.
 
 | Option | Against it |
 | --- | --- |
@@ -15,7 +15,7 @@ Only the last was built. The others lost on argument.
 | Sealed UDP probes | They need a firewall rule that no installation has, and pass where a new TCP connection would not. A redial on their word could end a link that cannot be replaced. |
 | Each machine times its own answers | Six kinds of link would each need it, and none can tell a slow disk or a hold from a lost packet. The kernel can. |
 | Resume the byte stream on a new socket | No machine would notice. But every sent page would be kept until its acknowledgement, and each kind of link already survives a redial. |
-| Pages and heartbeats on one datagram path | Still to be built and compared. See [who reaches whom](who-reaches-whom.md#what-remains). |
+| Pages and heartbeats on one datagram path | It [lost](pages-stay-on-tcp.md): no shorter stalls after cuts, at six times the cost. |
 | **The driver asks the kernel whether a link is stuck, and probes with new TCP connections** | One piece of logic for ports, trunks, blades' links, heartbeats, uplinks and replicas. The rival sockets are gone. |
 
 ## What it had to get right
@@ -45,7 +45,7 @@ Hosts were network namespaces on four shared cores, in a build with assertions. 
 
 A paged program has several links, and meets each silent one in turn: three cost it 0.8 to 1.4 s. With five to eight racks on the four cores, its longest stall was 2 to 7 s, of which we do not know the load's share.
 On cores that were stalled for a fifth to two thirds of the time, the scripts for a blink and a flap failed in 6 runs, and once a processor blade died. That was before ports said what they were owed, and neither has failed in 54 runs since.
-What the vigil costs in throughput has not been measured. It adds a test to each frame that a dialler sends, a reading of the clock to each turn, and a look every 25 ms.
+What the vigil costs in throughput is [below the noise](pages-stay-on-tcp.md#results). It adds a test to each frame that a dialler sends, a reading of the clock to each turn, and a look every 25 ms.
 
 Under 45,000 checked requests a second, with lost and altered packets, a minute of random flaps of up to 0.6 s killed no blade, broke no promise, and stalled no client for more than 0.74 s
 (`check-bad-links.py --flap`). It showed that one altered packet on the link for leases passed for the active switch's crash. Now only the liveness link says that.

@@ -34,7 +34,7 @@ A crowd's fourfold patience is now earned. The factor is the longest silence, in
 | A power cut beside a busy writer | 4.1 s | 1.14 s |
 | A power cut at 46,000 requests a second: a task with a copy on that host · one without | Not run | 1.14 s · 0.17 s |
 | A power cut beside 260 idle exports | 10 s | 1.1 s |
-| 32 clients on links of 50 Mbit/s with queues of 8 MB | Takeovers | None in 15 shorter runs, on crowded cores. In three the switch briefly called itself slow, so the script stays an open bug. |
+| 32 clients on links of 50 Mbit/s with queues of 8 MB | Takeovers | None in 15 shorter runs, on crowded cores. In three the switch briefly called itself slow, for [a second cause](../bugs/links/one-tenants-load-on-full-links-replaces-the-switch.md). |
 
 **Not shown.** The [10,000 programs](../measurements/ten-thousand-programs.md) that led to the old rule have not run under the new one. A first silence there of over three timeouts now causes a takeover, where it took twelve.
 A host that dies within 10 s of a real sign, under load, still costs 4 s.

@@ -26,15 +26,38 @@ switch's host, and made the switches take turns on the standby's. And a blade re
 the late frames of a replaced control link. At first 13 of 1,900 seeds killed a sound host's blade behind the active switch's small MTU. The switch had taken a trial of its own host's processor
 as proof that its pages leave the host, because every simulated link claims to cross hosts. It now compares addresses, and 10,000 seeds have passed since.
 
-## What remains
+## One table
 
-The evidence is measured, but the decisions are still spread over `second_opinion.rs`, `stalls.rs` and `standby.rs`. In order:
+The evidence was measured, but three files each decided from their own part of it. The standby could not tell whether pages would reach it, so a stalled switch asked for a takeover blindly, and four special cases
+limited the harm: `Stalled`, `expendable`, `given_up` and `maybe_sound`. Now both switches run the same trials, and one ranking of the two columns decides (`detector/table.rs`, `loss.rs` and `judge.rs`).
 
-1. **One table.** For each switch and each part, a row says for how long heartbeats, new connections and pages have each worked or failed. Both switches keep their trials running, and the
-   standby sends its column with its opinion. One function of the two columns and `Loss` then says who should serve and who is dead. That replaces `Stalled`, `expendable`, `given_up` and `maybe_sound`.
-   `--bad-links` is its test. A dropped dial could then be acted on in half a second, and not five.
-   Two verdicts still mistake [a full link](../measurements/where-a-racks-time-goes.md) for a fault, as far as we can tell by reading: a processor whose heartbeats wait behind its own tasks' writes counts as cut off,
-   and `slowness.rs` excuses a queue by a count of requests. Both should use the measured delay to that host.
-2. **Pages on datagrams,** with a QUIC library behind `Transport`, compared under the same scripts and load. It must beat a stall of the cut plus 0.05 s, without losing throughput.
-3. **Seeding a copy.** A fenced memory blade restarts by `exec`, so it could keep its memory file, and offer a hash of each run of pages to the rebuild. The source compares them, and sends what differs.
-   Writes during the rebuild already go to the new copy first, so a kept run must be refused once any write has touched it. Model that in the simulator first.
+| Special case | What does its work |
+| --- | --- |
+| A blind takeover for a stall, if the deaths would do harm | The standby tries the very lanes that stall. So a takeover now saves a harmless blade too, and none happens when both switches would stall. |
+| Parts that the standby need not hear | Its loss is compared as in any other case. |
+| Parts that the successor has given up | The old switch fails its trials as the standby, so its column stays worse. |
+| A stuck blade that may be sound | A switch whose trials fail with every other host is *isolated*, which ranks first. |
+
+Two things are not measurements. A successor remembers for 10 s that its predecessor stalled, because links that break only under traffic pass every trial. And the standby still judges a slow, starved or drained switch by itself, since that one may hear no opinion.
+
+| Choice | Why |
+| --- | --- |
+| Trials of every part only before a takeover | Running them always, as planned, would cost each switch 56 TLS handshakes a second, and still find a fault only after a second. One processor in each 0.1 s finds a fault of the switch's host sooner. |
+| A trial's time follows its own ping | A fixed 0.1 s would fail on any queue or crowded host. The old fixed times came to 5 s. |
+| The active switch must fail a trial that began after the standby's passed | When a shared fault ends, the standby may notice first. |
+| Isolation outranks tasks | By tasks alone, a busy host with a small MTU would keep its switch and have the sound hosts' blades declared dead. |
+| Deaths outrank held-up requests | Otherwise a switch whose links merely keep breaking would hand over to a standby that kills tasks. |
+
+Dropped dials and a small MTU at the active switch now cause the takeover within 0.5 s in the simulator, where they took about 5 s. One scenario demanded a takeover before blades that stall under both switches are declared dead. It now demands none.
+
+## Overload
+
+- A processor counted as cut off when its leases were 0.2 s behind. In a queue they keep arriving, and in a one-way cut they stop. So under load the lag of the last two that arrived is now taken off, and is a sign of congestion.
+- `slowness.rs` excused at most 10 ms, and only from 10,000 requests a second. Now the other blades of a host measure its queue, at any depth. The cost: while 1 MiB a second flows, a host that delays all of its blades is not left.
+- Control links have a DSCP and a socket priority. That helps only in a queue that heeds them, and we have not measured it in one. **In a plain FIFO, heartbeats still wait behind pages.** BBR was already this kernel's default, and did not keep such a queue short.
+
+The rival transport is in [pages stay on TCP](pages-stay-on-tcp.md), and the return of a blade's pages in [a fenced blade keeps its pages](a-fenced-blade-keeps-its-pages.md).
+
+## Checks
+
+COUNTS
