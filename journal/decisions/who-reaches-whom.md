@@ -60,4 +60,7 @@ The rival transport is in [pages stay on TCP](pages-stay-on-tcp.md), and the ret
 
 ## Checks
 
-COUNTS
+`--bad-links` passed seeds 0 to 23,999, on three builds of this design. That is short of the 100,000 that we wanted. **Seed 25159 fails.** The standby's host had a small MTU, 24 ms without a fault, and then dropped its own dials.
+The standby's trials passed in that gap, so it took over. It then took its stall for its predecessor's, did not hand back, and had a sound blade declared dead. No data was lost. That memory should not apply while the switch's own trials fail too.
+
+`check-bad-links.py --soak` ran three rounds of 50 s at about 37,000 requests a second, and not the hour that we wanted. No blade died, no promise was broken, and the longest stall was 1.5 s. There were two takeovers from a silent switch.
