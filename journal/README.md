@@ -25,6 +25,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A compressed cache inside the cap](decisions/a-compressed-cache.md)
 - [A second copy on disk](decisions/a-copy-on-disk.md)
 - [A drain asks before it stops](decisions/a-drain-asks-before-it-stops.md)
+- [A fenced blade keeps its pages](decisions/a-fenced-blade-keeps-its-pages.md)
 - [A host with a few idle cores](decisions/a-few-idle-cores.md)
 - [A fork of the whole volume](decisions/a-fork-of-the-whole-volume.md)
 - [A full host](decisions/a-full-host.md)
@@ -127,6 +128,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [Sending pages by reference](decisions/pages-by-reference.md)
 - [Pages leave by the packet](decisions/pages-leave-by-the-packet.md)
 - [Pages packed once](decisions/pages-packed-once.md)
+- [Pages stay on TCP](decisions/pages-stay-on-tcp.md)
 - [Paging inside cgroups](decisions/paging-inside-cgroups.md)
 - [Paging shared memory](decisions/paging-shared-memory.md)
 - [Paging under stock seccomp profiles](decisions/paging-under-stock-seccomp-profiles.md)
