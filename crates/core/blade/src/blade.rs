@@ -58,7 +58,7 @@ pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("a panic ends the process")
 }
 
-/// One blade. A memory blade may [begin a new incarnation](Self::renounce) without a new process.
+/// One blade. A memory blade may begin a new incarnation without a new process.
 pub struct Blade<S: Store> {
     store: S,
     boot: AtomicU64,
