@@ -39,6 +39,7 @@ mod raw;
 pub mod ring;
 pub mod scheduling;
 pub mod segment;
+pub mod semaphores;
 pub mod shared;
 pub mod shmem;
 pub mod spin_wait;

@@ -1,0 +1,33 @@
+"""A service holds a System V semaphore with `SEM_UNDO`. After `move` it must still hold it. One that another program holds must not stop the move."""
+# one way: a movable service is always traced
+
+import ctypes
+import struct
+
+from harness import CONTROL, Rack, expect, main, on_exit, own_network, until
+from moves.servers import CLASS, use_criu
+
+IPC_RMID, GETVAL, SEM_UNDO = 0, 12, 0x1000
+TAKE = struct.pack("Hhh", 1, 1, SEM_UNDO)
+PROGRAM = "import ctypes, signal; ctypes.CDLL(None).semop({}, {!r}, 1); print('ready'); signal.pause()"
+
+
+def test():
+    libc = ctypes.CDLL(None)
+    own, others = sets = [libc.semget(0, 2, 0o600) for _ in range(2)]
+    on_exit(lambda: [libc.semctl(it, 0, IPC_RMID) for it in sets])
+    libc.semop(others, TAKE, 1)
+    with Rack("--processors", 2, "--memory", 2, "--pipelines", 1) as rack:
+        rack.spec(CLASS)
+        for name, semaphore in ("bystander", -1), ("holder", own):
+            program = "/usr/bin/python3", "-uc", PROGRAM.format(semaphore, TAKE)
+            rack("run", "--detach", "--name", name, "--fate", "svc", "--local", "16MiB", "--", *program, cwd=rack.root)
+            until("its first line", lambda name=name: "ready" in rack("logs", name))
+        expect("the move of a service that has none", rack.attempt("move", "bystander").stderr, "")
+        said = "" if CONTROL else rack.attempt("move", "holder").stderr
+        return libc.semctl(own, 1, GETVAL) != 1, f"`move` said {said!r}"
+
+
+use_criu()
+own_network()
+main(test)
