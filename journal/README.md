@@ -224,6 +224,7 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [A review of the links' records](checks/a-review-of-the-links-records.md)
 - [A test looked before the pager had attached](checks/a-test-looked-before-the-pager-had-attached.md)
 - [A tester of drains, mapped databases and dead mounts](checks/a-tester-of-drains-and-mapped-databases.md)
+- [A tester of moves and of a task's own limits](checks/a-tester-of-moves-and-limits.md)
 - [A tester of narrow filters, turns and the queue](checks/a-tester-of-narrow-filters-turns-and-the-queue.md)
 - [A tester of the pool, refills and shared tables](checks/a-tester-of-the-pool.md)
 - [An outside check of copies, eras and handovers](checks/an-outside-check-of-copies-eras-and-handovers.md)

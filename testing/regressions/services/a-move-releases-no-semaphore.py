@@ -1,8 +1,9 @@
-"""A service holds a System V semaphore with `SEM_UNDO`. After `move` it must still hold it. One that another program holds must not stop the move."""
+"""A service holds a System V semaphore with `SEM_UNDO`. After `move` it must still hold it. One that another program took earlier must not stop the move."""
 # one way: a movable service is always traced
 
 import ctypes
 import struct
+import time
 
 from harness import CONTROL, Rack, expect, main, on_exit, own_network, until
 from moves.servers import CLASS, use_criu
@@ -17,6 +18,7 @@ def test():
     own, others = sets = [libc.semget(0, 2, 0o600) for _ in range(2)]
     on_exit(lambda: [libc.semctl(it, 0, IPC_RMID) for it in sets])
     libc.semop(others, TAKE, 1)
+    time.sleep(3)  # The kernel dates that use to the second.
     with Rack("--processors", 2, "--memory", 2, "--pipelines", 1) as rack:
         rack.spec(CLASS)
         for name, semaphore in ("bystander", -1), ("holder", own):
@@ -24,6 +26,7 @@ def test():
             rack("run", "--detach", "--name", name, "--fate", "svc", "--local", "16MiB", "--", *program, cwd=rack.root)
             until("its first line", lambda name=name: "ready" in rack("logs", name))
         expect("the move of a service that has none", rack.attempt("move", "bystander").stderr, "")
+        libc.semop(own, struct.pack("HhhHhh", 1, 1, 0, 1, -1, 0), 2)  # The holder is no longer its last user.
         said = "" if CONTROL else rack.attempt("move", "holder").stderr
         return libc.semctl(own, 1, GETVAL) != 1, f"`move` said {said!r}"
 

@@ -1,13 +1,24 @@
 //! System V semaphores.
 
-/// Whether a process of this process id namespace was the last to change any. The kernel gives zero for the id of another.
-pub fn is_any_ours() -> bool {
+use crate::proc::start_time;
+use crate::thread::Tid;
+use rustix::time::{ClockId, clock_gettime};
+
+/// Whether a descendant of this process may hold any with `SEM_UNDO`. The kernel does not say who does, so every set counts that has
+/// been used since this process started. The wall clock may have been set back, so its last user counts too, whose id shows
+/// only within this process id namespace.
+pub fn may_be_held() -> std::io::Result<bool> {
+    let ticks = start_time(Tid(std::process::id().cast_signed()))?;
+    let age = clock_gettime(ClockId::Boottime).tv_sec - (ticks / TICKS_PER_SECOND).cast_signed();
+    let started = clock_gettime(ClockId::Realtime).tv_sec - age - 1;
     let table = std::fs::read_to_string("/proc/sysvipc/sem").unwrap_or_default();
-    let id_and_size = |line: &str| {
-        let mut fields = line.split_whitespace().map(|it| it.parse::<i32>().ok());
-        fields.nth(1)?.zip(fields.nth(1)?)
-    };
     // SAFETY: `GETPID` takes no further argument, and touches no memory.
-    let last_user = |set, index| unsafe { libc::semctl(set, index, libc::GETPID) };
-    table.lines().filter_map(id_and_size).any(|(set, size)| (0..size).any(|index| last_user(set, index) > 0))
+    let last_user = |set: i64, index: i64| unsafe { libc::semctl(set as i32, index as i32, libc::GETPID) };
+    Ok(table.lines().any(|line| {
+        let fields: Vec<i64> = line.split_whitespace().map_while(|it| it.parse().ok()).collect();
+        let [_, set, _, size, .., used, _] = fields[..] else { return false };
+        used >= started || (0..size).any(|index| last_user(set, index) > 0)
+    }))
 }
+
+const TICKS_PER_SECOND: u64 = 100;

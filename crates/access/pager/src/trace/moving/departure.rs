@@ -52,7 +52,7 @@ impl Tracer {
             (self.census.processes().any(has_lost_first_thread), "the first thread of one of its processes has ended"),
             (self.census.processes().any(has_own_namespace), "one of its processes has a namespace of its own"),
             // The source's end would undo its operations, and so release its locks.
-            (fatewire_sys::semaphores::is_any_ours(), "it uses a System V semaphore"),
+            (fatewire_sys::semaphores::may_be_held().unwrap_or(true), "it may hold a System V semaphore"),
             (self.debugging.session.is_some(), "a debugger has it"),
         ];
         obstacles.into_iter().find_map(|(is_so, why)| is_so.then_some(why))
