@@ -13,10 +13,11 @@ pub fn may_be_held() -> std::io::Result<bool> {
     let started = clock_gettime(ClockId::Realtime).tv_sec - age - 1;
     let table = std::fs::read_to_string("/proc/sysvipc/sem").unwrap_or_default();
     // SAFETY: `GETPID` takes no further argument, and touches no memory.
-    let last_user = |set: i64, index: i64| unsafe { libc::semctl(set as i32, index as i32, libc::GETPID) };
+    let last_user = |set, index| unsafe { libc::semctl(set, index, libc::GETPID) };
     Ok(table.lines().any(|line| {
         let fields: Vec<i64> = line.split_whitespace().map_while(|it| it.parse().ok()).collect();
         let [_, set, _, size, .., used, _] = fields[..] else { return false };
+        let (Ok(set), Ok(size)) = (i32::try_from(set), i32::try_from(size)) else { return true };
         used >= started || (0..size).any(|index| last_user(set, index) > 0)
     }))
 }
