@@ -21,11 +21,15 @@ def test():
     time.sleep(3)  # The kernel dates that use to the second.
     with Rack("--processors", 2, "--memory", 2, "--pipelines", 1) as rack:
         rack.spec(CLASS)
-        for name, semaphore in ("bystander", -1), ("holder", own):
+
+        def start(name, semaphore):
             program = "/usr/bin/python3", "-uc", PROGRAM.format(semaphore, TAKE)
             rack("run", "--detach", "--name", name, "--fate", "svc", "--local", "16MiB", "--", *program, cwd=rack.root)
-            until("its first line", lambda name=name: "ready" in rack("logs", name))
+            until("its first line", lambda: "ready" in rack("logs", name))
+
+        start("bystander", -1)
         expect("the move of a service that has none", rack.attempt("move", "bystander").stderr, "")
+        start("holder", own)
         libc.semop(own, struct.pack("HhhHhh", 1, 1, 0, 1, -1, 0), 2)  # The holder is no longer its last user.
         said = "" if CONTROL else rack.attempt("move", "holder").stderr
         return libc.semctl(own, 1, GETVAL) != 1, f"`move` said {said!r}"
