@@ -50,5 +50,5 @@ Not built: volumes for a service that an ordinary user detaches. Root would then
 
 ## A borrower in a shared cgroup
 
-An idle borrower kept its loan in a limited cgroup that it shared with another `run`, and the kernel killed one of them. A cgroup for each task was expected to end that, and cannot: the limit that is reached is still their parent's.
-Nor can the borrower watch that by itself without waking from its doze. So the arbiter shares such a cgroup's room as it does a tenant's quota.
+An idle borrower keeps its loan in a limited cgroup that it shares with another `run`, and the kernel kills one of them. A cgroup for each task cannot end that, since the limit that is reached is their parent's.
+The commit "Share a limited cgroup's room among the tasks in it" has the arbiter share that room as it does a quota. It passed in the arbiter's simulation, but the script still saw a kill in its one run, on a busy machine. So it was removed, undiagnosed.

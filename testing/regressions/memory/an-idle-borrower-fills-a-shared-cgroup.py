@@ -1,3 +1,4 @@
+# expected to fail: An idle borrower keeps its loan in a cgroup that it shares with other tasks but not with its blade, so the kernel may kill one of them.
 """Two `run`s share a cgroup of 200 MiB. The first has a floor of 16 MiB, borrows 140 and sleeps. The second then fills its floor of 100 MiB.
 CONTROL=1 gives the first a fixed cap."""
 

@@ -50,8 +50,6 @@ pub(crate) struct Entry {
     pub rack: u16,
     /// See [`crate::Member::is_in_cgroup`].
     pub is_in_cgroup: bool,
-    /// See [`crate::Member::shared_cgroup`].
-    pub shared_cgroup: u32,
     /// See [`fatewire_wire::pool::Demand::expected`], and whether it has yet to start.
     pub expected: i64,
     pub is_queued: bool,
@@ -164,7 +162,6 @@ impl Ledger {
             capacity,
             rack,
             is_in_cgroup,
-            shared_cgroup,
             expected,
             is_queued,
             claim,
@@ -172,7 +169,6 @@ impl Ledger {
         let Claim { floor, limit, least, used, wanted, cap, held, gain, loss, is_busy, is_in_need, is_stuck } = claim;
         let flags = u64::from(is_busy) | u64::from(is_in_need) << 1 | u64::from(is_stuck) << 2;
         let flags = flags | u64::from(is_in_cgroup) << 3 | u64::from(is_queued) << 4 | u64::from(rack) << 16;
-        let flags = flags | u64::from(shared_cgroup) << 32;
         let sizes = [quota, capacity, expected, floor, limit, least, used, wanted, cap].map(i64::cast_unsigned);
         let others = [bell as u64, task.0, pager.0, tenant.0, u64::from(gain) << 32 | u64::from(loss), flags];
         for (word, value) in self.entry_words(place)[FIELDS..].iter().zip(sizes.into_iter().chain(others)) {
@@ -217,7 +213,6 @@ impl Ledger {
                     capacity,
                     rack,
                     is_in_cgroup,
-                    shared_cgroup: (flags >> 32) as u32,
                     expected,
                     is_queued,
                     claim,

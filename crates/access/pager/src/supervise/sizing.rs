@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use bytesize::ByteSize;
 use fatewire_client::Task;
 use fatewire_paging::Reading;
-use fatewire_sys::host_memory::{Ceiling, HostMemory, MARGIN_MIN};
+use fatewire_sys::host_memory::{Ceiling, HostMemory};
 use fatewire_wire::cap::{CAP_BYTES_MIN, Cap, Share};
 use fatewire_wire::pool::{BYTES_MAX, Bound};
 
@@ -26,11 +26,17 @@ const RELIEF_FACTOR: f64 = 1.25;
 /// A sample that spans more than this is ignored, because the pager itself must have been stopped.
 const GAP_MAX: Duration = Duration::from_secs(1);
 
+/// A limit leaves this part of a cgroup's limit or of the host's memory free, within these bounds. That is for what
+/// the cap does not cover, and for what others take between two steps.
+const SPARE_SHARE: u64 = 8;
+const SPARE_BYTES: RangeInclusive<u64> = 8 << 20..=256 << 20;
+
 const ROOM_PER_STEP: u64 = 4;
 
 /// The largest cap that fits under these ceilings, for a task that has `used_bytes` of them.
 fn room(ceilings: impl Iterator<Item = Ceiling>, used_bytes: u64) -> u64 {
-    let rooms = ceilings.map(|it| (used_bytes + it.available).saturating_sub(it.margin()));
+    let spare = |it: &Ceiling| (it.total / SPARE_SHARE).clamp(*SPARE_BYTES.start(), *SPARE_BYTES.end());
+    let rooms = ceilings.map(|it| (used_bytes + it.available).saturating_sub(spare(&it)));
     rooms.min().unwrap_or(u64::MAX).max(CAP_BYTES_MIN)
 }
 
@@ -259,7 +265,7 @@ impl Limiter {
         self.auto.iter_mut().for_each(|auto| auto.cap = auto.cap.min(self.room as f64));
         // Other borrowers may see the same room, so a range takes only a part of it before it looks again.
         let (used, left) = (self.last.used_bytes, self.room.saturating_sub(self.last.used_bytes));
-        self.room = self.room.min(used + (left / ROOM_PER_STEP).max(MARGIN_MIN));
+        self.room = self.room.min(used + (left / ROOM_PER_STEP).max(*SPARE_BYTES.start()));
     }
 
     fn step(&mut self, mut state: State, reading: Reading, budget: Share, waits_for_rack: bool) -> State {

@@ -113,10 +113,9 @@ impl Seated {
 
     /// Writes the claim in the ledger, with the rest of `entry`.
     pub fn record(&mut self, ledger: &Ledger, entry: Entry) {
-        let Member { pager, tenant, is_in_cgroup, shared_cgroup, .. } = self.member;
+        let Member { pager, tenant, is_in_cgroup, .. } = self.member;
         let (expected, is_queued) = (signed(self.demand.expected), self.is_queued());
-        let entry =
-            Entry { pager, tenant, is_in_cgroup, shared_cgroup, expected, is_queued, claim: self.claim, ..entry };
+        let entry = Entry { pager, tenant, is_in_cgroup, expected, is_queued, claim: self.claim, ..entry };
         if let Some(place) = self.place.filter(|_| entry != self.entry) {
             self.entry = entry;
             ledger.write(place, &entry);

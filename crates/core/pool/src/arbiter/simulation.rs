@@ -21,7 +21,6 @@ const PACE: u64 = MIB;
 pub(super) struct Host {
     alive: BTreeSet<Process>,
     cgroup_spare: Option<i64>,
-    shared_spare: Option<i64>,
 }
 
 impl Surroundings for Host {
@@ -31,10 +30,6 @@ impl Surroundings for Host {
 
     fn spare(&self) -> Spare {
         Spare { host: 1 << 40, cgroup: self.cgroup_spare }
-    }
-
-    fn spare_around(&self, _: Process) -> Option<i64> {
-        self.shared_spare
     }
 
     fn ring(&self, bell: &AtomicU64) {
@@ -134,14 +129,7 @@ impl World {
         let (pager, control_page) = (self.new_process(), ControlPage::on_heap(&[]));
         let (id, member) = (
             TaskId(pager.0),
-            Member {
-                control_page,
-                pager,
-                tenant: TenantId(1),
-                floor_bytes: floor * MIB,
-                is_in_cgroup: blade < 2,
-                shared_cgroup: (blade < 2).into(),
-            },
+            Member { control_page, pager, tenant: TenantId(1), floor_bytes: floor * MIB, is_in_cgroup: blade < 2 },
         );
         let Blade { arbiter, due, .. } = &mut self.blades[blade];
         arbiter.seat(id, member.clone());
@@ -320,24 +308,6 @@ fn a_low_bidder_that_is_seen_to_stall_for_less_than_half_of_its_time_is_not_kept
     };
     let mean = (0..300).map(sample).sum::<u64>() / 300;
     assert!(mean >= 170, "{mean} MiB, of a share of 200");
-}
-
-#[test]
-fn a_floor_takes_a_loan_back_in_a_cgroup_that_tasks_share_without_their_blades() {
-    let mut world = World::new(0, 3);
-    let play = |world: &mut World| {
-        for _ in 0..500 {
-            let used: u64 = world.pagers.iter().map(|it| it.used).sum();
-            world.host.shared_spare = Some(signed(175 * MIB) - signed(used));
-            world.tick();
-        }
-    };
-    world.start(0, 16, 140, 140);
-    play(&mut world);
-    assert!(world.caps()[0] >= 140, "{:?}", world.caps());
-    world.start(1, 100, 100, 100);
-    play(&mut world);
-    assert!(world.caps()[0] <= 80 && world.caps()[1] >= 100, "{:?}", world.caps());
 }
 
 #[test]

@@ -133,11 +133,6 @@ fn identify(id: Tid) -> Option<Process> {
     Some(Process(proc::start_time(id).ok()? << 32 | u64::from(id.0.cast_unsigned())))
 }
 
-#[allow(clippy::cast_possible_truncation, reason = "the id is the lower half")]
-fn id_of(process: Process) -> Tid {
-    Tid((process.0 as u32).cast_signed())
-}
-
 struct Host {
     has_memory_blades: bool,
     memory: HostMemory,
@@ -165,13 +160,9 @@ impl Host {
 }
 
 impl Surroundings for Host {
+    #[allow(clippy::cast_possible_truncation, reason = "the id is the lower half")]
     fn is_alive(&self, process: Process) -> bool {
-        identify(id_of(process)) == Some(process)
-    }
-
-    fn spare_around(&self, pager: Process) -> Option<i64> {
-        let (_, ceiling) = self.memory.outermost_apart(id_of(pager))?;
-        Some(ceiling.available.cast_signed() - ceiling.margin().cast_signed())
+        identify(Tid((process.0 as u32).cast_signed())) == Some(process)
     }
 
     fn spare(&self) -> Spare {
@@ -218,11 +209,8 @@ impl Shell {
             Order::Seat { task, control_page, pager, tenant, floor_bytes } => {
                 let has = |own: Ceiling| self.host.memory.cgroup_ceilings(pager).iter().any(|it| it.total == own.total);
                 let is_in_cgroup = self.host.cgroup().is_some_and(has);
-                let shared_cgroup =
-                    self.host.memory.outermost_apart(pager).and_then(|(inode, _)| inode.try_into().ok()).unwrap_or(0);
                 let pager = identify(pager).unwrap_or_default();
-                self.arbiter
-                    .seat(task, Member { control_page, pager, tenant, floor_bytes, is_in_cgroup, shared_cgroup });
+                self.arbiter.seat(task, Member { control_page, pager, tenant, floor_bytes, is_in_cgroup });
             }
             Order::Unseat(task) => self.arbiter.unseat(task),
             Order::LimitLoans(tenant, quota_bytes) => self.arbiter.limit_loans(tenant, quota_bytes),
