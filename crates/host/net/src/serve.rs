@@ -93,22 +93,21 @@ where
             is_starved: Mutex::new(false),
             run: Box::new(move |pipeline, mut driver| {
                 if let Some(core) = options.lane_cores[usize::from(pipeline.0)]
-                    && (options.spin || fatewire_wire::knob!("UNPIN", 0) == 0)
                     && let Err(error) = pin_to_core(core)
                 {
                     tracing::warn!("a lane cannot use core {core}, and will be slower: {error}");
                 }
                 driver.offers_rings = options.shared_memory;
-                driver.writes_early = options.spin || fatewire_wire::knob!("BEARLY", 0) > 0;
+                driver.writes_early = options.spin;
                 driver.preview = Data::preview;
                 driver.idle.boost();
                 if options.spin {
                     driver.spin(LANE_SPIN);
                 } else if !options.polling_cores.is_empty() {
-                    driver.idle.distant_window = Duration::from_micros(fatewire_wire::knob!("DSPIN", 200));
+                    driver.idle.distant_window = DISTANT_SPIN;
                 }
                 driver.idle.migration =
-                    Migration::new(options.lane_cores[usize::from(pipeline.0)], &options.polling_cores).filter(|_| fatewire_wire::knob!("UNPIN", 0) == 0);
+                    Migration::new(options.lane_cores[usize::from(pipeline.0)], &options.polling_cores);
                 let (mut machine, mut seen) = (make_lane(pipeline), 0);
                 loop {
                     driver.turn(&mut machine, Time::NEVER);

@@ -50,8 +50,8 @@ impl Direction {
     /// write costs twice as much as a read.
     pub fn extent_share(self) -> usize {
         match self {
-            Self::Read => 64 * fatewire_wire::knob!("SHARE", 1) as usize,
-            Self::Write => 32 * fatewire_wire::knob!("SHARE", 1) as usize,
+            Self::Read => 64,
+            Self::Write => 32,
         }
     }
 }

@@ -48,11 +48,8 @@ impl Parallelism {
 
     pub(super) fn take_lanes(&self, cores: usize) -> u16 {
         let is_mixed = self.changes.swap(0, Relaxed) * 8 > self.faults.swap(0, Relaxed);
-        let lanes = match is_mixed {
-            true if is_large_and_distant => cores / fatewire_wire::knob!("CPL", 6) as usize,
-            true if !cores::are_scarce() => cores / CORES_PER_LANE,
-            _ => 0,
-        };
-        u16::try_from(lanes).unwrap_or(u16::MAX).clamp(LANES_MIN, LANES_MAX)
+        let is_mixed = is_mixed && !cores::are_scarce();
+        let lanes = if is_mixed { u16::try_from(cores / CORES_PER_LANE).unwrap_or(u16::MAX) } else { 0 };
+        lanes.clamp(LANES_MIN, LANES_MAX)
     }
 }

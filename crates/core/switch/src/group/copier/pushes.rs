@@ -66,7 +66,7 @@ impl Group {
     /// Blades on the switch's host share its cores, so their copy needs the switch's [throttle](crate::pipeline::throttle).
     /// An emulated fabric is only on the switch's links.
     pub(super) fn push_target(&self, turn: &Turn<'_, impl Io<Mail>>, copier: &Copier) -> Option<&Holder> {
-        let may_push = fatewire_wire::knob!("NOPUSH", 0) == 0 && copier.window.crosses_hosts()
+        let may_push = copier.window.crosses_hosts()
             && !turn.shared.tables.has_fabric()
             && !turn.shared.copy_queues.has_detour(copier.blades(), turn.now);
         self.assignment.rebuild_target.as_ref().filter(|_| may_push)
