@@ -39,7 +39,6 @@ pub use credentials::{Authority, Credentials, CredentialsError, Ticket};
 pub use driver::{Driver, Interest, Ready};
 pub use error::LinkError;
 pub use keyring::Keyring;
-pub use local::is_here;
 pub use mail::Mailbox;
 pub use serve::{Options, raise_descriptor_limit, reserve_descriptors, serve};
 

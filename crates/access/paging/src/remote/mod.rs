@@ -39,11 +39,6 @@ pub trait Remote: Send + Sync {
         None
     }
 
-    /// Whether the switch is on another host, and so takes none of the program's cores.
-    fn is_distant(&self) -> bool {
-        false
-    }
-
     /// Whether the task has failed or ended.
     fn has_ended(&self) -> bool {
         false

@@ -141,10 +141,6 @@ impl Remote for PrivateRegion {
             .filter(|_| Time(self.latest.home_taken_until.load(Acquire)) < now())
     }
 
-    fn is_distant(&self) -> bool {
-        self.task.is_switch_elsewhere()
-    }
-
     fn has_ended(&self) -> bool {
         matches!(self.task.control_page().state(), State::Failed | State::Ended)
     }

@@ -19,10 +19,6 @@ pub const LANES_MIN: u16 = 1;
 /// program.
 const CORES_PER_LANE: usize = 24;
 
-/// A lane on another host takes none, and keeps up with two fault servers. It is given to a region of at least so many pages.
-const CORES_PER_DISTANT_LANE: usize = 6;
-pub(super) const LARGE_PAGES: u32 = 1 << 18;
-
 /// The recent refusals to grow the region.
 #[derive(Default)]
 pub struct Growth {
@@ -50,13 +46,10 @@ impl Parallelism {
         self.changes.fetch_add((self.last_thread.swap(thread, Relaxed) != thread).into(), Relaxed);
     }
 
-    pub(super) fn take_lanes(&self, cores: usize, is_large_and_distant: bool) -> u16 {
+    pub(super) fn take_lanes(&self, cores: usize) -> u16 {
         let is_mixed = self.changes.swap(0, Relaxed) * 8 > self.faults.swap(0, Relaxed);
-        let lanes = match is_mixed {
-            true if is_large_and_distant => cores / CORES_PER_DISTANT_LANE,
-            true if !cores::are_scarce() => cores / CORES_PER_LANE,
-            _ => 0,
-        };
-        u16::try_from(lanes).unwrap_or(u16::MAX).clamp(LANES_MIN, LANES_MAX)
+        let is_mixed = is_mixed && !cores::are_scarce();
+        let lanes = if is_mixed { u16::try_from(cores / CORES_PER_LANE).unwrap_or(u16::MAX) } else { 0 };
+        lanes.clamp(LANES_MIN, LANES_MAX)
     }
 }
