@@ -1,6 +1,5 @@
 //! The fault path: receiving a page fault, choosing which pages to bring in, fetching them and mapping them.
 
-pub mod boost;
 pub mod events;
 pub mod fetch;
 pub mod fill;
