@@ -19,7 +19,7 @@ const KIN_DISTANCE_MAX: u64 = 256;
 /// The window of a stream with this streak has `2^power` pages. It quadruples with each fault. One that runs downwards starts
 /// smaller, since it is usually a stack, and most stacks stay small.
 pub fn window_power(streak: i8) -> u8 {
-    (2 * (streak.unsigned_abs() + u8::from(streak > 0 && !(fatewire_sys::knob!("OLD", 0) == 1)))).min(WINDOW_POWER_MAX)
+    (2 * (streak.unsigned_abs() + u8::from(streak > 0))).min(WINDOW_POWER_MAX)
 }
 
 /// The streak of a first touch of `page`, which is negative for a downward stream.
@@ -47,7 +47,7 @@ pub fn dense_block(table: &Table, page: u64, spare: u64, judge: &mut impl Judge)
         entries.iter().filter(|entry| !entry.is_blank()).count() >= (entries.len() / 4).max(2)
     };
     let block = |power: u8| page >> power << power..((page >> power) + 1) << power;
-    let power = (1..=if spare >= AMPLE && !(fatewire_sys::knob!("OLD", 0) == 1) { CHUNK_PAGES.ilog2().to_le_bytes()[0] } else { WINDOW_POWER_MAX })
+    let power = (1..=if spare >= AMPLE { CHUNK_PAGES.ilog2().to_le_bytes()[0] } else { WINDOW_POWER_MAX })
         .rev()
         .find(|power| is_crowded(&block(*power)) && judge(Guess(Rule::UntouchedBlock, *power), block(*power)));
     power.map_or(page..page, block)
