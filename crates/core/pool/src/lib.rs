@@ -6,7 +6,6 @@
 //!
 //! Nothing here does I/O. The crate `fatewire-node` supplies the [`Surroundings`].
 
-macro_rules! knob { ($n:literal, $d:expr) => {{ static K: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var($n).ok().and_then(|it| it.parse().ok()).unwrap_or($d)); *K }} }
 mod arbiter;
 mod law;
 mod ledger;

@@ -171,8 +171,6 @@ impl Pager {
         let budget = &self.ledger.budget;
         if entry.slot.is_some() && budget.is_lent() {
             self.loan.refaults.count(budget.evicted_since(entry.recency.evicted), plan.pages.len() - plan.refilled);
-        } else if budget.is_lent() && budget.excess() > 0 && knob!("K_GROW", 0.0) > 0.0 && (knob!("K_GROW", 0.0) < 2.0 || budget.is_server.load(Relaxed)) {
-            self.loan.refaults.count(budget.cap(), plan.pages.len());
         }
     }
 
@@ -305,7 +303,7 @@ impl Pager {
         if terms.is_yielding {
             terms.worth.skip_to(now);
         }
-        let [gain, loss] = terms.worth.update(&self.loan.refaults, remote, now).map(|it| (it * if budget.is_server.load(Relaxed) { knob!("K_SERV", 1.0) } else { 1.0 }) as u32);
+        let [gain, loss] = terms.worth.update(&self.loan.refaults, remote, now).map(|it| it as u32);
         let least = if self.awaits_slots.load(Relaxed) {
             used + used / RELIEF_SHARE
         } else if terms.must_wait() {

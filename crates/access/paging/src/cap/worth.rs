@@ -34,7 +34,7 @@ impl Refaults {
     /// Counts a fault that brings in `pages`, on a page that was away for `distance` evictions.
     pub fn count(&self, distance: i64, pages: usize) {
         let class = (distance.max(1).ilog2() as usize).min(CLASSES - 1);
-        self.0[class].fetch_add((FAULT_NANOS as f64 * knob!("K_F", 1.0)) as u64 + PAGE_NANOS * pages as u64, Relaxed);
+        self.0[class].fetch_add(FAULT_NANOS + PAGE_NANOS * pages as u64, Relaxed);
     }
 }
 
@@ -70,8 +70,9 @@ impl Worth {
             sum += *rate;
             gain = gain.max(sum / (2 << class).min(remote).max(DISTANCE_MIN) as f64);
         }
-        self.loss = gain.max(self.loss * fading(span, LOSS_MEMORY.mul_f64(knob!("K_LOSS", 1.0))));
-        [gain, self.loss]
+        let (weight, memory) = if self.is_server { (SERVER_WEIGHT, SERVER_MEMORY) } else { (1.0, 1) };
+        self.loss = gain.max(self.loss * fading(span, LOSS_MEMORY * memory));
+        [gain * weight, self.loss * weight]
     }
 }
 

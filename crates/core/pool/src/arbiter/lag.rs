@@ -35,27 +35,26 @@ impl Lag {
         let lack = 1.0 - award.cap as f64 / award.share.max(1) as f64;
         let in_full = Some(demand.stall_budget.fraction()).filter(|budget| *budget > 0.0).unwrap_or(1.0);
         let urgency = if demand.is_yielding { 1.0 } else { (stall / in_full).min(1.0) };
-        let rate = if urgency < knob!("K_SL", SLIGHT) {
+        let rate = if urgency < SLIGHT {
             lack.min(-FADING)
         } else if lack > 0.0 && award.bound > Bound::Own {
-            lack * urgency * if self.has_yielded { 1.0 } else { knob!("K_U", STALL_WEIGHT) }
+            lack * urgency * if self.has_yielded { 1.0 } else { STALL_WEIGHT }
         } else {
             lack.min(0.0)
         };
-        self.seconds = (self.seconds + rate * span.as_secs_f64()).clamp(0.0, LAG_MAX - NEED + knob!("K_Q", NEED));
-        if knob!("K_ALL", 0.0) > 0.0 && award.bound == Bound::Turn && stall > 0.3 { self.has_yielded = true; }
+        self.seconds = (self.seconds + rate * span.as_secs_f64()).clamp(0.0, LAG_MAX);
         let is_short = lack > 0.0 && demand.gain >= GAIN_MIN;
         self.has_yielded = (self.has_yielded || demand.is_yielding) && is_short && !self.is_in_need();
     }
 
     pub fn is_in_need(&self) -> bool {
-        self.seconds >= knob!("K_Q", NEED)
+        self.seconds >= NEED
     }
 
     /// What a gain or a loss counts for.
     #[allow(clippy::cast_possible_truncation, clippy::cast_sign_loss, reason = "the cast saturates")]
     pub fn weigh(&self, bid: u32) -> u32 {
-        let weight = ((self.seconds - if self.has_yielded { knob!("K_P", HANDICAP) } else { 0.0 }) / knob!("K_T", DOUBLING)).exp2();
+        let weight = ((self.seconds - if self.has_yielded { HANDICAP } else { 0.0 }) / DOUBLING).exp2();
         if bid < GAIN_MIN { bid } else { ((f64::from(bid) * weight) as u32).max(GAIN_MIN) }
     }
 }
