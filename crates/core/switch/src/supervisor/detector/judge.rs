@@ -74,9 +74,7 @@ impl Judge {
         self.patience = congestion.is_suspected().then(|| congestion.patience());
         for index in 0..table.rows.len() {
             let (row, wait) = (&table.rows[index], table.rows[index].waits.longest());
-            // If this switch's own trial fails, the fault is one that the standby's would meet too.
-            let is_unmeasured = !matches!(row.proof, Proof::Failed(_));
-            if is_unmeasured && table.is_stall(row, wait) && table.clock < self.shared_until + wait {
+            if table.is_stall(row, wait) && table.clock < self.shared_until + wait {
                 table.rows[index].standby = row.standby.map(|_| Proof::Failed(Lack::Pages));
             }
         }
