@@ -63,6 +63,16 @@ Thirteen scripts on links then had their repeats beside load. One run failed:
 | `a_bubblewrap_sandbox_is_held_to_its_cap_…`, in both ways | A change to small processes started an evictor sooner, so it took the sandbox's second process id. | The product is fixed. |
 | `a_phone_shows_what_paging_costs_…` | It measured the page's first `svg`, which is now a chart and not the graph. | It names the graph, with the same bound. |
 
+## 990d3553, dense, 31 minutes
+
+The lint refused two casts, which are gone. 2,948 passed, 3 failed and 57 were skipped or failed as expected.
+
+| Failed | Cause | Change |
+| --- | --- | --- |
+| `an-automatic-cap-falls-into-a-short-host` | Its mark had been removed after five clean runs, but the bug is only rarer. | The mark is back, with the same limits and workload. |
+| `a-move-releases-no-semaphore`, which is new | Its holder used a semaphore after the bystander had started, and any such use refuses a move. | The holder starts after the bystander's move. It then passed 12 times. |
+| `database-survives-its-host` | It lost nothing, but answered after 7.7 s of its 5. Though it ran alone, all its threads waited 5.1 s for the disk, and PostgreSQL took 3.7 s to sync its files. Why the disk was slow is **unproven**. | None. Four more runs passed, which shows only that it is rare. |
+
 ## Tests that joined without their repeats
 
 The cores did not suffice to give every changed test its 30 runs. Most new scripts had them. These had from one to ten:
