@@ -206,7 +206,6 @@ Each entry says what the problem was, what was tried, and what lost. It describe
 - [The full host, halfway](measurements/the-full-host-halfway.md)
 - [The full host with fewer faults](measurements/the-full-host-with-fewer-faults.md)
 - [The pool halfway](measurements/the-pool-halfway.md)
-- [The pool with turns](measurements/the-pool-with-turns.md)
 - [The rack's share of a miss](measurements/the-racks-share-of-a-miss.md)
 - [The targets between hosts](measurements/the-targets-between-hosts.md)
 - [The time of one fault](measurements/the-time-of-one-fault.md)
